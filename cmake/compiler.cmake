@@ -1,0 +1,18 @@
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+
+find_program(CMAKE_CXX_COMPILER_LAUNCHER ccache)
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer -fno-semantic-interposition)
+add_link_options(-fuse-ld=mold)
+
+if(TUVALO_SANITIZE)
+  add_compile_options(-fsanitize=${TUVALO_SANITIZE} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${TUVALO_SANITIZE})
+endif()

@@ -1,0 +1,241 @@
+// The one canonical binary encoding of hashed, signed, sent and stored values. Every value has exactly one encoding,
+// and decoding never allocates more than a constant multiple of its input.
+//
+//   integer            little-endian, fixed width         struct     its TUVALO_FIELDS in order
+//   bool               one byte, 0 or 1                   array      its elements
+//   enum               its underlying integer             optional   a bool, then the value if present
+//   vector, string     a u32 count, then the elements     variant    a u8 index, then the alternative
+//   map, set           as a vector, keys ascending        shared_ptr the value; never null
+//
+// An enum needs `constexpr E get_last_value(E)` in its namespace; its values are 0 to that value without gaps.
+// A class with private state defines `void encode_to(Encoder&) const` and `void decode_from(Decoder&)`.
+#pragma once
+
+#include <bit>
+#include <chrono>
+#include <cstring>
+#include <memory>
+#include <optional>
+#include <tuple>
+#include <variant>
+
+#include "util/bytes.hpp"
+
+// Lists the encoded fields of a struct. Without arguments it marks a struct that has none.
+#define TUVALO_FIELDS(...)                            \
+  auto get_fields() { return std::tie(__VA_ARGS__); } \
+  auto get_fields() const { return std::tie(__VA_ARGS__); }
+
+namespace tuvalo {
+
+static_assert(std::endian::native == std::endian::little);
+
+namespace codec_detail {
+
+template <class T, template <class...> class Template>
+inline constexpr bool is_instance = false;
+template <template <class...> class Template, class... Args>
+inline constexpr bool is_instance<Template<Args...>, Template> = true;
+
+// True for types whose memory is their encoding and in which every bit pattern is valid.
+template <class T>
+inline constexpr bool is_raw = (std::is_integral_v<T> && !std::is_same_v<T, bool>) || std::is_same_v<T, __int128> ||
+                               is_instance<T, std::chrono::duration>;
+template <class T, size_t N>
+inline constexpr bool is_raw<std::array<T, N>> = is_raw<T>;
+
+template <class T>
+concept Sequence = requires(T& sequence) { sequence.resize(0); };
+template <class T>
+concept Sorted = requires { typename T::key_compare; };
+
+}  // namespace codec_detail
+
+class Encoder {
+ public:
+  // Appends to `output`.
+  explicit Encoder(Bytes& output) : output_(output) {}
+
+  void write_bytes(ByteView bytes) { output_.insert(output_.end(), bytes.begin(), bytes.end()); }
+
+  template <class... Ts>
+  void write(const Ts&... values) {
+    (write_value(values), ...);
+  }
+
+ private:
+  template <class T>
+  void write_value(const T& value) {
+    using namespace codec_detail;
+    if constexpr (is_raw<T> || std::is_enum_v<T> || std::is_same_v<T, bool>) {
+      write_bytes({reinterpret_cast<const uint8_t*>(&value), sizeof value});
+    } else if constexpr (requires { value.encode_to(*this); }) {
+      value.encode_to(*this);
+    } else if constexpr (requires { value.get_fields(); }) {
+      std::apply([this](const auto&... fields) { write(fields...); }, value.get_fields());
+    } else if constexpr (is_instance<T, std::optional>) {
+      write(value.has_value());
+      if (value) write(*value);
+    } else if constexpr (is_instance<T, std::shared_ptr>) {
+      write(*value);
+    } else if constexpr (is_instance<T, std::variant>) {
+      write(static_cast<uint8_t>(value.index()));
+      std::visit([this](const auto& alternative) { write(alternative); }, value);
+    } else if constexpr (Sequence<T> || Sorted<T>) {
+      write(static_cast<uint32_t>(value.size()));
+      if constexpr (is_raw<typename T::value_type> && std::ranges::contiguous_range<T>) {
+        write_bytes({reinterpret_cast<const uint8_t*>(value.data()), value.size() * sizeof(typename T::value_type)});
+      } else {
+        for (const auto& element : value) write(element);
+      }
+    } else {
+      std::apply([this](const auto&... elements) { write(elements...); }, value);
+    }
+  }
+
+  Bytes& output_;
+};
+
+// After the first failure every read yields zeros, so callers check is_valid() once at the end.
+class Decoder {
+ public:
+  explicit Decoder(ByteView input) : input_(input) {}
+
+  bool is_valid() const { return failure_ == nullptr; }
+  const char* get_failure() const { return failure_; }
+  ByteView get_remaining() const { return input_; }
+
+  void fail(const char* cause) {
+    if (is_valid()) failure_ = cause;
+    input_ = {};
+  }
+
+  template <class... Ts>
+  void read(Ts&... values) {
+    (read_value(values), ...);
+  }
+
+  template <class T>
+  T read() {
+    T value{};
+    read_value(value);
+    return value;
+  }
+
+ private:
+  void read_bytes(void* output, size_t size) {
+    if (size > input_.size()) {
+      std::memset(output, 0, size);
+      fail("the input ends early");
+    } else if (size > 0) {
+      std::memcpy(output, input_.data(), size);
+      input_ = input_.subspan(size);
+    }
+  }
+
+  template <class T>
+  T read_at_most(T limit, const char* cause) {
+    const T value = read<T>();
+    if (value <= limit) return value;
+    fail(cause);
+    return T{};
+  }
+
+  template <class T>
+  void read_value(T& value) {
+    using namespace codec_detail;
+    if constexpr (is_raw<T>) {
+      read_bytes(&value, sizeof value);
+    } else if constexpr (std::is_same_v<T, bool>) {
+      value = read_at_most<uint8_t>(1, "a boolean is neither 0 nor 1") == 1;
+    } else if constexpr (std::is_enum_v<T>) {
+      using Raw = std::make_unsigned_t<std::underlying_type_t<T>>;
+      value = static_cast<T>(read_at_most(static_cast<Raw>(get_last_value(T{})), "an enum value is unknown"));
+    } else if constexpr (requires { value.decode_from(*this); }) {
+      value.decode_from(*this);
+    } else if constexpr (requires { value.get_fields(); }) {
+      std::apply([this](auto&... fields) { read(fields...); }, value.get_fields());
+    } else if constexpr (is_instance<T, std::optional>) {
+      value.reset();
+      if (read<bool>()) value = read<typename T::value_type>();
+    } else if constexpr (is_instance<T, std::shared_ptr>) {
+      auto pointee = std::make_shared<std::remove_const_t<typename T::element_type>>();
+      read_value(*pointee);
+      value = std::move(pointee);
+    } else if constexpr (is_instance<T, std::variant>) {
+      read_alternative(value, read_at_most<uint8_t>(std::variant_size_v<T> - 1, "a variant index is unknown"));
+    } else if constexpr (Sequence<T>) {
+      read_sequence(value);
+    } else if constexpr (Sorted<T>) {
+      read_sorted(value);
+    } else {
+      std::apply([this](auto&... elements) { read(elements...); }, value);
+    }
+  }
+
+  template <size_t Index = 0, class Variant>
+  void read_alternative(Variant& value, size_t index) {
+    if constexpr (Index < std::variant_size_v<Variant>) {
+      if (index == Index) return read_value(value.template emplace<Index>());
+      read_alternative<Index + 1>(value, index);
+    }
+  }
+
+  size_t read_count(size_t min_element_size) {
+    const size_t count = read<uint32_t>();
+    if (count <= input_.size() / min_element_size) return count;
+    fail("a count exceeds the input size");
+    return 0;
+  }
+
+  template <class T>
+  void read_sequence(T& value) {
+    using Element = typename T::value_type;
+    value.clear();
+    if constexpr (codec_detail::is_raw<Element> && std::ranges::contiguous_range<T>) {
+      value.resize(read_count(sizeof(Element)));
+      read_bytes(value.data(), value.size() * sizeof(Element));
+    } else {
+      for (size_t count = read_count(1); count > 0 && is_valid(); --count) value.push_back(read<Element>());
+    }
+  }
+
+  template <class T>
+  void read_sorted(T& value) {
+    value.clear();
+    for (size_t count = read_count(1); count > 0 && is_valid(); --count) {
+      const size_t old_size = value.size();
+      auto key = read<typename T::key_type>();
+      typename T::iterator position;
+      if constexpr (requires { typename T::mapped_type; }) {
+        position = value.emplace_hint(value.end(), std::move(key), read<typename T::mapped_type>());
+      } else {
+        position = value.emplace_hint(value.end(), std::move(key));
+      }
+      if (value.size() == old_size || std::next(position) != value.end()) fail("keys are not in ascending order");
+    }
+  }
+
+  ByteView input_;
+  const char* failure_ = nullptr;
+};
+
+template <class... Ts>
+Bytes encode(const Ts&... values) {
+  Bytes bytes;
+  bytes.reserve(256);
+  Encoder(bytes).write(values...);
+  return bytes;
+}
+
+// Decodes all of `bytes`.
+template <class T>
+[[nodiscard]] Result<T> decode(ByteView bytes) {
+  Decoder decoder(bytes);
+  T value = decoder.read<T>();
+  if (!decoder.get_remaining().empty()) decoder.fail("bytes follow the end of the value");
+  if (!decoder.is_valid()) return make_error("malformed encoding: {}", decoder.get_failure());
+  return value;
+}
+
+}  // namespace tuvalo

@@ -1,0 +1,56 @@
+#include "util/codec.hpp"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "util/strong_int.hpp"
+
+namespace tuvalo {
+namespace {
+
+enum class Color : uint8_t { red, green };
+constexpr Color get_last_value(Color /*unused*/) { return Color::green; }
+
+struct Empty {
+  TUVALO_FIELDS()
+};
+
+struct Sample {
+  StrongInt<struct SampleTag, uint16_t> number;
+  Color color{};
+  std::optional<bool> flag;
+  std::vector<std::variant<Empty, std::string>> items;
+  std::map<uint8_t, FixedBytes<2>> table;
+  TUVALO_FIELDS(number, color, flag, items, table)
+};
+
+Bytes encode_sample() {
+  return encode(Sample{decltype(Sample::number)(258), Color::green, true, {Empty{}, "a"}, {{1, {2, 3}}, {4, {5, 6}}}});
+}
+
+TEST(Codec, MatchesTheDocumentedLayout) {
+  EXPECT_EQ(to_hex(encode_sample()), "0201010101020000000001010000006102000000010203040506");
+}
+
+TEST(Codec, RejectsEveryTruncationAndTrailingBytes) {
+  Bytes bytes = encode_sample();
+  for (size_t size = 0; size < bytes.size(); ++size) EXPECT_FALSE(decode<Sample>(ByteView(bytes).first(size)));
+  EXPECT_TRUE(decode<Sample>(bytes));
+  bytes.push_back(0);
+  EXPECT_FALSE(decode<Sample>(bytes));
+}
+
+TEST(Codec, AcceptsOnlyCanonicalEncodings) {
+  std::mt19937 random(1);
+  for (int iteration = 0; iteration < 20000; ++iteration) {
+    Bytes bytes = encode_sample();
+    bytes[random() % bytes.size()] = random() % 8;
+    const auto decoded = decode<Sample>(bytes);
+    ASSERT_TRUE(!decoded || encode(*decoded) == bytes) << to_hex(bytes);
+  }
+}
+
+}  // namespace
+}  // namespace tuvalo
