@@ -1,0 +1,1 @@
+tuvalo_add_library(net PUBLIC tuvalo_util PRIVATE OpenSSL::SSL spdlog::spdlog)

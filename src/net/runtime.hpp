@@ -1,0 +1,36 @@
+// The source of a process's clock, event loops and worker pools. SystemRuntime implements it with threads, and the
+// simulator on one thread with a virtual clock.
+#pragma once
+
+#include <string_view>
+
+#include "net/network.hpp"
+#include "util/task_runner.hpp"
+
+namespace tuvalo::net {
+
+enum class Priority : uint8_t {
+  // Short tasks that someone waits for: consensus, ingress, the network.
+  latency_critical,
+  // Long tasks that must keep up but should not preempt the above: execution, storage.
+  normal,
+  // Runs only on processor time that the others leave: verification, snapshots.
+  background,
+};
+
+// A task runner with the sockets that it serves.
+class Loop : public TaskRunner {
+ public:
+  virtual Network& get_network() = 0;
+};
+
+// Loops and pools start at once and live as long as the runtime.
+class Runtime {
+ public:
+  virtual ~Runtime() = default;
+  virtual const Clock& get_clock() const = 0;
+  virtual Loop& create_loop(std::string_view name, Priority priority) = 0;
+  virtual WorkerPool& create_pool(std::string_view name, size_t thread_count, Priority priority) = 0;
+};
+
+}  // namespace tuvalo::net
