@@ -1,0 +1,102 @@
+// The perpetual futures exchange: order books, margin, funding and liquidation as one deterministic state machine.
+// It uses integers only and reads no clock, so equal calls give equal events and an equal encoding on every host.
+// It knows accounts by dense index; keys, signatures and oracle aggregation belong to the caller.
+//
+// For each block call begin_block(), then any prices, transfers and actions in order, then end_block(), and read
+// get_events(). Encode only between end_block() and the next begin_block(). Const functions may run concurrently.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "protocol/trading.hpp"
+
+namespace tuvalo::exchange {
+
+using AccountIndex = uint32_t;
+using TradingResult = Result<void, protocol::TradingRefusal>;
+
+// The two sides of a trade are adjacent events, the maker's (or the deleveraged account's) first.
+struct AccountEvent {
+  AccountIndex account = 0;
+  protocol::TradingEvent event;
+  bool operator==(const AccountEvent&) const = default;
+};
+
+// Where the money is. Always: equity + insurance_fund + fees - bad_debt = net_deposits.
+struct Totals {
+  __int128 equity = 0;
+  __int128 insurance_fund = 0;
+  __int128 fees = 0;
+  __int128 bad_debt = 0;
+  __int128 net_deposits = 0;  // Deposits, including those to the fund, minus withdrawals and taken fees.
+  bool operator==(const Totals&) const = default;
+};
+
+// Private to validators: these counts describe the dark book.
+struct Statistics {
+  uint64_t resting_order_count = 0;
+  uint64_t liquidation_backlog = 0;  // Accounts known to be under water that wait for their turn or for liquidity.
+};
+
+// Returns an error that names the first invalid field.
+[[nodiscard]] Result<> validate_market_parameters(const protocol::MarketParameters& parameters);
+
+struct State;
+
+class Exchange {
+ public:
+  Exchange();
+  Exchange(const Exchange& other);
+  Exchange(Exchange&& other) noexcept;
+  Exchange& operator=(Exchange other) noexcept;
+  ~Exchange();
+
+  // Returns the next index, starting at 0.
+  AccountIndex add_account();
+  [[nodiscard]] Result<protocol::MarketId> add_market(const protocol::MarketParameters& parameters);
+  // The name, tick and lot cannot change. The market's insurance budget starts anew.
+  [[nodiscard]] Result<> update_market(protocol::MarketId market, const protocol::MarketParameters& parameters);
+
+  // Discards the previous block's events and fires expired dead-man switches. `time_ms` must not decrease.
+  void begin_block(uint64_t height, uint64_t time_ms);
+  // Does a bounded amount of funding, liquidation and trigger work. The rest waits for the next block.
+  void end_block();
+
+  // Sets the mark, fresh as of this block's time. Repeat an unchanged price to keep it fresh.
+  [[nodiscard]] TradingResult set_oracle_price(protocol::MarketId market, protocol::Price price);
+  [[nodiscard]] TradingResult deposit(AccountIndex account, protocol::Money amount);
+  [[nodiscard]] TradingResult withdraw(AccountIndex account, protocol::Money amount);
+  [[nodiscard]] TradingResult deposit_to_insurance_fund(protocol::Money amount);
+  // A refusal emits no event. Events for other accounts (makers) may be among those of a success.
+  [[nodiscard]] TradingResult apply(AccountIndex account, const protocol::TradingAction& action);
+  // Removes and returns the trading fees collected since the last call, after they have repaid any bad debt.
+  protocol::Money take_collected_fees();
+
+  // The events since begin_block(), in order. Any non-const call invalidates the span.
+  std::span<const AccountEvent> get_events() const;
+
+  uint32_t get_account_count() const;
+  size_t get_market_count() const;
+  // These require an existing `market` or `account`.
+  const protocol::MarketParameters& get_market_parameters(protocol::MarketId market) const;
+  protocol::MarketStatus get_market_status(protocol::MarketId market) const;
+  protocol::Money get_balance(AccountIndex account) const;
+  // The view without `open_orders`, whose cost does not depend on the number of orders.
+  protocol::AccountView get_account_summary(AccountIndex account) const;
+  protocol::AccountView get_account_view(AccountIndex account) const;
+  Statistics get_statistics() const;
+  // Visits every account.
+  Totals compute_totals() const;
+
+  void encode_to(Encoder& encoder) const;
+  // Fails `decoder` unless the state is canonical, within limits, and conserves positions and money.
+  void decode_from(Decoder& decoder);
+  // SHA-256 of the encoding.
+  FixedBytes<32> compute_state_hash() const;
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace tuvalo::exchange

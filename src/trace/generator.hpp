@@ -1,0 +1,46 @@
+// Seeded workloads with the uneven flow of a real venue. A generator is open loop: it never sees an outcome.
+// Equal options give equal events on every host, and the shards of one workload together are exactly that workload.
+#pragma once
+
+#include <memory>
+
+#include "trace/trace.hpp"
+
+namespace tuvalo::trace {
+
+// `cascade` builds leveraged positions for the first 40% of the duration. Then one oracle update puts about 27% of the
+// accounts under water while liquidity thins, which causes liquidations and auto-deleveraging. Reaching that share
+// takes about two events per trader before the update; a shorter run liquidates fewer accounts.
+enum class Profile : uint8_t { normal, cascade };
+
+// Accepts either letter case.
+[[nodiscard]] Result<Profile> parse_profile(std::string_view name);
+
+struct RateStep {
+  uint64_t start_us = 0;
+  uint64_t actions_per_second = 0;
+};
+
+struct WorkloadOptions {
+  Profile profile = Profile::normal;
+  uint32_t trader_count = 40'000;
+  uint32_t market_count = 120;
+  uint64_t seed = 1;
+  uint64_t duration_us = 10'000'000;
+  // Ascending, starting at 0. Each rate is that of all shards together and holds until the next step.
+  std::vector<RateStep> rate_schedule{{0, 60'000}};
+  // The least share of the actions that trader 0 sends, and that market 0 takes. Zero leaves the default skew.
+  uint32_t top_trader_percent = 0;
+  uint32_t top_market_percent = 0;
+  // A shard has the actions of traders with `trader % shard_count == shard_index`, and every oracle price.
+  uint32_t shard_index = 0;
+  uint32_t shard_count = 1;
+};
+
+// Depends on the counts alone, so a chain created with it can run any profile and seed.
+TraceHeader make_workload_header(uint32_t trader_count, uint32_t market_count);
+
+// Client order ids count up from 1 for each trader.
+[[nodiscard]] Result<std::unique_ptr<TraceSource>> make_workload(const WorkloadOptions& options);
+
+}  // namespace tuvalo::trace
