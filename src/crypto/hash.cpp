@@ -51,7 +51,8 @@ Hash compute_prf(const Hash& secret, std::string_view purpose, std::span<const u
   Hasher hasher;
   hasher.update(secret);
   update_with_length(hasher, purpose.size(), to_bytes(purpose));
-  update_with_length(hasher, integers.size(), {reinterpret_cast<const uint8_t*>(integers.data()), integers.size_bytes()});
+  update_with_length(hasher, integers.size(),
+                     {reinterpret_cast<const uint8_t*>(integers.data()), integers.size_bytes()});
   return hasher.finish();
 }
 

@@ -1,0 +1,122 @@
+// The cost of each operation on an order's path. On a busy machine, read the `_min` rows.
+#include <benchmark/benchmark.h>
+
+#include "crypto/aead.hpp"
+#include "crypto/envelope.hpp"
+#include "crypto/merkle.hpp"
+#include "crypto/stealth.hpp"
+#include "util/assert.hpp"
+
+namespace tuvalo::crypto {
+namespace {
+
+const Hash chain_id{1};
+const EpochSecret epoch_secret(Hash{2});
+
+void report_minimum(benchmark::internal::Benchmark* benchmark) {
+  benchmark->MinTime(0.002)->Repetitions(100)->ReportAggregatesOnly()->ComputeStatistics(
+      "min", [](const std::vector<double>& values) { return std::ranges::min(values); });
+}
+
+template <class Operation>
+void repeat_operation(benchmark::State& state, const Operation& operation) {
+  uint64_t index = 0;
+  for ([[maybe_unused]] auto iteration : state) benchmark::DoNotOptimize(operation(index++));
+}
+
+SignedAction make_action() { return sign_action(chain_id, SigningKey::from_seed(Hash{3}), {4}, {5}); }
+
+EnvelopeSealer make_sealer(RandomSource& random) {
+  static const EpochPublicKeys keys = epoch_secret.derive_public_keys();
+  return EnvelopeSealer::create(chain_id, 1, keys, get_iteration_count(ProofProfile::standard), random).value();
+}
+
+StealthChannel make_channel(const TraderKeys& keys) {
+  return *StealthChannel::derive_for_validator(chain_id, 1, epoch_secret, keys.get_account_id(),
+                                               keys.stealth_public_keys);
+}
+
+void measure_prf(benchmark::State& state) {
+  repeat_operation(state, [](uint64_t index) { return compute_prf(chain_id, "salt", index, index); });
+}
+
+void measure_merkle_tree_of_1024(benchmark::State& state) {
+  repeat_operation(state, [](uint64_t) { return MerkleTree(std::vector<Hash>(1024)).get_root(); });
+}
+
+void measure_sign(benchmark::State& state) {
+  const SigningKey key = SigningKey::from_seed(Hash{3});
+  repeat_operation(state, [&](uint64_t index) { return key.sign(compute_prf(chain_id, "digest", index)); });
+}
+
+void measure_verify_signature(benchmark::State& state) {
+  const SignedAction action = make_action();
+  const Hash digest = compute_commitment(chain_id, action);
+  repeat_operation(state, [&](uint64_t) { return verify_signature(action.signer, digest, action.signature); });
+}
+
+void measure_verify_proof(benchmark::State& state) {
+  const uint32_t iteration_count = get_iteration_count(static_cast<ProofProfile>(state.range(0)));
+  const Proof proof = Prover(iteration_count).prove({});
+  repeat_operation(state, [&](uint64_t) { return verify_proof({}, proof, iteration_count); });
+}
+
+void measure_seal(benchmark::State& state) {
+  SeededRandom random(1);
+  EnvelopeSealer sealer = make_sealer(random);
+  const SignedAction action = make_action();
+  repeat_operation(state, [&](uint64_t) { return sealer.seal(action); });
+}
+
+// Consecutive envelopes come from different sessions, of `session_count` in all, with `cache_size` of them cached.
+void measure_open(benchmark::State& state) {
+  SeededRandom random(1);
+  EnvelopeOpener opener(chain_id, 1, epoch_secret, state.range(1));
+  const SignedAction action = make_action();
+  std::vector<Envelope> envelopes(state.range(0));
+  for (Envelope& envelope : envelopes) {
+    envelope = make_sealer(random).seal(action);
+    opener.mask(envelope);
+    TUVALO_ASSERT(opener.open(envelope) == action);
+  }
+  repeat_operation(state, [&](uint64_t index) { return opener.open(envelopes[index % envelopes.size()]); });
+}
+
+void measure_derive_channel(benchmark::State& state) {
+  const TraderKeys keys = TraderKeys::from_seed(chain_id);
+  repeat_operation(state, [&](uint64_t) { return make_channel(keys); });
+}
+
+void measure_create_output(benchmark::State& state) {
+  const StealthChannel channel = make_channel(TraderKeys::from_seed(chain_id));
+  repeat_operation(state, [&](uint64_t index) { return channel.create_output(index, {}); });
+}
+
+void measure_create_dummy_output(benchmark::State& state) {
+  repeat_operation(state, [](uint64_t index) { return create_dummy_output(epoch_secret, 1, index); });
+}
+
+void measure_seal_mebibyte(benchmark::State& state) {
+  const Bytes plaintext(size_t{1} << 20);
+  repeat_operation(state, [&](uint64_t) { return seal_bytes({}, {}, plaintext, get_system_random()); });
+}
+
+BENCHMARK(measure_prf)->Apply(report_minimum);
+BENCHMARK(measure_merkle_tree_of_1024)->Apply(report_minimum);
+BENCHMARK(measure_sign)->Apply(report_minimum);
+BENCHMARK(measure_verify_signature)->Apply(report_minimum);
+BENCHMARK(measure_verify_proof)->ArgName("profile")->DenseRange(0, 2)->Apply(report_minimum);
+BENCHMARK(measure_seal)->Apply(report_minimum);
+BENCHMARK(measure_open)
+    ->ArgNames({"session_count", "cache_size"})
+    ->Args({1, 1024})
+    ->Args({64, 1024})
+    ->Args({64, 2})
+    ->Apply(report_minimum);
+BENCHMARK(measure_derive_channel)->Apply(report_minimum);
+BENCHMARK(measure_create_output)->Apply(report_minimum);
+BENCHMARK(measure_create_dummy_output)->Apply(report_minimum);
+BENCHMARK(measure_seal_mebibyte)->Apply(report_minimum);
+
+}  // namespace
+}  // namespace tuvalo::crypto

@@ -1,0 +1,25 @@
+// This file defines these two functions and nothing else, so that the simulator can replace them at link time.
+#include "crypto/signature.hpp"
+
+#include <secp256k1_schnorrsig.h>
+
+#include "crypto/curve.hpp"
+#include "util/assert.hpp"
+
+namespace tuvalo::crypto {
+
+Signature SigningKey::sign(const Hash& digest) const {
+  const auto* keypair = reinterpret_cast<const secp256k1_keypair*>(keypair_.bytes.data());
+  Signature signature;
+  TUVALO_ASSERT(secp256k1_schnorrsig_sign32(get_curve_context(), signature.data(), digest.data(), keypair, nullptr) ==
+                1);
+  return signature;
+}
+
+bool verify_signature(const PublicKey& public_key, const Hash& digest, const Signature& signature) {
+  secp256k1_xonly_pubkey point;
+  return secp256k1_xonly_pubkey_parse(get_curve_context(), &point, public_key.data()) == 1 &&
+         secp256k1_schnorrsig_verify(get_curve_context(), signature.data(), digest.data(), digest.size(), &point) == 1;
+}
+
+}  // namespace tuvalo::crypto

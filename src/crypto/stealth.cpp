@@ -1,0 +1,137 @@
+#include "crypto/stealth.hpp"
+
+#include "crypto/curve.hpp"
+#include "crypto/sodium.hpp"
+
+namespace tuvalo::crypto {
+namespace {
+
+static_assert(sizeof(StealthOutput) == StealthOutput::encoded_size);
+
+// A note key seals one note, so the nonce can be constant.
+constexpr FixedBytes<crypto_aead_chacha20poly1305_IETF_NPUBBYTES> note_nonce{};
+
+FixedBytes<48> make_note_context(const StealthOutput& output) {
+  FixedBytes<48> context;
+  std::ranges::copy(output.address, std::ranges::copy(output.tag, context.begin()).out);
+  return context;
+}
+
+SecretKey derive_tweak(const SecretKey& channel_secret, uint64_t index) {
+  return derive_scalar(compute_prf(channel_secret.bytes, "key", index));
+}
+
+PossessionProof compute_possession_proof(const SecretKey& shared_point, const Hash& chain_id,
+                                         const AccountId& account_id, const PublicKey& spend_key) {
+  Hasher hasher("tuvalo/viewer-possession");
+  return truncate_bytes<sizeof(PossessionProof)>(
+      hasher.update(shared_point.bytes).update(chain_id).update(account_id).update(spend_key).finish());
+}
+
+}  // namespace
+
+std::optional<StealthChannel> StealthChannel::derive(const Hash& chain_id, uint32_t epoch,
+                                                     const std::optional<SecretKey>& shared_point,
+                                                     const AccountId& account_id, const PublicKey& spend_key) {
+  const auto spend_point = parse_point(spend_key);
+  if (!shared_point || !spend_point) return {};
+  Hasher hasher("tuvalo/stealth-channel");
+  hasher.update(shared_point->bytes).update(chain_id).update(std::bit_cast<FixedBytes<4>>(epoch));
+  StealthChannel channel;
+  channel.secret_.bytes = hasher.update(account_id).update(spend_key).finish();
+  channel.spend_point_ = std::bit_cast<FixedBytes<64>>(*spend_point);
+  return channel;
+}
+
+std::optional<StealthChannel> StealthChannel::derive_for_validator(const Hash& chain_id, uint32_t epoch,
+                                                                   const EpochSecret& secret,
+                                                                   const AccountId& account_id,
+                                                                   const StealthPublicKeys& keys) {
+  const auto shared_point = compute_shared_point(secret.derive_stealth_key(), keys.viewer_key);
+  return derive(chain_id, epoch, shared_point, account_id, keys.spend_key);
+}
+
+std::optional<StealthChannel> StealthChannel::derive_for_viewer(const Hash& chain_id, uint32_t epoch,
+                                                                const EpochPublicKeys& epoch_keys,
+                                                                const ViewerKey& viewer_key) {
+  const auto shared_point = compute_shared_point(viewer_key.secret, epoch_keys.stealth_key);
+  return derive(chain_id, epoch, shared_point, viewer_key.account_id, viewer_key.spend_key);
+}
+
+StealthTag StealthChannel::derive_tag(uint64_t index) const {
+  return truncate_bytes<sizeof(StealthTag)>(compute_prf(secret_.bytes, "tag", index));
+}
+
+NoteKey StealthChannel::derive_note_key(uint64_t index) const { return compute_prf(secret_.bytes, "note", index); }
+
+StealthAddress StealthChannel::derive_address(uint64_t index) const {
+  // The sum is infinity only if the tweak is -b, and the tweak is a hash of B.
+  const auto spend_point = std::bit_cast<secp256k1_pubkey>(spend_point_);
+  secp256k1_pubkey tweak_point;
+  TUVALO_ASSERT(
+      secp256k1_ec_pubkey_create(get_curve_context(), &tweak_point, derive_tweak(secret_, index).bytes.data()) == 1);
+  const std::array<const secp256k1_pubkey*, 2> terms{&spend_point, &tweak_point};
+  secp256k1_pubkey address;
+  TUVALO_ASSERT(secp256k1_ec_pubkey_combine(get_curve_context(), &address, terms.data(), terms.size()) == 1);
+  return get_x_coordinate(address);
+}
+
+StealthOutput StealthChannel::create_output(uint64_t index, const NoteBytes& note) const {
+  initialize_sodium();
+  StealthOutput output{.tag = derive_tag(index), .address = derive_address(index)};
+  const auto context = make_note_context(output);
+  const SecretKey key(derive_note_key(index));
+  crypto_aead_chacha20poly1305_ietf_encrypt(output.sealed_note.data(), nullptr, note.data(), note.size(),
+                                            context.data(), context.size(), nullptr, note_nonce.data(),
+                                            key.bytes.data());
+  return output;
+}
+
+SigningKey StealthChannel::derive_one_time_key(uint64_t index, const SigningKey& spend_key) const {
+  const secp256k1_context* context = get_curve_context();
+  SecretBytes<sizeof(secp256k1_keypair)> storage;
+  auto* keypair = reinterpret_cast<secp256k1_keypair*>(storage.bytes.data());
+  SecretKey secret = spend_key.get_secret();
+  TUVALO_ASSERT(secp256k1_keypair_create(context, keypair, secret.bytes.data()) == 1);
+  // This negates b first if bG has odd y, because B is the point with even y.
+  TUVALO_ASSERT(secp256k1_keypair_xonly_tweak_add(context, keypair, derive_tweak(secret_, index).bytes.data()) == 1);
+  TUVALO_ASSERT(secp256k1_keypair_sec(context, secret.bytes.data(), keypair) == 1);
+  return SigningKey::from_seed(secret.bytes);
+}
+
+std::optional<NoteBytes> open_note(const NoteKey& key, const StealthOutput& output) {
+  initialize_sodium();
+  const auto context = make_note_context(output);
+  NoteBytes note;
+  if (crypto_aead_chacha20poly1305_ietf_decrypt(note.data(), nullptr, nullptr, output.sealed_note.data(),
+                                                output.sealed_note.size(), context.data(), context.size(),
+                                                note_nonce.data(), key.data()) != 0) {
+    return {};
+  }
+  return note;
+}
+
+StealthOutput create_dummy_output(const EpochSecret& secret, uint64_t height, uint64_t index) {
+  SeededRandom random(secret.compute_prf("dummy-output", height, index));
+  auto output = std::bit_cast<StealthOutput>(random.generate_bytes<StealthOutput::encoded_size>());
+  // Half of all 32-byte values are x coordinates, and rejection sampling is uniform over them, as real addresses are.
+  while (!is_valid_public_key(output.address)) random.fill(output.address);
+  return output;
+}
+
+std::optional<PossessionProof> prove_viewer_possession(const Hash& chain_id, const EpochPublicKeys& epoch_keys,
+                                                       const ViewerKey& viewer_key) {
+  const auto shared_point = compute_shared_point(viewer_key.secret, epoch_keys.stealth_key);
+  if (!shared_point) return {};
+  return compute_possession_proof(*shared_point, chain_id, viewer_key.account_id, viewer_key.spend_key);
+}
+
+bool verify_viewer_possession(const Hash& chain_id, const EpochSecret& secret, const AccountId& account_id,
+                              const StealthPublicKeys& keys, const PossessionProof& proof) {
+  const auto shared_point = compute_shared_point(secret.derive_stealth_key(), keys.viewer_key);
+  return shared_point && is_valid_public_key(keys.spend_key) &&
+         is_equal_in_constant_time(compute_possession_proof(*shared_point, chain_id, account_id, keys.spend_key),
+                                   proof);
+}
+
+}  // namespace tuvalo::crypto

@@ -1,0 +1,21 @@
+#include "crypto/user_text.hpp"
+
+#include <cctype>
+
+namespace tuvalo::crypto {
+
+std::vector<std::string> split_lowercase_words(std::string_view text) {
+  constexpr std::string_view byte_order_mark = "\xef\xbb\xbf";
+  if (text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
+  std::vector<std::string> words;
+  bool is_inside_word = false;
+  for (const unsigned char character : text) {
+    const bool is_space = std::isspace(character) != 0;
+    if (!is_space && !is_inside_word) words.emplace_back();
+    if (!is_space) words.back() += static_cast<char>(std::tolower(character));
+    is_inside_word = !is_space;
+  }
+  return words;
+}
+
+}  // namespace tuvalo::crypto
