@@ -1,0 +1,1 @@
+tuvalo_add_library(protocol PUBLIC tuvalo_crypto tuvalo_util)

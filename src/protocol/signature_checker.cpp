@@ -1,0 +1,47 @@
+#include "protocol/signature_checker.hpp"
+
+namespace tuvalo::protocol {
+
+constexpr size_t generation_entry_count = 4096;
+
+Hash SignatureChecker::compute_entry(const PublicKey& key, const Hash& message, const Signature& signature) {
+  return crypto::hash_encoded("tuvalo/checked-signature", key, message, signature);
+}
+
+void SignatureChecker::remember(const Hash& entry) {
+  if (recent_.size() >= generation_entry_count) {
+    older_.swap(recent_);
+    recent_.clear();
+  }
+  recent_.insert(entry);
+}
+
+bool SignatureChecker::is_valid(const PublicKey& key, const Hash& message, const Signature& signature) {
+  const Hash entry = compute_entry(key, message, signature);
+  if (recent_.contains(entry) || older_.contains(entry)) return true;
+  if (!crypto::verify_signature(key, message, signature)) return false;
+  remember(entry);
+  return true;
+}
+
+Result<> SignatureChecker::check_message(const Committee& committee, const Hash& message,
+                                         const SignatureSet& signatures, Threshold threshold) {
+  Stake stake;
+  for (size_t i = 0; i < signatures.size(); ++i) {
+    const ValidatorIndex signer = signatures[i].signer;
+    if (i > 0 && signer <= signatures[i - 1].signer) return make_error("signer {} is not in ascending order", signer);
+    if (committee.find_validator(signer) == nullptr) return make_error("signer {} is not a validator", signer);
+    stake += committee.get_stake(signer);
+  }
+  if (!committee.is_reached(threshold, stake)) {
+    return make_error("signers hold stake {} of {}, which is too little", stake, committee.get_total_stake());
+  }
+  for (const auto& [signer, signature] : signatures) {
+    if (!is_valid(committee.find_validator(signer)->consensus_key, message, signature)) {
+      return make_error("the signature of validator {} is invalid", signer);
+    }
+  }
+  return {};
+}
+
+}  // namespace tuvalo::protocol
