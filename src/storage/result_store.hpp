@@ -1,0 +1,96 @@
+// What a node keeps about each finalized height. Lookups take constant time, and neither memory nor start-up time grows
+// with history. Each part of a height is stored on its own, in any order of heights; a second put replaces the first.
+//
+// A put is readable at once and durable after sync(). A get fails with ErrorKind::missing or ErrorKind::damaged; a
+// damaged part also leaves get_heights(), so that whoever fills gaps repairs it. Every function is thread-safe.
+#pragma once
+
+#include "crypto/merkle.hpp"
+#include "crypto/stealth.hpp"
+#include "storage/batch_log.hpp"
+#include "storage/range_set.hpp"
+#include "storage/storage_key.hpp"
+
+namespace tuvalo::storage {
+
+struct StoredBlock {
+  protocol::BlockPtr block;
+  // Both in execution order. Both are empty for a backfilled block whose bodies this node never held.
+  std::vector<protocol::Verdict> verdicts;
+  std::vector<LogLocation> locations;
+  TUVALO_FIELDS(block, verdicts, locations)
+};
+
+struct StoredOutputs {
+  Bytes public_result;                         // encoded; its hash is the result header's public_hash
+  std::vector<crypto::StealthOutput> outputs;  // sorted by tag
+  TUVALO_FIELDS(public_result, outputs)
+};
+
+struct StoredUpdate {
+  crypto::AccountId account_id{};
+  crypto::Hash leaf{};  // under the result header's update_root
+  Bytes update;         // encoded
+  TUVALO_FIELDS(account_id, leaf, update)
+  bool operator==(const StoredUpdate&) const = default;
+};
+
+struct StoredUpdateWithPath {
+  Bytes update;
+  crypto::MerklePath path;
+};
+
+enum class ResultPart : uint8_t { block, certificate, outputs, updates, epoch_proof };
+
+struct ResultStoreOptions {
+  Path directory;
+  std::optional<StorageKey> key;  // required for account updates; an observer has none
+  // Applies to a new store. It is the unit of pruning, and costs 32 sparse bytes per height.
+  uint32_t heights_per_file = 4096;
+};
+
+class ResultStore {
+ public:
+  [[nodiscard]] static StorageResult<std::unique_ptr<ResultStore>> open(FileSystem& file_system,
+                                                                        const ResultStoreOptions& options);
+  ~ResultStore();
+
+  [[nodiscard]] StorageResult<> put_block(const StoredBlock& block);
+  [[nodiscard]] StorageResult<StoredBlock> get_block(protocol::Height height) const;
+  // The block with its batches read from `log`. ErrorKind::missing if they were pruned.
+  [[nodiscard]] StorageResult<protocol::FullBlock> get_full_block(protocol::Height height, const BatchLog& log) const;
+
+  // The store does not check the signatures, so they may be any number.
+  [[nodiscard]] StorageResult<> put_certificate(const protocol::ResultCertificate& certificate);
+  [[nodiscard]] StorageResult<protocol::ResultCertificate> get_certificate(protocol::Height height) const;
+
+  [[nodiscard]] StorageResult<> put_outputs(protocol::Height height, ByteView public_result,
+                                            std::span<const crypto::StealthOutput> outputs);
+  [[nodiscard]] StorageResult<StoredOutputs> get_outputs(protocol::Height height) const;
+
+  // `updates` are in the order of their Merkle leaves. They are encrypted at rest.
+  [[nodiscard]] StorageResult<> put_updates(protocol::Height height, std::span<const StoredUpdate> updates);
+  [[nodiscard]] StorageResult<std::vector<StoredUpdate>> get_updates(protocol::Height height) const;
+  // Empty if the height is stored and did not touch the account. Decrypts only the directory and the account's chunks.
+  [[nodiscard]] StorageResult<std::optional<StoredUpdateWithPath>> get_update(
+      protocol::Height height, const crypto::AccountId& account_id) const;
+  // Removes the files that hold only updates below `first_kept_height`.
+  [[nodiscard]] StorageResult<> prune_updates(protocol::Height first_kept_height);
+
+  [[nodiscard]] StorageResult<> put_epoch_proof(const protocol::EpochProof& proof);
+  // The proof whose `info` describes `epoch`.
+  [[nodiscard]] StorageResult<protocol::EpochProof> get_epoch_proof(protocol::Epoch epoch) const;
+
+  // The heights at which `part` is stored; for ResultPart::epoch_proof, the epochs.
+  RangeSet get_heights(ResultPart part) const;
+
+  // Costs one fdatasync per part with new data, and one atomic file replacement. Puts and gets continue meanwhile.
+  [[nodiscard]] StorageResult<> sync();
+
+ private:
+  struct State;
+  explicit ResultStore(std::unique_ptr<State> state);
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace tuvalo::storage
