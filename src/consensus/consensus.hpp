@@ -1,0 +1,95 @@
+// Stake-weighted chained BFT consensus as a pure state machine: events in, commands out, time as an argument.
+//
+// While at most a third of stake is faulty, no two validators finalize different blocks at one height, whatever the
+// timing. No signature is handed to the node before the safety record that covers it is synced. docs/consensus.md
+// describes the protocol.
+//
+// After each event the node runs take_commands() until it returns none. Not thread-safe.
+#pragma once
+
+#include "consensus/commands.hpp"
+#include "util/time.hpp"
+
+namespace tuvalo::consensus {
+
+// The safety record of a validator that has never signed. It is written once, when the data directory is created.
+Bytes make_genesis_safety_record();
+
+struct StartState {
+  // The committee of the block after `finalized_block`: the next epoch's if that is a boundary block.
+  CommitteePtr committee;
+  // This validator is the member of each committee whose consensus key is among these. If none is, it only follows.
+  std::vector<crypto::SigningKey> keys;
+  std::optional<Bytes> safety_record;      // absent if lost or damaged
+  BlockPtr finalized_block;                // the last one executed, or protocol::make_genesis_block()
+  std::vector<BlockPtr> recovered_blocks;  // those stored for RequirePayload, in any order
+  uint64_t nonce = 0;                      // random, and fresh at every start
+  Duration block_interval = 50ms;
+};
+
+struct LeaderSlot {
+  Round round;
+  ValidatorIndex leader = 0;
+  bool operator==(const LeaderSlot&) const = default;
+};
+
+struct Counters {
+  uint64_t round_count = 0;
+  uint64_t skipped_round_count = 0;    // ended by a timeout certificate, with the leader suspected in advance
+  uint64_t timed_out_round_count = 0;  // ended by any other timeout certificate
+  uint64_t invalid_message_count = 0;
+};
+
+class Replica;
+
+class Consensus {
+ public:
+  // Fails if the safety record does not decode. `checker` must outlive the result.
+  [[nodiscard]] static Result<std::unique_ptr<Consensus>> create(StartState state, SignatureChecker& checker,
+                                                                 Instant now, uint64_t wall_time_ms);
+  ~Consensus();
+
+  // Call at get_next_deadline(), and at least every 5 ms.
+  void on_tick(Instant now, uint64_t wall_time_ms);
+  void on_message(Instant now, ValidatorIndex sender, const Message& message);
+  void on_safety_record_synced(Instant now);
+  void on_payload_built(Instant now, protocol::Payload payload);
+  void on_payload_available(Instant now, const Hash& block_hash);
+  void on_block_executed(Instant now, Height height);
+  // Makes a later epoch's committee known; pass each one that an epoch proof yields. The epoch starts here once a peer
+  // proves that the previous one has ended, because an epoch proof alone does not show that.
+  void add_committee(Instant now, CommitteePtr committee);
+  // While false, peers skip this validator's rounds. Initially true.
+  void set_ready_to_lead(bool is_ready);
+  // An opaque value that heartbeats carry to peers.
+  void set_node_value(uint32_t value);
+
+  [[nodiscard]] std::vector<Command> take_commands();
+  Instant get_next_deadline() const;
+
+  // The next `count` distinct leaders that have not yet proposed and are not suspected, this validator included.
+  std::vector<LeaderSlot> get_upcoming_leaders(size_t count) const;
+  // The round for which this validator may sign promises now: its next one, if it is among the next few live leaders.
+  std::optional<Round> get_promise_round() const;
+  // Whether `peer` is silent, lagging or distant, or recently failed to lead.
+  bool is_suspected(ValidatorIndex peer) const;
+  // Zero before the peer's first heartbeat.
+  uint32_t get_node_value(ValidatorIndex peer) const;
+
+  const CommitteePtr& get_committee() const;
+  // Absent while this validator is not a member of the current committee.
+  std::optional<ValidatorIndex> get_own_index() const;
+  LeaderSlot get_current_slot() const;
+  // The newest block known to be final. BlockFinalized may trail it while ancestors are fetched.
+  const BlockPtr& get_finalized_block() const;
+  // True for a member that has passed the restart rule and whose execution keeps up with finality.
+  bool is_voting() const;
+  const Counters& get_counters() const;
+
+ private:
+  explicit Consensus(std::unique_ptr<Replica> replica);
+
+  std::unique_ptr<Replica> replica_;
+};
+
+}  // namespace tuvalo::consensus
