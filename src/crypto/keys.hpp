@@ -36,7 +36,7 @@ std::string format_viewer_key(const ViewerKey& key);
 [[nodiscard]] Result<ViewerKey> parse_viewer_key(std::string_view text);
 
 struct TraderKeys {
-  // `seed` is a WalletSeed's bytes, or any other secret with at least 128 bits of entropy. Costs about 50 µs.
+  // `seed` is a WalletSeed's bytes, or any other secret with at least 128 bits of entropy.
   static TraderKeys from_seed(ByteView seed);
   [[nodiscard]] static Result<TraderKeys> from_phrase(std::string_view phrase, std::string_view passphrase = {});
 

@@ -15,7 +15,7 @@ struct ProfileDefinition {
 };
 
 // Calibrated in journal/stand-in-proof.md.
-constexpr std::array<ProfileDefinition, 3> profiles{{{"none", 0}, {"standard", 5'000}, {"groth16", 23'000}}};
+constexpr std::array<ProfileDefinition, 3> profiles{{{"none", 0}, {"standard", 3'100}, {"groth16", 14'300}}};
 
 using BigNumber = std::unique_ptr<BIGNUM, decltype(&BN_free)>;
 using Element = FixedBytes<32>;  // Big-endian.

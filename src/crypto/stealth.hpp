@@ -26,7 +26,7 @@ struct StealthOutput {
   auto operator<=>(const StealthOutput&) const = default;
 };
 
-// The outputs of one account in one epoch. Deriving it costs a key exchange (about 40 µs), so keep it for the epoch.
+// The outputs of one account in one epoch. Deriving it costs a key exchange (about 50 µs), so keep it for the epoch.
 class StealthChannel {
  public:
   // The validators' side. Returns nothing if a key of `keys` is not a curve point.
