@@ -1,0 +1,1 @@
+tuvalo_add_library(lanes PUBLIC tuvalo_protocol)

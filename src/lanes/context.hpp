@@ -1,0 +1,61 @@
+// The state that the parts of Lanes share.
+#pragma once
+
+#include "lanes/batch_pool.hpp"
+#include "lanes/messages.hpp"
+#include "util/time.hpp"
+
+namespace tuvalo::lanes {
+
+struct LaneOptions {
+  // How long a voter waits for a proposed batch before it fetches it. It must exceed the transport's deferral.
+  Duration fetch_delay = 25ms;
+  // A lane is relayed while sending it to every peer would take more than this and it has twice the mean rate.
+  uint64_t max_direct_bytes_per_second = 60'000'000;
+  // Bounds the batches that a validator keeps while its execution is behind.
+  size_t max_pool_bytes = size_t{2} << 30;
+};
+
+// What consensus currently expects.
+struct LeaderView {
+  std::vector<ValidatorIndex> upcoming_leaders;  // distinct, live, and yet to propose; the nearest first
+  std::optional<protocol::Round> promise_round;  // the round for which this validator may make promises
+  std::vector<ValidatorIndex> suspected;         // ascending
+  bool operator==(const LeaderView&) const = default;
+};
+
+struct Context {
+  LaneOptions options;
+  ValidatorIndex own_index = 0;
+  crypto::SigningKey key;
+  protocol::CommitteePtr committee;
+  BatchPool pool;
+  LaneTips finalized_tips;
+  LeaderView view;
+  Instant now;
+  std::vector<Command> commands;
+
+  bool is_suspected(ValidatorIndex index) const { return std::ranges::binary_search(view.suspected, index); }
+
+  void send(ValidatorIndex recipient, Message message) {
+    commands.emplace_back(SendMessage{{recipient}, std::move(message)});
+  }
+
+  // The members of the committee apart from this validator and `excluded`.
+  std::vector<ValidatorIndex> list_peers(ValidatorIndex excluded) const {
+    std::vector<ValidatorIndex> peers;
+    peers.reserve(committee->get_validators().size());
+    for (const auto& validator : committee->get_validators()) {
+      if (validator.index != own_index && validator.index != excluded) peers.push_back(validator.index);
+    }
+    return peers;
+  }
+
+  bool store_batch(const BatchPtr& batch, Origin origin) {
+    if (!pool.insert(batch, origin)) return false;
+    commands.emplace_back(StoreBatch{batch});
+    return true;
+  }
+};
+
+}  // namespace tuvalo::lanes

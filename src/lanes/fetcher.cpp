@@ -1,0 +1,102 @@
+#include "lanes/fetcher.hpp"
+
+#include "protocol/limits.hpp"
+
+namespace tuvalo::lanes {
+namespace {
+
+constexpr Duration min_retry_interval = 30ms;
+constexpr Duration max_retry_interval = 300ms;
+// An expired request counts as progress, so whoever still needs the batch asks again.
+constexpr Duration request_lifetime = 2s;
+
+constexpr size_t max_reply_bytes = protocol::max_peer_frame_bytes / 4;
+constexpr Duration serve_window = 100ms;
+constexpr size_t max_served_bytes_per_window = protocol::max_lane_bytes;
+constexpr size_t batch_overhead_bytes = 256;
+
+constexpr size_t withholding_fetch_count = 4;
+constexpr Duration withholding_window = 1s;
+
+}  // namespace
+
+Chain Fetcher::require_chain(const LaneTip& from, const LaneTip& to, ValidatorIndex holder, Duration delay) {
+  Chain chain = context_.pool.find_chain(from, to);
+  if (chain.status != Chain::Status::incomplete) return chain;
+  // A batch that is still on its way is waited for only while its sender is alive.
+  if (context_.is_suspected(to.lane) || to.lane == context_.own_index) delay = 0ms;
+  const auto [entry, is_new] = requests_.try_emplace(
+      chain.missing.digest,
+      Request{{chain.missing, from.sequence}, holder, context_.now + delay, context_.now + request_lifetime});
+  if (is_new && delay == 0ms) send_request(entry->second);
+  return chain;
+}
+
+void Fetcher::send_request(Request& request) {
+  ValidatorIndex recipient = request.holder;
+  if (request.attempt_count > 0 || recipient == context_.own_index || context_.is_suspected(recipient)) {
+    std::vector<ValidatorIndex> peers = context_.list_peers(context_.own_index);
+    const auto is_suspected = [this](ValidatorIndex peer) { return context_.is_suspected(peer); };
+    if (!std::ranges::all_of(peers, is_suspected)) std::erase_if(peers, is_suspected);
+    if (!peers.empty()) recipient = peers[(request_count_ + context_.own_index) % peers.size()];
+  }
+  if (recipient != context_.own_index) context_.send(recipient, request.message);
+  ++request_count_;
+  ++request.attempt_count;
+  request.due_time = context_.now + std::min<Duration>(min_retry_interval * request.attempt_count, max_retry_interval);
+}
+
+void Fetcher::on_batch_stored(const protocol::Hash& digest) { has_progress_ |= requests_.erase(digest) > 0; }
+
+void Fetcher::on_request(ValidatorIndex sender, const BatchRequest& request) {
+  if (context_.now >= serve_window_end_) {
+    served_byte_counts_.clear();
+    serve_window_end_ = context_.now + serve_window;
+  }
+  size_t& served_byte_count = served_byte_counts_[sender];
+  const size_t limit = std::min(served_byte_count + max_reply_bytes, max_served_bytes_per_window);
+  BatchReply reply;
+  BatchPtr batch = context_.pool.find(request.tip.digest);
+  while (batch && batch->header.sequence > request.after_sequence && served_byte_count < limit) {
+    served_byte_count += batch->body.get_byte_count() + batch_overhead_bytes;
+    reply.batches.push_back(batch);
+    batch = context_.pool.find(batch->header.previous_digest);
+  }
+  if (!reply.batches.empty()) context_.send(sender, std::move(reply));
+}
+
+void Fetcher::on_reply(const BatchReply& reply) {
+  if (reply.batches.empty()) return;
+  const auto found = requests_.find(reply.batches.front()->header.hash);
+  if (found == requests_.end()) return;
+  const BatchRequest request = found->second.message;
+
+  protocol::Hash expected_digest = request.tip.digest;
+  for (const BatchPtr& batch : reply.batches) {
+    if (batch->header.hash != expected_digest || batch->header.sequence <= request.after_sequence) break;
+    context_.store_batch(batch, Origin::requested);
+    on_batch_stored(batch->header.hash);
+    expected_digest = batch->header.previous_digest;
+  }
+
+  std::deque<Instant>& times = fetch_times_[request.tip.lane];
+  times.push_back(context_.now);
+  if (times.size() > withholding_fetch_count) times.pop_front();
+}
+
+void Fetcher::on_tick() {
+  has_progress_ |=
+      std::erase_if(requests_, [this](const auto& entry) { return entry.second.expiry_time <= context_.now; }) > 0;
+  for (auto& [digest, request] : requests_) {
+    const bool is_sender_lost = request.attempt_count == 0 && context_.is_suspected(request.message.tip.lane);
+    if (request.due_time <= context_.now || is_sender_lost) send_request(request);
+  }
+}
+
+bool Fetcher::is_withholding(ValidatorIndex lane) const {
+  const auto found = fetch_times_.find(lane);
+  return found != fetch_times_.end() && found->second.size() == withholding_fetch_count &&
+         found->second.front() + withholding_window > context_.now;
+}
+
+}  // namespace tuvalo::lanes

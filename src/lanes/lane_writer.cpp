@@ -1,0 +1,153 @@
+#include "lanes/lane_writer.hpp"
+
+#include "protocol/limits.hpp"
+
+namespace tuvalo::lanes {
+namespace {
+
+constexpr size_t promising_leader_count = 2;
+constexpr Duration request_retry_interval = 200ms;
+constexpr Duration rate_window = 100ms;
+// A relayed batch older than this has reached every peer, so a new leader need not get a second copy.
+constexpr Duration relay_transit_time = 15ms;
+
+}  // namespace
+
+void LaneWriter::submit(BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) {
+  submissions_.push_back({token, std::move(body), digest});
+  append_submissions();
+}
+
+void LaneWriter::append_submissions() {
+  for (; !submissions_.empty(); submissions_.pop_front()) {
+    Submission& submission = submissions_.front();
+    const size_t byte_count = submission.body.get_byte_count();
+    if (outstanding_.size() == protocol::max_lane_batch_count ||
+        outstanding_byte_count_ + byte_count > protocol::max_lane_bytes) {
+      return;
+    }
+    const LaneTip previous = outstanding_.empty() ? protocol::get_lane_tip(context_.finalized_tips, context_.own_index)
+                                                  : outstanding_.back().batch->get_tip();
+    const protocol::BatchHeader header{context_.committee->get_epoch(), context_.own_index, previous.sequence + 1,
+                                       previous.digest, submission.digest};
+    const auto signature = context_.key.sign(compute_signing_hash(context_.committee->get_chain_id(), header));
+    auto batch = std::make_shared<const protocol::Batch>(
+        protocol::Batch{protocol::Hashed(header), signature, std::move(submission.body)});
+    outstanding_byte_count_ += byte_count;
+    window_byte_count_ += byte_count;
+    disseminate(outstanding_.emplace_back(Outstanding{submission.token, batch, context_.now}));
+    context_.store_batch(batch, Origin::own);
+  }
+}
+
+void LaneWriter::disseminate(Outstanding& entry) {
+  std::vector<ValidatorIndex> peers = context_.list_peers(context_.own_index);
+  if (is_relayed_) {
+    // The upcoming leaders are busy with promises, and get their copies directly.
+    std::vector<ValidatorIndex> relays = peers;
+    std::erase_if(relays, [this](ValidatorIndex peer) {
+      return context_.is_suspected(peer) || std::ranges::count(context_.view.upcoming_leaders, peer) > 0;
+    });
+    if (!relays.empty()) {
+      entry.is_relayed = true;
+      context_.send(relays[entry.batch->header.sequence % relays.size()], BatchMessage{entry.batch, true});
+      return;
+    }
+  }
+  context_.commands.emplace_back(SendMessage{std::move(peers), BatchMessage{entry.batch}, true});
+}
+
+void LaneWriter::send_relayed_batches(ValidatorIndex leader, uint64_t after_sequence) {
+  for (const Outstanding& entry : outstanding_) {
+    if (entry.is_relayed && entry.batch->header.sequence > after_sequence &&
+        entry.send_time + relay_transit_time > context_.now) {
+      context_.commands.emplace_back(SendMessage{{leader}, BatchMessage{entry.batch}, true});
+    }
+  }
+}
+
+std::optional<PromiseRequest> LaneWriter::request_promises() {
+  const auto& upcoming = context_.view.upcoming_leaders;
+  const auto leaders = std::span(upcoming).first(std::min(upcoming.size(), promising_leader_count));
+  std::erase_if(leaders_, [&](const auto& entry) { return std::ranges::count(leaders, entry.first) == 0; });
+  if (outstanding_.empty()) return std::nullopt;
+
+  std::optional<PromiseRequest> own_request;
+  const LaneTip tip = outstanding_.back().batch->get_tip();
+  for (const ValidatorIndex leader : leaders) {
+    LeaderState& state = leaders_[leader];
+    if (state.requested_tip == tip && state.request_time + request_retry_interval > context_.now) continue;
+    const auto first_unpromised = std::ranges::find(outstanding_, false, &Outstanding::is_promised);
+    const PromiseRequest request{tip, tip.sequence - (outstanding_.end() - first_unpromised)};
+    if (leader == context_.own_index) {
+      own_request = request;
+    } else {
+      send_relayed_batches(leader, state.requested_tip.sequence);
+      context_.send(leader, request);
+    }
+    state = {tip, context_.now};
+  }
+  return own_request;
+}
+
+std::optional<size_t> LaneWriter::find_outstanding(const LaneTip& tip) const {
+  if (outstanding_.empty() || tip.lane != context_.own_index) return std::nullopt;
+  const uint64_t index = tip.sequence - outstanding_.front().batch->header.sequence;
+  if (index >= outstanding_.size() || outstanding_[index].batch->header.hash != tip.digest) return std::nullopt;
+  return index;
+}
+
+bool LaneWriter::is_useful(const protocol::Promise& promise) const {
+  return std::ranges::any_of(promise.batches, [this](const LaneTip& tip) {
+    const auto index = find_outstanding(tip);
+    return index && !outstanding_[*index].is_promised;
+  });
+}
+
+void LaneWriter::on_promise(const std::shared_ptr<const protocol::SignedPromise>& promise) {
+  for (const LaneTip& tip : promise->promise.batches) {
+    const auto index = find_outstanding(tip);
+    if (!index || std::exchange(outstanding_[*index].is_promised, true)) continue;
+    const Outstanding& entry = outstanding_[*index];
+    context_.commands.emplace_back(DeliverPromise{entry.token, entry.batch->header, promise});
+  }
+}
+
+void LaneWriter::on_tips_finalized() {
+  const LaneTip finalized = protocol::get_lane_tip(context_.finalized_tips, context_.own_index);
+  if (const auto index = find_outstanding(finalized)) {
+    for (size_t count = *index + 1; count > 0; --count, outstanding_.pop_front()) {
+      const size_t byte_count = outstanding_.front().batch->body.get_byte_count();
+      outstanding_byte_count_ -= byte_count;
+      context_.commands.emplace_back(ReleaseToken{outstanding_.front().token});
+    }
+  } else if (!outstanding_.empty() && outstanding_.front().batch->get_previous_tip() != finalized) {
+    for (; !outstanding_.empty(); outstanding_.pop_back()) {
+      const protocol::Batch& batch = *outstanding_.back().batch;
+      submissions_.push_front({outstanding_.back().token, batch.body, batch.header.body});
+    }
+    outstanding_byte_count_ = 0;
+    leaders_.clear();
+  }
+  append_submissions();
+}
+
+void LaneWriter::on_tick() {
+  const Duration elapsed = context_.now - rate_window_start_;
+  if (elapsed < rate_window) return;
+  const uint64_t validator_count = context_.committee->get_validators().size();
+  const uint64_t all_lanes_byte_count = context_.pool.get_inserted_byte_count() - window_start_pool_byte_count_;
+  const uint64_t direct_bytes_per_second = window_byte_count_ * (validator_count - 1) * 1'000'000 / elapsed.count();
+  is_relayed_ = direct_bytes_per_second > context_.options.max_direct_bytes_per_second &&
+                window_byte_count_ * validator_count > 2 * all_lanes_byte_count;
+  rate_window_start_ = context_.now;
+  window_byte_count_ = 0;
+  window_start_pool_byte_count_ = context_.pool.get_inserted_byte_count();
+}
+
+size_t LaneWriter::get_free_order_count() const {
+  if (!submissions_.empty() || outstanding_.size() == protocol::max_lane_batch_count) return 0;
+  return (protocol::max_lane_bytes - outstanding_byte_count_) / crypto::envelope_size;
+}
+
+}  // namespace tuvalo::lanes

@@ -1,0 +1,66 @@
+// This validator's own lane: signs batches, disseminates them, and asks the two next leaders for promises.
+//
+// What is outstanding always fits one block. Batches leave before they are synced, so after a restart a block may
+// finalize batches that this validator has forgotten; the outstanding bodies are then signed again on top of them.
+#pragma once
+
+#include <map>
+
+#include "lanes/context.hpp"
+
+namespace tuvalo::lanes {
+
+class LaneWriter {
+ public:
+  explicit LaneWriter(Context& context) : context_(context) {}
+
+  void submit(BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest);
+  // Sends the requests that are due, and returns the one addressed to this validator itself.
+  std::optional<PromiseRequest> request_promises();
+  // The promise's signature must have been checked.
+  void on_promise(const std::shared_ptr<const protocol::SignedPromise>& promise);
+  // Whether the promise would be the first for one of the outstanding batches.
+  bool is_useful(const protocol::Promise& promise) const;
+  void on_tips_finalized();
+  void on_tick();
+
+  // How many more envelopes fit among the outstanding batches.
+  size_t get_free_order_count() const;
+  bool is_relayed() const { return is_relayed_; }
+
+ private:
+  struct Submission {
+    BatchToken token = 0;
+    protocol::BatchBody body;
+    protocol::BodyDigest digest;
+  };
+  struct Outstanding {
+    BatchToken token = 0;
+    BatchPtr batch;
+    Instant send_time;
+    bool is_relayed = false;
+    bool is_promised = false;
+  };
+  struct LeaderState {
+    LaneTip requested_tip;
+    Instant request_time;
+  };
+
+  void append_submissions();
+  void disseminate(Outstanding& entry);
+  void send_relayed_batches(ValidatorIndex leader, uint64_t after_sequence);
+  std::optional<size_t> find_outstanding(const LaneTip& tip) const;
+
+  Context& context_;
+  std::deque<Submission> submissions_;
+  std::deque<Outstanding> outstanding_;
+  size_t outstanding_byte_count_ = 0;
+  std::map<ValidatorIndex, LeaderState> leaders_;
+
+  bool is_relayed_ = false;
+  Instant rate_window_start_;
+  uint64_t window_byte_count_ = 0;
+  uint64_t window_start_pool_byte_count_ = 0;
+};
+
+}  // namespace tuvalo::lanes

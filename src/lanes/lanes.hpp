@@ -1,0 +1,63 @@
+// Dissemination and pre-confirmation, as a state machine with no I/O or clock. After any number of events, call
+// take_commands(): requests that arrived together share one promise signature.
+#pragma once
+
+#include "lanes/lane_writer.hpp"
+#include "lanes/promise_keeper.hpp"
+
+namespace tuvalo::lanes {
+
+class Lanes {
+ public:
+  Lanes(const LaneOptions& options, ValidatorIndex own_index, const crypto::SigningKey& key,
+        protocol::CommitteePtr committee, const protocol::Block& finalized_block);
+
+  // Adds a batch from the log without a StoreBatch command.
+  void recover_batch(const BatchPtr& batch) { context_.pool.insert(batch, Origin::requested); }
+  void submit_batch(Instant now, BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest);
+  void on_message(Instant now, ValidatorIndex sender, Message message);
+  void on_tick(Instant now);
+
+  void set_committee(protocol::CommitteePtr committee);
+  void set_leader_view(LeaderView view);
+  void on_block_finalized(const protocol::Block& block);
+  // Returns the digests of the batches that are no longer kept.
+  std::vector<protocol::Hash> on_block_executed(protocol::Height height);
+
+  LaneTips build_tips(Instant now, protocol::Round round, const LaneTips& parent_tips,
+                      const AvailabilityTest& is_available);
+  // Leads to an AcceptPayload command once the block's batches are here, unless its tips are invalid.
+  void check_payload(Instant now, protocol::BlockPtr block, protocol::BlockPtr parent);
+  // Returns a finalized block's batches in no particular order, or fetches the missing ones (see RetryCollection).
+  std::optional<std::vector<BatchPtr>> collect_batches(Instant now, const LaneTips& parent_tips,
+                                                       const protocol::Block& block);
+
+  std::vector<Command> take_commands(Instant now);
+
+  size_t get_free_order_count() const { return writer_.get_free_order_count(); }
+  size_t get_pool_byte_count() const { return context_.pool.get_byte_count(); }
+  uint64_t get_fetch_count() const { return fetcher_.get_request_count(); }
+  bool is_relayed() const { return writer_.is_relayed(); }
+
+ private:
+  struct PayloadCheck {
+    protocol::BlockPtr block;
+    protocol::BlockPtr parent;
+  };
+
+  void on_batch(ValidatorIndex sender, const BatchMessage& message);
+  void on_promise(ValidatorIndex sender, protocol::SignedPromise promise);
+  // The union of the chains of all lanes that the block advances.
+  Chain require_batches(const LaneTips& parent_tips, const protocol::Block& block);
+  // Returns false while batches are missing.
+  bool try_finish(const PayloadCheck& check);
+
+  Context context_;
+  Fetcher fetcher_{context_};
+  LaneWriter writer_{context_};
+  PromiseKeeper keeper_{context_, fetcher_};
+  protocol::Height finalized_height_;
+  std::deque<PayloadCheck> payload_checks_;
+};
+
+}  // namespace tuvalo::lanes

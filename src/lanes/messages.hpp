@@ -1,0 +1,77 @@
+// The messages that lanes exchange, and the commands that they give the node.
+#pragma once
+
+#include <variant>
+
+#include "protocol/block.hpp"
+
+namespace tuvalo::lanes {
+
+using protocol::BatchPtr;
+using protocol::LaneTip;
+using protocol::LaneTips;
+using protocol::ValidatorIndex;
+
+// A batch from its lane's validator, or from a relay.
+struct BatchMessage {
+  BatchPtr batch;
+  bool needs_relay = false;  // the receiver forwards it to everyone else
+  TUVALO_FIELDS(batch, needs_relay)
+};
+
+// Asks an upcoming leader to include the sender's lane up to `tip`.
+struct PromiseRequest {
+  LaneTip tip;
+  uint64_t promised_sequence = 0;  // the sender already holds promises up to this batch
+  TUVALO_FIELDS(tip, promised_sequence)
+};
+
+// Asks for `tip` and its predecessors after `after_sequence`.
+struct BatchRequest {
+  LaneTip tip;
+  uint64_t after_sequence = 0;
+  TUVALO_FIELDS(tip, after_sequence)
+};
+
+struct BatchReply {
+  std::vector<BatchPtr> batches;  // newest first, so that each is named by the one before it
+  TUVALO_FIELDS(batches)
+};
+
+using Message = std::variant<BatchMessage, PromiseRequest, protocol::SignedPromise, BatchRequest, BatchReply>;
+
+// Names a submitted batch body until it is final, across rebuilds of the lane.
+using BatchToken = uint64_t;
+
+struct SendMessage {
+  std::vector<ValidatorIndex> recipients;
+  Message message;
+  bool is_deferrable = false;  // it may wait for the next packet to each recipient
+};
+// Sends every deferred message now.
+struct FlushMessages {};
+// A batch has entered the pool: append it to the log, and have it verified.
+struct StoreBatch {
+  BatchPtr batch;
+};
+// The first promise for a batch of this validator's lane.
+struct DeliverPromise {
+  BatchToken token = 0;
+  protocol::BatchHeader header;
+  std::shared_ptr<const protocol::SignedPromise> promise;
+};
+// A batch of this validator's lane is final.
+struct ReleaseToken {
+  BatchToken token = 0;
+};
+// The block's lane tips are valid and every batch of it has been named in a StoreBatch.
+struct AcceptPayload {
+  protocol::BlockPtr block;
+};
+// A batch that collect_batches() lacked has arrived.
+struct RetryCollection {};
+
+using Command =
+    std::variant<SendMessage, FlushMessages, StoreBatch, DeliverPromise, ReleaseToken, AcceptPayload, RetryCollection>;
+
+}  // namespace tuvalo::lanes

@@ -1,0 +1,1 @@
+tuvalo_add_library(verification PUBLIC tuvalo_protocol)

@@ -1,0 +1,230 @@
+#include "verification/scheduler.hpp"
+
+#include "protocol/limits.hpp"
+
+namespace tuvalo::verification {
+namespace {
+
+using protocol::Hash;
+
+// Reports can arrive before their batch. They are kept for a bounded time and count.
+constexpr Duration early_report_lifetime = 2s;
+constexpr size_t max_early_report_count = 16'384;
+// Stepping in uses spare capacity only, until a verdict is this late.
+constexpr Duration step_in_priority_delay = 400ms;
+constexpr Duration missing_key_retry_delay = 100ms;
+
+bool is_well_formed(const protocol::Verdict& verdict) {
+  const auto& indexes = verdict.invalid_indexes;
+  return std::ranges::adjacent_find(indexes, std::greater_equal{}) == indexes.end() &&
+         (indexes.empty() || indexes.back() < protocol::max_batch_envelope_count);
+}
+
+}  // namespace
+
+Scheduler::Scheduler(const SchedulerOptions& options, protocol::ValidatorIndex own_index,
+                     protocol::CommitteePtr committee)
+    : options_(options),
+      own_index_(own_index),
+      committee_(std::move(committee)),
+      ranking_(*committee_, own_index, {}) {}
+
+void Scheduler::set_committee(protocol::CommitteePtr committee) {
+  committee_ = std::move(committee);
+  ranking_ = Ranking(*committee_, own_index_, unavailable_);
+}
+
+void Scheduler::set_unavailable(std::vector<protocol::ValidatorIndex> unavailable) {
+  if (unavailable == unavailable_) return;
+  unavailable_ = std::move(unavailable);
+  ranking_ = Ranking(*committee_, own_index_, unavailable_);
+}
+
+void Scheduler::on_batch(Instant now, const protocol::BatchPtr& batch) {
+  const Hash& digest = batch->header.hash;
+  Entry& entry = entries_[digest];
+  if (entry.batch) return;
+  entry.batch = batch;
+  undecided_order_count_ += batch->body.envelopes.size();
+  if (entry.verdict) return announce_decision(entry);
+  if (batch->body.envelopes.empty()) return decide(entry, {});
+
+  const size_t step = options_.checks_every_batch ? 0 : ranking_.get_step(digest);
+  if (step == 0) {
+    duties_.emplace_back(now, digest);
+  } else {
+    step_ins_.emplace(now + options_.step_in_delay + options_.step_interval * (step - 1), digest);
+  }
+}
+
+void Scheduler::on_message(protocol::ValidatorIndex sender, const Message& message) {
+  if (options_.checks_every_batch || committee_->find_validator(sender) == nullptr) return;
+  for (const Report& report : message.reports) {
+    if (is_well_formed(report.verdict)) add_report(sender, report);
+  }
+}
+
+void Scheduler::add_report(protocol::ValidatorIndex sender, const Report& report) {
+  auto found = entries_.find(report.digest);
+  if (found == entries_.end()) {
+    size_t& early_report_count = early_report_counts_[sender];
+    if (early_report_count == max_early_report_count) return;
+    ++early_report_count;
+    early_reports_.push_back({now_, sender, report.digest});
+    found = entries_.try_emplace(report.digest).first;
+  }
+  Entry& entry = found->second;
+  const auto has_sender = [&](const Tally& tally) { return std::ranges::count(tally.reporters, sender) > 0; };
+  if (entry.verdict || std::ranges::any_of(entry.tallies, has_sender)) return;
+
+  auto tally = std::ranges::find(entry.tallies, report.verdict, &Tally::verdict);
+  if (tally == entry.tallies.end()) tally = entry.tallies.insert(tally, Tally{report.verdict});
+  tally->reporters.reserve(committee_->get_validators().size() / 2);
+  tally->reporters.push_back(sender);
+  // Summed anew each time, so that stakes of different epochs never add up.
+  protocol::Stake stake;
+  for (const protocol::ValidatorIndex reporter : tally->reporters) stake += committee_->get_stake(reporter);
+  if (committee_->is_reached(protocol::Threshold::one_honest, stake)) decide(entry, report.verdict);
+}
+
+void Scheduler::decide(Entry& entry, protocol::Verdict verdict) {
+  entry.verdict = std::move(verdict);
+  entry.tallies.clear();
+  if (entry.batch) announce_decision(entry);
+}
+
+void Scheduler::announce_decision(Entry& entry) {
+  undecided_order_count_ -= entry.batch->body.envelopes.size();
+  if (entry.batch->header.lane == own_index_ && !entry.verdict->invalid_indexes.empty()) {
+    commands_.emplace_back(RejectEnvelopes{entry.batch, *entry.verdict});
+  }
+  release_requirement(entry);
+}
+
+void Scheduler::release_requirement(Entry& entry) {
+  const auto height = std::exchange(entry.required_height, std::nullopt);
+  if (!height || --undecided_counts_[*height] > 0) return;
+  undecided_counts_.erase(*height);
+  commands_.emplace_back(RetryCollection{});
+}
+
+void Scheduler::on_batch_checked(Instant now, const protocol::BatchPtr& batch,
+                                 std::optional<protocol::Verdict> verdict) {
+  const Hash& digest = batch->header.hash;
+  started_order_count_ -= batch->body.envelopes.size();
+  std::erase(started_tips_, batch->get_tip());
+  const auto found = entries_.find(digest);
+  const bool is_undecided = found != entries_.end() && found->second.batch && !found->second.verdict;
+  if (!verdict) {
+    if (!is_undecided) return;
+    found->second.is_started = false;
+    step_ins_.emplace(now + missing_key_retry_delay, digest);
+    return;
+  }
+  checked_order_count_ += batch->body.envelopes.size();
+  has_urgent_report_ |= is_proposed(batch->get_tip());
+  outgoing_.reports.push_back({digest, *verdict});
+  if (is_undecided) decide(found->second, std::move(*verdict));
+}
+
+bool Scheduler::is_proposed(const protocol::LaneTip& tip) const {
+  return tip.sequence <= get_lane_tip(proposed_tips_, tip.lane).sequence;
+}
+
+void Scheduler::on_tips_proposed(const protocol::LaneTips& tips) {
+  proposed_tips_ = tips;
+  has_urgent_report_ |= !outgoing_.reports.empty();
+}
+
+void Scheduler::forget_batches(const std::vector<Hash>& digests) {
+  for (const Hash& digest : digests) {
+    const auto found = entries_.find(digest);
+    if (found == entries_.end()) continue;
+    Entry& entry = found->second;
+    if (entry.batch && !entry.verdict) undecided_order_count_ -= entry.batch->body.envelopes.size();
+    release_requirement(entry);
+    entries_.erase(found);
+  }
+}
+
+void Scheduler::on_tick(Instant now) {
+  now_ = now;
+  for (; !early_reports_.empty() && early_reports_.front().time + early_report_lifetime < now;
+       early_reports_.pop_front()) {
+    const EarlyReport& report = early_reports_.front();
+    --early_report_counts_[report.sender];
+    const auto found = entries_.find(report.digest);
+    if (found != entries_.end() && !found->second.batch) entries_.erase(found);
+  }
+}
+
+std::optional<std::vector<protocol::VerifiedBatch>> Scheduler::require_verdicts(
+    Instant now, protocol::Height height, const std::vector<protocol::BatchPtr>& batches) {
+  std::vector<protocol::VerifiedBatch> verified;
+  verified.reserve(batches.size());
+  for (const protocol::BatchPtr& batch : batches) {
+    on_batch(now, batch);
+    Entry& entry = entries_.at(batch->header.hash);
+    if (entry.verdict) {
+      verified.push_back({batch, *entry.verdict});
+    } else if (!entry.required_height) {
+      entry.required_height = height;
+      ++undecided_counts_[height];
+    }
+  }
+  if (verified.size() < batches.size()) return std::nullopt;
+  return verified;
+}
+
+bool Scheduler::is_decided(const Hash& digest) const {
+  const auto found = entries_.find(digest);
+  return found != entries_.end() && found->second.verdict;
+}
+
+void Scheduler::start_check(const Hash& digest, bool is_step_in) {
+  const auto found = entries_.find(digest);
+  if (found == entries_.end()) return;
+  Entry& entry = found->second;
+  if (!entry.batch || entry.verdict || std::exchange(entry.is_started, true)) return;
+  started_order_count_ += entry.batch->body.envelopes.size();
+  started_tips_.push_back(entry.batch->get_tip());
+  if (is_step_in) stepped_in_order_count_ += entry.batch->body.envelopes.size();
+  commands_.emplace_back(CheckBatch{entry.batch});
+}
+
+void Scheduler::start_checks(Instant now) {
+  while (started_order_count_ < window_order_count_) {
+    // Under overload every verdict is late, so lateness is measured from the oldest own duty rather than from now.
+    const Instant due_time = duties_.empty() ? now : duties_.front().first - step_in_priority_delay;
+    if (!step_ins_.empty() && step_ins_.begin()->first <= due_time) {
+      start_check(step_ins_.extract(step_ins_.begin()).mapped(), true);
+    } else if (!duties_.empty()) {
+      start_check(duties_.front().second, false);
+      duties_.pop_front();
+    } else {
+      return;
+    }
+  }
+}
+
+void Scheduler::send_reports(Instant now) {
+  if (outgoing_.reports.empty()) return;
+  const bool is_interval_over = now >= last_report_time_ + options_.report_interval;
+  // An urgent message costs a packet to every peer, so it waits for the other checks of the same proposal.
+  const bool is_urgent =
+      has_urgent_report_ &&
+      (is_interval_over || std::ranges::none_of(started_tips_, [this](const auto& tip) { return is_proposed(tip); }));
+  if (!is_urgent && !is_interval_over) return;
+  commands_.emplace_back(BroadcastReports{std::exchange(outgoing_, {}), !is_urgent});
+  has_urgent_report_ = false;
+  last_report_time_ = now;
+}
+
+std::vector<Command> Scheduler::take_commands(Instant now) {
+  now_ = now;
+  start_checks(now);
+  send_reports(now);
+  return std::exchange(commands_, {});
+}
+
+}  // namespace tuvalo::verification

@@ -1,0 +1,149 @@
+// Shared verification, as a state machine with no I/O or clock.
+//
+// A verdict is decided by this validator's own check, or by matching reports from more than a third of stake, which
+// include an honest validator's. When reports are late or disagree, the next validators in rank step in, and in the
+// end each checks for itself, so a decision never depends on a peer.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <map>
+#include <variant>
+
+#include "protocol/batch.hpp"
+#include "util/time.hpp"
+#include "verification/ranking.hpp"
+
+namespace tuvalo::verification {
+
+struct Report {
+  protocol::Hash digest{};
+  protocol::Verdict verdict;
+  TUVALO_FIELDS(digest, verdict)
+};
+
+// Unsigned, because mutual TLS names the sender.
+struct Message {
+  std::vector<Report> reports;
+  TUVALO_FIELDS(reports)
+};
+
+// Check every envelope of the batch, then call on_batch_checked().
+struct CheckBatch {
+  protocol::BatchPtr batch;
+};
+struct BroadcastReports {
+  Message message;
+  bool is_deferrable = false;  // it may wait for the next packet to each peer
+};
+// A batch of this validator's own lane has invalid envelopes.
+struct RejectEnvelopes {
+  protocol::BatchPtr batch;
+  protocol::Verdict verdict;
+};
+// Every verdict that require_verdicts() lacked for one block is decided.
+struct RetryCollection {};
+using Command = std::variant<CheckBatch, BroadcastReports, RejectEnvelopes, RetryCollection>;
+
+struct SchedulerOptions {
+  // The first validator after a batch's checkers steps in this long after the batch arrived, each later one
+  // `step_interval` after that.
+  Duration step_in_delay = 45ms;
+  Duration step_interval = 10ms;
+  // Reports that no block is waiting for are gathered for this long.
+  Duration report_interval = 4ms;
+  // Off by default: every validator checks every batch, which takes 2.7 times the processor time with 21 validators
+  // and saves one message delay of finality. Turn it on to rely on no peer's verdict (journal/shared-verification.md).
+  bool checks_every_batch = false;
+};
+
+class Scheduler {
+ public:
+  Scheduler(const SchedulerOptions& options, protocol::ValidatorIndex own_index, protocol::CommitteePtr committee);
+
+  void set_committee(protocol::CommitteePtr committee);
+  // Validators that are down, behind or overloaded, this one included, whose share the others take over.
+  void set_unavailable(std::vector<protocol::ValidatorIndex> unavailable);
+  // How many envelopes may be out in CheckBatch commands at once.
+  void set_window(size_t order_count) { window_order_count_ = order_count; }
+
+  void on_batch(Instant now, const protocol::BatchPtr& batch);
+  void on_message(protocol::ValidatorIndex sender, const Message& message);
+  // `verdict` is absent if this validator lacks an epoch key that the batch needs; it then tries again later.
+  void on_batch_checked(Instant now, const protocol::BatchPtr& batch, std::optional<protocol::Verdict> verdict);
+  // A proposal carries the lanes up to `tips`, so verdicts on those batches are no longer held back.
+  void on_tips_proposed(const protocol::LaneTips& tips);
+  void forget_batches(const std::vector<protocol::Hash>& digests);
+  void on_tick(Instant now);
+
+  // Returns the batches with their verdicts, or nothing while one is undecided (see RetryCollection).
+  std::optional<std::vector<protocol::VerifiedBatch>> require_verdicts(Instant now, protocol::Height height,
+                                                                       const std::vector<protocol::BatchPtr>& batches);
+  bool is_decided(const protocol::Hash& digest) const;
+
+  std::vector<Command> take_commands(Instant now);
+
+  // Envelopes of all lanes without a verdict.
+  size_t get_undecided_order_count() const { return undecided_order_count_; }
+  // How long the oldest of this validator's own checks has been waiting to start.
+  Duration get_backlog(Instant now) const { return duties_.empty() ? 0us : now - duties_.front().first; }
+  double get_mean_share() const { return options_.checks_every_batch ? 1 : ranking_.get_mean_share(); }
+  uint64_t get_checked_order_count() const { return checked_order_count_; }
+  uint64_t get_stepped_in_order_count() const { return stepped_in_order_count_; }
+
+ private:
+  struct Tally {
+    protocol::Verdict verdict;
+    std::vector<protocol::ValidatorIndex> reporters;
+  };
+  struct Entry {
+    protocol::BatchPtr batch;  // null while only reports have arrived
+    std::vector<Tally> tallies;
+    std::optional<protocol::Verdict> verdict;
+    std::optional<protocol::Height> required_height;
+    bool is_started = false;
+  };
+  struct EarlyReport {
+    Instant time;
+    protocol::ValidatorIndex sender = 0;
+    protocol::Hash digest{};
+  };
+
+  void add_report(protocol::ValidatorIndex sender, const Report& report);
+  void decide(Entry& entry, protocol::Verdict verdict);
+  void announce_decision(Entry& entry);
+  void release_requirement(Entry& entry);
+  bool is_proposed(const protocol::LaneTip& tip) const;
+  void send_reports(Instant now);
+  void start_check(const protocol::Hash& digest, bool is_step_in);
+  void start_checks(Instant now);
+
+  SchedulerOptions options_;
+  protocol::ValidatorIndex own_index_;
+  protocol::CommitteePtr committee_;
+  std::vector<protocol::ValidatorIndex> unavailable_;
+  Ranking ranking_;
+
+  boost::unordered_flat_map<protocol::Hash, Entry, FixedBytesHash> entries_;
+  std::deque<std::pair<Instant, protocol::Hash>> duties_;
+  std::multimap<Instant, protocol::Hash> step_ins_;
+  std::map<protocol::Height, size_t> undecided_counts_;
+  std::deque<EarlyReport> early_reports_;
+  boost::unordered_flat_map<protocol::ValidatorIndex, size_t> early_report_counts_;
+
+  protocol::LaneTips proposed_tips_;
+  std::vector<protocol::LaneTip> started_tips_;
+  Message outgoing_;
+  bool has_urgent_report_ = false;
+  Instant last_report_time_;
+  Instant now_;
+
+  size_t window_order_count_ = 256;
+  size_t started_order_count_ = 0;
+  size_t undecided_order_count_ = 0;
+  uint64_t checked_order_count_ = 0;
+  uint64_t stepped_in_order_count_ = 0;
+  std::vector<Command> commands_;
+};
+
+}  // namespace tuvalo::verification
