@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "net/address.hpp"
+#include "net/runtime.hpp"
 #include "util/time.hpp"
 
 namespace tuvalo::net {
@@ -16,6 +16,7 @@ using HttpFields = std::vector<std::pair<std::string, std::string>>;
 
 // Splits "a=1&b=2" and decodes percent escapes and plus signs. Also reads form bodies.
 [[nodiscard]] Result<HttpFields> parse_query(std::string_view query);
+[[nodiscard]] Result<std::string> decode_url_component(std::string_view text);
 // Percent-encodes everything but unreserved characters (RFC 3986).
 std::string encode_url_component(std::string_view text);
 // Returns the first value of the header `name`, ignoring letter case.
@@ -75,6 +76,7 @@ using HttpHandler = std::function<void(HttpRequest request, std::shared_ptr<Http
 struct HttpServerOptions {
   Address address;
   size_t thread_count = 1;
+  Priority priority = Priority::normal;
   size_t max_connection_count = 1024;
   size_t max_header_bytes = size_t{16} << 10;
   // Also bounds an incoming WebSocket message.

@@ -1,0 +1,61 @@
+// One thread that runs tasks, timers and socket handlers.
+#pragma once
+
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <thread>
+
+#include "net/runtime.hpp"
+#include "net/sockets.hpp"
+#include "net/task_queue.hpp"
+
+namespace tuvalo::net {
+
+class TcpNetwork;
+
+class EventLoop final : public Loop {
+ public:
+  // TLS handshakes are computed on `handshake_pool`.
+  EventLoop(std::string_view name, Priority priority, WorkerPool& handshake_pool);
+  ~EventLoop() override;
+
+  void post(Task task) override;
+  void post_after(Duration delay, Task task) override;
+  Network& get_network() override;
+
+  asio::io_context& get_context() { return context_; }
+  // True on the loop's thread, and on every thread after join().
+  bool is_accessible() { return is_joined_ || context_.get_executor().running_in_this_thread(); }
+  bool is_stopping() const { return is_stopping_; }
+
+  // Runs `flush` once the tasks that are ready now have run, so that their frames share packets, but no later than
+  // at the end of the first task that finishes after max_flush_delay.
+  void defer_flush(Task flush);
+
+  void request_stop();
+  void join();
+  // Closes the connections and destroys the tasks that never ran. Requires join().
+  void discard_tasks();
+
+ private:
+  static constexpr Duration max_flush_delay = 200us;
+
+  void run_thread();
+  void wait_for_wakeup();
+  void run_posted_tasks();
+  void run_flushes();
+  void run_overdue_flushes();
+
+  TaskQueue queue_;
+  IoContext context_{1};
+  asio::posix::stream_descriptor wakeup_;
+  int wakeup_descriptor_;
+  uint64_t wakeup_count_ = 0;
+  std::vector<Task> flushes_;
+  std::chrono::steady_clock::time_point flush_deadline_;
+  std::unique_ptr<TcpNetwork> network_;
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> is_joined_ = false;
+  std::thread thread_;
+};
+
+}  // namespace tuvalo::net

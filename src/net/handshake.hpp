@@ -1,0 +1,38 @@
+// Takes a TCP connection through the TLS handshake, within a timeout. The key exchange and signatures run on a worker
+// pool, so a burst of new connections does not delay the loop's established ones.
+#pragma once
+
+#include "net/tcp_connection.hpp"
+
+namespace tuvalo::net {
+
+class Handshake : public std::enable_shared_from_this<Handshake> {
+ public:
+  using Handler = std::function<void(Result<SecureSocket>)>;
+
+  // `on_finish` is called once, on the loop.
+  Handshake(EventLoop& loop, WorkerPool& pool, TlsContext context, Handler on_finish);
+
+  void start_as_client(const ConnectOptions& options);
+  void start_as_server(Tcp::socket socket, std::shared_ptr<void> listener_slot, Duration timeout);
+
+ private:
+  void start_timer(Duration timeout);
+  void connect_socket(const std::vector<Tcp::endpoint>& endpoints);
+  void configure_socket();
+  void receive_input();
+  void compute_step();
+  void send_output(Result<bool> progress);
+  void fail(const std::string& cause);
+
+  EventLoop& loop_;
+  WorkerPool& pool_;
+  TlsContext context_;
+  Handler on_finish_;  // Empty once called.
+  std::optional<TlsPublicKey> server_key_;
+  asio::steady_timer timer_;
+  SecureSocket link_;
+  Bytes output_;
+};
+
+}  // namespace tuvalo::net

@@ -1,0 +1,142 @@
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+
+#include "net/http.hpp"
+#include "net/sockets.hpp"
+
+namespace tuvalo::net {
+
+namespace http = boost::beast::http;
+using Request = http::request<http::string_body>;
+
+// Each step is an asynchronous operation that is run until the deadline, because Asio's blocking calls have no timeout.
+struct HttpClient::State {
+  Result<Url> url;
+  HttpClientOptions options;
+  asio::io_context context{1};
+  Tcp::resolver resolver{context};
+  Tcp::socket socket{context};
+  std::optional<asio::ssl::context> tls_context;
+  std::optional<asio::ssl::stream<Tcp::socket&>> tls_stream;
+  std::chrono::steady_clock::time_point deadline;
+
+  void disconnect() {
+    ErrorCode ignored;
+    socket.close(ignored);  // NOLINT(bugprone-unused-return-value)
+  }
+
+  template <class Start>
+  Result<> run_operation(const Start& start) {
+    std::optional<ErrorCode> outcome;
+    start([&outcome](ErrorCode error, const auto&...) { outcome = error; });
+    context.restart();
+    context.run_until(deadline);
+    if (!outcome) {
+      resolver.cancel();
+      disconnect();
+      context.restart();
+      context.run();
+      return make_error("timeout after {} ms", options.timeout / 1ms);
+    }
+    if (*outcome) return make_error("{}", outcome->message());
+    return {};
+  }
+
+  // An idle connection has nothing to read, unless the server has closed it.
+  bool is_connection_reusable() {
+    char byte = 0;
+    return socket.is_open() && recv(socket.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) < 0 && errno == EAGAIN;
+  }
+
+  Result<> connect() {
+    disconnect();
+    Tcp::resolver::results_type endpoints;
+    TUVALO_TRY(run_operation([&](auto on_finish) {
+      resolver.async_resolve(url->address.host, std::to_string(url->address.port),
+                             [&endpoints, on_finish](ErrorCode error, Tcp::resolver::results_type results) {
+                               endpoints = std::move(results);
+                               on_finish(error);
+                             });
+    }));
+    TUVALO_TRY(run_operation([&](auto on_finish) { asio::async_connect(socket, endpoints, on_finish); }));
+    ErrorCode ignored;
+    socket.set_option(Tcp::no_delay(true), ignored);  // NOLINT(bugprone-unused-return-value)
+    return url->is_https ? start_tls() : Result<>();
+  }
+
+  Result<> start_tls() {
+    if (!tls_context) {
+      tls_context.emplace(asio::ssl::context::tls_client);
+      tls_context->set_default_verify_paths();
+      tls_context->set_verify_mode(asio::ssl::verify_peer);
+    }
+    tls_stream.emplace(socket, *tls_context);
+    tls_stream->set_verify_callback(asio::ssl::host_name_verification(url->address.host));
+    SSL_set_tlsext_host_name(tls_stream->native_handle(), url->address.host.c_str());
+    return run_operation(
+        [&](auto on_finish) { tls_stream->async_handshake(asio::ssl::stream_base::client, on_finish); });
+  }
+
+  template <class Stream>
+  Result<HttpResponse> exchange_messages(Stream& stream, const Request& request) {
+    TUVALO_TRY(run_operation([&](auto on_finish) { http::async_write(stream, request, on_finish); }));
+    boost::beast::flat_buffer buffer;
+    buffer.reserve(size_t{64} << 10);  // Beast reads no more than the buffer's capacity at a time.
+    http::response_parser<http::string_body> parser;
+    parser.body_limit(options.max_body_bytes);
+    parser.header_limit(uint32_t{64} << 10);
+    parser.skip(request.method() == http::verb::head);
+    TUVALO_TRY(run_operation([&](auto on_finish) { http::async_read(stream, buffer, parser, on_finish); }));
+
+    http::response<http::string_body> message = parser.release();
+    if (!message.keep_alive()) disconnect();
+    HttpResponse response{message.result_int(), message[http::field::content_type], std::move(message.body())};
+    for (const auto& field : message) response.headers.emplace_back(field.name_string(), field.value());
+    return response;
+  }
+
+  Result<HttpResponse> send_request(const Request& request) {
+    deadline = std::chrono::steady_clock::now() + options.timeout;
+    if (!is_connection_reusable()) TUVALO_TRY(connect());
+    return url->is_https ? exchange_messages(*tls_stream, request) : exchange_messages(socket, request);
+  }
+};
+
+HttpClient::HttpClient(std::string_view base_url, HttpClientOptions options)
+    : state_(new State{.url = parse_url(base_url), .options = options}) {}
+HttpClient::HttpClient(HttpClient&&) noexcept = default;
+HttpClient& HttpClient::operator=(HttpClient&&) noexcept = default;
+HttpClient::~HttpClient() = default;
+
+Result<HttpResponse> HttpClient::send_request(std::string_view method, std::string_view target, std::string_view body,
+                                              const HttpFields& headers) {
+  if (!state_->url) return tl::unexpected(state_->url.error());
+  const Url& url = *state_->url;
+  std::string full_target = url.target;
+  if (full_target.ends_with('/') && target.starts_with('/')) full_target.pop_back();
+  full_target += target;
+  if (!full_target.starts_with('/')) full_target.insert(0, "/");
+
+  const std::string authority = to_string(url.address);
+  const bool has_default_port = url.address.port == (url.is_https ? 443 : 80);
+  Request request;
+  request.method_string(method);
+  request.target(full_target);
+  request.set(http::field::host, has_default_port ? authority.substr(0, authority.rfind(':')) : authority);
+  request.set(http::field::user_agent, "tuvalo");
+  if (!body.empty()) request.set(http::field::content_type, "application/json");
+  for (const auto& [name, value] : headers) request.set(name, value);
+  request.body() = body;
+  request.prepare_payload();
+
+  Result<HttpResponse> response = state_->send_request(request);
+  if (response) return response;
+  state_->disconnect();
+  // The query may hold a credential, so the message leaves it out.
+  return make_error("{} {}://{}{} failed: {}", method, url.is_https ? "https" : "http", authority,
+                    full_target.substr(0, full_target.find('?')), response.error().message);
+}
+
+}  // namespace tuvalo::net

@@ -1,0 +1,248 @@
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/websocket/rfc6455.hpp>
+
+#include "net/http_worker.hpp"
+#include "net/thread.hpp"
+#include "util/assert.hpp"
+
+namespace tuvalo::net {
+namespace {
+
+namespace http = beast::http;
+
+Result<HttpRequest> convert_request(BeastRequest& message, const Address& remote_address) {
+  const std::string_view target = message.target();
+  const size_t question_mark = target.find('?');
+  HttpRequest request{.method = message.method_string(), .remote_address = remote_address};
+  request.path = TUVALO_TRY(decode_url_component(target.substr(0, question_mark)));
+  if (question_mark != std::string_view::npos) request.raw_query = target.substr(question_mark + 1);
+  request.query = TUVALO_TRY(parse_query(request.raw_query));
+  for (const auto& field : message) request.headers.emplace_back(field.name_string(), field.value());
+  request.body = std::move(message.body());
+  return request;
+}
+
+// A line break in a value would start another header.
+std::string remove_line_breaks(std::string text) {
+  std::erase_if(text, [](char character) { return character == '\r' || character == '\n'; });
+  return text;
+}
+
+// Reads one request, waits for its answer, writes it, and repeats. Its pending operation keeps it alive.
+class HttpSession : public std::enable_shared_from_this<HttpSession> {
+ public:
+  HttpSession(HttpConnection connection, const HttpHandler& handler)
+      : connection_(std::move(connection)), handler_(handler), reply_timer_(connection_.stream.get_executor()) {
+    ErrorCode ignored;
+    connection_.stream.socket().set_option(Tcp::no_delay(true), ignored);  // NOLINT(bugprone-unused-return-value)
+    remote_address_ = to_address(connection_.stream.socket().remote_endpoint(ignored));
+    buffer_.reserve(read_bytes);
+  }
+
+  void read_request() {
+    parser_.emplace();
+    parser_->header_limit(connection_.options.max_header_bytes);
+    parser_->body_limit(connection_.options.max_body_bytes);
+    connection_.stream.expires_after(connection_.options.transfer_timeout);
+    http::async_read(connection_.stream, buffer_, *parser_,
+                     [self = shared_from_this()](ErrorCode error, size_t) { self->handle_request(error); });
+  }
+
+  // Returns true for the first answer to the request `request_number` only.
+  bool claim_answer(uint64_t request_number) {
+    if (request_number != next_answer_number_) return false;
+    ++next_answer_number_;
+    reply_timer_.cancel();
+    return true;
+  }
+
+  void write_response(HttpResponse response) {
+    response_ = {};
+    response_.result(response.status);
+    response_.version(parser_->get().version());
+    response_.set(http::field::content_type, remove_line_breaks(response.content_type));
+    response_.set("X-Content-Type-Options", "nosniff");
+    for (const auto& [name, value] : response.headers) response_.set(name, remove_line_breaks(value));
+    response_.keep_alive(parser_->is_done() && parser_->get().keep_alive());
+    response_.content_length(response.body.size());
+    if (parser_->get().method() != http::verb::head) response_.body() = std::move(response.body);
+    connection_.stream.expires_after(connection_.options.transfer_timeout);
+    http::async_write(connection_.stream, response_, [self = shared_from_this()](ErrorCode error, size_t) {
+      if (error) return;
+      if (std::exchange(self->response_, {}).keep_alive()) return self->read_request();
+      ::shutdown(self->connection_.stream.socket().native_handle(), SHUT_WR);
+      self->connection_.stream.expires_after(2s);
+      self->discard_input();
+    });
+  }
+
+  void upgrade_to_websocket(WebSocketHandlers handlers) {
+    start_websocket_session(std::move(connection_), parser_->get(), std::move(handlers));
+  }
+
+ private:
+  static constexpr size_t read_bytes = 4096;
+
+  void handle_request(ErrorCode error);
+
+  void write_error(unsigned status, const std::string& cause) {
+    const auto& make_response = connection_.options.make_error_response;
+    write_response(make_response ? make_response(status, cause) : HttpResponse{status, "text/plain", cause + "\n"});
+  }
+
+  void report_read_error(ErrorCode error) {
+    const HttpServerOptions& options = connection_.options;
+    if (error == http::error::body_limit) {
+      write_error(413, fmt::format("the request body exceeds {} bytes", options.max_body_bytes));
+    } else if (error == http::error::header_limit) {
+      write_error(431, fmt::format("the request header exceeds {} bytes", options.max_header_bytes));
+    } else if (error != http::error::end_of_stream &&
+               error.category() == make_error_code(http::error::bad_method).category()) {
+      write_error(400, "malformed HTTP request: " + error.message());
+    }
+  }
+
+  // Closing with unread input would reset the connection, and the client could lose the response.
+  void discard_input() {
+    buffer_.clear();
+    connection_.stream.async_read_some(buffer_.prepare(16 * read_bytes),
+                                       [self = shared_from_this()](ErrorCode error, size_t) {
+                                         if (!error) self->discard_input();
+                                       });
+  }
+
+  HttpConnection connection_;
+  const HttpHandler& handler_;
+  Address remote_address_;
+  beast::flat_buffer buffer_;
+  std::optional<http::request_parser<http::string_body>> parser_;
+  http::response<http::string_body> response_;
+  asio::steady_timer reply_timer_;
+  uint64_t next_answer_number_ = 0;
+};
+
+class Responder final : public HttpResponder {
+ public:
+  Responder(std::weak_ptr<HttpSession> session, std::shared_ptr<HttpMailbox> mailbox, uint64_t request_number,
+            bool is_upgrade)
+      : session_(std::move(session)),
+        mailbox_(std::move(mailbox)),
+        request_number_(request_number),
+        is_upgrade_(is_upgrade) {}
+
+  void reply(HttpResponse response) override {
+    post_answer([response = std::move(response)](HttpSession& session) mutable {
+      session.write_response(std::move(response));
+    });
+  }
+
+  bool is_websocket_upgrade() const override { return is_upgrade_; }
+
+  void accept_websocket(WebSocketHandlers handlers) override {
+    TUVALO_ASSERT(is_upgrade_);
+    post_answer([handlers = std::move(handlers)](HttpSession& session) { session.upgrade_to_websocket(handlers); });
+  }
+
+ private:
+  void post_answer(std::function<void(HttpSession&)> answer) {
+    mailbox_->post([weak_session = session_, number = request_number_, answer = std::move(answer)] {
+      const auto session = weak_session.lock();
+      if (session && session->claim_answer(number)) answer(*session);
+    });
+  }
+
+  std::weak_ptr<HttpSession> session_;
+  std::shared_ptr<HttpMailbox> mailbox_;
+  uint64_t request_number_;
+  bool is_upgrade_;
+};
+
+void HttpSession::handle_request(ErrorCode error) {
+  if (error) return report_read_error(error);
+  Result<HttpRequest> request = convert_request(parser_->get(), remote_address_);
+  if (!request) return write_error(400, request.error().message);
+
+  const uint64_t number = next_answer_number_;
+  reply_timer_.expires_after(connection_.options.reply_timeout);
+  reply_timer_.async_wait([self = shared_from_this(), number](ErrorCode) {
+    if (self->claim_answer(number)) self->write_error(504, "the server gave no answer within its reply timeout");
+  });
+  handler_(std::move(*request), std::make_shared<Responder>(weak_from_this(), connection_.mailbox, number,
+                                                            beast::websocket::is_upgrade(parser_->get())));
+}
+
+class BeastServer final : public HttpServer {
+ public:
+  BeastServer(HttpServerOptions options, HttpHandler handler)
+      : options_(std::move(options)), handler_(std::move(handler)), workers_(options_.thread_count) {}
+
+  ~BeastServer() override {
+    for (Worker& worker : workers_) {
+      worker.mailbox->close();
+      worker.context.stop();
+    }
+    for (Worker& worker : workers_) {
+      if (worker.thread.joinable()) worker.thread.join();
+    }
+    // The pending accept holds a socket of another worker.
+    for (Worker& worker : workers_) worker.context.shutdown();
+  }
+
+  Result<> start() {
+    acceptor_ = TUVALO_TRY(open_acceptor(workers_.front().context, options_.address, false));
+    options_.address.port = acceptor_->local_endpoint().port();
+    accept_next();
+    for (Worker& worker : workers_) {
+      worker.thread = start_thread("http", options_.priority, [&worker] {
+        const auto guard = asio::make_work_guard(worker.context);
+        worker.context.run();
+      });
+    }
+    return {};
+  }
+
+  const Address& get_address() const override { return options_.address; }
+
+ private:
+  struct Worker {
+    IoContext context{1};
+    std::shared_ptr<HttpMailbox> mailbox = std::make_shared<HttpMailbox>(context);
+    std::thread thread;
+  };
+
+  void accept_next() {
+    Worker& worker = workers_[accepted_count_++ % workers_.size()];
+    acceptor_->async_accept(worker.context, [this, &worker](ErrorCode error, Tcp::socket socket) {
+      if (error) {
+        retry_timer_.expires_after(accept_retry_delay);
+        return retry_timer_.async_wait([this](ErrorCode) { accept_next(); });
+      }
+      if (static_cast<size_t>(slots_.use_count()) <= options_.max_connection_count) {
+        auto session = std::make_shared<HttpSession>(
+            HttpConnection{HttpStream(std::move(socket)), options_, worker.mailbox, slots_}, handler_);
+        asio::post(worker.context, [session = std::move(session)] { session->read_request(); });
+      }
+      accept_next();
+    });
+  }
+
+  HttpServerOptions options_;
+  HttpHandler handler_;
+  std::vector<Worker> workers_;
+  std::optional<Tcp::acceptor> acceptor_;
+  asio::steady_timer retry_timer_{workers_.front().context};
+  std::shared_ptr<void> slots_ = std::make_shared<char>();  // Every open connection holds one copy.
+  size_t accepted_count_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<HttpServer>> start_http_server(HttpServerOptions options, HttpHandler handler) {
+  TUVALO_ASSERT(options.thread_count > 0);
+  auto server = std::make_unique<BeastServer>(std::move(options), std::move(handler));
+  TUVALO_TRY(server->start());
+  return server;
+}
+
+}  // namespace tuvalo::net

@@ -1,0 +1,161 @@
+#include "net/http.hpp"
+
+#include <gmock/gmock.h>
+
+#include <boost/asio/read.hpp>
+#include <boost/asio/read_until.hpp>
+#include <boost/asio/write.hpp>
+#include <future>
+
+#include "net/sockets.hpp"
+
+namespace tuvalo::net {
+namespace {
+
+using testing::HasSubstr;
+using namespace std::string_literals;
+using ResponderPtr = std::shared_ptr<HttpResponder>;
+
+TEST(AddressTest, ParsesAndFormats) {
+  for (const char* text : {"example.org:80", "10.0.0.1:65535", "[::1]:0"}) {
+    EXPECT_EQ(to_string(parse_address(text).value()), text);
+  }
+  for (const char* text : {"", "host", ":80", "host:", "host:65536", "host:8x", "::1:80", "a b:1"}) {
+    EXPECT_FALSE(parse_address(text)) << text;
+  }
+}
+
+TEST(UrlTest, ParsesUrlsAndQueries) {
+  const Url url = parse_url("HTTPS://example.org/a?b=1#c").value();
+  EXPECT_TRUE(url.is_https);
+  EXPECT_EQ(url.address, (Address{"example.org", 443}));
+  EXPECT_EQ(url.target, "/a?b=1");
+  EXPECT_FALSE(parse_url("ftp://example.org"));
+  EXPECT_FALSE(parse_url("http://example.org/a\r\nb"));
+  EXPECT_EQ(parse_query("a=1+2&&b&c=%5B%3d").value(), (HttpFields{{"a", "1 2"}, {"b", ""}, {"c", "[="}}));
+  EXPECT_EQ(parse_query("a=" + encode_url_component("+&=\xff ")).value(), (HttpFields{{"a", "+&=\xff "}}));
+  EXPECT_FALSE(parse_query("a=%4"));
+}
+
+class HttpTest : public testing::Test {
+ protected:
+  HttpClient start_server(HttpHandler handler, Duration client_timeout = 60s) {
+    server = start_http_server(options, std::move(handler)).value();
+    options.address = server->get_address();
+    return HttpClient("http://" + to_string(options.address), {.timeout = client_timeout});
+  }
+
+  Tcp::socket send_raw_request(const std::string& text) {
+    Tcp::socket socket(context);
+    socket.connect({asio::ip::address_v4::loopback(), options.address.port});
+    asio::write(socket, asio::buffer(text));
+    return socket;
+  }
+
+  Tcp::socket open_websocket(WebSocketHandlers handlers) {
+    start_server(
+        [handlers](const HttpRequest&, const ResponderPtr& responder) { responder->accept_websocket(handlers); });
+    return send_raw_request(
+        "GET /ws HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
+        "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n");
+  }
+
+  static std::string read_until(Tcp::socket& socket, const std::string& delimiter) {
+    std::string text;
+    asio::read_until(socket, asio::dynamic_buffer(text), delimiter);
+    return text;
+  }
+
+  static void reply_with_port(const HttpRequest& request, const ResponderPtr& responder) {
+    responder->reply({.body = std::to_string(request.remote_address.port)});
+  }
+
+  asio::io_context context;
+  HttpServerOptions options{.address = {"127.0.0.1", 0}, .thread_count = 2};
+  std::unique_ptr<HttpServer> server;
+};
+
+TEST_F(HttpTest, PassesRequestAndTakesReplyFromAnotherThread) {
+  HttpClient client = start_server([](const HttpRequest& request, const ResponderPtr& responder) {
+    EXPECT_EQ(request.method, "POST");
+    EXPECT_EQ(request.path, "/a b");
+    EXPECT_EQ(request.raw_query, "x=%31");
+    EXPECT_EQ(find_parameter(request.query, "x"), "1");
+    EXPECT_EQ(find_header(request.headers, "x-key"), "k");
+    std::thread([&] { responder->reply({201, "text/csv", request.body, {{"X-Name", "a\r\nb: c"}}}); }).join();
+  });
+  const HttpResponse response = client.post("/a%20b?x=%31", "body", {{"X-Key", "k"}}).value();
+  EXPECT_EQ(response.status, 201);
+  EXPECT_EQ(response.content_type, "text/csv");
+  EXPECT_EQ(response.body, "body");
+  EXPECT_EQ(find_header(response.headers, "X-Name"), "ab: c");
+}
+
+TEST_F(HttpTest, ClientKeepsConnectionAndReconnectsAfterServerRestart) {
+  HttpClient client = start_server(reply_with_port);
+  EXPECT_EQ(client.get("/").value().body, client.get("/").value().body);
+  EXPECT_THAT(start_http_server(options, {}).error().message, HasSubstr("Address already in use"));
+  server.reset();
+  start_server(reply_with_port);
+  EXPECT_EQ(client.get("/").value().status, 200);
+}
+
+TEST_F(HttpTest, RefusesBadRequestsByCause) {
+  options.max_body_bytes = 100;
+  HttpClient client = start_server(reply_with_port);
+  EXPECT_EQ(client.post("/", std::string(100'000, 'x')).value().status, 413);
+  EXPECT_EQ(client.send_request("GET", "/", "", {{"X", std::string(20'000, 'x')}}).value().status, 431);
+  EXPECT_EQ(client.get("/?a=%zz").value().status, 400);
+  Tcp::socket socket = send_raw_request("\x01 nonsense\r\n\r\n");
+  EXPECT_THAT(read_until(socket, "malformed HTTP request"), HasSubstr(" 400 "));
+  EXPECT_EQ(client.get("/").value().status, 200);
+}
+
+TEST_F(HttpTest, AnswersUnansweredRequestAndIgnoresLateReply) {
+  options.reply_timeout = 10ms;
+  options.make_error_response = [](unsigned status, const std::string&) { return HttpResponse{status, "a/b"}; };
+  std::promise<ResponderPtr> responder;
+  HttpClient client =
+      start_server([&](const HttpRequest&, ResponderPtr late) { responder.set_value(std::move(late)); });
+  const HttpResponse response = client.get("/").value();
+  EXPECT_EQ(response.status, 504);
+  EXPECT_EQ(response.content_type, "a/b");
+  server.reset();
+  responder.get_future().get()->reply({});
+}
+
+TEST_F(HttpTest, ClientReportsTimeoutAndNonTlsServer) {
+  HttpClient client = start_server([](const HttpRequest&, const ResponderPtr&) {}, 20ms);
+  EXPECT_THAT(client.get("/?secret").error().message, testing::EndsWith("/ failed: timeout after 20 ms"));
+  EXPECT_FALSE(HttpClient("https://" + to_string(options.address)).get("/"));
+}
+
+TEST_F(HttpTest, WebSocketEchoesAndReportsClose) {
+  std::shared_ptr<WebSocket> websocket;
+  std::promise<void> closed;
+  Tcp::socket socket = open_websocket({.on_open = [&](auto opened) { websocket = std::move(opened); },
+                                       .on_message = [&](auto text) { websocket->send(std::string(text) + "!"); },
+                                       .on_close = [&] { closed.set_value(); }});
+  EXPECT_THAT(read_until(socket, "\r\n\r\n"), HasSubstr(" 101 "));
+  asio::write(socket, asio::buffer("\x81\x82\0\0\0\0hi"s));  // A text frame with a zero mask.
+  EXPECT_EQ(read_until(socket, "!"), "\x81\x03hi!");
+  socket.close();
+  closed.get_future().wait();
+  server.reset();
+  websocket->send("ignored");
+}
+
+TEST_F(HttpTest, WebSocketClosesSlowReader) {
+  options.max_websocket_queued_bytes = 1'000'000;
+  std::promise<std::shared_ptr<WebSocket>> opened;
+  std::promise<void> closed;
+  const Tcp::socket socket = open_websocket(
+      {.on_open = [&](auto websocket) { opened.set_value(websocket); }, .on_close = [&] { closed.set_value(); }});
+  const auto websocket = opened.get_future().get();
+  for (int index = 0; index < 500; ++index) websocket->send(std::string(100'000, 'x'));
+  EXPECT_EQ(closed.get_future().wait_for(60s), std::future_status::ready);
+  server.reset();
+}
+
+}  // namespace
+}  // namespace tuvalo::net

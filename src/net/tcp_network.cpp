@@ -1,0 +1,134 @@
+#include "net/tcp_network.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "net/handshake.hpp"
+
+namespace tuvalo::net {
+
+class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
+ public:
+  Acceptor(TcpNetwork& network, Tcp::acceptor acceptor, ListenOptions options, AcceptHandler on_accept)
+      : network_(network),
+        acceptor_(std::move(acceptor)),
+        descriptor_(acceptor_.native_handle()),
+        options_(std::move(options)),
+        on_accept_(std::move(on_accept)),
+        context_(TlsContext::make_server(options_.identity, options_.is_client_key_allowed != nullptr)) {
+    options_.address.port = acceptor_.local_endpoint().port();
+  }
+
+  const Address& get_address() const { return options_.address; }
+
+  void accept_next() {
+    if (is_closed_) return;
+    acceptor_.async_accept([self = shared_from_this()](ErrorCode error, Tcp::socket socket) {
+      if (self->is_closed_) return;
+      if (error) {
+        self->log_refusal(fmt::format("cannot accept a connection: {}", error.message()));
+        return self->network_.loop_.post_after(accept_retry_delay, [self] { self->accept_next(); });
+      }
+      self->start_handshake(std::move(socket));
+      self->accept_next();
+    });
+  }
+
+  // May be called from any thread: shutting the socket down frees the port and fails the pending accept.
+  void close() {
+    is_closed_ = true;
+    ::shutdown(descriptor_, SHUT_RDWR);
+  }
+
+ private:
+  void start_handshake(Tcp::socket socket) {
+    if (static_cast<size_t>(slots_.use_count()) > options_.max_connection_count) {
+      return log_refusal(fmt::format("the limit of {} connections is reached", options_.max_connection_count));
+    }
+    auto on_finish = [weak_self = weak_from_this()](Result<SecureSocket> secure_socket) {
+      const auto self = weak_self.lock();
+      if (!self || self->is_closed_) return;
+      if (!secure_socket) return self->log_refusal(secure_socket.error().message);
+      self->admit_connection(*self->network_.add_connection(std::move(*secure_socket), self->options_.limits));
+    };
+    std::make_shared<Handshake>(network_.loop_, network_.handshake_pool_, context_, std::move(on_finish))
+        ->start_as_server(std::move(socket), slots_, options_.handshake_timeout);
+  }
+
+  void admit_connection(TcpConnection& connection) {
+    const std::optional<TlsPublicKey>& key = connection.get_peer_key();
+    if (!options_.is_client_key_allowed || options_.is_client_key_allowed(*key)) {
+      return on_accept_(connection.create_handle());
+    }
+    const std::string cause = fmt::format("the TLS key {} is not allowed", to_hex(*key));
+    log_refusal(fmt::format("cannot accept {}: {}", to_string(connection.get_remote_address()), cause));
+    connection.close_with_cause(cause);
+  }
+
+  // Anyone can cause refusals, so they are logged at a bounded rate.
+  void log_refusal(const std::string& cause) {
+    const auto now = std::chrono::steady_clock::now();
+    if (now < next_log_time_) return;
+    next_log_time_ = now + 1s;
+    spdlog::warn("listener {}: {}", to_string(options_.address), cause);
+  }
+
+  TcpNetwork& network_;
+  Tcp::acceptor acceptor_;
+  int descriptor_;
+  ListenOptions options_;
+  AcceptHandler on_accept_;
+  TlsContext context_;
+  std::shared_ptr<void> slots_ = std::make_shared<char>();  // Every open socket holds one copy.
+  std::chrono::steady_clock::time_point next_log_time_;
+  std::atomic<bool> is_closed_ = false;
+};
+
+class TcpNetwork::TcpListener final : public Listener {
+ public:
+  explicit TcpListener(std::shared_ptr<Acceptor> acceptor) : acceptor_(std::move(acceptor)) {}
+  ~TcpListener() override { acceptor_->close(); }
+  const Address& get_address() const override { return acceptor_->get_address(); }
+
+ private:
+  std::shared_ptr<Acceptor> acceptor_;
+};
+
+Result<std::unique_ptr<Listener>> TcpNetwork::listen(ListenOptions options, AcceptHandler on_accept) {
+  Tcp::acceptor socket = TUVALO_TRY(open_acceptor(loop_.get_context(), options.address, options.is_port_shared));
+  auto acceptor = std::make_shared<Acceptor>(*this, std::move(socket), std::move(options), std::move(on_accept));
+  loop_.post([acceptor] { acceptor->accept_next(); });
+  return std::make_unique<TcpListener>(std::move(acceptor));
+}
+
+void TcpNetwork::connect(ConnectOptions options, ConnectHandler on_connect) {
+  auto on_finish = [this, limits = options.limits, on_connect = std::move(on_connect)](Result<SecureSocket> socket) {
+    if (!socket) return on_connect(tl::unexpected(std::move(socket.error())));
+    on_connect(add_connection(std::move(*socket), limits)->create_handle());
+  };
+  loop_.post([this, options = std::move(options), on_finish = std::move(on_finish)] {
+    std::make_shared<Handshake>(loop_, handshake_pool_, get_client_context(options.identity), on_finish)
+        ->start_as_client(options);
+  });
+}
+
+void TcpNetwork::abort_connections() {
+  while (!connections_.empty()) {
+    const std::shared_ptr<TcpConnection> connection = connections_.front().shared_from_this();
+    connections_.pop_front();
+    connection->abort();
+  }
+}
+
+std::shared_ptr<TcpConnection> TcpNetwork::add_connection(SecureSocket socket, const ConnectionLimits& limits) {
+  auto connection = std::make_shared<TcpConnection>(loop_, buffers_, std::move(socket), limits);
+  connections_.push_back(*connection);
+  return connection;
+}
+
+const TlsContext& TcpNetwork::get_client_context(const std::optional<TlsIdentity>& identity) {
+  const auto key = identity ? std::optional(identity->public_key) : std::nullopt;
+  if (!client_contexts_.contains(key)) client_contexts_.emplace(key, TlsContext::make_client(identity));
+  return client_contexts_.at(key);
+}
+
+}  // namespace tuvalo::net

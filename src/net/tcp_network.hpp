@@ -1,0 +1,34 @@
+// The Network of an EventLoop: listeners and outgoing connections over TCP.
+#pragma once
+
+#include <map>
+
+#include "net/tcp_connection.hpp"
+
+namespace tuvalo::net {
+
+class TcpNetwork final : public Network {
+ public:
+  TcpNetwork(EventLoop& loop, WorkerPool& handshake_pool) : loop_(loop), handshake_pool_(handshake_pool) {}
+
+  [[nodiscard]] Result<std::unique_ptr<Listener>> listen(ListenOptions options, AcceptHandler on_accept) override;
+  void connect(ConnectOptions options, ConnectHandler on_connect) override;
+
+  // Releases every connection's handlers, which may be all that keeps it alive.
+  void abort_connections();
+
+ private:
+  class Acceptor;
+  class TcpListener;
+
+  std::shared_ptr<TcpConnection> add_connection(SecureSocket socket, const ConnectionLimits& limits);
+  const TlsContext& get_client_context(const std::optional<TlsIdentity>& identity);
+
+  EventLoop& loop_;
+  WorkerPool& handshake_pool_;
+  TransferBuffers buffers_;
+  std::map<std::optional<TlsPublicKey>, TlsContext> client_contexts_;
+  boost::intrusive::list<TcpConnection, boost::intrusive::constant_time_size<false>> connections_;
+};
+
+}  // namespace tuvalo::net

@@ -1,0 +1,65 @@
+// TLS 1.3 with pinned Ed25519 keys, as a transformation between byte buffers. It touches no socket, so the caller
+// chooses the size of each system call.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <memory>
+
+#include "net/network.hpp"
+
+namespace tuvalo::net {
+
+// The settings and the certificate that sessions share.
+class TlsContext {
+ public:
+  static TlsContext make_server(const TlsIdentity& identity, bool is_client_key_required);
+  static TlsContext make_client(const std::optional<TlsIdentity>& identity);
+
+ private:
+  friend class TlsSession;
+  explicit TlsContext(const std::optional<TlsIdentity>& identity);
+
+  std::shared_ptr<SSL_CTX> context_;
+};
+
+// One end of a connection. Any one thread may use it at a time.
+class TlsSession {
+ public:
+  // With `server_key` it is the client's end, and the server must prove that key.
+  TlsSession(const TlsContext& context, const std::optional<TlsPublicKey>& server_key);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+  ~TlsSession();
+
+  // Consumes `input` up to the end of the handshake, and appends to `output`, on failure too. Returns true when the
+  // handshake is complete.
+  [[nodiscard]] Result<bool> continue_handshake(ByteView& input, Bytes& output);
+
+  // The functions below require a complete handshake.
+  std::optional<TlsPublicKey> get_peer_key() const;
+  ChannelBinding export_channel_binding() const;
+
+  // Consumes all of `input`, keeping a partial record for the next call. `plaintext` must have room for
+  // input.size() + max_record_bytes. Returns the plaintext size, and sets `end` if the stream ended after it.
+  size_t decrypt(ByteView input, MutableByteView plaintext, std::optional<CloseCause>& end);
+  [[nodiscard]] Result<> encrypt(ByteView plaintext, Bytes& output);
+  void write_close_notify(Bytes& output);
+
+  static constexpr size_t max_record_bytes = size_t{17} << 10;
+
+ private:
+  friend class TlsContext;
+  static int read_input(BIO* bio, char* data, size_t size, size_t* read_size);
+  static int write_output(BIO* bio, const char* data, size_t size, size_t* written_size);
+  static int verify_certificate(X509_STORE_CTX* store, void* unused);
+  static BIO* create_bio(TlsSession* session);
+
+  SSL* ssl_;
+  std::optional<TlsPublicKey> server_key_;
+  bool is_server_key_wrong_ = false;
+  ByteView input_;
+  Bytes* output_ = nullptr;
+};
+
+}  // namespace tuvalo::net

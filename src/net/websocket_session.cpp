@@ -1,0 +1,119 @@
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/websocket/stream.hpp>
+#include <deque>
+
+#include "net/http_worker.hpp"
+
+namespace tuvalo::net {
+namespace {
+
+namespace websocket = beast::websocket;
+
+// Its pending read keeps it alive.
+class WebSocketSession : public std::enable_shared_from_this<WebSocketSession> {
+ public:
+  WebSocketSession(HttpConnection connection, WebSocketHandlers handlers)
+      : stream_(connection.stream.release_socket()),
+        options_(connection.options),
+        mailbox_(std::move(connection.mailbox)),
+        server_slot_(std::move(connection.server_slot)),
+        handlers_(std::move(handlers)) {}
+
+  void accept_upgrade(const BeastRequest& request);
+
+  void queue_message(std::string message) {
+    if (is_closing_) return;
+    queued_bytes_ += message.size();
+    if (queued_bytes_ > options_.max_websocket_queued_bytes) return abort();
+    queue_.push_back(std::move(message));
+    if (queue_.size() == 1) write_next();
+  }
+
+  void close() {
+    if (!std::exchange(is_closing_, true) && queue_.empty()) write_next();
+  }
+
+ private:
+  void abort() {
+    is_closing_ = true;
+    beast::close_socket(stream_.next_layer());
+  }
+
+  void read_next() {
+    stream_.async_read(buffer_, [self = shared_from_this()](ErrorCode error, size_t size) {
+      if (error) {
+        self->abort();
+        if (self->handlers_.on_close) self->handlers_.on_close();
+        return;
+      }
+      if (self->handlers_.on_message)
+        self->handlers_.on_message({static_cast<char*>(self->buffer_.data().data()), size});
+      self->buffer_.clear();
+      self->read_next();
+    });
+  }
+
+  void write_next() {
+    if (queue_.empty()) {
+      if (is_closing_) stream_.async_close(websocket::close_code::normal, [self = shared_from_this()](ErrorCode) {});
+      return;
+    }
+    stream_.async_write(asio::buffer(queue_.front()), [self = shared_from_this()](ErrorCode error, size_t) {
+      if (error) return self->abort();
+      self->queued_bytes_ -= self->queue_.front().size();
+      self->queue_.pop_front();
+      self->write_next();
+    });
+  }
+
+  websocket::stream<HttpStream::socket_type, /*deflateSupported=*/false> stream_;
+  const HttpServerOptions& options_;
+  std::shared_ptr<HttpMailbox> mailbox_;
+  std::shared_ptr<void> server_slot_;
+  WebSocketHandlers handlers_;
+  beast::flat_buffer buffer_;
+  std::deque<std::string> queue_;  // The front is being written.
+  size_t queued_bytes_ = 0;
+  bool is_closing_ = false;
+};
+
+class WebSocketHandle final : public WebSocket {
+ public:
+  WebSocketHandle(std::weak_ptr<WebSocketSession> session, std::shared_ptr<HttpMailbox> mailbox)
+      : session_(std::move(session)), mailbox_(std::move(mailbox)) {}
+
+  void send(std::string message) override {
+    mailbox_->post([weak_session = session_, message = std::move(message)]() mutable {
+      if (const auto session = weak_session.lock()) session->queue_message(std::move(message));
+    });
+  }
+
+  void close() override {
+    mailbox_->post([weak_session = session_] {
+      if (const auto session = weak_session.lock()) session->close();
+    });
+  }
+
+ private:
+  std::weak_ptr<WebSocketSession> session_;
+  std::shared_ptr<HttpMailbox> mailbox_;
+};
+
+void WebSocketSession::accept_upgrade(const BeastRequest& request) {
+  stream_.set_option(websocket::stream_base::timeout::suggested(beast::role_type::server));
+  stream_.read_message_max(options_.max_body_bytes);
+  stream_.auto_fragment(false);
+  stream_.async_accept(request, [self = shared_from_this()](ErrorCode error) {
+    if (error) return;
+    if (self->handlers_.on_open) self->handlers_.on_open(std::make_shared<WebSocketHandle>(self, self->mailbox_));
+    self->read_next();
+  });
+}
+
+}  // namespace
+
+void start_websocket_session(HttpConnection connection, const BeastRequest& request, WebSocketHandlers handlers) {
+  std::make_shared<WebSocketSession>(std::move(connection), std::move(handlers))->accept_upgrade(request);
+}
+
+}  // namespace tuvalo::net
