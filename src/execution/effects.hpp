@@ -1,0 +1,64 @@
+// What State::apply() hands to Settler::settle(). It shares nothing mutable with the State, so one block can settle on
+// another thread while the next is applied.
+#pragma once
+
+#include "exchange/exchange.hpp"
+#include "execution/opened_block.hpp"
+#include "protocol/account_update.hpp"
+#include "protocol/public_result.hpp"
+
+namespace tuvalo::execution {
+
+struct RevokedKey {
+  protocol::AccountId account{};
+  protocol::PublicKey key{};
+  TUVALO_FIELDS(account, key)
+  bool operator==(const RevokedKey&) const = default;
+};
+
+// An account that gets an update.
+struct TouchedAccount {
+  protocol::AccountId id{};
+  std::optional<exchange::AccountIndex> index;  // absent if unregistered
+  protocol::Height previous_height;
+  protocol::Money balance;
+  crypto::StealthPublicKeys stealth_keys;  // set if note_count > 0
+  uint64_t first_note_index = 0;
+  uint32_t note_count = 0;
+  uint32_t outcome_count = 0;
+  uint32_t event_count = 0;
+};
+
+// `slot` indexes Effects::accounts, and the event range indexes Effects::events.
+struct RawOutcome {
+  uint32_t slot = 0;
+  uint32_t position = 0;
+  uint32_t event_begin = 0;
+  uint32_t event_end = 0;
+  std::optional<protocol::Refusal> refusal;
+};
+
+struct RawEvent {
+  uint32_t slot = 0;
+  protocol::TradingEvent event;
+};
+
+struct RawWithdrawal {
+  uint32_t slot = 0;
+  protocol::WithdrawalAuthorization authorization;
+};
+
+struct Effects {
+  OpenedBlockPtr block;
+  std::vector<TouchedAccount> accounts;
+  std::vector<RawOutcome> outcomes;
+  std::vector<RawEvent> events;
+  std::vector<RawWithdrawal> withdrawals;
+  std::vector<RevokedKey> revoked_keys;
+  protocol::PublicResult public_result;
+  std::optional<protocol::PendingEpoch> pending_epoch;
+  std::optional<protocol::EpochInfo> next_epoch;
+  bool is_snapshot_height = false;
+};
+
+}  // namespace tuvalo::execution

@@ -1,0 +1,69 @@
+// The epoch secrets that a validator holds. A KeyRing is a cheap immutable value: threads share copies of it.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <mutex>
+
+#include "protocol/batch.hpp"
+
+namespace tuvalo::execution {
+
+// One epoch's secret with its cached session keys. Thread-safe.
+class EpochKey {
+ public:
+  // Returns its opener to the EpochKey, which must outlive it.
+  using OpenerLease = std::unique_ptr<crypto::EnvelopeOpener, std::function<void(crypto::EnvelopeOpener*)>>;
+
+  EpochKey(const protocol::ChainId& chain_id, protocol::Epoch epoch, const crypto::EpochSecret& secret)
+      : chain_id_(chain_id), epoch_(epoch), secret_(secret) {}
+
+  protocol::Epoch get_epoch() const { return epoch_; }
+  const crypto::EpochSecret& get_secret() const { return secret_; }
+  // Takes a lock, so borrow once per batch.
+  OpenerLease borrow_opener() const;
+  // Frees the cached session keys. They are derived again on demand.
+  void clear_cache() const;
+
+ private:
+  protocol::ChainId chain_id_;
+  protocol::Epoch epoch_;
+  crypto::EpochSecret secret_;
+  mutable std::mutex mutex_;
+  mutable std::vector<std::unique_ptr<crypto::EnvelopeOpener>> idle_openers_;
+};
+using EpochKeyPtr = std::shared_ptr<const EpochKey>;
+
+class KeyRing {
+ public:
+  KeyRing() = default;
+  explicit KeyRing(const protocol::ChainId& chain_id) : chain_id_(chain_id) {}
+
+  [[nodiscard]] KeyRing with_secret(protocol::Epoch epoch, const crypto::EpochSecret& secret) const;
+  [[nodiscard]] KeyRing without_epochs_before(protocol::Epoch epoch) const;
+
+  const protocol::ChainId& get_chain_id() const { return chain_id_; }
+  // Null if the key is missing.
+  EpochKeyPtr find_key(protocol::Epoch epoch) const;
+  bool has_key(protocol::Epoch epoch) const { return keys_.contains(epoch); }
+
+ private:
+  protocol::ChainId chain_id_{};
+  boost::container::flat_map<protocol::Epoch, EpochKeyPtr> keys_;
+};
+
+// One entry per envelope, empty if the envelope is invalid: it names a key of neither the batch's epoch nor the one
+// before, or does not decrypt to its commitment. Signatures and proofs are not checked.
+using OpenedEnvelopes = std::vector<std::optional<crypto::SignedAction>>;
+
+struct MissingKey {
+  protocol::Epoch epoch;
+};
+
+// A pure function of the batch, and thread-safe. Fails if an envelope names an allowed key that `keys` lacks: the
+// caller then cannot judge the batch, and must not call it invalid.
+[[nodiscard]] Result<OpenedEnvelopes, MissingKey> open_envelopes(const protocol::Batch& batch, const KeyRing& keys);
+
+// The same, but envelopes under a key that `keys` lacks are left empty.
+OpenedEnvelopes open_available_envelopes(const protocol::Batch& batch, const KeyRing& keys);
+
+}  // namespace tuvalo::execution

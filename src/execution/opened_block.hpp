@@ -1,0 +1,57 @@
+// The first of execution's three steps: everything about a finalized block that needs no state, done in parallel.
+#pragma once
+
+#include "execution/key_ring.hpp"
+#include "protocol/records.hpp"
+#include "util/task_runner.hpp"
+
+namespace tuvalo::execution {
+
+// Where the chain stands in its epoch. It follows from the blocks alone, so a caller that opens blocks ahead of
+// State::apply() advances its own copy of State::get_cursor().
+struct EpochCursor {
+  protocol::Height height;  // of the last block
+  protocol::Epoch epoch;
+  protocol::Height epoch_first_height{1};
+  TUVALO_FIELDS(height, epoch, epoch_first_height)
+
+  // `block` must be the next one.
+  void advance(const protocol::Block& block);
+  // The keys that executing `block`, the next one, takes: none in epoch 0, then its epoch's, and the previous epoch's
+  // in the first previous_key_blocks blocks.
+  std::vector<protocol::Epoch> get_required_key_epochs(const protocol::Block& block) const;
+  // Whether the state after the last block is a snapshot: every `snapshot_blocks`, and after the last block that takes
+  // the previous key, so that a newcomer never needs that key.
+  bool is_snapshot_height(uint64_t snapshot_blocks) const;
+};
+
+struct OpenedOrder {
+  bool is_valid = false;  // false if the verdict rejects the envelope or its key is out of use
+  bool is_well_formed = false;
+  bool has_valid_possession_proof = false;  // for a Register
+  protocol::Action action;                  // only the expiry is set unless `is_well_formed`
+  protocol::PublicKey signer{};
+  protocol::OrderId id{};
+};
+
+// A record with a valid signature.
+struct OpenedRecord {
+  protocol::ValidatorIndex lane = 0;
+  protocol::SignedRecord record;
+  std::vector<protocol::Deposit> deposits;  // of a DepositAttestation
+};
+
+struct OpenedBlock {
+  protocol::BlockPtr block;
+  protocol::Hash verdict_hash{};
+  EpochKeyPtr key;                  // of the block's epoch; null in epoch 0
+  std::vector<OpenedOrder> orders;  // one per envelope, in execution order
+  std::vector<OpenedRecord> records;
+};
+using OpenedBlockPtr = std::shared_ptr<const OpenedBlock>;
+
+// `cursor` stands at the block's parent. Fails if `keys` lacks one of cursor.get_required_key_epochs(). Thread-safe.
+[[nodiscard]] Result<OpenedBlockPtr, MissingKey> open_block(const protocol::FullBlock& block, const EpochCursor& cursor,
+                                                            const KeyRing& keys, WorkerPool& pool);
+
+}  // namespace tuvalo::execution

@@ -1,0 +1,84 @@
+// The last of execution's three steps: stealth outputs, account updates and the result root, computed in parallel.
+// The result is the same on every validator, whatever the pool.
+#pragma once
+
+#include "execution/effects.hpp"
+
+namespace tuvalo::execution {
+
+// A block's account updates with their Merkle tree. The tree is padded with dummy leaves and sorted by leaf hash, so a
+// path tells nothing of other accounts.
+class AccountUpdates {
+ public:
+  AccountUpdates() = default;
+  // `leaves` holds the leaf hash of each of `updates`, which are ascending by account, and then the dummy leaves.
+  AccountUpdates(std::vector<protocol::AccountUpdate> updates, const std::vector<protocol::Hash>& leaves);
+
+  const protocol::Hash& get_root() const { return tree_.get_root(); }
+  // Ascending by account.
+  const std::vector<protocol::AccountUpdate>& get_updates() const { return updates_; }
+  // The index in get_updates().
+  std::optional<size_t> find_index(const protocol::AccountId& account) const;
+  crypto::MerklePath get_path(size_t index) const { return tree_.get_path(leaf_indexes_[index]); }
+  std::optional<protocol::ProvenUpdate> find_proven_update(const protocol::AccountId& account) const;
+
+  void encode_to(Encoder& encoder) const;
+  // Does not hash the updates again; is_consistent() does.
+  void decode_from(Decoder& decoder);
+  // Whether every update hashes to its leaf.
+  bool is_consistent() const;
+
+ private:
+  std::vector<protocol::AccountUpdate> updates_;
+  std::vector<uint32_t> leaf_indexes_;
+  crypto::MerkleTree tree_{{}};
+};
+
+struct BlockResult {
+  protocol::Hashed<protocol::ResultHeader> header;
+  protocol::PublicResult public_result;
+  std::vector<crypto::StealthOutput> outputs;  // padded, ascending by tag; leaves are protocol::compute_output_leaf()
+  // The nodes of the history accumulator that appending this result's root completes. Leaf i is height i + 1.
+  std::vector<crypto::MerkleNode> history_nodes;
+  // In every result from its announcement to the end of the epoch. header.next_epoch_hash is its hash.
+  std::optional<protocol::EpochInfo> next_epoch;
+  // In every result while a key must be dealt. Pass it, present or not, to epochs::KeyDealer::on_pending_epoch().
+  std::optional<protocol::PendingEpoch> pending_epoch;
+  bool is_snapshot_height = false;
+
+  // Private to validators.
+  AccountUpdates updates;
+  std::vector<RevokedKey> revoked_keys;
+};
+using BlockResultPtr = std::shared_ptr<const BlockResult>;
+
+// Not thread-safe.
+class Settler {
+ public:
+  // Before the first block. Also the target for decoding.
+  explicit Settler(const protocol::ChainId& chain_id = {});
+
+  // `effects` must be those of the next height.
+  BlockResultPtr settle(const Effects& effects, WorkerPool& pool);
+
+  protocol::Height get_height() const { return protocol::Height(history_.get_leaf_count()); }
+  // The result root of get_height(); the chain id at height 0.
+  const protocol::Hash& get_last_root() const { return last_root_; }
+
+  // Under 3 KiB, so the live Settler can be encoded at each snapshot height without a pause.
+  void encode_to(Encoder& encoder) const;
+  void decode_from(Decoder& decoder);
+
+ private:
+  void derive_channels(const Effects& effects, WorkerPool& pool);
+
+  protocol::ChainId chain_id_;
+  protocol::Hash last_root_;
+  crypto::MerkleAccumulator history_;
+
+  // A cache by account index, for one epoch.
+  protocol::Epoch channel_epoch_;
+  std::vector<std::optional<crypto::StealthChannel>> channels_;
+};
+
+}  // namespace tuvalo::execution

@@ -1,0 +1,63 @@
+// The public state of staking and governance.
+#pragma once
+
+#include <map>
+
+#include "protocol/public_result.hpp"
+
+namespace tuvalo::execution {
+
+namespace enum_detail = protocol::enum_detail;
+
+// Only an `active` validator is chosen for the next epoch.
+TUVALO_NAMED_ENUM(ValidatorStatus, none, candidate, active, jailed, left, slashed)
+
+struct UnbondingEntry {
+  protocol::Stake amount;
+  // Absent while the amount may still be voting. It can be slashed until it is released.
+  std::optional<protocol::Height> release_height;
+  TUVALO_FIELDS(amount, release_height)
+};
+
+struct Operator {
+  protocol::PublicKey key{};  // zero until its first request
+  uint64_t nonce = 0;
+  protocol::Stake balance;
+  protocol::Stake bond;
+  std::vector<UnbondingEntry> unbonding;
+  ValidatorStatus status = ValidatorStatus::none;
+  std::optional<protocol::ValidatorIndex> index;
+  protocol::ValidatorDescriptor descriptor;
+  protocol::Height last_seen_height;
+  uint64_t present_block_count = 0;  // in this epoch
+  TUVALO_FIELDS(key, nonce, balance, bond, unbonding, status, index, descriptor, last_seen_height, present_block_count)
+};
+
+struct OpenProposal {
+  protocol::Proposal proposal;
+  std::map<protocol::ValidatorIndex, protocol::Height> vote_expiries;
+  TUVALO_FIELDS(proposal, vote_expiries)
+};
+
+// Always: genesis_stake + deposited + fees_paid = withdrawn + slashed + all balances, bonds and unbonding entries.
+struct StakingTotals {
+  protocol::Stake genesis_stake;
+  protocol::Stake deposited;
+  protocol::Stake fees_paid;
+  protocol::Stake withdrawn;
+  protocol::Stake slashed;
+  TUVALO_FIELDS(genesis_stake, deposited, fees_paid, withdrawn, slashed)
+};
+
+struct StakingView {
+  protocol::Height height;
+  protocol::EpochInfo epoch;
+  protocol::ChainParameters parameters;
+  std::map<protocol::AccountId, Operator> operators;
+  std::vector<OpenProposal> open_proposals;
+  std::vector<protocol::ScheduledProposal> scheduled_proposals;
+  StakingTotals totals;
+  TUVALO_FIELDS(height, epoch, parameters, operators, open_proposals, scheduled_proposals, totals)
+};
+
+}  // namespace tuvalo::execution

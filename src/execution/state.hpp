@@ -1,0 +1,72 @@
+// The replicated state and its one transition. Equal blocks give equal effects and an equal encoding on every host.
+// Executing a block is open_block(), State::apply(), Settler::settle(); a State that only takes snapshots skips the
+// last.
+#pragma once
+
+#include "execution/effects.hpp"
+#include "execution/staking_view.hpp"
+
+namespace tuvalo::execution {
+
+struct MarketView {
+  protocol::MarketParameters parameters;
+  protocol::MarketStatus status;
+  TUVALO_FIELDS(parameters, status)
+};
+
+struct StateData;
+
+// Const functions may run concurrently with each other, but not with apply().
+class State {
+ public:
+  // Only a target for decoding.
+  State();
+  // The state at height 0. Fails, naming the field, on an invalid genesis.
+  [[nodiscard]] static Result<State> create(const protocol::Genesis& genesis);
+  State(const State& other);
+  State(State&& other) noexcept;
+  State& operator=(State other) noexcept;
+  ~State();
+
+  // `block` must be the next finalized block, and not an epoch tail.
+  Effects apply(const OpenedBlockPtr& block);
+
+  const protocol::ChainId& get_chain_id() const;
+  const EpochCursor& get_cursor() const;
+  protocol::Height get_height() const { return get_cursor().height; }
+  uint64_t get_time_ms() const;
+  // Of the last block's epoch.
+  const protocol::CommitteePtr& get_committee() const;
+  // As in the last BlockResult.
+  const std::optional<protocol::EpochInfo>& get_next_epoch() const;
+  const std::optional<protocol::PendingEpoch>& get_pending_epoch() const;
+
+  // Private reads. The first two return nothing for an unregistered account.
+  std::optional<protocol::AccountView> get_account_view(const protocol::AccountId& account) const;
+  std::optional<std::vector<protocol::AuthorizeKey>> get_trade_keys(const protocol::AccountId& account) const;
+  // The block time until which `key` may trade for and read `account`, if it may now. It is UINT64_MAX for the
+  // account's own key, even before the account registers.
+  std::optional<uint64_t> get_key_expiry_ms(const protocol::AccountId& account, const protocol::PublicKey& key) const;
+  bool is_key_authorized(const protocol::AccountId& account, const protocol::PublicKey& key) const {
+    return get_key_expiry_ms(account, key).has_value();
+  }
+  // Zero for an unregistered account.
+  protocol::Height get_latest_update_height(const protocol::AccountId& account) const;
+  bool is_deposit_credited(uint64_t deposit_id) const;
+  const exchange::Exchange& get_exchange() const;
+
+  // Public reads.
+  std::vector<MarketView> get_markets() const;
+  StakingView get_staking_view() const;
+  // Why an operator request or evidence would be refused in the next block. Other records are always refused: they are
+  // not taken from the public.
+  [[nodiscard]] Result<> check_public_record(const protocol::SignedRecord& record) const;
+
+  void encode_to(Encoder& encoder) const;
+  void decode_from(Decoder& decoder);
+
+ private:
+  std::unique_ptr<StateData> data_;
+};
+
+}  // namespace tuvalo::execution

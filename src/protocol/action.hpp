@@ -1,0 +1,81 @@
+// The plaintext of an envelope. Every action is zero-padded to one size and has exactly one encoding.
+#pragma once
+
+#include "crypto/envelope.hpp"
+#include "crypto/stealth.hpp"
+#include "protocol/trading.hpp"
+#include "protocol/types.hpp"
+
+namespace tuvalo::protocol {
+
+using crypto::AccountId;
+// An address on the chain that holds the collateral, padded on the left with zeros.
+using ExternalAddress = FixedBytes<32>;
+
+inline constexpr size_t max_trade_key_count = 16;
+inline constexpr Money min_withdrawal{micro_usd_per_usd};
+
+// Creates the account crypto::derive_account_id(signer). The proof is made against the current epoch's public keys.
+struct Register {
+  crypto::StealthPublicKeys keys;
+  crypto::PossessionProof possession_proof{};
+  TUVALO_FIELDS(keys, possession_proof)
+  bool operator==(const Register&) const = default;
+};
+
+// Lets `key` sign trading actions, and read the account, until block time passes `expiry_time_ms`.
+struct AuthorizeKey {
+  PublicKey key{};
+  uint64_t expiry_time_ms = 0;
+  TUVALO_FIELDS(key, expiry_time_ms)
+  bool operator==(const AuthorizeKey&) const = default;
+};
+
+struct RevokeKey {
+  PublicKey key{};
+  TUVALO_FIELDS(key)
+  bool operator==(const RevokeKey&) const = default;
+};
+
+struct Withdraw {
+  Money amount;
+  ExternalAddress destination{};
+  TUVALO_FIELDS(amount, destination)
+  bool operator==(const Withdraw&) const = default;
+};
+
+// Only the account key may sign anything but a TradingAction.
+using AccountOperation = std::variant<TradingAction, AuthorizeKey, RevokeKey, Withdraw>;
+
+struct AccountAction {
+  AccountId account{};
+  AccountOperation operation;
+  TUVALO_FIELDS(account, operation)
+  bool operator==(const AccountAction&) const = default;
+};
+
+// An action executes only in a block with height <= `height` <= the block's height + max_expiry_blocks. In any other
+// block it is skipped and has no outcome. In a block later than `time_ms` it is refused.
+struct Expiry {
+  Height height;
+  uint64_t time_ms = 0;
+  TUVALO_FIELDS(height, time_ms)
+  bool operator==(const Expiry&) const = default;
+};
+
+using ActionBody = std::variant<AccountAction, Register>;
+
+struct Action {
+  Expiry expiry;
+  ActionBody body;
+  TUVALO_FIELDS(expiry, body)
+  bool operator==(const Action&) const = default;
+};
+
+crypto::ActionBytes encode_action(const Action& action);
+// Returns nothing unless `bytes` is the canonical encoding of an action. Does not allocate.
+[[nodiscard]] std::optional<Action> decode_action(const crypto::ActionBytes& bytes);
+// Any bytes have an expiry, so even a malformed action is refused only once.
+Expiry decode_expiry(const crypto::ActionBytes& bytes);
+
+}  // namespace tuvalo::protocol

@@ -1,0 +1,50 @@
+// The plaintext of a stealth output: one change of one account's balance. It names no counterparty or trade id.
+//
+// The fields that depend on the account's other trades are masked a second time, so that handing a third party one
+// note key discloses that trade alone. The encoding ends in at least 15 zero bytes, which no second key can reproduce.
+#pragma once
+
+#include "protocol/withdrawal.hpp"
+
+namespace tuvalo::protocol {
+
+TUVALO_NAMED_ENUM(NoteKind, fill, funding, deposit, withdrawal, write_off)
+
+struct Note {
+  NoteKind kind = NoteKind::fill;
+  MarketId market = 0;  // of a fill or funding
+
+  // Of a fill.
+  FillType fill_type = FillType::maker;
+  Side side = Side::buy;
+  Price price;
+  Size size;
+  Money fee;
+
+  // Of a withdrawal, whose authorization is {withdrawal_id, -amount, destination}.
+  WithdrawalId withdrawal_id{};
+  ExternalAddress destination{};
+
+  // Masked.
+  Money amount;                       // the signed change of balance, fee included
+  Money balance;                      // afterwards
+  Size position_size;                 // after a fill
+  ClientOrderId client_order_id = 0;  // of a maker or taker fill
+
+  bool operator==(const Note&) const = default;
+};
+
+// Returns nothing for an event that does not settle. Leaves `balance` and the withdrawal's fields zero.
+std::optional<Note> make_note(const TradingEvent& event);
+
+// The second mask of the note with this `index`.
+Hash derive_note_mask(const crypto::StealthChannel& channel, uint64_t index);
+
+crypto::NoteBytes encode_note(const Note& note, const Hash& mask);
+// Without `mask`, the masked fields are zero.
+[[nodiscard]] Result<Note> decode_note(const crypto::NoteBytes& bytes, const std::optional<Hash>& mask);
+
+// The leaf of `output` under ResultHeader::output_root.
+Hash compute_output_leaf(const crypto::StealthOutput& output);
+
+}  // namespace tuvalo::protocol

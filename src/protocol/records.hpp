@@ -1,0 +1,148 @@
+// Inputs other than orders. A batch carries each as the encoding of a SignedRecord, and execution skips invalid ones.
+// Executing a record a second time changes nothing, so any of them may be resent.
+#pragma once
+
+#include "protocol/action.hpp"
+#include "protocol/evidence.hpp"
+#include "protocol/genesis.hpp"
+
+namespace tuvalo::protocol {
+
+inline constexpr size_t max_record_bytes = 128 << 10;
+
+// Signed by a member's consensus key. It is also the validator's sign of life, so it is sent even without prices.
+struct OracleReport {
+  uint64_t time_ms = 0;
+  std::vector<Price> prices;  // by market; zero for no price. Encoded as variable-length integers.
+
+  void encode_to(Encoder& encoder) const;
+  void decode_from(Decoder& decoder);
+};
+
+TUVALO_NAMED_ENUM(DepositTarget, account, operator_balance, insurance_fund)
+
+struct Deposit {
+  uint64_t id = 0;  // the bridge's sequence number; each is credited once
+  DepositTarget target = DepositTarget::account;
+  AccountId account{};  // for an operator, crypto::derive_account_id(operator key); zero for the insurance fund
+  Money amount;
+  TUVALO_FIELDS(id, target, account, amount)
+  auto operator<=>(const Deposit&) const = default;
+};
+inline constexpr size_t max_attestation_deposit_count = 2048;
+
+// Signed by a member's consensus key. A padded list of deposits, encrypted under the key of `key_epoch`.
+struct DepositAttestation {
+  Epoch key_epoch;
+  Bytes sealed_deposits;
+  TUVALO_FIELDS(key_epoch, sealed_deposits)
+};
+
+// The validator set of the next epoch, which waits for its key.
+struct PendingEpoch {
+  static constexpr std::string_view tag = "tuvalo/pending-epoch";
+  Epoch epoch;
+  Height height;  // where it was fixed. A set that deals no key in time is replaced by a newer one.
+  std::vector<ValidatorInfo> validators;
+  TUVALO_FIELDS(epoch, height, validators)
+  bool operator==(const PendingEpoch&) const = default;
+};
+
+// "I hold the secret of `keys` on disk."
+struct KeyAcknowledgement {
+  static constexpr std::string_view tag = "tuvalo/key-acknowledgement";
+  Hash pending_hash{};
+  crypto::EpochPublicKeys keys;
+  TUVALO_FIELDS(pending_hash, keys)
+};
+
+// Carries acknowledgements from a quorum of the pending set.
+struct KeyAnnouncement {
+  KeyAcknowledgement statement;
+  SignatureSet signatures;
+  TUVALO_FIELDS(statement, signatures)
+};
+
+// A member of the pending set acknowledges with its consensus key in that set or, while it rotates keys, in `current`.
+bool is_valid_acknowledgement(const Committee& current, const PendingEpoch& pending,
+                              const KeyAcknowledgement& statement, const ValidatorSignature& signature);
+// Whether the signers, taken as valid and distinct, hold more than two-thirds of the pending set's stake.
+bool has_pending_quorum(const PendingEpoch& pending, const SignatureSet& signatures);
+
+// Proposals, which pass with the votes of a quorum.
+
+struct AdmitValidator {
+  PublicKey operator_key{};
+  TUVALO_FIELDS(operator_key)
+  bool operator==(const AdmitValidator&) const = default;
+};
+
+// Adds the market, or changes the one with this name.
+struct SetMarket {
+  MarketParameters parameters;
+  TUVALO_FIELDS(parameters)
+  bool operator==(const SetMarket&) const = default;
+};
+
+using Proposal = std::variant<AdmitValidator, SetMarket, ChainParameters>;
+
+// Operations, signed by an operator key. Those that change the validator set take effect at an epoch boundary.
+
+// Bonds `amount` of the operator's balance and becomes a candidate, until a quorum votes for AdmitValidator.
+struct Join {
+  ValidatorDescriptor descriptor;
+  Stake amount;
+  TUVALO_FIELDS(descriptor, amount)
+};
+struct AddStake {
+  Stake amount;
+  TUVALO_FIELDS(amount)
+};
+struct Unbond {
+  Stake amount;
+  TUVALO_FIELDS(amount)
+};
+// Unbonds everything and gives up the validator index for good.
+struct Leave {
+  TUVALO_FIELDS()
+};
+// Rotates keys or changes addresses.
+struct UpdateDescriptor {
+  ValidatorDescriptor descriptor;
+  TUVALO_FIELDS(descriptor)
+};
+struct Unjail {
+  TUVALO_FIELDS()
+};
+// Counts until the expiry height of its OperatorRequest.
+struct CastVote {
+  Proposal proposal;
+  TUVALO_FIELDS(proposal)
+};
+
+// Withdraw pays out of the operator's balance: deposits, fees and stake that has finished unbonding.
+using Operation = std::variant<Join, AddStake, Unbond, Leave, UpdateDescriptor, Unjail, CastVote, Withdraw>;
+
+struct OperatorRequest {
+  uint64_t nonce = 0;  // the number of this operator's requests that have taken effect
+  Height expiry_height;
+  Operation operation;
+  TUVALO_FIELDS(nonce, expiry_height, operation)
+};
+
+// Any key may sign a KeyAnnouncement or Evidence.
+using Record = std::variant<OracleReport, DepositAttestation, KeyAnnouncement, OperatorRequest, Evidence>;
+
+struct SignedRecord {
+  Record record;
+  PublicKey signer{};
+  Signature signature{};
+  TUVALO_FIELDS(record, signer, signature)
+};
+
+// Returns the bytes that go into BatchBody::records.
+Bytes sign_record(const ChainId& chain_id, const Record& record, const crypto::SigningKey& key);
+// Checks the size, the encoding and the signature, but not who the signer is.
+[[nodiscard]] Result<SignedRecord> open_record(const ChainId& chain_id, ByteView bytes);
+
+}  // namespace tuvalo::protocol

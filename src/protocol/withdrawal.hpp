@@ -1,0 +1,30 @@
+// Withdrawal authorizations. The chain publishes only their hashes, in the public result of every
+// `withdrawal_batch_blocks`-th height, so a quorum's result certificate signs them and any observer can supply the
+// proof for ever. The contract that pays out must refuse an `id` that it has paid before.
+#pragma once
+
+#include "protocol/action.hpp"
+
+namespace tuvalo::protocol {
+
+// Publishing in batches hides which block, and so which envelope, held a withdrawal.
+inline constexpr uint64_t withdrawal_batch_blocks = 40;
+
+// Unique. For a trader it is secret until used, and keeps the published hash from being opened by guessing.
+using WithdrawalId = FixedBytes<16>;
+
+struct WithdrawalAuthorization {
+  static constexpr std::string_view tag = "tuvalo/withdrawal";
+  WithdrawalId id{};
+  Money amount;
+  ExternalAddress destination{};
+  TUVALO_FIELDS(id, amount, destination)
+  bool operator==(const WithdrawalAuthorization&) const = default;
+};
+
+// The height whose public result lists a withdrawal that executed at `height`.
+constexpr Height get_withdrawal_publication_height(Height height) {
+  return Height((height.value + withdrawal_batch_blocks - 1) / withdrawal_batch_blocks * withdrawal_batch_blocks);
+}
+
+}  // namespace tuvalo::protocol
