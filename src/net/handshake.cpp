@@ -118,7 +118,7 @@ void Handshake::fail(const std::string& cause) {
   timer_.cancel();
   ErrorCode ignored;
   link_.socket.close(ignored);  // NOLINT(bugprone-unused-return-value)
-  const char* action = server_key_ ? "connect to" : "accept";
+  const char* action = context_.is_server() ? "accept" : "connect to";
   std::exchange(on_finish_, {})(make_error("cannot {} {}: {}", action, to_string(link_.remote_address), cause));
 }
 

@@ -104,8 +104,9 @@ class Listener {
 
 struct ConnectOptions {
   Address address;
-  // The handshake fails unless the server proves this key.
-  TlsPublicKey server_key{};
+  // The handshake fails unless the server proves this key. With std::nullopt any key is accepted, which is only for
+  // fetching data that the caller verifies by other means.
+  std::optional<TlsPublicKey> server_key = TlsPublicKey{};
   // Needed if the server asks for client keys. In TLS 1.3 a client learns that its key was refused only after its own
   // side of the handshake, so that refusal arrives through on_close.
   std::optional<TlsIdentity> identity;

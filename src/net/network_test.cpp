@@ -141,6 +141,8 @@ TEST_F(NetworkTest, RefusesServerWithAnotherKey) {
   start_listener();
   connect_options.server_key = client_identity.public_key;
   EXPECT_THAT(connect().error().message, HasSubstr("not the pinned key"));
+  connect_options.server_key = std::nullopt;
+  EXPECT_EQ(connect().value()->get_peer_key(), server_identity.public_key);
 }
 
 TEST_F(NetworkTest, TellsClientThatItsKeyIsNotAllowed) {

@@ -75,6 +75,7 @@ TlsContext::TlsContext(const std::optional<TlsIdentity>& identity) : context_(SS
 
 TlsContext TlsContext::make_server(const TlsIdentity& identity, bool is_client_key_required) {
   TlsContext server(identity);
+  server.is_server_ = true;
   const int mode = is_client_key_required ? SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT : SSL_VERIFY_NONE;
   SSL_CTX_set_verify(server.context_.get(), mode, nullptr);
   return server;
@@ -92,10 +93,10 @@ TlsSession::TlsSession(const TlsContext& context, const std::optional<TlsPublicK
   SSL_set_app_data(ssl_, this);
   BIO* bio = create_bio(this);
   SSL_set_bio(ssl_, bio, bio);
-  if (server_key) {
-    SSL_set_connect_state(ssl_);
-  } else {
+  if (context.is_server()) {
     SSL_set_accept_state(ssl_);
+  } else {
+    SSL_set_connect_state(ssl_);
   }
 }
 

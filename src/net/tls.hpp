@@ -16,17 +16,20 @@ class TlsContext {
   static TlsContext make_server(const TlsIdentity& identity, bool is_client_key_required);
   static TlsContext make_client(const std::optional<TlsIdentity>& identity);
 
+  bool is_server() const { return is_server_; }
+
  private:
   friend class TlsSession;
   explicit TlsContext(const std::optional<TlsIdentity>& identity);
 
   std::shared_ptr<SSL_CTX> context_;
+  bool is_server_ = false;
 };
 
 // One end of a connection. Any one thread may use it at a time.
 class TlsSession {
  public:
-  // With `server_key` it is the client's end, and the server must prove that key.
+  // With `server_key`, the peer must prove that key.
   TlsSession(const TlsContext& context, const std::optional<TlsPublicKey>& server_key);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
