@@ -1,0 +1,58 @@
+// The settings of a load run, and their text forms on the command line.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "trace/generator.hpp"
+#include "util/time.hpp"
+
+namespace tuvalo::load {
+
+// `action_count` actions on top of the scheduled rate, spread over `duration`.
+struct Burst {
+  Duration start{};
+  uint64_t action_count = 0;
+  Duration duration{};
+};
+
+struct Options {
+  std::filesystem::path devnet_directory;
+  std::optional<std::filesystem::path> report_path;
+  std::optional<std::filesystem::path> history_path;
+
+  // Replaces the generated workload.
+  std::optional<std::filesystem::path> trace_path;
+
+  trace::Profile profile = trace::Profile::normal;
+  std::vector<trace::RateStep> rate_schedule{{0, 1'000}};  // Of all shards together.
+  std::vector<Burst> bursts;
+  Duration duration = 10s;
+  uint64_t seed = 1;
+  uint32_t top_trader_percent = 0;
+  uint32_t top_market_percent = 0;
+
+  // A shard sends the actions of traders with `trader % shard_count == shard_index`. Shard 0 also feeds prices.
+  uint32_t shard_index = 0;
+  uint32_t shard_count = 1;
+  // Unix time at which the clock starts. Required with more than one shard; otherwise the run starts once it is ready.
+  std::optional<uint64_t> start_time_ms;
+
+  // Zero derives each from the rate and the available cores.
+  uint32_t connection_thread_count = 0;
+  uint32_t signing_thread_count = 0;
+  // Of this shard, at most one per trader. Zero is one per validator and connection thread.
+  uint32_t connection_count = 0;
+  // How long to wait for outcomes after the last send. Orders without one by then are unresolved.
+  Duration drain_timeout = 15s;
+};
+
+// Parses "RATE" or "RATE,RATE@SECONDS,...", such as "60000,150000@20".
+[[nodiscard]] Result<std::vector<trace::RateStep>> parse_rate_schedule(std::string_view text);
+// Parses "COUNT/MILLISECONDS@SECONDS", such as "60000/50@10".
+[[nodiscard]] Result<Burst> parse_burst(std::string_view text);
+
+// Returns the schedule with the bursts' rates added.
+std::vector<trace::RateStep> add_bursts(const std::vector<trace::RateStep>& schedule, const std::vector<Burst>& bursts);
+
+}  // namespace tuvalo::load

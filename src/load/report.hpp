@@ -1,0 +1,68 @@
+// What a load run measured. Reports of threads and of hosts merge without loss, so the quantiles of a merged report are
+// those of all orders together. docs/benchmarking.md defines every field of the JSON form.
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "crypto/proof.hpp"
+#include "load/histogram.hpp"
+
+namespace tuvalo::load {
+
+// The orders whose intended send time falls into one second of the run.
+struct Interval {
+  uint64_t sent_count = 0;
+  uint64_t refused_count = 0;
+  uint64_t dropped_count = 0;
+  // Both hold finalized orders only, so every other order counts as infinite.
+  Histogram preconfirmation;
+  Histogram finality;
+  TUVALO_FIELDS(sent_count, refused_count, dropped_count, preconfirmation, finality)
+
+  void merge(const Interval& other);
+};
+
+struct Statistics {
+  std::vector<Interval> intervals;
+  uint64_t preconfirmed_count = 0;
+  uint64_t preconfirmed_finalized_count = 0;
+  uint64_t fill_count = 0;
+  uint64_t liquidation_count = 0;
+  std::map<std::string, uint64_t> refusal_counts;
+  // From the intended to the actual send time: the generator's own share of every latency.
+  Histogram send_lag;
+  Duration last_outcome_time{};  // From the start of the run.
+  TUVALO_FIELDS(intervals, preconfirmed_count, preconfirmed_finalized_count, fill_count, liquidation_count,
+                refusal_counts, send_lag, last_outcome_time)
+
+  // `intended_time` counts from the start of the run.
+  Interval& get_interval(Duration intended_time);
+  Interval sum_intervals() const;
+  void merge(const Statistics& other);
+};
+
+struct Report {
+  crypto::Hash run_id{};  // Equal for the shards of one run.
+  crypto::ProofProfile proof_profile = crypto::ProofProfile::standard;
+  uint32_t validator_count = 0;
+  uint32_t shard_count = 1;
+  std::vector<uint32_t> shard_indexes;  // Of the shards that this report covers, ascending.
+  uint64_t connection_count = 0;
+  Duration duration{};
+  Duration cpu_time{};  // Of the generator.
+  uint64_t block_count = 0;
+  Duration max_block_gap{};
+  Statistics statistics;
+  TUVALO_FIELDS(run_id, proof_profile, validator_count, shard_count, shard_indexes, connection_count, duration,
+                cpu_time, block_count, max_block_gap, statistics)
+};
+
+// One line of JSON, without a line end. A report that lacks shards also carries the data that merging needs.
+std::string format_report(const Report& report);
+[[nodiscard]] Result<> write_report(const Report& report, const std::filesystem::path& path);
+
+// Merges the report files of all shards of one run. Fails if a shard is missing, repeated or of another run.
+[[nodiscard]] Result<Report> merge_reports(std::span<const std::filesystem::path> paths);
+
+}  // namespace tuvalo::load
