@@ -345,6 +345,12 @@ struct MarketStatus {
   bool operator==(const MarketStatus&) const = default;
 };
 
+struct MarketView {
+  MarketParameters parameters;
+  MarketStatus status;
+  TUVALO_FIELDS(parameters, status)
+};
+
 inline constexpr uint64_t funding_interval_ms = 3'600'000;
 
 }  // namespace tuvalo::protocol

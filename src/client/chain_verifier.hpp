@@ -1,0 +1,50 @@
+// What a trader knows of a chain, all of it derived from the chain id: the genesis and each epoch's validator set.
+// It checks validators' signatures and remembers the valid ones, so the clients of a process should share one.
+#pragma once
+
+#include <mutex>
+
+#include "protocol/client_messages.hpp"
+#include "protocol/signature_checker.hpp"
+
+namespace tuvalo::client {
+
+// Thread-safe.
+class ChainVerifier {
+ public:
+  explicit ChainVerifier(const protocol::ChainId& chain_id) : chain_id_(chain_id) {}
+  // Trusts `genesis` itself. Clients that use the result need no seed address.
+  [[nodiscard]] static Result<std::shared_ptr<ChainVerifier>> create(const protocol::Genesis& genesis);
+
+  const protocol::ChainId& get_chain_id() const { return chain_id_; }
+  // These return null while the value is unknown.
+  std::shared_ptr<const protocol::Genesis> get_genesis() const;
+  protocol::CommitteePtr get_latest_committee() const;
+  protocol::CommitteePtr find_committee(protocol::Epoch epoch) const;
+
+  [[nodiscard]] Result<> add_genesis(std::shared_ptr<const protocol::Genesis> genesis);
+  // A proof of a known epoch is ignored.
+  [[nodiscard]] Result<> add_epoch_proof(const protocol::EpochProof& proof);
+
+  // More than a third of stake signed the result.
+  [[nodiscard]] Result<> verify_certificate(const protocol::ResultCertificate& certificate);
+  // The updates lie under a certified result.
+  [[nodiscard]] Result<> verify_updates(const protocol::ProvenUpdates& updates);
+  // The orders lie in a batch that the round's leader promised. Returns that leader.
+  [[nodiscard]] Result<protocol::ValidatorIndex> verify_preconfirmation(const protocol::Preconfirmation& message);
+
+ private:
+  // Runs `check` without the lock, unless `fingerprint` passed it recently.
+  Result<> check_once(const protocol::Hash& fingerprint, const std::function<Result<>()>& check);
+
+  using Fingerprints = boost::unordered_flat_set<protocol::Hash, FixedBytesHash>;
+
+  protocol::ChainId chain_id_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const protocol::Genesis> genesis_;
+  std::vector<protocol::CommitteePtr> committees_;  // By epoch.
+  Fingerprints recent_;
+  Fingerprints older_;
+};
+
+}  // namespace tuvalo::client

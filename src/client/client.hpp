@@ -1,0 +1,63 @@
+// The trader's end of the protocol, on a given loop. client/trader.hpp wraps it for programs that have none.
+//
+// A client serves any number of accounts over one connection, keeps the order of their actions, verifies every reply,
+// and moves to another validator when its own fails. Any number of clients may share a loop.
+#pragma once
+
+#include "client/events.hpp"
+#include "client/options.hpp"
+#include "net/runtime.hpp"
+
+namespace tuvalo::client {
+
+// `not_ready`: the state is still ClientState::connecting.
+TUVALO_NAMED_ENUM(SubmitError, not_ready, unknown_account, invalid_expiry, wrong_signer, duplicate_order,
+                  too_many_pending_orders)
+using SubmitResult = Result<protocol::OrderId, SubmitError>;
+
+// The references must outlive the client.
+struct Environment {
+  net::Loop& loop;
+  const Clock& clock;
+  crypto::RandomSource& random;
+  Listener& listener;
+};
+
+// Call it, and release it, only on its loop or after the runtime has stopped.
+class Client {
+ public:
+  virtual ~Client() = default;
+
+  // Logs the account in, registered or not. Fails if it is already added, or if a resumed action is not validly signed
+  // by its key.
+  [[nodiscard]] virtual Result<protocol::AccountId> add_account(AccountOptions options) = 0;
+
+  // Signs and sends. Orders submitted in one task leave together; between connections they wait.
+  [[nodiscard]] virtual SubmitResult submit(const protocol::AccountId& account,
+                                            const protocol::AccountOperation& operation,
+                                            const SubmitOptions& options = {}) = 0;
+  // Registers the account of `keys`, which must have been added with its account key.
+  [[nodiscard]] virtual SubmitResult register_account(const crypto::TraderKeys& keys,
+                                                      const SubmitOptions& options = {}) = 0;
+  // For an action that the program signed itself with crypto::sign_action(), and has never sent before.
+  [[nodiscard]] virtual SubmitResult submit_signed(const protocol::AccountId& account,
+                                                   const crypto::SignedAction& action, uint64_t tag = 0) = 0;
+  // The expiry that submit() would sign now. Nothing while the state is ClientState::connecting.
+  virtual std::optional<protocol::Expiry> get_expiry(uint64_t expiry_blocks = protocol::default_expiry_blocks) const = 0;
+
+  // Both are one validator's word, at a height no lower than the client's when the call was made. A read moves along
+  // with the client, and fails after 5 s.
+  virtual void read_account(const protocol::AccountId& account,
+                            std::function<void(Result<protocol::AccountSnapshot>)> on_read) = 0;
+  virtual void read_markets(std::function<void(Result<protocol::MarketsSnapshot>)> on_read) = 0;
+
+  virtual ClientStatus get_status() const = 0;
+  virtual size_t get_unresolved_count() const = 0;
+  // Every update of the account up to this height has been delivered: the value for AccountOptions::resume_after.
+  virtual std::optional<protocol::Height> get_delivered_height(const protocol::AccountId& account) const = 0;
+};
+
+// May be called from any thread. The client starts connecting in the loop's next task.
+[[nodiscard]] Result<std::shared_ptr<Client>> start_client(ClientOptions options, Environment environment);
+
+}  // namespace tuvalo::client

@@ -1,0 +1,80 @@
+// What a client tells its program. Everything here has been verified, except a refusal and the age of the chain.
+#pragma once
+
+#include "protocol/client_messages.hpp"
+#include "util/time.hpp"
+
+namespace tuvalo::client {
+
+// One submitted action.
+struct OrderRef {
+  protocol::AccountId account{};
+  protocol::OrderId id{};
+  uint64_t tag = 0;  // The program's own value, from SubmitOptions.
+};
+
+// A leader's signed promise, for one or more orders. Keep the pointer, or encode `message`, as evidence.
+struct Preconfirmed {
+  protocol::ValidatorIndex leader = 0;
+  protocol::Preconfirmation message;
+};
+using PreconfirmedPtr = std::shared_ptr<const Preconfirmed>;
+
+// Valid only during the call that passes it.
+struct Saved {
+  const protocol::ResultHeader& header;
+  const protocol::AccountUpdate& update;
+  const protocol::OrderOutcome& outcome;
+};
+
+// Why an account's updates cannot be read: its key was revoked or has expired, or validators have pruned them.
+TUVALO_NAMED_ENUM(UnknownCause, not_authorized, history_unavailable)
+
+// `connecting`: no validator has shown a block yet. `stalled`: none has shown a recent one.
+TUVALO_NAMED_ENUM(ClientState, connecting, live, stalled)
+
+struct ClientStatus {
+  ClientState state = ClientState::connecting;
+  protocol::Height height;  // The highest verified.
+  Duration age{};
+  std::optional<protocol::ValidatorIndex> validator;  // Empty between connections.
+};
+
+// Called on the client's loop, never from inside a call to the client. A listener may call the client.
+// Each order ends in exactly one of on_saved(), on_dropped() and on_unknown().
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  // Before the order first leaves. Store `action` to resume the order after a restart.
+  virtual void on_signed(const OrderRef& /*order*/, const crypto::SignedAction& /*action*/) {}
+  // At most once. It promises inclusion, not a fill. An order can be saved without it.
+  virtual void on_preconfirmed(const OrderRef& /*order*/, const PreconfirmedPtr& /*preconfirmed*/) {}
+  // At most once, and never after on_preconfirmed(). The order is not sent again. It is provisional: the order still
+  // ends in one of the three calls below, almost always on_dropped().
+  virtual void on_refused(const OrderRef& /*order*/, protocol::AdmissionRefusal /*reason*/) {}
+
+  // The order executed in a final block. `saved.outcome` says whether it took effect.
+  virtual void on_saved(const OrderRef& /*order*/, const Saved& /*saved*/) {}
+  // The order had no effect and never will.
+  virtual void on_dropped(const OrderRef& /*order*/) {}
+  // The order has expired, and this client can never learn whether it executed.
+  virtual void on_unknown(const OrderRef& /*order*/, UnknownCause /*cause*/) {}
+
+  // Every update of every account, in height order, once, also across reconnections. It precedes on_saved() for the
+  // orders in it, and holds maker fills, triggers, liquidations, funding and deposits too.
+  virtual void on_update(const protocol::ResultHeader& /*header*/, const protocol::AccountUpdate& /*update*/) {}
+  // Validators no longer hold some of the account's updates up to `height`. Read the account afresh.
+  virtual void on_updates_missed(const protocol::AccountId& /*account*/, protocol::Height /*height*/) {}
+  // After the first login, and whenever a validator's answer changes. A refused login is retried.
+  virtual void on_login(const protocol::AccountId& /*account*/, bool /*is_authorized*/) {}
+
+  // Each new highest result. An idle client skips heights.
+  virtual void on_result(const protocol::Hashed<protocol::ResultHeader>& /*header*/) {}
+  // When the state or the validator changes, and every second while stalled.
+  virtual void on_status(const ClientStatus& /*status*/) {}
+  // A connection failed or sent something invalid. The client carries on with another validator.
+  virtual void on_connection_error(const Error& /*error*/) {}
+};
+
+}  // namespace tuvalo::client

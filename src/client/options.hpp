@@ -1,0 +1,66 @@
+// The configuration of a client, an account and one order.
+#pragma once
+
+#include "client/chain_verifier.hpp"
+#include "net/address.hpp"
+#include "protocol/limits.hpp"
+#include "util/task_runner.hpp"
+
+namespace tuvalo::client {
+
+// The last three double with each failover that they cause, up to 16 times their value, and shrink while replies come,
+// so a distant or overloaded client does not move for ever.
+struct Timeouts {
+  // How long a connection may be quiet before the client asks for a status: while an order awaits its
+  // pre-confirmation, while one awaits its outcome, and otherwise. The last must stay below 1.5 s.
+  Duration unconfirmed_probe_delay = 15ms;
+  Duration unresolved_probe_delay = 150ms;
+  Duration idle_probe_delay = 1s;
+  // The age of the newest block at which the chain counts as stalled.
+  Duration stall = 500ms;
+  // The client moves when a status request has no reply, an order has neither pre-confirmation nor refusal, or a new
+  // connection has not delivered a status.
+  Duration probe = 55ms;
+  Duration confirmation = 200ms;
+  Duration connect = 500ms;
+};
+
+struct ClientOptions {
+  // Required. Holds the chain id, which is all that the client trusts.
+  std::shared_ptr<ChainVerifier> verifier;
+  // Client addresses of any validators. Needed unless `verifier` holds the genesis.
+  std::vector<net::Address> seeds;
+  // Tried first. By default the choice is random, which spreads clients over the validators.
+  std::optional<protocol::ValidatorIndex> preferred_validator;
+  Timeouts timeouts;
+  // Counted from the oldest unresolved order.
+  size_t max_pending_order_count = 500'000;
+  // If set, orders and logins are signed there instead of on the loop. It must outlive the client.
+  WorkerPool* signing_pool = nullptr;
+};
+
+struct ResumedAction {
+  crypto::SignedAction action;
+  uint64_t tag = 0;
+};
+
+struct AccountOptions {
+  // The account key, or a trade-only key that `account` has authorized.
+  crypto::SigningKey key;
+  // By default, the account whose account key is `key`.
+  std::optional<protocol::AccountId> account{};
+  // Updates above this height are delivered. By default, the client's first verified height after the account is
+  // added, or just below the earliest block that can hold one of `unresolved_actions`.
+  std::optional<protocol::Height> resume_after{};
+  // From Listener::on_signed() before a restart, in their order, without those resolved up to `resume_after`. Each
+  // gets its true outcome and executes at most once.
+  std::vector<ResumedAction> unresolved_actions{};
+};
+
+struct SubmitOptions {
+  uint64_t tag = 0;
+  // 1 to protocol::max_expiry_blocks, counted from the estimate of the current height.
+  uint64_t expiry_blocks = protocol::default_expiry_blocks;
+};
+
+}  // namespace tuvalo::client

@@ -1,0 +1,79 @@
+// A client for one account that owns its threads, for ordinary programs. Every function is thread-safe. Those that
+// wait must not be called from a Listener.
+#pragma once
+
+#include <condition_variable>
+
+#include "client/client.hpp"
+
+namespace tuvalo::client {
+
+// What a final block did with an order.
+struct Outcome {
+  protocol::Height height;
+  uint64_t time_ms = 0;
+  std::optional<protocol::Refusal> refusal;  // Empty if the action took effect.
+  std::vector<protocol::TradingEvent> events;
+  std::vector<crypto::StealthAddress> stealth_addresses;  // One per event of `events` that has a cash change.
+};
+
+Outcome make_outcome(const Saved& saved);
+
+TUVALO_NAMED_ENUM(OrderState, sent, preconfirmed, refused, saved, dropped, unknown)
+
+struct OrderProgress {
+  OrderState state = OrderState::sent;
+  protocol::OrderId id{};
+  PreconfirmedPtr preconfirmed;  // The leader's promise, as evidence.
+  std::optional<protocol::AdmissionRefusal> admission_refusal;
+  std::optional<Outcome> outcome;  // Present if the state is `saved`.
+  Duration preconfirmation_latency{};
+  Duration final_latency{};
+
+  bool is_final() const { return state >= OrderState::saved; }
+};
+
+class OrderHandle {
+ public:
+  struct State;
+  explicit OrderHandle(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+  // Both fail if the order could not be submitted, or after `timeout`, naming a stall with its height and age. The
+  // order may still execute after a timeout.
+  // Returns once the state has left `sent`.
+  [[nodiscard]] Result<OrderProgress> wait_for_preconfirmation(Duration timeout = 10s) const;
+  [[nodiscard]] Result<OrderProgress> wait_until_final(Duration timeout = 10s) const;
+
+ private:
+  std::shared_ptr<State> state_;
+};
+
+struct TraderOptions {
+  ClientOptions client;
+  AccountOptions account;
+  // Optional. Gets every event too, on the trader's thread, with tags that the trader assigns.
+  Listener* listener = nullptr;
+  // Zero signs on the trader's own thread, which suffices for about 25,000 orders/s.
+  size_t signing_thread_count = 0;
+  Duration connect_timeout = 10s;
+};
+
+class Trader {
+ public:
+  // Returns once the account is logged in and the chain takes orders.
+  [[nodiscard]] static Result<std::unique_ptr<Trader>> connect(TraderOptions options);
+  virtual ~Trader() = default;
+
+  virtual const protocol::AccountId& get_account_id() const = 0;
+  virtual ClientStatus get_status() = 0;
+
+  // Neither waits. Actions of one thread execute in the order submitted.
+  virtual OrderHandle submit(const protocol::AccountOperation& operation,
+                             uint64_t expiry_blocks = protocol::default_expiry_blocks) = 0;
+  virtual OrderHandle register_account(const crypto::TraderKeys& keys) = 0;
+
+  [[nodiscard]] virtual Result<protocol::AccountSnapshot> read_account() = 0;
+  [[nodiscard]] virtual Result<protocol::MarketsSnapshot> read_markets() = 0;
+};
+
+}  // namespace tuvalo::client

@@ -1,0 +1,62 @@
+#include "ingress/admission.hpp"
+
+#include "protocol/limits.hpp"
+#include "util/overloaded.hpp"
+
+namespace tuvalo::ingress {
+namespace {
+
+using protocol::AdmissionRefusal;
+
+// The block that carries an order lies this far, at most, past the last result that the ingress has seen.
+constexpr uint64_t result_lag_blocks = 8;
+// A connection may hold this many times the remaining budget, so one alone leaves a ninth of the lane to the others
+// (Choudhury and Hahne's dynamic threshold).
+constexpr int64_t fair_share_factor = 8;
+
+}  // namespace
+
+bool is_risk_reducing(const protocol::Action& action) {
+  const auto* account_action = std::get_if<protocol::AccountAction>(&action.body);
+  if (account_action == nullptr) return false;
+  const auto* trading = std::get_if<protocol::TradingAction>(&account_action->operation);
+  if (trading == nullptr) return std::holds_alternative<protocol::RevokeKey>(account_action->operation);
+  return std::visit(Overloaded{[](const protocol::PlaceOrder& order) { return order.reduce_only; },
+                               [](const protocol::CancelOrder&) { return true; },
+                               [](const protocol::CancelAll&) { return true; },
+                               [](const protocol::SetDeadManSwitch&) { return true; },
+                               [](const auto&) { return false; }},
+                    *trading);
+}
+
+std::optional<AdmissionRefusal> Admission::admit(const protocol::Action& action, ConnectionUsage& connection,
+                                                 TokenBucket& account_orders, Instant now) {
+  if (action.expiry.height <= last_block_.height || action.expiry.time_ms < last_block_.time_ms) {
+    return AdmissionRefusal::expired;
+  }
+  if (action.expiry.height > last_block_.height + protocol::max_expiry_blocks + result_lag_blocks) {
+    return AdmissionRefusal::expiry_too_far;
+  }
+
+  // Orders that reduce risk may overdraw a quota by another burst.
+  const bool is_priority = is_risk_reducing(action);
+  const auto is_exhausted = [&](const TokenBucket& bucket, const Quota& quota) {
+    return bucket.is_empty({quota.per_second, is_priority ? 2 * quota.burst : quota.burst}, now);
+  };
+  if (is_exhausted(connection.orders, connection_quota_)) return AdmissionRefusal::connection_quota;
+  if (is_exhausted(account_orders, account_quota_)) return AdmissionRefusal::account_quota;
+
+  const int64_t remaining_count = budget_.order_count + (is_priority ? budget_.reserve_count : 0) -
+                                  static_cast<int64_t>(admitted_count_ - budget_.counted_through.value);
+  if (connection.unfinalized_count >= fair_share_factor * remaining_count) {
+    return is_stalled_ ? AdmissionRefusal::stalled : AdmissionRefusal::overloaded;
+  }
+
+  connection.orders.take(connection_quota_, now);
+  account_orders.take(account_quota_, now);
+  ++connection.unfinalized_count;
+  ++admitted_count_;
+  return std::nullopt;
+}
+
+}  // namespace tuvalo::ingress

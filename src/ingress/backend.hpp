@@ -1,0 +1,55 @@
+// What the ingress needs of the rest of the validator.
+#pragma once
+
+#include <functional>
+
+#include "protocol/client_messages.hpp"
+
+namespace tuvalo::ingress {
+
+// Names a batch. It is the count of orders admitted up to and including that batch, so tokens ascend.
+using BatchToken = StrongInt<struct BatchTokenTag, uint64_t>;
+
+template <class T>
+using ReadHandler = std::function<void(T)>;
+template <class T>
+using ReadResult = Result<T, protocol::ReadFailure>;
+
+struct TradeKeyQuery {
+  protocol::AccountId account{};
+  protocol::PublicKey key{};
+};
+
+struct CertifiedUpdate {
+  protocol::ResultCertificate certificate;  // Threshold::one_honest or more.
+  protocol::ProvenUpdate proven;
+};
+
+// The ingress calls these on its loop, and none may block. Each handler must be called exactly once, from any thread.
+class Backend {
+ public:
+  virtual ~Backend() = default;
+
+  // Batches must enter the lane in the order submitted.
+  virtual void submit_batch(BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) = 0;
+
+  // For each query: execution::State::get_key_expiry_ms().
+  virtual void read_trade_key_expiries(std::vector<TradeKeyQuery> queries,
+                                       ReadHandler<std::vector<std::optional<uint64_t>>> on_read) = 0;
+
+  // For each account: the height of its latest update among the blocks up to `height`; 0 if it has none, registered or
+  // not; nothing if this validator cannot tell. `height` is never above that of the last Ingress::on_result().
+  virtual void read_update_heights(std::vector<protocol::AccountId> accounts, protocol::Height height,
+                                   ReadHandler<std::vector<std::optional<protocol::Height>>> on_read) = 0;
+
+  // The account's first updates above `after`, ascending and without gaps, at most `max_count`.
+  // Fails with `unavailable` if the first of them is not stored here.
+  virtual void read_updates(const protocol::AccountId& account, protocol::Height after, size_t max_count,
+                            ReadHandler<ReadResult<std::vector<CertifiedUpdate>>> on_read) = 0;
+
+  virtual void read_account(const protocol::AccountId& account,
+                            ReadHandler<ReadResult<protocol::AccountSnapshot>> on_read) = 0;
+  virtual void read_markets(ReadHandler<ReadResult<protocol::MarketsSnapshot>> on_read) = 0;
+};
+
+}  // namespace tuvalo::ingress

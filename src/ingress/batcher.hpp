@@ -1,0 +1,69 @@
+// Collects admitted envelopes into batches, and remembers which connection sent each. A pure state machine.
+#pragma once
+
+#include <map>
+
+#include "ingress/backend.hpp"
+
+namespace tuvalo::ingress {
+
+// Never reused.
+using SessionId = uint64_t;
+
+// The orders of one connection in one batch.
+struct SessionOrders {
+  SessionId session = 0;
+  std::span<const uint32_t> indexes;  // Ascending.
+};
+
+class SealedBatch {
+ public:
+  SealedBatch(std::vector<protocol::OrderId> order_ids, std::vector<SessionId> sessions);
+
+  const crypto::MerkleTree& get_tree() const { return tree_; }
+  std::optional<SessionId> find_sender(size_t index) const;
+  // The spans live as long as this batch.
+  std::vector<SessionOrders> group_by_session() const;
+
+  bool has_verdict = false;
+  bool is_final = false;
+
+ private:
+  crypto::MerkleTree tree_;
+  std::vector<SessionId> sessions_;
+  std::vector<uint32_t> indexes_by_session_;
+};
+
+struct OutgoingBatch {
+  BatchToken token;
+  protocol::BatchBody body;
+};
+
+class Batcher {
+ public:
+  explicit Batcher(Duration batch_interval) : batch_interval_(batch_interval) {}
+
+  // Requires !is_full().
+  void add(const crypto::Envelope& envelope, SessionId session);
+  bool is_full() const;
+  // When the open batch is due. Nothing if it is empty.
+  std::optional<Instant> get_deadline() const;
+  // Requires an open batch that is not empty.
+  OutgoingBatch seal(Instant now);
+
+  // Null once the batch is erased.
+  SealedBatch* find(BatchToken token);
+  void erase(BatchToken token) { sealed_.erase(token); }
+  // Erases a final batch once its verdict is known, or once so many batches follow it that none will come.
+  void erase_finished();
+
+ private:
+  Duration batch_interval_;
+  Instant next_seal_time_ = Instant::min();
+  BatchToken last_token_;
+  protocol::BatchBody open_body_;
+  std::vector<SessionId> open_sessions_;
+  std::map<BatchToken, SealedBatch> sealed_;
+};
+
+}  // namespace tuvalo::ingress

@@ -1,0 +1,69 @@
+// The validator's end of the trader's protocol: logins, admission, batches, pre-confirmations and results.
+//
+// An order is refused by name before any pre-confirmation, or it enters the lane in the order of its connection. A
+// connection gets one message per batch and one per block, and nothing while it is idle.
+#pragma once
+
+#include "execution/key_ring.hpp"
+#include "execution/settler.hpp"
+#include "ingress/admission.hpp"
+#include "net/runtime.hpp"
+
+namespace tuvalo::ingress {
+
+// The references must outlive the ingress.
+struct Environment {
+  net::Loop& loop;
+  const Clock& clock;
+  WorkerPool& login_pool;  // Checks the signatures of logins. Failover waits for it, so not a background pool.
+  Backend& backend;
+  std::shared_ptr<const protocol::Genesis> genesis;
+  crypto::SigningKey consensus_key;  // Signs drop statements.
+};
+
+struct Statistics {
+  size_t connection_count = 0;
+  size_t login_count = 0;
+  uint64_t admitted_count = 0;
+  uint64_t preconfirmed_count = 0;
+  uint64_t batch_count = 0;
+  uint64_t drop_statement_count = 0;
+  std::array<uint64_t, static_cast<size_t>(get_last_value(protocol::AdmissionRefusal{})) + 1> refusal_counts{};
+  std::array<uint64_t, static_cast<size_t>(get_last_value(protocol::DisconnectReason{})) + 1> disconnect_counts{};
+};
+
+// Call it, and release it, only on its loop or after the runtime has stopped. An unknown token is ignored.
+class Ingress {
+ public:
+  virtual ~Ingress() = default;
+
+  virtual const net::Address& get_address() const = 0;
+  virtual Statistics get_statistics() const = 0;
+
+  // Call it once for each epoch from 1 on, in order, as soon as the lane's new batches name that epoch.
+  virtual void enter_epoch(const protocol::EpochProof& proof) = 0;
+  virtual void set_keys(const execution::KeyRing& keys) = 0;
+  // While the state is catching_up, as it is at first, traders are sent to other validators. The age grows by itself.
+  virtual void set_status(const ChainStatus& status) = 0;
+  // The first budget is zero.
+  virtual void set_budget(const Budget& budget) = 0;
+
+  // `promise` is valid and lists the batch. It may come again, with a new header, if the lane was rebuilt.
+  virtual void on_promise(BatchToken token, const protocol::BatchHeader& header,
+                          const protocol::SignedPromise& promise) = 0;
+  // Closes the connections that sent an invalid envelope.
+  virtual void on_verdict(BatchToken token, const protocol::Verdict& verdict) = 0;
+  // Each token needs exactly one of these two.
+  virtual void on_finalized(BatchToken token) = 0;
+  // Closes the batch's connections, so that their traders send every unresolved order again.
+  virtual void on_abandoned(BatchToken token) = 0;
+
+  // Call it in ascending height. `signatures` reach Threshold::one_honest; every trader checks each, so pass few.
+  // Skipping a height closes the subscribed connections, and their traders fetch what they missed.
+  virtual void on_result(const execution::BlockResultPtr& result, const protocol::SignatureSet& signatures) = 0;
+};
+
+// May be called from any thread. Fails if the address cannot be bound.
+[[nodiscard]] Result<std::shared_ptr<Ingress>> start_ingress(const Options& options, Environment environment);
+
+}  // namespace tuvalo::ingress

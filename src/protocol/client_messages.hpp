@@ -1,0 +1,229 @@
+// The messages between a trader and a validator, one per TLS frame. docs/protocol.md gives their bytes and rules.
+#pragma once
+
+#include "protocol/account_update.hpp"
+#include "protocol/batch.hpp"
+#include "protocol/genesis.hpp"
+#include "protocol/result.hpp"
+
+namespace tuvalo::protocol {
+
+inline constexpr uint16_t client_protocol_version = 1;
+inline constexpr size_t max_client_frame_bytes = 256 << 10;
+inline constexpr size_t max_validator_frame_bytes = 64 << 20;
+inline constexpr size_t max_submit_envelope_count = 512;
+// For one LoginRequest or DropRequest.
+inline constexpr size_t max_request_account_count = 256;
+
+// From the trader.
+
+// The first message of a connection.
+struct Hello {
+  uint16_t version = client_protocol_version;
+  ChainId chain_id{};
+  std::optional<Epoch> known_epoch;  // Empty asks for the genesis.
+  bool is_subscribed = true;         // Whether each block's updates of the logged-in accounts are pushed.
+  TUVALO_FIELDS(version, chain_id, known_epoch, is_subscribed)
+};
+
+struct LoginStatement {
+  static constexpr std::string_view tag = "tuvalo/login";
+  FixedBytes<32> channel_binding{};
+  AccountId account{};
+  TUVALO_FIELDS(channel_binding, account)
+};
+
+struct Login {
+  AccountId account{};
+  PublicKey key{};  // The account key or a trade-only key.
+  Signature signature{};
+  TUVALO_FIELDS(account, key, signature)
+};
+
+// It takes effect before the next message is read, so orders may follow it without waiting for the reply.
+struct LoginRequest {
+  std::vector<Login> logins;
+  TUVALO_FIELDS(logins)
+};
+
+struct Submit {
+  std::vector<crypto::Envelope> envelopes;
+  TUVALO_FIELDS(envelopes)
+};
+
+struct StatusRequest {
+  Height known_height;
+  TUVALO_FIELDS(known_height)
+};
+
+struct UpdatesRequest {
+  AccountId account{};
+  Height after;
+  TUVALO_FIELDS(account, after)
+};
+
+struct DropRequest {
+  uint64_t request_id = 0;
+  Epoch epoch;
+  Height height;
+  std::vector<AccountId> accounts;
+  TUVALO_FIELDS(request_id, epoch, height, accounts)
+};
+
+struct AccountRequest {
+  uint64_t request_id = 0;
+  AccountId account{};
+  TUVALO_FIELDS(request_id, account)
+};
+
+struct MarketsRequest {
+  uint64_t request_id = 0;
+  TUVALO_FIELDS(request_id)
+};
+
+using TraderMessage = std::variant<Hello, LoginRequest, Submit, StatusRequest, UpdatesRequest, DropRequest,
+                                   AccountRequest, MarketsRequest>;
+
+// From the validator.
+
+TUVALO_NAMED_ENUM(DisconnectReason, malformed_message, unsupported_version, wrong_chain, catching_up, invalid_login,
+                  limit_exceeded, invalid_envelope, unknown_epoch_key, invalid_proof_or_signature, batch_abandoned,
+                  idle_timeout)
+
+// The last message of a connection. It is the first alternative, so that every version can decode it.
+struct Disconnect {
+  DisconnectReason reason = DisconnectReason::malformed_message;
+  std::string detail;
+  TUVALO_FIELDS(reason, detail)
+};
+
+struct GenesisReply {
+  std::shared_ptr<const Genesis> genesis;
+  TUVALO_FIELDS(genesis)
+};
+
+// The proofs that follow the last epoch that this connection knows. They precede every message that needs them.
+struct EpochProofs {
+  std::vector<EpochProof> proofs;
+  TUVALO_FIELDS(proofs)
+};
+
+TUVALO_NAMED_ENUM(ChainState, live, stalled, catching_up)
+
+// Answers Hello and StatusRequest.
+struct Status {
+  ChainState state = ChainState::catching_up;
+  Epoch epoch;  // Envelopes are sealed to this epoch's key.
+  Height height;
+  uint64_t age_ms = 0;
+  std::optional<ResultCertificate> certificate;  // The newest, unless the trader knows its height already.
+  TUVALO_FIELDS(state, epoch, height, age_ms, certificate)
+};
+
+struct LoginResult {
+  AccountId account{};
+  bool is_authorized = false;
+  // No update that precedes the subscription is above this height. A trader who is behind it sends UpdatesRequest.
+  Height update_height_bound;
+  TUVALO_FIELDS(account, is_authorized, update_height_bound)
+};
+
+// Also sent unasked when a key is revoked or expires.
+struct LoginReply {
+  std::vector<LoginResult> results;
+  TUVALO_FIELDS(results)
+};
+
+// One connection's orders in one batch.
+struct Preconfirmation {
+  SignedPromise promise;
+  BatchHeader header;
+  std::vector<uint32_t> indexes;  // Ascending.
+  std::vector<OrderId> order_ids;
+  crypto::MerkleMultiProof proof;  // To header.body.order_root.
+  TUVALO_FIELDS(promise, header, indexes, order_ids, proof)
+};
+
+// Why a validator did not admit an order. A faulty one can still submit it, so a refusal is provisional until expiry.
+TUVALO_NAMED_ENUM(AdmissionRefusal, overloaded, stalled, connection_quota, account_quota, not_logged_in,
+                  malformed_action, expired, expiry_too_far)
+
+struct RefusedOrder {
+  OrderId order_id{};
+  AdmissionRefusal reason = AdmissionRefusal::overloaded;
+  TUVALO_FIELDS(order_id, reason)
+};
+
+struct Refusals {
+  std::vector<RefusedOrder> orders;
+  TUVALO_FIELDS(orders)
+};
+
+// Account updates of one block, with their proof.
+struct ProvenUpdates {
+  ResultCertificate certificate;  // Threshold::one_honest or more.
+  std::vector<uint32_t> indexes;  // Ascending.
+  std::vector<AccountUpdate> updates;
+  crypto::MerkleMultiProof proof;  // To certificate.header.update_root.
+  TUVALO_FIELDS(certificate, indexes, updates, proof)
+};
+
+TUVALO_NAMED_ENUM(ReadFailure, not_authorized, unavailable, unknown_account)
+
+// The account's first updates above the requested height, ascending, one per block. A trader asks again for more.
+struct UpdatesReply {
+  AccountId account{};
+  std::optional<ReadFailure> failure;
+  std::vector<ProvenUpdates> blocks;
+  TUVALO_FIELDS(account, failure, blocks)
+};
+
+// "Among the blocks up to `height`, the latest update of accounts[i] is at update_heights[i]", or there is none if that
+// is 0. So an order that expires by `height` and is in none of those updates is dropped for good.
+struct DropStatement {
+  static constexpr std::string_view tag = "tuvalo/drop";
+  Epoch epoch;  // Names the validator set whose stake counts.
+  Height height;
+  std::vector<AccountId> accounts;
+  std::vector<Height> update_heights;
+  TUVALO_FIELDS(epoch, height, accounts, update_heights)
+};
+
+// The statement covers the requested accounts that the validator can answer for, in the order requested.
+struct DropReply {
+  uint64_t request_id = 0;
+  DropStatement statement;
+  Signature signature{};
+  TUVALO_FIELDS(request_id, statement, signature)
+};
+
+// The two snapshots below are one validator's word: no proof covers them.
+
+struct AccountSnapshot {
+  Height height;
+  AccountView view;
+  TUVALO_FIELDS(height, view)
+};
+
+struct AccountReply {
+  uint64_t request_id = 0;
+  std::variant<AccountSnapshot, ReadFailure> result;
+  TUVALO_FIELDS(request_id, result)
+};
+
+struct MarketsSnapshot {
+  Height height;
+  std::vector<MarketView> markets;  // By MarketId.
+  TUVALO_FIELDS(height, markets)
+};
+
+struct MarketsReply {
+  uint64_t request_id = 0;
+  std::variant<MarketsSnapshot, ReadFailure> result;
+  TUVALO_FIELDS(request_id, result)
+};
+
+using ValidatorMessage = std::variant<Disconnect, GenesisReply, EpochProofs, Status, LoginReply, Preconfirmation,
+                                      Refusals, ProvenUpdates, UpdatesReply, DropReply, AccountReply, MarketsReply>;
+
+}  // namespace tuvalo::protocol
