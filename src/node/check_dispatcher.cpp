@@ -1,0 +1,166 @@
+#include "node/check_dispatcher.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace tuvalo::node {
+namespace {
+
+// How much work a worker may hold. A verifier's share must also cover the round trip and the send interval.
+constexpr double local_window_seconds = 0.003;
+constexpr double remote_window_seconds = 0.012;
+constexpr size_t min_window_item_count = 12;
+// Bounds the packet rate to a verifier.
+constexpr Duration remote_send_interval = 1500us;
+constexpr Duration reply_timeout = 250ms;
+constexpr Duration tick_interval = 50ms;
+
+constexpr double initial_item_time_us = 200;
+constexpr double min_item_time_us = 5;
+// The time per item is averaged over about this many items.
+constexpr double smoothing_item_count = 2000;
+
+}  // namespace
+
+CheckDispatcher::CheckDispatcher(net::Loop& loop, WorkerPool& pool, const Clock& clock,
+                                 const net::TlsIdentity& identity, const std::vector<VerifierEndpoint>& verifiers,
+                                 uint32_t proof_iteration_count)
+    : loop_(loop), pool_(pool), clock_(clock), identity_(identity), proof_iteration_count_(proof_iteration_count) {
+  // Verifiers come first, because they do not compete with the validator for its cores.
+  for (const VerifierEndpoint& endpoint : verifiers) {
+    workers_.push_back({.endpoint = endpoint, .item_time_us = initial_item_time_us});
+  }
+  workers_.push_back({.thread_count = pool.get_thread_count(), .item_time_us = initial_item_time_us});
+  items_per_second_ = workers_.back().get_items_per_second();
+  loop_.post([this] { on_tick(); });
+}
+
+void CheckDispatcher::check_items(std::vector<crypto::VerificationItem> items, Completion on_done) {
+  const size_t item_count = items.size();
+  if (item_count == 0) return on_done({});
+  queue_.push_back(
+      {std::make_shared<Job>(std::move(items), std::move(on_done), Bytes(item_count), item_count), 0, item_count});
+  dispatch();
+}
+
+void CheckDispatcher::dispatch() {
+  const Instant now = clock_.get_now();
+  size_t queued_item_count = 0;
+  for (const Slice& slice : queue_) queued_item_count += slice.end - slice.begin;
+
+  size_t reserved_item_count = 0;  // left for verifiers that have room but were sent to a moment ago
+  for (Worker& worker : workers_) {
+    if (worker.thread_count == 0 || queued_item_count <= reserved_item_count) continue;
+    const double window_seconds = worker.endpoint ? remote_window_seconds : local_window_seconds;
+    const size_t window = std::max(min_window_item_count * worker.thread_count,
+                                   static_cast<size_t>(worker.get_items_per_second() * window_seconds));
+    if (worker.pending_item_count >= window) continue;
+    const size_t item_count =
+        std::min({window - worker.pending_item_count, queued_item_count - reserved_item_count, max_request_item_count});
+    if (now < worker.next_send_time) {
+      reserved_item_count += item_count;
+      continue;
+    }
+    send_request(worker, item_count);
+    queued_item_count -= item_count;
+  }
+  if (reserved_item_count == 0 || std::exchange(is_dispatch_scheduled_, true)) return;
+  loop_.post_after(remote_send_interval / 2, [this] {
+    is_dispatch_scheduled_ = false;
+    dispatch();
+  });
+}
+
+void CheckDispatcher::send_request(Worker& worker, size_t item_count) {
+  VerifyRequest message{next_request_id_++, proof_iteration_count_};
+  Request& request = worker.requests[message.request_id] = {clock_.get_now(), {}, item_count};
+  message.items.reserve(item_count);
+  while (message.items.size() < item_count) {
+    Slice& queued = queue_.front();
+    const size_t end = std::min(queued.end, queued.begin + item_count - message.items.size());
+    message.items.insert(message.items.end(), queued.job->items.begin() + queued.begin,
+                         queued.job->items.begin() + end);
+    request.slices.push_back({queued.job, std::exchange(queued.begin, end), end});
+    if (end == queued.end) queue_.pop_front();
+  }
+  worker.pending_item_count += item_count;
+  if (worker.endpoint) {
+    worker.next_send_time = request.send_time + remote_send_interval;
+    return worker.connection->send(std::make_shared<const Bytes>(encode(message)));
+  }
+  verify_on_pool(pool_, clock_, std::move(message), [this, &worker](VerifyReply reply) {
+    loop_.post([this, &worker, reply = std::move(reply)] { on_reply(worker, reply); });
+  });
+}
+
+void CheckDispatcher::on_reply(Worker& worker, const VerifyReply& reply) {
+  const auto found = worker.requests.find(reply.request_id);
+  if (found == worker.requests.end() || found->second.item_count != reply.valid_flags.size()) {
+    return disconnect(worker, "its reply matches no request");
+  }
+  const Request request = std::move(worker.requests.extract(found).mapped());
+  worker.pending_item_count -= request.item_count;
+  const auto item_count = static_cast<double>(request.item_count);
+  const double item_time_us = std::max(min_item_time_us, static_cast<double>(reply.busy_us) / item_count);
+  worker.item_time_us += (item_time_us - worker.item_time_us) * item_count / (item_count + smoothing_item_count);
+
+  auto flag = reply.valid_flags.begin();
+  for (const auto& [job, begin, end] : request.slices) {
+    for (size_t i = begin; i < end; ++i) job->valid_flags[i] = *flag++;
+    if ((job->remaining_item_count -= end - begin) == 0) job->on_done(job->valid_flags);
+  }
+  dispatch();
+}
+
+void CheckDispatcher::connect(Worker& worker) {
+  worker.is_connecting = true;
+  const net::ConnectOptions options{worker.endpoint->address, worker.endpoint->tls_key, identity_, {}, 1s};
+  loop_.get_network().connect(options, [this, &worker](Result<net::ConnectionPtr> connection) {
+    worker.is_connecting = false;
+    if (!connection) return spdlog::debug("cannot reach a verifier: {}", connection.error().message);
+    worker.connection = *connection;
+    worker.connection->start({[this, &worker](ByteView frame) { on_frame(worker, frame); },
+                              [this, &worker](const net::CloseCause& cause) { disconnect(worker, cause.message); }});
+  });
+}
+
+void CheckDispatcher::on_frame(Worker& worker, ByteView frame) {
+  if (worker.thread_count > 0) {
+    const auto reply = decode<VerifyReply>(frame);
+    return reply ? on_reply(worker, *reply) : disconnect(worker, reply.error().message);
+  }
+  const auto greeting = decode<VerifierGreeting>(frame);
+  if (!greeting) return disconnect(worker, greeting.error().message);
+  worker.thread_count = greeting->thread_count;
+  spdlog::info("verifier {} joined with {} threads", to_string(worker.endpoint->address), worker.thread_count);
+}
+
+void CheckDispatcher::disconnect(Worker& worker, std::string_view cause) {
+  if (worker.thread_count > 0) spdlog::warn("dropped verifier {}: {}", to_string(worker.endpoint->address), cause);
+  for (const auto& [request_id, request] : std::exchange(worker.requests, {})) {
+    queue_.insert(queue_.begin(), request.slices.begin(), request.slices.end());
+  }
+  worker.connection = nullptr;
+  worker.thread_count = 0;
+  worker.pending_item_count = 0;
+  dispatch();
+}
+
+void CheckDispatcher::on_tick() {
+  double items_per_second = 0;
+  size_t connected_count = 0;
+  for (Worker& worker : workers_) {
+    if (worker.endpoint) {
+      if (!worker.requests.empty() && worker.requests.begin()->second.send_time + reply_timeout < clock_.get_now()) {
+        disconnect(worker, "it did not reply in time");
+      }
+      if (!worker.connection && !worker.is_connecting) connect(worker);
+      if (worker.thread_count > 0) ++connected_count;
+    }
+    items_per_second += worker.get_items_per_second();
+  }
+  items_per_second_ = items_per_second;
+  connected_verifier_count_ = connected_count;
+  loop_.post_after(tick_interval, [this] { on_tick(); });
+}
+
+}  // namespace tuvalo::node

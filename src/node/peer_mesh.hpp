@@ -1,0 +1,99 @@
+// One mutually authenticated connection to every other validator, kept alive and redialled.
+//
+// Packets cost more than bytes, so a deferrable frame waits for the next urgent frame to the same peer, or for at most
+// the deferral interval. Frames to one peer stay in order; those sent while it is disconnected are lost.
+#pragma once
+
+#include <atomic>
+#include <map>
+
+#include "net/runtime.hpp"
+#include "protocol/committee.hpp"
+
+namespace tuvalo::node {
+
+struct MeshOptions {
+  net::Address listen_address;
+  net::TlsIdentity identity;
+  // Which of a validator's addresses this mesh dials.
+  std::string protocol::ValidatorAddresses::* address_field = &protocol::ValidatorAddresses::peer;
+  Duration deferral_interval = 10ms;
+  // A connection that is silent for this long is replaced, because TCP's own back-off outlasts a healed partition.
+  Duration silence_timeout = 1500ms;
+};
+
+// Counts a received frame against its sender's quota until it is destroyed. It may be destroyed on any thread.
+class FrameCharge {
+ public:
+  FrameCharge(std::atomic<size_t>& total, size_t byte_count) : total_(&total, Refund{byte_count}) {
+    total += byte_count;
+  }
+
+ private:
+  struct Refund {
+    size_t byte_count = 0;
+    void operator()(std::atomic<size_t>* total) const { *total -= byte_count; }
+  };
+  std::unique_ptr<std::atomic<size_t>, Refund> total_;
+};
+
+// Apart from start() and the counters, it must be used on its loop.
+class PeerMesh {
+ public:
+  // The mesh stops reading from a peer while too many of its charges are alive.
+  using FrameHandler = std::function<void(protocol::ValidatorIndex sender, ByteView frame, FrameCharge charge)>;
+
+  PeerMesh(net::Loop& loop, const Clock& clock, MeshOptions options, FrameHandler on_frame);
+
+  [[nodiscard]] Result<> start();
+  // This validator may be among them.
+  void set_peers(const std::vector<protocol::ValidatorInfo>& validators);
+
+  void send(protocol::ValidatorIndex recipient, const net::SharedFrame& frame, bool is_deferrable);
+  void broadcast(const net::SharedFrame& frame, bool is_deferrable);
+  void flush();
+
+  size_t get_connected_count() const { return connected_count_; }
+  uint64_t get_sent_byte_count() const { return sent_byte_count_; }
+
+ private:
+  struct Peer {
+    protocol::ValidatorIndex index = 0;
+    bool is_member = false;
+    net::TlsPublicKey key{};
+    Result<net::Address> address;
+    net::ConnectionPtr connection;
+    net::ConnectionPtr candidate;  // accepted, but its dialler has not yet chosen it
+    std::vector<net::SharedFrame> deferred_frames;
+    std::atomic<size_t> charged_byte_count = 0;
+    bool is_unconfirmed = false;  // nothing has arrived on the connection yet
+    bool is_paused = false;
+    bool has_sent = false;
+    // Advanced by ticks rather than read from the clock, so that a pause of this process is not a peer's silence.
+    Duration silence{};
+  };
+
+  Peer* find_peer(const net::TlsPublicKey& key);
+  void dial(Peer& peer);
+  void start_reading(Peer& peer, const net::ConnectionPtr& connection);
+  void on_frame(Peer& peer, const net::Connection* connection, ByteView frame);
+  void set_connection(Peer& peer, net::ConnectionPtr connection);
+  void send_to(Peer& peer, const net::SharedFrame& frame, bool is_deferrable);
+  void flush_peer(Peer& peer);
+  void on_tick();
+  void maintain(Peer& peer);
+
+  net::Loop& loop_;
+  const Clock& clock_;
+  MeshOptions options_;
+  FrameHandler on_frame_;
+  std::unique_ptr<net::Listener> listener_;
+  // Entries are never erased, because handlers and charges refer to them.
+  std::map<protocol::ValidatorIndex, Peer> peers_;
+  uint64_t tick_count_ = 0;
+  Instant next_maintenance_time_;
+  std::atomic<size_t> connected_count_ = 0;
+  std::atomic<uint64_t> sent_byte_count_ = 0;
+};
+
+}  // namespace tuvalo::node

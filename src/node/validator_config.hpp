@@ -1,0 +1,50 @@
+// Everything that a validator is started with, already read from its files. docs/operations.md explains each setting.
+#pragma once
+
+#include <filesystem>
+
+#include "lanes/context.hpp"
+#include "node/check_dispatcher.hpp"
+#include "protocol/genesis.hpp"
+#include "verification/scheduler.hpp"
+
+namespace tuvalo::node {
+
+struct ListenAddresses {
+  net::Address peer;
+  net::Address sync;
+  net::Address client;
+  net::Address http;
+  net::Address operator_http{"127.0.0.1"};  // takes oracle prices and deposits, so it must not be public
+};
+
+struct ThreadCounts {
+  size_t verification = 1;
+  size_t compute = 1;  // decrypts and settles, together with the execution thread
+  // False puts the peer network and the ingress on the consensus thread, which saves wake-ups where cores are scarce.
+  bool has_network_threads = true;
+};
+
+struct ValidatorConfig {
+  protocol::Genesis genesis;
+  // More than one only while the consensus key is being rotated.
+  std::vector<crypto::SigningKey> consensus_keys;
+  net::TlsIdentity tls_identity;
+  crypto::SecretKey storage_key;
+  std::string operator_token;  // the bearer token of the operator's listener
+
+  std::filesystem::path data_directory;
+  std::filesystem::path body_directory;  // empty: inside the data directory
+  uint64_t max_body_bytes = uint64_t{64} << 30;
+
+  ListenAddresses listen;
+  ThreadCounts threads;
+  std::vector<VerifierEndpoint> verifiers;
+
+  Duration batch_interval = 2ms;      // at least this long between two batches of the lane
+  Duration deferral_interval = 10ms;  // at most this long before a batch is sent to peers that are not about to lead
+  lanes::LaneOptions lanes;
+  verification::SchedulerOptions verification;
+};
+
+}  // namespace tuvalo::node
