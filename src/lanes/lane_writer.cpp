@@ -121,7 +121,9 @@ void LaneWriter::on_tips_finalized() {
       outstanding_byte_count_ -= byte_count;
       context_.commands.emplace_back(ReleaseToken{outstanding_.front().token});
     }
-  } else if (!outstanding_.empty() && outstanding_.front().batch->get_previous_tip() != finalized) {
+  }
+  if (!outstanding_.empty() && (outstanding_.front().batch->get_previous_tip() != finalized ||
+                                !outstanding_.front().batch->is_includable_in(context_.committee->get_epoch()))) {
     for (; !outstanding_.empty(); outstanding_.pop_back()) {
       const protocol::Batch& batch = *outstanding_.back().batch;
       submissions_.push_front({outstanding_.back().token, batch.body, batch.header.body});

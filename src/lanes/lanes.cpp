@@ -143,7 +143,7 @@ bool Lanes::try_finish(const PayloadCheck& check) {
   const bool is_valid = std::ranges::all_of(chain.batches, [&](const BatchPtr& batch) {
     // A tip vouches for its predecessors through the hash chain.
     const bool is_tip = batch->get_tip() == get_lane_tip(block.payload.lane_tips, batch->header.lane);
-    return batch->header.epoch <= block.epoch &&
+    return batch->is_includable_in(block.epoch) &&
            (!is_tip || context_.pool.check_authenticity(batch->header.hash, *context_.committee));
   });
   if (is_valid) context_.commands.emplace_back(AcceptPayload{check.block});

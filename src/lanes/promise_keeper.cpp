@@ -17,11 +17,11 @@ void PromiseKeeper::on_epoch_started() {
 std::vector<BatchPtr> PromiseKeeper::find_includable_batches(const LaneTip& from, const LaneTip& to) {
   if (to.sequence <= from.sequence || context_.committee->find_validator(to.lane) == nullptr) return {};
   Chain chain = fetcher_.require_chain(from, to, to.lane, context_.options.fetch_delay);
-  const auto is_from_later_epoch = [this](const BatchPtr& batch) {
-    return batch->header.epoch > context_.committee->get_epoch();
+  const auto is_includable = [this](const BatchPtr& batch) {
+    return batch->is_includable_in(context_.committee->get_epoch());
   };
   // Voters that fetch the tip check its signature, so a bad one would cost this leader its block.
-  if (chain.status != Chain::Status::complete || std::ranges::any_of(chain.batches, is_from_later_epoch) ||
+  if (chain.status != Chain::Status::complete || !std::ranges::all_of(chain.batches, is_includable) ||
       !context_.pool.check_signature(to.digest, *context_.committee)) {
     return {};
   }

@@ -42,6 +42,10 @@ BodyDigest BatchBody::compute_digest() const {
           crypto::hash_encoded("tuvalo/batch-body", envelope_hash, records)};
 }
 
+bool Batch::is_includable_in(Epoch block_epoch) const {
+  return header.epoch <= block_epoch && block_epoch <= header.epoch + max_batch_age_epochs;
+}
+
 bool Batch::has_valid_signature(const Committee& committee) const {
   const ValidatorInfo* owner = committee.find_validator(header.lane);
   return owner != nullptr &&

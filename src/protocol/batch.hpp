@@ -58,6 +58,7 @@ struct Batch {
 
   LaneTip get_tip() const { return {header.lane, header.sequence, header.hash}; }
   LaneTip get_previous_tip() const { return {header.lane, header.sequence - 1, header.previous_digest}; }
+  bool is_includable_in(Epoch block_epoch) const;
   bool has_valid_signature(const Committee& committee) const;
 
   void encode_to(Encoder& encoder) const { encoder.write(header, signature, body); }

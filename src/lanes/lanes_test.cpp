@@ -1,0 +1,195 @@
+#include "lanes/lanes.hpp"
+
+#include <gtest/gtest.h>
+
+#include "protocol/committee_testing.hpp"
+#include "protocol/limits.hpp"
+#include "util/overloaded.hpp"
+
+namespace tuvalo::lanes {
+namespace {
+
+using protocol::BlockPtr;
+using protocol::Round;
+
+// Seven validators that deliver each other's messages at once. Validator 1 leads round 1, and validator 2 round 2.
+class LanesTest : public testing::Test {
+ protected:
+  struct Node {
+    std::unique_ptr<Lanes> lanes;
+    std::vector<DeliverPromise> promises;
+    std::vector<BatchToken> released_tokens;
+    std::vector<BlockPtr> accepted_blocks;
+    size_t stored_batch_count = 0;
+    size_t sent_batch_count = 0;
+  };
+
+  LanesTest() : nodes(7) {
+    for (size_t index = 0; index < nodes.size(); ++index) restart(index);
+  }
+
+  void restart(ValidatorIndex index) {
+    nodes[index] = {std::make_unique<Lanes>(options, index, validators.keys[index], validators.committee, *genesis)};
+    nodes[index].lanes->set_leader_view(
+        {{1, 2}, index == 1 || index == 2 ? std::optional(Round(index)) : std::nullopt});
+  }
+
+  void submit(ValidatorIndex lane, BatchToken token, size_t envelope_count = 1) {
+    protocol::BatchBody body{std::vector<crypto::Envelope>(envelope_count, {static_cast<uint8_t>(token)})};
+    const auto digest = body.compute_digest();
+    nodes[lane].lanes->submit_batch(now, token, std::move(body), digest);
+    run_until_idle();
+  }
+
+  void deliver(ValidatorIndex sender, const SendMessage& send) {
+    for (const ValidatorIndex recipient : send.recipients) {
+      nodes[sender].sent_batch_count += std::holds_alternative<BatchMessage>(send.message) ? 1 : 0;
+      if (is_lost(sender, recipient)) continue;
+      nodes[recipient].lanes->on_message(now, sender, decode<Message>(encode(send.message)).value());
+    }
+  }
+
+  void run_until_idle() {
+    for (bool is_idle = false; !std::exchange(is_idle, true);) {
+      for (size_t index = 0; index < nodes.size(); ++index) {
+        Node& node = nodes[index];
+        for (const Command& command : node.lanes->take_commands(now)) {
+          is_idle = false;
+          std::visit(Overloaded{[&](const SendMessage& send) { deliver(index, send); },
+                                [&](const StoreBatch&) { ++node.stored_batch_count; },
+                                [&](const DeliverPromise& promise) { node.promises.push_back(promise); },
+                                [&](const ReleaseToken& release) { node.released_tokens.push_back(release.token); },
+                                [&](const AcceptPayload& accept) { node.accepted_blocks.push_back(accept.block); },
+                                [](const auto&) {}},
+                     command);
+        }
+      }
+    }
+  }
+
+  void advance(Duration duration) {
+    now += duration;
+    for (Node& node : nodes) node.lanes->on_tick(now);
+    run_until_idle();
+  }
+
+  static BlockPtr make_block(ValidatorIndex leader, const BlockPtr& parent, LaneTips tips) {
+    protocol::Block block{protocol::Epoch(1), Round(leader), parent->height + 1, false, leader};
+    block.payload.lane_tips = std::move(tips);
+    return std::make_shared<protocol::Hashed<protocol::Block>>(block);
+  }
+
+  BlockPtr propose(ValidatorIndex leader, const BlockPtr& parent) {
+    const auto is_available = [](const protocol::Hash&) { return false; };
+    return make_block(leader, parent,
+                      nodes[leader].lanes->build_tips(now, Round(leader), parent->payload.lane_tips, is_available));
+  }
+
+  bool is_accepted_by(ValidatorIndex voter, const BlockPtr& block, const BlockPtr& parent) {
+    nodes[voter].lanes->check_payload(now, block, parent);
+    run_until_idle();
+    advance(options.fetch_delay);
+    return std::ranges::count(nodes[voter].accepted_blocks, block) == 1;
+  }
+
+  void finalize(const BlockPtr& block) {
+    for (Node& node : nodes) node.lanes->on_block_finalized(*block);
+    run_until_idle();
+  }
+
+  protocol::TestCommittee validators{std::vector<uint64_t>(7, 1)};
+  BlockPtr genesis = protocol::make_genesis_block({});
+  LaneOptions options;
+  std::vector<Node> nodes;
+  Instant now{1s};
+  std::function<bool(ValidatorIndex sender, ValidatorIndex recipient)> is_lost = [](auto, auto) { return false; };
+};
+
+TEST_F(LanesTest, PromisedBatchIsProposedAcceptedAndReleased) {
+  submit(0, 7);
+  ASSERT_EQ(nodes[0].promises.size(), 1);
+  const BlockPtr block = propose(1, genesis);
+  EXPECT_EQ(block->payload.lane_tips, nodes[0].promises[0].promise->promise.batches);
+  EXPECT_TRUE(is_accepted_by(5, block, genesis));
+  EXPECT_EQ(nodes[5].lanes->get_fetch_count(), 0);
+  finalize(block);
+  EXPECT_EQ(nodes[0].released_tokens, std::vector<BatchToken>{7});
+}
+
+TEST_F(LanesTest, SecondLeaderPromisesWhenTheFirstIsDead) {
+  is_lost = [](auto, auto recipient) { return recipient == 1; };
+  submit(0, 1);
+  ASSERT_EQ(nodes[0].promises.size(), 1);
+  EXPECT_EQ(nodes[0].promises[0].promise->promise.round, Round(2));
+}
+
+TEST_F(LanesTest, LeaderMakesNoPromiseAfterItsProposal) {
+  is_lost = [](auto, auto recipient) { return recipient == 2; };
+  propose(1, genesis);
+  submit(0, 1);
+  EXPECT_TRUE(nodes[0].promises.empty());
+}
+
+TEST_F(LanesTest, VoterFetchesWithheldBatchesFromTheProposer) {
+  is_lost = [](auto sender, auto recipient) { return sender == 0 && recipient == 5; };
+  for (BatchToken token = 1; token <= 3; ++token) submit(0, token);
+  EXPECT_TRUE(is_accepted_by(5, propose(1, genesis), genesis));
+  EXPECT_EQ(nodes[5].stored_batch_count, 3);
+}
+
+TEST_F(LanesTest, LeaderKeepsItsPromiseWhenTheLaneSignsARival) {
+  submit(0, 1);
+  const LaneTips promised = nodes[0].promises[0].promise->promise.batches;
+  restart(0);
+  submit(0, 2);
+  submit(0, 3);
+  EXPECT_TRUE(nodes[0].promises.empty());
+  EXPECT_EQ(propose(1, genesis)->payload.lane_tips, promised);
+}
+
+TEST_F(LanesTest, LaneIsRebuiltOnAFinalizedRival) {
+  submit(0, 1);
+  restart(0);
+  submit(0, 2);
+  const BlockPtr first = propose(1, genesis);
+  finalize(first);
+  ASSERT_EQ(nodes[0].promises.size(), 1);
+  EXPECT_EQ(nodes[0].promises[0].header.sequence, 2);
+  finalize(propose(2, first));
+  EXPECT_EQ(nodes[0].released_tokens, std::vector<BatchToken>{2});
+}
+
+TEST_F(LanesTest, VoterRejectsABatchThatItsLaneDidNotSign) {
+  protocol::BatchBody body{{crypto::Envelope{}}};
+  const protocol::BatchHeader header{protocol::Epoch(1), 0, 1, {}, body.compute_digest()};
+  const auto forged = std::make_shared<protocol::Batch>(protocol::Batch{protocol::Hashed(header), {}, body});
+  nodes[1].lanes->recover_batch(forged);
+  EXPECT_FALSE(is_accepted_by(5, make_block(1, genesis, {forged->get_tip()}), genesis));
+  EXPECT_EQ(nodes[5].stored_batch_count, 1);
+}
+
+TEST_F(LanesTest, OutstandingBatchesAlwaysFitOneBlock) {
+  for (BatchToken token = 1; token <= protocol::max_lane_batch_count + 1; ++token) submit(0, token);
+  EXPECT_EQ(nodes[0].lanes->get_free_order_count(), 0);
+  EXPECT_EQ(nodes[0].promises.size(), protocol::max_lane_batch_count);
+  const BlockPtr block = propose(1, genesis);
+  EXPECT_TRUE(is_accepted_by(5, block, genesis));
+  finalize(block);
+  EXPECT_EQ(nodes[0].promises.size(), protocol::max_lane_batch_count + 1);
+}
+
+TEST_F(LanesTest, HotLaneIsRelayed) {
+  options.max_direct_bytes_per_second = 1000;
+  restart(0);
+  advance(100ms);
+  submit(0, 1, 100);
+  advance(100ms);
+  nodes[0].sent_batch_count = 0;
+  submit(0, 2, 100);
+  EXPECT_EQ(nodes[0].sent_batch_count, 3);
+  for (const Node& node : nodes) EXPECT_EQ(node.stored_batch_count, 2);
+  EXPECT_EQ(nodes[0].promises.size(), 2);
+}
+
+}  // namespace
+}  // namespace tuvalo::lanes
