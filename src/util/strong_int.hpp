@@ -1,7 +1,7 @@
 // An integer that does not convert to or from other types implicitly.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <compare>
 #include <cstddef>
