@@ -63,11 +63,13 @@ struct MarketParameters {
 
 // Defines an enum together with the get_last_value() that the codec needs and a get_name() that returns the
 // enumerator's identifier.
-#define TUVALO_NAMED_ENUM(Name, ...)                                                                         \
-  enum class Name : uint8_t { __VA_ARGS__ };                                                                 \
-  constexpr Name get_last_value(Name) { return static_cast<Name>(enum_detail::count_commas(#__VA_ARGS__)); } \
-  constexpr std::string_view get_name(Name value) {                                                          \
-    return enum_detail::get_list_item(#__VA_ARGS__, static_cast<size_t>(value));                             \
+#define TUVALO_NAMED_ENUM(Name, ...)                                                                 \
+  enum class Name : uint8_t { __VA_ARGS__ };                                                         \
+  constexpr Name get_last_value(Name) {                                                              \
+    return static_cast<Name>(::tuvalo::protocol::enum_detail::count_commas(#__VA_ARGS__));           \
+  }                                                                                                  \
+  constexpr std::string_view get_name(Name value) {                                                  \
+    return ::tuvalo::protocol::enum_detail::get_list_item(#__VA_ARGS__, static_cast<size_t>(value)); \
   }
 
 namespace enum_detail {
