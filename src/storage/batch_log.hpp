@@ -46,7 +46,7 @@ class BatchLog {
   // batches' locations are durable in the ResultStore. Heights may be skipped.
   void release(const protocol::Block& finalized);
   // Enforces max_bytes, but keeps pending records and the batches of heights above `max_pruned_height`. Call it about
-  // once a second from a thread that is off the voting path: it also prepares the next segments.
+  // once a second from a thread that is off the voting path.
   [[nodiscard]] StorageResult<> prune(protocol::Height max_pruned_height);
 
   uint64_t get_size_bytes() const;

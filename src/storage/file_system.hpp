@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 
 #include "storage/error.hpp"
 #include "util/bytes.hpp"
@@ -48,7 +49,7 @@ class FileSystem {
   [[nodiscard]] virtual StorageResult<FilePtr> open_file(const Path& path, OpenMode mode) = 0;
   // Also creates missing parents, and syncs what it creates.
   [[nodiscard]] virtual StorageResult<> create_directory(const Path& directory) = 0;
-  // The names of files and subdirectories, sorted.
+  // The names of its files, sorted.
   [[nodiscard]] virtual StorageResult<std::vector<std::string>> list_directory(const Path& directory) = 0;
   [[nodiscard]] virtual StorageResult<> sync_directory(const Path& directory) = 0;
   // Atomically replaces `to`, which is in the same directory as `from`.

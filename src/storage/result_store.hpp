@@ -57,7 +57,8 @@ class ResultStore {
 
   [[nodiscard]] StorageResult<> put_block(const StoredBlock& block);
   [[nodiscard]] StorageResult<StoredBlock> get_block(protocol::Height height) const;
-  // The block with its batches read from `log`. ErrorKind::missing if they were pruned.
+  // The block with its batches read from `log`. ErrorKind::missing if they were pruned. The caller applies
+  // protocol::check_batches(), because a backfilled block has no batches here and the log may have been replaced.
   [[nodiscard]] StorageResult<protocol::FullBlock> get_full_block(protocol::Height height, const BatchLog& log) const;
 
   // The store does not check the signatures, so they may be any number.
@@ -80,6 +81,9 @@ class ResultStore {
   [[nodiscard]] StorageResult<> put_epoch_proof(const protocol::EpochProof& proof);
   // The proof whose `info` describes `epoch`.
   [[nodiscard]] StorageResult<protocol::EpochProof> get_epoch_proof(protocol::Epoch epoch) const;
+
+  // Forgets every part of the heights at or above `first_height`, such as results that a certificate contradicts.
+  void discard_from(protocol::Height first_height);
 
   // The heights at which `part` is stored; for ResultPart::epoch_proof, the epochs.
   RangeSet get_heights(ResultPart part) const;

@@ -1,0 +1,1 @@
+tuvalo_add_library(storage PUBLIC tuvalo_protocol PRIVATE PkgConfig::xxhash)

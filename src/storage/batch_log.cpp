@@ -1,0 +1,333 @@
+// Each segment starts with a checkpoint that lists the pending records of earlier segments, so recovery reads those
+// records and the last segment only. Every start opens a new segment, so no position is ever written twice.
+#include "storage/batch_log.hpp"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <mutex>
+#include <ranges>
+#include <set>
+
+#include "storage/format.hpp"
+#include "storage/log_segment.hpp"
+
+namespace tuvalo::storage {
+namespace {
+
+using protocol::Hash;
+using protocol::Height;
+
+// Write-back starts after this much, which leaves little for sync() to wait for. See journal/batch-log.md.
+constexpr uint64_t writeback_bytes = 256 << 10;
+constexpr uint64_t page_size = 4096;
+constexpr uint32_t max_segment_bytes = 1 << 30;
+
+struct Checkpoint {
+  std::vector<LogLocation> pending;
+  std::map<uint64_t, Height> last_heights;
+  TUVALO_FIELDS(pending, last_heights)
+};
+
+// What decides when a record stops being pending.
+struct BatchPosition {
+  protocol::ValidatorIndex lane = 0;
+  uint64_t sequence = 0;
+};
+using BlockPosition = std::pair<protocol::Epoch, protocol::Round>;
+using Position = std::variant<BatchPosition, BlockPosition>;
+
+bool is_released(const Position& position, const protocol::Block& finalized) {
+  if (const auto* batch = std::get_if<BatchPosition>(&position)) {
+    return batch->sequence <= protocol::get_lane_tip(finalized.payload.lane_tips, batch->lane).sequence;
+  }
+  return std::get<BlockPosition>(position) <= BlockPosition(finalized.epoch, finalized.round);
+}
+
+struct PendingRecord {
+  Position position;
+  LogLocation location;
+};
+
+}  // namespace
+
+struct BatchLog::State {
+  FileSystem& file_system;
+  const BatchLogOptions options;
+
+  // Lock order: sync_mutex, append_mutex, index_mutex.
+  std::mutex sync_mutex;
+  StorageResult<> sync_result;
+
+  std::mutex append_mutex;
+  FilePtr file;
+  uint64_t segment = 0;
+  uint64_t write_offset = 0;
+  uint64_t writeback_offset = 0;
+  Bytes buffer;
+  std::vector<FilePtr> dirty_files;
+  bool is_directory_dirty = false;
+
+  std::mutex index_mutex;
+  boost::unordered_flat_map<Hash, PendingRecord, FixedBytesHash> pending;
+  std::map<uint64_t, uint64_t> segment_sizes;
+  uint64_t total_bytes = 0;
+  // The highest height with a record in each segment. A segment that is not listed is needed by no height.
+  std::map<uint64_t, Height> last_heights;
+
+  StorageResult<LogLocation> write_buffer(RecordType type) {
+    const LogLocation location{segment, static_cast<uint32_t>(write_offset), static_cast<uint32_t>(buffer.size())};
+    write_record_header(buffer, type, location);
+    TUVALO_TRY(file->write(write_offset, buffer));
+    write_offset += buffer.size();
+    if (dirty_files.empty() || dirty_files.back() != file) dirty_files.push_back(file);
+    if (write_offset - writeback_offset >= writeback_bytes) {
+      const uint64_t end = write_offset - write_offset % page_size;
+      file->start_writeback(writeback_offset, end - writeback_offset);
+      writeback_offset = end;
+    }
+    const std::lock_guard lock(index_mutex);
+    segment_sizes[segment] += location.size;
+    total_bytes += location.size;
+    return location;
+  }
+
+  StorageResult<> start_segment() {
+    Checkpoint checkpoint;
+    {
+      const std::lock_guard lock(index_mutex);
+      for (const auto& [hash, record] : pending) checkpoint.pending.push_back(record.location);
+      checkpoint.last_heights = last_heights;
+    }
+    std::ranges::sort(checkpoint.pending);
+    file = TUVALO_TRY(file_system.open_file(get_segment_path(options.directory, segment + 1), OpenMode::create));
+    ++segment;
+    write_offset = writeback_offset = 0;
+    is_directory_dirty = true;
+    buffer.resize(record_header_size);
+    Encoder(buffer).write_bytes(make_frame(FrameType::log_checkpoint, encode(checkpoint)));
+    TUVALO_TRY(write_buffer(RecordType::checkpoint));
+    return {};
+  }
+
+  std::optional<LogLocation> find_pending(const Hash& hash) {
+    const std::lock_guard lock(index_mutex);
+    const auto found = pending.find(hash);
+    return found != pending.end() ? std::optional(found->second.location) : std::nullopt;
+  }
+
+  template <class Value>
+  StorageResult<LogLocation> append(RecordType type, const Hash& hash, const Position& position, const Value& value) {
+    if (const auto location = find_pending(hash)) return *location;
+    const std::lock_guard append_lock(append_mutex);
+    if (const auto location = find_pending(hash)) return *location;
+    if (write_offset >= options.segment_bytes) TUVALO_TRY(start_segment());
+    buffer.resize(record_header_size);
+    Encoder(buffer).write(value);
+    const LogLocation location = TUVALO_TRY(write_buffer(type));
+    const std::lock_guard lock(index_mutex);
+    pending.emplace(hash, PendingRecord{position, location});
+    return location;
+  }
+
+  StorageResult<> sync() {
+    std::unique_lock lock(append_mutex);
+    const std::vector<FilePtr> files = std::exchange(dirty_files, {});
+    const bool must_sync_directory = std::exchange(is_directory_dirty, false);
+    lock.unlock();
+    for (const FilePtr& dirty_file : files) TUVALO_TRY(dirty_file->sync());
+    if (must_sync_directory) TUVALO_TRY(file_system.sync_directory(options.directory));
+    return {};
+  }
+
+  StorageResult<LogRecord> read_record(const LogLocation& location) const {
+    const Path path = get_segment_path(options.directory, location.segment);
+    const FilePtr segment_file = TUVALO_TRY(file_system.open_file(path, OpenMode::existing));
+    return read_log_record(*segment_file, location.segment, location.offset);
+  }
+
+  void mark_needed(uint64_t record_segment, Height height) {
+    last_heights[record_segment] = std::max(last_heights[record_segment], height);
+  }
+
+  class Recovery;
+};
+
+class BatchLog::State::Recovery {
+ public:
+  Recovery(State& state, const protocol::Block& finalized) : state_(state), finalized_(finalized) {}
+
+  StorageResult<RecoveredLog> recover_records() {
+    const std::vector<uint64_t> segments =
+        TUVALO_TRY(list_numbered_files(state_.file_system, state_.options.directory, segment_suffix));
+    for (const uint64_t segment : segments) {
+      const FilePtr file = TUVALO_TRY(open_segment(segment));
+      const uint64_t size = TUVALO_TRY(file->get_size());
+      state_.total_bytes += state_.segment_sizes[segment] = size;
+      state_.segment = segment;
+    }
+    for (const uint64_t segment : std::views::reverse(segments)) {
+      const std::optional<Checkpoint> checkpoint = TUVALO_TRY(scan_segment(segment));
+      if (!checkpoint) continue;
+      for (const auto& [needed_segment, height] : checkpoint->last_heights) state_.mark_needed(needed_segment, height);
+      for (const LogLocation& location : checkpoint->pending) TUVALO_TRY(add_record(state_.read_record(location)));
+      break;
+    }
+    // A killed process may have left records in the page cache only.
+    for (const uint64_t segment : used_segments_) TUVALO_TRY(TUVALO_TRY(open_segment(segment))->sync());
+    std::ranges::sort(recovered_.batches, {}, [](const protocol::BatchPtr& batch) {
+      return std::tie(batch->header.lane, batch->header.sequence, batch->header.hash);
+    });
+    std::ranges::sort(recovered_.blocks, {}, [](const protocol::BlockPtr& block) {
+      return std::tie(block->epoch, block->round, block->hash);
+    });
+    return std::move(recovered_);
+  }
+
+ private:
+  StorageResult<FilePtr> open_segment(uint64_t segment) const {
+    return state_.file_system.open_file(get_segment_path(state_.options.directory, segment), OpenMode::existing);
+  }
+
+  // Adds the segment's records, and returns its checkpoint if that is intact.
+  StorageResult<std::optional<Checkpoint>> scan_segment(uint64_t segment) {
+    const Path path = get_segment_path(state_.options.directory, segment);
+    const FilePtr file = TUVALO_TRY(open_segment(segment));
+    std::optional<Checkpoint> checkpoint;
+    for (uint64_t offset = 0; offset < state_.segment_sizes.at(segment);) {
+      StorageResult<LogRecord> record = read_log_record(*file, segment, offset);
+      if (record && record->type == RecordType::checkpoint) {
+        const ByteView payload = TUVALO_TRY(open_frame(FrameType::log_checkpoint, record->payload, path));
+        checkpoint = TUVALO_TRY(decode_stored<Checkpoint>(payload, path));
+      } else {
+        TUVALO_TRY(add_record(record));
+      }
+      StorageResult<uint32_t> size = record ? record->location.size : read_record_size(*file, segment, offset);
+      if (has_error(size, ErrorKind::damaged)) {
+        // The records after a damaged header cannot be found, but finalized heights may name them.
+        state_.mark_needed(segment, finalized_.height);
+        break;
+      }
+      offset += TUVALO_TRY(size);
+    }
+    return checkpoint;
+  }
+
+  StorageResult<> add_record(const StorageResult<LogRecord>& record) {
+    if (has_error(record, ErrorKind::fatal)) return tl::unexpected(record.error());
+    if (record && record->type == RecordType::batch) {
+      // Decoding a body hashes all of it, so the header decides first.
+      const protocol::Hashed header(Decoder(record->payload).read<protocol::BatchHeader>());
+      add_value(*record, header.hash, BatchPosition{header.lane, header.sequence}, recovered_.batches);
+    } else if (record && record->type == RecordType::block) {
+      const protocol::Hashed block(Decoder(record->payload).read<protocol::Block>());
+      add_value(*record, block.hash, BlockPosition(block.epoch, block.round), recovered_.blocks);
+    } else if (!has_error(record, ErrorKind::missing)) {
+      ++recovered_.lost_record_count;
+    }
+    return {};
+  }
+
+  template <class Pointer>
+  void add_value(const LogRecord& record, const Hash& hash, const Position& position, std::vector<Pointer>& values) {
+    if (is_released(position, finalized_)) return state_.mark_needed(record.location.segment, finalized_.height);
+    if (state_.pending.contains(hash)) return;
+    Result<Pointer> value = decode<Pointer>(record.payload);
+    if (!value) {
+      ++recovered_.lost_record_count;
+      return;
+    }
+    values.push_back(std::move(*value));
+    state_.pending.emplace(hash, PendingRecord{position, record.location});
+    used_segments_.insert(record.location.segment);
+  }
+
+  State& state_;
+  const protocol::Block& finalized_;
+  RecoveredLog recovered_;
+  std::set<uint64_t> used_segments_;
+};
+
+BatchLog::BatchLog(std::unique_ptr<State> state) : state_(std::move(state)) {}
+BatchLog::~BatchLog() = default;
+
+StorageResult<RecoveredLog> BatchLog::open(FileSystem& file_system, const BatchLogOptions& options,
+                                           const protocol::Block& finalized) {
+  BatchLogOptions limited = options;
+  limited.segment_bytes = std::min<uint64_t>({options.segment_bytes, options.max_bytes / 8, max_segment_bytes});
+  TUVALO_TRY(file_system.create_directory(options.directory));
+  std::unique_ptr<State> state(new State{file_system, std::move(limited)});
+  RecoveredLog recovered = TUVALO_TRY(State::Recovery(*state, finalized).recover_records());
+  TUVALO_TRY(state->start_segment());
+  TUVALO_TRY(state->sync());
+  recovered.log.reset(new BatchLog(std::move(state)));
+  return recovered;
+}
+
+StorageResult<LogLocation> BatchLog::append_batch(const protocol::Batch& batch) {
+  return state_->append(RecordType::batch, batch.header.hash, BatchPosition{batch.header.lane, batch.header.sequence},
+                        batch);
+}
+
+StorageResult<> BatchLog::append_block(const protocol::Hashed<protocol::Block>& block) {
+  TUVALO_TRY(state_->append(RecordType::block, block.hash, BlockPosition(block.epoch, block.round), block));
+  return {};
+}
+
+StorageResult<> BatchLog::sync() {
+  const std::lock_guard lock(state_->sync_mutex);
+  if (state_->sync_result) state_->sync_result = state_->sync();
+  return state_->sync_result;
+}
+
+StorageResult<protocol::BatchPtr> BatchLog::read_batch(const LogLocation& location) const {
+  const LogRecord record = TUVALO_TRY(state_->read_record(location));
+  if (record.type != RecordType::batch || record.location != location) {
+    return make_storage_error(ErrorKind::damaged, "batch log segment {} has another record at offset {}",
+                              location.segment, location.offset);
+  }
+  return decode_stored<protocol::BatchPtr>(record.payload,
+                                           get_segment_path(state_->options.directory, location.segment));
+}
+
+void BatchLog::release(const protocol::Block& finalized) {
+  const std::lock_guard lock(state_->index_mutex);
+  boost::unordered::erase_if(state_->pending, [&](const auto& entry) {
+    if (!is_released(entry.second.position, finalized)) return false;
+    state_->mark_needed(entry.second.location.segment, finalized.height);
+    return true;
+  });
+}
+
+StorageResult<> BatchLog::prune(Height max_pruned_height) {
+  std::vector<uint64_t> removed_segments;
+  {
+    const std::lock_guard lock(state_->index_mutex);
+    std::erase_if(state_->last_heights, [&](const auto& entry) { return entry.second <= max_pruned_height; });
+    if (state_->total_bytes <= state_->options.max_bytes) return {};
+    std::set<uint64_t> pending_segments;
+    for (const auto& [hash, record] : state_->pending) pending_segments.insert(record.location.segment);
+    // The last segment's checkpoint may not be durable yet, so the one before it stays too.
+    auto& sizes = state_->segment_sizes;
+    const auto first_kept = std::prev(sizes.end(), std::min<size_t>(2, sizes.size()));
+    for (auto entry = sizes.begin(); entry != first_kept && state_->total_bytes > state_->options.max_bytes;) {
+      if (pending_segments.contains(entry->first) || state_->last_heights.contains(entry->first)) {
+        ++entry;
+        continue;
+      }
+      removed_segments.push_back(entry->first);
+      state_->total_bytes -= entry->second;
+      entry = sizes.erase(entry);
+    }
+  }
+  for (const uint64_t segment : removed_segments) {
+    TUVALO_TRY(state_->file_system.remove_file(get_segment_path(state_->options.directory, segment)));
+  }
+  return {};
+}
+
+uint64_t BatchLog::get_size_bytes() const {
+  const std::lock_guard lock(state_->index_mutex);
+  return state_->total_bytes;
+}
+
+}  // namespace tuvalo::storage

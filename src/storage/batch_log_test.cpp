@@ -1,0 +1,179 @@
+#include "storage/batch_log.hpp"
+
+#include <gmock/gmock.h>
+
+#include <random>
+#include <thread>
+
+#include "storage/log_segment.hpp"
+#include "storage/storage_testing.hpp"
+
+namespace tuvalo::storage {
+namespace {
+
+using protocol::Height;
+using testing::ElementsAre;
+
+const BatchLogOptions options{"/log", 100'000, 8'000};
+
+RecoveredLog open_log(FileSystem& disk, uint64_t finalized_height) {
+  return require_value(BatchLog::open(disk, options, *make_test_block(finalized_height)));
+}
+
+std::vector<uint64_t> get_sequences(const RecoveredLog& recovered) {
+  std::vector<uint64_t> sequences;
+  sequences.reserve(recovered.batches.size());
+  for (const protocol::BatchPtr& batch : recovered.batches) sequences.push_back(batch->header.sequence);
+  return sequences;
+}
+
+LogLocation append_height(BatchLog& log, uint64_t height) {
+  require_value(log.append_block(*make_test_block(height)));
+  return require_value(log.append_batch(*make_test_batch(0, height)));
+}
+
+TEST(BatchLog, RecoversWhatFollowsTheFinalizedBlockAndWritesBodiesOnce) {
+  MemoryFileSystem disk;
+  auto log = open_log(disk, 0).log;
+  std::vector<LogLocation> locations;
+  for (uint64_t height = 1; height <= 30; ++height) locations.push_back(append_height(*log, height));
+  require_value(log->append_batch(*make_test_batch(0, 29, 3)));
+  require_value(log->sync());
+  disk.lose_power(1);
+
+  const RecoveredLog recovered = open_log(disk, 27);
+  EXPECT_THAT(get_sequences(recovered), ElementsAre(28, 29, 29, 30));
+  ASSERT_EQ(recovered.blocks.size(), 3);
+  EXPECT_EQ(recovered.blocks[0]->hash, make_test_block(28)->hash);
+  const uint64_t size_bytes = recovered.log->get_size_bytes();
+  EXPECT_EQ(append_height(*recovered.log, 30), locations[29]);
+  EXPECT_EQ(recovered.log->get_size_bytes(), size_bytes);
+  EXPECT_EQ(require_value(recovered.log->read_batch(locations[0]))->header.hash, make_test_batch(0, 1)->header.hash);
+}
+
+TEST(BatchLog, PowerLossKeepsEverySyncedPendingRecord) {
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    std::mt19937_64 random(seed);
+    MemoryFileSystem disk;
+    uint64_t finalized = 0;
+    uint64_t synced = 0;
+    for (int restart = 0; restart < 10; ++restart) {
+      const RecoveredLog recovered = open_log(disk, finalized);
+      const std::vector<uint64_t> sequences = get_sequences(recovered);
+      for (uint64_t height = finalized + 1; height <= synced; ++height) {
+        ASSERT_EQ(std::ranges::count(sequences, height), 1) << "seed " << seed;
+      }
+      for (uint64_t height = synced + 1; random() % 40 != 0; ++height) {
+        append_height(*recovered.log, height);
+        if (random() % 10 != 0) continue;
+        require_value(recovered.log->sync());
+        synced = height;
+        finalized += random() % (synced - finalized + 1);
+        recovered.log->release(*make_test_block(finalized));
+        require_value(recovered.log->prune(Height(finalized)));
+      }
+      disk.lose_power(random());
+    }
+  }
+}
+
+TEST(BatchLog, StaysUnderItsCapAndRecoveryReadsDoNotGrow) {
+  MemoryFileSystem disk;
+  auto log = open_log(disk, 0).log;
+  require_value(log->append_batch(*make_test_batch(5, 1)));
+  const LogLocation stalled_location = require_value(log->append_batch(*make_test_batch(5, 1)));
+  for (uint64_t height = 1; height <= 1000; ++height) {
+    append_height(*log, height);
+    log->release(*make_test_block(height));
+    require_value(log->prune(Height(height)));
+    ASSERT_LE(disk.get_used_bytes(), options.max_bytes);
+    ASSERT_EQ(disk.get_used_bytes(), log->get_size_bytes());
+  }
+  EXPECT_TRUE(log->read_batch(stalled_location));
+  const uint64_t read_byte_count = disk.get_read_byte_count();
+  EXPECT_THAT(get_sequences(open_log(disk, 1000)), ElementsAre(1));
+  EXPECT_LT(disk.get_read_byte_count() - read_byte_count, 2 * options.segment_bytes);
+}
+
+TEST(BatchLog, NeverPrunesAboveTheGivenHeightAcrossRestarts) {
+  MemoryFileSystem disk;
+  auto log = open_log(disk, 0).log;
+  std::map<uint64_t, LogLocation> locations;
+  for (uint64_t height = 1; height <= 400; ++height) {
+    locations[height] = append_height(*log, height);
+    log->release(*make_test_block(height));
+    if (height % 90 == 0) log = open_log(disk, height).log;
+    require_value(log->prune(Height(std::min<uint64_t>(height, 50))));
+  }
+  EXPECT_TRUE(has_error(log->read_batch(locations[1]), ErrorKind::missing));
+  for (uint64_t height = 51; height <= 400; ++height) ASSERT_TRUE(log->read_batch(locations[height])) << height;
+}
+
+TEST(BatchLog, SkipsADamagedRecordAndStoresItAgain) {
+  MemoryFileSystem disk;
+  auto log = open_log(disk, 0).log;
+  append_height(*log, 1);
+  const LogLocation location = append_height(*log, 2);
+  append_height(*log, 3);
+  flip_bit(disk, get_segment_path(options.directory, location.segment), location.offset + 100);
+  EXPECT_TRUE(has_error(log->read_batch(location), ErrorKind::damaged));
+  const RecoveredLog recovered = open_log(disk, 0);
+  EXPECT_THAT(get_sequences(recovered), ElementsAre(1, 3));
+  EXPECT_EQ(recovered.lost_record_count, 1);
+  EXPECT_TRUE(recovered.log->read_batch(append_height(*recovered.log, 2)));
+}
+
+TEST(BatchLog, AnyFlippedBitLosesAtMostOneSegment) {
+  MemoryFileSystem original;
+  const auto log = open_log(original, 0).log;
+  for (uint64_t height = 1; height <= 20; ++height) append_height(*log, height);
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    const auto disk = original.copy_disk();
+    disk->flip_random_bit(seed);
+    const RecoveredLog recovered = open_log(*disk, 0);
+    EXPECT_GE(recovered.batches.size(), 13);
+    for (const auto& batch : recovered.batches)
+      ASSERT_EQ(encode(batch), encode(make_test_batch(0, batch->header.sequence)));
+  }
+}
+
+TEST(BatchLog, FullDiskAndFailedSyncAreFatalAndLoseNothingSynced) {
+  MemoryFileSystem disk;
+  auto log = open_log(disk, 0).log;
+  append_height(*log, 1);
+  require_value(log->sync());
+  append_height(*log, 2);
+  disk.set_capacity_bytes(disk.get_used_bytes());
+  const auto appended = log->append_batch(*make_test_batch(0, 3));
+  ASSERT_TRUE(has_error(appended, ErrorKind::fatal));
+  EXPECT_THAT(appended.error().message, testing::HasSubstr("No space left"));
+  disk.fail_syncs_after(0);
+  EXPECT_TRUE(has_error(log->sync(), ErrorKind::fatal));
+  disk.fail_syncs_after(std::nullopt);
+  EXPECT_TRUE(has_error(log->sync(), ErrorKind::fatal));
+  disk.lose_power(1);
+  disk.set_capacity_bytes(UINT64_MAX);
+  EXPECT_THAT(get_sequences(open_log(disk, 0)), testing::Contains(1));
+}
+
+TEST(BatchLog, TwoThreadsAgreeOnLocations) {
+  const TemporaryDirectory directory;
+  const auto log = require_value(BatchLog::open(get_posix_file_system(), {directory.get_path(), 1 << 30, 20'000},
+                                                *make_test_block(0)))
+                       .log;
+  const auto append_and_read = [&](std::vector<LogLocation>& locations) {
+    for (uint64_t height = 1; height <= 200; ++height) {
+      locations.push_back(append_height(*log, height));
+      EXPECT_TRUE(log->read_batch(locations.back()));
+      if (height % 50 == 0) require_value(log->sync());
+    }
+  };
+  std::array<std::vector<LogLocation>, 2> locations;
+  std::thread thread(append_and_read, std::ref(locations[0]));
+  append_and_read(locations[1]);
+  thread.join();
+  EXPECT_EQ(locations[0], locations[1]);
+}
+
+}  // namespace
+}  // namespace tuvalo::storage

@@ -1,0 +1,87 @@
+// Internal to this library: a map from height to one record, with constant-time lookup and no index in memory.
+//
+// Each file covers `heights_per_file` heights: a header, one 32-byte index entry per height, then records in the order
+// written. The owner persists get_heights() after each sync; an entry outside that set is ignored, so a torn write is
+// never visible. Every function is thread-safe.
+#pragma once
+
+#include <mutex>
+
+#include "storage/file_system.hpp"
+#include "storage/range_set.hpp"
+
+namespace tuvalo::storage {
+
+class HeightLog {
+ public:
+  HeightLog(FileSystem& file_system, Path directory, uint32_t heights_per_file, RangeSet heights);
+
+  // The heights that have a valid index entry. It reads every index, so it is only for a lost manifest.
+  [[nodiscard]] StorageResult<RangeSet> scan_heights() const;
+  // What the files in `directory` were written with, if any has a valid header.
+  [[nodiscard]] static StorageResult<std::optional<uint32_t>> read_heights_per_file(FileSystem& file_system,
+                                                                                    const Path& directory);
+
+  [[nodiscard]] StorageResult<> put_record(uint64_t height, ByteView record);
+  [[nodiscard]] StorageResult<Bytes> get_record(uint64_t height);
+
+  // A record's position, for reading parts of it that carry their own authentication.
+  struct Extent {
+    FilePtr file;
+    uint64_t offset = 0;
+    uint32_t size = 0;
+    uint64_t checksum = 0;
+  };
+  [[nodiscard]] StorageResult<Extent> find_extent(uint64_t height);
+
+  RangeSet get_heights() const;
+  void forget_heights(uint64_t first, uint64_t last);
+  // Forgets `height` if `result` reports damage.
+  template <class T>
+  StorageResult<T> forget_if_damaged(uint64_t height, StorageResult<T> result) {
+    if (has_error(result, ErrorKind::damaged)) forget_heights(height, height);
+    return result;
+  }
+
+  // Returns the heights that are now durable. At most one call may be in progress.
+  [[nodiscard]] StorageResult<RangeSet> sync();
+  [[nodiscard]] StorageResult<> prune(uint64_t first_kept_height);
+
+  Path get_path(uint64_t height) const;
+
+ private:
+  struct IndexEntry {
+    uint64_t offset = 0;
+    uint64_t size = 0;
+    uint64_t record_checksum = 0;
+    TUVALO_FIELDS(offset, size, record_checksum)
+    bool operator==(const IndexEntry&) const = default;
+  };
+  struct WritableFile {
+    FilePtr file;
+    uint64_t size = 0;
+  };
+
+  uint64_t get_entry_offset(uint64_t height) const;
+  StorageResult<WritableFile*> open_writable(uint64_t height);
+  StorageResult<> write_entry(File& file, uint64_t height, const IndexEntry& entry) const;
+  StorageResult<IndexEntry> read_entry(File& file, uint64_t height) const;
+  StorageResult<Extent> read_extent(uint64_t height);
+  StorageResult<> apply_replacements(const std::map<uint64_t, IndexEntry>& replacements);
+
+  FileSystem& file_system_;
+  const Path directory_;
+  const uint32_t heights_per_file_;
+
+  std::mutex write_mutex_;
+  std::map<uint64_t, WritableFile> dirty_files_;  // by file number
+  bool is_directory_dirty_ = true;
+
+  mutable std::mutex mutex_;
+  RangeSet heights_;
+  RangeSet promised_heights_;  // returned by the last sync, or by the one in progress
+  // New entries of promised heights. They reach the file only after their record is durable.
+  std::map<uint64_t, IndexEntry> replacements_;
+};
+
+}  // namespace tuvalo::storage

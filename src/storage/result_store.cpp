@@ -1,0 +1,178 @@
+#include "storage/result_store.hpp"
+
+#include "storage/format.hpp"
+#include "storage/height_log.hpp"
+#include "storage/update_record.hpp"
+#include "util/assert.hpp"
+
+namespace tuvalo::storage {
+namespace {
+
+using protocol::Height;
+
+// Indexed by ResultPart.
+constexpr std::array part_names{"blocks", "certificates", "outputs", "updates", "epochs"};
+
+// The heights that are durable. It is replaced after the records, so it never names an incomplete one.
+struct Manifest {
+  uint32_t heights_per_file = 0;
+  std::array<RangeSet, part_names.size()> heights;
+  TUVALO_FIELDS(heights_per_file, heights)
+  bool operator==(const Manifest&) const = default;
+};
+
+StorageResult<Manifest> read_manifest(FileSystem& file_system, const Path& path) {
+  const Bytes payload = TUVALO_TRY(read_framed_file(file_system, FrameType::result_manifest, path));
+  return decode_stored<Manifest>(payload, path);
+}
+
+StorageResult<Manifest> rebuild_manifest(FileSystem& file_system, const ResultStoreOptions& options) {
+  Manifest manifest{options.heights_per_file};
+  for (const char* name : part_names) {
+    const auto stored_count = TUVALO_TRY(HeightLog::read_heights_per_file(file_system, options.directory / name));
+    manifest.heights_per_file = stored_count.value_or(manifest.heights_per_file);
+  }
+  for (size_t part = 0; part < part_names.size(); ++part) {
+    manifest.heights[part] = TUVALO_TRY(
+        HeightLog(file_system, options.directory / part_names[part], manifest.heights_per_file, {}).scan_heights());
+  }
+  TUVALO_TRY(file_system.replace_file(options.directory / "manifest",
+                                      make_frame(FrameType::result_manifest, encode(manifest))));
+  return manifest;
+}
+
+}  // namespace
+
+struct ResultStore::State {
+  FileSystem& file_system;
+  const ResultStoreOptions options;
+  Manifest manifest;
+  std::mutex sync_mutex;
+  StorageResult<> sync_result;
+  std::vector<std::unique_ptr<HeightLog>> logs;
+
+  HeightLog& get_log(ResultPart part) { return *logs[static_cast<size_t>(part)]; }
+
+  const StorageKey& get_key() const {
+    TUVALO_ASSERT(options.key.has_value());
+    return *options.key;
+  }
+
+  template <class T>
+  StorageResult<T> get_value(ResultPart part, uint64_t height) {
+    HeightLog& log = get_log(part);
+    const Bytes record = TUVALO_TRY(log.get_record(height));
+    return log.forget_if_damaged(height, decode_stored<T>(record, log.get_path(height)));
+  }
+
+  StorageResult<> sync() {
+    Manifest synced{manifest.heights_per_file};
+    for (size_t part = 0; part < logs.size(); ++part) synced.heights[part] = TUVALO_TRY(logs[part]->sync());
+    if (synced == manifest) return {};
+    manifest = std::move(synced);
+    return file_system.replace_file(options.directory / "manifest",
+                                    make_frame(FrameType::result_manifest, encode(manifest)));
+  }
+};
+
+ResultStore::ResultStore(std::unique_ptr<State> state) : state_(std::move(state)) {}
+ResultStore::~ResultStore() = default;
+
+StorageResult<std::unique_ptr<ResultStore>> ResultStore::open(FileSystem& file_system,
+                                                              const ResultStoreOptions& options) {
+  TUVALO_ASSERT(options.heights_per_file > 0);
+  for (const char* name : part_names) TUVALO_TRY(file_system.create_directory(options.directory / name));
+  StorageResult<Manifest> manifest = read_manifest(file_system, options.directory / "manifest");
+  if (!manifest && manifest.error().kind != ErrorKind::fatal) manifest = rebuild_manifest(file_system, options);
+  TUVALO_TRY(file_system.sync_directory(options.directory));
+  Manifest loaded = TUVALO_TRY(manifest);
+  std::unique_ptr<State> state(new State{file_system, options, std::move(loaded)});
+  for (size_t part = 0; part < part_names.size(); ++part) {
+    state->logs.push_back(std::make_unique<HeightLog>(file_system, options.directory / part_names[part],
+                                                      state->manifest.heights_per_file, state->manifest.heights[part]));
+  }
+  return std::unique_ptr<ResultStore>(new ResultStore(std::move(state)));
+}
+
+StorageResult<> ResultStore::put_block(const StoredBlock& block) {
+  TUVALO_ASSERT(block.verdicts.size() == block.locations.size());
+  return state_->get_log(ResultPart::block).put_record(block.block->height.value, encode(block));
+}
+
+StorageResult<StoredBlock> ResultStore::get_block(Height height) const {
+  return state_->get_value<StoredBlock>(ResultPart::block, height.value);
+}
+
+StorageResult<protocol::FullBlock> ResultStore::get_full_block(Height height, const BatchLog& log) const {
+  StoredBlock stored = TUVALO_TRY(get_block(height));
+  protocol::FullBlock block{stored.block};
+  for (size_t index = 0; index < std::min(stored.locations.size(), stored.verdicts.size()); ++index) {
+    protocol::BatchPtr batch = TUVALO_TRY(log.read_batch(stored.locations[index]));
+    block.batches.push_back({std::move(batch), std::move(stored.verdicts[index])});
+  }
+  return block;
+}
+
+StorageResult<> ResultStore::put_certificate(const protocol::ResultCertificate& certificate) {
+  return state_->get_log(ResultPart::certificate).put_record(certificate.header.height.value, encode(certificate));
+}
+
+StorageResult<protocol::ResultCertificate> ResultStore::get_certificate(Height height) const {
+  return state_->get_value<protocol::ResultCertificate>(ResultPart::certificate, height.value);
+}
+
+StorageResult<> ResultStore::put_outputs(Height height, ByteView public_result,
+                                         std::span<const crypto::StealthOutput> outputs) {
+  const StoredOutputs stored{{public_result.begin(), public_result.end()}, {outputs.begin(), outputs.end()}};
+  return state_->get_log(ResultPart::outputs).put_record(height.value, encode(stored));
+}
+
+StorageResult<StoredOutputs> ResultStore::get_outputs(Height height) const {
+  return state_->get_value<StoredOutputs>(ResultPart::outputs, height.value);
+}
+
+StorageResult<> ResultStore::put_updates(Height height, std::span<const StoredUpdate> updates) {
+  return state_->get_log(ResultPart::updates)
+      .put_record(height.value, seal_updates(state_->get_key(), height, updates));
+}
+
+StorageResult<std::vector<StoredUpdate>> ResultStore::get_updates(Height height) const {
+  HeightLog& log = state_->get_log(ResultPart::updates);
+  const HeightLog::Extent extent = TUVALO_TRY(log.find_extent(height.value));
+  return log.forget_if_damaged(height.value, read_updates(state_->get_key(), height, extent));
+}
+
+StorageResult<std::optional<StoredUpdateWithPath>> ResultStore::get_update(Height height,
+                                                                           const crypto::AccountId& account_id) const {
+  HeightLog& log = state_->get_log(ResultPart::updates);
+  const HeightLog::Extent extent = TUVALO_TRY(log.find_extent(height.value));
+  return log.forget_if_damaged(height.value, read_update(state_->get_key(), height, extent, account_id));
+}
+
+StorageResult<> ResultStore::prune_updates(Height first_kept_height) {
+  return state_->get_log(ResultPart::updates).prune(first_kept_height.value);
+}
+
+StorageResult<> ResultStore::put_epoch_proof(const protocol::EpochProof& proof) {
+  return state_->get_log(ResultPart::epoch_proof).put_record(proof.info.epoch.value, encode(proof));
+}
+
+StorageResult<protocol::EpochProof> ResultStore::get_epoch_proof(protocol::Epoch epoch) const {
+  return state_->get_value<protocol::EpochProof>(ResultPart::epoch_proof, epoch.value);
+}
+
+void ResultStore::discard_from(Height first_height) {
+  for (const ResultPart part : {ResultPart::block, ResultPart::certificate, ResultPart::outputs, ResultPart::updates}) {
+    state_->get_log(part).forget_heights(first_height.value, UINT64_MAX);
+  }
+}
+
+RangeSet ResultStore::get_heights(ResultPart part) const { return state_->get_log(part).get_heights(); }
+
+StorageResult<> ResultStore::sync() {
+  const std::lock_guard lock(state_->sync_mutex);
+  if (state_->sync_result) state_->sync_result = state_->sync();
+  return state_->sync_result;
+}
+
+}  // namespace tuvalo::storage

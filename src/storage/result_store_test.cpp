@@ -1,0 +1,165 @@
+#include "storage/result_store.hpp"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "storage/storage_testing.hpp"
+
+namespace tuvalo::storage {
+namespace {
+
+using protocol::Height;
+
+std::unique_ptr<ResultStore> open_store(FileSystem& disk, uint32_t heights_per_file = 8, uint8_t key_byte = 1) {
+  return require_value(ResultStore::open(disk, {"/results", make_test_key(key_byte), heights_per_file}));
+}
+
+void put_version(ResultStore& store, uint64_t height, uint8_t version) {
+  require_value(store.put_outputs(Height(height), Bytes(700 + height % 100, version), {}));
+}
+
+TEST(ResultStore, StoresEveryPart) {
+  MemoryFileSystem disk;
+  const auto log = require_value(BatchLog::open(disk, {"/log"}, *make_test_block(0))).log;
+  const protocol::FullBlock block{make_test_block(9), {{make_test_batch(0, 9), {{1}}}}};
+  const protocol::ResultCertificate certificate{protocol::Hashed(protocol::ResultHeader{.height = Height(9)}), {{3}}};
+  const std::vector<crypto::StealthOutput> outputs{{{1}}, {{2}}};
+  auto store = open_store(disk);
+  const LogLocation location = require_value(log->append_batch(*block.batches[0].batch));
+  require_value(store->put_block({block.block, {block.batches[0].verdict}, {location}}));
+  require_value(store->put_certificate(certificate));
+  require_value(store->put_outputs(Height(9), Bytes{5}, outputs));
+  require_value(store->put_epoch_proof({certificate, {protocol::Epoch(2)}}));
+  require_value(store->sync());
+
+  store = open_store(disk, 1000);
+  EXPECT_EQ(encode(require_value(store->get_full_block(Height(9), *log))), encode(block));
+  EXPECT_EQ(encode(require_value(store->get_certificate(Height(9)))), encode(certificate));
+  EXPECT_EQ(require_value(store->get_outputs(Height(9))).outputs, outputs);
+  EXPECT_EQ(require_value(store->get_epoch_proof(protocol::Epoch(2))).info.epoch, protocol::Epoch(2));
+  EXPECT_TRUE(has_error(store->get_block(Height(8)), ErrorKind::missing));
+  EXPECT_TRUE(has_error(store->get_updates(Height(9)), ErrorKind::missing));
+  store->discard_from(Height(9));
+  EXPECT_TRUE(has_error(store->get_certificate(Height(9)), ErrorKind::missing));
+  EXPECT_TRUE(store->get_epoch_proof(protocol::Epoch(2)));
+}
+
+TEST(ResultStore, PowerLossKeepsTheSyncedVersionOrALaterOne) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    std::mt19937_64 random(seed);
+    MemoryFileSystem disk;
+    std::map<uint64_t, uint8_t> synced;
+    uint8_t version = 0;
+    for (int restart = 0; restart < 6; ++restart) {
+      const auto store = open_store(disk);
+      for (uint64_t height = 0; height < 30; ++height) {
+        const auto stored = store->get_outputs(Height(height));
+        if (has_error(stored, ErrorKind::missing) && !synced.contains(height)) continue;
+        ASSERT_GE(require_value(stored).public_result[0], synced[height]) << "seed " << seed;
+        synced[height] = stored->public_result[0];
+      }
+      disk.fail_syncs_after(random() % 25);
+      for (auto written = synced; version < 250 && store->sync(); ++version) {
+        synced = written;
+        for (int count = 0; count < 3; ++count) {
+          const uint64_t height = random() % 30;
+          put_version(*store, height, written[height] = version + 1);
+          ASSERT_EQ(require_value(store->get_outputs(Height(height))).public_result[0], version + 1);
+        }
+      }
+      disk.fail_syncs_after(std::nullopt);
+      disk.lose_power(random());
+    }
+  }
+}
+
+TEST(ResultStore, DamageBecomesAGapThatAPutRepairs) {
+  MemoryFileSystem original;
+  const auto original_store = open_store(original);
+  for (uint64_t height = 0; height < 20; ++height) put_version(*original_store, height, height);
+  require_value(original_store->sync());
+  size_t damaged_count = 0;
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    const auto disk = original.copy_disk();
+    disk->flip_random_bit(seed);
+    const auto store = open_store(*disk, 64);
+    for (uint64_t height = 0; height < 20; ++height) {
+      if (has_error(store->get_outputs(Height(height)), ErrorKind::damaged)) {
+        ++damaged_count;
+        ASSERT_EQ(store->get_heights(ResultPart::outputs).find_next_absent(0), height);
+        put_version(*store, height, height);
+        require_value(store->sync());
+      }
+      ASSERT_EQ(require_value(store->get_outputs(Height(height))).public_result, Bytes(700 + height, height));
+    }
+  }
+  EXPECT_GT(damaged_count, 100);
+}
+
+TEST(ResultStore, StartUpAndLookupReadsDoNotGrowWithHistory) {
+  const auto count_read_bytes = [](uint64_t height_count) {
+    MemoryFileSystem disk;
+    const auto store = open_store(disk);
+    for (uint64_t height = height_count; height > 0; --height) put_version(*store, height, 1);
+    require_value(store->sync());
+    const uint64_t read_byte_count = disk.get_read_byte_count();
+    require_value(open_store(disk)->get_outputs(Height(5)));
+    return disk.get_read_byte_count() - read_byte_count;
+  };
+  EXPECT_EQ(count_read_bytes(10), count_read_bytes(2000));
+}
+
+TEST(ResultStore, ReadsOneUpdateWithItsPathAndLittleElse) {
+  MemoryFileSystem disk;
+  const auto store = open_store(disk);
+  const std::vector<StoredUpdate> updates = make_test_updates(1, 100, 20'000);
+  std::vector<crypto::Hash> leaves(updates.size());
+  std::ranges::transform(updates, leaves.begin(), &StoredUpdate::leaf);
+  require_value(store->put_updates(Height(1), updates));
+  require_value(store->put_updates(Height(2), {}));
+  EXPECT_EQ(require_value(store->get_updates(Height(1))), updates);
+  for (const StoredUpdate& update : updates) {
+    const uint64_t read_byte_count = disk.get_read_byte_count();
+    const auto found = require_value(store->get_update(Height(1), update.account_id)).value();
+    EXPECT_EQ(found.update, update.update);
+    EXPECT_EQ(crypto::compute_root_from_path(update.leaf, found.path), crypto::compute_merkle_root(leaves));
+    EXPECT_LT(disk.get_read_byte_count() - read_byte_count, disk.get_used_bytes() / 10);
+  }
+  EXPECT_FALSE(require_value(store->get_update(Height(2), updates[0].account_id)));
+}
+
+TEST(ResultStore, UpdatesAreEncryptedAndAWrongKeyIsNamed) {
+  MemoryFileSystem disk;
+  const auto store = open_store(disk);
+  const std::vector<StoredUpdate> updates = make_test_updates(1, 1);
+  require_value(store->put_updates(Height(1), updates));
+  require_value(store->sync());
+  const Path path = "/results/updates/000000000000.heights";
+  const Bytes contents = require_value(disk.read_file(path));
+  EXPECT_TRUE(std::ranges::search(contents, updates[0].account_id).empty());
+  EXPECT_TRUE(std::ranges::search(contents, updates[0].update).empty());
+
+  const auto wrong = open_store(disk, 8, 2)->get_updates(Height(1));
+  ASSERT_TRUE(has_error(wrong, ErrorKind::fatal));
+  EXPECT_THAT(wrong.error().message, testing::HasSubstr("another storage key"));
+  for (uint64_t offset = 9 * 32; offset < contents.size(); ++offset) {
+    const auto damaged = disk.copy_disk();
+    flip_bit(*damaged, path, offset);
+    ASSERT_TRUE(has_error(open_store(*damaged)->get_updates(Height(1)), ErrorKind::damaged)) << offset;
+  }
+}
+
+TEST(ResultStore, PrunesUpdatesByWholeFiles) {
+  MemoryFileSystem disk;
+  const auto store = open_store(disk);
+  for (uint64_t height = 1; height < 40; ++height) require_value(store->put_updates(Height(height), {}));
+  require_value(store->prune_updates(Height(20)));
+  require_value(store->sync());
+  EXPECT_EQ(open_store(disk)->get_heights(ResultPart::updates).get_first(), 16);
+  EXPECT_TRUE(has_error(store->get_updates(Height(15)), ErrorKind::missing));
+  EXPECT_EQ(require_value(disk.list_directory("/results/updates")).size(), 3);
+}
+
+}  // namespace
+}  // namespace tuvalo::storage

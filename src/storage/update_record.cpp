@@ -1,0 +1,121 @@
+#include "storage/update_record.hpp"
+
+#include "storage/format.hpp"
+
+namespace tuvalo::storage {
+namespace {
+
+using protocol::Height;
+
+constexpr size_t chunk_size = 32 << 10;
+constexpr size_t sealed_chunk_size = chunk_size + StorageKey::overhead_size;
+
+struct DirectoryEntry {
+  crypto::AccountId account_id{};
+  crypto::Hash leaf{};
+  uint32_t size = 0;
+  TUVALO_FIELDS(account_id, leaf, size)
+};
+
+// Section 0 is the directory, and section i + 1 is chunk i.
+std::string get_context(Height height, size_t section) { return fmt::format("updates/{}/{}", height, section); }
+
+class UpdateReader {
+ public:
+  UpdateReader(const StorageKey& key, Height height, const HeightLog::Extent& extent)
+      : key_(key), height_(height), extent_(extent) {}
+
+  StorageResult<std::vector<DirectoryEntry>> read_directory() {
+    FixedBytes<4> size_bytes{};
+    TUVALO_TRY(extent_.file->read(extent_.offset, size_bytes));
+    const auto size = std::bit_cast<uint32_t>(size_bytes);
+    chunks_offset_ = size_bytes.size() + size;
+    const Bytes plaintext = TUVALO_TRY(read_section(0, size_bytes.size(), size));
+    return decode_stored<std::vector<DirectoryEntry>>(plaintext, get_context(height_, 0));
+  }
+
+  // `offset` is into the concatenated updates. Requires an earlier read_directory().
+  StorageResult<Bytes> read_range(uint64_t offset, size_t size) {
+    Bytes bytes;
+    while (bytes.size() < size) {
+      const uint64_t position = offset + bytes.size();
+      if (const size_t index = position / chunk_size; index != chunk_index_) {
+        chunk_ = TUVALO_TRY(read_section(index + 1, chunks_offset_ + index * sealed_chunk_size, sealed_chunk_size));
+        chunk_index_ = index;
+      }
+      if (position % chunk_size >= chunk_.size()) {
+        return make_storage_error(ErrorKind::damaged, "the updates of height {} are damaged: they end early", height_);
+      }
+      const ByteView available = ByteView(chunk_).subspan(position % chunk_size);
+      Encoder(bytes).write_bytes(available.first(std::min(available.size(), size - bytes.size())));
+    }
+    return bytes;
+  }
+
+ private:
+  StorageResult<Bytes> read_section(size_t section, uint64_t offset, uint64_t max_size) const {
+    Bytes sealed(std::min(max_size, extent_.size - std::min<uint64_t>(offset, extent_.size)));
+    TUVALO_TRY(extent_.file->read(extent_.offset + offset, sealed));
+    return key_.open(get_context(height_, section), sealed);
+  }
+
+  const StorageKey& key_;
+  Height height_;
+  const HeightLog::Extent& extent_;
+  uint64_t chunks_offset_ = 0;
+  std::optional<size_t> chunk_index_;
+  Bytes chunk_;
+};
+
+}  // namespace
+
+Bytes seal_updates(const StorageKey& key, Height height, std::span<const StoredUpdate> updates) {
+  std::vector<DirectoryEntry> directory;
+  directory.reserve(updates.size());
+  Bytes plaintext;
+  for (const StoredUpdate& update : updates) {
+    directory.push_back({update.account_id, update.leaf, static_cast<uint32_t>(update.update.size())});
+    Encoder(plaintext).write_bytes(update.update);
+  }
+  Bytes record = encode(key.seal(get_context(height, 0), encode(directory)));
+  record.reserve(record.size() + (plaintext.size() / chunk_size + 1) * sealed_chunk_size);
+  for (size_t offset = 0; offset < plaintext.size(); offset += chunk_size) {
+    const ByteView chunk = ByteView(plaintext).subspan(offset, std::min(chunk_size, plaintext.size() - offset));
+    Encoder(record).write_bytes(key.seal(get_context(height, offset / chunk_size + 1), chunk));
+  }
+  return record;
+}
+
+StorageResult<std::vector<StoredUpdate>> read_updates(const StorageKey& key, Height height,
+                                                      const HeightLog::Extent& extent) {
+  UpdateReader reader(key, height, extent);
+  const std::vector<DirectoryEntry> directory = TUVALO_TRY(reader.read_directory());
+  std::vector<StoredUpdate> updates;
+  uint64_t offset = 0;
+  for (const DirectoryEntry& entry : directory) {
+    Bytes update = TUVALO_TRY(reader.read_range(offset, entry.size));
+    updates.push_back({entry.account_id, entry.leaf, std::move(update)});
+    offset += entry.size;
+  }
+  return updates;
+}
+
+StorageResult<std::optional<StoredUpdateWithPath>> read_update(const StorageKey& key, Height height,
+                                                               const HeightLog::Extent& extent,
+                                                               const crypto::AccountId& account_id) {
+  UpdateReader reader(key, height, extent);
+  const std::vector<DirectoryEntry> directory = TUVALO_TRY(reader.read_directory());
+  const size_t index = std::ranges::find(directory, account_id, &DirectoryEntry::account_id) - directory.begin();
+  if (index == directory.size()) return std::nullopt;
+  std::vector<crypto::Hash> leaves;
+  leaves.reserve(directory.size());
+  uint64_t offset = 0;
+  for (const DirectoryEntry& entry : directory) {
+    if (leaves.size() < index) offset += entry.size;
+    leaves.push_back(entry.leaf);
+  }
+  Bytes update = TUVALO_TRY(reader.read_range(offset, directory[index].size));
+  return StoredUpdateWithPath{std::move(update), crypto::MerkleTree(std::move(leaves)).get_path(index)};
+}
+
+}  // namespace tuvalo::storage
