@@ -29,7 +29,9 @@ struct Sector {
 constexpr size_t count_sectors(size_t record_size) { return record_size / sector_data_size + 1; }
 
 // A multiple of the page size, so that a write never rewrites a page of the other slot.
-constexpr size_t slot_size = (count_sectors(SafetyFile::max_record_bytes) * sector_size + 4095) / 4096 * 4096;
+size_t choose_slot_size(size_t record_size) {
+  return std::max<size_t>(16 << 10, std::bit_ceil(2 * count_sectors(record_size) * sector_size));
+}
 
 StorageResult<Bytes> encode_sectors(uint64_t sequence, ByteView record) {
   if (record.size() > SafetyFile::max_record_bytes) {
@@ -71,11 +73,18 @@ StorageResult<std::optional<Bytes>> read_record(ByteView slot, const WriteId& wr
 
 }  // namespace
 
-SafetyFile::SafetyFile(FilePtr file, uint64_t sequence, Bytes record)
-    : file_(std::move(file)), sequence_(sequence), record_(std::move(record)) {}
+SafetyFile::SafetyFile(FileSystem& file_system, Path path, FilePtr file, size_t slot_size, uint64_t sequence,
+                       Bytes record)
+    : file_system_(&file_system),
+      path_(std::move(path)),
+      file_(std::move(file)),
+      slot_size_(slot_size),
+      sequence_(sequence),
+      record_(std::move(record)) {}
 
 StorageResult<SafetyFile> SafetyFile::create(FileSystem& file_system, const Path& path, ByteView record) {
   const Bytes unused_sector = TUVALO_TRY(encode_sectors(0, {}));
+  const size_t slot_size = choose_slot_size(record.size());
   Bytes contents;
   while (contents.size() < 2 * slot_size) Encoder(contents).write_bytes(unused_sector);
   for (const uint64_t sequence : {2, 3}) {
@@ -89,7 +98,11 @@ StorageResult<SafetyFile> SafetyFile::create(FileSystem& file_system, const Path
 
 StorageResult<SafetyFile> SafetyFile::open(FileSystem& file_system, const Path& path) {
   FilePtr file = TUVALO_TRY(file_system.open_file(path, OpenMode::existing));
-  Bytes contents(2 * slot_size);
+  Bytes contents(TUVALO_TRY(file->get_size()));
+  const size_t slot_size = contents.size() / 2;
+  if (!std::has_single_bit(contents.size())) {
+    return make_storage_error(ErrorKind::damaged, "{} is damaged: it is truncated", path.string());
+  }
   TUVALO_TRY(file->read(0, contents));
   const std::array slots{ByteView(contents).first(slot_size), ByteView(contents).last(slot_size)};
   const WriteId even_id = TUVALO_TRY(read_sector(slots[0], 0, path)).write_id;
@@ -102,7 +115,7 @@ StorageResult<SafetyFile> SafetyFile::open(FileSystem& file_system, const Path& 
   TUVALO_TRY(file->sync());
   for (const WriteId& write_id : {newer, older}) {
     std::optional<Bytes> record = TUVALO_TRY(read_record(slots[write_id.sequence % 2], write_id, path));
-    if (record) return SafetyFile(std::move(file), write_id.sequence, std::move(*record));
+    if (record) return SafetyFile(file_system, path, std::move(file), slot_size, write_id.sequence, std::move(*record));
   }
   return make_storage_error(ErrorKind::damaged, "{} is damaged: neither slot is complete", path.string());
 }
@@ -110,7 +123,11 @@ StorageResult<SafetyFile> SafetyFile::open(FileSystem& file_system, const Path& 
 StorageResult<> SafetyFile::write(ByteView record) {
   const uint64_t sequence = sequence_ + 1;
   const Bytes sectors = TUVALO_TRY(encode_sectors(sequence, record));
-  TUVALO_TRY(file_->write(sequence % 2 * slot_size, sectors));
+  if (sectors.size() > slot_size_) {
+    *this = TUVALO_TRY(create(*file_system_, path_, record));
+    return {};
+  }
+  TUVALO_TRY(file_->write(sequence % 2 * slot_size_, sectors));
   TUVALO_TRY(file_->sync());
   sequence_ = sequence;
   record_ = Bytes(record.begin(), record.end());

@@ -8,7 +8,7 @@ namespace tuvalo::storage {
 
 class SafetyFile {
  public:
-  static constexpr size_t max_record_bytes = 128 << 10;
+  static constexpr size_t max_record_bytes = 1 << 20;
 
   // Atomically creates the file with its first record, replacing a damaged one. Creates the parent directory too.
   [[nodiscard]] static StorageResult<SafetyFile> create(FileSystem& file_system, const Path& path, ByteView record);
@@ -16,13 +16,16 @@ class SafetyFile {
   [[nodiscard]] static StorageResult<SafetyFile> open(FileSystem& file_system, const Path& path);
 
   const Bytes& get_record() const { return record_; }
-  // Returns once `record` is durable. Every error is fatal.
+  // Returns once `record` is durable. Every error is fatal. A record that outgrows its slot replaces the whole file.
   [[nodiscard]] StorageResult<> write(ByteView record);
 
  private:
-  SafetyFile(FilePtr file, uint64_t sequence, Bytes record);
+  SafetyFile(FileSystem& file_system, Path path, FilePtr file, size_t slot_size, uint64_t sequence, Bytes record);
 
+  FileSystem* file_system_;
+  Path path_;
   FilePtr file_;
+  size_t slot_size_;
   uint64_t sequence_;
   Bytes record_;
 };

@@ -22,9 +22,21 @@ TEST(SafetyFile, SeparatesMissingFromDamaged) {
   }
 }
 
-TEST(SafetyFile, WritesWithOneSyncAndNoGrowthUpToTheLimit) {
+TEST(SafetyFile, TruncationNeverYieldsAnOlderRecord) {
   MemoryFileSystem disk;
   SafetyFile file = require_value(SafetyFile::create(disk, path, {}));
+  for (const uint8_t value : {1, 2}) require_value(file.write(Bytes{value}));
+  const Bytes contents = require_value(disk.read_file(path));
+  for (size_t size = 0; size < contents.size(); size += 256) {
+    require_value(disk.replace_file(path, ByteView(contents).first(size)));
+    ASSERT_TRUE(has_error(SafetyFile::open(disk, path), ErrorKind::damaged)) << size;
+  }
+}
+
+TEST(SafetyFile, GrowsOnceAndThenWritesWithOneSync) {
+  MemoryFileSystem disk;
+  SafetyFile file = require_value(SafetyFile::create(disk, path, {}));
+  require_value(file.write(Bytes(SafetyFile::max_record_bytes)));
   disk.set_capacity_bytes(disk.get_used_bytes());
   EXPECT_TRUE(has_error(file.write(Bytes(SafetyFile::max_record_bytes + 1)), ErrorKind::fatal));
   for (const uint8_t value : {1, 2}) {
