@@ -182,7 +182,7 @@ struct TransferIsolatedMargin {
 
 using TradingAction = std::variant<PlaceOrder, CancelOrder, ModifyOrder, CancelAll, SetDeadManSwitch, SetLeverage,
                                    SetMarginMode, TransferIsolatedMargin>;
-inline constexpr size_t max_trading_action_bytes = 43;
+inline constexpr size_t max_trading_action_bytes = 42;
 
 // Events. A field named `amount` is the signed change of the account's balance.
 

@@ -1,0 +1,114 @@
+// One trader's cash, positions and per-market settings.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "exchange/arithmetic.hpp"
+#include "exchange/order_books.hpp"
+#include "exchange/used_ids.hpp"
+
+namespace tuvalo::exchange {
+
+inline constexpr int64_t no_level = INT64_MIN;
+
+// An account's stake in one market. It may be flat.
+struct Position {
+  Wide funding_index = 0;  // The market's index at the last settlement. Zero when flat.
+  Wide isolated_margin = 0;
+  int64_t size = 0;
+  int64_t cost = 0;                 // Entry notional with the sign of `size`.
+  int64_t review_level = no_level;  // This position's key in the market's review index.
+  MarketId market = 0;
+  uint16_t leverage = 0;  // Zero for the highest allowed.
+  protocol::MarginMode mode = protocol::MarginMode::cross;
+  bool is_liquidating = false;  // For an isolated position.
+  TUVALO_FIELDS(market, size, cost, funding_index, isolated_margin, review_level, leverage, mode, is_liquidating)
+
+  // Derived from the books.
+  BySide<int64_t> open_size;  // Without reduce-only orders, which need no margin.
+  OrderIndex plain_orders = no_index;
+  OrderIndex reduce_only_orders = no_index;
+
+  bool is_isolated() const { return mode == protocol::MarginMode::isolated; }
+  int64_t get_lots() const { return std::abs(size); }
+  // Requires an open position.
+  Side get_side() const { return size > 0 ? Side::buy : Side::sell; }
+  // The lots that an order on `side` can close.
+  int64_t get_closable_lots(Side side) const { return std::max<int64_t>(-get_sign(side) * size, 0); }
+  // The largest position that the open orders of one side can produce.
+  int64_t get_exposure() const { return std::max(size + open_size[Side::buy], open_size[Side::sell] - size); }
+  OrderIndex& get_order_list(bool reduce_only) { return reduce_only ? reduce_only_orders : plain_orders; }
+  bool has_orders() const { return plain_orders != no_index || reduce_only_orders != no_index; }
+  bool has_encoded_state() const { return size != 0 || leverage != 0 || is_isolated(); }
+  // An unused position is the same as an absent one: nothing observable may depend on whether it is stored.
+  bool is_unused() const { return !has_encoded_state() && !has_orders(); }
+};
+
+// The equity of a margin group (all cross positions, or one isolated position) and what is required of it.
+struct Margins {
+  Wide equity = 0;
+  Wide initial = 0;
+  Wide maintenance = 0;
+
+  Margins operator+(const Margins& other) const {
+    return {equity + other.equity, initial + other.initial, maintenance + other.maintenance};
+  }
+  Margins operator-(const Margins& other) const {
+    return {equity - other.equity, initial - other.initial, maintenance - other.maintenance};
+  }
+  bool is_under_water() const { return equity < maintenance; }
+  // Below two-thirds of maintenance margin the insurance fund and auto-deleveraging step in.
+  bool needs_backstop() const { return 3 * equity < 2 * maintenance; }
+};
+
+class Positions {
+ public:
+  auto begin() { return positions_.begin(); }
+  auto end() { return positions_.end(); }
+  auto begin() const { return positions_.begin(); }
+  auto end() const { return positions_.end(); }
+
+  Position* find(MarketId market) {
+    const size_t index = find_index(market);
+    return index < markets_.size() && markets_[index] == market ? &positions_[index] : nullptr;
+  }
+
+  // Adding invalidates references to the account's other positions.
+  Position& find_or_add(MarketId market) {
+    Position* position = find(market);
+    return position != nullptr ? *position : add(market);
+  }
+
+ private:
+  size_t find_index(MarketId market) const {
+    size_t index = 0;
+    for (size_t count = markets_.size(); count > 0; count /= 2) {
+      index += static_cast<size_t>(markets_[index + count / 2] < market) * (count - count / 2);
+    }
+    return index;
+  }
+  Position& add(MarketId market);
+
+  std::vector<Position> positions_;                      // Ascending by market.
+  boost::container::small_vector<MarketId, 8> markets_;  // The same keys, packed so that a search reads few lines.
+};
+
+struct Account {
+  // A cache, valid while `valuation_epoch` is the exchange's. It makes a margin check independent of the number of
+  // positions.
+  Margins cross;
+  uint64_t valuation_epoch = 0;
+  uint32_t resting_order_count = 0;
+  uint32_t blocked_id_count = 0;
+  Positions positions;
+  UsedIds used_ids;
+
+  Wide cash = 0;                            // Cross cash. It is negative after unrealized profit was withdrawn.
+  int64_t liquidation_priority = no_level;  // This account's key in the liquidation queue.
+  uint64_t discovery_block = 0;             // Prevents a second valuation in one block. Not encoded.
+  uint32_t trigger_count = 0;
+  bool is_liquidating = false;  // For the cross positions.
+  bool is_in_review_queue = false;
+};
+
+}  // namespace tuvalo::exchange

@@ -1,0 +1,211 @@
+#include "exchange/exchange.hpp"
+
+#include "crypto/hash.hpp"
+#include "exchange/funding.hpp"
+#include "exchange/liquidation.hpp"
+#include "exchange/margin.hpp"
+#include "exchange/order_entry.hpp"
+#include "exchange/settings.hpp"
+#include "exchange/snapshot.hpp"
+#include "exchange/views.hpp"
+#include "util/assert.hpp"
+
+namespace tuvalo::exchange {
+namespace {
+
+bool has_market(const State& state, MarketId market) { return market < state.markets.size(); }
+bool has_market(const State& state, std::optional<MarketId> market) { return !market || has_market(state, *market); }
+
+TradingResult add_net_deposit(State& state, Money amount) {
+  if (amount.value <= 0) return refuse(TradingRefusal::invalid_amount);
+  if (state.treasury.net_deposits + amount.value > max_money) return refuse(TradingRefusal::overflow);
+  state.treasury.net_deposits += amount.value;
+  return {};
+}
+
+}  // namespace
+
+Exchange::Exchange() : state_(std::make_unique<State>()) {}
+Exchange::Exchange(const Exchange& other) : state_(std::make_unique<State>(*other.state_)) {}
+Exchange::Exchange(Exchange&& other) noexcept = default;
+Exchange::~Exchange() = default;
+
+Exchange& Exchange::operator=(Exchange other) noexcept {
+  state_.swap(other.state_);
+  return *this;
+}
+
+AccountIndex Exchange::add_account() { return state_->accounts.add({}); }
+
+Result<MarketId> Exchange::add_market(const protocol::MarketParameters& parameters) {
+  TUVALO_TRY(validate_market_parameters(parameters));
+  if (get_market_count() >= max_market_count)
+    return make_error("the exchange already has {} markets", max_market_count);
+  for (const Market& market : state_->markets) {
+    if (market.parameters.name == parameters.name) return make_error("market {} already exists", parameters.name);
+  }
+  state_->add_market({.parameters = parameters});
+  return state_->markets.back().id;
+}
+
+Result<> Exchange::update_market(MarketId market, const protocol::MarketParameters& parameters) {
+  if (!has_market(*state_, market)) return make_error("market {} does not exist", market);
+  TUVALO_TRY(validate_market_parameters(parameters));
+  Market& target = state_->markets[market];
+  const protocol::MarketParameters& old = target.parameters;
+  if (parameters.name != old.name || parameters.tick != old.tick || parameters.lot != old.lot) {
+    return make_error("the name, tick and lot of market {} cannot change", old.name);
+  }
+  if (parameters.tiers != old.tiers) {
+    // Review levels assume the old maintenance margin.
+    for (const Side side : both_sides) {
+      for (const auto& [level, account] : target.review_index[side]) state_->queue_review(account);
+    }
+  }
+  target.parameters = parameters;
+  target.insurance_drawn = 0;
+  target.derive_values();
+  ++state_->valuation_epoch;
+  return {};
+}
+
+void Exchange::begin_block(uint64_t height, uint64_t time_ms) {
+  TUVALO_ASSERT(height >= state_->height && time_ms >= state_->time_ms);
+  state_->height = height;
+  state_->time_ms = time_ms;
+  ++state_->block_count;
+  state_->match_steps_left = order_match_steps_per_block;
+  state_->events.clear();
+  expire_blocked_ids(*state_);
+  fire_dead_man_switches(*state_);
+}
+
+void Exchange::end_block() {
+  update_funding(*state_);
+  // Triggers go first, so that a stop can close a position that the same mark would liquidate.
+  fire_triggers(*state_);
+  run_liquidations(*state_);
+}
+
+TradingResult Exchange::set_oracle_price(MarketId market, Price price) {
+  if (!has_market(*state_, market)) return refuse(TradingRefusal::unknown_market);
+  Market& target = state_->markets[market];
+  if (price.value <= 0) return refuse(TradingRefusal::invalid_price);
+  if (price != target.status.oracle_price) {
+    if (price.value > target.max_price ||
+        target.get_notional(price.value, 1) * target.open_interest > max_open_notional) {
+      return refuse(TradingRefusal::overflow);
+    }
+    target.status.oracle_price = price;
+    target.derive_values();
+    ++state_->valuation_epoch;
+  }
+  target.status.oracle_time_ms = state_->time_ms;
+  return {};
+}
+
+TradingResult Exchange::deposit(AccountIndex account, Money amount) {
+  if (account >= get_account_count()) return refuse(TradingRefusal::unknown_account);
+  TUVALO_TRY(add_net_deposit(*state_, amount));
+  add_cash(state_->accounts[account], amount.value);
+  state_->emit(account, protocol::DepositEvent{amount});
+  return {};
+}
+
+TradingResult Exchange::withdraw(AccountIndex account, Money amount) {
+  if (account >= get_account_count()) return refuse(TradingRefusal::unknown_account);
+  if (amount.value <= 0) return refuse(TradingRefusal::invalid_amount);
+  if (state_->treasury.bad_debt > 0) return refuse(TradingRefusal::withdrawals_gated);
+  if (amount.value > TUVALO_TRY(compute_withdrawable(*state_, state_->accounts[account]))) {
+    return refuse(TradingRefusal::insufficient_margin);
+  }
+  // Unrealized profit can exceed the deposits until the losing side has been liquidated.
+  if (amount.value > state_->treasury.net_deposits) return refuse(TradingRefusal::withdrawals_gated);
+  state_->treasury.net_deposits -= amount.value;
+  add_cash(state_->accounts[account], -amount.value);
+  state_->queue_review(account);
+  state_->emit(account, protocol::WithdrawalEvent{-amount});
+  return {};
+}
+
+TradingResult Exchange::deposit_to_insurance_fund(Money amount) {
+  TUVALO_TRY(add_net_deposit(*state_, amount));
+  state_->treasury.credit(state_->treasury.insurance_fund, amount.value);
+  return {};
+}
+
+TradingResult Exchange::apply(AccountIndex account, const protocol::TradingAction& action) {
+  if (account >= get_account_count()) return refuse(TradingRefusal::unknown_account);
+  return std::visit(
+      [&](const auto& alternative) -> TradingResult {
+        if (!has_market(*state_, alternative.market)) return refuse(TradingRefusal::unknown_market);
+        return apply_action(*state_, account, alternative);
+      },
+      action);
+}
+
+Money Exchange::take_collected_fees() {
+  Treasury& treasury = state_->treasury;
+  const int64_t amount = clamp_to(std::min(treasury.fees, treasury.net_deposits), 0, max_money);
+  treasury.fees -= amount;
+  treasury.net_deposits -= amount;
+  return Money(amount);
+}
+
+std::span<const AccountEvent> Exchange::get_events() const { return state_->events; }
+uint32_t Exchange::get_account_count() const { return state_->accounts.get_count(); }
+size_t Exchange::get_market_count() const { return state_->markets.size(); }
+
+const protocol::MarketParameters& Exchange::get_market_parameters(MarketId market) const {
+  TUVALO_ASSERT(has_market(*state_, market));
+  return state_->markets[market].parameters;
+}
+
+protocol::MarketStatus Exchange::get_market_status(MarketId market) const {
+  TUVALO_ASSERT(has_market(*state_, market));
+  return state_->markets[market].status;
+}
+
+Money Exchange::get_balance(AccountIndex account) const {
+  TUVALO_ASSERT(account < get_account_count());
+  return saturate_money(compute_balance(state_->accounts[account]));
+}
+
+protocol::AccountView Exchange::get_account_summary(AccountIndex account) const {
+  TUVALO_ASSERT(account < get_account_count());
+  return make_account_summary(*state_, account);
+}
+
+protocol::AccountView Exchange::get_account_view(AccountIndex account) const {
+  protocol::AccountView view = get_account_summary(account);
+  view.open_orders = list_open_orders(*state_, account);
+  return view;
+}
+
+Statistics Exchange::get_statistics() const {
+  return {state_->books.get_order_count(), state_->liquidation_queue.size()};
+}
+
+Totals Exchange::compute_totals() const { return exchange::compute_totals(*state_); }
+
+void Exchange::encode_to(Encoder& encoder) const {
+  const Bytes body = encode_state(*state_);
+  encoder.write_bytes(body);
+  encoder.write(crypto::compute_sha256(body));
+}
+
+void Exchange::decode_from(Decoder& decoder) {
+  auto state = std::make_unique<State>();
+  const ByteView input = decoder.get_remaining();
+  decode_state(decoder, *state);
+  if (!decoder.is_valid()) return;
+  const ByteView body = input.first(input.size() - decoder.get_remaining().size());
+  if (decoder.read<crypto::Hash>() != crypto::compute_sha256(body)) {
+    return decoder.fail("the exchange state does not match its checksum");
+  }
+  state_ = std::move(state);
+}
+
+FixedBytes<32> Exchange::compute_state_hash() const { return crypto::compute_sha256(encode_state(*state_)); }
+
+}  // namespace tuvalo::exchange

@@ -1,0 +1,62 @@
+#include "exchange/funding.hpp"
+
+namespace tuvalo::exchange {
+namespace {
+
+constexpr int64_t interest_rate_ppb = 100'000;
+constexpr int64_t max_interest_adjustment_ppb = 500'000;
+constexpr int64_t intervals_per_premium_period = 8;
+
+// In ticks x lots, how much better than the mark a taker of `lots` does against `side`. Zero if `side` is too thin.
+Wide compute_impact_excess(const State& state, const Market& market, Side side, int64_t lots) {
+  Wide excess = 0;
+  int level_count = 0;
+  state.books.visit_levels(market.id, side, [&](int64_t price, int64_t total_size) {
+    const int64_t taken = std::min(lots, total_size);
+    excess += multiply(get_sign(side) * (price - market.get_mark()), taken);
+    lots -= taken;
+    // Later levels are worse, so a sum that is not positive stays so.
+    return lots > 0 && excess > 0 && ++level_count < max_impact_levels;
+  });
+  return lots == 0 ? std::max<Wide>(excess, 0) : 0;
+}
+
+void sample_premium(const State& state, Market& market) {
+  const auto lots = static_cast<int64_t>(divide_up(market.parameters.impact_notional.value, market.lot_value));
+  const Wide excess =
+      compute_impact_excess(state, market, Side::buy, lots) - compute_impact_excess(state, market, Side::sell, lots);
+  market.premium_sum_ppb += excess * ppb_scale / multiply(lots, market.get_mark());
+  ++market.premium_sample_count;
+}
+
+// The rate is scaled by the share of the interval that was sampled, so a halt or a stale mark is never charged.
+void settle_interval(Market& market, uint64_t time_ms) {
+  const Wide premium = std::exchange(market.premium_sum_ppb, 0) / market.premium_sample_count;
+  const int64_t adjustment =
+      clamp_to(interest_rate_ppb - premium, -max_interest_adjustment_ppb, max_interest_adjustment_ppb);
+  const int64_t cap = market.parameters.max_funding_rate_ppm * (ppb_scale / ppm_scale);
+  const int64_t rate = clamp_to((premium + adjustment) / intervals_per_premium_period, -cap, cap) *
+                       std::exchange(market.premium_sample_count, 0) / funding_samples_per_interval;
+  market.funding_index += multiply(rate, market.lot_value);
+  // Doubled because a mark that rises to offset the payment also raises maintenance margin, by up to half as much.
+  market.funding_drift += 2 * static_cast<int64_t>(divide_up(multiply(std::abs(rate), market.lot_value), ppb_scale));
+  market.status.funding_rate_ppb = rate;
+  market.status.funding_time_ms = time_ms - time_ms % protocol::funding_interval_ms;
+}
+
+}  // namespace
+
+void update_funding(State& state) {
+  const uint64_t previous_ms = state.funding_sample_time_ms;
+  if (state.time_ms / funding_sample_interval_ms == previous_ms / funding_sample_interval_ms) return;
+  state.funding_sample_time_ms = state.time_ms;
+  const bool has_interval_ended =
+      state.time_ms / protocol::funding_interval_ms != previous_ms / protocol::funding_interval_ms;
+  if (has_interval_ended) ++state.valuation_epoch;
+  for (Market& market : state.markets) {
+    if (has_interval_ended && market.premium_sample_count > 0) settle_interval(market, state.time_ms);
+    if (market.is_fresh(state.time_ms)) sample_premium(state, market);
+  }
+}
+
+}  // namespace tuvalo::exchange

@@ -1,0 +1,119 @@
+#include "exchange/margin.hpp"
+
+namespace tuvalo::exchange {
+namespace {
+
+constexpr int64_t withdrawal_notional_divisor = 10;
+
+// True if the fill opened, enlarged or reversed the position.
+bool has_grown(const Position& before, const Position& after) {
+  return after.size != 0 && (before.get_lots() < after.get_lots() || (before.size > 0) != (after.size > 0));
+}
+
+// Applies the trade to `position` and returns the realized profit. The rounding of a partial close stays in the cost of
+// the rest, so no money is created or lost.
+int64_t trade_position(const Market& market, Position& position, const FillTerms& terms) {
+  const int64_t sign = get_sign(terms.side);
+  const int64_t lot_value = terms.price * market.parameters.tick_lot_value;
+  const int64_t closed = std::min(terms.size, position.get_closable_lots(terms.side));
+  const auto released_cost =
+      closed == 0 ? 0 : static_cast<int64_t>(divide_up(multiply(position.cost, closed), position.get_lots()));
+  position.cost += sign * (terms.size - closed) * lot_value - released_cost;
+  position.size += sign * terms.size;
+  position.funding_index = position.size == 0 ? 0 : market.funding_index;
+  return -sign * closed * lot_value - released_cost;
+}
+
+// What moves from cross cash to an isolated position after a fill: the shortfall if it grew, everything back if flat.
+Wide compute_isolated_transfer(const Market& market, const Position& before, const Position& after) {
+  if (after.size == 0) return -std::max<Wide>(after.isolated_margin, 0);
+  if (!has_grown(before, after)) return 0;
+  const Margins margins = compute_position_margins(market, after);
+  return std::max<Wide>(margins.initial - margins.equity, 0);
+}
+
+bool is_margin_change_allowed(const Margins& before, const Margins& after) {
+  if (after.equity >= after.initial) return true;
+  return after.maintenance <= before.maintenance &&
+         is_product_at_least(after.equity, before.maintenance, before.equity, after.maintenance);
+}
+
+}  // namespace
+
+Margins compute_position_margins(const Market& market, const Position& position) {
+  return {
+      position.isolated_margin + compute_unrealized_pnl(market, position) - compute_unsettled_funding(market, position),
+      market.compute_initial_margin(position.get_lots(), position.leverage),
+      market.compute_maintenance_margin(position.get_lots())};
+}
+
+Margins compute_cross_share(const Market& market, const Position& position) {
+  const Wide initial = market.compute_initial_margin(position.get_exposure(), position.leverage);
+  if (position.size == 0) return {0, initial, 0};
+  if (position.is_isolated()) {
+    return {0, initial - market.compute_initial_margin(position.get_lots(), position.leverage), 0};
+  }
+  return {compute_unrealized_pnl(market, position) - compute_unsettled_funding(market, position), initial,
+          market.compute_maintenance_margin(position.get_lots())};
+}
+
+Margins compute_cross_margins(const State& state, const Account& account) {
+  Margins margins{.equity = account.cash};
+  for (const Position& position : account.positions) {
+    margins = margins + compute_cross_share(state.markets[position.market], position);
+  }
+  return margins;
+}
+
+Wide compute_free_equity(const Margins& margins, Wide notional) {
+  const Wide required = std::max(margins.initial, divide_up(notional, withdrawal_notional_divisor));
+  return std::max<Wide>(margins.equity - required, 0);
+}
+
+Result<Wide, TradingRefusal> compute_withdrawable(const State& state, const Account& account) {
+  Wide notional = 0;
+  for (const Position& position : account.positions) {
+    if (position.size == 0 || position.is_isolated()) continue;
+    const Market& market = state.markets[position.market];
+    if (!market.is_fresh(state.time_ms)) return refuse(TradingRefusal::stale_oracle);
+    notional += multiply(position.get_lots(), market.lot_value);
+  }
+  return compute_free_equity(compute_cross_margins(state, account), notional);
+}
+
+FillOutcome compute_fill(const Market& market, const Ledger& before, const FillTerms& terms) {
+  FillOutcome outcome{terms, before, compute_exact_funding(market, before.position)};
+  Ledger& after = outcome.ledger;
+  outcome.realized_pnl = trade_position(market, after.position, terms);
+  if (terms.releases_open_size) after.position.open_size[terms.side] -= terms.size;
+
+  const Wide amount = Wide{outcome.realized_pnl} - terms.fee - divide_up(outcome.exact_funding, ppb_scale);
+  if (after.position.is_isolated()) {
+    after.position.isolated_margin += amount;
+    const Wide transfer = compute_isolated_transfer(market, before.position, after.position);
+    after.position.isolated_margin += transfer;
+    after.cash -= transfer;
+  } else {
+    after.cash += amount;
+  }
+  after.cross =
+      before.cross - compute_cross_share(market, before.position) + compute_cross_share(market, after.position);
+  after.cross.equity += after.cash - before.cash;
+  return outcome;
+}
+
+bool is_fill_allowed(const Market& market, const Ledger& before, const Ledger& after) {
+  const Position& position = after.position;
+  if (has_grown(before.position, position)) {
+    if (position.get_lots() > max_size || std::abs(position.cost) > max_notional ||
+        multiply(position.get_lots(), market.lot_value) > max_notional) {
+      return false;
+    }
+    if (position.is_isolated()) return after.cross.equity >= after.cross.initial;
+  }
+  if (!position.is_isolated()) return is_margin_change_allowed(before.cross, after.cross);
+  return is_margin_change_allowed(compute_position_margins(market, before.position),
+                                  compute_position_margins(market, position));
+}
+
+}  // namespace tuvalo::exchange

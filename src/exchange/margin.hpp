@@ -1,0 +1,93 @@
+// Valuation of positions and accounts, and the effect of a fill on one account as a pure function.
+// Matching commits that effect, and a fill-or-kill check only simulates it, so the two cannot disagree.
+#pragma once
+
+#include "exchange/state.hpp"
+
+namespace tuvalo::exchange {
+
+inline Wide compute_unrealized_pnl(const Market& market, const Position& position) {
+  return multiply(position.size, market.lot_value) - position.cost;
+}
+
+// In 10^-9 micro-USD. Positive when the account owes it.
+inline Wide compute_exact_funding(const Market& market, const Position& position) {
+  return position.size * (market.funding_index - position.funding_index);
+}
+
+inline Wide compute_unsettled_funding(const Market& market, const Position& position) {
+  return divide_up(compute_exact_funding(market, position), ppb_scale);
+}
+
+inline Wide compute_fee(Wide notional, uint32_t fee_ppm) { return divide_up(notional * fee_ppm, ppm_scale); }
+
+// The position as a margin group of its own, without its open orders.
+Margins compute_position_margins(const Market& market, const Position& position);
+// What `position` adds to the cross group. The open orders of an isolated position reserve cross margin.
+Margins compute_cross_share(const Market& market, const Position& position);
+Margins compute_cross_margins(const State& state, const Account& account);
+
+inline Margins& get_cross_margins(const State& state, Account& account) {
+  if (account.valuation_epoch != state.valuation_epoch) {
+    account.cross = compute_cross_margins(state, account);
+    account.valuation_epoch = state.valuation_epoch;
+  }
+  return account.cross;
+}
+
+// The margins of the group that `position` belongs to.
+inline Margins get_group_margins(const State& state, Account& account, const Position& position) {
+  return position.is_isolated() ? compute_position_margins(state.markets[position.market], position)
+                                : get_cross_margins(state, account);
+}
+
+inline void add_cash(Account& account, Wide amount) {
+  account.cash += amount;
+  account.cross.equity += amount;
+}
+
+// Adds `lots` to the open size of `side`, and the resulting change of initial margin to `cross`.
+inline void add_open_size(const Market& market, Position& position, Side side, int64_t lots, Margins& cross) {
+  const int64_t old_exposure = position.get_exposure();
+  position.open_size[side] += lots;
+  cross.initial += market.compute_initial_margin(position.get_exposure(), position.leverage) -
+                   market.compute_initial_margin(old_exposure, position.leverage);
+}
+
+// What may leave a group with `margins` and positions worth `notional`.
+Wide compute_free_equity(const Margins& margins, Wide notional);
+// Refuses while a cross position's mark is stale.
+[[nodiscard]] Result<Wide, TradingRefusal> compute_withdrawable(const State& state, const Account& account);
+
+// A copy of everything that a fill in one market can change in one account.
+struct Ledger {
+  Wide cash = 0;
+  Margins cross;
+  Position position;
+};
+
+inline Ledger copy_ledger(const State& state, Account& account, const Position& position) {
+  return {account.cash, get_cross_margins(state, account), position};
+}
+
+struct FillTerms {
+  Side side = Side::buy;
+  int64_t price = 0;
+  int64_t size = 0;
+  int64_t fee = 0;
+  bool releases_open_size = false;  // True for a resting order that is not reduce-only.
+};
+
+struct FillOutcome {
+  FillTerms terms;
+  Ledger ledger;
+  Wide exact_funding = 0;  // Settled by the fill.
+  int64_t realized_pnl = 0;
+};
+
+FillOutcome compute_fill(const Market& market, const Ledger& before, const FillTerms& terms);
+
+// Whether the account stays above initial margin, or at least lowers its risk.
+bool is_fill_allowed(const Market& market, const Ledger& before, const Ledger& after);
+
+}  // namespace tuvalo::exchange

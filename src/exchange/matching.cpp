@@ -1,0 +1,147 @@
+#include "exchange/matching.hpp"
+
+#include "exchange/open_orders.hpp"
+#include "exchange/settlement.hpp"
+
+namespace tuvalo::exchange {
+namespace {
+
+constexpr uint32_t liquidation_fee_ppm = 10'000;
+
+struct Trade {
+  FillOutcome maker;
+  FillOutcome taker;
+};
+
+// Why a maker and a taker cannot trade, and which of the two orders ends.
+struct Obstacle {
+  bool ends_taker = false;
+  CancelReason reason = CancelReason::requested;
+};
+
+Ledger copy_ledger(State& state, AccountIndex index, MarketId market) {
+  Account& account = state.accounts[index];
+  return copy_ledger(state, account, *account.positions.find(market));
+}
+
+// Per lot, what a liquidated account gains over its bankruptcy price by trading at `price`.
+int64_t compute_surplus(const Market& market, const Taker& taker, int64_t price) {
+  return get_sign(taker.side) * (*taker.bankruptcy_price - price) * market.parameters.tick_lot_value;
+}
+
+int64_t compute_taker_capacity(const State& state, const Market& market, const Taker& taker, const Position& position,
+                               int64_t price) {
+  int64_t lots = taker.remaining_size;
+  if (taker.reduce_only) lots = std::min(lots, position.get_closable_lots(taker.side));
+  if (taker.bankruptcy_price) {
+    const int64_t surplus = compute_surplus(market, taker, price);
+    if (surplus < 0) lots = std::min(lots, get_available_insurance(state, market) / -surplus);
+  }
+  return lots;
+}
+
+int64_t compute_taker_fee(const Market& market, const Taker& taker, int64_t price, int64_t size) {
+  const Wide notional = market.get_notional(price, size);
+  if (!taker.bankruptcy_price) return static_cast<int64_t>(compute_fee(notional, market.parameters.taker_fee_ppm));
+  return static_cast<int64_t>(
+      std::min(compute_fee(notional, liquidation_fee_ppm), multiply(compute_surplus(market, taker, price), size)));
+}
+
+Result<Trade, Obstacle> plan_trade(const State& state, const Market& market, const Order& order,
+                                   const Ledger& maker_ledger, const Taker& taker, const Ledger& taker_ledger) {
+  const auto end_maker = [](CancelReason reason) { return tl::unexpected(Obstacle{false, reason}); };
+  const auto end_taker = [](CancelReason reason) { return tl::unexpected(Obstacle{true, reason}); };
+
+  int64_t size = std::min(order.size, compute_taker_capacity(state, market, taker, taker_ledger.position, order.price));
+  if (size == 0) return end_taker(CancelReason::reduce_only);
+  if (order.account == taker.account) return end_maker(CancelReason::self_trade);
+  if (order.reduce_only) size = std::min(size, maker_ledger.position.get_closable_lots(order.side));
+  if (size == 0) return end_maker(CancelReason::reduce_only);
+
+  const auto maker_fee =
+      static_cast<int64_t>(compute_fee(market.get_notional(order.price, size), market.parameters.maker_fee_ppm));
+  const int64_t taker_fee = compute_taker_fee(market, taker, order.price, size);
+  Trade trade{compute_fill(market, maker_ledger, {order.side, order.price, size, maker_fee, !order.reduce_only}),
+              compute_fill(market, taker_ledger, {taker.side, order.price, size, taker_fee})};
+  if (!is_fill_allowed(market, maker_ledger, trade.maker.ledger)) return end_maker(CancelReason::insufficient_margin);
+  if (!taker.bankruptcy_price && !is_fill_allowed(market, taker_ledger, trade.taker.ledger)) {
+    return end_taker(CancelReason::insufficient_margin);
+  }
+  return trade;
+}
+
+void execute_trade(State& state, Market& market, OrderIndex index, Taker& taker, const Trade& trade) {
+  const Order& order = state.books[index];
+  const int64_t size = trade.maker.terms.size;
+  const TradeParty maker{order.account, order.client_order_id, protocol::FillType::maker, order.size - size,
+                         trade.maker};
+  if (size < order.size) {
+    state.books.reduce(index, size, size);
+  } else {
+    remove_resting_order(state, index);
+  }
+  taker.remaining_size -= size;
+  const auto type = taker.bankruptcy_price ? protocol::FillType::liquidation : protocol::FillType::taker;
+  settle_trade(state, market, maker, {taker.account, taker.client_order_id, type, taker.remaining_size, trade.taker});
+}
+
+bool take_step(State& state, Taker& taker) {
+  if (taker.steps_left <= 0) return false;
+  --taker.steps_left;
+  --state.match_steps_left;
+  return true;
+}
+
+}  // namespace
+
+std::optional<CancelReason> match(State& state, Market& market, Taker& taker) {
+  while (taker.remaining_size > 0) {
+    if (taker.reduce_only && state.accounts[taker.account].positions.find(market.id)->size == 0) {
+      return CancelReason::reduce_only;
+    }
+    const OrderIndex index = state.books.find_match(market.id, get_opposite(taker.side), taker.limit_price);
+    if (index == no_index) break;
+    if (!take_step(state, taker)) return CancelReason::match_limit;
+
+    const Order& order = state.books[index];
+    const Ledger maker_ledger = copy_ledger(state, order.account, market.id);
+    const auto trade =
+        plan_trade(state, market, order, maker_ledger, taker, copy_ledger(state, taker.account, market.id));
+    if (trade) {
+      execute_trade(state, market, index, taker, *trade);
+    } else if (trade.error().ends_taker) {
+      return trade.error().reason;
+    } else {
+      cancel_resting_order(state, index, trade.error().reason);
+    }
+  }
+  return std::nullopt;
+}
+
+bool can_fill_completely(State& state, const Market& market, Taker taker) {
+  Ledger taker_ledger = copy_ledger(state, taker.account, market.id);
+  boost::unordered_flat_map<AccountIndex, Ledger> maker_ledgers;
+  const auto get_ledger = [&](AccountIndex account) -> Ledger& {
+    if (account == taker.account) return taker_ledger;
+    const auto [entry, is_new] = maker_ledgers.try_emplace(account);
+    if (is_new) entry->second = copy_ledger(state, account, market.id);
+    return entry->second;
+  };
+
+  state.books.visit_orders(market.id, get_opposite(taker.side), [&](const Order& order) {
+    if (get_sign(taker.side) * (taker.limit_price - order.price) < 0 || !take_step(state, taker)) return false;
+    Ledger& maker_ledger = get_ledger(order.account);
+    const auto trade = plan_trade(state, market, order, maker_ledger, taker, taker_ledger);
+    if (!trade) {
+      if (!order.reduce_only) add_open_size(market, maker_ledger.position, order.side, -order.size, maker_ledger.cross);
+      return !trade.error().ends_taker;
+    }
+    maker_ledger = trade->maker.ledger;
+    taker_ledger = trade->taker.ledger;
+    taker.remaining_size -= trade->taker.terms.size;
+    return taker.remaining_size > 0;
+  });
+  return taker.remaining_size == 0;
+}
+
+}  // namespace tuvalo::exchange

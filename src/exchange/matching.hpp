@@ -1,0 +1,27 @@
+// Matches one taker against the book in price-time priority, at the makers' prices, checking both sides of every fill.
+#pragma once
+
+#include "exchange/state.hpp"
+
+namespace tuvalo::exchange {
+
+struct Taker {
+  AccountIndex account = 0;
+  std::optional<ClientOrderId> client_order_id;
+  Side side = Side::buy;
+  int64_t limit_price = 0;
+  int64_t remaining_size = 0;
+  bool reduce_only = false;
+  // Present for a liquidation, which skips the taker's margin check and settles with the insurance fund.
+  std::optional<int64_t> bankruptcy_price;
+  int64_t steps_left = 0;
+};
+
+// Trades until `taker` is filled or nothing within its limit is left, or returns why its remainder must not rest.
+// The taker's position must be stored. Steps are also charged to the block.
+std::optional<CancelReason> match(State& state, Market& market, Taker& taker);
+
+// Whether match() would fill all of `taker`. It changes nothing but the block's steps.
+bool can_fill_completely(State& state, const Market& market, Taker taker);
+
+}  // namespace tuvalo::exchange

@@ -1,0 +1,40 @@
+// Adds and removes resting and trigger orders, keeping the books, the indexes and the reserved margin in step.
+#pragma once
+
+#include "exchange/state.hpp"
+
+namespace tuvalo::exchange {
+
+void add_resting_order(State& state, Account& account, Position& position, const Order& order);
+// Removes the order without an event and releases its margin.
+void remove_resting_order(State& state, OrderIndex index);
+// Lowers the remaining size by `lots`, less than all of it, and releases their margin.
+void shrink_resting_order(State& state, OrderIndex index, int64_t lots);
+void cancel_resting_order(State& state, OrderIndex index, CancelReason reason);
+
+// The direction of the mark that fires `order`: `Side::buy` for upward.
+Side get_trigger_direction(const protocol::PlaceOrder& order);
+void add_trigger_order(State& state, AccountIndex account, const TriggerOrder& trigger);
+// Requires that the order exists.
+protocol::PlaceOrder remove_trigger_order(State& state, OrderKey key);
+void cancel_trigger_order(State& state, OrderKey key, CancelReason reason);
+
+// Calls `visit(order)` for the account's trigger orders by client order id.
+void visit_trigger_orders(const State& state, AccountIndex account, auto&& visit) {
+  if (state.accounts[account].trigger_count == 0) return;
+  for (auto entry = state.triggers.lower_bound({account, 0});
+       entry != state.triggers.end() && entry->first.account == account; ++entry) {
+    visit(entry->second.order);
+  }
+}
+
+struct CancelFilter {
+  std::optional<MarketId> market;
+  protocol::CancelScope scope = protocol::CancelScope::all;
+  bool only_reduce_only = false;
+};
+
+// Cancels resting orders, then trigger orders, each by client order id. Returns how many.
+int64_t cancel_orders(State& state, AccountIndex account, const CancelFilter& filter, CancelReason reason);
+
+}  // namespace tuvalo::exchange

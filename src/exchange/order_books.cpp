@@ -1,0 +1,57 @@
+#include "exchange/order_books.hpp"
+
+namespace tuvalo::exchange {
+
+OrderKeyHash::OrderKeyHash() : seed_(FixedBytesHash{}(to_bytes("order key"))) {}
+
+void OrderBooks::insert(const Order& order, OrderIndex& position_list) {
+  const OrderIndex index = orders_.add(order);
+  const auto [entry, is_new] = books_[order.market][order.side].try_emplace(get_sign(order.side) * order.price);
+  if (is_new) entry->second = levels_.add({});
+  Level& level = levels_[entry->second];
+
+  Order& stored = orders_[index];
+  stored.level = entry->second;
+  stored.previous_in_level = level.last;
+  stored.next_in_level = no_index;
+  (is_new ? level.first : orders_[level.last].next_in_level) = index;
+  level.last = index;
+  level.total_size += order.size;
+
+  stored.previous_in_position = no_index;
+  stored.next_in_position = position_list;
+  if (position_list != no_index) orders_[position_list].previous_in_position = index;
+  position_list = index;
+
+  shards_[order.account % shard_count].emplace(OrderKey{order.account, order.client_order_id}, index);
+}
+
+void OrderBooks::remove(OrderIndex index, OrderIndex& position_list) {
+  const Order& order = orders_[index];
+  Level& level = levels_[order.level];
+  level.total_size -= order.size;
+  (level.first == index ? level.first : orders_[order.previous_in_level].next_in_level) = order.next_in_level;
+  (level.last == index ? level.last : orders_[order.next_in_level].previous_in_level) = order.previous_in_level;
+  if (level.first == no_index) {
+    books_[order.market][order.side].erase(get_sign(order.side) * order.price);
+    levels_.release(order.level);
+  }
+
+  (position_list == index ? position_list : orders_[order.previous_in_position].next_in_position) =
+      order.next_in_position;
+  if (order.next_in_position != no_index) {
+    orders_[order.next_in_position].previous_in_position = order.previous_in_position;
+  }
+
+  shards_[order.account % shard_count].erase(OrderKey{order.account, order.client_order_id});
+  orders_.release(index);
+}
+
+void OrderBooks::reduce(OrderIndex index, int64_t size, int64_t filled_size) {
+  Order& order = orders_[index];
+  order.size -= size;
+  order.filled_size = std::min(order.filled_size, INT64_MAX - filled_size) + filled_size;
+  levels_[order.level].total_size -= size;
+}
+
+}  // namespace tuvalo::exchange

@@ -1,0 +1,24 @@
+// Placing, modifying, cancelling and triggering orders. Every check precedes the first change, so a refusal changes
+// nothing, with one exception: a cancel of an id that was never used blocks that id.
+#pragma once
+
+#include "exchange/state.hpp"
+
+namespace tuvalo::exchange {
+
+// The checks that need no account and no mark.
+[[nodiscard]] TradingResult check_order_fields(const Market& market, const protocol::PlaceOrder& order);
+
+// These require an existing account and market.
+[[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::PlaceOrder& action);
+[[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::ModifyOrder& action);
+[[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::CancelOrder& action);
+[[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::CancelAll& action);
+
+void expire_blocked_ids(State& state);
+void fire_triggers(State& state);
+
+// The order as its owner would place it now.
+protocol::PlaceOrder describe_order(const Order& order);
+
+}  // namespace tuvalo::exchange

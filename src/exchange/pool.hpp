@@ -1,0 +1,43 @@
+// Storage addressed by 32-bit index. It grows in chunks, so growth never copies an element and never stalls a block.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+namespace tuvalo::exchange {
+
+inline constexpr uint32_t no_index = UINT32_MAX;
+
+template <class T>
+class Pool {
+ public:
+  T& operator[](uint32_t index) { return chunks_[index / chunk_size][index % chunk_size]; }
+  const T& operator[](uint32_t index) const { return chunks_[index / chunk_size][index % chunk_size]; }
+
+  uint32_t get_count() const { return end_ - static_cast<uint32_t>(free_indexes_.size()); }
+
+  // Reuses the most recently released index, whose memory is the most likely to be cached. Without releases the
+  // indexes count up from 0.
+  uint32_t add(T value) {
+    uint32_t index = end_;
+    if (free_indexes_.empty()) {
+      if (end_++ % chunk_size == 0) chunks_.emplace_back(chunk_size);
+    } else {
+      index = free_indexes_.back();
+      free_indexes_.pop_back();
+    }
+    (*this)[index] = std::move(value);
+    return index;
+  }
+
+  void release(uint32_t index) { free_indexes_.push_back(index); }
+
+ private:
+  static constexpr uint32_t chunk_size = 256;
+
+  std::vector<std::vector<T>> chunks_;
+  std::vector<uint32_t> free_indexes_;
+  uint32_t end_ = 0;
+};
+
+}  // namespace tuvalo::exchange

@@ -1,0 +1,146 @@
+#include "exchange/review.hpp"
+
+#include "exchange/margin.hpp"
+
+namespace tuvalo::exchange {
+namespace {
+
+struct Assessment {
+  int64_t position_count = 0;
+  Wide cross_notional = 0;
+  bool is_under_water = false;
+  std::optional<int64_t> priority;  // Present if a group under water has a position with a fresh mark.
+};
+
+// Lowest first. A group that already had its turn and waits only for liquidity goes behind all others, so that an empty
+// book cannot keep the others from theirs.
+int64_t compute_priority(const Margins& margins, bool is_liquidating) {
+  const int64_t ratio =
+      clamp_to(divide_down(margins.equity * ratio_scale, margins.maintenance), -max_money, ratio_scale);
+  return is_liquidating && !margins.needs_backstop() ? ratio + ratio_scale : ratio;
+}
+
+Assessment assess_account(const State& state, Account& account) {
+  Assessment assessment;
+  const auto assess_group = [&](const Margins& margins, bool& is_liquidating, bool is_fresh) {
+    if (!margins.is_under_water()) {
+      is_liquidating = false;
+      return;
+    }
+    assessment.is_under_water = true;
+    if (!is_fresh) return;
+    assessment.priority = std::min(assessment.priority.value_or(INT64_MAX), compute_priority(margins, is_liquidating));
+  };
+
+  bool is_cross_fresh = false;
+  for (Position& position : account.positions) {
+    if (position.size == 0) continue;
+    const Market& market = state.markets[position.market];
+    ++assessment.position_count;
+    if (position.is_isolated()) {
+      assess_group(compute_position_margins(market, position), position.is_liquidating, market.is_fresh(state.time_ms));
+    } else {
+      assessment.cross_notional += multiply(position.get_lots(), market.lot_value);
+      is_cross_fresh = is_cross_fresh || market.is_fresh(state.time_ms);
+    }
+  }
+  assess_group(get_cross_margins(state, account), account.is_liquidating, is_cross_fresh);
+  return assessment;
+}
+
+void queue_liquidation(State& state, AccountIndex index, int64_t priority) {
+  const int64_t old_priority = std::exchange(state.accounts[index].liquidation_priority, priority);
+  if (old_priority != no_level) state.liquidation_queue.erase({old_priority, index});
+  state.liquidation_queue.emplace(priority, index);
+}
+
+// The share of its value that every position of the group can lose without the group going under water. A short's
+// maintenance margin grows by up to half of its loss, and each position can lose 2 micro-USD more to rounding.
+int64_t compute_safe_move(const Margins& margins, Wide notional, int64_t position_count) {
+  const Wide slack = std::max<Wide>(margins.equity - margins.maintenance - 2 * Wide{position_count}, 0);
+  // The cap keeps the levels of well-funded accounts from moving with every fill.
+  return slack >= notional ? ratio_scale / 2
+                           : clamp_to(divide_down(2 * slack * ratio_scale, 3 * notional), 0, ratio_scale / 2);
+}
+
+void index_position(Market& market, AccountIndex account, Position& position, int64_t safe_move) {
+  const int64_t current = market.get_review_level(position.get_side());
+  const auto distance = static_cast<int64_t>(multiply(market.lot_value, safe_move) / ratio_scale);
+  if (position.review_level >= current - distance && position.review_level <= current) return;
+  auto& index = market.review_index[position.get_side()];
+  if (position.review_level != no_level) index.erase({position.review_level, account});
+  // Using only 3/4 of the distance lets the level stay through most later fills.
+  position.review_level = current - distance * 3 / 4;
+  index.emplace(position.review_level, account);
+}
+
+void index_account(State& state, AccountIndex index, const Assessment& assessment) {
+  Account& account = state.accounts[index];
+  const int64_t cross_move = compute_safe_move(account.cross, assessment.cross_notional, assessment.position_count);
+  for (Position& position : account.positions) {
+    if (position.size == 0) continue;
+    Market& market = state.markets[position.market];
+    const int64_t safe_move = position.is_isolated()
+                                  ? compute_safe_move(compute_position_margins(market, position),
+                                                      multiply(position.get_lots(), market.lot_value), 1)
+                                  : cross_move;
+    index_position(market, index, position, safe_move);
+  }
+}
+
+// Values the accounts whose level was crossed. New levels for the healthy ones can wait in the review queue.
+bool discover_accounts(State& state, Market& market, Side side, int64_t& work) {
+  auto& index = market.review_index[side];
+  while (!index.empty() && index.begin()->first > market.get_review_level(side)) {
+    if (--work < 0) return false;
+    const AccountIndex owner = index.extract(index.begin()).value().second;
+    Account& account = state.accounts[owner];
+    account.positions.find(market.id)->review_level = no_level;
+    if (std::exchange(account.discovery_block, state.block_count) == state.block_count) continue;
+    const Assessment assessment = assess_account(state, account);
+    work -= assessment.position_count;
+    if (assessment.priority) {
+      queue_liquidation(state, owner, *assessment.priority);
+    } else {
+      state.queue_review(owner);
+    }
+  }
+  return true;
+}
+
+void drain_review_queue(State& state) {
+  int64_t work = review_work_per_block;
+  for (size_t count = state.review_queue.size(); count > 0 && work > 0; --count) {
+    const AccountIndex index = state.review_queue.front();
+    state.review_queue.pop_front();
+    state.accounts[index].is_in_review_queue = false;
+    const Assessment assessment = assess_account(state, state.accounts[index]);
+    work -= 1 + assessment.position_count;
+    if (assessment.priority) {
+      queue_liquidation(state, index, *assessment.priority);
+    } else if (assessment.is_under_water) {
+      state.queue_review(index);
+    } else {
+      index_account(state, index, assessment);
+    }
+  }
+}
+
+}  // namespace
+
+bool review_accounts(State& state) {
+  int64_t work = discovery_work_per_block;
+  // The first market rotates, so that one market's backlog cannot starve another.
+  for (size_t offset = 0; offset < state.markets.size(); ++offset) {
+    Market& market = state.markets[(state.height + offset) % state.markets.size()];
+    for (const Side side : both_sides) {
+      if (discover_accounts(state, market, side, work)) continue;
+      drain_review_queue(state);
+      return false;
+    }
+  }
+  drain_review_queue(state);
+  return true;
+}
+
+}  // namespace tuvalo::exchange

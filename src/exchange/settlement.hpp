@@ -1,0 +1,23 @@
+// Commits trades: the only code that changes a position's size or moves money between accounts and the treasury.
+#pragma once
+
+#include "exchange/margin.hpp"
+
+namespace tuvalo::exchange {
+
+struct TradeParty {
+  AccountIndex account = 0;
+  std::optional<ClientOrderId> client_order_id;
+  protocol::FillType type = protocol::FillType::maker;
+  int64_t remaining_size = 0;
+  const FillOutcome& outcome;
+};
+
+// Stores both outcomes and emits their events. The books must already reflect the trade. A party whose position closed
+// or reversed loses its reduce-only orders, and one left flat with a negative balance has it written off.
+void settle_trade(State& state, Market& market, const TradeParty& maker, const TradeParty& taker);
+
+// What the insurance fund can still pay for `market`.
+int64_t get_available_insurance(const State& state, const Market& market);
+
+}  // namespace tuvalo::exchange

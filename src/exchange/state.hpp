@@ -1,0 +1,109 @@
+// The whole state of the exchange, shared by the modules of this library and hidden from all others.
+#pragma once
+
+#include <deque>
+
+#include "exchange/account.hpp"
+#include "exchange/market.hpp"
+
+namespace tuvalo::exchange {
+
+using protocol::CancelReason;
+using protocol::Money;
+using protocol::Price;
+using protocol::Size;
+using protocol::TradingRefusal;
+
+inline tl::unexpected<TradingRefusal> refuse(TradingRefusal refusal) { return tl::unexpected(refusal); }
+
+struct TriggerOrder {
+  protocol::PlaceOrder order;
+  uint64_t sequence = 0;
+  TUVALO_FIELDS(order, sequence)
+};
+
+// One market's trigger orders for one direction of the mark (`Side::buy` is upward), in the order in which they fire:
+// by sign x trigger price, then by sequence.
+using TriggerIndex = absl::btree_map<std::pair<int64_t, uint64_t>, OrderKey>;
+
+struct BlockedId {
+  OrderKey key;
+  uint64_t height = 0;
+  TUVALO_FIELDS(key, height)
+};
+
+using DeadManKey = std::pair<AccountIndex, std::optional<MarketId>>;
+
+// Money that belongs to no account.
+struct Treasury {
+  Wide net_deposits = 0;
+  Wide insurance_fund = 0;
+  Wide fees = 0;
+  Wide bad_debt = 0;
+  int64_t funding_remainder = 0;  // Rounding gains below one micro-USD, in 10^-9 micro-USD.
+  TUVALO_FIELDS(net_deposits, insurance_fund, fees, bad_debt, funding_remainder)
+
+  // Income repays bad debt first.
+  void credit(Wide& balance, Wide amount) {
+    const Wide repayment = std::min(amount, bad_debt);
+    bad_debt -= repayment;
+    balance += amount - repayment;
+  }
+};
+
+struct State {
+  uint64_t height = 0;
+  uint64_t time_ms = 0;
+  uint64_t funding_sample_time_ms = 0;
+  uint64_t trigger_sequence = 0;
+  uint32_t discovery_wait_blocks = 0;
+  Treasury treasury;
+  std::vector<Market> markets;
+  Pool<Account> accounts;
+  OrderBooks books;
+  absl::btree_map<OrderKey, TriggerOrder> triggers;
+  absl::btree_map<DeadManKey, uint64_t> dead_man_deadlines_ms;
+  std::deque<BlockedId> blocked_id_queue;
+  std::deque<AccountIndex> review_queue;  // Accounts whose review levels may be unsafe.
+
+  // Derived from the above.
+  std::vector<BySide<TriggerIndex>> trigger_indexes;
+  absl::btree_set<std::pair<uint64_t, DeadManKey>> dead_man_queue;
+  boost::unordered_flat_set<OrderKey, OrderKeyHash> blocked_ids;
+  absl::btree_set<std::pair<int64_t, AccountIndex>> liquidation_queue;
+
+  // Not encoded, and without effect across blocks.
+  uint64_t valuation_epoch = 1;  // Advances whenever a mark, a funding index or a parameter changes.
+  uint64_t block_count = 1;
+  int64_t match_steps_left = order_match_steps_per_block;
+  std::vector<AccountEvent> events;
+
+  template <class Event>
+  void emit(AccountIndex account, const Event& event) {
+    events.push_back({account, event});
+  }
+
+  // Emits `event` with `amount`, split into several events if it exceeds `max_money`.
+  template <class Event>
+  void emit_amount(AccountIndex account, Event event, Wide amount) {
+    for (; amount != 0; amount -= event.amount.value) {
+      event.amount = Money(clamp_to(amount, -max_money, max_money));
+      emit(account, event);
+    }
+  }
+
+  void queue_review(AccountIndex account) {
+    if (!std::exchange(accounts[account].is_in_review_queue, true)) review_queue.push_back(account);
+  }
+
+  // Requires valid parameters.
+  void add_market(Market market) {
+    market.id = static_cast<MarketId>(markets.size());
+    market.derive_values();
+    markets.push_back(std::move(market));
+    books.add_market();
+    trigger_indexes.emplace_back();
+  }
+};
+
+}  // namespace tuvalo::exchange
