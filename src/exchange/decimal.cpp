@@ -51,8 +51,8 @@ Result<protocol::Money> parse_money(std::string_view text) {
 std::string format_multiple(int64_t count, protocol::Decimal unit) {
   const Wide scaled = multiply(count, unit.mantissa);
   std::string text = fmt::format("{:0{}}", scaled < 0 ? -scaled : scaled, unit.scale + 1);
-  if (unit.scale > 0) text.insert(text.size() - unit.scale, ".");
-  return scaled < 0 ? "-" + text : text;
+  if (unit.scale > 0) text.insert(text.end() - unit.scale, '.');
+  return fmt::format("{}{}", scaled < 0 ? "-" : "", text);
 }
 
 std::string format_price(protocol::Price price, const protocol::MarketParameters& market) {

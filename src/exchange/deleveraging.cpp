@@ -43,7 +43,8 @@ class Deleverager {
     // Nobody can absorb more loss. The rest closes at the mark, which costs the other side nothing, and the deficit
     // stays with this account to be written off.
     rank_holders();
-    TUVALO_ASSERT(close_against_ranking(market_.get_mark(), 0));
+    const bool has_enough_holders = close_against_ranking(market_.get_mark(), 0);
+    TUVALO_ASSERT(has_enough_holders);
     return work_;
   }
 

@@ -70,7 +70,7 @@ class Exchange {
   [[nodiscard]] TradingResult deposit_to_insurance_fund(protocol::Money amount);
   // A refusal emits no event. Events for other accounts (makers) may be among those of a success.
   [[nodiscard]] TradingResult apply(AccountIndex account, const protocol::TradingAction& action);
-  // Removes and returns the trading fees collected since the last call, after they have repaid any bad debt.
+  // Removes and returns the trading fees collected since the last call. Fees that repaid bad debt are not among them.
   protocol::Money take_collected_fees();
 
   // The events since begin_block(), in order. Any non-const call invalidates the span.

@@ -13,8 +13,6 @@ constexpr int64_t max_slices_per_position = 5;
 // The fixed cost of one account's turn, in the units of `liquidation_work_per_block`.
 constexpr int64_t work_per_account = 4;
 
-using Group = boost::container::small_vector<Position*, 8>;
-
 // The price at which closing `position` uses up its share of the group's equity, rounded in the account's favor.
 int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group) {
   const Wide equity =
@@ -53,7 +51,7 @@ void liquidate_on_book(State& state, AccountIndex account, Position& position) {
 }
 
 // `group` holds the group's open positions that have a fresh mark. Returns the work done.
-int64_t liquidate_group(State& state, AccountIndex index, Group group) {
+int64_t liquidate_group(State& state, AccountIndex index, std::span<Position*> group) {
   Account& account = state.accounts[index];
   Position& first = *group.front();
   const auto get_margins = [&] { return get_group_margins(state, account, first); };
@@ -84,18 +82,19 @@ int64_t liquidate_group(State& state, AccountIndex index, Group group) {
 
 int64_t liquidate_account(State& state, AccountIndex index) {
   int64_t work = work_per_account;
-  Group cross_group;
+  boost::container::small_vector<Position*, 8> cross_group;
   for (Position& position : state.accounts[index].positions) {
     if (position.size == 0) continue;
     ++work;
     if (!state.markets[position.market].is_fresh(state.time_ms)) continue;
     if (position.is_isolated()) {
-      work += liquidate_group(state, index, {&position});
+      std::array isolated_group{&position};
+      work += liquidate_group(state, index, isolated_group);
     } else {
       cross_group.push_back(&position);
     }
   }
-  if (!cross_group.empty()) work += liquidate_group(state, index, std::move(cross_group));
+  if (!cross_group.empty()) work += liquidate_group(state, index, {cross_group.data(), cross_group.size()});
   // The review gives it new levels, or another turn if it is still under water.
   state.queue_review(index);
   return work;

@@ -105,13 +105,15 @@ TradingResult check_new_entry(State& state, const Entry& entry) {
 void execute_entry(State& state, Entry& entry, int64_t filled_size) {
   Taker& taker = entry.taker;
   const int64_t size = taker.remaining_size;
-  std::optional<CancelReason> reason = entry.is_crossing ? match(state, entry.market, taker) : std::nullopt;
-  if (taker.remaining_size == 0) return;
-  if (!reason && !can_rest(entry.time_in_force)) reason = CancelReason::immediate_or_cancel;
-  if (reason) {
-    return state.emit(taker.account, protocol::OrderCancelledEvent{*taker.client_order_id, entry.market.id, *reason,
-                                                                   Size(taker.remaining_size)});
+  const auto cancel_remainder = [&](CancelReason reason) {
+    state.emit(taker.account, protocol::OrderCancelledEvent{*taker.client_order_id, entry.market.id, reason,
+                                                            Size(taker.remaining_size)});
+  };
+  if (entry.is_crossing) {
+    if (const auto reason = match(state, entry.market, taker)) return cancel_remainder(*reason);
+    if (taker.remaining_size == 0) return;
   }
+  if (!can_rest(entry.time_in_force)) return cancel_remainder(CancelReason::immediate_or_cancel);
   add_resting_order(state, entry.account, entry.position,
                     {*taker.client_order_id, taker.limit_price, taker.remaining_size,
                      clamp_to(Wide{filled_size} + size - taker.remaining_size, 0, INT64_MAX), taker.account,
