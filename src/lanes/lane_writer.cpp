@@ -97,6 +97,11 @@ std::optional<size_t> LaneWriter::find_outstanding(const LaneTip& tip) const {
   return index;
 }
 
+std::optional<BatchToken> LaneWriter::find_token(const LaneTip& tip) const {
+  const auto index = find_outstanding(tip);
+  return index ? std::optional(outstanding_[*index].token) : std::nullopt;
+}
+
 bool LaneWriter::is_useful(const protocol::Promise& promise) const {
   return std::ranges::any_of(promise.batches, [this](const LaneTip& tip) {
     const auto index = find_outstanding(tip);
@@ -119,19 +124,24 @@ void LaneWriter::on_tips_finalized() {
     for (size_t count = *index + 1; count > 0; --count, outstanding_.pop_front()) {
       const size_t byte_count = outstanding_.front().batch->body.get_byte_count();
       outstanding_byte_count_ -= byte_count;
-      context_.commands.emplace_back(ReleaseToken{outstanding_.front().token});
+      context_.commands.emplace_back(ReleaseToken{outstanding_.front().token, outstanding_.front().batch->header.hash});
     }
   }
   if (!outstanding_.empty() && (outstanding_.front().batch->get_previous_tip() != finalized ||
                                 !outstanding_.front().batch->is_includable_in(context_.committee->get_epoch()))) {
+    rebuild();
+  }
+  append_submissions();
+}
+
+void LaneWriter::rebuild() {
     for (; !outstanding_.empty(); outstanding_.pop_back()) {
       const protocol::Batch& batch = *outstanding_.back().batch;
       submissions_.push_front({outstanding_.back().token, batch.body, batch.header.body});
     }
     outstanding_byte_count_ = 0;
     leaders_.clear();
-  }
-  append_submissions();
+append_submissions();
 }
 
 void LaneWriter::on_tick() {

@@ -22,10 +22,13 @@ class LaneWriter {
   // Whether the promise would be the first for one of the outstanding batches.
   bool is_useful(const protocol::Promise& promise) const;
   void on_tips_finalized();
+  // Signs the outstanding bodies again, on top of the finalized tip.
+  void rebuild();
   void on_tick();
 
   // How many more envelopes fit among the outstanding batches.
   size_t get_free_order_count() const;
+  std::optional<BatchToken> find_token(const LaneTip& tip) const;
   bool is_relayed() const { return is_relayed_; }
 
  private:

@@ -72,9 +72,13 @@ void Lanes::on_tick(Instant now) {
   writer_.on_tick();
 }
 
-void Lanes::set_committee(protocol::CommitteePtr committee) {
+void Lanes::set_committee(protocol::CommitteePtr committee, ValidatorIndex own_index, const crypto::SigningKey& key) {
+  const bool has_new_identity = own_index != context_.own_index || key.get_public_key() != context_.key.get_public_key();
+  context_.own_index = own_index;
+  context_.key = key;
   context_.committee = std::move(committee);
   context_.view = {};
+  if (has_new_identity) writer_.rebuild();
   keeper_.on_epoch_started();
   payload_checks_.clear();
 }

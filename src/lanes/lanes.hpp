@@ -18,7 +18,7 @@ class Lanes {
   void on_message(Instant now, ValidatorIndex sender, Message message);
   void on_tick(Instant now);
 
-  void set_committee(protocol::CommitteePtr committee);
+  void set_committee(protocol::CommitteePtr committee, ValidatorIndex own_index, const crypto::SigningKey& key);
   void set_leader_view(LeaderView view);
   void on_block_finalized(const protocol::Block& block);
   // Returns the digests of the batches that are no longer kept.
@@ -35,6 +35,8 @@ class Lanes {
   std::vector<Command> take_commands(Instant now);
 
   size_t get_free_order_count() const { return writer_.get_free_order_count(); }
+  // The token of an outstanding batch of this validator's lane.
+  std::optional<BatchToken> find_token(const LaneTip& tip) const { return writer_.find_token(tip); }
   size_t get_pool_byte_count() const { return context_.pool.get_byte_count(); }
   uint64_t get_fetch_count() const { return fetcher_.get_request_count(); }
   bool is_relayed() const { return writer_.is_relayed(); }

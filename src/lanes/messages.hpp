@@ -63,6 +63,7 @@ struct DeliverPromise {
 // A batch of this validator's lane is final.
 struct ReleaseToken {
   BatchToken token = 0;
+  protocol::Hash digest{};
 };
 // The block's lane tips are valid and every batch of it has been named in a StoreBatch.
 struct AcceptPayload {

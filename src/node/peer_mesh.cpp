@@ -103,7 +103,7 @@ void PeerMesh::on_frame(Peer& peer, const net::Connection* connection, ByteView 
   peer.silence = {};
   if (frame.empty()) return;
   on_frame_(peer.index, frame, FrameCharge(peer.charged_byte_count, frame.size() + frame_overhead_bytes));
-  if (peer.connection && peer.charged_byte_count > max_charged_bytes) {
+  if (peer.connection && *peer.charged_byte_count > max_charged_bytes) {
     peer.is_paused = true;
     peer.connection->pause_reading();
   }
@@ -154,7 +154,7 @@ void PeerMesh::on_tick() {
   if (is_maintenance_due) next_maintenance_time_ = now + maintenance_interval;
   for (auto& [index, peer] : peers_) {
     if ((index + tick_count_) % flush_group_count == 0) flush_peer(peer);
-    if (peer.is_paused && peer.charged_byte_count < max_charged_bytes / 2) {
+    if (peer.is_paused && *peer.charged_byte_count < max_charged_bytes / 2) {
       peer.is_paused = false;
       peer.connection->resume_reading();
     }

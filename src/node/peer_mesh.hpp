@@ -25,16 +25,17 @@ struct MeshOptions {
 // Counts a received frame against its sender's quota until it is destroyed. It may be destroyed on any thread.
 class FrameCharge {
  public:
-  FrameCharge(std::atomic<size_t>& total, size_t byte_count) : total_(&total, Refund{byte_count}) {
-    total += byte_count;
+  using Total = std::shared_ptr<std::atomic<size_t>>;
+
+  FrameCharge(Total total, size_t byte_count) : total_(std::move(total)), byte_count_(byte_count) { *total_ += byte_count; }
+  FrameCharge(FrameCharge&&) noexcept = default;
+  ~FrameCharge() {
+    if (total_) *total_ -= byte_count_;
   }
 
  private:
-  struct Refund {
-    size_t byte_count = 0;
-    void operator()(std::atomic<size_t>* total) const { *total -= byte_count; }
-  };
-  std::unique_ptr<std::atomic<size_t>, Refund> total_;
+  Total total_;
+  size_t byte_count_;
 };
 
 // Apart from start() and the counters, it must be used on its loop.
@@ -65,7 +66,7 @@ class PeerMesh {
     net::ConnectionPtr connection;
     net::ConnectionPtr candidate;  // accepted, but its dialler has not yet chosen it
     std::vector<net::SharedFrame> deferred_frames;
-    std::atomic<size_t> charged_byte_count = 0;
+    FrameCharge::Total charged_byte_count = std::make_shared<std::atomic<size_t>>();
     bool is_unconfirmed = false;  // nothing has arrived on the connection yet
     bool is_paused = false;
     bool has_sent = false;
@@ -88,7 +89,7 @@ class PeerMesh {
   MeshOptions options_;
   FrameHandler on_frame_;
   std::unique_ptr<net::Listener> listener_;
-  // Entries are never erased, because handlers and charges refer to them.
+  // Entries are never erased, because handlers refer to them.
   std::map<protocol::ValidatorIndex, Peer> peers_;
   uint64_t tick_count_ = 0;
   Instant next_maintenance_time_;

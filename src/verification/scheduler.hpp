@@ -61,7 +61,7 @@ class Scheduler {
  public:
   Scheduler(const SchedulerOptions& options, protocol::ValidatorIndex own_index, protocol::CommitteePtr committee);
 
-  void set_committee(protocol::CommitteePtr committee);
+  void set_committee(protocol::CommitteePtr committee, protocol::ValidatorIndex own_index);
   // Validators that are down, behind or overloaded, this one included, whose share the others take over.
   void set_unavailable(std::vector<protocol::ValidatorIndex> unavailable);
   // How many envelopes may be out in CheckBatch commands at once.

@@ -1,0 +1,36 @@
+#include "node/admission_budget.hpp"
+
+#include "protocol/limits.hpp"
+
+namespace tuvalo::node {
+namespace {
+
+// The backlog, in seconds of verification, at which orders and then cancels are refused. The first absorbs a
+// microburst; the second lets the chain recover from overload within a second.
+constexpr double order_limit_seconds = 0.4;
+constexpr double cancel_limit_seconds = 0.55;
+constexpr uint64_t order_limit_block_count = 12;
+constexpr uint64_t cancel_limit_block_count = 16;
+constexpr int64_t lane_reserve_count = protocol::max_lane_bytes / crypto::envelope_size / 8;
+
+int64_t compute_headroom(const Backlog& backlog, double limit_seconds, uint64_t limit_block_count) {
+  if (backlog.unexecuted_block_count >= limit_block_count) return 0;
+  const auto limit = static_cast<int64_t>(backlog.capacity_per_second * limit_seconds);
+  // A quiet lane keeps half of an equal share, however much the others send.
+  const auto own_share = static_cast<int64_t>(limit / (2 * backlog.lane_count));
+  const int64_t headroom = std::max(limit - static_cast<int64_t>(backlog.undecided_order_count),
+                                    own_share - static_cast<int64_t>(backlog.own_pending_order_count));
+  return std::clamp<int64_t>(headroom, 0, static_cast<int64_t>(backlog.free_lane_order_count));
+}
+
+}  // namespace
+
+ingress::Budget compute_budget(const Backlog& backlog, ingress::BatchToken counted_through) {
+  const int64_t total_count = compute_headroom(backlog, cancel_limit_seconds, cancel_limit_block_count);
+  // The last eighth of the lane's own room is for cancels too.
+  const int64_t order_count = std::min(compute_headroom(backlog, order_limit_seconds, order_limit_block_count),
+                                       static_cast<int64_t>(backlog.free_lane_order_count) - lane_reserve_count);
+  return {counted_through, order_count, total_count - order_count};
+}
+
+}  // namespace tuvalo::node

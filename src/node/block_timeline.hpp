@@ -1,0 +1,58 @@
+// Follows each block through a validator, for the stage metrics and for the age of the newest readable block.
+#pragma once
+
+#include <map>
+
+#include "node/metrics.hpp"
+#include "protocol/types.hpp"
+
+namespace tuvalo::node {
+
+class BlockTimeline {
+ public:
+  BlockTimeline(const Clock& clock, Metrics& metrics) : clock_(clock), metrics_(metrics) {}
+
+  void on_proposal(protocol::Height height) {
+    entries_[height] = {clock_.get_now(), clock_.get_now(), Stage::consensus};
+    if (entries_.size() > max_entry_count) entries_.erase(entries_.begin());
+  }
+
+  // `stage` is one of consensus, verdicts, execution and certificate. A block whose proposal was not seen is ignored.
+  void finish_stage(protocol::Height height, Stage stage) {
+    const auto found = entries_.find(height);
+    if (found == entries_.end() || found->second.stage > stage) return;
+    Entry& entry = found->second;
+    const Instant now = clock_.get_now();
+    if (entry.stage == stage) metrics_.observe(stage, now - entry.stage_start_time);
+    entry.stage_start_time = now;
+    entry.stage = static_cast<Stage>(static_cast<uint8_t>(stage) + 1);
+  }
+
+  // The age counts from when this validator saw the proposal, so a skewed wall clock cannot make a live chain look
+  // stalled. Only a block that was replayed or fetched is dated by its own time.
+  void set_newest_readable(protocol::Height height, uint64_t time_ms) {
+    const auto found = entries_.find(height);
+    const uint64_t wall_age_ms = std::max(clock_.get_wall_time_ms(), time_ms) - time_ms;
+    readable_time_ = found != entries_.end() ? found->second.proposal_time
+                                             : clock_.get_now() - std::chrono::milliseconds(time_ms == 0 ? 0 : wall_age_ms);
+    entries_.erase(entries_.begin(), entries_.upper_bound(height));
+  }
+
+  Duration get_age() const { return clock_.get_now() - readable_time_; }
+
+ private:
+  static constexpr size_t max_entry_count = 256;
+
+  struct Entry {
+    Instant proposal_time;
+    Instant stage_start_time;
+    Stage stage = Stage::consensus;
+  };
+
+  const Clock& clock_;
+  Metrics& metrics_;
+  std::map<protocol::Height, Entry> entries_;
+  Instant readable_time_ = clock_.get_now();
+};
+
+}  // namespace tuvalo::node

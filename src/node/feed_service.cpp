@@ -1,0 +1,51 @@
+#include "node/feed_service.hpp"
+
+#include "util/assert.hpp"
+
+namespace tuvalo::node {
+
+FeedService::FeedService(ValidatorContext& context, TaskRunner& execution, const crypto::SigningKey& key,
+                         std::function<void(Bytes record)> submit_record)
+    : context_(context), execution_(execution), submit_record_(std::move(submit_record)) {
+  set_key(key);
+}
+
+void FeedService::set_key(const crypto::SigningKey& key) {
+  if (std::exchange(public_key_, key.get_public_key()) == key.get_public_key()) return;
+  reporter_.emplace(context_.config.genesis.compute_chain_id(), key);
+  attester_ = std::make_shared<execution::DepositAttester>(key, context_.random);
+  next_repeat_time_ = {};
+}
+
+Result<> FeedService::set_prices(const std::vector<protocol::OraclePrice>& prices, bool is_held) {
+  TUVALO_TRY(reporter_->set_prices(prices, context_.clock.get_now()));
+  for (const protocol::OraclePrice& price : prices) {
+    held_prices_.erase(price.market);
+    if (is_held) held_prices_.emplace(price.market, price);
+  }
+  return {};
+}
+
+void FeedService::add_deposits(std::vector<protocol::Deposit> deposits, std::function<void(Result<>)> on_done) {
+  execution_.post([attester = attester_, deposits = std::move(deposits), on_done = std::move(on_done)] {
+    on_done(attester->add_deposits(deposits));
+  });
+}
+
+void FeedService::on_tick(Instant now) {
+  if (now >= next_repeat_time_) {
+    next_repeat_time_ = now + execution::OracleReporter::max_price_age / 4;
+    for (const auto& [market, price] : held_prices_) TUVALO_ASSERT(reporter_->set_prices({&price, 1}, now).has_value());
+  }
+  if (auto report = reporter_->poll_report(now, context_.clock.get_wall_time_ms())) submit_record_(std::move(*report));
+}
+
+void FeedService::on_block_executed() {
+  context_.ledger.read_state([this, attester = attester_, keys = epoch_keys_](const execution::State* state) {
+    if (state == nullptr) return;
+    auto record = attester->poll_attestation(*state, keys);
+    if (record) context_.core.post([this, record = std::move(*record)] { submit_record_(record); });
+  });
+}
+
+}  // namespace tuvalo::node

@@ -1,0 +1,39 @@
+// Turns what the operator feeds its validator, oracle prices and deposits, into records in the validator's lane.
+#pragma once
+
+#include "execution/deposit_attester.hpp"
+#include "execution/oracle_reporter.hpp"
+#include "node/validator_context.hpp"
+
+namespace tuvalo::node {
+
+class FeedService {
+ public:
+  FeedService(ValidatorContext& context, TaskRunner& execution, const crypto::SigningKey& key,
+              std::function<void(Bytes record)> submit_record);
+
+  // A held price is reported until it is set again. Any other goes stale unless the feed repeats it.
+  [[nodiscard]] Result<> set_prices(const std::vector<protocol::OraclePrice>& prices, bool is_held);
+  // Calls `on_done` on the execution runner.
+  void add_deposits(std::vector<protocol::Deposit> deposits, std::function<void(Result<>)> on_done);
+
+  // Prices and deposits given before a change of key must be fed again.
+  void set_key(const crypto::SigningKey& key);
+  void set_epoch_keys(const execution::KeyRing& keys) { epoch_keys_ = keys; }
+  // Call both only while the validator is live.
+  void on_tick(Instant now);
+  void on_block_executed();
+
+ private:
+  ValidatorContext& context_;
+  TaskRunner& execution_;
+  std::function<void(Bytes record)> submit_record_;
+  protocol::PublicKey public_key_{};
+  execution::KeyRing epoch_keys_;
+  std::optional<execution::OracleReporter> reporter_;
+  std::shared_ptr<execution::DepositAttester> attester_;  // used on the execution runner
+  std::map<protocol::MarketId, protocol::OraclePrice> held_prices_;
+  Instant next_repeat_time_;
+};
+
+}  // namespace tuvalo::node

@@ -1,0 +1,72 @@
+#include "node/ingress_service.hpp"
+
+namespace tuvalo::node {
+
+using protocol::ReadFailure;
+
+Result<> IngressService::start(WorkerPool& login_pool, const crypto::SigningKey& key) {
+  const ValidatorConfig& config = context_.config;
+  ingress_ = TUVALO_TRY(ingress::start_ingress(
+      {config.listen.client, config.tls_identity, config.batch_interval},
+      {loop_, context_.clock, login_pool, *this, std::make_shared<protocol::Genesis>(config.genesis), key}));
+  return {};
+}
+
+void IngressService::submit_batch(ingress::BatchToken token, protocol::BatchBody body,
+                                  const protocol::BodyDigest& digest) {
+  context_.core.post([this, token, body = std::move(body), digest]() mutable { on_batch_(token, std::move(body), digest); });
+}
+
+void IngressService::read_state(std::function<void(const execution::State*)> read) {
+  context_.core.post([this, read = std::move(read)]() mutable { context_.ledger.read_state(std::move(read)); });
+}
+
+void IngressService::read_trade_key_expiries(std::vector<ingress::TradeKeyQuery> queries,
+                                             ingress::ReadHandler<std::vector<std::optional<uint64_t>>> on_read) {
+  read_state([queries = std::move(queries), on_read = std::move(on_read)](const execution::State* state) {
+    std::vector<std::optional<uint64_t>> expiries;
+    expiries.reserve(queries.size());
+    for (const auto& [account, key] : queries) {
+      expiries.push_back(state != nullptr ? state->get_key_expiry_ms(account, key) : std::nullopt);
+    }
+    on_read(std::move(expiries));
+  });
+}
+
+void IngressService::read_update_heights(std::vector<protocol::AccountId> accounts, protocol::Height height,
+                                         ingress::ReadHandler<std::vector<std::optional<protocol::Height>>> on_read) {
+  context_.core.post([this, accounts = std::move(accounts), height, on_read = std::move(on_read)]() mutable {
+    context_.ledger.read_update_heights(std::move(accounts), height, std::move(on_read));
+  });
+}
+
+void IngressService::read_updates(
+    const protocol::AccountId& account, protocol::Height after, size_t max_count,
+    ingress::ReadHandler<ingress::ReadResult<std::vector<ingress::CertifiedUpdate>>> on_read) {
+  auto on_stored = [on_read = std::move(on_read)](std::optional<std::vector<sync::CertifiedUpdate>> stored) {
+    if (!stored) return on_read(tl::unexpected(ReadFailure::unavailable));
+    std::vector<ingress::CertifiedUpdate> updates;
+    for (auto& [certificate, update] : *stored) updates.push_back({std::move(certificate), std::move(update)});
+    on_read(std::move(updates));
+  };
+  context_.core.post([=, this] { context_.ledger.read_updates(account, after, max_count, on_stored); });
+}
+
+void IngressService::read_account(const protocol::AccountId& account,
+                                  ingress::ReadHandler<ingress::ReadResult<protocol::AccountSnapshot>> on_read) {
+  read_state([account, on_read = std::move(on_read)](const execution::State* state) {
+    if (state == nullptr) return on_read(tl::unexpected(ReadFailure::unavailable));
+    auto view = state->get_account_view(account);
+    if (!view) return on_read(tl::unexpected(ReadFailure::unknown_account));
+    on_read(protocol::AccountSnapshot{state->get_height(), std::move(*view)});
+  });
+}
+
+void IngressService::read_markets(ingress::ReadHandler<ingress::ReadResult<protocol::MarketsSnapshot>> on_read) {
+  read_state([on_read = std::move(on_read)](const execution::State* state) {
+    if (state == nullptr) return on_read(tl::unexpected(ReadFailure::unavailable));
+    on_read(protocol::MarketsSnapshot{state->get_height(), state->get_markets()});
+  });
+}
+
+}  // namespace tuvalo::node

@@ -1,0 +1,45 @@
+// Connects the ingress, on its own loop, to the rest of the validator.
+#pragma once
+
+#include "ingress/ingress.hpp"
+#include "node/validator_context.hpp"
+
+namespace tuvalo::node {
+
+class IngressService final : private ingress::Backend {
+ public:
+  using BatchHandler = std::function<void(ingress::BatchToken, protocol::BatchBody, const protocol::BodyDigest&)>;
+
+  // `on_batch` runs on the core loop.
+  IngressService(ValidatorContext& context, net::Loop& loop, BatchHandler on_batch)
+      : context_(context), loop_(loop), on_batch_(std::move(on_batch)) {}
+
+  [[nodiscard]] Result<> start(WorkerPool& login_pool, const crypto::SigningKey& key);
+
+  // Calls `function` with the ingress, on its loop.
+  template <class Function>
+  void post(Function function) {
+    loop_.post([this, function = std::move(function)] { function(*ingress_); });
+  }
+
+ private:
+  void submit_batch(ingress::BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) override;
+  void read_trade_key_expiries(std::vector<ingress::TradeKeyQuery> queries,
+                               ingress::ReadHandler<std::vector<std::optional<uint64_t>>> on_read) override;
+  void read_update_heights(std::vector<protocol::AccountId> accounts, protocol::Height height,
+                           ingress::ReadHandler<std::vector<std::optional<protocol::Height>>> on_read) override;
+  void read_updates(const protocol::AccountId& account, protocol::Height after, size_t max_count,
+                    ingress::ReadHandler<ingress::ReadResult<std::vector<ingress::CertifiedUpdate>>> on_read) override;
+  void read_account(const protocol::AccountId& account,
+                    ingress::ReadHandler<ingress::ReadResult<protocol::AccountSnapshot>> on_read) override;
+  void read_markets(ingress::ReadHandler<ingress::ReadResult<protocol::MarketsSnapshot>> on_read) override;
+
+  void read_state(std::function<void(const execution::State*)> read);
+
+  ValidatorContext& context_;
+  net::Loop& loop_;
+  BatchHandler on_batch_;
+  std::shared_ptr<ingress::Ingress> ingress_;
+};
+
+}  // namespace tuvalo::node

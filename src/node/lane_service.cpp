@@ -1,0 +1,212 @@
+#include "node/lane_service.hpp"
+
+#include "node/admission_budget.hpp"
+#include "util/overloaded.hpp"
+
+namespace tuvalo::node {
+namespace {
+
+// The ingress's tokens start above it.
+constexpr lanes::BatchToken record_token = 0;
+
+}  // namespace
+
+LaneService::LaneService(ValidatorContext& context, IngressService& ingress, const protocol::CommitteePtr& committee,
+                         const sync::RecoveredLedger& recovered,
+                         std::function<void(const protocol::BlockPtr&)> on_payload_synced)
+    : context_(context),
+      ingress_(ingress),
+      on_payload_synced_(std::move(on_payload_synced)),
+      identity_(find_identity(*committee, context.config.consensus_keys)),
+      lanes_(context.config.lanes, identity_.index, identity_.key, committee, *recovered.finalized_block),
+      verification_(context, committee, std::bind_front(&LaneService::on_rejection, this)),
+      finalized_height_(recovered.finalized_block->height) {
+  for (const protocol::BatchPtr& batch : recovered.batches) lanes_.recover_batch(batch);
+}
+
+void LaneService::submit_batch(ingress::BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) {
+  submitted_token_ = token;
+  if (!identity_.is_member()) return ingress_.post([token](ingress::Ingress& ingress) { ingress.on_abandoned(token); });
+  const Instant now = context_.clock.get_now();
+  own_batches_.push_back({token, now});
+  lanes_.submit_batch(now, token.value, std::move(body), digest);
+  drain_.request();
+}
+
+bool LaneService::submit_record(Bytes record) {
+  if (!identity_.is_member() || lanes_.get_free_order_count() == 0) return false;
+  protocol::BatchBody body{.records = {std::move(record)}};
+  const protocol::BodyDigest digest = body.compute_digest();
+  lanes_.submit_batch(context_.clock.get_now(), record_token, std::move(body), digest);
+  drain_.request();
+  return true;
+}
+
+void LaneService::on_message(protocol::ValidatorIndex sender, lanes::Message message) {
+  lanes_.on_message(context_.clock.get_now(), sender, std::move(message));
+  drain_.request();
+}
+
+void LaneService::on_tick(Instant now, consensus::Consensus& consensus) {
+  lanes_.on_tick(now);
+  drain_.request();
+  verification_.on_tick(now, consensus);
+  send_budget(consensus.get_committee()->get_validators().size());
+}
+
+void LaneService::send_budget(size_t lane_count) {
+  const uint64_t executed_height = context_.ledger.get_status().executed_height.value;
+  const Backlog backlog{
+      .capacity_per_second = verification_.estimate_capacity(),
+      .undecided_order_count = verification_.get_scheduler().get_undecided_order_count(),
+      .own_pending_order_count = own_batches_.empty() ? 0 : (submitted_token_ - executed_token_).value,
+      .free_lane_order_count = identity_.is_member() ? lanes_.get_free_order_count() : 0,
+      .lane_count = lane_count,
+      .unexecuted_block_count = finalized_height_.value - std::min(finalized_height_.value, executed_height)};
+  ingress_.post([budget = compute_budget(backlog, submitted_token_)](ingress::Ingress& ingress) { ingress.set_budget(budget); });
+}
+
+void LaneService::on_epoch_started(const protocol::CommitteePtr& committee) {
+  identity_ = find_identity(*committee, context_.config.consensus_keys);
+  lanes_.set_committee(committee, identity_.index, identity_.key);
+  verification_.edit_scheduler().set_committee(committee, identity_.index);
+  drain_.request();
+}
+
+void LaneService::update_leader_view(const consensus::Consensus& consensus) {
+  lanes::LeaderView view{.promise_round = consensus.get_promise_round()};
+  for (const consensus::LeaderSlot& slot : consensus.get_upcoming_leaders(2)) view.upcoming_leaders.push_back(slot.leader);
+  for (const protocol::ValidatorInfo& validator : consensus.get_committee()->get_validators()) {
+    if (validator.index != identity_.index && consensus.is_suspected(validator.index)) view.suspected.push_back(validator.index);
+  }
+  lanes_.set_leader_view(std::move(view));
+  drain_.request();
+}
+
+protocol::LaneTips LaneService::build_tips(protocol::Round round, const protocol::Block& parent) {
+  drain_.request();
+  return lanes_.build_tips(context_.clock.get_now(), round, parent.payload.lane_tips, [this](const protocol::Hash& digest) {
+    return verification_.get_scheduler().is_decided(digest);
+  });
+}
+
+void LaneService::require_payload(const protocol::BlockPtr& block, const protocol::BlockPtr& parent) {
+  payload_request_time_ = context_.clock.get_now();
+  if (block->is_epoch_tail) return sync_payload(block);
+  lanes_.check_payload(payload_request_time_, block, parent);
+  verification_.edit_scheduler().on_tips_proposed(block->payload.lane_tips);
+  drain_.request();
+}
+
+void LaneService::sync_payload(const protocol::BlockPtr& block) {
+  const Instant start_time = context_.clock.get_now();
+  context_.metrics.observe(Stage::payload, start_time - payload_request_time_);
+  context_.ledger.append_block(block);
+  context_.ledger.sync_log([this, block, start_time] {
+    context_.metrics.observe(Stage::log_sync, context_.clock.get_now() - start_time);
+    on_payload_synced_(block);
+  });
+}
+
+void LaneService::on_block_finalized(const protocol::Block& block) {
+  finalized_height_ = std::max(finalized_height_, block.height);
+  lanes_.on_block_finalized(block);
+  drain_.request();
+}
+
+std::optional<protocol::FullBlock> LaneService::collect_block(const protocol::LaneTips& parent_tips,
+                                                              const protocol::BlockPtr& block) {
+  drain_.request();
+  const Instant now = context_.clock.get_now();
+  const auto batches = lanes_.collect_batches(now, parent_tips, *block);
+  if (!batches) return std::nullopt;
+  auto verified = verification_.edit_scheduler().require_verdicts(now, block->height, *batches);
+  if (!verified) return std::nullopt;
+  protocol::sort_for_execution(*verified, block->height);
+  return protocol::FullBlock{block, std::move(*verified)};
+}
+
+void LaneService::on_block_executed(protocol::Height height) {
+  verification_.edit_scheduler().forget_batches(lanes_.on_block_executed(height));
+  // The ingress keeps a batch until here because its verdict can come after finality.
+  std::vector<ingress::BatchToken> tokens;
+  for (; !own_batches_.empty() && own_batches_.front().finalized_height.value_or(height + 1) <= height;
+       own_batches_.pop_front()) {
+    tokens.push_back(own_batches_.front().token);
+  }
+  if (tokens.empty()) return;
+  executed_token_ = tokens.back();
+  ingress_.post([tokens = std::move(tokens)](ingress::Ingress& ingress) {
+    for (const ingress::BatchToken token : tokens) ingress.on_finalized(token);
+  });
+}
+
+LaneService::OwnBatch* LaneService::find_own_batch(lanes::BatchToken token) {
+  const auto found = std::ranges::lower_bound(own_batches_, ingress::BatchToken(token), {}, &OwnBatch::token);
+  return found != own_batches_.end() && found->token.value == token ? &*found : nullptr;
+}
+
+void LaneService::on_rejection(const verification::RejectEnvelopes& rejection) {
+  std::optional<lanes::BatchToken> token = lanes_.find_token(rejection.batch->get_tip());
+  const auto finalized = std::ranges::find(own_batches_, rejection.batch->header.hash, &OwnBatch::digest);
+  if (finalized != own_batches_.end()) token = finalized->token.value;
+  if (!token) return;
+  ingress_.post([token, verdict = rejection.verdict](ingress::Ingress& ingress) {
+    ingress.on_verdict(ingress::BatchToken(*token), verdict);
+  });
+}
+
+void LaneService::run_commands() {
+  const Instant now = context_.clock.get_now();
+  std::vector<lanes::DeliverPromise> promises;
+  const Overloaded run_command{
+      [&](lanes::SendMessage& send) {
+        context_.transport.send(std::move(send.recipients), std::move(send.message), send.is_deferrable);
+      },
+      [&](lanes::FlushMessages& /*flush*/) { context_.transport.flush_deferred(); },
+      [&](lanes::StoreBatch& store) {
+        verification_.edit_scheduler().on_batch(now, store.batch);
+        context_.ledger.append_batch(std::move(store.batch));
+      },
+      [&](lanes::DeliverPromise& promise) {
+        const OwnBatch* batch = find_own_batch(promise.token);
+        if (batch == nullptr) return;
+        context_.metrics.observe(Stage::promise, now - batch->submit_time);
+        promises.push_back(std::move(promise));
+      },
+      [&](lanes::ReleaseToken& release) {
+        if (OwnBatch* batch = find_own_batch(release.token)) {
+          batch->digest = release.digest;
+          batch->finalized_height = finalized_height_;
+        }
+      },
+      [&](lanes::AcceptPayload& accept) { sync_payload(accept.block); },
+      [&](lanes::RetryCollection& /*retry*/) { context_.ledger.retry_collection(); },
+  };
+  for (lanes::Command& command : lanes_.take_commands(now)) std::visit(run_command, command);
+  if (promises.empty()) return;
+  ingress_.post([promises = std::move(promises)](ingress::Ingress& ingress) {
+    for (const auto& [token, header, promise] : promises) ingress.on_promise(ingress::BatchToken(token), header, *promise);
+  });
+}
+
+void LaneService::export_metrics() const {
+  Metrics& metrics = context_.metrics;
+  const verification::Scheduler& scheduler = verification_.get_scheduler();
+  metrics.set_value("batch_pool_bytes", "Order bodies held in memory", lanes_.get_pool_byte_count());
+  metrics.set_value("batch_fetches_total", "Requests for missing batches", lanes_.get_fetch_count());
+  metrics.set_value("lane_free_orders", "Room left in this validator's lane", lanes_.get_free_order_count());
+  metrics.set_value("lane_is_relayed", "1 while peers relay this validator's lane", lanes_.is_relayed() ? 1 : 0);
+  metrics.set_value("undecided_orders", "Orders of all lanes without a verdict", scheduler.get_undecided_order_count());
+  metrics.set_value("verification_backlog_seconds", "Wait of the oldest check that has not started",
+                    std::chrono::duration<double>(scheduler.get_backlog(context_.clock.get_now())).count());
+  metrics.set_value("verification_capacity", "Estimated orders per second that the committee can verify",
+                    verification_.estimate_capacity());
+  metrics.set_value("checked_orders_total", "Orders that this validator checked", scheduler.get_checked_order_count());
+  metrics.set_value("stepped_in_orders_total", "Orders checked because their verdict was late",
+                    scheduler.get_stepped_in_order_count());
+  metrics.set_value("connected_verifiers", "Verifier processes in use",
+                    verification_.get_dispatcher().get_connected_verifier_count());
+}
+
+}  // namespace tuvalo::node

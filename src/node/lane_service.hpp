@@ -1,0 +1,64 @@
+// Runs the lanes: takes batches from the ingress to the leaders, and gives consensus and the ledger their batches.
+#pragma once
+
+#include "lanes/lanes.hpp"
+#include "node/ingress_service.hpp"
+#include "node/verification_service.hpp"
+
+namespace tuvalo::node {
+
+class LaneService {
+ public:
+  // `on_payload_synced` receives a block of require_payload() once it and its batches are durable.
+  LaneService(ValidatorContext& context, IngressService& ingress, const protocol::CommitteePtr& committee,
+              const sync::RecoveredLedger& recovered, std::function<void(const protocol::BlockPtr&)> on_payload_synced);
+
+  void submit_batch(ingress::BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest);
+  // Returns false if the lane has no room, as during a halt, or this validator has no lane.
+  bool submit_record(Bytes record);
+  void on_message(protocol::ValidatorIndex sender, lanes::Message message);
+  void on_tick(Instant now, consensus::Consensus& consensus);
+
+  void on_epoch_started(const protocol::CommitteePtr& committee);
+  // Call it whenever consensus has had an event, so that no promise is made on a stale view.
+  void update_leader_view(const consensus::Consensus& consensus);
+  protocol::LaneTips build_tips(protocol::Round round, const protocol::Block& parent);
+  void require_payload(const protocol::BlockPtr& block, const protocol::BlockPtr& parent);
+  void on_block_finalized(const protocol::Block& block);
+  std::optional<protocol::FullBlock> collect_block(const protocol::LaneTips& parent_tips, const protocol::BlockPtr& block);
+  void on_block_executed(protocol::Height height);
+
+  VerificationService& get_verification() { return verification_; }
+  void export_metrics() const;
+
+ private:
+  // A batch of this lane that the ingress still tracks.
+  struct OwnBatch {
+    ingress::BatchToken token;
+    Instant submit_time;
+    protocol::Hash digest{};                           // once final
+    std::optional<protocol::Height> finalized_height;  // an upper bound
+  };
+
+  void run_commands();
+  void sync_payload(const protocol::BlockPtr& block);
+  void on_rejection(const verification::RejectEnvelopes& rejection);
+  OwnBatch* find_own_batch(lanes::BatchToken token);
+  void send_budget(size_t lane_count);
+
+  ValidatorContext& context_;
+  IngressService& ingress_;
+  std::function<void(const protocol::BlockPtr&)> on_payload_synced_;
+  Identity identity_;
+  lanes::Lanes lanes_;
+  VerificationService verification_;
+  CoalescedTask drain_{context_.core, [this] { run_commands(); }};
+
+  std::deque<OwnBatch> own_batches_;
+  ingress::BatchToken submitted_token_;
+  ingress::BatchToken executed_token_;
+  protocol::Height finalized_height_;
+  Instant payload_request_time_;
+};
+
+}  // namespace tuvalo::node

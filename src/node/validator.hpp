@@ -1,0 +1,62 @@
+// A whole validator, apart from its HTTP servers. It reaches the outside only through the interfaces that it is given,
+// so the simulator runs it unchanged.
+#pragma once
+
+#include "execution/state.hpp"
+#include "node/metrics.hpp"
+#include "node/validator_config.hpp"
+#include "protocol/client_messages.hpp"
+#include "storage/result_store.hpp"
+
+namespace tuvalo::node {
+
+struct ValidatorStatus {
+  protocol::ChainState state = protocol::ChainState::catching_up;
+  protocol::Height finalized_height;  // the newest whose result is certified here
+  Duration age{};
+  protocol::Epoch epoch;
+  protocol::ValidatorIndex leader = 0;
+  bool is_voting = false;
+};
+
+// The references must outlive the validator.
+struct ValidatorEnvironment {
+  net::Runtime& runtime;
+  storage::FileSystem& file_system;
+  crypto::RandomSource& random;
+  // Called from any thread when a write fails or safety is broken. The owner must then stop the runtime.
+  std::function<void(const Error&)> on_fatal_error;
+  // Optional, and called on the core loop.
+  std::function<void(const protocol::BlockPtr&)> on_block_finalized;
+  std::function<void(const execution::BlockResultPtr&)> on_block_executed;
+};
+
+// Every function is thread-safe, and handlers run on one of the validator's threads. Stop the runtime before
+// destroying the validator.
+class Validator {
+ public:
+  using Completion = std::function<void(Result<>)>;
+
+  virtual ~Validator() = default;
+
+  // Opens the data directory, binds the ports and starts to run. After a failure the runtime must be stopped too.
+  [[nodiscard]] virtual Result<> start() = 0;
+
+  virtual ValidatorStatus get_status() const = 0;
+  virtual void format_metrics(std::function<void(std::string)> on_done) = 0;
+  // `read` runs between blocks, with null while no state is loaded.
+  virtual void read_state(std::function<void(const execution::State*)> read) = 0;
+  // They hold only certified heights.
+  virtual const storage::ResultStore& get_result_store() const = 0;
+  virtual const storage::BatchLog& get_batch_log() const = 0;
+
+  // A held price is reported until it is set again.
+  virtual void set_prices(std::vector<protocol::OraclePrice> prices, bool is_held, Completion on_done) = 0;
+  virtual void add_deposits(std::vector<protocol::Deposit> deposits, Completion on_done) = 0;
+  // Puts a signed operator request or evidence into the lane, if the current state would accept it.
+  virtual void submit_record(Bytes record, Completion on_done) = 0;
+};
+
+std::unique_ptr<Validator> create_validator(ValidatorConfig config, ValidatorEnvironment environment);
+
+}  // namespace tuvalo::node

@@ -1,0 +1,62 @@
+// What the services of one validator share. Unless stated otherwise, a service is used on the core loop alone.
+#pragma once
+
+#include "node/metrics.hpp"
+#include "node/peer_transport.hpp"
+#include "node/validator_config.hpp"
+#include "sync/ledger.hpp"
+
+namespace tuvalo::node {
+
+// Who this validator is in one committee.
+struct Identity {
+  static constexpr protocol::ValidatorIndex no_index = UINT16_MAX;
+
+  protocol::ValidatorIndex index = no_index;
+  crypto::SigningKey key;
+
+  bool is_member() const { return index != no_index; }
+};
+
+inline Identity find_identity(const protocol::Committee& committee, const std::vector<crypto::SigningKey>& keys) {
+  for (const protocol::ValidatorInfo& validator : committee.get_validators()) {
+    const auto key = std::ranges::find(keys, validator.consensus_key, &crypto::SigningKey::get_public_key);
+    if (key != keys.end()) return {validator.index, *key};
+  }
+  return {Identity::no_index, keys.front()};
+}
+
+struct ValidatorContext {
+  const ValidatorConfig& config;
+  net::Runtime& runtime;
+  const Clock& clock;
+  storage::FileSystem& file_system;
+  crypto::RandomSource& random;
+  net::Loop& core;
+  PeerTransport& transport;
+  sync::Ledger& ledger;
+  Metrics& metrics;
+  // Stops the validator. Thread-safe.
+  std::function<void(const Error&)> fail;
+};
+
+// Runs a function once after the tasks already queued on a runner, however often it is requested until then.
+class CoalescedTask {
+ public:
+  CoalescedTask(TaskRunner& runner, Task task) : runner_(runner), task_(std::move(task)) {}
+
+  void request() {
+    if (std::exchange(is_requested_, true)) return;
+    runner_.post([this] {
+      is_requested_ = false;
+      task_();
+    });
+  }
+
+ private:
+  TaskRunner& runner_;
+  Task task_;
+  bool is_requested_ = false;
+};
+
+}  // namespace tuvalo::node

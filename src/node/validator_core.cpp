@@ -1,0 +1,167 @@
+#include "node/validator_core.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "util/overloaded.hpp"
+
+namespace tuvalo::node {
+
+using protocol::ChainState;
+
+constexpr Duration tick_interval = 4ms;
+// With no certified block for this long, reads say `stalled` and new orders are refused.
+constexpr Duration stall_age = 1500ms;
+
+void ValidatorCore::on_peer_message(protocol::ValidatorIndex sender, PeerMessage message) {
+  const Overloaded route{
+      [&](consensus::Message& inner) { consensus_->on_message(sender, inner); },
+      [&](lanes::Message& inner) { lanes_->on_message(sender, std::move(inner)); },
+      [&](verification::Message& inner) { lanes_->get_verification().edit_scheduler().on_message(sender, inner); },
+      [&](sync::Message& inner) {
+        // A validator that has left may still sign the last results of its epoch, but is served nothing private.
+        const bool is_member = committee_->find_validator(sender) != nullptr || committees_.back()->find_validator(sender) != nullptr;
+        if (is_member || !sync::is_bulk(inner)) ledger_->on_message(sender, std::move(inner));
+      },
+      [&](epochs::Message& inner) { keys_->on_message(sender, inner); },
+  };
+  std::visit(route, message);
+}
+
+void ValidatorCore::on_tick(Instant due_time) {
+  const Instant now = clock_.get_now();
+  metrics_.observe(Stage::core_delay, now - due_time);
+  ledger_->on_tick();
+  consensus_->on_tick();
+  lanes_->on_tick(now, consensus_->get_consensus());
+  keys_->on_tick(now);
+  update_status();
+  if (status_.state == ChainState::live) feeds_->on_tick(now);
+  core_.post_after(tick_interval, [this, due_time = clock_.get_now() + tick_interval] { on_tick(due_time); });
+}
+
+void ValidatorCore::update_status() {
+  const sync::LedgerStatus ledger = ledger_->get_status();
+  const consensus::Consensus& consensus = consensus_->get_consensus();
+  ValidatorStatus status{ChainState::live,        ledger.readable_height,              timeline_.get_age(),
+                         committee_->get_epoch(), consensus.get_current_slot().leader, consensus.is_voting()};
+  if (status.age > stall_age) status.state = ChainState::stalled;
+  // A validator that has left the set hears nothing more, so it must not pass its last height off as a halt.
+  if (!ledger.is_caught_up || !consensus.get_own_index()) status.state = ChainState::catching_up;
+
+  if (status.state != status_.state || status.is_voting != status_.is_voting) {
+    spdlog::info("{} at height {}, {}", get_name(status.state), status.finalized_height, status.is_voting ? "voting" : "not voting");
+  }
+  if (status.state != status_.state || status.finalized_height != status_.finalized_height) {
+    ingress_->post([status](ingress::Ingress& ingress) { ingress.set_status({status.state, status.finalized_height, status.age}); });
+  }
+  const std::lock_guard lock(status_mutex_);
+  status_ = status;
+  status_time_ = clock_.get_now();
+}
+
+void ValidatorCore::update_peers() {
+  // Later committees come first, so that their keys and addresses win.
+  std::map<protocol::ValidatorIndex, protocol::ValidatorInfo> validators;
+  for (const auto& committee : {committees_.back(), committee_, committees_[readable_epoch_.value]}) {
+    for (const protocol::ValidatorInfo& validator : committee->get_validators()) validators.try_emplace(validator.index, validator);
+  }
+  std::vector<protocol::ValidatorInfo> peers;
+  peers.reserve(validators.size());
+  for (auto& [index, validator] : validators) peers.push_back(std::move(validator));
+  live_transport_->set_peers(peers);
+  bulk_transport_->set_peers(std::move(peers));
+}
+
+void ValidatorCore::on_finalized(const protocol::BlockPtr& block) {
+  timeline_.finish_stage(block->height, Stage::consensus);
+  lanes_->on_block_finalized(*block);
+  ledger_->on_block_finalized(block);
+  if (environment_.on_block_finalized) environment_.on_block_finalized(block);
+}
+
+void ValidatorCore::on_epoch_started(const protocol::CommitteePtr& committee) {
+  spdlog::info("epoch {} starts with {} validators", committee->get_epoch(), committee->get_validators().size());
+  committee_ = committee;
+  lanes_->on_epoch_started(committee);
+  const crypto::SigningKey key = find_identity(*committee, config_.consensus_keys).key;
+  feeds_->set_key(key);
+  announce_epochs();
+  update_peers();
+}
+
+void ValidatorCore::announce_epochs() {
+  const size_t epoch_count = std::min<size_t>(committee_->get_epoch().value, epoch_proofs_.size());
+  for (; announced_epoch_count_ < epoch_count; ++announced_epoch_count_) {
+    ingress_->post([proof = epoch_proofs_[announced_epoch_count_]](ingress::Ingress& ingress) { ingress.enter_epoch(proof); });
+  }
+}
+
+void ValidatorCore::on_committee(const protocol::CommitteePtr& committee, const protocol::EpochProof& proof) {
+  committees_.push_back(committee);
+  epoch_proofs_.push_back(proof);
+  keys_->on_committee(committee);
+  consensus_->add_committee(committee);
+  announce_epochs();
+  update_peers();
+}
+
+void ValidatorCore::on_keys(const execution::KeyRing& keys) {
+  ledger_->set_key_ring(keys);
+  lanes_->get_verification().set_keys(keys);
+  feeds_->set_epoch_keys(keys);
+  ingress_->post([keys](ingress::Ingress& ingress) { ingress.set_keys(keys); });
+}
+
+void ValidatorCore::submit_evidence(const protocol::Evidence& evidence) {
+  spdlog::warn("submitting evidence that a validator signed conflicting statements");
+  lanes_->submit_record(protocol::sign_record(committee_->get_chain_id(), evidence, config_.consensus_keys.front()));
+}
+
+void ValidatorCore::send_message(protocol::ValidatorIndex peer, sync::Message message) {
+  PeerTransport& transport = sync::is_bulk(message) ? *bulk_transport_ : *live_transport_;
+  transport.send({peer}, std::move(message));
+}
+
+void ValidatorCore::broadcast_message(sync::Message message) {
+  PeerTransport& transport = sync::is_bulk(message) ? *bulk_transport_ : *live_transport_;
+  transport.broadcast(std::move(message));
+}
+
+std::optional<protocol::FullBlock> ValidatorCore::collect_block(const protocol::LaneTips& parent_tips,
+                                                                const protocol::BlockPtr& block) {
+  auto full_block = lanes_->collect_block(parent_tips, block);
+  if (full_block) timeline_.finish_stage(block->height, Stage::verdicts);
+  return full_block;
+}
+
+void ValidatorCore::advance_execution(const sync::LoadedState& state) {
+  lanes_->on_block_executed(state.block->height);
+  keys_->on_pending_epoch(state.pending_epoch);
+  consensus_->on_block_executed(state.block->height, state.next_epoch);
+}
+
+void ValidatorCore::on_state_loaded(const sync::LoadedState& state) {
+  spdlog::info("loaded the state of height {}", state.block->height);
+  advance_execution(state);
+}
+
+void ValidatorCore::on_executed(const protocol::BlockPtr& block, const execution::BlockResultPtr& result) {
+  timeline_.finish_stage(block->height, Stage::execution);
+  advance_execution({block, result->next_epoch, result->pending_epoch});
+  if (status_.state == ChainState::live) feeds_->on_block_executed();
+  if (environment_.on_block_executed) environment_.on_block_executed(result);
+}
+
+void ValidatorCore::on_readable(const execution::BlockResultPtr& result, const protocol::ResultCertificate& certificate) {
+  const protocol::ResultHeader& header = result->header;
+  ingress_->post([result, signatures = certificate.signatures](ingress::Ingress& ingress) { ingress.on_result(result, signatures); });
+  timeline_.finish_stage(header.height, Stage::certificate);
+  timeline_.set_newest_readable(header.height, header.time_ms);
+  update_status();
+  if (header.epoch > readable_epoch_) {
+    readable_epoch_ = header.epoch;
+    update_peers();
+  }
+}
+
+}  // namespace tuvalo::node

@@ -1,0 +1,92 @@
+// The validator's composition root: it creates the loops and services, and routes events between them.
+#pragma once
+
+#include <mutex>
+
+#include "node/block_timeline.hpp"
+#include "node/consensus_service.hpp"
+#include "node/feed_service.hpp"
+#include "node/key_service.hpp"
+#include "node/validator.hpp"
+
+namespace tuvalo::node {
+
+class ValidatorCore final : public Validator, private sync::Host {
+ public:
+  ValidatorCore(ValidatorConfig config, ValidatorEnvironment environment);
+
+  // Defined in validator_startup.cpp.
+  Result<> start() override;
+
+  // Defined in validator_requests.cpp.
+  ValidatorStatus get_status() const override;
+  void format_metrics(std::function<void(std::string)> on_done) override;
+  void read_state(std::function<void(const execution::State*)> read) override;
+  const storage::ResultStore& get_result_store() const override { return ledger_->get_result_store(); }
+  const storage::BatchLog& get_batch_log() const override { return ledger_->get_batch_log(); }
+  void set_prices(std::vector<protocol::OraclePrice> prices, bool is_held, Completion on_done) override;
+  void add_deposits(std::vector<protocol::Deposit> deposits, Completion on_done) override;
+  void submit_record(Bytes record, Completion on_done) override;
+
+ private:
+  Result<sync::RecoveredLedger> open_ledger();
+  Result<> create_services(const sync::RecoveredLedger& recovered);
+  net::Loop& create_network_loop(std::string_view name);
+  void export_metrics();
+
+  void send_message(protocol::ValidatorIndex peer, sync::Message message) override;
+  void broadcast_message(sync::Message message) override;
+  std::optional<protocol::FullBlock> collect_block(const protocol::LaneTips& parent_tips, const protocol::BlockPtr& block) override;
+  void on_state_loaded(const sync::LoadedState& state) override;
+  void on_executed(const protocol::BlockPtr& block, const execution::BlockResultPtr& result) override;
+  void on_readable(const execution::BlockResultPtr& result, const protocol::ResultCertificate& certificate) override;
+  void on_certified(const protocol::ResultCertificate& certificate) override { consensus_->on_certified(certificate); }
+  void on_committee(const protocol::CommitteePtr& committee, const protocol::EpochProof& proof) override;
+  void on_equivocation(const protocol::Equivocation<protocol::ResultStatement>& evidence) override { submit_evidence(evidence); }
+  void on_fatal_error(const Error& error) override { environment_.on_fatal_error(error); }
+
+  void on_peer_message(protocol::ValidatorIndex sender, PeerMessage message);
+  void on_tick(Instant due_time);
+  void on_finalized(const protocol::BlockPtr& block);
+  void advance_execution(const sync::LoadedState& state);
+  void on_epoch_started(const protocol::CommitteePtr& committee);
+  void announce_epochs();
+  void on_keys(const execution::KeyRing& keys);
+  void submit_evidence(const protocol::Evidence& evidence);
+  void update_peers();
+  void update_status();
+
+  ValidatorConfig config_;
+  ValidatorEnvironment environment_;
+  protocol::ChainId chain_id_ = config_.genesis.compute_chain_id();
+  const Clock& clock_;
+  net::Loop& core_;
+  TaskRunner& execution_;
+  WorkerPool& compute_;
+  Metrics metrics_;
+  BlockTimeline timeline_{clock_, metrics_};
+  protocol::SignatureChecker checker_;
+
+  std::unique_ptr<storage::DirectoryLock> directory_lock_;
+  std::optional<PeerTransport> live_transport_;
+  std::optional<PeerTransport> bulk_transport_;
+  std::unique_ptr<sync::Ledger> ledger_;
+  std::optional<ValidatorContext> context_;
+  std::optional<IngressService> ingress_;
+  std::optional<LaneService> lanes_;
+  std::optional<ConsensusService> consensus_;
+  std::optional<KeyService> keys_;
+  std::optional<FeedService> feeds_;
+
+  std::vector<protocol::CommitteePtr> committees_;  // by epoch
+  std::vector<protocol::EpochProof> epoch_proofs_;  // epoch_proofs_[e] proves committees_[e + 1]
+  protocol::CommitteePtr committee_;                // the one that consensus runs in
+  size_t announced_epoch_count_ = 0;                // to the ingress
+  protocol::Epoch readable_epoch_;
+
+  mutable std::mutex status_mutex_;
+  ValidatorStatus status_;  // written on the core loop
+  Instant status_time_;
+};
+
+}  // namespace tuvalo::node

@@ -1,0 +1,104 @@
+// Answers the requests that reach a validator from other threads: status, metrics, feeds and public records.
+#include "node/validator_core.hpp"
+
+namespace tuvalo::node {
+namespace {
+
+void export_ingress_metrics(Metrics& metrics, const ingress::Statistics& statistics) {
+  metrics.set_value("trader_connections", "Open connections of traders", statistics.connection_count);
+  metrics.set_value("admitted_orders_total", "Orders admitted to this lane", statistics.admitted_count);
+  metrics.set_value("preconfirmed_orders_total", "Orders of this lane with a promise", statistics.preconfirmed_count);
+  metrics.set_value("batches_total", "Batches of orders in this lane", statistics.batch_count);
+  for (size_t i = 0; i < statistics.refusal_counts.size(); ++i) {
+    metrics.set_value("refused_orders_total", "Orders refused before pre-confirmation",
+                      std::string(get_name(static_cast<protocol::AdmissionRefusal>(i))), statistics.refusal_counts[i]);
+  }
+  for (size_t i = 0; i < statistics.disconnect_counts.size(); ++i) {
+    metrics.set_value("trader_disconnects_total", "Connections that the ingress closed",
+                      std::string(get_name(static_cast<protocol::DisconnectReason>(i))), statistics.disconnect_counts[i]);
+  }
+}
+
+void export_ledger_metrics(Metrics& metrics, const sync::Ledger& ledger) {
+  const sync::LedgerStatus status = ledger.get_status();
+  const sync::LedgerCounters& counters = ledger.get_counters();
+  metrics.set_value("execution_backlog_blocks", "Finalized blocks that are not yet executed",
+                    (std::max(status.finalized_height, status.executed_height) - status.executed_height).value);
+  metrics.set_value("fetched_blocks_total", "Certified blocks fetched to catch up", counters.fetched_block_count);
+  metrics.set_value("backfilled_heights_total", "Heights of history fetched after a snapshot", counters.backfilled_height_count);
+  metrics.set_value("snapshots_taken_total", "Snapshots taken", counters.taken_snapshot_count);
+  metrics.set_value("snapshots_downloaded_total", "Snapshots fetched from peers", counters.downloaded_snapshot_count);
+  metrics.set_value("result_mismatches_total", "Own results that differed from a certificate", counters.result_mismatch_count);
+}
+
+void export_consensus_metrics(Metrics& metrics, const consensus::Counters& counters) {
+  metrics.set_value("rounds_total", "Consensus rounds", counters.round_count);
+  metrics.set_value("skipped_rounds_total", "Rounds of suspected leaders, skipped in advance", counters.skipped_round_count);
+  metrics.set_value("timed_out_rounds_total", "Rounds that ran to their deadline", counters.timed_out_round_count);
+  metrics.set_value("invalid_messages_total", "Invalid consensus messages", counters.invalid_message_count);
+}
+
+}  // namespace
+
+ValidatorStatus ValidatorCore::get_status() const {
+  const std::lock_guard lock(status_mutex_);
+  ValidatorStatus status = status_;
+  status.age += clock_.get_now() - status_time_;
+  return status;
+}
+
+void ValidatorCore::export_metrics() {
+  metrics_.set_value("finalized_height", "Newest certified height", status_.finalized_height.value);
+  metrics_.set_value("finalized_age_seconds", "Age of that block", std::chrono::duration<double>(status_.age).count());
+  metrics_.set_value("epoch", "Current epoch", status_.epoch.value);
+  metrics_.set_value("is_voting", "1 while this validator votes", status_.is_voting ? 1 : 0);
+  metrics_.set_value("validators", "Size of the committee", committee_->get_validators().size());
+  metrics_.set_value("connected_peers", "Validators connected", live_transport_->get_mesh().get_connected_count());
+  metrics_.set_value("peer_sent_bytes_total", "Bytes sent to validators, catch-up excluded",
+                     live_transport_->get_mesh().get_sent_byte_count());
+  export_consensus_metrics(metrics_, consensus_->get_consensus().get_counters());
+  export_ledger_metrics(metrics_, *ledger_);
+  lanes_->export_metrics();
+}
+
+void ValidatorCore::format_metrics(std::function<void(std::string)> on_done) {
+  core_.post([this, on_done = std::move(on_done)] {
+    export_metrics();
+    ingress_->post([this, on_done](ingress::Ingress& ingress) {
+      compute_.post([this, on_done, statistics = ingress.get_statistics()] {
+        export_ingress_metrics(metrics_, statistics);
+        on_done(metrics_.format_text());
+      });
+    });
+  });
+}
+
+void ValidatorCore::read_state(std::function<void(const execution::State*)> read) {
+  core_.post([this, read = std::move(read)] { ledger_->read_state(read); });
+}
+
+void ValidatorCore::set_prices(std::vector<protocol::OraclePrice> prices, bool is_held, Completion on_done) {
+  core_.post([this, prices = std::move(prices), is_held, on_done = std::move(on_done)] {
+    on_done(feeds_->set_prices(prices, is_held));
+  });
+}
+
+void ValidatorCore::add_deposits(std::vector<protocol::Deposit> deposits, Completion on_done) {
+  core_.post([this, deposits = std::move(deposits), on_done = std::move(on_done)]() mutable {
+    feeds_->add_deposits(std::move(deposits), std::move(on_done));
+  });
+}
+
+void ValidatorCore::submit_record(Bytes record, Completion on_done) {
+  auto opened = protocol::open_record(chain_id_, record);
+  if (!opened) return on_done(tl::unexpected(opened.error()));
+  read_state([this, record = std::move(record), opened = std::move(*opened), on_done = std::move(on_done)](const execution::State* state) {
+    if (state == nullptr) return on_done(make_error("the validator is catching up"));
+    if (const auto checked = state->check_public_record(opened); !checked) return on_done(checked);
+    core_.post([this, record, on_done] {
+      on_done(lanes_->submit_record(record) ? Result<>() : make_error("the validator's lane takes no records now"));
+    });
+  });
+}
+
+}  // namespace tuvalo::node

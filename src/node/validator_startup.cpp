@@ -1,0 +1,110 @@
+// Creates a validator's loops and services from what its disk holds.
+#include <spdlog/spdlog.h>
+
+#include "node/validator_core.hpp"
+
+namespace tuvalo::node {
+
+using net::Priority;
+
+// Snapshot chunks can keep a slow link busy for seconds.
+constexpr Duration bulk_silence_timeout = 5s;
+constexpr Duration bulk_tick_interval = 200ms;
+
+std::unique_ptr<Validator> create_validator(ValidatorConfig config, ValidatorEnvironment environment) {
+  return std::make_unique<ValidatorCore>(std::move(config), std::move(environment));
+}
+
+ValidatorCore::ValidatorCore(ValidatorConfig config, ValidatorEnvironment environment)
+    : config_(std::move(config)),
+      environment_(std::move(environment)),
+      clock_(environment_.runtime.get_clock()),
+      core_(environment_.runtime.create_loop("core", Priority::latency_critical)),
+      execution_(environment_.runtime.create_loop("execution", Priority::normal)),
+      compute_(environment_.runtime.create_pool("compute", config_.threads.compute, Priority::normal)),
+      status_time_(clock_.get_now()) {}
+
+net::Loop& ValidatorCore::create_network_loop(std::string_view name) {
+  return config_.threads.has_network_threads ? environment_.runtime.create_loop(name, Priority::latency_critical) : core_;
+}
+
+Result<sync::RecoveredLedger> ValidatorCore::open_ledger() {
+  net::Runtime& runtime = environment_.runtime;
+  sync::LedgerOptions options{.directory = config_.data_directory, .keys = config_.consensus_keys};
+  options.log.directory = config_.body_directory.empty() ? config_.data_directory / "bodies" : config_.body_directory;
+  options.log.max_total_bytes = config_.max_body_bytes;
+  const sync::Runners runners{core_,
+                              execution_,
+                              runtime.create_loop("snapshot", Priority::normal),
+                              runtime.create_loop("log", Priority::latency_critical),
+                              runtime.create_loop("archive", Priority::normal),
+                              compute_};
+  return sync::Ledger::open(config_.genesis, std::move(options),
+                            {runners, clock_, environment_.file_system, {config_.storage_key, environment_.random}, checker_, *this});
+}
+
+Result<> ValidatorCore::create_services(const sync::RecoveredLedger& recovered) {
+  net::Runtime& runtime = environment_.runtime;
+  const auto on_message = std::bind_front(&ValidatorCore::on_peer_message, this);
+  const auto submit_record = [this](Bytes record) { lanes_->submit_record(std::move(record)); };
+  const crypto::SigningKey key = find_identity(*committee_, config_.consensus_keys).key;
+
+  live_transport_.emplace(core_, create_network_loop("peer"), clock_,
+                          MeshOptions{config_.listen.peer, config_.tls_identity, &protocol::ValidatorAddresses::peer,
+                                      config_.deferral_interval},
+                          on_message);
+  bulk_transport_.emplace(core_, runtime.create_loop("sync", Priority::normal), clock_,
+                          MeshOptions{config_.listen.sync, config_.tls_identity, &protocol::ValidatorAddresses::sync,
+                                      bulk_tick_interval, bulk_silence_timeout},
+                          on_message);
+  context_.emplace(config_, runtime, clock_, environment_.file_system, environment_.random, core_, *live_transport_,
+                   *ledger_, metrics_, environment_.on_fatal_error);
+  ingress_.emplace(*context_, create_network_loop("ingress"),
+                   [this](ingress::BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) {
+                     lanes_->submit_batch(token, std::move(body), digest);
+                   });
+  lanes_.emplace(*context_, *ingress_, committee_, recovered,
+                 [this](const protocol::BlockPtr& block) { consensus_->on_payload_synced(block); });
+  TaskRunner& safety = runtime.create_loop("safety", Priority::latency_critical);
+  consensus_.emplace(*context_, safety, *lanes_,
+                     ConsensusService::Handlers{[this](const protocol::BlockPtr& block) { timeline_.on_proposal(block->height); },
+                                                std::bind_front(&ValidatorCore::on_finalized, this),
+                                                std::bind_front(&ValidatorCore::on_epoch_started, this),
+                                                std::bind_front(&ValidatorCore::submit_evidence, this)});
+  keys_.emplace(*context_, safety, KeyService::Handlers{submit_record, std::bind_front(&ValidatorCore::on_keys, this)});
+  feeds_.emplace(*context_, execution_, key, submit_record);
+
+  TUVALO_TRY(keys_->load_secrets());
+  TUVALO_TRY(consensus_->open(committee_, recovered, checker_));
+  TUVALO_TRY(ingress_->start(compute_, key));
+  TUVALO_TRY(live_transport_->start());
+  return bulk_transport_->start();
+}
+
+Result<> ValidatorCore::start() {
+  directory_lock_ = TUVALO_TRY(environment_.file_system.lock_directory(config_.data_directory));
+  sync::RecoveredLedger recovered = TUVALO_TRY(open_ledger());
+  ledger_ = std::move(recovered.ledger);
+  committees_ = std::move(recovered.committees);
+  epoch_proofs_ = std::move(recovered.epoch_proofs);
+  const protocol::Block& block = *recovered.finalized_block;
+  committee_ = committees_.at(block.epoch.value + (block.payload.next_epoch ? 1 : 0));
+  readable_epoch_ = block.epoch;
+  timeline_.set_newest_readable(block.height, block.time_ms);
+  spdlog::info("starting at height {} in epoch {}", block.height, committee_->get_epoch());
+  TUVALO_TRY(create_services(recovered));
+
+  // No peer is admitted and no trader is served before this task.
+  core_.post([this] {
+    for (const protocol::CommitteePtr& committee : committees_) keys_->on_committee(committee);
+    for (size_t epoch = committee_->get_epoch().value + 1; epoch < committees_.size(); ++epoch) {
+      consensus_->add_committee(committees_[epoch]);
+    }
+    announce_epochs();
+    update_peers();
+    on_tick(clock_.get_now());
+  });
+  return {};
+}
+
+}  // namespace tuvalo::node

@@ -1,0 +1,100 @@
+#include "node/verification_service.hpp"
+
+#include "util/overloaded.hpp"
+
+namespace tuvalo::node {
+namespace {
+
+// Work is handed out this far ahead. What waits longer can still be dropped when peers' verdicts arrive first.
+constexpr double window_seconds = 0.016;
+constexpr size_t min_window_order_count = 32;
+// A validator is overloaded when its backlog exceeds twice the median by this much.
+constexpr uint32_t overload_margin_ms = 5;
+
+}  // namespace
+
+VerificationService::VerificationService(ValidatorContext& context, const protocol::CommitteePtr& committee,
+                                         RejectionHandler on_rejection)
+    : context_(context),
+      on_rejection_(std::move(on_rejection)),
+      scheduler_(context.config.verification, find_identity(*committee, context.config.consensus_keys).index, committee),
+      loop_(context.runtime.create_loop("dispatch", net::Priority::normal)),
+      dispatcher_(loop_,
+                  context.runtime.create_pool("verification", context.config.threads.verification, net::Priority::background),
+                  context.clock, context.config.tls_identity, context.config.verifiers,
+                  context.config.genesis.proof_iteration_count) {}
+
+void VerificationService::on_tick(Instant now, consensus::Consensus& consensus) {
+  const auto own_backlog_ms = static_cast<uint32_t>(scheduler_.get_backlog(now) / 1ms);
+  consensus.set_node_value(own_backlog_ms);
+
+  const auto& validators = consensus.get_committee()->get_validators();
+  const auto get_backlog_ms = [&](protocol::ValidatorIndex index) -> uint64_t {
+    return index == consensus.get_own_index() ? own_backlog_ms : consensus.get_node_value(index);
+  };
+  std::vector<uint64_t> backlogs_ms;
+  backlogs_ms.reserve(validators.size());
+  for (const auto& validator : validators) backlogs_ms.push_back(get_backlog_ms(validator.index));
+  const auto median = backlogs_ms.begin() + std::ssize(backlogs_ms) / 2;
+  std::ranges::nth_element(backlogs_ms, median);
+
+  std::vector<protocol::ValidatorIndex> unavailable;
+  for (const auto& validator : validators) {
+    const bool is_down =
+        validator.index == consensus.get_own_index() ? !consensus.is_voting() : consensus.is_suspected(validator.index);
+    if (is_down || get_backlog_ms(validator.index) > 2 * *median + overload_margin_ms) unavailable.push_back(validator.index);
+  }
+  verification::Scheduler& scheduler = edit_scheduler();
+  scheduler.set_unavailable(std::move(unavailable));
+  scheduler.set_window(
+      std::max(min_window_order_count, static_cast<size_t>(dispatcher_.get_items_per_second() * window_seconds)));
+  scheduler.on_tick(now);
+}
+
+void VerificationService::run_commands() {
+  std::vector<protocol::BatchPtr> batches;
+  for (verification::Command& command : scheduler_.take_commands(context_.clock.get_now())) {
+    std::visit(Overloaded{
+                   [&](verification::CheckBatch& check) { batches.push_back(std::move(check.batch)); },
+                   [&](verification::BroadcastReports& reports) {
+                     context_.transport.broadcast(std::move(reports.message), reports.is_deferrable);
+                   },
+                   [&](verification::RejectEnvelopes& rejection) { on_rejection_(rejection); },
+                   [&](verification::RetryCollection& /*retry*/) { context_.ledger.retry_collection(); },
+               },
+               command);
+  }
+  if (batches.empty()) return;
+  loop_.post([this, batches = std::move(batches), keys = keys_] {
+    for (const protocol::BatchPtr& batch : batches) check_batch(batch, keys);
+  });
+}
+
+void VerificationService::check_batch(const protocol::BatchPtr& batch, const execution::KeyRing& keys) {
+  const auto opened = execution::open_envelopes(*batch, keys);
+  if (!opened) return report_verdict(batch, std::nullopt);
+
+  std::vector<crypto::VerificationItem> items;
+  items.reserve(opened->size());
+  std::vector<bool> is_opened(opened->size());
+  for (size_t i = 0; i < opened->size(); ++i) {
+    is_opened[i] = (*opened)[i].has_value();
+    if (is_opened[i]) items.push_back(crypto::make_verification_item(batch->body.envelopes[i], *(*opened)[i]));
+  }
+  dispatcher_.check_items(std::move(items), [this, batch, is_opened = std::move(is_opened)](const Bytes& valid_flags) {
+    protocol::Verdict verdict;
+    auto flag = valid_flags.begin();
+    for (size_t i = 0; i < is_opened.size(); ++i) {
+      if (!is_opened[i] || *flag++ == 0) verdict.invalid_indexes.push_back(i);
+    }
+    report_verdict(batch, std::move(verdict));
+  });
+}
+
+void VerificationService::report_verdict(const protocol::BatchPtr& batch, std::optional<protocol::Verdict> verdict) {
+  context_.core.post([this, batch, verdict = std::move(verdict)] {
+    edit_scheduler().on_batch_checked(context_.clock.get_now(), batch, verdict);
+  });
+}
+
+}  // namespace tuvalo::node
