@@ -32,6 +32,10 @@ void FeedService::add_deposits(std::vector<protocol::Deposit> deposits, std::fun
   });
 }
 
+void FeedService::count_queued_deposits(std::function<void(size_t)> on_done) {
+  execution_.post([attester = attester_, on_done = std::move(on_done)] { on_done(attester->get_queued_count()); });
+}
+
 void FeedService::on_tick(Instant now) {
   if (now >= next_repeat_time_) {
     next_repeat_time_ = now + execution::OracleReporter::max_price_age / 4;

@@ -14,8 +14,9 @@ class FeedService {
 
   // A held price is reported until it is set again. Any other goes stale unless the feed repeats it.
   [[nodiscard]] Result<> set_prices(const std::vector<protocol::OraclePrice>& prices, bool is_held);
-  // Calls `on_done` on the execution runner.
+  // Both call `on_done` on the execution runner.
   void add_deposits(std::vector<protocol::Deposit> deposits, std::function<void(Result<>)> on_done);
+  void count_queued_deposits(std::function<void(size_t)> on_done);
 
   // Prices and deposits given before a change of key must be fed again.
   void set_key(const crypto::SigningKey& key);

@@ -53,6 +53,8 @@ class Validator {
   // A held price is reported until it is set again.
   virtual void set_prices(std::vector<protocol::OraclePrice> prices, bool is_held, Completion on_done) = 0;
   virtual void add_deposits(std::vector<protocol::Deposit> deposits, Completion on_done) = 0;
+  // The deposits that are not yet known to be credited.
+  virtual void count_queued_deposits(std::function<void(size_t)> on_done) = 0;
   // Puts a signed operator request or evidence into the lane, if the current state would accept it.
   virtual void submit_record(Bytes record, Completion on_done) = 0;
 };

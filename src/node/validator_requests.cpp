@@ -89,6 +89,10 @@ void ValidatorCore::add_deposits(std::vector<protocol::Deposit> deposits, Comple
   });
 }
 
+void ValidatorCore::count_queued_deposits(std::function<void(size_t)> on_done) {
+  core_.post([this, on_done = std::move(on_done)] { feeds_->count_queued_deposits(on_done); });
+}
+
 void ValidatorCore::submit_record(Bytes record, Completion on_done) {
   auto opened = protocol::open_record(chain_id_, record);
   if (!opened) return on_done(tl::unexpected(opened.error()));

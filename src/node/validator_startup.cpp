@@ -32,7 +32,7 @@ Result<sync::RecoveredLedger> ValidatorCore::open_ledger() {
   net::Runtime& runtime = environment_.runtime;
   sync::LedgerOptions options{.directory = config_.data_directory, .keys = config_.consensus_keys};
   options.log.directory = config_.body_directory.empty() ? config_.data_directory / "bodies" : config_.body_directory;
-  options.log.max_total_bytes = config_.max_body_bytes;
+  options.log.max_bytes = config_.max_body_bytes;
   const sync::Runners runners{core_,
                               execution_,
                               runtime.create_loop("snapshot", Priority::normal),

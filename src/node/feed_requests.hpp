@@ -1,0 +1,17 @@
+// The JSON bodies that an operator's feeds post to its validator. docs/operations.md shows them.
+#pragma once
+
+#include "protocol/public_result.hpp"
+
+namespace tuvalo::node {
+
+struct PriceRequest {
+  std::vector<protocol::OraclePrice> prices;
+  bool is_held = false;
+};
+
+// Each error names the entry and the field.
+[[nodiscard]] Result<PriceRequest> parse_price_request(std::string_view body);
+[[nodiscard]] Result<std::vector<protocol::Deposit>> parse_deposit_request(std::string_view body);
+
+}  // namespace tuvalo::node

@@ -1,0 +1,58 @@
+#include "node/run.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "net/system_runtime.hpp"
+#include "node/consensus_service.hpp"
+#include "node/validator_http.hpp"
+
+namespace tuvalo::node {
+
+constexpr size_t read_thread_count = 2;
+
+Result<> initialize_data_directory(storage::FileSystem& file_system, const storage::Path& data_directory) {
+  const storage::Path path = get_safety_path(data_directory);
+  if (!storage::has_error(storage::SafetyFile::open(file_system, path), storage::ErrorKind::missing)) {
+    return make_error("data directory {} already has a safety record", data_directory.string());
+  }
+  TUVALO_TRY(storage::SafetyFile::create(file_system, path, consensus::make_genesis_safety_record()));
+  return {};
+}
+
+Result<> run_validator(const ValidatorConfig& config) {
+  net::ShutdownSignal shutdown;
+  std::once_flag failure_flag;
+  Result<> outcome;
+  const auto fail = [&](const Error& error) {
+    std::call_once(failure_flag, [&] { outcome = tl::unexpected(error); });
+    shutdown.request_shutdown();
+  };
+
+  net::SystemRuntime runtime;
+  const auto validator = create_validator(config, {runtime, storage::get_posix_file_system(), crypto::get_system_random(), fail});
+  std::optional<ValidatorHttp> http;
+  validator->start()
+      .and_then([&] {
+        return http.emplace(config, *validator, runtime.create_pool("reads", read_thread_count, net::Priority::normal)).start();
+      })
+      .map_error(fail);
+  shutdown.wait();
+  spdlog::info("stopping");
+  runtime.stop();
+  return outcome;
+}
+
+Result<> run_verifier(const VerifierConfig& config) {
+  net::ShutdownSignal shutdown;
+  net::SystemRuntime runtime;
+  const auto verifier = Verifier::start(config, runtime);
+  if (verifier) {
+    spdlog::info("verifying on {} with {} threads", to_string((*verifier)->get_address()), config.thread_count);
+    shutdown.wait();
+  }
+  runtime.stop();
+  if (!verifier) return tl::unexpected(verifier.error());
+  return {};
+}
+
+}  // namespace tuvalo::node

@@ -1,0 +1,90 @@
+#include "node/validator_http.hpp"
+
+#include <boost/json.hpp>
+
+#include "node/feed_requests.hpp"
+
+namespace tuvalo::node {
+namespace {
+
+constexpr size_t max_operator_body_bytes = size_t{16} << 20;
+
+api::ChainTip get_tip(const Validator& validator) {
+  const ValidatorStatus status = validator.get_status();
+  return {status.finalized_height, static_cast<uint64_t>(status.age / 1ms)};
+}
+
+}  // namespace
+
+ValidatorHttp::ValidatorHttp(const ValidatorConfig& config, Validator& validator, WorkerPool& pool)
+    : config_(config),
+      validator_(validator),
+      api_({config.genesis, validator.get_result_store(), validator.get_batch_log(), [&validator] { return get_tip(validator); }, pool}) {}
+
+Result<> ValidatorHttp::start() {
+  net::HttpServerOptions options{.address = config_.listen.http,
+                                 .max_body_bytes = protocol::max_record_bytes,
+                                 .make_error_response = std::bind_front(&api::PublicApi::make_error_response, &api_)};
+  public_server_ = TUVALO_TRY(net::start_http_server(options, std::bind_front(&ValidatorHttp::handle_public_request, this)));
+  options.address = config_.listen.operator_http;
+  options.max_body_bytes = max_operator_body_bytes;
+  operator_server_ = TUVALO_TRY(net::start_http_server(options, std::bind_front(&ValidatorHttp::handle_operator_request, this)));
+  return {};
+}
+
+net::HttpResponse ValidatorHttp::make_status_response(bool is_health_check) const {
+  const ValidatorStatus status = validator_.get_status();
+  const bool is_healthy = status.state == protocol::ChainState::live && status.is_voting;
+  return api_.make_json_response({{"state", get_name(status.state)},
+                                  {"epoch", status.epoch.value},
+                                  {"leader", status.leader},
+                                  {"is_voting", status.is_voting}},
+                                 is_health_check && !is_healthy ? 503 : 200);
+}
+
+Validator::Completion ValidatorHttp::make_completion(Responder responder) const {
+  return [this, responder = std::move(responder)](const Result<>& result) {
+    responder->reply(result ? api_.make_json_response({}) : api_.make_error_response(400, result.error().message));
+  };
+}
+
+void ValidatorHttp::handle_public_request(net::HttpRequest request, const Responder& responder) {
+  const bool is_get = request.method == "GET";
+  if (is_get && (request.path == "/v1/status" || request.path == "/v1/health")) {
+    responder->reply(make_status_response(request.path == "/v1/health"));
+  } else if (is_get && request.path == "/metrics") {
+    validator_.format_metrics([this, responder](std::string text) {
+      responder->reply(api_.add_tip_headers({200, "text/plain; version=0.0.4", std::move(text)}));
+    });
+  } else if (request.method == "POST" && request.path == "/v1/records") {
+    validator_.submit_record({request.body.begin(), request.body.end()}, make_completion(responder));
+  } else {
+    api_.handle_request(std::move(request), responder);
+  }
+}
+
+void ValidatorHttp::handle_operator_request(const net::HttpRequest& request, const Responder& responder) {
+  const std::string_view authorization = net::find_header(request.headers, "Authorization").value_or("");
+  if (config_.operator_token.empty() ||
+      !crypto::is_equal_in_constant_time(to_bytes(authorization), to_bytes("Bearer " + config_.operator_token))) {
+    return responder->reply(api_.make_error_response(401, "the Authorization header lacks the operator's bearer token"));
+  }
+  const Validator::Completion complete = make_completion(responder);
+  const std::string route = request.method + " " + request.path;
+  if (route == "POST /v1/oracle") {
+    auto parsed = parse_price_request(request.body);
+    if (!parsed) return complete(tl::unexpected(parsed.error()));
+    validator_.set_prices(std::move(parsed->prices), parsed->is_held, complete);
+  } else if (route == "POST /v1/deposits") {
+    auto deposits = parse_deposit_request(request.body);
+    if (!deposits) return complete(tl::unexpected(deposits.error()));
+    validator_.add_deposits(std::move(*deposits), complete);
+  } else if (route == "GET /v1/deposits") {
+    validator_.count_queued_deposits(
+        [this, responder](size_t count) { responder->reply(api_.make_json_response({{"queued_count", count}})); });
+  } else {
+    responder->reply(api_.make_error_response(404, "the operator's listener has no such endpoint"));
+  }
+}
+
+}  // namespace tuvalo::node

@@ -1,0 +1,32 @@
+// A validator's two HTTP listeners: the public one, and the operator's, which takes prices and deposits.
+#pragma once
+
+#include "api/public_api.hpp"
+#include "node/validator.hpp"
+
+namespace tuvalo::node {
+
+// Destroy it after the pool has stopped.
+class ValidatorHttp {
+ public:
+  // `validator` must have started.
+  ValidatorHttp(const ValidatorConfig& config, Validator& validator, WorkerPool& pool);
+
+  [[nodiscard]] Result<> start();
+
+ private:
+  using Responder = std::shared_ptr<net::HttpResponder>;
+
+  void handle_public_request(net::HttpRequest request, const Responder& responder);
+  void handle_operator_request(const net::HttpRequest& request, const Responder& responder);
+  net::HttpResponse make_status_response(bool is_health_check) const;
+  Validator::Completion make_completion(Responder responder) const;
+
+  const ValidatorConfig& config_;
+  Validator& validator_;
+  api::PublicApi api_;
+  std::unique_ptr<net::HttpServer> public_server_;
+  std::unique_ptr<net::HttpServer> operator_server_;
+};
+
+}  // namespace tuvalo::node
