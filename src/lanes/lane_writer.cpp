@@ -135,13 +135,13 @@ void LaneWriter::on_tips_finalized() {
 }
 
 void LaneWriter::rebuild() {
-    for (; !outstanding_.empty(); outstanding_.pop_back()) {
-      const protocol::Batch& batch = *outstanding_.back().batch;
-      submissions_.push_front({outstanding_.back().token, batch.body, batch.header.body});
-    }
-    outstanding_byte_count_ = 0;
-    leaders_.clear();
-append_submissions();
+  for (; !outstanding_.empty(); outstanding_.pop_back()) {
+    const protocol::Batch& batch = *outstanding_.back().batch;
+    submissions_.push_front({outstanding_.back().token, batch.body, batch.header.body});
+  }
+  outstanding_byte_count_ = 0;
+  leaders_.clear();
+  append_submissions();
 }
 
 void LaneWriter::on_tick() {

@@ -73,7 +73,8 @@ void Lanes::on_tick(Instant now) {
 }
 
 void Lanes::set_committee(protocol::CommitteePtr committee, ValidatorIndex own_index, const crypto::SigningKey& key) {
-  const bool has_new_identity = own_index != context_.own_index || key.get_public_key() != context_.key.get_public_key();
+  const bool has_new_identity =
+      own_index != context_.own_index || key.get_public_key() != context_.key.get_public_key();
   context_.own_index = own_index;
   context_.key = key;
   context_.committee = std::move(committee);

@@ -7,8 +7,8 @@
 namespace tuvalo::node {
 
 struct Backlog {
-  double capacity_per_second = 0;     // orders that the committee can verify
-  size_t undecided_order_count = 0;   // in all lanes
+  double capacity_per_second = 0;      // orders that the committee can verify
+  size_t undecided_order_count = 0;    // in all lanes
   size_t own_pending_order_count = 0;  // in this lane, and not yet executed
   size_t free_lane_order_count = 0;
   size_t lane_count = 1;

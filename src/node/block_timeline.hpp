@@ -33,8 +33,9 @@ class BlockTimeline {
   void set_newest_readable(protocol::Height height, uint64_t time_ms) {
     const auto found = entries_.find(height);
     const uint64_t wall_age_ms = std::max(clock_.get_wall_time_ms(), time_ms) - time_ms;
-    readable_time_ = found != entries_.end() ? found->second.proposal_time
-                                             : clock_.get_now() - std::chrono::milliseconds(time_ms == 0 ? 0 : wall_age_ms);
+    readable_time_ = found != entries_.end()
+                         ? found->second.proposal_time
+                         : clock_.get_now() - std::chrono::milliseconds(time_ms == 0 ? 0 : wall_age_ms);
     entries_.erase(entries_.begin(), entries_.upper_bound(height));
   }
 

@@ -9,8 +9,8 @@ namespace {
 
 template <class Statement>
 protocol::Evidence make_evidence(const consensus::EquivocationFound& found) {
-  return protocol::Equivocation<Statement>{found.signer, {found.first}, found.first_signature, {found.second},
-                                           found.second_signature};
+  return protocol::Equivocation<Statement>{
+      found.signer, {found.first}, found.first_signature, {found.second}, found.second_signature};
 }
 
 }  // namespace
@@ -34,8 +34,8 @@ Result<> ConsensusService::open(const protocol::CommitteePtr& committee, const s
   } else {
     spdlog::warn("no usable safety record ({}); signing nothing until caught up", file.error().message);
   }
-  consensus_ = TUVALO_TRY(
-      consensus::Consensus::create(std::move(state), checker, context_.clock.get_now(), context_.clock.get_wall_time_ms()));
+  consensus_ = TUVALO_TRY(consensus::Consensus::create(std::move(state), checker, context_.clock.get_now(),
+                                                       context_.clock.get_wall_time_ms()));
   return {};
 }
 
@@ -54,7 +54,8 @@ void ConsensusService::on_payload_synced(const protocol::BlockPtr& block) {
   run_commands();
 }
 
-void ConsensusService::on_block_executed(protocol::Height height, const std::optional<protocol::EpochInfo>& next_epoch) {
+void ConsensusService::on_block_executed(protocol::Height height,
+                                         const std::optional<protocol::EpochInfo>& next_epoch) {
   if (next_epoch) next_epoch_ = next_epoch;
   consensus_->on_block_executed(context_.clock.get_now(), height);
   run_commands();
@@ -102,9 +103,10 @@ void ConsensusService::run_command(consensus::Command& command) {
 void ConsensusService::persist_safety_record(Bytes record) {
   disk_.post([this, record = std::move(record), start_time = context_.clock.get_now()] {
     const auto written =
-        safety_file_ ? safety_file_->write(record)
-                     : storage::SafetyFile::create(context_.file_system, get_safety_path(context_.config.data_directory), record)
-                           .map([this](storage::SafetyFile file) { safety_file_.emplace(std::move(file)); });
+        safety_file_
+            ? safety_file_->write(record)
+            : storage::SafetyFile::create(context_.file_system, get_safety_path(context_.config.data_directory), record)
+                  .map([this](storage::SafetyFile file) { safety_file_.emplace(std::move(file)); });
     if (!written) return context_.fail(written.error());
     context_.core.post([this, start_time] {
       const Instant now = context_.clock.get_now();

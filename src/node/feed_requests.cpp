@@ -8,7 +8,8 @@ namespace {
 namespace json = boost::json;
 
 // A mistyped optional field would otherwise be ignored, and a deposit credited to the wrong target.
-Result<const json::object*> read_object(const json::value& value, std::initializer_list<std::string_view> known_fields) {
+Result<const json::object*> read_object(const json::value& value,
+                                        std::initializer_list<std::string_view> known_fields) {
   if (!value.is_object()) return make_error("expected a JSON object");
   for (const auto& [name, field] : value.get_object()) {
     if (std::ranges::count(known_fields, std::string_view(name)) == 0) {
@@ -29,7 +30,8 @@ Result<T> read_field(const json::object& object, std::string_view name, std::opt
 }
 
 template <class T>
-Result<std::vector<T>> read_list(const json::object& object, std::string_view name, Result<T> (*read_entry)(const json::value&)) {
+Result<std::vector<T>> read_list(const json::object& object, std::string_view name,
+                                 Result<T> (*read_entry)(const json::value&)) {
   const json::value* list = object.if_contains(name);
   if (list == nullptr || !list->is_array()) return make_error("field \"{}\" must be an array", name);
   std::vector<T> entries;
@@ -56,7 +58,8 @@ Result<protocol::OraclePrice> read_price(const json::value& value) {
 
 Result<protocol::DepositTarget> parse_target(std::string_view name) {
   for (uint8_t value = 0; value <= static_cast<uint8_t>(get_last_value(protocol::DepositTarget{})); ++value) {
-    if (get_name(static_cast<protocol::DepositTarget>(value)) == name) return static_cast<protocol::DepositTarget>(value);
+    if (get_name(static_cast<protocol::DepositTarget>(value)) == name)
+      return static_cast<protocol::DepositTarget>(value);
   }
   return make_error("field \"target\" must be account, operator_balance or insurance_fund");
 }

@@ -14,7 +14,8 @@ Result<> IngressService::start(WorkerPool& login_pool, const crypto::SigningKey&
 
 void IngressService::submit_batch(ingress::BatchToken token, protocol::BatchBody body,
                                   const protocol::BodyDigest& digest) {
-  context_.core.post([this, token, body = std::move(body), digest]() mutable { on_batch_(token, std::move(body), digest); });
+  context_.core.post(
+      [this, token, body = std::move(body), digest]() mutable { on_batch_(token, std::move(body), digest); });
 }
 
 void IngressService::read_state(std::function<void(const execution::State*)> read) {

@@ -8,7 +8,8 @@ KeyService::KeyService(ValidatorContext& context, TaskRunner& disk, Handlers han
     : context_(context),
       disk_(disk),
       handlers_(std::move(handlers)),
-      store_(context.file_system, context.config.data_directory / "secrets", {context.config.storage_key, context.random}) {}
+      store_(context.file_system, context.config.data_directory / "secrets",
+             {context.config.storage_key, context.random}) {}
 
 Result<> KeyService::load_secrets() {
   const storage::LoadedSecrets loaded = TUVALO_TRY(store_.load_secrets());
@@ -30,8 +31,8 @@ void KeyService::on_committee(const protocol::CommitteePtr& committee) {
   }
   identity_ = identity;
   ++dealer_generation_;
-  dealer_ = std::make_unique<epochs::KeyDealer>(committee->get_chain_id(), identity.index, identity.key, context_.random,
-                                                stored_secrets_);
+  dealer_ = std::make_unique<epochs::KeyDealer>(committee->get_chain_id(), identity.index, identity.key,
+                                                context_.random, stored_secrets_);
   for (const protocol::CommitteePtr& recent : recent_committees_) dealer_->on_committee(recent, now);
 }
 
@@ -65,7 +66,9 @@ void KeyService::store_secrets(const epochs::StoreSecrets& command) {
   protocol::Epoch first_epoch(command.secrets.empty() ? 0 : UINT32_MAX);
   for (const epochs::StoredSecret& entry : command.secrets) {
     first_epoch = std::min(first_epoch, entry.epoch);
-    const auto is_same = [&](const auto& stored) { return stored.epoch == entry.epoch && stored.secret == entry.secret; };
+    const auto is_same = [&](const auto& stored) {
+      return stored.epoch == entry.epoch && stored.secret == entry.secret;
+    };
     if (std::ranges::none_of(stored_secrets_, is_same)) added.push_back({entry.epoch, entry.secret});
   }
   stored_secrets_ = command.secrets;

@@ -24,7 +24,8 @@ LaneService::LaneService(ValidatorContext& context, IngressService& ingress, con
   for (const protocol::BatchPtr& batch : recovered.batches) lanes_.recover_batch(batch);
 }
 
-void LaneService::submit_batch(ingress::BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) {
+void LaneService::submit_batch(ingress::BatchToken token, protocol::BatchBody body,
+                               const protocol::BodyDigest& digest) {
   submitted_token_ = token;
   if (!identity_.is_member()) return ingress_.post([token](ingress::Ingress& ingress) { ingress.on_abandoned(token); });
   const Instant now = context_.clock.get_now();
@@ -63,7 +64,8 @@ void LaneService::send_budget(size_t lane_count) {
       .free_lane_order_count = identity_.is_member() ? lanes_.get_free_order_count() : 0,
       .lane_count = lane_count,
       .unexecuted_block_count = finalized_height_.value - std::min(finalized_height_.value, executed_height)};
-  ingress_.post([budget = compute_budget(backlog, submitted_token_)](ingress::Ingress& ingress) { ingress.set_budget(budget); });
+  ingress_.post(
+      [budget = compute_budget(backlog, submitted_token_)](ingress::Ingress& ingress) { ingress.set_budget(budget); });
 }
 
 void LaneService::on_epoch_started(const protocol::CommitteePtr& committee) {
@@ -75,9 +77,11 @@ void LaneService::on_epoch_started(const protocol::CommitteePtr& committee) {
 
 void LaneService::update_leader_view(const consensus::Consensus& consensus) {
   lanes::LeaderView view{.promise_round = consensus.get_promise_round()};
-  for (const consensus::LeaderSlot& slot : consensus.get_upcoming_leaders(2)) view.upcoming_leaders.push_back(slot.leader);
+  for (const consensus::LeaderSlot& slot : consensus.get_upcoming_leaders(2))
+    view.upcoming_leaders.push_back(slot.leader);
   for (const protocol::ValidatorInfo& validator : consensus.get_committee()->get_validators()) {
-    if (validator.index != identity_.index && consensus.is_suspected(validator.index)) view.suspected.push_back(validator.index);
+    if (validator.index != identity_.index && consensus.is_suspected(validator.index))
+      view.suspected.push_back(validator.index);
   }
   lanes_.set_leader_view(std::move(view));
   drain_.request();
@@ -85,9 +89,9 @@ void LaneService::update_leader_view(const consensus::Consensus& consensus) {
 
 protocol::LaneTips LaneService::build_tips(protocol::Round round, const protocol::Block& parent) {
   drain_.request();
-  return lanes_.build_tips(context_.clock.get_now(), round, parent.payload.lane_tips, [this](const protocol::Hash& digest) {
-    return verification_.get_scheduler().is_decided(digest);
-  });
+  return lanes_.build_tips(
+      context_.clock.get_now(), round, parent.payload.lane_tips,
+      [this](const protocol::Hash& digest) { return verification_.get_scheduler().is_decided(digest); });
 }
 
 void LaneService::require_payload(const protocol::BlockPtr& block, const protocol::BlockPtr& parent) {
@@ -186,7 +190,8 @@ void LaneService::run_commands() {
   for (lanes::Command& command : lanes_.take_commands(now)) std::visit(run_command, command);
   if (promises.empty()) return;
   ingress_.post([promises = std::move(promises)](ingress::Ingress& ingress) {
-    for (const auto& [token, header, promise] : promises) ingress.on_promise(ingress::BatchToken(token), header, *promise);
+    for (const auto& [token, header, promise] : promises)
+      ingress.on_promise(ingress::BatchToken(token), header, *promise);
   });
 }
 

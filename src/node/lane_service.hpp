@@ -25,7 +25,8 @@ class LaneService {
   protocol::LaneTips build_tips(protocol::Round round, const protocol::Block& parent);
   void require_payload(const protocol::BlockPtr& block, const protocol::BlockPtr& parent);
   void on_block_finalized(const protocol::Block& block);
-  std::optional<protocol::FullBlock> collect_block(const protocol::LaneTips& parent_tips, const protocol::BlockPtr& block);
+  std::optional<protocol::FullBlock> collect_block(const protocol::LaneTips& parent_tips,
+                                                   const protocol::BlockPtr& block);
   void on_block_executed(protocol::Height height);
 
   VerificationService& get_verification() { return verification_; }

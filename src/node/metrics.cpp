@@ -48,7 +48,8 @@ void Metrics::observe(Stage stage, Duration duration) {
                        .Name("tuvalo_stage_seconds")
                        .Help("Time in each stage of an order's path")
                        .Register(state_->registry);
-    for (size_t i = 0; i < stage_names.size(); ++i) state_->stages[i] = &family.Add({{"stage", stage_names[i]}}, seconds);
+    for (size_t i = 0; i < stage_names.size(); ++i)
+      state_->stages[i] = &family.Add({{"stage", stage_names[i]}}, seconds);
   });
   state_->stages[static_cast<size_t>(stage)]->Observe(std::chrono::duration<double>(duration).count());
 }
@@ -66,7 +67,8 @@ std::string Metrics::format_text() {
   double resident_page_count = 0;
   std::ifstream("/proc/self/statm") >> page_count >> resident_page_count;
   state_->set_value("process_resident_memory_bytes", "Resident memory", {}, resident_page_count * getpagesize());
-  state_->set_value("process_cpu_seconds_total", "Processor time", {}, static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  state_->set_value("process_cpu_seconds_total", "Processor time", {},
+                    static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
   return prometheus::TextSerializer().Serialize(state_->registry.Collect());
 }
 

@@ -27,7 +27,9 @@ class FrameCharge {
  public:
   using Total = std::shared_ptr<std::atomic<size_t>>;
 
-  FrameCharge(Total total, size_t byte_count) : total_(std::move(total)), byte_count_(byte_count) { *total_ += byte_count; }
+  FrameCharge(Total total, size_t byte_count) : total_(std::move(total)), byte_count_(byte_count) {
+    *total_ += byte_count;
+  }
   FrameCharge(FrameCharge&&) noexcept = default;
   ~FrameCharge() {
     if (total_) *total_ -= byte_count_;

@@ -19,7 +19,8 @@ class PeerTransport {
  public:
   using MessageHandler = std::function<void(protocol::ValidatorIndex sender, PeerMessage message)>;
 
-  PeerTransport(TaskRunner& core, net::Loop& mesh_loop, const Clock& clock, MeshOptions options, MessageHandler on_message);
+  PeerTransport(TaskRunner& core, net::Loop& mesh_loop, const Clock& clock, MeshOptions options,
+                MessageHandler on_message);
 
   [[nodiscard]] Result<> start() { return mesh_.start(); }
   void set_peers(std::vector<protocol::ValidatorInfo> validators);

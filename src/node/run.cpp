@@ -29,11 +29,13 @@ Result<> run_validator(const ValidatorConfig& config) {
   };
 
   net::SystemRuntime runtime;
-  const auto validator = create_validator(config, {runtime, storage::get_posix_file_system(), crypto::get_system_random(), fail});
+  const auto validator =
+      create_validator(config, {runtime, storage::get_posix_file_system(), crypto::get_system_random(), fail});
   std::optional<ValidatorHttp> http;
   validator->start()
       .and_then([&] {
-        return http.emplace(config, *validator, runtime.create_pool("reads", read_thread_count, net::Priority::normal)).start();
+        return http.emplace(config, *validator, runtime.create_pool("reads", read_thread_count, net::Priority::normal))
+            .start();
       })
       .map_error(fail);
   shutdown.wait();

@@ -2,6 +2,7 @@
 // so the simulator runs it unchanged.
 #pragma once
 
+#include "execution/settler.hpp"
 #include "execution/state.hpp"
 #include "node/metrics.hpp"
 #include "node/validator_config.hpp"

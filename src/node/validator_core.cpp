@@ -19,7 +19,8 @@ void ValidatorCore::on_peer_message(protocol::ValidatorIndex sender, PeerMessage
       [&](verification::Message& inner) { lanes_->get_verification().edit_scheduler().on_message(sender, inner); },
       [&](sync::Message& inner) {
         // A validator that has left may still sign the last results of its epoch, but is served nothing private.
-        const bool is_member = committee_->find_validator(sender) != nullptr || committees_.back()->find_validator(sender) != nullptr;
+        const bool is_member =
+            committee_->find_validator(sender) != nullptr || committees_.back()->find_validator(sender) != nullptr;
         if (is_member || !sync::is_bulk(inner)) ledger_->on_message(sender, std::move(inner));
       },
       [&](epochs::Message& inner) { keys_->on_message(sender, inner); },
@@ -42,17 +43,24 @@ void ValidatorCore::on_tick(Instant due_time) {
 void ValidatorCore::update_status() {
   const sync::LedgerStatus ledger = ledger_->get_status();
   const consensus::Consensus& consensus = consensus_->get_consensus();
-  ValidatorStatus status{ChainState::live,        ledger.readable_height,              timeline_.get_age(),
-                         committee_->get_epoch(), consensus.get_current_slot().leader, consensus.is_voting()};
+  ValidatorStatus status{ChainState::live,
+                         ledger.readable_height,
+                         timeline_.get_age(),
+                         committee_->get_epoch(),
+                         consensus.get_current_slot().leader,
+                         consensus.is_voting()};
   if (status.age > stall_age) status.state = ChainState::stalled;
   // A validator that has left the set hears nothing more, so it must not pass its last height off as a halt.
   if (!ledger.is_caught_up || !consensus.get_own_index()) status.state = ChainState::catching_up;
 
   if (status.state != status_.state || status.is_voting != status_.is_voting) {
-    spdlog::info("{} at height {}, {}", get_name(status.state), status.finalized_height, status.is_voting ? "voting" : "not voting");
+    spdlog::info("{} at height {}, {}", get_name(status.state), status.finalized_height,
+                 status.is_voting ? "voting" : "not voting");
   }
   if (status.state != status_.state || status.finalized_height != status_.finalized_height) {
-    ingress_->post([status](ingress::Ingress& ingress) { ingress.set_status({status.state, status.finalized_height, status.age}); });
+    ingress_->post([status](ingress::Ingress& ingress) {
+      ingress.set_status({status.state, status.finalized_height, status.age});
+    });
   }
   const std::lock_guard lock(status_mutex_);
   status_ = status;
@@ -63,7 +71,8 @@ void ValidatorCore::update_peers() {
   // Later committees come first, so that their keys and addresses win.
   std::map<protocol::ValidatorIndex, protocol::ValidatorInfo> validators;
   for (const auto& committee : {committees_.back(), committee_, committees_[readable_epoch_.value]}) {
-    for (const protocol::ValidatorInfo& validator : committee->get_validators()) validators.try_emplace(validator.index, validator);
+    for (const protocol::ValidatorInfo& validator : committee->get_validators())
+      validators.try_emplace(validator.index, validator);
   }
   std::vector<protocol::ValidatorInfo> peers;
   peers.reserve(validators.size());
@@ -92,7 +101,8 @@ void ValidatorCore::on_epoch_started(const protocol::CommitteePtr& committee) {
 void ValidatorCore::announce_epochs() {
   const size_t epoch_count = std::min<size_t>(committee_->get_epoch().value, epoch_proofs_.size());
   for (; announced_epoch_count_ < epoch_count; ++announced_epoch_count_) {
-    ingress_->post([proof = epoch_proofs_[announced_epoch_count_]](ingress::Ingress& ingress) { ingress.enter_epoch(proof); });
+    ingress_->post(
+        [proof = epoch_proofs_[announced_epoch_count_]](ingress::Ingress& ingress) { ingress.enter_epoch(proof); });
   }
 }
 
@@ -152,9 +162,12 @@ void ValidatorCore::on_executed(const protocol::BlockPtr& block, const execution
   if (environment_.on_block_executed) environment_.on_block_executed(result);
 }
 
-void ValidatorCore::on_readable(const execution::BlockResultPtr& result, const protocol::ResultCertificate& certificate) {
+void ValidatorCore::on_readable(const execution::BlockResultPtr& result,
+                                const protocol::ResultCertificate& certificate) {
   const protocol::ResultHeader& header = result->header;
-  ingress_->post([result, signatures = certificate.signatures](ingress::Ingress& ingress) { ingress.on_result(result, signatures); });
+  ingress_->post([result, signatures = certificate.signatures](ingress::Ingress& ingress) {
+    ingress.on_result(result, signatures);
+  });
   timeline_.finish_stage(header.height, Stage::certificate);
   timeline_.set_newest_readable(header.height, header.time_ms);
   update_status();

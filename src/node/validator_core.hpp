@@ -37,13 +37,16 @@ class ValidatorCore final : public Validator, private sync::Host {
 
   void send_message(protocol::ValidatorIndex peer, sync::Message message) override;
   void broadcast_message(sync::Message message) override;
-  std::optional<protocol::FullBlock> collect_block(const protocol::LaneTips& parent_tips, const protocol::BlockPtr& block) override;
+  std::optional<protocol::FullBlock> collect_block(const protocol::LaneTips& parent_tips,
+                                                   const protocol::BlockPtr& block) override;
   void on_state_loaded(const sync::LoadedState& state) override;
   void on_executed(const protocol::BlockPtr& block, const execution::BlockResultPtr& result) override;
   void on_readable(const execution::BlockResultPtr& result, const protocol::ResultCertificate& certificate) override;
   void on_certified(const protocol::ResultCertificate& certificate) override { consensus_->on_certified(certificate); }
   void on_committee(const protocol::CommitteePtr& committee, const protocol::EpochProof& proof) override;
-  void on_equivocation(const protocol::Equivocation<protocol::ResultStatement>& evidence) override { submit_evidence(evidence); }
+  void on_equivocation(const protocol::Equivocation<protocol::ResultStatement>& evidence) override {
+    submit_evidence(evidence);
+  }
   void on_fatal_error(const Error& error) override { environment_.on_fatal_error(error); }
 
   void on_peer_message(protocol::ValidatorIndex sender, PeerMessage message);

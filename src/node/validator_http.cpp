@@ -19,16 +19,19 @@ api::ChainTip get_tip(const Validator& validator) {
 ValidatorHttp::ValidatorHttp(const ValidatorConfig& config, Validator& validator, WorkerPool& pool)
     : config_(config),
       validator_(validator),
-      api_({config.genesis, validator.get_result_store(), validator.get_batch_log(), [&validator] { return get_tip(validator); }, pool}) {}
+      api_({config.genesis, validator.get_result_store(), validator.get_batch_log(),
+            [&validator] { return get_tip(validator); }, pool}) {}
 
 Result<> ValidatorHttp::start() {
   net::HttpServerOptions options{.address = config_.listen.http,
                                  .max_body_bytes = protocol::max_record_bytes,
                                  .make_error_response = std::bind_front(&api::PublicApi::make_error_response, &api_)};
-  public_server_ = TUVALO_TRY(net::start_http_server(options, std::bind_front(&ValidatorHttp::handle_public_request, this)));
+  public_server_ =
+      TUVALO_TRY(net::start_http_server(options, std::bind_front(&ValidatorHttp::handle_public_request, this)));
   options.address = config_.listen.operator_http;
   options.max_body_bytes = max_operator_body_bytes;
-  operator_server_ = TUVALO_TRY(net::start_http_server(options, std::bind_front(&ValidatorHttp::handle_operator_request, this)));
+  operator_server_ =
+      TUVALO_TRY(net::start_http_server(options, std::bind_front(&ValidatorHttp::handle_operator_request, this)));
   return {};
 }
 
@@ -67,7 +70,8 @@ void ValidatorHttp::handle_operator_request(const net::HttpRequest& request, con
   const std::string_view authorization = net::find_header(request.headers, "Authorization").value_or("");
   if (config_.operator_token.empty() ||
       !crypto::is_equal_in_constant_time(to_bytes(authorization), to_bytes("Bearer " + config_.operator_token))) {
-    return responder->reply(api_.make_error_response(401, "the Authorization header lacks the operator's bearer token"));
+    return responder->reply(
+        api_.make_error_response(401, "the Authorization header lacks the operator's bearer token"));
   }
   const Validator::Completion complete = make_completion(responder);
   const std::string route = request.method + " " + request.path;

@@ -15,7 +15,8 @@ void export_ingress_metrics(Metrics& metrics, const ingress::Statistics& statist
   }
   for (size_t i = 0; i < statistics.disconnect_counts.size(); ++i) {
     metrics.set_value("trader_disconnects_total", "Connections that the ingress closed",
-                      std::string(get_name(static_cast<protocol::DisconnectReason>(i))), statistics.disconnect_counts[i]);
+                      std::string(get_name(static_cast<protocol::DisconnectReason>(i))),
+                      statistics.disconnect_counts[i]);
   }
 }
 
@@ -25,15 +26,18 @@ void export_ledger_metrics(Metrics& metrics, const sync::Ledger& ledger) {
   metrics.set_value("execution_backlog_blocks", "Finalized blocks that are not yet executed",
                     (std::max(status.finalized_height, status.executed_height) - status.executed_height).value);
   metrics.set_value("fetched_blocks_total", "Certified blocks fetched to catch up", counters.fetched_block_count);
-  metrics.set_value("backfilled_heights_total", "Heights of history fetched after a snapshot", counters.backfilled_height_count);
+  metrics.set_value("backfilled_heights_total", "Heights of history fetched after a snapshot",
+                    counters.backfilled_height_count);
   metrics.set_value("snapshots_taken_total", "Snapshots taken", counters.taken_snapshot_count);
   metrics.set_value("snapshots_downloaded_total", "Snapshots fetched from peers", counters.downloaded_snapshot_count);
-  metrics.set_value("result_mismatches_total", "Own results that differed from a certificate", counters.result_mismatch_count);
+  metrics.set_value("result_mismatches_total", "Own results that differed from a certificate",
+                    counters.result_mismatch_count);
 }
 
 void export_consensus_metrics(Metrics& metrics, const consensus::Counters& counters) {
   metrics.set_value("rounds_total", "Consensus rounds", counters.round_count);
-  metrics.set_value("skipped_rounds_total", "Rounds of suspected leaders, skipped in advance", counters.skipped_round_count);
+  metrics.set_value("skipped_rounds_total", "Rounds of suspected leaders, skipped in advance",
+                    counters.skipped_round_count);
   metrics.set_value("timed_out_rounds_total", "Rounds that ran to their deadline", counters.timed_out_round_count);
   metrics.set_value("invalid_messages_total", "Invalid consensus messages", counters.invalid_message_count);
 }
@@ -96,7 +100,8 @@ void ValidatorCore::count_queued_deposits(std::function<void(size_t)> on_done) {
 void ValidatorCore::submit_record(Bytes record, Completion on_done) {
   auto opened = protocol::open_record(chain_id_, record);
   if (!opened) return on_done(tl::unexpected(opened.error()));
-  read_state([this, record = std::move(record), opened = std::move(*opened), on_done = std::move(on_done)](const execution::State* state) {
+  read_state([this, record = std::move(record), opened = std::move(*opened),
+              on_done = std::move(on_done)](const execution::State* state) {
     if (state == nullptr) return on_done(make_error("the validator is catching up"));
     if (const auto checked = state->check_public_record(opened); !checked) return on_done(checked);
     core_.post([this, record, on_done] {

@@ -25,7 +25,8 @@ ValidatorCore::ValidatorCore(ValidatorConfig config, ValidatorEnvironment enviro
       status_time_(clock_.get_now()) {}
 
 net::Loop& ValidatorCore::create_network_loop(std::string_view name) {
-  return config_.threads.has_network_threads ? environment_.runtime.create_loop(name, Priority::latency_critical) : core_;
+  return config_.threads.has_network_threads ? environment_.runtime.create_loop(name, Priority::latency_critical)
+                                             : core_;
 }
 
 Result<sync::RecoveredLedger> ValidatorCore::open_ledger() {
@@ -39,8 +40,9 @@ Result<sync::RecoveredLedger> ValidatorCore::open_ledger() {
                               runtime.create_loop("log", Priority::latency_critical),
                               runtime.create_loop("archive", Priority::normal),
                               compute_};
-  return sync::Ledger::open(config_.genesis, std::move(options),
-                            {runners, clock_, environment_.file_system, {config_.storage_key, environment_.random}, checker_, *this});
+  return sync::Ledger::open(
+      config_.genesis, std::move(options),
+      {runners, clock_, environment_.file_system, {config_.storage_key, environment_.random}, checker_, *this});
 }
 
 Result<> ValidatorCore::create_services(const sync::RecoveredLedger& recovered) {
@@ -66,11 +68,12 @@ Result<> ValidatorCore::create_services(const sync::RecoveredLedger& recovered) 
   lanes_.emplace(*context_, *ingress_, committee_, recovered,
                  [this](const protocol::BlockPtr& block) { consensus_->on_payload_synced(block); });
   TaskRunner& safety = runtime.create_loop("safety", Priority::latency_critical);
-  consensus_.emplace(*context_, safety, *lanes_,
-                     ConsensusService::Handlers{[this](const protocol::BlockPtr& block) { timeline_.on_proposal(block->height); },
-                                                std::bind_front(&ValidatorCore::on_finalized, this),
-                                                std::bind_front(&ValidatorCore::on_epoch_started, this),
-                                                std::bind_front(&ValidatorCore::submit_evidence, this)});
+  consensus_.emplace(
+      *context_, safety, *lanes_,
+      ConsensusService::Handlers{[this](const protocol::BlockPtr& block) { timeline_.on_proposal(block->height); },
+                                 std::bind_front(&ValidatorCore::on_finalized, this),
+                                 std::bind_front(&ValidatorCore::on_epoch_started, this),
+                                 std::bind_front(&ValidatorCore::submit_evidence, this)});
   keys_.emplace(*context_, safety, KeyService::Handlers{submit_record, std::bind_front(&ValidatorCore::on_keys, this)});
   feeds_.emplace(*context_, execution_, key, submit_record);
 

@@ -17,12 +17,14 @@ VerificationService::VerificationService(ValidatorContext& context, const protoc
                                          RejectionHandler on_rejection)
     : context_(context),
       on_rejection_(std::move(on_rejection)),
-      scheduler_(context.config.verification, find_identity(*committee, context.config.consensus_keys).index, committee),
+      scheduler_(context.config.verification, find_identity(*committee, context.config.consensus_keys).index,
+                 committee),
       loop_(context.runtime.create_loop("dispatch", net::Priority::normal)),
-      dispatcher_(loop_,
-                  context.runtime.create_pool("verification", context.config.threads.verification, net::Priority::background),
-                  context.clock, context.config.tls_identity, context.config.verifiers,
-                  context.config.genesis.proof_iteration_count) {}
+      dispatcher_(
+          loop_,
+          context.runtime.create_pool("verification", context.config.threads.verification, net::Priority::background),
+          context.clock, context.config.tls_identity, context.config.verifiers,
+          context.config.genesis.proof_iteration_count) {}
 
 void VerificationService::on_tick(Instant now, consensus::Consensus& consensus) {
   const auto own_backlog_ms = static_cast<uint32_t>(scheduler_.get_backlog(now) / 1ms);
@@ -42,7 +44,8 @@ void VerificationService::on_tick(Instant now, consensus::Consensus& consensus) 
   for (const auto& validator : validators) {
     const bool is_down =
         validator.index == consensus.get_own_index() ? !consensus.is_voting() : consensus.is_suspected(validator.index);
-    if (is_down || get_backlog_ms(validator.index) > 2 * *median + overload_margin_ms) unavailable.push_back(validator.index);
+    if (is_down || get_backlog_ms(validator.index) > 2 * *median + overload_margin_ms)
+      unavailable.push_back(validator.index);
   }
   verification::Scheduler& scheduler = edit_scheduler();
   scheduler.set_unavailable(std::move(unavailable));

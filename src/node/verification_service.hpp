@@ -10,7 +10,8 @@ class VerificationService {
  public:
   using RejectionHandler = std::function<void(const verification::RejectEnvelopes&)>;
 
-  VerificationService(ValidatorContext& context, const protocol::CommitteePtr& committee, RejectionHandler on_rejection);
+  VerificationService(ValidatorContext& context, const protocol::CommitteePtr& committee,
+                      RejectionHandler on_rejection);
 
   // Commands that follow from calls on the result run after the current task.
   verification::Scheduler& edit_scheduler() {

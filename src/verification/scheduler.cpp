@@ -30,7 +30,7 @@ Scheduler::Scheduler(const SchedulerOptions& options, protocol::ValidatorIndex o
       ranking_(*committee_, own_index, {}) {}
 
 void Scheduler::set_committee(protocol::CommitteePtr committee, protocol::ValidatorIndex own_index) {
- own_index_ = own_index;
+  own_index_ = own_index;
   committee_ = std::move(committee);
   ranking_ = Ranking(*committee_, own_index_, unavailable_);
 }
