@@ -10,8 +10,11 @@
 #include <filesystem>
 #include <functional>
 #include <list>
+#include <memory>
+#include <optional>
+#include <vector>
 
-#include "util/codec.hpp"
+#include "util/result.hpp"
 
 namespace tuvalo::cli {
 
@@ -70,7 +73,7 @@ class Command {
   template <class T>
   Option& add_option(std::string option_name, T& target, std::string help) {
     if constexpr (std::is_same_v<T, bool>) {
-      return add_option(std::move(option_name), "", target, [](auto&) { return Result<bool>(true); }, std::move(help));
+      return add_option(std::move(option_name), "", target, [](const auto&) { return Result<bool>(true); }, std::move(help));
     } else {
       using Value = ValueOf<T>::Type;
       const char* value_name = std::is_arithmetic_v<Value> ? "N" : std::is_same_v<Value, std::string> ? "TEXT" : "PATH";
@@ -85,7 +88,8 @@ class Command {
   // As above, for any type that `parse` returns in a Result.
   template <class T, class Parse>
   Option& add_option(std::string option_name, std::string value_name, T& target, Parse parse, std::string help) {
-    constexpr bool is_vector = codec_detail::is_instance<T, std::vector>;
+    using Parsed = decltype(parse(std::string()))::value_type;
+    constexpr bool is_vector = std::is_same_v<T, std::vector<Parsed>>;
     const auto store = [&target, parse](const std::string& text) -> Result<> {
       if constexpr (is_vector) {
         const bool is_list = std::is_arithmetic_v<typename T::value_type>;
@@ -104,7 +108,7 @@ class Command {
   }
 
   std::string name;
-  std::string description;
+  std::string description;  // Empty hides the command from the help.
   std::list<Option> options;
   std::list<Command> subcommands;
   // An error is printed to standard error, and the exit code is 1. A command without it needs a subcommand.

@@ -12,6 +12,7 @@ namespace tuvalo::devnet {
 using launch::Path;
 
 TUVALO_NAMED_ENUM(Role, validator, verifier, observer)
+[[nodiscard]] Result<Role> parse_role(std::string_view name);
 
 struct Node {
   Role role = Role::validator;
@@ -39,6 +40,7 @@ struct Devnet {
   Path get_config_path(const Node& node) const { return get_node_directory(node) / "config.toml"; }
   Path get_log_path(const Node& node) const { return get_node_directory(node) / "log"; }
 
+  [[nodiscard]] Result<> check_trader_index(uint32_t trader_index) const;
   // Costs three curve multiplications. Thread-safe.
   crypto::TraderKeys derive_trader_keys(uint32_t trader_index) const;
 };

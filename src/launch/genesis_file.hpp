@@ -41,12 +41,13 @@ std::string format_descriptor(SignedDescriptor descriptor);
 // A chain file is a genesis without validators.
 std::string format_chain_file(protocol::Genesis genesis);
 // Validators are indexed in the order of their names.
-[[nodiscard]] Result<protocol::Genesis> assemble_genesis(const Path& chain_file, const std::vector<Path>& descriptor_files);
+[[nodiscard]] Result<protocol::Genesis> assemble_genesis(const Path& chain_file,
+                                                         const std::vector<Path>& descriptor_files);
 
 std::string format_genesis(protocol::Genesis genesis);
 // Refuses a file that was edited after it was assembled, and, with `expected_chain_id`, one of another chain.
-[[nodiscard]] Result<protocol::Genesis> read_genesis_file(const Path& path,
-                                                          const std::optional<protocol::ChainId>& expected_chain_id = {});
+[[nodiscard]] Result<protocol::Genesis> read_genesis_file(
+    const Path& path, const std::optional<protocol::ChainId>& expected_chain_id = {});
 
 // For files of governance proposals, which use the same keys.
 void bind_market(TomlSchema& schema, protocol::MarketParameters& market);

@@ -13,6 +13,8 @@ namespace tuvalo::launch {
 // consensus signs votes and records, tls identifies a node to its peers, storage encrypts private state at rest, and
 // staking is the operator key, which signs staking and governance operations and which no node needs.
 TUVALO_NAMED_ENUM(KeyKind, consensus, tls, storage, staking)
+inline constexpr std::array key_kinds{KeyKind::consensus, KeyKind::tls, KeyKind::storage, KeyKind::staking};
+[[nodiscard]] Result<KeyKind> parse_key_kind(std::string_view name);
 
 // `directory`/KIND.key
 Path get_key_path(const Path& directory, KeyKind kind);

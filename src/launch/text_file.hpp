@@ -15,7 +15,9 @@ enum class FileAccess : uint8_t { everyone, owner_only };
 [[nodiscard]] Result<std::string> read_text_file(const Path& path, FileAccess access = FileAccess::everyone);
 
 // Both are atomic and durable, and create missing directories. create_text_file refuses an existing file.
-[[nodiscard]] Result<> create_text_file(const Path& path, std::string_view text, FileAccess access = FileAccess::everyone);
-[[nodiscard]] Result<> replace_text_file(const Path& path, std::string_view text, FileAccess access = FileAccess::everyone);
+[[nodiscard]] Result<> create_text_file(const Path& path, std::string_view text,
+                                        FileAccess access = FileAccess::everyone);
+[[nodiscard]] Result<> replace_text_file(const Path& path, std::string_view text,
+                                         FileAccess access = FileAccess::everyone);
 
 }  // namespace tuvalo::launch

@@ -1,0 +1,12 @@
+tuvalo_add_library(
+  cli
+  PUBLIC tuvalo_util
+  PRIVATE tuvalo_check tuvalo_client tuvalo_devnet tuvalo_exchange tuvalo_load tuvalo_node tuvalo_trace Boost::json)
+
+add_executable(tuvalo main.cpp)
+target_compile_definitions(tuvalo PRIVATE TUVALO_VERSION="${PROJECT_VERSION}")
+target_link_libraries(tuvalo PRIVATE tuvalo_cli CLI11::CLI11)
+if(NOT TUVALO_SANITIZE)
+  # No symbol of jemalloc is named, so the linker must be told to keep it.
+  target_link_libraries(tuvalo PRIVATE -Wl,--push-state,--no-as-needed PkgConfig::jemalloc -Wl,--pop-state)
+endif()

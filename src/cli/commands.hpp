@@ -1,0 +1,32 @@
+// The command groups of the `tuvalo` program, each defined in its own file, and the options that several share.
+#pragma once
+
+#include <array>
+
+#include "cli/command.hpp"
+
+namespace tuvalo::devnet {
+struct CreateOptions;
+}
+
+namespace tuvalo::cli {
+
+void add_node_commands(Command& root);
+void add_launch_commands(Command& root);
+void add_devnet_commands(Command& root);
+void add_load_commands(Command& root);
+void add_replay_command(Command& root);
+
+// In the order of `tuvalo --help`.
+inline constexpr std::array command_groups{
+    add_devnet_commands,  //
+    add_load_commands,    //
+    add_replay_command,   //
+    add_node_commands,    //
+    add_launch_commands,  //
+};
+
+// Every option of `devnet create` but --dir.
+void add_create_options(Command& command, devnet::CreateOptions& options);
+
+}  // namespace tuvalo::cli

@@ -1,0 +1,119 @@
+#include <iostream>
+
+#include "cli/commands.hpp"
+#include "devnet/control.hpp"
+#include "devnet/funding.hpp"
+
+namespace tuvalo::cli {
+namespace {
+
+using devnet::Devnet;
+
+constexpr const char* settings_help = "KEY=VALUE for each validator's configuration, or ROLE:KEY=VALUE; repeatable";
+
+// Makes `command` run `action` on the existing devnet that --dir names.
+void set_devnet_action(Command& command, std::function<Result<>(const Devnet&)> action) {
+  auto& directory = command.create_state<std::filesystem::path>();
+  command.add_option("--dir", directory, "The devnet's directory").require();
+  command.run = [&directory, action = std::move(action)]() -> Result<> {
+    return action(TUVALO_TRY(devnet::open_devnet(directory)));
+  };
+}
+
+void add_selection_options(Command& command, devnet::NodeSelection& selection) {
+  command.add_option("--validator", selection.validator_index, "Only the validator with this index");
+  command.add_option("--host", selection.host, "Only the nodes of this host of the host list");
+}
+
+void add_creating_command(Command& group, std::string name, std::string description, bool starts_nodes) {
+  Command& command = group.add_command(std::move(name), std::move(description));
+  auto& options = command.create_state<devnet::CreateOptions>();
+  command.add_option("--dir", options.directory, "The directory to create; it must be empty or absent").require();
+  add_create_options(command, options);
+  command.run = [&options, starts_nodes]() -> Result<> {
+    const Devnet devnet = TUVALO_TRY(devnet::create_devnet(options));
+    if (starts_nodes) TUVALO_TRY(devnet::bring_up(devnet, {}, std::cerr));
+    std::cout << "chain id " << to_hex(devnet.genesis.compute_chain_id()) << '\n';
+    for (const devnet::Node& node : devnet.nodes) {
+      std::cout << node.get_name() << ' ' << (node.http_url.empty() ? node.host : node.http_url) << '\n';
+    }
+    return {};
+  };
+}
+
+void add_start_command(Command& group) {
+  Command& command = group.add_command("start", "Start the nodes that are not running, and return at once");
+  auto& options = command.create_state<devnet::StartOptions>();
+  set_devnet_action(command, [&](const Devnet& devnet) { return devnet::start_nodes(devnet, options); });
+  add_selection_options(command, options.selection);
+  command.add_option("--data-root", options.data_root, "Keep the nodes' data directories under this one from now on");
+  command.add_option("--set", options.settings, settings_help);
+  command.add_option("--rejoin", options.is_rejoining, "The chain has run before this copy of the directory was made");
+}
+
+void add_down_command(Command& group) {
+  Command& command = group.add_command("down", "Stop the nodes that were started from this directory");
+  auto& selection = command.create_state<devnet::NodeSelection>();
+  set_devnet_action(command, [&](const Devnet& devnet) { return devnet::stop_nodes(devnet, selection); });
+  add_selection_options(command, selection);
+}
+
+void add_viewer_key_command(Command& group) {
+  Command& command = group.add_command("viewer-key", "Print a trader's viewer key");
+  auto& trader_index = command.create_state<uint32_t>();
+  set_devnet_action(command, [&](const Devnet& devnet) -> Result<> {
+    TUVALO_TRY(devnet.check_trader_index(trader_index));
+    std::cout << crypto::format_viewer_key(devnet.derive_trader_keys(trader_index).viewer_key) << '\n';
+    return {};
+  });
+  command.add_option("--trader", trader_index, "The trader's index, from 0").require();
+}
+
+// `devnet start` runs it in the background for each validator that it restarts.
+void add_restore_prices_command(Command& group) {
+  Command& command = group.add_command("restore-prices", "");
+  auto& index = command.create_state<uint32_t>();
+  set_devnet_action(command,
+                    [&](const Devnet& devnet) { return devnet::restore_prices_when_listening(devnet, index); });
+  command.add_option("--validator", index, "The validator's index").require();
+}
+
+}  // namespace
+
+void add_create_options(Command& command, devnet::CreateOptions& options) {
+  command.add_option("--validators", options.validator_count, "Validators; by default one per stake or host, else 4");
+  command.add_option("--stakes", options.stakes, "Relative stakes, such as 3,2,1,1; equal by default");
+  command.add_option("--observers", options.observer_count, "Observers");
+  command.add_option("--verifiers", options.verifiers_per_validator, "Verifier processes per validator");
+  command.add_option("--traders", options.trader_count, "Funded traders").default_text =
+      std::to_string(devnet::default_trader_count);
+  command.add_option("--markets", options.market_count, "Markets").default_text =
+      std::to_string(devnet::default_market_count);
+  command.add_option("--trace", options.trace_path, "Take the traders and markets from this trace");
+  command
+      .add_option("--proof-profile", "NAME", options.proof_profile, crypto::parse_proof_profile,
+                  "none, standard or groth16")
+      .default_text = get_name(options.proof_profile);
+  command.add_option("--epoch-blocks", options.epoch_blocks, "Blocks per epoch");
+  command.add_option("--snapshot-blocks", options.snapshot_blocks, "Blocks between snapshots");
+  command.add_option("--base-port", options.base_port,
+                     "The first of the nodes' consecutive ports; by default a free range");
+  command.add_option("--hosts", options.host_list_path, "A host list, with one line HOST [ROLE...] per host");
+  command.add_option("--key-seed", options.key_seed, "Derive every key from this text instead of at random");
+  command.add_option("--set", options.settings, settings_help);
+  command.add_option("--set-chain", options.chain_settings, "KEY=VALUE for the chain file; repeatable");
+}
+
+void add_devnet_commands(Command& root) {
+  Command& group = root.add_command("devnet", "Create, start and stop a development chain");
+  add_creating_command(group, "up", "Create a chain, start its nodes and fund its traders", true);
+  add_start_command(group);
+  add_down_command(group);
+  add_creating_command(group, "create", "Create a chain's directory and start nothing", false);
+  set_devnet_action(group.add_command("fund", "Set the oracle prices, and fund and register the traders"),
+                    [](const Devnet& devnet) { return devnet::fund_traders(devnet, std::cerr); });
+  add_viewer_key_command(group);
+  add_restore_prices_command(group);
+}
+
+}  // namespace tuvalo::cli

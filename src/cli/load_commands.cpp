@@ -1,0 +1,119 @@
+#include <iostream>
+
+#include "check/check.hpp"
+#include "cli/commands.hpp"
+#include "devnet/temporary_devnet.hpp"
+#include "load/load.hpp"
+
+namespace tuvalo::cli {
+namespace {
+
+Result<Duration> parse_seconds(const std::string& text) {
+  const double seconds = TUVALO_TRY(parse_value<double>(text));
+  constexpr double max_seconds = 1e7;
+  if (seconds <= 0 || seconds > max_seconds)
+    return make_error("expected more than 0 and at most {} seconds", max_seconds);
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
+
+// The options that `load` and `bench` share.
+void add_workload_options(Command& command, load::Options& options) {
+  command.add_option("--profile", "NAME", options.profile, trace::parse_profile, "normal or cascade").default_text =
+      "normal";
+  command
+      .add_option("--rate", "RATE", options.rate_schedule, load::parse_rate_schedule,
+                  "Orders per second, or a schedule such as 60000,150000@20")
+      .default_text = std::to_string(options.rate_schedule.front().actions_per_second);
+  command.add_option("--duration", "SECONDS", options.duration, parse_seconds, "How long to send").default_text =
+      std::to_string(options.duration / 1s);
+  command.add_option("--seed", options.seed, "The workload's seed");
+  command.add_option("--burst", "BURST", options.bursts, load::parse_burst,
+                     "Extra orders, as COUNT/MILLISECONDS@SECONDS; repeatable");
+  command.add_option("--top-trader-percent", options.top_trader_percent,
+                     "The least share of orders that trader 0 sends");
+  command.add_option("--top-market-percent", options.top_market_percent,
+                     "The least share of orders that market 0 takes");
+  command.add_option("--connections", options.connection_count, "Connections; by default one per validator and thread");
+  command.add_option("--connection-threads", options.connection_thread_count, "By default sized to the rate");
+  command.add_option("--signing-threads", options.signing_thread_count, "By default sized to the rate");
+  command
+      .add_option("--drain-timeout", "SECONDS", options.drain_timeout, parse_seconds,
+                  "How long to wait for the last outcomes")
+      .default_text = std::to_string(options.drain_timeout / 1s);
+  command.add_option("--report", options.report_path, "Write the JSON report to this file");
+  command.add_option("--history", options.history_path,
+                     "Record everything that the clients send and receive in this file");
+}
+
+void add_load_command(Command& root) {
+  Command& command =
+      root.add_command("load", "Send open-loop load to a devnet through the SDK, and print a JSON report");
+  auto& options = command.create_state<load::Options>();
+  command.add_option("--devnet", options.devnet_directory, "The devnet's directory").require();
+  command.add_option("--trace", options.trace_path, "Send this trace instead of a generated workload");
+  add_workload_options(command, options);
+  command.add_option("--shard-index", options.shard_index, "This host's part of a run from several hosts, from 0");
+  command.add_option("--shard-count", options.shard_count, "The number of such parts");
+  command.add_option("--start-time-ms", options.start_time_ms, "The Unix time at which all shards start");
+  command.run = [&]() -> Result<> {
+    const load::Report report = TUVALO_TRY(load::run_load(options, std::cout, std::cerr));
+    std::cout << load::format_report(report) << '\n';
+    return {};
+  };
+}
+
+void add_merge_command(Command& root) {
+  Command& command = root.add_command("merge-reports", "Print the one report of a load run's shards");
+  auto& paths = command.create_state<std::vector<std::filesystem::path>>();
+  command.add_option("reports", paths, "Each shard's report file").require();
+  command.run = [&]() -> Result<> {
+    const load::Report report = TUVALO_TRY(load::merge_reports(paths));
+    std::cout << load::format_report(report) << '\n';
+    return {};
+  };
+}
+
+void add_check_command(Command& root) {
+  Command& command = root.add_command("check", "Check clients' histories and the nodes against the promises P1 to P4");
+  auto& options = command.create_state<check::Options>();
+  command.add_option("--devnet", options.devnet_directory, "The devnet's directory").require();
+  command.add_option("--history", options.history_paths, "The history of each load run and shard on this chain")
+      .require();
+  command.run = [&] { return check::run_check(options, std::cout); };
+}
+
+// The report is printed even if the check fails, and is the last line of standard output.
+Result<> run_bench(const devnet::CreateOptions& devnet_options, load::Options load_options) {
+  std::optional<load::Report> report;
+  Result<> result = devnet::run_with_devnet(devnet_options, std::cerr, [&](const devnet::Devnet& devnet) -> Result<> {
+    load_options.devnet_directory = devnet.directory;
+    load_options.trace_path = devnet_options.trace_path;
+    load_options.history_path = load_options.history_path.value_or(devnet.directory / "history");
+    report = TUVALO_TRY(load::run_load(load_options, std::cout, std::cerr));
+    return check::run_check({devnet.directory, {*load_options.history_path}}, std::cerr);
+  });
+  if (report) std::cout << load::format_report(*report) << '\n';
+  return result;
+}
+
+void add_bench_command(Command& root) {
+  Command& command = root.add_command("bench", "Run devnet up, load, check and devnet down, and print the report last");
+  auto& devnet_options = command.create_state<devnet::CreateOptions>();
+  auto& load_options = command.create_state<load::Options>();
+  command.add_option("--dir", devnet_options.directory,
+                     "Keep the devnet in this directory; by default it is temporary");
+  add_create_options(command, devnet_options);
+  add_workload_options(command, load_options);
+  command.run = [&] { return run_bench(devnet_options, load_options); };
+}
+
+}  // namespace
+
+void add_load_commands(Command& root) {
+  add_bench_command(root);
+  add_load_command(root);
+  add_check_command(root);
+  add_merge_command(root);
+}
+
+}  // namespace tuvalo::cli

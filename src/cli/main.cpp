@@ -1,0 +1,79 @@
+// The `tuvalo` program. It exits with 0 on success, 1 if the command failed, and 2 if the command line is wrong.
+#include <CLI/CLI.hpp>
+#include <iostream>
+
+#include "cli/commands.hpp"
+
+namespace tuvalo::cli {
+namespace {
+
+constexpr int failure_exit_code = 1;
+constexpr int usage_exit_code = 2;
+
+void register_option(CLI::App& app, const Option& option) {
+  const auto store_values = [&option](const std::vector<std::string>& values) {
+    for (const std::string& value : values) {
+      if (const Result<> stored = option.store(value); !stored)
+        throw CLI::ValidationError(option.name, stored.error().message);
+    }
+    return true;
+  };
+  if (option.value_name.empty()) {
+    app.add_flag_callback(option.name, [store_values] { store_values({""}); }, option.help);
+    return;
+  }
+  CLI::Option* added = app.add_option(option.name, CLI::callback_t(store_values), option.help);
+  added->type_name(option.value_name)->default_str(option.default_text)->required(option.is_required);
+  if (option.is_repeated) added->expected(1, -1)->allow_extra_args()->take_all();
+}
+
+// Sets `selected` to the innermost command on the command line.
+void register_command(CLI::App& app, const Command& command, const Command*& selected) {
+  app.preparse_callback([&command, &selected](size_t) { selected = &command; });
+  app.require_subcommand(0, 1);
+  for (const Option& option : command.options) register_option(app, option);
+  for (const Command& subcommand : command.subcommands) {
+    CLI::App& child = *app.add_subcommand(subcommand.name, subcommand.description);
+    child.group(subcommand.description.empty() ? "" : "Commands");
+    register_command(child, subcommand, selected);
+  }
+}
+
+Result<> run_command(const Command& command) {
+  try {
+    TUVALO_TRY(command.run());
+  } catch (const std::exception& error) {
+    return make_error("{}", error.what());
+  }
+  if (!std::cout.flush()) return make_error("cannot write to standard output");
+  return {};
+}
+
+int run_program(int argc, char** argv) {
+  Command root;
+  for (const auto add_group : command_groups) add_group(root);
+
+  CLI::App app("Tuvalo: a private perpetual futures chain", "tuvalo");
+  app.set_version_flag("--version", "tuvalo " TUVALO_VERSION);
+  app.get_formatter()->column_width(34);
+  const Command* selected = &root;
+  register_command(app, root, selected);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : usage_exit_code;
+  }
+  if (!selected->run) {
+    std::cerr << app.help();
+    return usage_exit_code;
+  }
+
+  const Result<> result = run_command(*selected);
+  if (!result) std::cerr << "error: " << result.error().message << '\n';
+  return result ? 0 : failure_exit_code;
+}
+
+}  // namespace
+}  // namespace tuvalo::cli
+
+int main(int argc, char** argv) { return tuvalo::cli::run_program(argc, argv); }

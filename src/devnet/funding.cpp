@@ -1,0 +1,156 @@
+#include "devnet/funding.hpp"
+
+#include <condition_variable>
+
+#include "client/client.hpp"
+#include "devnet/feeder.hpp"
+#include "net/system_runtime.hpp"
+
+namespace tuvalo::devnet {
+namespace {
+
+constexpr Duration progress_timeout = 120s;
+
+// Registers traders in groups over one connection. A group shares an expiry and is resolved before the next is sent, so
+// one that the chain takes only in part loses a suffix, and the order of accounts stays that of the traders.
+class Registrar final : public client::Listener {
+ public:
+  Registrar(net::Loop& loop, const std::vector<crypto::TraderKeys>& keys) : loop_(loop), keys_(keys) {}
+
+  Result<> start(client::ClientOptions options, const Clock& clock) {
+    const std::lock_guard lock(mutex_);
+    client_ = TUVALO_TRY(client::start_client(std::move(options), {loop_, clock, crypto::get_system_random(), *this}));
+    loop_.post([this] { send_group(); });
+    return {};
+  }
+
+  Result<> wait_until_registered(std::ostream& progress) {
+    std::unique_lock lock(mutex_);
+    auto report_time = std::chrono::steady_clock::now() + 2s;
+    while (registered_count_ < keys_.size()) {
+      const size_t old_count = registered_count_;
+      if (!changed_.wait_for(lock, progress_timeout, [&] { return registered_count_ > old_count; })) {
+        return make_error("no trader was registered for {} s, after {} of {}: {}", progress_timeout / 1s, old_count,
+                          keys_.size(), last_problem_);
+      }
+      if (std::chrono::steady_clock::now() < report_time) continue;
+      progress << fmt::format("registered {} of {} traders\n", registered_count_, keys_.size());
+      report_time = std::chrono::steady_clock::now() + 2s;
+    }
+    return {};
+  }
+
+ private:
+  static constexpr size_t min_group_size = 64;
+  static constexpr size_t max_group_size = 4096;
+  // Below the maximum, which is counted from the block that executes the order and not from the client's estimate.
+  static constexpr uint64_t expiry_blocks = 30;
+
+  // Logins run one group ahead, so that validators check them while a group is in flight.
+  void log_in_until(size_t end) {
+    for (; login_count_ < std::min(end, keys_.size()); ++login_count_) {
+      if (const auto added = client_->add_account({.key = keys_[login_count_].account_key}); !added)
+        note_problem(added.error().message);
+    }
+  }
+
+  void send_group() {
+    while (next_index_ < keys_.size() && is_registered_[next_index_]) ++next_index_;
+    {
+      const std::lock_guard lock(mutex_);
+      registered_count_ = next_index_;
+      changed_.notify_all();
+    }
+    if (next_index_ == keys_.size()) return;
+
+    const size_t end = std::min(next_index_ + group_size_, keys_.size());
+    log_in_until(end);
+    for (size_t index = next_index_; index < end; ++index) {
+      if (is_registered_[index]) continue;
+      const auto submitted = client_->register_account(keys_[index], {.tag = index, .expiry_blocks = expiry_blocks});
+      if (!submitted) {
+        note_problem(fmt::format("the SDK returned {}", get_name(submitted.error())));
+        break;
+      }
+      ++unresolved_count_;
+    }
+    if (unresolved_count_ == 0) return loop_.post_after(20ms, [this] { send_group(); });
+    has_group_failed_ = false;
+    loop_.post([this, end] { log_in_until(end + group_size_); });
+  }
+
+  void resolve_order(const client::OrderRef& order, const std::optional<std::string_view>& failure) {
+    is_registered_[order.tag] = !failure;
+    if (failure) note_problem(fmt::format("a registration ended as {}", *failure));
+    has_group_failed_ |= failure.has_value();
+    if (--unresolved_count_ > 0) return;
+    group_size_ = std::clamp(has_group_failed_ ? group_size_ / 2 : group_size_ * 2, min_group_size, max_group_size);
+    loop_.post([this] { send_group(); });
+  }
+
+  void note_problem(std::string problem) {
+    const std::lock_guard lock(mutex_);
+    last_problem_ = std::move(problem);
+  }
+
+  void on_saved(const client::OrderRef& order, const client::Saved& saved) override {
+    const std::optional<protocol::Refusal>& refusal = saved.outcome.refusal;
+    const bool is_registered = !refusal || *refusal == protocol::Refusal(protocol::ActionRefusal::already_registered);
+    resolve_order(order, is_registered ? std::nullopt : std::optional(get_name(*refusal)));
+  }
+  void on_dropped(const client::OrderRef& order) override { resolve_order(order, "dropped"); }
+  void on_unknown(const client::OrderRef& order, client::UnknownCause cause) override {
+    resolve_order(order, get_name(cause));
+  }
+  void on_connection_error(const Error& error) override { note_problem(error.message); }
+
+  net::Loop& loop_;
+  const std::vector<crypto::TraderKeys>& keys_;
+  std::shared_ptr<client::Client> client_;
+  std::vector<bool> is_registered_ = std::vector<bool>(keys_.size());
+  size_t next_index_ = 0;
+  size_t login_count_ = 0;
+  size_t group_size_ = 4 * min_group_size;
+  size_t unresolved_count_ = 0;
+  bool has_group_failed_ = false;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  size_t registered_count_ = 0;
+  std::string last_problem_ = "the chain has not answered";
+};
+
+std::vector<crypto::TraderKeys> derive_all_keys(const Devnet& devnet, WorkerPool& pool) {
+  std::vector keys(devnet.header.trader_count, devnet.derive_trader_keys(0));
+  pool.run_parallel(keys.size(), 256, [&](size_t begin, size_t end) {
+    for (size_t index = begin; index < end; ++index) keys[index] = devnet.derive_trader_keys(index);
+  });
+  return keys;
+}
+
+}  // namespace
+
+Result<> fund_traders(const Devnet& devnet, std::ostream& progress) {
+  net::SystemRuntime runtime;
+  WorkerPool& pool =
+      runtime.create_pool("signing", std::min<size_t>(net::get_available_core_count(), 8), net::Priority::normal);
+  const std::vector<crypto::TraderKeys> keys = derive_all_keys(devnet, pool);
+
+  const std::unique_ptr<Feeder> feeder = TUVALO_TRY(Feeder::create(devnet));
+  feeder->set_prices({});
+  for (size_t index = 0; index < keys.size(); ++index) feeder->add_initial_deposit(index, keys[index].get_account_id());
+  TUVALO_TRY(feeder->wait_until_applied(progress_timeout));
+
+  // A group takes longer to admit than one order, which must not look like a failed validator.
+  const client::ClientOptions options{.verifier = TUVALO_TRY(client::ChainVerifier::create(devnet.genesis)),
+                                      .timeouts = {.probe = 2s, .confirmation = 2s, .connect = 2s},
+                                      .signing_pool = &pool};
+  Registrar registrar(runtime.create_loop("registrar", net::Priority::normal), keys);
+  Result<> result = registrar.start(options, runtime.get_clock());
+  if (result) result = registrar.wait_until_registered(progress);
+  runtime.stop();
+  if (result) progress << fmt::format("funded and registered {} traders\n", keys.size());
+  return result;
+}
+
+}  // namespace tuvalo::devnet

@@ -1,0 +1,33 @@
+// Starts, finds and stops processes of this program that may outlive the caller.
+#pragma once
+
+#include <sys/types.h>
+
+#include <vector>
+
+#include "launch/text_file.hpp"
+
+namespace tuvalo::devnet {
+
+// A process id alone may be reused, so the start time completes it.
+struct ProcessId {
+  pid_t pid = 0;
+  uint64_t start_time_ticks = 0;
+};
+
+enum class Lifetime : uint8_t {
+  detached,
+  ends_with_caller,  // Killed when the calling thread ends.
+};
+
+// Runs this program with `arguments`, appending its output to `log_path`.
+[[nodiscard]] Result<ProcessId> start_process(const std::vector<std::string>& arguments, const launch::Path& log_path,
+                                              Lifetime lifetime);
+
+// If the process has been killed but still holds its files and ports, waits until it has released them.
+bool is_running(const ProcessId& process);
+
+// Sends SIGTERM, and SIGKILL to those that outlast a timeout. Returns once all have ended.
+[[nodiscard]] Result<> stop_processes(const std::vector<ProcessId>& processes);
+
+}  // namespace tuvalo::devnet

@@ -1,0 +1,1 @@
+tuvalo_add_library(launch PUBLIC tuvalo_protocol tuvalo_net PRIVATE tuvalo_exchange tomlplusplus::tomlplusplus)

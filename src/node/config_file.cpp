@@ -1,0 +1,129 @@
+#include "node/config_file.hpp"
+
+#include "launch/genesis_file.hpp"
+#include "launch/key_files.hpp"
+#include "net/system_runtime.hpp"
+
+namespace tuvalo::node {
+namespace {
+
+using launch::KeyKind;
+using launch::Path;
+using launch::TomlSchema;
+
+constexpr int64_t max_thread_count = 1024;
+
+// The keys of a validator's file that name other files.
+struct ValidatorFiles {
+  Path genesis_file;
+  protocol::ChainId chain_id{};
+  Path key_directory;
+  std::optional<Path> next_consensus_key_file;
+};
+
+size_t bind_core_count(TomlSchema& schema) {
+  size_t core_count = net::get_available_core_count();
+  schema.bind("core_count", core_count, 1, max_thread_count - 1);
+  return core_count;
+}
+
+void bind_threads(TomlSchema& schema, ThreadCounts& threads) {
+  // Verification threads run only on idle cores, so one more than the cores costs nothing and uses a neighbour's slack.
+  const size_t core_count = bind_core_count(schema);
+  threads = {.verification = core_count + 1,
+             .compute = std::clamp<size_t>(core_count / 2, 1, 8),
+             .has_network_threads = core_count >= 4};
+  schema.bind_table("threads", [&](TomlSchema& table) {
+    table.bind("verification", threads.verification, 1, max_thread_count);
+    table.bind("compute", threads.compute, 1, max_thread_count);
+    table.bind("has_network_threads", threads.has_network_threads);
+  });
+}
+
+void bind_tuning(TomlSchema& schema, ValidatorConfig& config) {
+  schema.bind("batch_interval_ms", config.batch_interval, 100us);
+  schema.bind("deferral_interval_ms", config.deferral_interval);
+  schema.bind_table("lanes", [&](TomlSchema& table) {
+    table.bind("fetch_delay_ms", config.lanes.fetch_delay);
+    table.bind("max_direct_bytes_per_second", config.lanes.max_direct_bytes_per_second);
+    table.bind("max_pool_bytes", config.lanes.max_pool_bytes, int64_t{16} << 20);
+  });
+  schema.bind_table("verification", [&](TomlSchema& table) {
+    table.bind("step_in_delay_ms", config.verification.step_in_delay);
+    table.bind("step_interval_ms", config.verification.step_interval);
+    table.bind("report_interval_ms", config.verification.report_interval);
+    table.bind("checks_every_batch", config.verification.checks_every_batch);
+  });
+}
+
+void bind_validator(TomlSchema& schema, ValidatorConfig& config, ValidatorFiles& files) {
+  schema.require("genesis_file", files.genesis_file);
+  schema.require("chain_id", files.chain_id);
+  schema.require("key_directory", files.key_directory);
+  schema.bind("next_consensus_key_file", files.next_consensus_key_file);
+  schema.require("data_directory", config.data_directory);
+  schema.bind("body_directory", config.body_directory);
+  schema.bind("max_body_bytes", config.max_body_bytes, int64_t{1} << 20);
+  schema.bind_table("listen", [&](TomlSchema& table) {
+    table.require("peer", config.listen.peer);
+    table.require("sync", config.listen.sync);
+    table.require("client", config.listen.client);
+    table.require("http", config.listen.http);
+    table.require("operator", config.listen.operator_http);
+  });
+  schema.bind_tables("verifiers", config.verifiers, [](TomlSchema& table, VerifierEndpoint& verifier) {
+    table.require("address", verifier.address);
+    table.require("tls_key", verifier.tls_key);
+  });
+  bind_threads(schema, config.threads);
+  bind_tuning(schema, config);
+}
+
+bool is_inside(const Path& path, const Path& directory) {
+  const Path relative_path = path.lexically_relative(directory);
+  return !relative_path.empty() && *relative_path.begin() != "..";
+}
+
+}  // namespace
+
+Result<ValidatorConfig> read_validator_config(const Path& path) {
+  ValidatorConfig config;
+  ValidatorFiles files;
+  TUVALO_TRY(launch::read_toml_file(path, [&](TomlSchema& schema) { bind_validator(schema, config, files); }));
+  if (is_inside(files.key_directory, config.data_directory)) {
+    return make_error("{}: key_directory is inside data_directory, whose contents the storage key encrypts",
+                      path.string());
+  }
+  if (config.lanes.fetch_delay <= config.deferral_interval) {
+    return make_error("{}: lanes.fetch_delay_ms must exceed deferral_interval_ms", path.string());
+  }
+
+  config.genesis = TUVALO_TRY(launch::read_genesis_file(files.genesis_file, files.chain_id));
+  const launch::ValidatorKeys keys = TUVALO_TRY(launch::read_validator_keys(files.key_directory));
+  config.consensus_keys = {keys.consensus_key};
+  if (files.next_consensus_key_file) {
+    config.consensus_keys.push_back(
+        TUVALO_TRY(launch::read_signing_key(*files.next_consensus_key_file, KeyKind::consensus)));
+  }
+  config.tls_identity = keys.tls_identity;
+  config.storage_key = keys.storage_key;
+  config.operator_token = keys.operator_token;
+  return config;
+}
+
+Result<VerifierConfig> read_verifier_config(const Path& path) {
+  VerifierConfig config;
+  Path tls_key_file;
+  TUVALO_TRY(launch::read_toml_file(path, [&](TomlSchema& schema) {
+    schema.require("listen", config.listen_address);
+    schema.require("tls_key_file", tls_key_file);
+    config.thread_count = bind_core_count(schema);
+    schema.bind_tables("validators", config.validator_keys,
+                       [](TomlSchema& table, net::TlsPublicKey& key) { table.require("tls_key", key); });
+  }));
+  if (config.validator_keys.empty()) return make_error("{}: [[validators]] lists no TLS key", path.string());
+  config.tls_identity = TUVALO_TRY(launch::read_tls_identity(tls_key_file));
+  return config;
+}
+
+}  // namespace tuvalo::node
