@@ -2,7 +2,7 @@
 
 namespace tuvalo::exchange {
 
-OrderKeyHash::OrderKeyHash() : seed_(FixedBytesHash{}(to_bytes("order key"))) {}
+OrderKeyHash::OrderKeyHash() : seed_(FixedBytesHash{}(FixedBytes<32>{})) {}
 
 void OrderBooks::insert(const Order& order, OrderIndex& position_list) {
   const OrderIndex index = orders_.add(order);

@@ -8,9 +8,9 @@
 
 namespace tuvalo::trace {
 
-// `cascade` builds leveraged positions for the first 40% of the duration. Then one oracle update puts about 27% of the
-// accounts under water while liquidity thins, which causes liquidations and auto-deleveraging. Reaching that share
-// takes about two events per trader before the update; a shorter run liquidates fewer accounts.
+// `cascade` builds leveraged positions, and at 40% of the duration drops every oracle price by 10%. That puts about 27%
+// of the accounts under water, with more to sell than the bids can take, so auto-deleveraging follows. The positions
+// take 1.1 actions per trader before the drop; a run with fewer liquidates fewer accounts.
 enum class Profile : uint8_t { normal, cascade };
 
 // Accepts either letter case.
@@ -40,7 +40,7 @@ struct WorkloadOptions {
 // Depends on the counts alone, so a chain created with it can run any profile and seed.
 TraceHeader make_workload_header(uint32_t trader_count, uint32_t market_count);
 
-// Client order ids count up from 1 for each trader.
+// Client order ids count up from 1 for each trader. The first events are deposits at time 0 for up to 50 market makers.
 [[nodiscard]] Result<std::unique_ptr<TraceSource>> make_workload(const WorkloadOptions& options);
 
 }  // namespace tuvalo::trace

@@ -7,6 +7,8 @@
 
 namespace tuvalo::trace {
 
+inline constexpr uint32_t max_trader_count = 1 << 22;
+
 struct TraceMarket {
   protocol::Price initial_price;
   int64_t tick_lot_value = 0;
