@@ -43,7 +43,8 @@ class Client {
   [[nodiscard]] virtual SubmitResult submit_signed(const protocol::AccountId& account,
                                                    const crypto::SignedAction& action, uint64_t tag = 0) = 0;
   // The expiry that submit() would sign now. Nothing while the state is ClientState::connecting.
-  virtual std::optional<protocol::Expiry> get_expiry(uint64_t expiry_blocks = protocol::default_expiry_blocks) const = 0;
+  virtual std::optional<protocol::Expiry> get_expiry(
+      uint64_t expiry_blocks = protocol::default_expiry_blocks) const = 0;
 
   // Both are one validator's word, at a height no lower than the client's when the call was made. A read moves along
   // with the client, and fails after 5 s.

@@ -8,8 +8,8 @@
 
 namespace tuvalo::client {
 
-// The last three double with each failover that they cause, up to 16 times their value, and shrink while replies come,
-// so a distant or overloaded client does not move for ever.
+// The last four double with each failover that one of them causes, up to 32 times their value, and shrink while replies
+// come, so an overloaded client does not move for ever. Two measured round trips are added to each.
 struct Timeouts {
   // How long a connection may be quiet before the client asks for a status: while an order awaits its
   // pre-confirmation, while one awaits its outcome, and otherwise. The last must stay below 1.5 s.

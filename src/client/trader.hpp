@@ -2,8 +2,6 @@
 // wait must not be called from a Listener.
 #pragma once
 
-#include <condition_variable>
-
 #include "client/client.hpp"
 
 namespace tuvalo::client {

@@ -190,6 +190,7 @@ struct DropStatement {
 };
 
 // The statement covers the requested accounts that the validator can answer for, in the order requested.
+// A statement without accounts is not signed.
 struct DropReply {
   uint64_t request_id = 0;
   DropStatement statement;

@@ -1,0 +1,1 @@
+tuvalo_add_library(client PUBLIC tuvalo_protocol tuvalo_net TEST tuvalo_ingress)

@@ -1,0 +1,118 @@
+#include "client/chain_verifier.hpp"
+
+namespace tuvalo::client {
+
+using protocol::Hash;
+
+constexpr size_t generation_entry_count = 8192;
+
+Result<std::shared_ptr<ChainVerifier>> ChainVerifier::create(const protocol::Genesis& genesis) {
+  auto verifier = std::make_shared<ChainVerifier>(genesis.compute_chain_id());
+  TUVALO_TRY(verifier->add_genesis(std::make_shared<const protocol::Genesis>(genesis)));
+  return verifier;
+}
+
+std::shared_ptr<const protocol::Genesis> ChainVerifier::get_genesis() const {
+  const std::lock_guard lock(mutex_);
+  return genesis_;
+}
+
+protocol::CommitteePtr ChainVerifier::get_latest_committee() const {
+  const std::lock_guard lock(mutex_);
+  return committees_.empty() ? nullptr : committees_.back();
+}
+
+protocol::CommitteePtr ChainVerifier::find_committee(protocol::Epoch epoch) const {
+  const std::lock_guard lock(mutex_);
+  return epoch.value < committees_.size() ? committees_[epoch.value] : nullptr;
+}
+
+Result<> ChainVerifier::add_genesis(std::shared_ptr<const protocol::Genesis> genesis) {
+  if (const Hash hash = genesis->compute_chain_id(); hash != chain_id_) {
+    return make_error("the genesis has chain id {}, expected {}", to_hex(hash), to_hex(chain_id_));
+  }
+  TUVALO_TRY(protocol::validate_genesis(*genesis));
+  protocol::CommitteePtr committee = TUVALO_TRY(protocol::create_genesis_committee(*genesis));
+  const std::lock_guard lock(mutex_);
+  if (genesis_) return {};
+  genesis_ = std::move(genesis);
+  committees_.push_back(std::move(committee));
+  return {};
+}
+
+Result<> ChainVerifier::add_epoch_proof(const protocol::EpochProof& proof) {
+  const protocol::CommitteePtr latest = get_latest_committee();
+  if (!latest) return make_error("an epoch proof precedes the genesis");
+  if (proof.info.epoch <= latest->get_epoch()) return {};
+  protocol::SignatureChecker checker;
+  protocol::CommitteePtr committee = TUVALO_TRY(protocol::verify_epoch_proof(*latest, proof, checker));
+  const std::lock_guard lock(mutex_);
+  if (committees_.back() == latest) committees_.push_back(std::move(committee));
+  return {};
+}
+
+Result<> ChainVerifier::check_once(const Hash& fingerprint, const std::function<Result<>()>& check) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (recent_.contains(fingerprint) || older_.contains(fingerprint)) return {};
+  }
+  TUVALO_TRY(check());
+  const std::lock_guard lock(mutex_);
+  if (recent_.size() >= generation_entry_count) {
+    older_.swap(recent_);
+    recent_.clear();
+  }
+  recent_.insert(fingerprint);
+  return {};
+}
+
+// The result root is the fingerprint: once it is certified, it does not matter who else signed it.
+Result<> ChainVerifier::verify_certificate(const protocol::ResultCertificate& certificate) {
+  return check_once(certificate.header.hash, [&]() -> Result<> {
+    const protocol::CommitteePtr committee = find_committee(certificate.header.epoch);
+    if (!committee) return make_error("a result names epoch {}, which is unknown", certificate.header.epoch);
+    const auto checked = protocol::SignatureChecker().check(*committee, certificate.get_statement(),
+                                                            certificate.signatures, protocol::Threshold::one_honest);
+    if (checked) return {};
+    return make_error("the result of height {} is not certified: {}", certificate.header.height,
+                      checked.error().message);
+  });
+}
+
+Result<> ChainVerifier::verify_updates(const protocol::ProvenUpdates& updates) {
+  TUVALO_TRY(verify_certificate(updates.certificate));
+  std::vector<Hash> leaves;
+  leaves.reserve(updates.updates.size());
+  for (const protocol::AccountUpdate& update : updates.updates) leaves.push_back(update.compute_leaf_hash());
+  const protocol::ResultHeader& header = updates.certificate.header;
+  if (crypto::compute_root_from_multi_proof(updates.indexes, leaves, updates.proof) != header.update_root) {
+    return make_error("account updates are not under the result of height {}", header.height);
+  }
+  return {};
+}
+
+Result<protocol::ValidatorIndex> ChainVerifier::verify_preconfirmation(const protocol::Preconfirmation& message) {
+  const protocol::BatchHeader& header = message.header;
+  if (crypto::compute_root_from_multi_proof(message.indexes, message.order_ids, message.proof) !=
+      header.body.order_root) {
+    return make_error("pre-confirmed orders are not in their batch");
+  }
+  const protocol::Promise& promise = message.promise.promise;
+  const protocol::LaneTip tip{header.lane, header.sequence, protocol::compute_hash(header)};
+  if (std::ranges::find(promise.batches, tip) == promise.batches.end()) {
+    return make_error("the promise of round {} does not list the batch", promise.round);
+  }
+  const protocol::CommitteePtr committee = find_committee(promise.epoch);
+  if (!committee) return make_error("a promise names epoch {}, which is unknown", promise.epoch);
+
+  const protocol::ValidatorIndex leader = committee->get_leader(promise.round);
+  const Hash digest = protocol::compute_signing_hash(chain_id_, promise);
+  const protocol::Signature& signature = message.promise.signature;
+  TUVALO_TRY(check_once(crypto::hash_encoded("tuvalo/checked-promise", digest, signature), [&]() -> Result<> {
+    if (crypto::verify_signature(committee->find_validator(leader)->consensus_key, digest, signature)) return {};
+    return make_error("the promise of round {} is not signed by its leader, validator {}", promise.round, leader);
+  }));
+  return leader;
+}
+
+}  // namespace tuvalo::client

@@ -1,0 +1,86 @@
+#include "client/connection_monitor.hpp"
+
+namespace tuvalo::client {
+
+constexpr int64_t max_backoff_factor = 32;
+constexpr Duration backoff_decay_interval = 5s;
+// A timer can fire while replies wait unread, because the client's own thread was held up. This lets it read them.
+constexpr Duration read_grace = 2ms;
+constexpr Duration max_refusal_streak = 1s;
+
+void ConnectionMonitor::on_connected(Duration round_trip, Instant now) {
+  round_trip_ = round_trip;
+  connect_time_ = now;
+  first_refusal_time_.reset();
+  grace_end_time_.reset();
+  on_frame(now);
+}
+
+void ConnectionMonitor::on_frame(Instant now) {
+  frame_time_ = now;
+  probe_time_.reset();
+  if (backoff_factor_ > 1 && now - backoff_time_ >= backoff_decay_interval + timeouts_.stall * backoff_factor_) {
+    backoff_factor_ /= 2;
+    backoff_time_ = now;
+  }
+}
+
+void ConnectionMonitor::on_refusal(Instant now) {
+  if (!first_refusal_time_) first_refusal_time_ = now;
+  last_refusal_time_ = now;
+}
+
+void ConnectionMonitor::increase_backoff(Instant now) {
+  backoff_factor_ = std::min(2 * backoff_factor_, max_backoff_factor);
+  backoff_time_ = now;
+}
+
+Duration ConnectionMonitor::get_probe_delay(const Demand& demand) const {
+  if (demand.oldest_unanswered_send_time && !demand.is_stalled) return timeouts_.unconfirmed_probe_delay;
+  return demand.has_unresolved_work ? timeouts_.unresolved_probe_delay : timeouts_.idle_probe_delay;
+}
+
+ConnectionMonitor::Deadline ConnectionMonitor::find_earliest_deadline(const Demand& demand) const {
+  const auto scale = [&](Duration timeout) { return timeout * backoff_factor_ + 2 * round_trip_; };
+  const std::optional<Instant>& send_time = demand.oldest_unanswered_send_time;
+
+  Deadline earliest{std::max(frame_time_, send_time.value_or(frame_time_)) + get_probe_delay(demand),
+                    MonitorAction::send_probe};
+  if (probe_time_) {
+    const Duration timeout = demand.has_unresolved_work ? timeouts_.probe : timeouts_.connect;
+    earliest = {*probe_time_ + scale(timeout), MonitorAction::leave_silent};
+  }
+  if (send_time) {
+    earliest = std::min(earliest, {*send_time + scale(timeouts_.confirmation), MonitorAction::leave_unconfirmed});
+  }
+  // From one connection, a validator that is cut off looks the same as a halted chain.
+  if (demand.is_stalled) {
+    earliest = std::min(earliest, {connect_time_ + scale(timeouts_.stall), MonitorAction::leave_stalled});
+  }
+  if (first_refusal_time_ && last_refusal_time_ - *first_refusal_time_ >= scale(max_refusal_streak)) {
+    earliest = std::min(earliest, {last_refusal_time_, MonitorAction::leave_refusing});
+  }
+  return earliest;
+}
+
+Instant ConnectionMonitor::get_next_deadline(const Demand& demand) const {
+  return grace_end_time_.value_or(find_earliest_deadline(demand).first);
+}
+
+MonitorAction ConnectionMonitor::poll(const Demand& demand, Instant now) {
+  if (now < get_next_deadline(demand)) return MonitorAction::none;
+  const bool had_grace = std::exchange(grace_end_time_, std::nullopt).has_value();
+  const auto [deadline, action] = find_earliest_deadline(demand);
+  if (now < deadline) return MonitorAction::none;
+  if (action == MonitorAction::send_probe) {
+    probe_time_ = now;
+  } else if (had_grace) {
+    increase_backoff(now);
+  } else {
+    grace_end_time_ = now + read_grace;
+    return MonitorAction::none;
+  }
+  return action;
+}
+
+}  // namespace tuvalo::client

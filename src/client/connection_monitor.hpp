@@ -1,0 +1,52 @@
+// Decides when to probe the client's validator and when to leave it. A pure state machine.
+#pragma once
+
+#include "client/options.hpp"
+
+namespace tuvalo::client {
+
+// What the client is waiting for.
+struct Demand {
+  std::optional<Instant> oldest_unanswered_send_time;
+  bool has_unresolved_work = false;
+  bool is_stalled = false;
+};
+
+TUVALO_NAMED_ENUM(MonitorAction, none, send_probe, leave_silent, leave_unconfirmed, leave_stalled, leave_refusing)
+
+class ConnectionMonitor {
+ public:
+  explicit ConnectionMonitor(const Timeouts& timeouts) : timeouts_(timeouts) {}
+
+  void on_connected(Duration round_trip, Instant now);
+  void on_frame(Instant now);
+  void on_preconfirmation() { first_refusal_time_.reset(); }
+  void on_refusal(Instant now);
+  void increase_backoff(Instant now);
+  void reset_backoff() { backoff_factor_ = 1; }
+
+  // These two require a connection.
+  MonitorAction poll(const Demand& demand, Instant now);
+  Instant get_next_deadline(const Demand& demand) const;
+
+  Duration get_connect_timeout() const { return timeouts_.connect * backoff_factor_; }
+  Duration get_probe_delay(const Demand& demand) const;
+
+ private:
+  using Deadline = std::pair<Instant, MonitorAction>;
+
+  Deadline find_earliest_deadline(const Demand& demand) const;
+
+  Timeouts timeouts_;
+  int64_t backoff_factor_ = 1;
+  Instant backoff_time_;
+  Duration round_trip_{};
+  Instant connect_time_;
+  Instant frame_time_;
+  std::optional<Instant> probe_time_;
+  std::optional<Instant> first_refusal_time_;
+  Instant last_refusal_time_;
+  std::optional<Instant> grace_end_time_;
+};
+
+}  // namespace tuvalo::client

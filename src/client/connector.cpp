@@ -1,0 +1,74 @@
+#include "client/connector.hpp"
+
+namespace tuvalo::client {
+
+constexpr size_t max_attempt_count = 3;
+constexpr Duration rival_attempt_delay = 25ms;
+// A connection that lasted this long was no failed attempt.
+constexpr Duration stable_connection_age = 1s;
+constexpr size_t immediate_retry_count = 8;
+constexpr Duration retry_delay_step = 5ms;
+constexpr Duration max_retry_delay = 100ms;
+
+std::vector<protocol::ValidatorInfo> Connector::get_ranked_validators() {
+  if (!rank_seed_) rank_seed_ = context_.environment.random.generate_u64();
+  const protocol::CommitteePtr committee = context_.get_verifier().get_latest_committee();
+  if (!committee) return {};
+  std::vector<std::tuple<bool, protocol::Hash, const protocol::ValidatorInfo*>> ranks;
+  for (const protocol::ValidatorInfo& validator : committee->get_validators()) {
+    ranks.emplace_back(validator.index != context_.options.preferred_validator,
+                       crypto::hash_encoded("tuvalo/validator-rank", *rank_seed_, validator.index), &validator);
+  }
+  std::ranges::sort(ranks);
+  std::vector<protocol::ValidatorInfo> validators;
+  validators.reserve(ranks.size());
+  for (const auto& rank : ranks) validators.push_back(*std::get<2>(rank));
+  return validators;
+}
+
+Instant Connector::get_next_deadline(bool is_urgent) const {
+  if (primary_ || attempts_.size() >= (is_urgent ? max_attempt_count : 1)) return Instant::max();
+  const auto delayed_count = static_cast<int64_t>(failure_count_ - std::min(failure_count_, immediate_retry_count));
+  const Duration retry_delay = std::min(retry_delay_step * delayed_count, max_retry_delay);
+  return attempt_time_ + (attempts_.empty() ? retry_delay : std::max(retry_delay, rival_attempt_delay));
+}
+
+void Connector::poll(bool is_urgent, Duration connect_timeout) {
+  if (context_.get_now() >= get_next_deadline(is_urgent)) open_next_attempt(connect_timeout);
+}
+
+// Seeds follow the validators, for a client whose validator set is too old to reach anyone.
+void Connector::open_next_attempt(Duration connect_timeout) {
+  const std::vector<protocol::ValidatorInfo> validators = get_ranked_validators();
+  const std::vector<net::Address>& seeds = context_.options.seeds;
+  const size_t index = next_target_index_++ % (validators.size() + seeds.size());
+  attempt_time_ = context_.get_now();
+  attempts_.push_back(index < validators.size()
+                          ? Link::open(context_, listener_, validators[index], true, connect_timeout)
+                          : Link::open_seed(context_, listener_, seeds[index - validators.size()], connect_timeout));
+}
+
+bool Connector::on_status(Link& link) {
+  const LinkPtr ready = link.shared_from_this();
+  if (std::ranges::find(attempts_, ready) == attempts_.end()) return false;
+  attempts_.clear();
+  if (link.get_validator()) {
+    primary_ = ready;
+  } else {
+    next_target_index_ = 0;
+  }
+  return primary_ != nullptr;
+}
+
+bool Connector::release(Link& link) {
+  if (&link == primary_.get()) {
+    if (context_.get_now() - link.get_ready_time() >= stable_connection_age) failure_count_ = 0;
+    primary_.reset();
+  } else if (std::erase(attempts_, link.shared_from_this()) == 0) {
+    return false;
+  }
+  ++failure_count_;
+  return true;
+}
+
+}  // namespace tuvalo::client

@@ -1,0 +1,40 @@
+// Keeps one link, the primary, open to some validator. Each client tries the validators in its own random order, so
+// the clients of a failed validator spread over the rest.
+#pragma once
+
+#include "client/link.hpp"
+
+namespace tuvalo::client {
+
+class Connector {
+ public:
+  Connector(Context& context, LinkListener& listener) : context_(context), listener_(listener) {}
+
+  // Null between connections.
+  Link* get_primary() const { return primary_.get(); }
+  // The latest validator set, in this client's order of preference.
+  std::vector<protocol::ValidatorInfo> get_ranked_validators();
+
+  // While `is_urgent`, a slow attempt gets a rival, so that a second silent validator costs little time.
+  void poll(bool is_urgent, Duration connect_timeout);
+  Instant get_next_deadline(bool is_urgent) const;
+
+  // Call it with each Status. Returns true if `link` has just become the primary.
+  bool on_status(Link& link);
+  // Releases `link`. Returns false if it is not one of this connector's.
+  bool release(Link& link);
+
+ private:
+  void open_next_attempt(Duration connect_timeout);
+
+  Context& context_;
+  LinkListener& listener_;
+  std::optional<uint64_t> rank_seed_;
+  LinkPtr primary_;
+  std::vector<LinkPtr> attempts_;
+  size_t next_target_index_ = 0;
+  size_t failure_count_ = 0;
+  Instant attempt_time_ = Instant::min();
+};
+
+}  // namespace tuvalo::client

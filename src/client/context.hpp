@@ -1,0 +1,40 @@
+// The state that the parts of one client share. Private to this library.
+#pragma once
+
+#include <deque>
+
+#include "client/client.hpp"
+#include "client/head_tracker.hpp"
+#include "client/order_queue.hpp"
+#include "client/update_stream.hpp"
+
+namespace tuvalo::client {
+
+struct Account {
+  protocol::AccountId id{};
+  crypto::SigningKey key;
+  std::optional<UpdateStream> stream;  // Empty until the client has a height.
+  std::optional<bool> is_authorized;   // The last answer of the client's validator.
+};
+
+struct Context {
+  ClientOptions options;
+  Environment environment;
+  // Callbacks lock it, so they do nothing once the client is released, and a listener may release it.
+  std::weak_ptr<void> owner;
+  HeadTracker head;
+  // A deque, because listeners add accounts while the client refers to others.
+  std::deque<Account> accounts;
+  boost::unordered_flat_map<protocol::AccountId, AccountIndex, FixedBytesHash> account_indexes;
+
+  Instant get_now() const { return environment.clock.get_now(); }
+  ChainVerifier& get_verifier() const { return *options.verifier; }
+  Listener& get_listener() const { return environment.listener; }
+
+  std::optional<AccountIndex> find_account_index(const protocol::AccountId& account) const {
+    const auto found = account_indexes.find(account);
+    return found != account_indexes.end() ? std::optional(found->second) : std::nullopt;
+  }
+};
+
+}  // namespace tuvalo::client

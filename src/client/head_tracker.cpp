@@ -1,0 +1,33 @@
+#include "client/head_tracker.hpp"
+
+#include "protocol/limits.hpp"
+
+namespace tuvalo::client {
+
+// When a result arrives, the next block is usually proposed already.
+constexpr uint64_t result_lag_blocks = 2;
+// The height decides while blocks flow. The time decides after a halt, so that stale orders do not trade.
+constexpr Duration time_expiry_slack = 2s;
+
+bool HeadTracker::on_result(const protocol::ResultHeader& header, Instant now) {
+  if (header.height <= height_) return false;
+  height_ = header.height;
+  time_ms_ = header.time_ms;
+  finalized_at_ = confirmed_at_ = now;
+  return true;
+}
+
+void HeadTracker::on_status(protocol::Height height, Duration age, Instant now) {
+  if (height != height_) return;
+  finalized_at_ = std::min(finalized_at_, now - age);
+  confirmed_at_ = now;
+}
+
+protocol::Expiry HeadTracker::estimate_expiry(uint64_t expiry_blocks, Duration block_interval, Instant now) const {
+  const auto unseen_blocks = static_cast<uint64_t>((now - confirmed_at_) / block_interval) + result_lag_blocks;
+  const Duration lifetime = block_interval * static_cast<int64_t>(expiry_blocks) + time_expiry_slack;
+  return {height_ + std::min(unseen_blocks + expiry_blocks, protocol::max_expiry_blocks),
+          time_ms_ + static_cast<uint64_t>((get_age(now) + lifetime) / 1ms)};
+}
+
+}  // namespace tuvalo::client

@@ -1,0 +1,144 @@
+#include "client/link.hpp"
+
+namespace tuvalo::client {
+namespace {
+
+constexpr net::ConnectionLimits connection_limits{protocol::max_validator_frame_bytes, size_t{256} << 20};
+constexpr size_t login_grain = 8;
+
+// A validator's text reaches logs and terminals.
+std::string sanitize_text(std::string text) {
+  text.resize(std::min<size_t>(text.size(), 300));
+  std::ranges::replace_if(text, [](char character) { return character < ' ' || character > '~'; }, '?');
+  return text;
+}
+
+}  // namespace
+
+template <class Callback>
+auto Link::bind_weakly(Callback callback) {
+  return [weak = weak_from_this(), weak_owner = context_.owner, callback](auto&&... values) {
+    const auto owner = weak_owner.lock();
+    const LinkPtr link = weak.lock();
+    if (owner && link && !link->has_failed_) callback(*link, std::forward<decltype(values)>(values)...);
+  };
+}
+
+LinkPtr Link::open(Context& context, LinkListener& listener, const protocol::ValidatorInfo& validator,
+                   bool is_subscribed, Duration timeout) {
+  auto link = std::make_shared<Link>(context, listener);
+  link->name_ = fmt::format("validator {} at {}", validator.index, sanitize_text(validator.addresses.client));
+  link->validator_ = validator.index;
+  link->connect(net::parse_address(validator.addresses.client), validator.tls_key, is_subscribed, timeout);
+  return link;
+}
+
+LinkPtr Link::open_seed(Context& context, LinkListener& listener, const net::Address& address, Duration timeout) {
+  auto link = std::make_shared<Link>(context, listener);
+  link->name_ = "seed " + net::to_string(address);
+  link->connect(address, std::nullopt, false, timeout);
+  return link;
+}
+
+Link::~Link() {
+  if (connection_) connection_->close();
+}
+
+void Link::connect(const Result<net::Address>& address, const std::optional<net::TlsPublicKey>& key, bool is_subscribed,
+                   Duration timeout) {
+  net::Loop& loop = context_.environment.loop;
+  if (!address) {
+    return loop.post(bind_weakly([cause = address.error().message](Link& link) { link.fail(cause); }));
+  }
+  loop.post_after(timeout, bind_weakly([timeout](Link& link) {
+                    if (link.is_ready()) return;
+                    link.has_timed_out_ = true;
+                    link.fail(fmt::format("no status within {} ms", timeout / 1ms));
+                  }));
+  loop.get_network().connect(
+      {.address = *address, .server_key = key, .limits = connection_limits, .timeout = 2 * timeout},
+      bind_weakly([is_subscribed](Link& link, Result<net::ConnectionPtr> connection) {
+        if (!connection) return link.fail(connection.error().message);
+        link.start(std::move(*connection), is_subscribed);
+      }));
+}
+
+void Link::start(net::ConnectionPtr connection, bool is_subscribed) {
+  connection_ = std::move(connection);
+  connection_->start(
+      {.on_frame = bind_weakly([](Link& link, ByteView frame) {
+         if (const Result<> handled = link.handle_frame(frame); !handled) link.fail(handled.error().message);
+       }),
+       .on_close = bind_weakly([](Link& link, const net::CloseCause& cause) { link.fail(cause.message); })});
+  const ChainVerifier& verifier = context_.get_verifier();
+  protocol::Hello hello{.chain_id = verifier.get_chain_id(), .is_subscribed = is_subscribed};
+  if (const protocol::CommitteePtr committee = verifier.get_latest_committee())
+    hello.known_epoch = committee->get_epoch();
+  hello_time_ = context_.get_now();
+  send(hello);
+}
+
+Result<> Link::handle_frame(ByteView frame) {
+  auto message = TUVALO_TRY(decode<protocol::ValidatorMessage>(frame));
+  ChainVerifier& verifier = context_.get_verifier();
+  if (const auto* disconnect = std::get_if<protocol::Disconnect>(&message)) {
+    return make_error("{}: {}", get_name(disconnect->reason), sanitize_text(disconnect->detail));
+  }
+  if (const auto* reply = std::get_if<protocol::GenesisReply>(&message)) return verifier.add_genesis(reply->genesis);
+  if (const auto* epochs = std::get_if<protocol::EpochProofs>(&message)) {
+    for (const protocol::EpochProof& proof : epochs->proofs) TUVALO_TRY(verifier.add_epoch_proof(proof));
+    return {};
+  }
+  if (const auto* status = std::get_if<protocol::Status>(&message)) {
+    if (!verifier.find_committee(status->epoch)) {
+      // Each reply brings the next page of epoch proofs.
+      hello_time_ = is_ready() ? hello_time_ : context_.get_now();
+      send(protocol::StatusRequest{});
+      return {};
+    }
+    epoch_ = status->epoch;
+    if (!is_ready()) ready_time_ = context_.get_now();
+  }
+  if (!is_ready()) return make_error("a reply precedes the first status");
+  return listener_.on_message(*this, message);
+}
+
+void Link::fail(const std::string& cause) {
+  has_failed_ = true;
+  if (connection_) connection_->close();
+  listener_.on_close(*this, Error{fmt::format("{}: {}", name_, cause)});
+}
+
+void Link::send(const protocol::TraderMessage& message) { connection_->send(encode(message)); }
+
+void Link::log_in(std::span<const AccountIndex> accounts) {
+  logins_.resize(context_.accounts.size());
+  std::vector<const Account*> missing;
+  for (const AccountIndex account : accounts) {
+    if (!logins_[account]) missing.push_back(&context_.accounts[account]);
+    logins_[account] = true;
+  }
+
+  InlinePool inline_pool;
+  WorkerPool& pool = context_.options.signing_pool != nullptr ? *context_.options.signing_pool : inline_pool;
+  const protocol::ChainId& chain_id = context_.get_verifier().get_chain_id();
+  const net::ChannelBinding& binding = connection_->get_channel_binding();
+  for (size_t offset = 0; offset < missing.size(); offset += protocol::max_request_account_count) {
+    protocol::LoginRequest request;
+    request.logins.resize(std::min(missing.size() - offset, protocol::max_request_account_count));
+    pool.run_parallel(request.logins.size(), login_grain, [&](size_t begin, size_t end) {
+      for (size_t i = begin; i < end; ++i) {
+        const Account& account = *missing[offset + i];
+        const protocol::Hash digest = compute_signing_hash(chain_id, protocol::LoginStatement{binding, account.id});
+        request.logins[i] = {account.id, account.key.get_public_key(), account.key.sign(digest)};
+      }
+    });
+    send(std::move(request));
+  }
+}
+
+void Link::forget_login(AccountIndex account) {
+  if (is_logged_in(account)) logins_[account] = false;
+}
+
+}  // namespace tuvalo::client

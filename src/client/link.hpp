@@ -1,0 +1,72 @@
+// One connection to one validator: the handshake, the genesis and epoch proofs, and which accounts it has logged in.
+#pragma once
+
+#include "client/context.hpp"
+
+namespace tuvalo::client {
+
+class Link;
+using LinkPtr = std::shared_ptr<Link>;
+
+// Never called from inside a call to the link. It may release the link.
+class LinkListener {
+ public:
+  virtual ~LinkListener() = default;
+  // The link is ready from its first Status on. An error closes it.
+  virtual Result<> on_message(Link& link, protocol::ValidatorMessage& message) = 0;
+  virtual void on_close(Link& link, const Error& error) = 0;
+};
+
+// Releasing it closes the connection.
+class Link : public std::enable_shared_from_this<Link> {
+ public:
+  static LinkPtr open(Context& context, LinkListener& listener, const protocol::ValidatorInfo& validator,
+                      bool is_subscribed, Duration timeout);
+  // The server is not authenticated, so the link serves only to fetch the genesis and the epoch proofs.
+  static LinkPtr open_seed(Context& context, LinkListener& listener, const net::Address& address, Duration timeout);
+  Link(Context& context, LinkListener& listener) : context_(context), listener_(listener) {}
+  ~Link();
+
+  // Empty for a seed.
+  const std::optional<protocol::ValidatorIndex>& get_validator() const { return validator_; }
+  bool is_ready() const { return ready_time_.has_value(); }
+  bool has_timed_out() const { return has_timed_out_; }
+
+  // The rest require is_ready().
+  Instant get_ready_time() const { return *ready_time_; }
+  Duration get_round_trip() const { return *ready_time_ - hello_time_; }
+  // The epoch whose key this validator takes.
+  protocol::Epoch get_epoch() const { return epoch_; }
+  size_t get_queued_bytes() const { return connection_->get_queued_bytes(); }
+  void send(const protocol::TraderMessage& message);
+
+  // Logs in those of `accounts` that are not logged in yet. They may be used in the very next message.
+  void log_in(std::span<const AccountIndex> accounts);
+  bool is_logged_in(AccountIndex account) const { return account < logins_.size() && logins_[account]; }
+  // Makes the next log_in() repeat a login that was refused.
+  void forget_login(AccountIndex account);
+
+ private:
+  void connect(const Result<net::Address>& address, const std::optional<net::TlsPublicKey>& key, bool is_subscribed,
+               Duration timeout);
+  void start(net::ConnectionPtr connection, bool is_subscribed);
+  Result<> handle_frame(ByteView frame);
+  void fail(const std::string& cause);
+  // Wraps `callback(Link&, values...)` so that it runs only while the link and its client exist.
+  template <class Callback>
+  auto bind_weakly(Callback callback);
+
+  Context& context_;
+  LinkListener& listener_;
+  std::string name_;
+  std::optional<protocol::ValidatorIndex> validator_;
+  net::ConnectionPtr connection_;
+  Instant hello_time_;
+  std::optional<Instant> ready_time_;
+  bool has_failed_ = false;
+  bool has_timed_out_ = false;
+  protocol::Epoch epoch_;
+  std::vector<bool> logins_;  // By AccountIndex.
+};
+
+}  // namespace tuvalo::client

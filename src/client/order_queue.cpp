@@ -1,0 +1,59 @@
+#include "client/order_queue.hpp"
+
+namespace tuvalo::client {
+
+bool OrderQueue::add(const Order& order) {
+  if (!numbers_.try_emplace(order.id, get_end()).second) return false;
+  if (orders_.full()) orders_.set_capacity(std::max<size_t>(4, 2 * orders_.capacity()));
+  orders_.push_back(order);
+  return true;
+}
+
+Order* OrderQueue::find(const protocol::OrderId& id) {
+  const auto found = numbers_.find(id);
+  return found != numbers_.end() ? find(found->second) : nullptr;
+}
+
+Order* OrderQueue::find(OrderNumber number) {
+  if (number < begin_ || number >= get_end()) return nullptr;
+  Order& order = orders_[number - begin_];
+  return order.is_resolved ? nullptr : &order;
+}
+
+void OrderQueue::resolve(Order& order) {
+  order.is_resolved = true;
+  numbers_.erase(order.id);
+  for (; !orders_.empty() && orders_.front().is_resolved; ++begin_) orders_.pop_front();
+  first_unanswered_ = std::max(first_unanswered_, begin_);
+  first_unsent_ = std::max(first_unsent_, begin_);
+}
+
+Order* OrderQueue::find_next_to_send(protocol::Height height) {
+  for (; first_unsent_ < get_end(); ++first_unsent_) {
+    Order& order = orders_[first_unsent_ - begin_];
+    if (order.is_sendable(height)) return order.is_signed ? &order : nullptr;
+  }
+  return nullptr;
+}
+
+void OrderQueue::mark_sent(protocol::Epoch key_epoch, Instant now) {
+  Order& order = orders_[first_unsent_++ - begin_];
+  order.has_left = true;
+  order.key_epoch = key_epoch;
+  order.send_time = now;
+}
+
+void OrderQueue::rewind(OrderNumber number) {
+  first_unsent_ = std::clamp(number, begin_, first_unsent_);
+  first_unanswered_ = std::min(first_unanswered_, first_unsent_);
+}
+
+std::optional<Instant> OrderQueue::find_oldest_unanswered_send_time(protocol::Height height) {
+  for (; first_unanswered_ < first_unsent_; ++first_unanswered_) {
+    const Order& order = orders_[first_unanswered_ - begin_];
+    if (order.is_sendable(height) && !order.is_preconfirmed) return order.send_time;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tuvalo::client

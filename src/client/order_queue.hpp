@@ -1,0 +1,65 @@
+// A client's orders from submission to their end, in the order submitted. A pure state machine.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "client/events.hpp"
+
+namespace tuvalo::client {
+
+// An account's position in its client.
+using AccountIndex = uint32_t;
+// Counts a client's orders from 0.
+using OrderNumber = uint64_t;
+
+struct Order {
+  protocol::OrderId id{};
+  uint64_t tag = 0;
+  AccountIndex account = 0;
+  protocol::Height expiry_height;
+  bool is_signed = false;
+  bool has_left = false;
+  bool is_preconfirmed = false;
+  bool is_refused = false;
+  bool is_resolved = false;
+  protocol::Epoch key_epoch;
+  Instant send_time;
+  crypto::SignedAction action;
+
+  // Whether sending it, again if need be, can still make it execute.
+  bool is_sendable(protocol::Height height) const { return !is_resolved && !is_refused && expiry_height > height; }
+};
+
+// add() invalidates pointers and references to orders.
+class OrderQueue {
+ public:
+  // Returns false if the id is unresolved already.
+  bool add(const Order& order);
+  // Null unless the order is unresolved.
+  Order* find(const protocol::OrderId& id);
+  Order* find(OrderNumber number);
+  void resolve(Order& order);
+
+  OrderNumber get_begin() const { return begin_; }
+  OrderNumber get_end() const { return begin_ + orders_.size(); }
+  size_t get_unresolved_count() const { return numbers_.size(); }
+
+  // The next order to send on the current connection. Null if there is none, or if it is not signed yet.
+  Order* find_next_to_send(protocol::Height height);
+  // For the order that find_next_to_send() returned.
+  void mark_sent(protocol::Epoch key_epoch, Instant now);
+  // Sends every unresolved order from `number` on again.
+  void rewind(OrderNumber number);
+  // Of the oldest order sent on the current connection with neither pre-confirmation nor refusal.
+  std::optional<Instant> find_oldest_unanswered_send_time(protocol::Height height);
+
+ private:
+  boost::circular_buffer<Order> orders_;
+  boost::unordered_flat_map<protocol::OrderId, OrderNumber, FixedBytesHash> numbers_;
+  OrderNumber begin_ = 0;
+  OrderNumber first_unanswered_ = 0;
+  OrderNumber first_unsent_ = 0;
+};
+
+}  // namespace tuvalo::client

@@ -1,0 +1,80 @@
+#include "client/reader.hpp"
+
+namespace tuvalo::client {
+
+constexpr Duration read_timeout = 5s;
+constexpr Duration retry_delay = 20ms;
+// The rest wait in the client, so that the validator's own limit is not reached.
+constexpr size_t max_outstanding_count = 32;
+
+void Reader::read_account(const protocol::AccountId& account, Handler<protocol::AccountSnapshot> on_read) {
+  add({account, std::move(on_read)});
+}
+
+void Reader::read_markets(Handler<protocol::MarketsSnapshot> on_read) { add({std::nullopt, std::move(on_read)}); }
+
+void Reader::add(Read read) {
+  read.min_height = context_.head.get_height();
+  read.deadline = context_.get_now() + read_timeout;
+  reads_.emplace(++last_request_id_, std::move(read));
+}
+
+Instant Reader::get_next_deadline() const { return is_busy() ? poll_time_ + retry_delay : Instant::max(); }
+
+void Reader::on_new_link() {
+  for (auto& [request_id, read] : reads_) read.next_request_time = {};
+}
+
+void Reader::poll(Link* link) {
+  const Instant now = poll_time_ = context_.get_now();
+  while (is_busy() && now >= reads_.begin()->second.deadline) {
+    fail(reads_.begin()->first,
+         {fmt::format("no validator answered the read within {} s; the last verified height is {}, with age {} ms",
+                      read_timeout / 1s, context_.head.get_height(), context_.head.get_age(now) / 1ms)});
+  }
+  if (link == nullptr) return;
+  size_t count = 0;
+  for (auto entry = reads_.begin(); entry != reads_.end() && count < max_outstanding_count; ++count) {
+    auto& [request_id, read] = *entry++;
+    if (now < read.next_request_time) continue;
+    read.next_request_time = Instant::max();
+    if (!read.account) {
+      link->send(protocol::MarketsRequest{request_id});
+    } else if (const std::optional<AccountIndex> account = context_.find_account_index(*read.account)) {
+      link->log_in({&*account, 1});
+      link->send(protocol::AccountRequest{request_id, *read.account});
+    } else {
+      fail(request_id, {fmt::format("account {} was not added to this client", to_hex(*read.account))});
+    }
+  }
+}
+
+void Reader::fail(uint64_t request_id, const Error& error) {
+  const auto node = reads_.extract(request_id);
+  std::visit([&](const auto& on_read) { on_read(tl::unexpected(error)); }, node.mapped().on_read);
+}
+
+template <class Snapshot>
+void Reader::complete(uint64_t request_id, std::variant<Snapshot, protocol::ReadFailure>& result) {
+  const auto found = reads_.find(request_id);
+  if (found == reads_.end() || !std::holds_alternative<Handler<Snapshot>>(found->second.on_read)) return;
+  const auto* failure = std::get_if<protocol::ReadFailure>(&result);
+  if (failure != nullptr && *failure == protocol::ReadFailure::unknown_account) {
+    return fail(request_id, {"unknown_account: the account is not registered"});
+  }
+  if (failure != nullptr && *failure == protocol::ReadFailure::not_authorized) {
+    return fail(request_id, {"not_authorized: the key is revoked, expired or was never authorized"});
+  }
+  if (failure != nullptr || std::get<Snapshot>(result).height < found->second.min_height) {
+    found->second.next_request_time = context_.get_now() + retry_delay;
+    return;
+  }
+  const auto node = reads_.extract(found);
+  std::get<Handler<Snapshot>>(node.mapped().on_read)(std::move(std::get<Snapshot>(result)));
+}
+
+void Reader::on_reply(protocol::AccountReply& reply) { complete(reply.request_id, reply.result); }
+
+void Reader::on_reply(protocol::MarketsReply& reply) { complete(reply.request_id, reply.result); }
+
+}  // namespace tuvalo::client

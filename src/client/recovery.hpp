@@ -1,0 +1,86 @@
+// What a client does not take on its validator's word: it fetches missed updates, from other validators if need be, and
+// gathers drop statements from more than a third of stake. Links to those other validators close when idle.
+#pragma once
+
+#include "client/connector.hpp"
+#include "client/drop_tally.hpp"
+
+namespace tuvalo::client {
+
+class RecoveryListener {
+ public:
+  virtual ~RecoveryListener() = default;
+  virtual void on_drop_decision(AccountIndex account, const DropDecision& decision) = 0;
+  // Validators with a quorum of stake cannot fill the account's gap.
+  virtual void on_gap_unavailable(AccountIndex account) = 0;
+};
+
+class Recovery {
+ public:
+  Recovery(Context& context, Connector& connector, LinkListener& link_listener, RecoveryListener& listener)
+      : context_(context), connector_(connector), link_listener_(link_listener), listener_(listener) {}
+
+  // Both do nothing if that work is under way for the account.
+  void fill_gap(AccountIndex account);
+  void prove_drops(AccountIndex account);
+  bool is_busy() const { return !fetches_.empty() || !gap_queue_.empty() || !proving_accounts_.empty(); }
+
+  void poll(Duration reply_timeout);
+  Instant get_next_deadline() const;
+
+  // Call it after the reply's updates have gone to the account's stream.
+  void on_updates_reply(const Link& link, AccountIndex account, const protocol::UpdatesReply& reply, bool has_advanced);
+  [[nodiscard]] Result<> on_drop_reply(const Link& link, const protocol::DropReply& reply);
+  void on_login_refused(const Link& link, AccountIndex account);
+  void on_close(const Link& link);
+
+ private:
+  struct Fetch {
+    Instant start_time;
+    size_t attempt_index = 0;
+    size_t empty_reply_count = 0;
+    Instant next_request_time;
+    std::optional<Instant> deadline;
+    std::optional<protocol::ValidatorIndex> asked;
+    std::set<protocol::ValidatorIndex> lacking;
+  };
+  struct DropRound {
+    DropTally tally;
+    Instant start_time;
+    // Instant::max() while a request is outstanding.
+    std::map<protocol::ValidatorIndex, Instant> next_request_times;
+  };
+  struct Witness {
+    LinkPtr link;
+    Instant use_time;
+  };
+
+  // The ranked validators, the primary's first.
+  std::vector<protocol::ValidatorInfo> get_targets();
+  // Opens a link if there is none. Null until it is ready.
+  Link* find_ready_link(const protocol::ValidatorInfo& validator, Duration timeout);
+  // Returns true when the fetch has ended.
+  bool poll_fetch(AccountIndex account, Fetch& fetch, const std::vector<protocol::ValidatorInfo>& targets,
+                  Duration timeout);
+  void start_drop_rounds();
+  void poll_drop_round(uint64_t request_id, DropRound& round, const std::vector<protocol::ValidatorInfo>& targets,
+                       Duration timeout);
+  void apply_decision(const DropDecision& decision);
+
+  Context& context_;
+  Connector& connector_;
+  LinkListener& link_listener_;
+  RecoveryListener& listener_;
+  Instant poll_time_;
+  std::map<protocol::ValidatorIndex, Witness> witnesses_;
+
+  std::set<AccountIndex> gap_queue_;
+  std::map<AccountIndex, Fetch> fetches_;
+
+  std::set<AccountIndex> proving_accounts_;
+  std::deque<AccountIndex> drop_queue_;
+  std::map<uint64_t, DropRound> drop_rounds_;
+  uint64_t last_request_id_ = 0;
+};
+
+}  // namespace tuvalo::client

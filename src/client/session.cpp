@@ -1,0 +1,171 @@
+#include "client/session.hpp"
+
+namespace tuvalo::client {
+namespace {
+
+constexpr Duration stall_report_interval = 1s;
+
+std::string_view describe_cause(MonitorAction action) {
+  switch (action) {
+    case MonitorAction::leave_unconfirmed:
+      return "an order got neither pre-confirmation nor refusal";
+    case MonitorAction::leave_stalled:
+      return "it shows no recent block";
+    case MonitorAction::leave_refusing:
+      return "it refuses every order";
+    default:
+      return "a status request got no reply";
+  }
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Client>> start_client(ClientOptions options, Environment environment) {
+  if (!options.verifier) return make_error("ClientOptions::verifier is null, expected one that holds the chain id");
+  if (options.seeds.empty() && !options.verifier->get_genesis()) {
+    return make_error("ClientOptions::seeds is empty and the verifier holds no genesis, so no validator is known");
+  }
+  auto session = std::make_shared<Session>(std::move(options), environment);
+  session->start();
+  return session;
+}
+
+Session::Session(ClientOptions options, Environment environment)
+    : context_{std::move(options), environment},
+      monitor_(context_.options.timeouts),
+      connector_(context_, *this),
+      recovery_(context_, connector_, *this, *this),
+      reader_(context_) {}
+
+void Session::start() {
+  context_.owner = weak_from_this();
+  request_poll();
+}
+
+void Session::request_poll() {
+  if (std::exchange(is_poll_posted_, true)) return;
+  context_.environment.loop.post([weak = weak_from_this()] {
+    const auto session = weak.lock();
+    if (!session) return;
+    session->is_poll_posted_ = false;
+    session->poll();
+  });
+}
+
+// A timer cannot be cancelled, so one is added only if it is earlier than the one that is set.
+void Session::set_timer(Instant deadline) {
+  if (deadline >= timer_deadline_) return;
+  timer_deadline_ = deadline;
+  const Instant now = context_.get_now();
+  context_.environment.loop.post_after(std::max(deadline, now) - now, [weak = weak_from_this(), deadline] {
+    const auto session = weak.lock();
+    if (!session || session->timer_deadline_ != deadline) return;
+    session->timer_deadline_ = Instant::max();
+    session->poll();
+  });
+}
+
+Demand Session::get_demand() {
+  return {orders_.find_oldest_unanswered_send_time(context_.head.get_height()),
+          orders_.get_unresolved_count() > 0 || reader_.is_busy() || state_ == ClientState::connecting,
+          state_ == ClientState::stalled};
+}
+
+void Session::poll() {
+  watch_primary();
+  if (std::exchange(is_review_due_, false)) review_orders();
+  sign_orders();
+  if (Link* primary = connector_.get_primary()) send_orders(*primary);
+  if (Link* primary = connector_.get_primary()) send_remaining_logins(*primary);
+  reader_.poll(connector_.get_primary());
+  if (context_.get_now() >= recovery_.get_next_deadline()) recovery_.poll(monitor_.get_connect_timeout());
+  const bool is_urgent = orders_.get_unresolved_count() > 0;
+  connector_.poll(is_urgent, monitor_.get_connect_timeout());
+  report_status();
+
+  Instant deadline =
+      std::min({connector_.get_next_deadline(is_urgent), recovery_.get_next_deadline(), reader_.get_next_deadline()});
+  if (connector_.get_primary() != nullptr) {
+    deadline = std::min(deadline, monitor_.get_next_deadline(get_demand()));
+    if (!login_retries_.empty()) deadline = std::min(deadline, login_retries_.front().first);
+  } else {
+    deadline = std::min(deadline, context_.get_now() + context_.options.timeouts.unresolved_probe_delay);
+  }
+  set_timer(deadline);
+}
+
+void Session::watch_primary() {
+  Link* primary = connector_.get_primary();
+  if (primary == nullptr) return;
+  const MonitorAction action = monitor_.poll(get_demand(), context_.get_now());
+  if (action == MonitorAction::send_probe) {
+    primary->send(protocol::StatusRequest{context_.head.get_height()});
+  } else if (action != MonitorAction::none) {
+    on_close(*primary, {fmt::format("leaving validator {}: {}", *primary->get_validator(), describe_cause(action))});
+  }
+}
+
+void Session::adopt_primary(Link& link) {
+  monitor_.on_connected(link.get_round_trip(), context_.get_now());
+  block_interval_ = std::chrono::milliseconds(context_.get_verifier().get_genesis()->block_interval_ms);
+  orders_.rewind(orders_.get_begin());
+  reader_.on_new_link();
+  next_login_index_ = 0;
+  awaited_login_.reset();
+  login_retries_.clear();
+}
+
+void Session::on_close(Link& link, const Error& error) {
+  const LinkPtr closed = link.shared_from_this();
+  recovery_.on_close(link);
+  request_poll();
+  if (!connector_.release(link)) return;
+  if (link.has_timed_out()) monitor_.increase_backoff(context_.get_now());
+  context_.get_listener().on_connection_error(error);
+}
+
+void Session::report_status() {
+  const Instant now = context_.get_now();
+  const Timeouts& timeouts = context_.options.timeouts;
+  const HeadTracker& head = context_.head;
+  if (state_ != ClientState::connecting) {
+    // An idle client's head grows old between probes, so its age counts as of the last status, unless that is overdue.
+    const bool is_status_overdue = now - status_time_ > timeouts.idle_probe_delay + timeouts.stall;
+    const bool is_stalled = head.get_age(is_status_overdue ? now : status_time_) > timeouts.stall;
+    if (state_ == ClientState::stalled && !is_stalled) monitor_.reset_backoff();
+    state_ = is_stalled ? ClientState::stalled : ClientState::live;
+  }
+
+  const ClientStatus status = get_status();
+  const bool is_repeat_due = state_ == ClientState::stalled && now - report_time_ >= stall_report_interval;
+  if (status.state == reported_status_.state && status.validator == reported_status_.validator && !is_repeat_due)
+    return;
+  reported_status_ = status;
+  report_time_ = now;
+  context_.get_listener().on_status(status);
+}
+
+ClientStatus Session::get_status() const {
+  const Link* primary = connector_.get_primary();
+  return {state_, context_.head.get_height(), context_.head.get_age(context_.get_now()),
+          primary != nullptr ? primary->get_validator() : std::nullopt};
+}
+
+std::optional<protocol::Height> Session::get_delivered_height(const protocol::AccountId& account) const {
+  const std::optional<AccountIndex> index = context_.find_account_index(account);
+  if (!index || !context_.accounts[*index].stream) return std::nullopt;
+  return context_.accounts[*index].stream->get_delivered_height();
+}
+
+void Session::read_account(const protocol::AccountId& account,
+                           std::function<void(Result<protocol::AccountSnapshot>)> on_read) {
+  reader_.read_account(account, std::move(on_read));
+  request_poll();
+}
+
+void Session::read_markets(std::function<void(Result<protocol::MarketsSnapshot>)> on_read) {
+  reader_.read_markets(std::move(on_read));
+  request_poll();
+}
+
+}  // namespace tuvalo::client

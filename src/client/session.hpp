@@ -1,0 +1,100 @@
+// Binds the client's state machines to a loop. Private to this library: session.cpp holds timers and the connection,
+// session_send.cpp the way from submission to the wire, and session_receive.cpp the replies.
+#pragma once
+
+#include "client/connection_monitor.hpp"
+#include "client/reader.hpp"
+#include "client/recovery.hpp"
+
+namespace tuvalo::client {
+
+class Session final : public Client,
+                      public LinkListener,
+                      public RecoveryListener,
+                      public std::enable_shared_from_this<Session> {
+ public:
+  Session(ClientOptions options, Environment environment);
+  void start();
+
+  Result<protocol::AccountId> add_account(AccountOptions options) override;
+  SubmitResult submit(const protocol::AccountId& account, const protocol::AccountOperation& operation,
+                      const SubmitOptions& options) override;
+  SubmitResult register_account(const crypto::TraderKeys& keys, const SubmitOptions& options) override;
+  SubmitResult submit_signed(const protocol::AccountId& account, const crypto::SignedAction& action,
+                             uint64_t tag) override;
+  std::optional<protocol::Expiry> get_expiry(uint64_t expiry_blocks) const override;
+  void read_account(const protocol::AccountId& account,
+                    std::function<void(Result<protocol::AccountSnapshot>)> on_read) override;
+  void read_markets(std::function<void(Result<protocol::MarketsSnapshot>)> on_read) override;
+  ClientStatus get_status() const override;
+  size_t get_unresolved_count() const override { return orders_.get_unresolved_count(); }
+  std::optional<protocol::Height> get_delivered_height(const protocol::AccountId& account) const override;
+
+ private:
+  Result<> on_message(Link& link, protocol::ValidatorMessage& message) override;
+  void on_close(Link& link, const Error& error) override;
+  void on_drop_decision(AccountIndex account, const DropDecision& decision) override;
+  void on_gap_unavailable(AccountIndex account) override;
+
+  // Every change ends in poll(), which does whatever is due and sets the one timer.
+  void request_poll();
+  void poll();
+  void set_timer(Instant deadline);
+  Demand get_demand();
+  void watch_primary();
+  void adopt_primary(Link& link);
+  void report_status();
+
+  SubmitResult submit_body(const protocol::AccountId& account, protocol::ActionBody body, const SubmitOptions& options);
+  SubmitResult add_order(AccountIndex account, const crypto::SignedAction& action, uint64_t tag, bool is_signed);
+  void sign_orders();
+  void set_signature(OrderNumber number, const protocol::Signature& signature);
+  void send_orders(Link& link);
+  [[nodiscard]] Result<> prepare_sealer(protocol::Epoch epoch);
+  void send_remaining_logins(Link& link);
+
+  Result<> handle(Link& link, const protocol::Status& status);
+  Result<> handle(Link& link, const protocol::LoginReply& reply);
+  void schedule_login_retry(AccountIndex account);
+  Result<> handle(Link& link, protocol::Preconfirmation& message);
+  Result<> handle(Link& link, const protocol::Refusals& refusals);
+  Result<> handle(Link& link, const protocol::ProvenUpdates& updates);
+  Result<> handle(Link& link, const protocol::UpdatesReply& reply);
+  bool is_known_epoch(protocol::Epoch epoch) const { return context_.get_verifier().find_committee(epoch) != nullptr; }
+  void advance_head(const protocol::Hashed<protocol::ResultHeader>& header);
+  void deliver(AccountIndex account, const protocol::ResultHeader& header, const protocol::AccountUpdate& update);
+  void deliver_kept_updates(AccountIndex account);
+  void review_orders();
+  OrderRef make_ref(const Order& order) const { return {context_.accounts[order.account].id, order.id, order.tag}; }
+  OrderRef resolve(Order& order);
+
+  Context context_;
+  ConnectionMonitor monitor_;
+  Connector connector_;
+  Recovery recovery_;
+  Reader reader_;
+  OrderQueue orders_;
+
+  bool is_poll_posted_ = false;
+  Instant timer_deadline_ = Instant::max();
+  ClientState state_ = ClientState::connecting;
+  Instant status_time_;
+  ClientStatus reported_status_;
+  Instant report_time_;
+
+  OrderNumber first_unsigned_ = 0;
+  Duration block_interval_{};
+  std::optional<crypto::EnvelopeSealer> sealer_;
+  protocol::Height sealer_start_height_;
+  protocol::TraderMessage submit_ = protocol::Submit{};
+
+  AccountIndex next_login_index_ = 0;
+  std::optional<AccountIndex> awaited_login_;
+  std::deque<std::pair<Instant, AccountIndex>> login_retries_;
+
+  bool is_review_due_ = false;
+  // Accounts that more than a third of stake refused to log in, with the height of that round.
+  std::map<AccountIndex, protocol::Height> unreadable_accounts_;
+};
+
+}  // namespace tuvalo::client

@@ -1,0 +1,222 @@
+#include "client/session.hpp"
+#include "util/overloaded.hpp"
+
+namespace tuvalo::client {
+
+using protocol::Height;
+
+constexpr Duration login_retry_delay = 250ms;
+// An order sealed to the previous epoch's key is sealed again this long after the client saw the new epoch, which
+// leaves time for it to execute before that key runs out.
+constexpr uint64_t reseal_after_blocks = protocol::previous_key_blocks - 12;
+constexpr uint64_t max_age_ms = uint64_t{1} << 40;
+
+Result<> Session::on_message(Link& link, protocol::ValidatorMessage& message) {
+  request_poll();
+  if (&link == connector_.get_primary()) monitor_.on_frame(context_.get_now());
+  const auto read = [&](auto& reply) -> Result<> {
+    if (&link == connector_.get_primary()) reader_.on_reply(reply);
+    return {};
+  };
+  return std::visit(Overloaded{[&](protocol::DropReply& reply) { return recovery_.on_drop_reply(link, reply); },
+                               [&](protocol::AccountReply& reply) { return read(reply); },
+                               [&](protocol::MarketsReply& reply) { return read(reply); },
+                               [&](auto& other) -> Result<> {
+                                 // The link handles the rest.
+                                 if constexpr (requires { this->handle(link, other); }) return handle(link, other);
+                                 return {};
+                               }},
+                    message);
+}
+
+Result<> Session::handle(Link& link, const protocol::Status& status) {
+  if (status.certificate && is_known_epoch(status.certificate->header.epoch)) {
+    TUVALO_TRY(context_.get_verifier().verify_certificate(*status.certificate));
+    // Another validator can be ahead of updates that are still on their way from this client's own.
+    if (connector_.get_primary() == nullptr || &link == connector_.get_primary())
+      advance_head(status.certificate->header);
+  }
+  if (!context_.head.has_head()) return make_error("its status holds no result");
+  if (connector_.on_status(link)) adopt_primary(link);
+  if (&link != connector_.get_primary()) return {};
+
+  status_time_ = context_.get_now();
+  context_.head.on_status(status.height, std::chrono::milliseconds(std::min(status.age_ms, max_age_ms)), status_time_);
+  TUVALO_TRY(prepare_sealer(link.get_epoch()));
+  if (state_ == ClientState::connecting && sealer_) state_ = ClientState::live;
+  return {};
+}
+
+void Session::advance_head(const protocol::Hashed<protocol::ResultHeader>& header) {
+  const bool is_first = !context_.head.has_head();
+  if (!context_.head.on_result(header, context_.get_now())) return;
+  status_time_ = context_.get_now();
+  if (is_first) {
+    for (Account& account : context_.accounts) {
+      if (!account.stream) account.stream.emplace(header.height);
+    }
+  }
+  is_review_due_ = true;
+  context_.get_listener().on_result(header);
+}
+
+Result<> Session::handle(Link& link, const protocol::LoginReply& reply) {
+  const bool is_primary = &link == connector_.get_primary();
+  for (const protocol::LoginResult& result : reply.results) {
+    const std::optional<AccountIndex> index = context_.find_account_index(result.account);
+    if (!index || !link.is_logged_in(*index)) continue;
+    if (!result.is_authorized) {
+      link.forget_login(*index);
+      recovery_.on_login_refused(link, *index);
+    }
+    if (!is_primary) continue;
+
+    Account& account = context_.accounts[*index];
+    if (awaited_login_ == index) awaited_login_.reset();
+    if (result.is_authorized) {
+      account.stream->set_suspected_gap(result.update_height_bound);
+      if (account.stream->has_gap()) recovery_.fill_gap(*index);
+    } else {
+      schedule_login_retry(*index);
+    }
+    if (std::exchange(account.is_authorized, result.is_authorized) != result.is_authorized) {
+      context_.get_listener().on_login(account.id, result.is_authorized);
+    }
+  }
+  return {};
+}
+
+void Session::schedule_login_retry(AccountIndex account) {
+  if (std::ranges::find(login_retries_, account, [](const auto& retry) { return retry.second; }) ==
+      login_retries_.end()) {
+    login_retries_.emplace_back(context_.get_now() + login_retry_delay, account);
+  }
+}
+
+Result<> Session::handle(Link& link, protocol::Preconfirmation& message) {
+  const protocol::Epoch epoch = message.promise.promise.epoch;
+  // Around an epoch change, an honest validator can pass on a promise before that epoch's proof.
+  if (&link != connector_.get_primary() || !is_known_epoch(epoch)) return {};
+  if (epoch + 1 < context_.get_verifier().get_latest_committee()->get_epoch()) {
+    return make_error("a promise names epoch {}, which has ended", epoch);
+  }
+  const protocol::ValidatorIndex leader = TUVALO_TRY(context_.get_verifier().verify_preconfirmation(message));
+  const auto preconfirmed = std::make_shared<const Preconfirmed>(Preconfirmed{leader, std::move(message)});
+  for (const protocol::OrderId& id : preconfirmed->message.order_ids) {
+    Order* order = orders_.find(id);
+    if (order == nullptr || std::exchange(order->is_preconfirmed, true)) continue;
+    monitor_.on_preconfirmation();
+    context_.get_listener().on_preconfirmed(make_ref(*order), preconfirmed);
+  }
+  return {};
+}
+
+Result<> Session::handle(Link& link, const protocol::Refusals& refusals) {
+  if (&link != connector_.get_primary()) return {};
+  for (const auto& [id, reason] : refusals.orders) {
+    Order* order = orders_.find(id);
+    if (order == nullptr || order->is_preconfirmed || std::exchange(order->is_refused, true)) continue;
+    monitor_.on_refusal(context_.get_now());
+    context_.get_listener().on_refused(make_ref(*order), reason);
+  }
+  return {};
+}
+
+Result<> Session::handle(Link& /*link*/, const protocol::ProvenUpdates& updates) {
+  const protocol::Hashed<protocol::ResultHeader>& header = updates.certificate.header;
+  if (!is_known_epoch(header.epoch)) return {};
+  TUVALO_TRY(context_.get_verifier().verify_updates(updates));
+  advance_head(header);
+  for (const protocol::AccountUpdate& update : updates.updates) {
+    const std::optional<AccountIndex> account = context_.find_account_index(update.account);
+    if (!account) continue;
+    if (context_.accounts[*account].stream->accept(header, update)) deliver(*account, header, update);
+    deliver_kept_updates(*account);
+  }
+  is_review_due_ = true;
+  return {};
+}
+
+Result<> Session::handle(Link& link, const protocol::UpdatesReply& reply) {
+  const std::optional<AccountIndex> account = context_.find_account_index(reply.account);
+  if (!account) return {};
+  const UpdateStream& stream = *context_.accounts[*account].stream;
+  const Height old_height = stream.get_delivered_height();
+  for (const protocol::ProvenUpdates& block : reply.blocks) TUVALO_TRY(handle(link, block));
+  recovery_.on_updates_reply(link, *account, reply, stream.get_delivered_height() > old_height);
+  return {};
+}
+
+void Session::deliver(AccountIndex account, const protocol::ResultHeader& header,
+                      const protocol::AccountUpdate& update) {
+  Listener& listener = context_.get_listener();
+  listener.on_update(header, update);
+  for (const protocol::OrderOutcome& outcome : update.outcomes) {
+    Order* order = orders_.find(outcome.order_id);
+    if (order != nullptr && order->account == account) listener.on_saved(resolve(*order), {header, update, outcome});
+  }
+}
+
+void Session::deliver_kept_updates(AccountIndex account) {
+  UpdateStream& stream = *context_.accounts[account].stream;
+  while (const std::optional<HeaderAndUpdate> next = stream.take_next()) deliver(account, next->header, next->update);
+  if (stream.has_gap()) recovery_.fill_gap(account);
+}
+
+OrderRef Session::resolve(Order& order) {
+  const OrderRef reference = make_ref(order);
+  orders_.resolve(order);
+  return reference;
+}
+
+void Session::on_drop_decision(AccountIndex account, const DropDecision& decision) {
+  UpdateStream& stream = *context_.accounts[account].stream;
+  if (decision.finding == DropFinding::complete) stream.advance(decision.height);
+  if (decision.finding == DropFinding::gap) stream.add_proven_gap(decision.height);
+  if (decision.finding == DropFinding::not_authorized) unreadable_accounts_[account] = decision.height;
+  deliver_kept_updates(account);
+  is_review_due_ = true;
+}
+
+void Session::on_gap_unavailable(AccountIndex account) {
+  Account& state = context_.accounts[account];
+  state.stream->skip_gap(context_.head.get_height());
+  context_.get_listener().on_updates_missed(state.id, state.stream->get_delivered_height());
+  deliver_kept_updates(account);
+  is_review_due_ = true;
+  request_poll();
+}
+
+// Ends the expired orders whose fate is proven, asks for proof of the others, and renews envelopes whose key runs out.
+void Session::review_orders() {
+  if (!context_.head.has_head()) return;
+  const Height height = context_.head.get_height();
+  const bool is_old_key_ending = sealer_ && height >= sealer_start_height_ + reseal_after_blocks;
+  const std::map<AccountIndex, Height> unreadable_accounts = std::exchange(unreadable_accounts_, {});
+  Listener& listener = context_.get_listener();
+  for (OrderNumber number = orders_.get_begin(), end = orders_.get_end(); number < end; ++number) {
+    Order* order = orders_.find(number);
+    if (order == nullptr) continue;
+    if (order->expiry_height > height) {
+      if (is_old_key_ending && order->is_sendable(height) && order->key_epoch.value < sealer_->get_key_epoch()) {
+        orders_.rewind(number);
+      }
+      continue;
+    }
+    const UpdateStream& stream = *context_.accounts[order->account].stream;
+    const auto unreadable = unreadable_accounts.find(order->account);
+    if (!order->has_left || order->expiry_height <= stream.get_delivered_height()) {
+      if (order->has_left && stream.may_have_missed(order->expiry_height)) {
+        listener.on_unknown(resolve(*order), UnknownCause::history_unavailable);
+      } else {
+        listener.on_dropped(resolve(*order));
+      }
+    } else if (unreadable != unreadable_accounts.end() && order->expiry_height <= unreadable->second) {
+      listener.on_unknown(resolve(*order), UnknownCause::not_authorized);
+    } else if (!stream.has_proven_gap()) {
+      recovery_.prove_drops(order->account);
+    }
+  }
+}
+
+}  // namespace tuvalo::client

@@ -1,0 +1,231 @@
+#include "client/session.hpp"
+
+namespace tuvalo::client {
+namespace {
+
+using protocol::AccountId;
+
+// About 0.6 ms of signing, after which the loop sends those orders and reads its sockets.
+constexpr size_t signing_chunk_size = 32;
+constexpr size_t max_queued_bytes = 4 << 20;
+constexpr Duration full_queue_retry_delay = 1ms;
+// Orders wait behind a LoginRequest, so accounts without orders log in a few at a time while orders flow.
+constexpr size_t busy_login_chunk_size = 16;
+
+struct SigningJob {
+  OrderNumber number;
+  crypto::SigningKey key;
+  protocol::OrderId id;
+  protocol::Signature signature{};
+};
+
+// The height below the earliest block that can hold one of the actions.
+std::optional<protocol::Height> find_resume_height(const std::vector<ResumedAction>& actions) {
+  if (actions.empty()) return std::nullopt;
+  uint64_t lowest_expiry = UINT64_MAX;
+  for (const ResumedAction& resumed : actions) {
+    lowest_expiry = std::min(lowest_expiry, protocol::decode_expiry(resumed.action.action).height.value);
+  }
+  return protocol::Height(lowest_expiry - std::min(lowest_expiry, protocol::max_expiry_blocks + 1));
+}
+
+}  // namespace
+
+Result<AccountId> Session::add_account(AccountOptions options) {
+  const protocol::PublicKey& public_key = options.key.get_public_key();
+  const AccountId id = options.account.value_or(crypto::derive_account_id(public_key));
+  if (context_.find_account_index(id)) return make_error("account {} was already added", to_hex(id));
+  if (orders_.get_end() - orders_.get_begin() + options.unresolved_actions.size() >
+      context_.options.max_pending_order_count) {
+    return make_error("{} unresolved actions exceed max_pending_order_count", options.unresolved_actions.size());
+  }
+  for (const auto& [action, tag] : options.unresolved_actions) {
+    const protocol::OrderId order_id = crypto::compute_commitment(context_.get_verifier().get_chain_id(), action);
+    if (action.signer != public_key || !crypto::verify_signature(public_key, order_id, action.signature)) {
+      return make_error("the unresolved action with tag {} is not signed by this key for this chain", tag);
+    }
+  }
+
+  const auto index = static_cast<AccountIndex>(context_.accounts.size());
+  Account& account = context_.accounts.emplace_back(Account{id, options.key});
+  context_.account_indexes.emplace(id, index);
+  if (!options.resume_after) options.resume_after = find_resume_height(options.unresolved_actions);
+  if (options.resume_after || context_.head.has_head()) {
+    account.stream.emplace(options.resume_after.value_or(context_.head.get_height()));
+  }
+  for (const auto& [action, tag] : options.unresolved_actions) {
+    if (const SubmitResult order_id = add_order(index, action, tag, true)) orders_.find(*order_id)->has_left = true;
+  }
+  is_review_due_ = is_review_due_ || !options.unresolved_actions.empty();
+  request_poll();
+  return id;
+}
+
+std::optional<protocol::Expiry> Session::get_expiry(uint64_t expiry_blocks) const {
+  if (state_ == ClientState::connecting) return std::nullopt;
+  return context_.head.estimate_expiry(expiry_blocks, block_interval_, context_.get_now());
+}
+
+SubmitResult Session::submit(const AccountId& account, const protocol::AccountOperation& operation,
+                             const SubmitOptions& options) {
+  return submit_body(account, protocol::AccountAction{account, operation}, options);
+}
+
+SubmitResult Session::register_account(const crypto::TraderKeys& keys, const SubmitOptions& options) {
+  const std::optional<AccountIndex> index = context_.find_account_index(keys.get_account_id());
+  if (!index) return tl::unexpected(SubmitError::unknown_account);
+  if (!sealer_) return tl::unexpected(SubmitError::not_ready);
+  const ChainVerifier& verifier = context_.get_verifier();
+  const protocol::CommitteePtr committee = verifier.find_committee(protocol::Epoch(sealer_->get_key_epoch()));
+  const auto proof =
+      crypto::prove_viewer_possession(verifier.get_chain_id(), *committee->get_info().keys, keys.viewer_key);
+  if (!proof || context_.accounts[*index].key.get_public_key() != keys.account_key.get_public_key()) {
+    return tl::unexpected(SubmitError::wrong_signer);
+  }
+  return submit_body(keys.get_account_id(), protocol::Register{keys.stealth_public_keys, *proof}, options);
+}
+
+SubmitResult Session::submit_body(const AccountId& account, protocol::ActionBody body, const SubmitOptions& options) {
+  const std::optional<AccountIndex> index = context_.find_account_index(account);
+  if (!index) return tl::unexpected(SubmitError::unknown_account);
+  if (options.expiry_blocks == 0 || options.expiry_blocks > protocol::max_expiry_blocks) {
+    return tl::unexpected(SubmitError::invalid_expiry);
+  }
+  const std::optional<protocol::Expiry> expiry = get_expiry(options.expiry_blocks);
+  if (!expiry) return tl::unexpected(SubmitError::not_ready);
+  const crypto::SignedAction action{.action = protocol::encode_action({*expiry, body}),
+                                    .signer = context_.accounts[*index].key.get_public_key(),
+                                    .salt = context_.environment.random.generate_bytes<sizeof(crypto::Salt)>()};
+  return add_order(*index, action, options.tag, false);
+}
+
+SubmitResult Session::submit_signed(const AccountId& account, const crypto::SignedAction& action, uint64_t tag) {
+  const std::optional<AccountIndex> index = context_.find_account_index(account);
+  if (!index) return tl::unexpected(SubmitError::unknown_account);
+  if (state_ == ClientState::connecting) return tl::unexpected(SubmitError::not_ready);
+  if (action.signer != context_.accounts[*index].key.get_public_key()) return tl::unexpected(SubmitError::wrong_signer);
+  // Such an order would stay unresolved, and hold its place in the queue, for as long as it names.
+  const protocol::Height expiry_height = protocol::decode_expiry(action.action).height;
+  if (expiry_height > context_.head.get_height() + 2 * protocol::max_expiry_blocks) {
+    return tl::unexpected(SubmitError::invalid_expiry);
+  }
+  is_review_due_ = is_review_due_ || expiry_height <= context_.head.get_height();
+  return add_order(*index, action, tag, true);
+}
+
+SubmitResult Session::add_order(AccountIndex account, const crypto::SignedAction& action, uint64_t tag,
+                                bool is_signed) {
+  if (orders_.get_end() - orders_.get_begin() >= context_.options.max_pending_order_count) {
+    return tl::unexpected(SubmitError::too_many_pending_orders);
+  }
+  const Order order{.id = crypto::compute_commitment(context_.get_verifier().get_chain_id(), action),
+                    .tag = tag,
+                    .account = account,
+                    .expiry_height = protocol::decode_expiry(action.action).height,
+                    .is_signed = is_signed,
+                    .action = action};
+  if (!orders_.add(order)) return tl::unexpected(SubmitError::duplicate_order);
+  request_poll();
+  return order.id;
+}
+
+void Session::sign_orders() {
+  size_t signed_count = 0;
+  std::vector<SigningJob> jobs;
+  const auto post_jobs = [&] {
+    auto on_signed = [weak = weak_from_this()](const std::vector<SigningJob>& done) {
+      const auto session = weak.lock();
+      if (!session) return;
+      for (const SigningJob& job : done) session->set_signature(job.number, job.signature);
+      session->request_poll();
+    };
+    context_.options.signing_pool->post(
+        [&loop = context_.environment.loop, on_signed, jobs = std::move(jobs)]() mutable {
+          for (SigningJob& job : jobs) job.signature = job.key.sign(job.id);
+          loop.post([on_signed, jobs = std::move(jobs)] { on_signed(jobs); });
+        });
+    jobs.clear();
+  };
+
+  for (; first_unsigned_ < orders_.get_end(); ++first_unsigned_) {
+    const Order* order = orders_.find(first_unsigned_);
+    if (order == nullptr || order->is_signed) continue;
+    const crypto::SigningKey& key = context_.accounts[order->account].key;
+    if (context_.options.signing_pool != nullptr) {
+      jobs.push_back({first_unsigned_, key, order->id});
+      if (jobs.size() == signing_chunk_size) post_jobs();
+    } else if (signed_count++ < signing_chunk_size) {
+      set_signature(first_unsigned_, key.sign(order->id));
+    } else {
+      return request_poll();
+    }
+  }
+  if (!jobs.empty()) post_jobs();
+}
+
+void Session::set_signature(OrderNumber number, const protocol::Signature& signature) {
+  if (Order* order = orders_.find(number)) {
+    order->action.signature = signature;
+    order->is_signed = true;
+  }
+}
+
+Result<> Session::prepare_sealer(protocol::Epoch epoch) {
+  if (sealer_ && sealer_->get_key_epoch() == epoch.value) return {};
+  const ChainVerifier& verifier = context_.get_verifier();
+  const std::optional<crypto::EpochPublicKeys> keys = verifier.find_committee(epoch)->get_info().keys;
+  if (!keys) return {};
+  // A faulty validator must not make the client encrypt to a key that former validators hold.
+  if (epoch + 1 < verifier.get_latest_committee()->get_epoch()) return make_error("it is still in epoch {}", epoch);
+  sealer_ = TUVALO_TRY(crypto::EnvelopeSealer::create(verifier.get_chain_id(), epoch.value, *keys,
+                                                      verifier.get_genesis()->proof_iteration_count,
+                                                      context_.environment.random));
+  sealer_start_height_ = context_.head.get_height();
+  return {};
+}
+
+void Session::send_orders(Link& link) {
+  if (!sealer_ || sealer_->get_key_epoch() != link.get_epoch().value) return;
+  const protocol::Height height = context_.head.get_height();
+  if (orders_.find_next_to_send(height) == nullptr) return;
+  const Instant now = context_.get_now();
+  if (link.get_queued_bytes() > max_queued_bytes) return set_timer(now + full_queue_retry_delay);
+
+  std::vector<crypto::Envelope>& envelopes = std::get<protocol::Submit>(submit_).envelopes;
+  envelopes.clear();
+  std::vector<AccountIndex> missing_logins;
+  while (const Order* next = orders_.find_next_to_send(height)) {
+    if (envelopes.size() == protocol::max_submit_envelope_count) {
+      request_poll();
+      break;
+    }
+    const Order order = *next;
+    orders_.mark_sent(link.get_epoch(), now);
+    if (!order.has_left) context_.get_listener().on_signed(make_ref(order), order.action);
+    if (!link.is_logged_in(order.account)) missing_logins.push_back(order.account);
+    envelopes.push_back(sealer_->seal(order.action));
+  }
+  link.log_in(missing_logins);
+  link.send(submit_);
+}
+
+void Session::send_remaining_logins(Link& link) {
+  std::vector<AccountIndex> accounts;
+  for (; !login_retries_.empty() && login_retries_.front().first <= context_.get_now(); login_retries_.pop_front()) {
+    accounts.push_back(login_retries_.front().second);
+  }
+  if (!accounts.empty()) link.log_in(accounts);
+  if (awaited_login_) return;
+
+  accounts.clear();
+  const size_t chunk_size =
+      orders_.get_unresolved_count() > 0 ? busy_login_chunk_size : protocol::max_request_account_count;
+  for (; next_login_index_ < context_.accounts.size() && accounts.size() < chunk_size; ++next_login_index_) {
+    if (!link.is_logged_in(next_login_index_)) accounts.push_back(next_login_index_);
+  }
+  if (accounts.empty()) return;
+  awaited_login_ = accounts.back();
+  link.log_in(accounts);
+}
+
+}  // namespace tuvalo::client

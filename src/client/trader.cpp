@@ -1,0 +1,242 @@
+#include "client/trader.hpp"
+
+#include <condition_variable>
+#include <future>
+#include <unordered_map>
+
+#include "net/system_runtime.hpp"
+
+namespace tuvalo::client {
+namespace {
+
+// Shared by a trader and its handles, which may outlive it.
+struct SharedStatus {
+  std::mutex mutex;
+  std::condition_variable changed;
+  ClientStatus status;
+  std::optional<bool> is_authorized;
+  std::string connection_error;
+};
+
+std::string describe_stall(const ClientStatus& status) {
+  if (status.state != ClientState::stalled) return "";
+  return fmt::format("; the chain is stalled at height {}, with age {} ms", status.height, status.age / 1ms);
+}
+
+}  // namespace
+
+struct OrderHandle::State {
+  std::shared_ptr<SharedStatus> shared;
+  Instant submit_time;
+  std::mutex mutex;
+  std::condition_variable changed;
+  Result<OrderProgress> progress = OrderProgress{};
+
+  template <class Change>
+  void update(const Change& change) {
+    const std::lock_guard lock(mutex);
+    change(progress);
+    changed.notify_all();
+  }
+
+  Result<OrderProgress> wait_until(OrderState min_state, Duration timeout) {
+    std::unique_lock lock(mutex);
+    if (changed.wait_for(lock, timeout, [&] { return !progress || progress->state >= min_state; })) return progress;
+    const std::lock_guard status_lock(shared->mutex);
+    return make_error("the order is still {} after {} ms and may yet execute{}", get_name(progress->state),
+                      timeout / 1ms, describe_stall(shared->status));
+  }
+};
+
+Result<OrderProgress> OrderHandle::wait_for_preconfirmation(Duration timeout) const {
+  return state_->wait_until(OrderState::preconfirmed, timeout);
+}
+
+Result<OrderProgress> OrderHandle::wait_until_final(Duration timeout) const {
+  return state_->wait_until(OrderState::saved, timeout);
+}
+
+Outcome make_outcome(const Saved& saved) {
+  const protocol::AccountUpdate& update = saved.update;
+  const auto events = update.get_events(saved.outcome);
+  Outcome outcome{saved.header.height, saved.header.time_ms, saved.outcome.refusal, {events.begin(), events.end()}};
+  const auto has_cash_change = [](const auto& event) { return protocol::get_cash_change(event).has_value(); };
+  if (const auto address_count = std::ranges::count_if(events, has_cash_change); address_count > 0) {
+    const auto first_index = std::count_if(update.events.data(), events.data(), has_cash_change);
+    const auto addresses = std::span(update.stealth_addresses).subspan(first_index, address_count);
+    outcome.stealth_addresses.assign(addresses.begin(), addresses.end());
+  }
+  return outcome;
+}
+
+namespace {
+
+using HandleState = std::shared_ptr<OrderHandle::State>;
+
+class ThreadedTrader final : public Trader, public Listener {
+ public:
+  explicit ThreadedTrader(Listener* listener) : listener_(listener != nullptr ? *listener : default_listener_) {}
+
+  ~ThreadedTrader() override {
+    runtime_.stop();
+    for (const auto& [id, state] : orders_) {
+      state->update([](auto& progress) { progress = make_error("the trader was closed; the order may yet execute"); });
+    }
+  }
+
+  Result<> start(TraderOptions options) {
+    if (options.signing_thread_count > 0) {
+      options.client.signing_pool =
+          &runtime_.create_pool("tuvalo-sign", options.signing_thread_count, net::Priority::normal);
+    }
+    client_ =
+        TUVALO_TRY(start_client(options.client, {loop_, runtime_.get_clock(), crypto::get_system_random(), *this}));
+    account_id_ =
+        TUVALO_TRY(call<Result<protocol::AccountId>>([&](auto done) { done(client_->add_account(options.account)); }));
+
+    std::unique_lock lock(shared_->mutex);
+    const bool is_connected = shared_->changed.wait_for(lock, options.connect_timeout, [&] {
+      return shared_->is_authorized && shared_->status.state != ClientState::connecting;
+    });
+    if (!is_connected) {
+      const std::string& cause = shared_->connection_error;
+      return make_error("no validator took the login within {} ms{}{}", options.connect_timeout / 1ms,
+                        cause.empty() ? "" : "; last error: ", cause);
+    }
+    if (!*shared_->is_authorized) return make_error("the key is not authorized for account {}", to_hex(account_id_));
+    return {};
+  }
+
+  const protocol::AccountId& get_account_id() const override { return account_id_; }
+
+  ClientStatus get_status() override {
+    return call<ClientStatus>([&](auto done) { done(client_->get_status()); });
+  }
+
+  OrderHandle submit(const protocol::AccountOperation& operation, uint64_t expiry_blocks) override {
+    return post_order(
+        [=, this](uint64_t tag) { return client_->submit(account_id_, operation, {tag, expiry_blocks}); });
+  }
+
+  OrderHandle register_account(const crypto::TraderKeys& keys) override {
+    return post_order([keys, this](uint64_t tag) { return client_->register_account(keys, {tag}); });
+  }
+
+  Result<protocol::AccountSnapshot> read_account() override {
+    return call<Result<protocol::AccountSnapshot>>([&](auto done) { client_->read_account(account_id_, done); });
+  }
+
+  Result<protocol::MarketsSnapshot> read_markets() override {
+    return call<Result<protocol::MarketsSnapshot>>([&](auto done) { client_->read_markets(done); });
+  }
+
+ private:
+  // Runs `body(done)` on the loop and waits for the value that it passes to `done`.
+  template <class T, class Body>
+  T call(const Body& body) {
+    const auto promise = std::make_shared<std::promise<T>>();
+    std::future<T> future = promise->get_future();
+    loop_.post([body, promise] { body([promise](T value) { promise->set_value(std::move(value)); }); });
+    return future.get();
+  }
+
+  template <class Submit>
+  OrderHandle post_order(Submit submit_order) {
+    auto state = std::make_shared<OrderHandle::State>();
+    state->shared = shared_;
+    state->submit_time = runtime_.get_clock().get_now();
+    loop_.post([this, state, submit_order = std::move(submit_order)] {
+      const SubmitResult id = submit_order(++last_tag_);
+      if (id) orders_.emplace(*id, state);
+      state->update([&](Result<OrderProgress>& progress) {
+        if (id) progress->id = *id;
+        if (!id) progress = make_error("the order was not sent: {}", get_name(id.error()));
+      });
+    });
+    return OrderHandle(state);
+  }
+
+  template <class Change>
+  void advance(const OrderRef& order, OrderState new_state, const Change& change) {
+    const auto found = orders_.find(order.id);
+    if (found == orders_.end()) return;
+    const Duration latency = runtime_.get_clock().get_now() - found->second->submit_time;
+    found->second->update([&](Result<OrderProgress>& progress) {
+      progress->state = new_state;
+      if (new_state == OrderState::preconfirmed) progress->preconfirmation_latency = latency;
+      if (progress->is_final()) progress->final_latency = latency;
+      change(*progress);
+    });
+    if (new_state >= OrderState::saved) orders_.erase(found);
+  }
+
+  template <class Change>
+  void update_shared(const Change& change) {
+    const std::lock_guard lock(shared_->mutex);
+    change(*shared_);
+    shared_->changed.notify_all();
+  }
+
+  void on_signed(const OrderRef& order, const crypto::SignedAction& action) override {
+    listener_.on_signed(order, action);
+  }
+  void on_preconfirmed(const OrderRef& order, const PreconfirmedPtr& preconfirmed) override {
+    listener_.on_preconfirmed(order, preconfirmed);
+    advance(order, OrderState::preconfirmed, [&](OrderProgress& progress) { progress.preconfirmed = preconfirmed; });
+  }
+  void on_refused(const OrderRef& order, protocol::AdmissionRefusal reason) override {
+    listener_.on_refused(order, reason);
+    advance(order, OrderState::refused, [&](OrderProgress& progress) { progress.admission_refusal = reason; });
+  }
+  void on_saved(const OrderRef& order, const Saved& saved) override {
+    listener_.on_saved(order, saved);
+    advance(order, OrderState::saved, [&](OrderProgress& progress) { progress.outcome = make_outcome(saved); });
+  }
+  void on_dropped(const OrderRef& order) override {
+    listener_.on_dropped(order);
+    advance(order, OrderState::dropped, [](OrderProgress&) {});
+  }
+  void on_unknown(const OrderRef& order, UnknownCause cause) override {
+    listener_.on_unknown(order, cause);
+    advance(order, OrderState::unknown, [](OrderProgress&) {});
+  }
+  void on_update(const protocol::ResultHeader& header, const protocol::AccountUpdate& update) override {
+    listener_.on_update(header, update);
+  }
+  void on_updates_missed(const protocol::AccountId& account, protocol::Height height) override {
+    listener_.on_updates_missed(account, height);
+  }
+  void on_login(const protocol::AccountId& account, bool is_authorized) override {
+    listener_.on_login(account, is_authorized);
+    update_shared([&](SharedStatus& shared) { shared.is_authorized = is_authorized; });
+  }
+  void on_result(const protocol::Hashed<protocol::ResultHeader>& header) override { listener_.on_result(header); }
+  void on_status(const ClientStatus& status) override {
+    listener_.on_status(status);
+    update_shared([&](SharedStatus& shared) { shared.status = status; });
+  }
+  void on_connection_error(const Error& error) override {
+    listener_.on_connection_error(error);
+    update_shared([&](SharedStatus& shared) { shared.connection_error = error.message; });
+  }
+
+  net::SystemRuntime runtime_;
+  net::Loop& loop_ = runtime_.create_loop("tuvalo-trader", net::Priority::latency_critical);
+  Listener default_listener_;
+  Listener& listener_;
+  std::shared_ptr<SharedStatus> shared_ = std::make_shared<SharedStatus>();
+  protocol::AccountId account_id_{};
+  std::shared_ptr<Client> client_;
+  std::unordered_map<protocol::OrderId, HandleState, FixedBytesHash> orders_;
+  uint64_t last_tag_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Trader>> Trader::connect(TraderOptions options) {
+  auto trader = std::make_unique<ThreadedTrader>(options.listener);
+  TUVALO_TRY(trader->start(std::move(options)));
+  return trader;
+}
+
+}  // namespace tuvalo::client

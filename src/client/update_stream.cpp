@@ -1,0 +1,40 @@
+#include "client/update_stream.hpp"
+
+#include "protocol/limits.hpp"
+
+namespace tuvalo::client {
+
+// Later ones are fetched again.
+constexpr size_t max_kept_update_count = 64;
+
+bool UpdateStream::accept(const protocol::ResultHeader& header, const protocol::AccountUpdate& update) {
+  if (update.height <= delivered_height_) return false;
+  if (update.previous_height <= delivered_height_) {
+    delivered_height_ = update.height;
+    return true;
+  }
+  add_proven_gap(update.height);
+  if (kept_.size() < max_kept_update_count) kept_.try_emplace(update.height, HeaderAndUpdate{header, update});
+  return false;
+}
+
+std::optional<HeaderAndUpdate> UpdateStream::take_next() {
+  kept_.erase(kept_.begin(), kept_.upper_bound(delivered_height_));
+  if (kept_.empty() || kept_.begin()->second.update.previous_height > delivered_height_) return std::nullopt;
+  delivered_height_ = kept_.begin()->first;
+  return std::move(kept_.extract(kept_.begin()).mapped());
+}
+
+void UpdateStream::skip_gap(protocol::Height max_height) {
+  const protocol::Height gap_end = std::min(std::max(proven_height_, suspected_height_), max_height);
+  advance(kept_.empty() ? gap_end : kept_.begin()->second.update.previous_height);
+  proven_height_ = std::min(proven_height_, max_height);
+  suspected_height_ = {};
+  skipped_height_ = delivered_height_;
+}
+
+bool UpdateStream::may_have_missed(protocol::Height expiry_height) const {
+  return skipped_height_ && expiry_height <= *skipped_height_ + protocol::max_expiry_blocks;
+}
+
+}  // namespace tuvalo::client

@@ -1,0 +1,52 @@
+// Puts one account's verified updates in order and detects gaps. A pure state machine.
+//
+// Its one fact is the delivered height: every update up to it has been delivered. An order that expires by that height
+// and was in none of them is dropped.
+#pragma once
+
+#include <map>
+
+#include "protocol/account_update.hpp"
+#include "protocol/result.hpp"
+
+namespace tuvalo::client {
+
+struct HeaderAndUpdate {
+  protocol::ResultHeader header;
+  protocol::AccountUpdate update;
+};
+
+class UpdateStream {
+ public:
+  explicit UpdateStream(protocol::Height delivered_height = {}) : delivered_height_(delivered_height) {}
+
+  protocol::Height get_delivered_height() const { return delivered_height_; }
+
+  // Returns true if the caller must deliver `update` now. An update that follows a gap is kept for take_next().
+  bool accept(const protocol::ResultHeader& header, const protocol::AccountUpdate& update);
+  // A kept update whose gap has closed. The caller must deliver it.
+  std::optional<HeaderAndUpdate> take_next();
+  // It is proven that no undelivered update lies at or below `height`.
+  void advance(protocol::Height height) { delivered_height_ = std::max(delivered_height_, height); }
+
+  // It is proven that an undelivered update exists, at `height` or above.
+  void add_proven_gap(protocol::Height height) { proven_height_ = std::max(proven_height_, height); }
+  // One validator says that updates may exist up to `height`.
+  void set_suspected_gap(protocol::Height height) { suspected_height_ = height; }
+  bool has_proven_gap() const { return proven_height_ > delivered_height_; }
+  bool has_gap() const { return has_proven_gap() || suspected_height_ > delivered_height_; }
+
+  // Gives up on the gap, up to `max_height` at most.
+  void skip_gap(protocol::Height max_height);
+  // Whether a skipped gap may hold an order with this expiry.
+  bool may_have_missed(protocol::Height expiry_height) const;
+
+ private:
+  protocol::Height delivered_height_;
+  protocol::Height proven_height_;
+  protocol::Height suspected_height_;
+  std::optional<protocol::Height> skipped_height_;
+  std::map<protocol::Height, HeaderAndUpdate> kept_;
+};
+
+}  // namespace tuvalo::client
