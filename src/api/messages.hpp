@@ -2,6 +2,8 @@
 // result header. docs/http-api.md lists the endpoints.
 #pragma once
 
+#include <map>
+
 #include "crypto/merkle.hpp"
 #include "crypto/stealth.hpp"
 #include "protocol/block.hpp"

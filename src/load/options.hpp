@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 
 #include "trace/generator.hpp"
@@ -45,6 +46,8 @@ struct Options {
   uint32_t connection_count = 0;
   // How long to wait for outcomes after the last send. Orders without one by then are unresolved.
   Duration drain_timeout = 15s;
+  // Polled during the run. Once it returns true, sending ends and the run reports what it has.
+  std::function<bool()> is_interrupted = [] { return false; };
 };
 
 // Parses "RATE" or "RATE,RATE@SECONDS,...", such as "60000,150000@20".

@@ -136,6 +136,7 @@ void Statistics::merge(const Statistics& other) {
   liquidation_count += other.liquidation_count;
   for (const auto& [reason, count] : other.refusal_counts) refusal_counts[reason] += count;
   send_lag.merge(other.send_lag);
+  first_outcome_time = std::min(first_outcome_time, other.first_outcome_time);
   last_outcome_time = std::max(last_outcome_time, other.last_outcome_time);
 }
 
@@ -143,6 +144,9 @@ std::string format_report(const Report& report) {
   const Statistics& statistics = report.statistics;
   const Interval total = statistics.sum_intervals();
   const uint64_t finalized_count = total.finality.get_count();
+  // A growing backlog spreads the outcomes over a longer period than the sends, which lowers the rate.
+  const Duration outcome_period =
+      std::max(report.duration, statistics.last_outcome_time - statistics.first_outcome_time);
   ObjectWriter object;
   object.add("sent", total.sent_count)
       .add("refused", total.refused_count)
@@ -153,9 +157,7 @@ std::string format_report(const Report& report) {
       .add("preconfirmed_and_finalized", statistics.preconfirmed_finalized_count)
       .add("fills", statistics.fill_count)
       .add("liquidations", statistics.liquidation_count)
-      // Outcomes that arrive after the last send extend the period, so a growing backlog lowers the rate.
-      .add("finalized_per_second",
-           format_rate(finalized_count, std::max(report.duration, statistics.last_outcome_time)))
+      .add("finalized_per_second", format_rate(finalized_count, outcome_period))
       .add("preconfirmation_ms", format_quantiles(total.preconfirmation, total.sent_count))
       .add("finality_ms", format_quantiles(total.finality, total.sent_count))
       .add("worst_window_preconfirmation_p99_ms", format_ms(compute_worst_window_p99(statistics.intervals)))

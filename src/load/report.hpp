@@ -32,9 +32,11 @@ struct Statistics {
   std::map<std::string, uint64_t> refusal_counts;
   // From the intended to the actual send time: the generator's own share of every latency.
   Histogram send_lag;
-  Duration last_outcome_time{};  // From the start of the run.
+  // Both count from the start of the run.
+  Duration first_outcome_time = Duration::max();
+  Duration last_outcome_time{};
   TUVALO_FIELDS(intervals, preconfirmed_count, preconfirmed_finalized_count, fill_count, liquidation_count,
-                refusal_counts, send_lag, last_outcome_time)
+                refusal_counts, send_lag, first_outcome_time, last_outcome_time)
 
   // `intended_time` counts from the start of the run.
   Interval& get_interval(Duration intended_time);

@@ -64,7 +64,8 @@ TEST(Report, WorstWindowShowsSpikeThatWholeRunHides) {
 TEST(Report, LateOutcomesLowerTheRate) {
   Report report{.shard_indexes = {0}, .duration = 1s};
   add_orders(report, 0s, 1000, 2ms);
-  report.statistics.last_outcome_time = 4s;
+  report.statistics.first_outcome_time = 1s;
+  report.statistics.last_outcome_time = 5s;
   EXPECT_EQ(parse_report(report).at("finalized_per_second"), 250.0);
 }
 

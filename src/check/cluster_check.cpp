@@ -1,0 +1,224 @@
+#include "check/cluster_check.hpp"
+
+#include <future>
+
+#include "check/history_checker.hpp"
+#include "check/violation.hpp"
+#include "protocol/limits.hpp"
+
+namespace tuvalo::check {
+namespace {
+
+using protocol::Height;
+using SteadyClock = std::chrono::steady_clock;
+
+constexpr Duration poll_interval = 200ms;
+constexpr Duration progress_interval = 5s;
+// Covers the skew between the clocks of this host, the node and the block's proposer.
+constexpr uint64_t age_tolerance_ms = 5'000;
+
+struct Node {
+  std::unique_ptr<NodeReader> reader;
+  Result<NodeStatus> status;  // An error once the node has failed to answer.
+  uint64_t compared_count = 0;
+
+  bool has_reached(Height height) const { return status && status->height >= height; }
+};
+
+class ClusterCheck {
+ public:
+  ClusterCheck(CheckInputs inputs, protocol::CommitteePtr committee, std::ostream& output)
+      : inputs_(std::move(inputs)), chain_(std::move(committee)), output_(output) {
+    for (auto& reader : inputs_.nodes) nodes_.push_back({std::move(reader)});
+    for (const auto& history : inputs_.histories)
+      saved_height_ = std::max(saved_height_, history.get_summary().last_height);
+  }
+
+  Result<> run() {
+    TUVALO_TRY(wait_for_nodes());
+    TUVALO_TRY(follow_chain());
+    TUVALO_TRY(run_on_each_node([this](Node& node) { return compare_node(node); }));
+    const HistorySummary summary = TUVALO_TRY(check_histories());
+    print_summary(summary);
+    return {};
+  }
+
+ private:
+  Result<> run_on_each_node(const std::function<Result<>(Node&)>& body) {
+    std::vector<std::future<Result<>>> results;
+    results.reserve(nodes_.size());
+    for (Node& node : nodes_) results.push_back(std::async(std::launch::async, body, std::ref(node)));
+    for (auto& result : results) TUVALO_TRY(result.get());
+    return {};
+  }
+
+  Result<> wait_for_nodes() {
+    for (const auto deadline = SteadyClock::now() + inputs_.catch_up_timeout;;
+         std::this_thread::sleep_for(poll_interval)) {
+      TUVALO_TRY(run_on_each_node([](Node& node) {
+        node.status = node.reader->read_status();
+        return Result<>();
+      }));
+      const auto answer_count = std::ranges::count_if(nodes_, [](const Node& node) { return node.status.has_value(); });
+      const auto ready_count =
+          std::ranges::count_if(nodes_, [&](const Node& node) { return node.has_reached(saved_height_); });
+      if (ready_count > 0 && ready_count == answer_count) return {};
+      if (SteadyClock::now() < deadline) continue;
+      if (answer_count > 0) return {};
+      return make_error("no node answers, so nothing can be checked: start the devnet ({}: {})",
+                        nodes_.front().reader->get_name(), nodes_.front().status.error().message);
+    }
+  }
+
+  // Asks the node that answered last, then the others. The source is left in `source_index`.
+  template <class Item>
+  std::optional<Item> read_from_any(Height height, size_t& source_index,
+                                    Result<std::optional<Item>> (NodeReader::*read)(Height)) {
+    for (size_t attempt = 0; attempt < nodes_.size(); ++attempt, source_index = (source_index + 1) % nodes_.size()) {
+      Node& node = nodes_[source_index];
+      if (!node.has_reached(height)) continue;
+      auto item = (*node.reader.*read)(height);
+      if (!item) node.status = tl::unexpected(item.error());
+      if (item && *item) return std::move(*item);
+    }
+    return {};
+  }
+
+  const std::string& get_name(size_t node_index) const { return nodes_[node_index].reader->get_name(); }
+
+  Result<> follow_chain() {
+    size_t source = 0;
+    while (const auto result = read_from_any(chain_.get_height() + 1, source, &NodeReader::read_result)) {
+      TUVALO_TRY(chain_.append_block(*result, get_name(source)));
+      print_progress_if_due("verified certificates", chain_.get_height());
+    }
+    if (chain_.get_height() >= saved_height_) return {};
+    const auto silent = std::ranges::find_if(nodes_, [](const Node& node) { return !node.status; });
+    if (silent != nodes_.end()) {
+      return make_error(
+          "P1 cannot be verified: clients saw height {} saved, no node that answers holds height {}, and {} does not "
+          "answer: {}",
+          saved_height_, chain_.get_height() + 1, silent->reader->get_name(), silent->status.error().message);
+    }
+    return make_violation(Promise::finality,
+                          "lost saved trades: clients saw height {} saved, but no node holds height {}", saved_height_,
+                          chain_.get_height() + 1);
+  }
+
+  Result<> check_status(const NodeStatus& status, std::string_view name) const {
+    if (status.height > chain_.get_height()) {
+      return make_violation(Promise::honest_halt,
+                            "{} reports the finalized height {}, but certificates prove only height {}", name,
+                            status.height, chain_.get_height());
+    }
+    const uint64_t block_time_ms = chain_.get_entry(status.height).time_ms;
+    if (status.height.value == 0 || status.request_time_ms <= block_time_ms + age_tolerance_ms) return {};
+    const uint64_t age_ms = status.request_time_ms - block_time_ms;
+    if (!status.is_live && status.age_ms >= age_ms - age_tolerance_ms) return {};
+    return make_violation(Promise::honest_halt,
+                          "the last block of {} is {} ms old, but it reports {} with an age of {} ms", name, age_ms,
+                          status.is_live ? "live" : "not live", status.age_ms);
+  }
+
+  Result<> compare_node(Node& node) const {
+    for (Height height(1); height <= chain_.get_height() && node.has_reached(height); ++height) {
+      const auto result = node.reader->read_result(height);
+      if (!result) node.status = tl::unexpected(result.error());
+      if (!result || !*result) continue;
+      TUVALO_TRY(chain_.compare_result(height, **result, node.reader->get_name()));
+      ++node.compared_count;
+    }
+    return node.status ? check_status(*node.status, node.reader->get_name()) : Result<>();
+  }
+
+  Result<> check_bodies(const protocol::FullBlock& bodies, const api::PublishedResult& result,
+                        const protocol::LaneTips& parent_tips, std::string_view name) const {
+    if (bodies.block->hash == result.block->hash && protocol::check_batches(bodies, parent_tips) &&
+        bodies.compute_verdict_hash() == result.certificate.header.verdict_hash) {
+      return {};
+    }
+    return make_violation(Promise::finality, "{} serves orders or verdicts that are not those of block {}", name,
+                          result.block->height);
+  }
+
+  Result<HistorySummary> check_histories() {
+    HistoryChecker checker(chain_, std::move(inputs_.histories),
+                           TUVALO_TRY(FillChecker::create(inputs_.genesis, inputs_.header)));
+    size_t result_source = 0;
+    size_t body_source = 0;
+    protocol::LaneTips parent_tips;
+    // No order of a history can execute later than this.
+    const Height last_height = std::min(chain_.get_height(), saved_height_ + 2 * protocol::max_expiry_blocks);
+    for (Height height(1); height <= last_height; ++height) {
+      const auto result = read_from_any(height, result_source, &NodeReader::read_result);
+      if (!result) return make_error("the nodes that held height {} stopped answering during the check", height);
+      TUVALO_TRY(chain_.compare_result(height, *result, get_name(result_source)));
+      std::optional<protocol::FullBlock> bodies;
+      if (result->certificate.header.order_count == 0) {
+        bodies = {.block = result->block};
+      } else if ((bodies = read_from_any(height, body_source, &NodeReader::read_full_block))) {
+        TUVALO_TRY(check_bodies(*bodies, *result, parent_tips, get_name(body_source)));
+      } else {
+        ++pruned_block_count_;
+      }
+      TUVALO_TRY(checker.check_block(*result, bodies ? &*bodies : nullptr));
+      parent_tips = result->block->payload.lane_tips;
+      print_progress_if_due("checked histories", height);
+    }
+    return checker.finish();
+  }
+
+  void print_progress_if_due(std::string_view activity, Height height) {
+    if (SteadyClock::now() < next_progress_time_) return;
+    next_progress_time_ = SteadyClock::now() + progress_interval;
+    output_ << fmt::format("{} up to height {}\n", activity, height) << std::flush;
+  }
+
+  void print_summary(const HistorySummary& summary) {
+    size_t compared_node_count = 0;
+    for (const Node& node : nodes_) {
+      compared_node_count += node.compared_count > 0;
+      if (!node.status) {
+        output_ << fmt::format("note: {} does not answer: {}\n", node.reader->get_name(), node.status.error().message);
+      } else if (node.compared_count < saved_height_.value) {
+        output_ << fmt::format("note: {} holds only {} of {} blocks\n", node.reader->get_name(), node.compared_count,
+                               chain_.get_height());
+      }
+    }
+    if (pruned_block_count_ > 0) {
+      output_ << fmt::format(
+          "note: the orders of {} blocks are pruned, so their order is taken from the certified outcomes\n",
+          pruned_block_count_);
+    }
+    if (summary.undecided_count > 0) {
+      output_ << fmt::format("note: a run ended before the chain decided {} orders\n", summary.undecided_count);
+    }
+    if (!summary.fills.stop_cause.empty()) {
+      output_ << fmt::format("warning: fills were not recomputed {}; pass the history of every run on this chain\n",
+                             summary.fills.stop_cause);
+    }
+    output_ << fmt::format(
+        "check passed: {} certified blocks agree on {} of {} nodes; {} orders, {} of them finalized; {} of {} account "
+        "updates and {} fills recomputed\n",
+        chain_.get_height(), compared_node_count, nodes_.size(), summary.order_count, summary.finalized_count,
+        summary.fills.update_count, summary.update_count, summary.fills.fill_count);
+  }
+
+  CheckInputs inputs_;
+  CertifiedChain chain_;
+  std::ostream& output_;
+  std::vector<Node> nodes_;
+  Height saved_height_;
+  uint64_t pruned_block_count_ = 0;
+  SteadyClock::time_point next_progress_time_ = SteadyClock::now() + progress_interval;
+};
+
+}  // namespace
+
+Result<> check_cluster(CheckInputs inputs, std::ostream& output) {
+  if (inputs.nodes.empty()) return make_error("the devnet has no node to check");
+  protocol::CommitteePtr committee = TUVALO_TRY(protocol::create_genesis_committee(inputs.genesis));
+  return ClusterCheck(std::move(inputs), std::move(committee), output).run();
+}
+
+}  // namespace tuvalo::check

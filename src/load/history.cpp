@@ -1,0 +1,170 @@
+#include "load/history.hpp"
+
+#include <zlib.h>
+
+#include "protocol/limits.hpp"
+#include "util/overloaded.hpp"
+
+namespace tuvalo::load {
+namespace {
+
+using protocol::Height;
+
+// The digit is the format version.
+constexpr std::string_view file_magic = "tuvalo-history-1";
+constexpr size_t target_frame_bytes = 256 << 10;
+constexpr size_t max_queued_frame_count = 2048;
+// No record concerns this height, so it marks the frame that holds the RunSummary.
+constexpr Height summary_frame_height{UINT64_MAX};
+
+struct FrameHeader {
+  uint64_t first_height = 0;
+  uint32_t size = 0;
+  uint32_t checksum = 0;  // CRC-32 of `first_height` and the records.
+};
+
+uint32_t compute_checksum(uint64_t first_height, ByteView records) {
+  const uLong seed = crc32_z(0, std::bit_cast<FixedBytes<8>>(first_height).data(), sizeof first_height);
+  return crc32_z(seed, records.data(), records.size());
+}
+
+std::optional<FrameHeader> read_header(std::ifstream& file, uint64_t offset) {
+  FrameHeader header;
+  if (!file.seekg(static_cast<std::streamoff>(offset)).read(reinterpret_cast<char*>(&header), sizeof header)) return {};
+  return header;
+}
+
+}  // namespace
+
+Height OrderRecord::get_first_height() const {
+  return expiry.height - std::min(expiry.height.value, protocol::max_expiry_blocks);
+}
+
+bool is_counted_fill(const protocol::TradingEvent& event) {
+  const auto* fill = std::get_if<protocol::FillEvent>(&event);
+  return fill != nullptr && (fill->type == protocol::FillType::taker || fill->type == protocol::FillType::liquidation);
+}
+
+void HistoryFrame::add_record(const HistoryRecord& record) {
+  const Height height = std::visit(Overloaded{[](const OrderRecord& order) { return order.get_first_height(); },
+                                              [](const UpdateRecord& entry) { return entry.update.height; },
+                                              [](const auto& other) { return other.height; }},
+                                   record);
+  first_height = std::min(first_height, height);
+  Encoder(records).write(record);
+}
+
+HistoryWriter::HistoryWriter(const std::filesystem::path& path) : path_(path), file_(path, std::ios::binary) {}
+
+HistoryWriter::~HistoryWriter() { stop_thread(); }
+
+Result<std::unique_ptr<HistoryWriter>> HistoryWriter::create(const std::filesystem::path& path) {
+  std::unique_ptr<HistoryWriter> writer(new HistoryWriter(path));
+  if (!(writer->file_ << file_magic << std::flush)) {
+    return make_error("cannot write the history {}: {}", path.string(), std::strerror(errno));
+  }
+  writer->thread_ = std::thread(&HistoryWriter::write_queued_frames, writer.get());
+  return writer;
+}
+
+void HistoryWriter::write_frame(HistoryFrame frame) {
+  std::unique_lock lock(mutex_);
+  queue_changed_.wait(lock, [this] { return queue_.size() < max_queued_frame_count; });
+  queue_.push_back(std::move(frame));
+  queue_changed_.notify_all();
+}
+
+void HistoryWriter::write_queued_frames() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    queue_changed_.wait(lock, [this] { return !queue_.empty() || is_stopping_; });
+    if (queue_.empty()) return;
+    const HistoryFrame frame = std::move(queue_.front());
+    queue_.pop_front();
+    queue_changed_.notify_all();
+    lock.unlock();
+
+    const FrameHeader header{frame.first_height.value, static_cast<uint32_t>(frame.records.size()),
+                             compute_checksum(frame.first_height.value, frame.records)};
+    file_.write(reinterpret_cast<const char*>(&header), sizeof header) << to_text(frame.records) << std::flush;
+    if (!file_ && status_)
+      status_ = make_error("cannot write the history {}: {}", path_.string(), std::strerror(errno));
+  }
+}
+
+void HistoryWriter::stop_thread() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  queue_changed_.notify_all();
+  if (thread_.joinable()) thread_.join();
+}
+
+Result<> HistoryWriter::finish(const RunSummary& summary) {
+  write_frame({summary_frame_height, encode(summary)});
+  stop_thread();
+  return status_;
+}
+
+void HistoryBuffer::add_record(const HistoryRecord& record) {
+  if (!is_enabled()) return;
+  if (frame_.records.empty()) frame_.records.reserve(target_frame_bytes + (4 << 10));
+  frame_.add_record(record);
+  if (frame_.records.size() >= target_frame_bytes) flush();
+}
+
+void HistoryBuffer::flush() {
+  if (!frame_.records.empty()) writer_->write_frame(std::exchange(frame_, {}));
+}
+
+Result<HistoryReader> HistoryReader::open(const std::filesystem::path& path) {
+  HistoryReader reader;
+  reader.path_ = path;
+  reader.file_.open(path, std::ios::binary);
+  if (!reader.file_) return make_error("cannot read the history {}: {}", path.string(), std::strerror(errno));
+  std::string magic(file_magic.size(), '\0');
+  reader.file_.read(magic.data(), file_magic.size());
+  if (magic != file_magic)
+    return make_error("{} is not a history: it does not start with '{}'", path.string(), file_magic);
+
+  for (uint64_t offset = file_magic.size();;) {
+    const auto header = read_header(reader.file_, offset);
+    if (!header)
+      return make_error("the history {} is incomplete: it is truncated, or its run did not end", path.string());
+    if (Height(header->first_height) == summary_frame_height) {
+      reader.summary_ = TUVALO_TRY(reader.read_frame(offset).and_then(decode<RunSummary>));
+      break;
+    }
+    reader.unread_frames_.push_back({Height(header->first_height), offset});
+    offset += sizeof(FrameHeader) + header->size;
+  }
+  std::ranges::sort(reader.unread_frames_, std::greater(), &FrameLocation::first_height);
+  return reader;
+}
+
+Result<Bytes> HistoryReader::read_frame(uint64_t offset) {
+  const auto header = read_header(file_, offset);
+  std::error_code error;
+  if (header && header->size <= std::filesystem::file_size(path_, error)) {
+    Bytes records(header->size);
+    file_.read(reinterpret_cast<char*>(records.data()), header->size);
+    if (file_ && compute_checksum(header->first_height, records) == header->checksum) return records;
+  }
+  return make_error("the history {} is damaged: the frame at offset {} fails its checksum", path_.string(), offset);
+}
+
+Result<> HistoryReader::read_until(Height height, const std::function<void(HistoryRecord&&)>& on_record) {
+  for (; !unread_frames_.empty() && unread_frames_.back().first_height <= height; unread_frames_.pop_back()) {
+    const Bytes records = TUVALO_TRY(read_frame(unread_frames_.back().offset));
+    for (Decoder decoder(records); !decoder.get_remaining().empty();) {
+      auto record = decoder.read<HistoryRecord>();
+      if (!decoder.is_valid())
+        return make_error("the history {} has a malformed record: {}", path_.string(), decoder.get_failure());
+      on_record(std::move(record));
+    }
+  }
+  return {};
+}
+
+}  // namespace tuvalo::load

@@ -1,0 +1,111 @@
+#include "load/order_tracker.hpp"
+
+namespace tuvalo::load {
+
+uint64_t OrderTracker::add_order(const OrderRecord& order) {
+  ++statistics_.get_interval(order.intended_time).sent_count;
+  statistics_.send_lag.record(get_elapsed() - order.intended_time);
+  ++progress_.sent_count;
+  if (free_tags_.empty()) {
+    free_tags_.push_back(slots_.size());
+    slots_.emplace_back();
+  }
+  const uint64_t tag = free_tags_.back();
+  free_tags_.pop_back();
+  slots_[tag] = order;
+  return tag;
+}
+
+void OrderTracker::reject_order(uint64_t tag, std::string_view reason) {
+  ++statistics_.refusal_counts["client_" + std::string(reason)];
+  resolve_order(tag, Resolution::not_sent);
+}
+
+Statistics OrderTracker::finish() {
+  for (uint64_t tag = 0; tag < slots_.size(); ++tag) {
+    if (slots_[tag]) resolve_order(tag, Resolution::unresolved);
+  }
+  history_.flush();
+  return std::move(statistics_);
+}
+
+void OrderTracker::resolve_order(uint64_t tag, Resolution resolution) {
+  OrderRecord& order = get_order(tag);
+  order.resolution = resolution;
+  order.resolution_time = get_elapsed();
+  if (resolution == Resolution::finalized) {
+    count_finalized(order);
+  } else {
+    ++progress_.failed_count;
+    Interval& interval = statistics_.get_interval(order.intended_time);
+    if (order.refusal) ++statistics_.refusal_counts[std::string(get_name(*order.refusal))];
+    if (order.refusal || resolution == Resolution::not_sent) {
+      ++interval.refused_count;
+    } else if (resolution == Resolution::dropped) {
+      ++interval.dropped_count;
+    }
+  }
+  history_.add_record(order);
+  slots_[tag].reset();
+  free_tags_.push_back(tag);
+}
+
+void OrderTracker::count_finalized(const OrderRecord& order) {
+  ++progress_.finalized_count;
+  if (order.preconfirmation) ++statistics_.preconfirmed_finalized_count;
+  // An outcome that arrives without a pre-confirmation is the first confirmation that the trader gets.
+  const Duration confirmation_time = order.preconfirmation ? order.preconfirmation->time : order.resolution_time;
+  Interval& interval = statistics_.get_interval(order.intended_time);
+  interval.preconfirmation.record(confirmation_time - order.intended_time);
+  interval.finality.record(order.resolution_time - order.intended_time);
+  statistics_.first_outcome_time = std::min(statistics_.first_outcome_time, order.resolution_time);
+  statistics_.last_outcome_time = order.resolution_time;
+}
+
+void OrderTracker::on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& preconfirmed) {
+  const protocol::Promise& promise = preconfirmed->message.promise.promise;
+  get_order(order.tag).preconfirmation = {get_elapsed(), promise.epoch, promise.round};
+  ++statistics_.preconfirmed_count;
+}
+
+void OrderTracker::on_refused(const client::OrderRef& order, protocol::AdmissionRefusal reason) {
+  get_order(order.tag).refusal = reason;
+}
+
+void OrderTracker::on_saved(const client::OrderRef& order, const client::Saved& saved) {
+  get_order(order.tag).saved_height = saved.header.height;
+  resolve_order(order.tag, Resolution::finalized);
+}
+
+void OrderTracker::on_dropped(const client::OrderRef& order) { resolve_order(order.tag, Resolution::dropped); }
+
+void OrderTracker::on_unknown(const client::OrderRef& order, client::UnknownCause /*cause*/) {
+  resolve_order(order.tag, Resolution::unknown);
+}
+
+void OrderTracker::on_update(const protocol::ResultHeader& /*header*/, const protocol::AccountUpdate& update) {
+  for (const protocol::TradingEvent& event : update.events) {
+    statistics_.fill_count += is_counted_fill(event);
+    statistics_.liquidation_count += std::holds_alternative<protocol::LiquidationEvent>(event);
+    if (std::holds_alternative<protocol::DepositEvent>(event)) ++progress_.deposit_count;
+  }
+  if (history_.is_enabled()) history_.add_record(UpdateRecord{traders_.at(update.account).index, update});
+}
+
+void OrderTracker::on_login(const protocol::AccountId& account, bool is_authorized) {
+  if (is_authorized && !std::exchange(traders_.at(account).has_logged_in, true)) ++progress_.login_count;
+}
+
+void OrderTracker::on_result(const protocol::Hashed<protocol::ResultHeader>& header) {
+  const ResultRecord result{header.height, header.block_hash, header.hash};
+  if (result == last_result_) return;
+  last_result_ = result;
+  history_.add_record(result);
+  monitor_.record_height(header.height, clock_.get_now());
+}
+
+void OrderTracker::on_status(const client::ClientStatus& status) {
+  if (status.state == client::ClientState::stalled) monitor_.record_stall_report();
+}
+
+}  // namespace tuvalo::load

@@ -1,0 +1,73 @@
+// Turns the SDK's callbacks on one thread into statistics and history records. Its memory follows the number of
+// unresolved orders, not the length of the run.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "client/events.hpp"
+#include "load/block_monitor.hpp"
+#include "load/report.hpp"
+
+namespace tuvalo::load {
+
+// The only part of a tracker that other threads may read.
+struct TrackerProgress {
+  std::atomic<uint64_t> login_count = 0;
+  std::atomic<uint64_t> deposit_count = 0;
+  std::atomic<uint64_t> sent_count = 0;
+  std::atomic<uint64_t> finalized_count = 0;
+  std::atomic<uint64_t> failed_count = 0;  // Resolved without executing.
+};
+
+class OrderTracker final : public client::Listener {
+ public:
+  OrderTracker(const Clock& clock, BlockMonitor& monitor, HistoryWriter* history)
+      : clock_(clock), monitor_(monitor), history_(history) {}
+
+  void add_trader(const protocol::AccountId& account, uint32_t trader) { traders_[account] = {.index = trader}; }
+  void set_start_time(Instant start_time) { start_time_ = start_time; }
+
+  // Counts the order as sent now, and returns the tag to submit it with.
+  uint64_t add_order(const OrderRecord& order);
+  // The order never left this process.
+  void reject_order(uint64_t tag, std::string_view reason);
+  size_t get_unresolved_count() const { return slots_.size() - free_tags_.size(); }
+
+  const TrackerProgress& get_progress() const { return progress_; }
+  // Records the remaining orders as unresolved. It is the last call.
+  Statistics finish();
+
+  void on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& preconfirmed) override;
+  void on_refused(const client::OrderRef& order, protocol::AdmissionRefusal reason) override;
+  void on_saved(const client::OrderRef& order, const client::Saved& saved) override;
+  void on_dropped(const client::OrderRef& order) override;
+  void on_unknown(const client::OrderRef& order, client::UnknownCause cause) override;
+  void on_update(const protocol::ResultHeader& header, const protocol::AccountUpdate& update) override;
+  void on_login(const protocol::AccountId& account, bool is_authorized) override;
+  void on_result(const protocol::Hashed<protocol::ResultHeader>& header) override;
+  void on_status(const client::ClientStatus& status) override;
+
+ private:
+  struct Trader {
+    uint32_t index = 0;
+    bool has_logged_in = false;
+  };
+
+  Duration get_elapsed() const { return clock_.get_now() - start_time_; }
+  OrderRecord& get_order(uint64_t tag) { return slots_.at(tag).value(); }
+  void resolve_order(uint64_t tag, Resolution resolution);
+  void count_finalized(const OrderRecord& order);
+
+  const Clock& clock_;
+  BlockMonitor& monitor_;
+  HistoryBuffer history_;
+  Instant start_time_;
+  boost::unordered_flat_map<protocol::AccountId, Trader, FixedBytesHash> traders_;
+  std::deque<std::optional<OrderRecord>> slots_;  // By tag.
+  std::vector<uint64_t> free_tags_;
+  ResultRecord last_result_;
+  Statistics statistics_;
+  TrackerProgress progress_;
+};
+
+}  // namespace tuvalo::load

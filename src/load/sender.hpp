@@ -1,0 +1,85 @@
+// One thread of a load run: its SDK clients, and the queue of orders that wait for their intended send times.
+// Orders are signed ahead of time on a shared pool, so one busy trader can use every core. They leave in the order
+// given.
+#pragma once
+
+#include "client/client.hpp"
+#include "load/order_tracker.hpp"
+
+namespace tuvalo::load {
+
+// It must outlive the Sender.
+struct Trader {
+  uint32_t index = 0;
+  crypto::SigningKey key;
+  protocol::AccountId account{};
+  size_t sender_index = 0;
+  size_t client_index = 0;  // Among the sender's clients.
+};
+
+struct ScheduledAction {
+  const Trader* trader = nullptr;
+  Duration intended_time{};
+  protocol::TradingAction action;
+};
+
+struct SenderContext {
+  const Clock& clock;
+  WorkerPool& signing_pool;
+  std::shared_ptr<client::ChainVerifier> verifier;
+  BlockMonitor& monitor;
+  HistoryWriter* history = nullptr;
+  size_t max_unresolved_count = 0;  // Further orders are rejected without being sent.
+};
+
+// Call it from one thread other than its loop's. Destroy it after the runtime has stopped.
+class Sender {
+ public:
+  Sender(net::Loop& loop, const SenderContext& context)
+      : loop_(loop), context_(context), tracker_(context.clock, context.monitor, context.history) {}
+
+  // Opens a connection and logs `traders` in. Their `client_index` is get_client_count() before the call.
+  [[nodiscard]] Result<> add_client(protocol::ValidatorIndex validator, const client::Timeouts& timeouts,
+                                    const std::vector<const Trader*>& traders);
+  size_t get_client_count() const { return client_count_; }
+  // Blocks until the first client has an answer.
+  [[nodiscard]] Result<protocol::MarketsSnapshot> read_markets();
+
+  void set_start_time(Instant start_time);
+  // `actions` must not be empty, and intended times must not decrease.
+  void schedule_actions(std::vector<ScheduledAction> actions);
+
+  const TrackerProgress& get_progress() const { return tracker_.get_progress(); }
+  // Of the scheduled actions.
+  uint64_t get_unsigned_count() const { return unsigned_count_; }
+  uint64_t get_unsent_count() const { return scheduled_count_ - get_progress().sent_count; }
+  // How late the queue's first order was at the last tick.
+  Duration get_lag() const { return lag_; }
+
+  // Requires that the runtime has stopped.
+  Statistics finish() { return tracker_.finish(); }
+
+ private:
+  struct Chunk;
+
+  void start_signing(const std::shared_ptr<Chunk>& chunk);
+  void sign_chunk(Chunk& chunk);
+  void send_due_orders();
+  void send_order(const Chunk& chunk, size_t index);
+
+  net::Loop& loop_;
+  SenderContext context_;
+  size_t client_count_ = 0;
+  uint64_t scheduled_count_ = 0;
+  std::atomic<uint64_t> unsigned_count_ = 0;
+  std::atomic<Duration> lag_{};
+
+  // Used on the loop only.
+  OrderTracker tracker_;
+  std::vector<std::shared_ptr<client::Client>> clients_;
+  Instant start_time_;
+  std::deque<std::shared_ptr<Chunk>> chunks_;  // While it is not empty, a call of send_due_orders() is pending.
+  size_t next_index_ = 0;                      // In the first chunk.
+};
+
+}  // namespace tuvalo::load
