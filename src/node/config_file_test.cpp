@@ -1,0 +1,77 @@
+#include "node/config_file.hpp"
+
+#include <gmock/gmock.h>
+
+#include <regex>
+
+#include "launch/genesis_file.hpp"
+#include "launch/key_files.hpp"
+#include "storage/storage_testing.hpp"
+
+namespace tuvalo::node {
+namespace {
+
+using launch::Path;
+using storage::require_value;
+using testing::HasSubstr;
+
+// The examples of config/, next to the files that they name.
+class ConfigFileTest : public testing::Test {
+ protected:
+  ConfigFileTest() {
+    for (const char* name : {"keys", "next-keys"}) require_value(launch::create_key_directory(root / name, random));
+    const auto descriptor = require_value(launch::sign_descriptor(
+        {root / "keys", "test", "firm", protocol::Stake(1), launch::make_addresses({"127.0.0.1", 7400})}));
+    genesis = {.name = "test", .markets = {{.name = "BTCUSDC"}}, .validators = {descriptor.statement.validator}};
+    require_value(launch::create_text_file(root / "genesis.toml", launch::format_genesis(genesis)));
+  }
+
+  Path write_example(const std::string& name, bool enables_commented_keys,
+                     const std::vector<std::string>& settings = {}) {
+    std::string text = require_value(launch::read_text_file(Path("config") / name));
+    text = std::regex_replace(text, std::regex("0{64}"), to_hex(genesis.compute_chain_id()));
+    if (enables_commented_keys) text = std::regex_replace(text, std::regex(R"(\n# ([a-z_]+ = |\[\[))"), "\n$1");
+    for (const std::string& setting : settings) text = require_value(launch::apply_toml_assignment(text, setting));
+    require_value(launch::replace_text_file(root / name, text));
+    return root / name;
+  }
+
+  storage::TemporaryDirectory directory;
+  Path root = directory.get_path();
+  crypto::SeededRandom random{1};
+  protocol::Genesis genesis;
+};
+
+auto get_tunable_values(const ValidatorConfig& config) {
+  return std::tuple(config.max_body_bytes, config.batch_interval, config.deferral_interval, config.threads.verification,
+                    config.threads.compute, config.threads.has_network_threads, config.lanes.fetch_delay,
+                    config.lanes.max_direct_bytes_per_second, config.lanes.max_pool_bytes,
+                    config.verification.step_in_delay, config.verification.step_interval,
+                    config.verification.report_interval, config.verification.checks_every_batch);
+}
+
+TEST_F(ConfigFileTest, CommentedKeysOfTheValidatorExampleShowTheDefaults) {
+  const auto minimal = require_value(read_validator_config(write_example("validator.toml", false, {"core_count=8"})));
+  const auto complete = require_value(read_validator_config(write_example("validator.toml", true)));
+  EXPECT_EQ(minimal.genesis, genesis);
+  EXPECT_EQ(get_tunable_values(minimal), get_tunable_values(complete));
+  EXPECT_EQ(complete.consensus_keys.size(), 2);
+  EXPECT_EQ(complete.verifiers.size(), 1);
+}
+
+TEST_F(ConfigFileTest, ReadsTheVerifierExample) {
+  const VerifierConfig config = require_value(read_verifier_config(write_example("verifier.toml", true)));
+  EXPECT_EQ(config.thread_count, 8);
+  EXPECT_EQ(config.tls_identity.public_key, genesis.validators[0].descriptor.tls_key);
+}
+
+TEST_F(ConfigFileTest, RefusesContradictorySettings) {
+  EXPECT_THAT(read_validator_config(write_example("validator.toml", false, {"data_directory=."})).error().message,
+              HasSubstr("key_directory is inside data_directory"));
+  EXPECT_THAT(
+      read_validator_config(write_example("validator.toml", false, {"deferral_interval_ms=500"})).error().message,
+      HasSubstr("must exceed deferral_interval_ms"));
+}
+
+}  // namespace
+}  // namespace tuvalo::node
