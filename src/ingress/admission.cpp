@@ -21,12 +21,11 @@ bool is_risk_reducing(const protocol::Action& action) {
   if (account_action == nullptr) return false;
   const auto* trading = std::get_if<protocol::TradingAction>(&account_action->operation);
   if (trading == nullptr) return std::holds_alternative<protocol::RevokeKey>(account_action->operation);
-  return std::visit(Overloaded{[](const protocol::PlaceOrder& order) { return order.reduce_only; },
-                               [](const protocol::CancelOrder&) { return true; },
-                               [](const protocol::CancelAll&) { return true; },
-                               [](const protocol::SetDeadManSwitch&) { return true; },
-                               [](const auto&) { return false; }},
-                    *trading);
+  return std::visit(
+      Overloaded{[](const protocol::PlaceOrder& order) { return order.reduce_only; },
+                 [](const protocol::CancelOrder&) { return true; }, [](const protocol::CancelAll&) { return true; },
+                 [](const protocol::SetDeadManSwitch&) { return true; }, [](const auto&) { return false; }},
+      *trading);
 }
 
 std::optional<AdmissionRefusal> Admission::admit(const protocol::Action& action, ConnectionUsage& connection,

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "ingress/backend.hpp"
+#include "util/time.hpp"
 
 namespace tuvalo::ingress {
 

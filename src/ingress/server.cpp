@@ -1,0 +1,217 @@
+#include "ingress/server.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "util/assert.hpp"
+
+namespace tuvalo::ingress {
+namespace {
+
+// One block can give an account 40,000 fills, so a single message may take megabytes.
+constexpr net::ConnectionLimits connection_limits{protocol::max_client_frame_bytes,
+                                                  protocol::max_validator_frame_bytes};
+constexpr size_t max_message_proof_count = 32;
+constexpr Duration sweep_interval = 500ms;
+
+}  // namespace
+
+Result<std::shared_ptr<Ingress>> start_ingress(const Options& options, Environment environment) {
+  for (const Quota& quota : {options.connection_order_quota, options.account_order_quota}) {
+    if (quota.per_second < 1 || quota.per_second > 100'000'000 || quota.burst < 1 || quota.burst > 100'000'000) {
+      return make_error("order quota of {} per second with burst {} is outside 1 to 100000000", quota.per_second,
+                        quota.burst);
+    }
+  }
+  auto server = std::make_shared<Server>(options, std::move(environment));
+  TUVALO_TRY(server->listen());
+  return server;
+}
+
+Server::Server(const Options& options, Environment environment)
+    : options_(options),
+      environment_(std::move(environment)),
+      chain_id_(environment_.genesis->compute_chain_id()),
+      genesis_frame_(std::make_shared<const Bytes>(
+          encode(protocol::ValidatorMessage(protocol::GenesisReply{environment_.genesis})))),
+      admission_(options),
+      batcher_(options.batch_interval) {}
+
+Result<> Server::listen() {
+  net::ListenOptions listen_options{.address = options_.address,
+                                    .identity = options_.identity,
+                                    .limits = connection_limits,
+                                    .max_connection_count = options_.max_connection_count};
+  auto on_accept = [weak = weak_from_this()](net::ConnectionPtr connection) {
+    if (const auto server = weak.lock()) server->accept(std::move(connection));
+  };
+  listener_ = TUVALO_TRY(environment_.loop.get_network().listen(std::move(listen_options), std::move(on_accept)));
+  schedule(sweep_interval, &Server::close_idle_and_slow_sessions);
+  return {};
+}
+
+void Server::schedule(Duration delay, void (Server::*method)()) {
+  environment_.loop.post_after(delay, [weak = weak_from_this(), method] {
+    if (const auto server = weak.lock()) std::invoke(method, *server);
+  });
+}
+
+Statistics Server::get_statistics() const {
+  Statistics statistics = statistics_;
+  statistics.connection_count = sessions_.get_session_count();
+  statistics.login_count = sessions_.get_login_count();
+  return statistics;
+}
+
+void Server::enter_epoch(const protocol::EpochProof& proof) {
+  if (proof.info.epoch <= get_epoch()) return;
+  TUVALO_ASSERT(proof.info.epoch == get_epoch() + 1);
+  epoch_proofs_.push_back(proof);
+  epoch_start_height_ = std::max(get_height(), proof.certificate.header.height);
+  set_keys(keys_);
+}
+
+void Server::set_keys(const execution::KeyRing& keys) {
+  keys_ = keys;
+  const protocol::Epoch epoch = get_epoch();
+  std::erase_if(openers_, [&](const auto& entry) { return entry.first + 1 < epoch; });
+  for (const protocol::Epoch key_epoch : {epoch - 1, epoch}) {
+    if (const execution::EpochKeyPtr key = keys_.find_key(key_epoch)) {
+      openers_.try_emplace(key_epoch, chain_id_, key_epoch.value, key->get_secret());
+    }
+  }
+}
+
+void Server::set_status(const ChainStatus& status) {
+  status_ = status;
+  status_time_ = get_now();
+  admission_.set_stalled(status.state == protocol::ChainState::stalled);
+  if (status.state == protocol::ChainState::catching_up) disconnect_all("the validator fell behind the chain");
+}
+
+void Server::accept(net::ConnectionPtr connection) {
+  Session& session = sessions_.add(std::move(connection), get_now());
+  // No handler runs once the session has closed its connection.
+  session.connection->start({.on_frame = [this, &session](ByteView frame) { on_frame(session, frame); },
+                             .on_close = [this, &session](const net::CloseCause&) { sessions_.remove(session); }});
+}
+
+void Server::on_frame(Session& session, ByteView frame) {
+  const Instant now = get_now();
+  session.last_frame_time = now;
+  session.work.take(work_quota, now, frame_work);
+  auto message = decode<protocol::TraderMessage>(frame);
+  if (!message) return disconnect(session, {DisconnectReason::malformed_message, message.error().message});
+  if (session.has_hello == std::holds_alternative<protocol::Hello>(*message)) {
+    return disconnect(session, {DisconnectReason::malformed_message, "Hello must be the first message, and only that"});
+  }
+  Handled handled = std::visit([&](auto& alternative) { return handle(session, alternative); }, *message);
+  if (!handled) return disconnect(session, std::move(handled.error()));
+
+  if (const Duration wait = session.work.get_wait(work_quota, now); wait > Duration::zero()) {
+    pause(session);
+    environment_.loop.post_after(wait + 1ms, bind_to_session(session.id, resume));
+  }
+}
+
+Server::Handled Server::handle(Session& session, const protocol::Hello& hello) {
+  if (hello.version != protocol::client_protocol_version) {
+    return make_disconnect(
+        DisconnectReason::unsupported_version,
+        fmt::format("protocol version is {}, expected {}", hello.version, protocol::client_protocol_version));
+  }
+  if (hello.chain_id != chain_id_) {
+    return make_disconnect(DisconnectReason::wrong_chain, "this validator serves chain " + to_hex(chain_id_));
+  }
+  if (!hello.known_epoch) session.connection->send(genesis_frame_);
+  if (status_.state == protocol::ChainState::catching_up || !certificate_) {
+    return make_disconnect(DisconnectReason::catching_up, fmt::format("finalized height is {}, with age {} ms",
+                                                                      status_.finalized_height, make_status().age_ms));
+  }
+  session.has_hello = true;
+  session.is_subscribed = hello.is_subscribed;
+  session.known_epoch = hello.known_epoch.value_or(protocol::Epoch());
+  return handle(session, protocol::StatusRequest{});
+}
+
+Server::Handled Server::handle(Session& session, const protocol::StatusRequest& request) {
+  protocol::Status status = make_status();
+  if (request.known_height < get_height()) status.certificate = certificate_;
+  session.announced_epoch = status.epoch;
+  send(session, status);
+  return {};
+}
+
+protocol::Status Server::make_status() const {
+  const Duration age = std::max(Duration::zero(), status_.age + (get_now() - status_time_));
+  return {status_.state, get_epoch(), get_height(), static_cast<uint64_t>(age / 1ms)};
+}
+
+// A new epoch goes out with each connection's next message, so that thousands are not written to at once.
+void Server::announce_epoch(Session& session) {
+  if (session.known_epoch < get_epoch()) {
+    const auto proofs = std::span(epoch_proofs_).subspan(session.known_epoch.value);
+    const size_t proof_count = std::min(proofs.size(), max_message_proof_count);
+    session.known_epoch = session.known_epoch + static_cast<uint32_t>(proof_count);
+    session.work.take(work_quota, get_now(), read_work * static_cast<int64_t>(proof_count));
+    session.connection->send(
+        encode(protocol::ValidatorMessage(protocol::EpochProofs{{proofs.begin(), proofs.begin() + proof_count}})));
+  }
+  if (session.announced_epoch != get_epoch()) {
+    session.announced_epoch = get_epoch();
+    session.connection->send(encode(protocol::ValidatorMessage(make_status())));
+  }
+}
+
+void Server::send(Session& session, const protocol::ValidatorMessage& message) {
+  announce_epoch(session);
+  frame_.clear();
+  Encoder(frame_).write(message);
+  session.connection->send(frame_);
+}
+
+void Server::disconnect(Session& session, protocol::Disconnect cause) {
+  ++statistics_.disconnect_counts.at(static_cast<size_t>(cause.reason));
+  spdlog::debug("ingress: closing a connection: {}: {}", get_name(cause.reason), cause.detail);
+  session.connection->send(encode(protocol::ValidatorMessage(std::move(cause))));
+  sessions_.remove(session);
+}
+
+void Server::disconnect_all(const std::string& detail) {
+  for (const SessionId id : sessions_.get_ids()) {
+    Session& session = *sessions_.find(id);
+    if (session.has_hello) disconnect(session, {DisconnectReason::catching_up, detail});
+  }
+}
+
+void Server::close_idle_and_slow_sessions() {
+  schedule(sweep_interval, &Server::close_idle_and_slow_sessions);
+  const Instant now = get_now();
+  std::vector<std::pair<size_t, SessionId>> queues;
+  size_t total_bytes = 0;
+  for (const SessionId id : sessions_.get_ids()) {
+    Session& session = *sessions_.find(id);
+    if (now - session.last_frame_time > options_.idle_timeout) {
+      disconnect(session,
+                 {DisconnectReason::idle_timeout, fmt::format("no message for {} ms", options_.idle_timeout / 1ms)});
+    } else if (const size_t queued_bytes = session.connection->get_queued_bytes(); queued_bytes > 0) {
+      queues.emplace_back(queued_bytes, id);
+      total_bytes += queued_bytes;
+    }
+  }
+  std::ranges::sort(queues, std::greater());
+  for (const auto& [queued_bytes, id] : queues) {
+    if (total_bytes <= options_.max_total_queued_bytes) break;
+    total_bytes -= queued_bytes;
+    disconnect(*sessions_.find(id), {DisconnectReason::limit_exceeded, fmt::format("{} unread bytes", queued_bytes)});
+  }
+}
+
+void Server::pause(Session& session) {
+  if (session.pause_count++ == 0) session.connection->pause_reading();
+}
+
+void Server::resume(Session& session) {
+  if (--session.pause_count == 0) session.connection->resume_reading();
+}
+
+}  // namespace tuvalo::ingress

@@ -1,0 +1,193 @@
+#include "ingress/server.hpp"
+#include "protocol/limits.hpp"
+
+namespace tuvalo::ingress {
+namespace {
+
+using protocol::AdmissionRefusal;
+
+// An order needs a few blocks to execute, so the previous key is refused this long before it stops working.
+constexpr uint64_t previous_key_margin_blocks = 4;
+
+// Encodes ValidatorMessage(ProvenUpdates) without copying the updates. `indexes` are into updates.get_updates().
+void encode_proven_updates(Bytes& frame, const protocol::ResultCertificate& certificate,
+                           const execution::AccountUpdates& updates, std::vector<uint32_t>& indexes) {
+  static const auto message_index = static_cast<uint8_t>(protocol::ValidatorMessage(protocol::ProvenUpdates{}).index());
+  const auto get_leaf_index = [&](uint32_t index) { return updates.get_leaf_index(index); };
+  std::ranges::sort(indexes, {}, get_leaf_index);
+  std::vector<uint32_t> leaf_indexes(indexes.size());
+  std::ranges::transform(indexes, leaf_indexes.begin(), get_leaf_index);
+
+  Encoder encoder(frame);
+  encoder.write(message_index, certificate, leaf_indexes, static_cast<uint32_t>(indexes.size()));
+  for (const uint32_t index : indexes) encoder.write(updates.get_updates()[index]);
+  encoder.write(updates.get_tree().get_multi_proof(leaf_indexes));
+}
+
+}  // namespace
+
+Server::Handled Server::handle(Session& session, protocol::Submit& submit) {
+  if (submit.envelopes.size() > protocol::max_submit_envelope_count) {
+    return make_disconnect(DisconnectReason::limit_exceeded,
+                           fmt::format("{} envelopes in one message, at most {} allowed", submit.envelopes.size(),
+                                       protocol::max_submit_envelope_count));
+  }
+  const Instant now = get_now();
+  session.work.take(work_quota, now, static_cast<int64_t>(submit.envelopes.size()));
+  protocol::Refusals refusals;
+  Handled handled;
+  for (crypto::Envelope& envelope : submit.envelopes) {
+    const auto opened = mask_and_open(session, envelope, now);
+    if (!opened) {
+      // The trader sends this order again elsewhere, so no later order of the connection may pass it.
+      handled = tl::unexpected(opened.error());
+      break;
+    }
+    if (const auto refusal = admit(session, *opened, now)) {
+      ++statistics_.refusal_counts.at(static_cast<size_t>(*refusal));
+      refusals.orders.push_back({crypto::get_commitment(envelope), *refusal});
+      continue;
+    }
+    ++statistics_.admitted_count;
+    batcher_.add(envelope, session.id);
+    if (batcher_.is_full()) seal_batch();
+  }
+  if (!refusals.orders.empty()) send(session, std::move(refusals));
+  seal_batch_when_due();
+  return handled;
+}
+
+Result<crypto::SignedAction, protocol::Disconnect> Server::mask_and_open(Session& session, crypto::Envelope& envelope,
+                                                                         Instant now) {
+  const protocol::Epoch key_epoch(crypto::get_key_epoch(envelope));
+  const auto found = openers_.find(key_epoch);
+  const bool is_previous_key_usable =
+      get_height() + previous_key_margin_blocks < epoch_start_height_ + protocol::previous_key_blocks;
+  if (found == openers_.end() || (key_epoch != get_epoch() && !is_previous_key_usable)) {
+    return make_disconnect(DisconnectReason::unknown_epoch_key,
+                           fmt::format("the key of epoch {} is not usable here in epoch {}", key_epoch, get_epoch()));
+  }
+  crypto::EnvelopeOpener& opener = found->second;
+  const uint64_t key_exchange_count = opener.get_key_exchange_count();
+  opener.mask(envelope);
+  auto opened = opener.open(envelope);
+  if (opener.get_key_exchange_count() != key_exchange_count) session.work.take(work_quota, now, key_exchange_work);
+  if (!opened) return make_disconnect(DisconnectReason::invalid_envelope, std::string(get_name(opened.error())));
+  return *opened;
+}
+
+std::optional<AdmissionRefusal> Server::admit(Session& session, const crypto::SignedAction& opened, Instant now) {
+  const std::optional<protocol::Action> action = protocol::decode_action(opened.action);
+  if (!action) return AdmissionRefusal::malformed_action;
+  const auto* account_action = std::get_if<protocol::AccountAction>(&action->body);
+  const auto login = session.logins.find(account_action != nullptr ? account_action->account
+                                                                   : crypto::derive_account_id(opened.signer));
+  if (login == session.logins.end() || login->second.key != opened.signer) return AdmissionRefusal::not_logged_in;
+  return admission_.admit(*action, session.usage, login->second.account->orders, now);
+}
+
+void Server::seal_batch() {
+  OutgoingBatch batch = batcher_.seal(get_now());
+  const protocol::BodyDigest digest = batch.body.compute_digest();
+  ++statistics_.batch_count;
+  environment_.backend.submit_batch(batch.token, std::move(batch.body), digest);
+}
+
+void Server::seal_batch_when_due() {
+  const std::optional<Instant> deadline = batcher_.get_deadline();
+  if (!deadline) return;
+  const Instant now = get_now();
+  if (*deadline <= now) return seal_batch();
+  if (!std::exchange(is_batch_timer_set_, true)) schedule(*deadline - now, &Server::on_batch_timer);
+}
+
+void Server::on_batch_timer() {
+  is_batch_timer_set_ = false;
+  seal_batch_when_due();
+}
+
+void Server::on_promise(BatchToken token, const protocol::BatchHeader& header, const protocol::SignedPromise& promise) {
+  const SealedBatch* batch = batcher_.find(token);
+  if (batch == nullptr) return;
+  const crypto::MerkleTree& tree = batch->get_tree();
+  statistics_.preconfirmed_count += tree.get_leaf_count();
+
+  protocol::ValidatorMessage message = protocol::Preconfirmation{promise, header};
+  auto& preconfirmation = std::get<protocol::Preconfirmation>(message);
+  for (const auto& [id, indexes] : batch->group_by_session()) {
+    Session* session = sessions_.find(id);
+    if (session == nullptr) continue;
+    preconfirmation.indexes.assign(indexes.begin(), indexes.end());
+    preconfirmation.order_ids.clear();
+    for (const uint32_t index : indexes) preconfirmation.order_ids.push_back(tree.get_leaves()[index]);
+    preconfirmation.proof = tree.get_multi_proof(indexes);
+    send(*session, message);
+  }
+}
+
+void Server::on_verdict(BatchToken token, const protocol::Verdict& verdict) {
+  SealedBatch* batch = batcher_.find(token);
+  if (batch == nullptr) return;
+  batch->has_verdict = true;
+  for (const uint16_t index : verdict.invalid_indexes) {
+    const std::optional<SessionId> sender = batch->find_sender(index);
+    if (Session* session = sender ? sessions_.find(*sender) : nullptr) {
+      disconnect(*session, {DisconnectReason::invalid_proof_or_signature,
+                            "order " + to_hex(batch->get_tree().get_leaves()[index])});
+    }
+  }
+  batcher_.erase_finished();
+}
+
+void Server::on_finalized(BatchToken token) {
+  SealedBatch* batch = batcher_.find(token);
+  if (batch == nullptr || std::exchange(batch->is_final, true)) return;
+  for (const auto& [id, indexes] : batch->group_by_session()) {
+    if (Session* session = sessions_.find(id)) session->usage.unfinalized_count -= static_cast<int64_t>(indexes.size());
+  }
+  batcher_.erase_finished();
+}
+
+void Server::on_abandoned(BatchToken token) {
+  const SealedBatch* batch = batcher_.find(token);
+  if (batch == nullptr) return;
+  for (const SessionOrders& orders : batch->group_by_session()) {
+    if (Session* session = sessions_.find(orders.session)) {
+      disconnect(*session, {DisconnectReason::batch_abandoned, "send the unresolved orders again"});
+    }
+  }
+  batcher_.erase(token);
+}
+
+void Server::on_result(const execution::BlockResultPtr& result, const protocol::SignatureSet& signatures) {
+  const protocol::Height height = result->header.height;
+  if (height <= get_height()) return;
+  if (height != get_height() + 1) disconnect_all(fmt::format("the validator skipped to height {}", height));
+  certificate_ = {result->header, signatures};
+  admission_.set_last_block(height, result->header.time_ms);
+  push_updates(result->updates);
+  end_invalid_logins(result->revoked_keys);
+}
+
+void Server::push_updates(const execution::AccountUpdates& updates) {
+  if (sessions_.get_login_count() == 0) return;
+  std::vector<Session*> recipients;
+  for (uint32_t index = 0; index < updates.get_updates().size(); ++index) {
+    const AccountEntry* account = sessions_.find_account(updates.get_updates()[index].account);
+    if (account == nullptr) continue;
+    for (Session* session : account->sessions) {
+      if (!session->is_subscribed) continue;
+      if (session->update_indexes.empty()) recipients.push_back(session);
+      session->update_indexes.push_back(index);
+    }
+  }
+  for (Session* session : recipients) {
+    announce_epoch(*session);
+    frame_.clear();
+    encode_proven_updates(frame_, *certificate_, updates, session->update_indexes);
+    session->update_indexes.clear();
+    session->connection->send(frame_);
+  }
+}
+
+}  // namespace tuvalo::ingress

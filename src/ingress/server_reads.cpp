@@ -1,0 +1,237 @@
+#include "ingress/server.hpp"
+
+namespace tuvalo::ingress {
+namespace {
+
+using protocol::AccountId;
+using protocol::Height;
+using protocol::Login;
+using protocol::ReadFailure;
+using UpdateHeights = std::vector<std::optional<Height>>;
+
+constexpr size_t max_session_read_count = 128;
+constexpr size_t max_total_read_count = 8192;
+constexpr size_t max_reply_update_count = 32;
+constexpr size_t login_grain = 8;
+
+bool is_account_key(const Login& login) { return crypto::derive_account_id(login.key) == login.account; }
+
+bool verify_logins(const protocol::ChainId& chain_id, const net::ChannelBinding& binding,
+                   const std::vector<Login>& logins, WorkerPool& pool) {
+  std::atomic<bool> are_valid = true;
+  pool.run_parallel(logins.size(), login_grain, [&](size_t begin, size_t end) {
+    for (const Login& login : std::span(logins).subspan(begin, end - begin)) {
+      const protocol::Hash digest = compute_signing_hash(chain_id, protocol::LoginStatement{binding, login.account});
+      if (!crypto::verify_signature(login.key, digest, login.signature)) are_valid = false;
+    }
+  });
+  return are_valid;
+}
+
+template <class T>
+std::variant<T, ReadFailure> to_variant(ReadResult<T> result) {
+  if (result) return std::move(*result);
+  return result.error();
+}
+
+protocol::ProvenUpdates to_proven_updates(CertifiedUpdate certified) {
+  crypto::MerklePath& path = certified.proven.path;
+  return {std::move(certified.certificate),
+          {static_cast<uint32_t>(path.index)},
+          {std::move(certified.proven.update)},
+          {static_cast<uint32_t>(path.leaf_count), std::move(path.siblings)}};
+}
+
+}  // namespace
+
+// Returns the handler for one call to the backend, and counts the read until then.
+template <class Callback>
+auto Server::start_read(Session& session, Callback callback) {
+  ++session.pending_read_count;
+  ++*pending_read_count_;
+  auto on_loop = bind_to_session(session.id, [callback](Session& reader, auto value) {
+    --reader.pending_read_count;
+    callback(reader, std::move(value));
+  });
+  return [on_loop, total_count = pending_read_count_](auto value) {
+    --*total_count;
+    on_loop(std::move(value));
+  };
+}
+
+std::optional<ReadFailure> Server::check_read(Session& session, const AccountId* account) {
+  session.work.take(work_quota, get_now(), read_work);
+  if (account != nullptr && !session.logins.contains(*account)) return ReadFailure::not_authorized;
+  if (session.pending_read_count >= max_session_read_count || *pending_read_count_ >= max_total_read_count) {
+    return ReadFailure::unavailable;
+  }
+  return std::nullopt;
+}
+
+Server::Handled Server::handle(Session& session, protocol::LoginRequest& request) {
+  const size_t count = request.logins.size();
+  if (count > protocol::max_request_account_count ||
+      session.logins.size() + count > options_.max_connection_login_count ||
+      sessions_.get_login_count() + count > options_.max_login_count) {
+    return make_disconnect(DisconnectReason::limit_exceeded,
+                           fmt::format("logins are limited to {} per message, {} per connection and {} per validator",
+                                       protocol::max_request_account_count, options_.max_connection_login_count,
+                                       options_.max_login_count));
+  }
+  session.work.take(work_quota, get_now(), static_cast<int64_t>(count));
+  // Later messages wait in the socket, so they see the logins, and a connection has one check in the pool at most.
+  pause(session);
+  auto on_verified = bind_to_session(session.id, [this](Session& open, bool are_valid, std::vector<Login> logins) {
+    if (are_valid) return authorize_logins(open, std::move(logins));
+    disconnect(open, {DisconnectReason::invalid_login, "a login's signature does not match its key and connection"});
+  });
+  WorkerPool& pool = environment_.login_pool;
+  pool.post(
+      [&pool, on_verified, chain_id = chain_id_, binding = session.connection->get_channel_binding(),
+       logins = std::move(request.logins)] { on_verified(verify_logins(chain_id, binding, logins, pool), logins); });
+  return {};
+}
+
+void Server::authorize_logins(Session& session, std::vector<Login> logins) {
+  using Expiries = std::vector<std::optional<uint64_t>>;
+  if (std::ranges::all_of(logins, is_account_key)) {
+    return complete_logins(session, logins, Expiries(logins.size(), UINT64_MAX));
+  }
+  std::vector<TradeKeyQuery> queries;
+  queries.reserve(logins.size());
+  for (const Login& login : logins) queries.push_back({login.account, login.key});
+  auto on_read = [this, logins = std::move(logins)](Session& open, const Expiries& expiries_ms) {
+    complete_logins(open, logins, expiries_ms);
+  };
+  environment_.backend.read_trade_key_expiries(std::move(queries), start_read(session, std::move(on_read)));
+}
+
+void Server::complete_logins(Session& session, const std::vector<Login>& logins,
+                             const std::vector<std::optional<uint64_t>>& expiries_ms) {
+  protocol::LoginReply reply;
+  std::vector<AccountId> accounts;
+  for (size_t i = 0; i < logins.size(); ++i) {
+    const Login& login = logins[i];
+    const std::optional<uint64_t>& expiry_ms = expiries_ms.at(i);
+    if (expiry_ms) {
+      sessions_.log_in(session, login.account, login.key, *expiry_ms);
+    } else {
+      sessions_.log_out(session, login.account);
+    }
+    reply.results.push_back({login.account, expiry_ms.has_value(), get_height()});
+    accounts.push_back(login.account);
+  }
+  resume(session);
+  if (!session.is_subscribed || check_read(session, nullptr)) return send(session, std::move(reply));
+
+  // The exact heights spare the trader one request for each account that missed nothing.
+  auto on_read = [this, reply = std::move(reply)](Session& open, const UpdateHeights& heights) {
+    protocol::LoginReply exact = reply;
+    for (size_t i = 0; i < exact.results.size(); ++i) {
+      protocol::LoginResult& result = exact.results[i];
+      result.is_authorized = open.logins.contains(result.account);
+      if (result.is_authorized && heights.at(i)) result.update_height_bound = *heights[i];
+    }
+    send(open, std::move(exact));
+  };
+  environment_.backend.read_update_heights(std::move(accounts), get_height(), start_read(session, std::move(on_read)));
+}
+
+void Server::end_invalid_logins(const std::vector<execution::RevokedKey>& revoked_keys) {
+  std::vector<LoginId> ended = sessions_.find_expired_logins(certificate_->header.time_ms);
+  for (const auto& [account, key] : revoked_keys) {
+    const AccountEntry* entry = sessions_.find_account(account);
+    if (entry == nullptr) continue;
+    for (const Session* session : entry->sessions) {
+      if (session->logins.at(account).key == key) ended.emplace_back(session->id, account);
+    }
+  }
+  for (const auto& [id, account] : ended) {
+    Session& session = *sessions_.find(id);
+    sessions_.log_out(session, account);
+    send(session, protocol::LoginReply{{{account, false}}});
+  }
+}
+
+Server::Handled Server::handle(Session& session, const protocol::UpdatesRequest& request) {
+  const AccountId account = request.account;
+  if (const auto failure = check_read(session, &account)) {
+    send(session, protocol::UpdatesReply{account, failure});
+    return {};
+  }
+  auto on_read = [this, account](Session& open, ReadResult<std::vector<CertifiedUpdate>> updates) {
+    if (!open.logins.contains(account)) updates = tl::unexpected(ReadFailure::not_authorized);
+    if (!updates) return send(open, protocol::UpdatesReply{account, updates.error()});
+    protocol::UpdatesReply reply{account};
+    for (CertifiedUpdate& update : *updates) reply.blocks.push_back(to_proven_updates(std::move(update)));
+    open.work.take(work_quota, get_now(), read_work * static_cast<int64_t>(reply.blocks.size()));
+    send(open, std::move(reply));
+  };
+  environment_.backend.read_updates(account, request.after, max_reply_update_count, start_read(session, on_read));
+  return {};
+}
+
+Server::Handled Server::handle(Session& session, const protocol::DropRequest& request) {
+  if (request.accounts.size() > protocol::max_request_account_count) {
+    return make_disconnect(DisconnectReason::limit_exceeded,
+                           fmt::format("{} accounts in one message, at most {} allowed", request.accounts.size(),
+                                       protocol::max_request_account_count));
+  }
+  session.work.take(work_quota, get_now(), key_exchange_work + static_cast<int64_t>(request.accounts.size()));
+  const protocol::DropStatement empty{request.epoch, request.height};
+  std::vector<AccountId> accounts = request.accounts;
+  std::erase_if(accounts, [&](const AccountId& account) { return !session.logins.contains(account); });
+  if (accounts.empty() || request.height > get_height() || check_read(session, nullptr)) {
+    send_drop_reply(session, request.request_id, empty);
+    return {};
+  }
+  auto on_read = [this, request_id = request.request_id, empty, accounts](Session& open, const UpdateHeights& heights) {
+    protocol::DropStatement statement = empty;
+    for (size_t i = 0; i < accounts.size(); ++i) {
+      if (!heights.at(i)) continue;
+      statement.accounts.push_back(accounts[i]);
+      statement.update_heights.push_back(*heights[i]);
+    }
+    send_drop_reply(open, request_id, std::move(statement));
+  };
+  environment_.backend.read_update_heights(accounts, request.height, start_read(session, std::move(on_read)));
+  return {};
+}
+
+void Server::send_drop_reply(Session& session, uint64_t request_id, protocol::DropStatement statement) {
+  protocol::DropReply reply{request_id, std::move(statement)};
+  if (!reply.statement.accounts.empty()) {
+    reply.signature = environment_.consensus_key.sign(compute_signing_hash(chain_id_, reply.statement));
+    ++statistics_.drop_statement_count;
+  }
+  send(session, std::move(reply));
+}
+
+Server::Handled Server::handle(Session& session, const protocol::AccountRequest& request) {
+  if (const auto failure = check_read(session, &request.account)) {
+    send(session, protocol::AccountReply{request.request_id, *failure});
+    return {};
+  }
+  auto on_read = [this, request](Session& open, ReadResult<protocol::AccountSnapshot> snapshot) {
+    if (!open.logins.contains(request.account)) snapshot = tl::unexpected(ReadFailure::not_authorized);
+    if (snapshot) open.work.take(work_quota, get_now(), static_cast<int64_t>(snapshot->view.open_orders.size()));
+    send(open, protocol::AccountReply{request.request_id, to_variant(std::move(snapshot))});
+  };
+  environment_.backend.read_account(request.account, start_read(session, on_read));
+  return {};
+}
+
+Server::Handled Server::handle(Session& session, const protocol::MarketsRequest& request) {
+  if (const auto failure = check_read(session, nullptr)) {
+    send(session, protocol::MarketsReply{request.request_id, *failure});
+    return {};
+  }
+  auto on_read = [this, request](Session& open, ReadResult<protocol::MarketsSnapshot> snapshot) {
+    if (snapshot) open.work.take(work_quota, get_now(), 4 * static_cast<int64_t>(snapshot->markets.size()));
+    send(open, protocol::MarketsReply{request.request_id, to_variant(std::move(snapshot))});
+  };
+  environment_.backend.read_markets(start_read(session, on_read));
+  return {};
+}
+
+}  // namespace tuvalo::ingress

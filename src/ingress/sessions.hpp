@@ -1,0 +1,80 @@
+// The open connections and the accounts logged in on them.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <set>
+#include <unordered_map>
+
+#include "ingress/admission.hpp"
+#include "ingress/batcher.hpp"
+
+namespace tuvalo::ingress {
+
+struct Session;
+
+// Exists while any connection is logged in to the account.
+struct AccountEntry {
+  TokenBucket orders;
+  boost::container::small_vector<Session*, 1> sessions;
+};
+
+struct ActiveLogin {
+  protocol::PublicKey key{};
+  uint64_t expiry_time_ms = 0;
+  AccountEntry* account = nullptr;
+};
+
+struct Session {
+  SessionId id = 0;
+  net::ConnectionPtr connection;
+  Instant last_frame_time;
+
+  bool has_hello = false;
+  bool is_subscribed = false;
+  protocol::Epoch known_epoch;      // The trader holds the proofs up to it.
+  protocol::Epoch announced_epoch;  // The last one sent in a Status.
+
+  boost::unordered_flat_map<protocol::AccountId, ActiveLogin, FixedBytesHash> logins;
+  ConnectionUsage usage;
+  TokenBucket work;
+  size_t pause_count = 0;
+  size_t pending_read_count = 0;
+  std::vector<uint32_t> update_indexes;  // Scratch for the block being delivered.
+};
+
+using LoginId = std::pair<SessionId, protocol::AccountId>;
+
+class Sessions {
+ public:
+  Session& add(net::ConnectionPtr connection, Instant now);
+  // Closes the connection and invalidates `session`.
+  void remove(Session& session);
+  Session* find(SessionId id);
+  // Ascending. A copy, so the caller may remove sessions while it iterates.
+  std::vector<SessionId> get_ids() const;
+
+  // Replaces the session's earlier login to the same account.
+  void log_in(Session& session, const protocol::AccountId& account, const protocol::PublicKey& key,
+              uint64_t expiry_time_ms);
+  void log_out(Session& session, const protocol::AccountId& account);
+  const AccountEntry* find_account(const protocol::AccountId& account) const;
+  // The logins whose key expires before `time_ms`.
+  std::vector<LoginId> find_expired_logins(uint64_t time_ms) const;
+
+  size_t get_session_count() const { return sessions_.size(); }
+  size_t get_login_count() const { return login_count_; }
+
+ private:
+  void detach(const Session& session, const protocol::AccountId& account, const ActiveLogin& login);
+
+  // Both are node-based, because sessions and accounts point at each other.
+  std::map<SessionId, Session> sessions_;
+  std::unordered_map<protocol::AccountId, AccountEntry, FixedBytesHash> accounts_;
+  std::set<std::pair<uint64_t, LoginId>> expiries_;  // Of trade-only keys.
+  SessionId last_id_ = 0;
+  size_t login_count_ = 0;
+};
+
+}  // namespace tuvalo::ingress
