@@ -156,10 +156,10 @@ class ClusterCheck {
       std::optional<protocol::FullBlock> bodies;
       if (result->certificate.header.order_count == 0) {
         bodies = {.block = result->block};
-      } else if ((bodies = read_from_any(height, body_source, &NodeReader::read_full_block))) {
-        TUVALO_TRY(check_bodies(*bodies, *result, parent_tips, get_name(body_source)));
       } else {
-        ++pruned_block_count_;
+        bodies = read_from_any(height, body_source, &NodeReader::read_full_block);
+        if (bodies) TUVALO_TRY(check_bodies(*bodies, *result, parent_tips, get_name(body_source)));
+        pruned_block_count_ += !bodies;
       }
       TUVALO_TRY(checker.check_block(*result, bodies ? &*bodies : nullptr));
       parent_tips = result->block->payload.lane_tips;

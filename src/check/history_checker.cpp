@@ -46,7 +46,7 @@ Result<> HistoryChecker::read_records(Height height) {
   return {};
 }
 
-Result<> HistoryChecker::activate_orders(std::vector<Order> orders) {
+Result<> HistoryChecker::activate_orders(std::span<const Order> orders) {
   for (const Order& order : orders) {
     if (order.record.resolution == Resolution::not_sent) continue;
     if (order.record.trader >= fills_.get_trader_count())
@@ -221,7 +221,7 @@ Result<> HistoryChecker::check_block(const api::PublishedResult& certified, cons
   HeightRecords records = std::move(future_records_[height]);
   future_records_.erase(height);
   TUVALO_TRY(check_results(height, records));
-  TUVALO_TRY(activate_orders(std::move(records.orders)));
+  TUVALO_TRY(activate_orders(records.orders));
 
   const std::vector<ExecutedOrder> executed =
       bodies != nullptr ? find_orders_in_batches(*bodies)
@@ -245,7 +245,7 @@ Result<> HistoryChecker::check_block(const api::PublishedResult& certified, cons
 
 Result<HistorySummary> HistoryChecker::finish() {
   TUVALO_TRY(read_records(Height(UINT64_MAX)));
-  for (auto& [height, records] : future_records_) TUVALO_TRY(activate_orders(std::move(records.orders)));
+  for (auto& [height, records] : future_records_) TUVALO_TRY(activate_orders(records.orders));
   TUVALO_TRY(retire_orders(Height(UINT64_MAX)));
   summary_.fills = fills_.get_summary();
   return summary_;

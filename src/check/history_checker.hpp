@@ -43,7 +43,7 @@ class HistoryChecker {
   };
 
   Result<> read_records(protocol::Height height);
-  Result<> activate_orders(std::vector<Order> orders);
+  Result<> activate_orders(std::span<const Order> orders);
   Result<> check_results(protocol::Height height, const HeightRecords& records) const;
   std::vector<ExecutedOrder> find_orders_in_batches(const protocol::FullBlock& bodies);
   std::vector<ExecutedOrder> find_orders_in_updates(const protocol::ResultHeader& header,

@@ -4,6 +4,7 @@
 #include "cli/commands.hpp"
 #include "devnet/temporary_devnet.hpp"
 #include "load/load.hpp"
+#include "net/system_runtime.hpp"
 
 namespace tuvalo::cli {
 namespace {
@@ -35,7 +36,7 @@ void add_workload_options(Command& command, load::Options& options) {
                      "The least share of orders that market 0 takes");
   command.add_option("--connections", options.connection_count, "Connections; by default one per validator and thread");
   command.add_option("--connection-threads", options.connection_thread_count, "By default sized to the rate");
-  command.add_option("--signing-threads", options.signing_thread_count, "By default sized to the rate");
+  command.add_option("--signing-threads", options.signing_thread_count, "By default one per core, at most 16");
   command
       .add_option("--drain-timeout", "SECONDS", options.drain_timeout, parse_seconds,
                   "How long to wait for the last outcomes")
@@ -56,6 +57,8 @@ void add_load_command(Command& root) {
   command.add_option("--shard-count", options.shard_count, "The number of such parts");
   command.add_option("--start-time-ms", options.start_time_ms, "The Unix time at which all shards start");
   command.run = [&]() -> Result<> {
+    net::ShutdownSignal signal;
+    options.is_interrupted = [&] { return signal.wait_for(0s); };
     const load::Report report = TUVALO_TRY(load::run_load(options, std::cout, std::cerr));
     std::cout << load::format_report(report) << '\n';
     return {};

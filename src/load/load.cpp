@@ -82,8 +82,9 @@ class LoadRun {
   ~LoadRun() { runtime_.stop(); }
 
   Result<Report> run(std::ostream& output) {
-    TUVALO_TRY(log_in());
-    TUVALO_TRY(apply_setup_events());
+    Result<> prepared = log_in().and_then([this] { return apply_setup_events(); });
+    if (options_.is_interrupted()) return make_error("interrupted before the clock started");
+    TUVALO_TRY(prepared);
     TUVALO_TRY(schedule_start(output));
     const Duration initial_cpu_time = get_process_cpu_time();
     TUVALO_TRY(send_workload());
@@ -114,11 +115,13 @@ class LoadRun {
  private:
   // Returns false on a timeout or an interruption.
   bool wait_until(const std::function<bool()>& is_done, Duration timeout = 48h) {
-    for (const Instant deadline = clock_.get_now() + timeout; !is_done(); std::this_thread::sleep_for(1ms)) {
-      if (clock_.get_now() > deadline || options_.is_interrupted()) return false;
+    for (const Instant deadline = clock_.get_now() + timeout; !options_.is_interrupted();
+         std::this_thread::sleep_for(1ms)) {
       print_progress_if_due();
+      if (is_done()) return true;
+      if (clock_.get_now() > deadline) break;
     }
-    return true;
+    return false;
   }
 
   bool are_deposits_credited() const { return clients_.get_progress().deposit_count >= requested_deposit_count_; }
@@ -210,7 +213,7 @@ class LoadRun {
     // Generated ids count from 1, and must differ from those of earlier runs on this chain.
     const protocol::ClientOrderId id_offset = options_.trace_path ? 0 : monitor_.get_height().value << 32;
     Duration chunk_end_time{};
-    for (trace::TraceEvent event; !options_.is_interrupted() && TUVALO_TRY(workload_.read_event(event));) {
+    for (trace::TraceEvent event; TUVALO_TRY(workload_.read_event(event));) {
       const Duration time(event.time_us);
       if (time >= chunk_end_time) {
         for (size_t index = 0; index < chunks.size(); ++index) flush_chunk(index);
@@ -292,7 +295,7 @@ Result<Report> run_load(const Options& options, std::ostream& output, std::ostre
   auto verifier = TUVALO_TRY(client::ChainVerifier::create(devnet.genesis));
 
   LoadRun run(options, devnet, std::move(workload), *feeder, std::move(verifier), history.get(), progress);
-  const Report report = TUVALO_TRY(run.run(output));
+  Report report = TUVALO_TRY(run.run(output));
   if (options.report_path) TUVALO_TRY(write_report(report, *options.report_path));
   return report;
 }
