@@ -14,7 +14,7 @@
 namespace tuvalo::sync {
 
 struct LedgerOptions {
-  storage::Path directory;      // gets the subdirectories "results" and "snapshots"
+  storage::Path directory;       // gets the subdirectories "results" and "snapshots"
   storage::BatchLogOptions log;  // the order bodies, which may have a disk of their own
   // This validator is the member of each committee whose consensus key is among these. If none is, it only follows.
   std::vector<crypto::SigningKey> keys;

@@ -38,10 +38,10 @@ inline constexpr size_t max_snapshot_offer_count = 4;
 struct PeerStatus {
   protocol::Epoch epoch;  // the newest whose committee the sender knows
   protocol::Height executed_height;
-  protocol::Height readable_height;
+  protocol::Height stored_height;  // of the newest block that the sender can serve with a certificate
   std::vector<SnapshotOffer> snapshots;
   bool is_reply_expected = false;
-  TUVALO_FIELDS(epoch, executed_height, readable_height, snapshots, is_reply_expected)
+  TUVALO_FIELDS(epoch, executed_height, stored_height, snapshots, is_reply_expected)
 };
 
 struct EpochProofRequest {
@@ -77,6 +77,16 @@ struct BlockHead {
   protocol::BlockPtr block;
   std::vector<protocol::Verdict> verdicts;  // in execution order
   TUVALO_FIELDS(certificate, block, verdicts)
+
+  // The block with its verdicts, and null for each batch.
+  protocol::FullBlock make_full_block() const {
+    protocol::FullBlock full_block{block, {}};
+    for (const protocol::Verdict& verdict : verdicts) full_block.batches.push_back({nullptr, verdict});
+    return full_block;
+  }
+  bool has_certified_verdicts() const {
+    return make_full_block().compute_verdict_hash() == certificate.header.verdict_hash;
+  }
 };
 // With no head and no batches, the block is unavailable at the sender.
 struct BlockReply {

@@ -1,0 +1,1 @@
+tuvalo_add_library(sync PUBLIC tuvalo_execution tuvalo_storage PRIVATE spdlog::spdlog)

@@ -1,0 +1,31 @@
+// The committees of all epochs from the genesis on. Each is added only with a proof from its predecessor.
+#pragma once
+
+#include "protocol/result.hpp"
+#include "protocol/signature_checker.hpp"
+
+namespace tuvalo::sync {
+
+class CommitteeChain {
+ public:
+  explicit CommitteeChain(protocol::CommitteePtr genesis_committee) : committees_{std::move(genesis_committee)} {}
+
+  // Fails unless `proof` is valid and describes the epoch after the newest one.
+  [[nodiscard]] Result<> extend(const protocol::EpochProof& proof, protocol::SignatureChecker& checker) {
+    committees_.push_back(TUVALO_TRY(verify_epoch_proof(*committees_.back(), proof, checker)));
+    return {};
+  }
+
+  // Null for an epoch after the newest one.
+  protocol::CommitteePtr find_committee(protocol::Epoch epoch) const {
+    const uint32_t index = (epoch - committees_.front()->get_epoch()).value;
+    return index < committees_.size() ? committees_[index] : nullptr;
+  }
+  const protocol::Committee& get_newest() const { return *committees_.back(); }
+  const std::vector<protocol::CommitteePtr>& get_committees() const { return committees_; }
+
+ private:
+  std::vector<protocol::CommitteePtr> committees_;
+};
+
+}  // namespace tuvalo::sync

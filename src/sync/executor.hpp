@@ -1,0 +1,70 @@
+// The three steps of execution as a pipeline: while one block is applied, the next is opened and the previous one is
+// settled. Results leave in height order. The core runner only passes pointers between the steps.
+#pragma once
+
+#include <deque>
+
+#include "sync/block_queue.hpp"
+#include "sync/context.hpp"
+
+namespace tuvalo::sync {
+
+struct ExecutedBlock {
+  ReadyBlock source;
+  execution::OpenedBlockPtr opened;
+  execution::BlockResultPtr result;
+  Bytes settler_encoding;  // at a snapshot height
+};
+using ExecutedBlockPtr = std::shared_ptr<const ExecutedBlock>;
+
+// Everything that execution continues from.
+struct Checkpoint {
+  protocol::BlockPtr block;
+  execution::Settler settler;
+  execution::State state;
+  TUVALO_FIELDS(block, settler, state)
+};
+
+class Executor {
+ public:
+  // `on_ready` is called when can_submit() may have become true.
+  Executor(Context& context, std::function<void(ExecutedBlockPtr)> on_executed, Task on_ready)
+      : context_(context), on_executed_(std::move(on_executed)), on_ready_(std::move(on_ready)) {}
+
+  // Discards the state and the blocks in progress. `checkpoint` may be null.
+  void reset(std::shared_ptr<Checkpoint> checkpoint);
+
+  bool has_state() const { return pipeline_ != nullptr; }
+  bool can_submit() const;
+  // Both require has_state(), and `block` must be the next one.
+  bool has_required_keys(const protocol::Block& block, const execution::KeyRing& keys) const;
+  void submit(ReadyBlock block, const execution::KeyRing& keys);
+
+  void read_state(std::function<void(const execution::State*)> read);
+
+ private:
+  struct AppliedBlock {
+    std::shared_ptr<ExecutedBlock> block;
+    execution::Effects effects;
+  };
+  struct Pipeline {
+    std::optional<execution::State> state;  // belongs to the execution runner
+    execution::Settler settler;             // belongs to the one settling task
+    execution::EpochCursor cursor;          // at the last block submitted
+    std::deque<std::shared_ptr<AppliedBlock>> applied_blocks;
+    size_t block_count = 0;
+    bool is_opening = false;
+    bool is_settling = false;
+  };
+  using PipelinePtr = std::shared_ptr<Pipeline>;
+
+  void post_apply(const PipelinePtr& pipeline, const std::shared_ptr<ExecutedBlock>& block);
+  void settle_next(const PipelinePtr& pipeline);
+
+  Context& context_;
+  std::function<void(ExecutedBlockPtr)> on_executed_;
+  Task on_ready_;
+  PipelinePtr pipeline_;
+};
+
+}  // namespace tuvalo::sync

@@ -1,0 +1,110 @@
+// The ledger's control flow on the core runner. ledger_service.cpp has the path of a block from the queue to the store,
+// and catch_up.cpp decides where blocks and states come from.
+#pragma once
+
+#include "sync/account_reader.hpp"
+#include "sync/archive.hpp"
+#include "sync/block_fetcher.hpp"
+#include "sync/log_writer.hpp"
+#include "sync/result_certifier.hpp"
+#include "sync/server.hpp"
+#include "sync/snapshot_fetcher.hpp"
+
+namespace tuvalo::sync {
+
+class LedgerService {
+ public:
+  LedgerService(Context context, storage::SafetyFile signed_results_file, const RecoveredLedger& recovered);
+
+  void on_tick();
+  void on_message(protocol::ValidatorIndex sender, Message message);
+  void on_block_finalized(const protocol::BlockPtr& block);
+  void append_block(protocol::BlockPtr block);
+  void set_key_ring(execution::KeyRing keys);
+  void request_epoch_proofs(protocol::ValidatorIndex peer);
+  // Posts advance(), unless it is already posted.
+  void schedule_advance();
+  LedgerStatus get_status() const;
+
+  Context& get_context() { return context_; }
+  LogWriter& get_log_writer() { return log_writer_; }
+  Executor& get_executor() { return executor_; }
+  AccountReader& get_account_reader() { return account_reader_; }
+
+ private:
+  struct Member {
+    protocol::ValidatorIndex index = 0;
+    const crypto::SigningKey* key = nullptr;
+  };
+
+  void advance();
+  bool is_executing() const { return executor_.has_state() && !snapshot_fetcher_.is_active(); }
+  void submit_block();
+  void on_executed(const ExecutedBlockPtr& block);
+  std::optional<protocol::ValidatorSignature> sign_result(const ExecutedBlock& block,
+                                                          const protocol::Committee& committee);
+  std::optional<Member> find_member(const protocol::Committee& committee) const;
+  void handle_certifier_output();
+  void on_readable(const protocol::ResultCertificate& certificate);
+  void on_mismatch(const protocol::ResultStatement& certified);
+  bool add_epoch_proof(const protocol::EpochProof& proof);
+  protocol::Height get_snapshot_height() const;
+
+  // In catch_up.cpp.
+  void load_state(protocol::Height height);
+  void load_local_state();
+  void on_state_loaded(std::shared_ptr<Checkpoint> checkpoint);
+  void discard_state();
+  void choose_state();
+  void acquire_blocks();
+  void add_ready_block(ReadyBlock block);
+  void exchange_statuses();
+  void update_caught_up();
+  void on_status(protocol::ValidatorIndex peer, PeerStatus status);
+  void on_epoch_proofs(protocol::ValidatorIndex peer, const EpochProofReply& reply);
+  void on_block_reply(protocol::ValidatorIndex peer, BlockReply reply);
+  PeerStatus make_peer_status(bool is_reply_expected) const;
+  // The highest height that is known to be final.
+  protocol::Height get_target_height() const { return std::max(queue_.get_finalized_height(), trusted_height_); }
+  // For how long the next block or its key has been lacking.
+  Duration get_wait_duration() const { return context_.clock.get_now() - progress_at_; }
+
+  Context context_;
+  LogWriter log_writer_{context_};
+  Executor executor_;
+  Snapshotter snapshotter_{context_};
+  Archive archive_;
+  Server server_{context_, snapshotter_};
+  AccountReader account_reader_{context_, executor_};
+  ResultCertifier certifier_{context_.checker};
+  BlockQueue queue_;
+  BlockFetcher block_fetcher_{context_.committees, context_.peers, context_.checker};
+  SnapshotFetcher snapshot_fetcher_;
+
+  execution::KeyRing keys_;
+  bool is_started_ = false;
+  bool is_loading_ = false;
+  bool is_advance_scheduled_ = false;
+  bool is_caught_up_ = false;
+  // Counts discarded states, so that a late handler of an earlier one is ignored.
+  uint64_t generation_ = 0;
+
+  protocol::BlockPtr executed_block_;
+  std::deque<ExecutedBlockPtr> unreadable_blocks_;
+  TrustedRoot readable_root_;
+  uint64_t readable_time_ms_ = 0;
+  // What the host has been told. These exceed the heights above while a mismatch is repaired.
+  std::optional<protocol::Height> reported_executed_height_;
+  protocol::Height reported_readable_height_;
+
+  protocol::Height recovered_height_;
+  protocol::Height trusted_height_;
+  // Blocks up to it are taken only with a certificate, because a wrong verdict may have caused the mismatch.
+  protocol::Height mismatch_height_;
+  Instant progress_at_{};
+  Instant advanced_at_{};
+  Instant status_sent_at_{};
+  Instant ancestor_requested_at_{};
+};
+
+}  // namespace tuvalo::sync

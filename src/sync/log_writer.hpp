@@ -1,0 +1,29 @@
+// Appends to the batch log with group commit: one write or sync is in progress at a time, and everything that arrives
+// meanwhile forms the next.
+#pragma once
+
+#include "sync/context.hpp"
+
+namespace tuvalo::sync {
+
+class LogWriter {
+ public:
+  explicit LogWriter(Context& context) : context_(context) {}
+
+  void append(std::variant<protocol::BatchPtr, protocol::BlockPtr> record) { records_.push_back(std::move(record)); }
+  void sync(Task on_synced);
+  // Starts writing the appended records, so that a later sync has little left to do.
+  void flush();
+
+ private:
+  using Records = std::vector<std::variant<protocol::BatchPtr, protocol::BlockPtr>>;
+
+  storage::StorageResult<> write_records(const Records& records, bool is_synced) const;
+
+  Context& context_;
+  Records records_;
+  std::vector<Task> sync_handlers_;
+  bool is_writing_ = false;
+};
+
+}  // namespace tuvalo::sync

@@ -1,0 +1,40 @@
+// What peers last reported about themselves. One peer's report only decides whom to ask. Every conclusion about the
+// chain needs a threshold of stake, so faulty peers cannot cause one.
+#pragma once
+
+#include <map>
+
+#include "sync/messages.hpp"
+#include "util/time.hpp"
+
+namespace tuvalo::sync {
+
+class PeerTable {
+ public:
+  // A report replaces the peer's last one, whether it is higher or lower.
+  void on_status(protocol::ValidatorIndex peer, PeerStatus status, Instant now);
+  void expire_statuses(Instant now);
+
+  // Null for a peer with no recent report.
+  const PeerStatus* find_status(protocol::ValidatorIndex peer) const;
+  const std::vector<protocol::ValidatorIndex>& get_peers() const { return peers_; }
+  bool has_snapshot(protocol::ValidatorIndex peer, const SnapshotOffer& offer) const;
+
+  // The highest height that more than a third of stake has executed.
+  protocol::Height get_trusted_height(const protocol::Committee& committee) const;
+  // Whether `self` and the peers that are at or below `height` make a quorum.
+  bool is_quorum_at_or_below(const protocol::Committee& committee, protocol::ValidatorIndex self,
+                             protocol::Height height) const;
+  // The snapshots that more than a third of stake offers, newest first.
+  std::vector<SnapshotOffer> get_trusted_snapshots(const protocol::Committee& committee) const;
+
+ private:
+  struct Report {
+    PeerStatus status;
+    Instant received_at;
+  };
+  std::map<protocol::ValidatorIndex, Report> reports_;
+  std::vector<protocol::ValidatorIndex> peers_;
+};
+
+}  // namespace tuvalo::sync

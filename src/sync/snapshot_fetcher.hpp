@@ -1,0 +1,34 @@
+// Binds a SnapshotDownload to the snapshot store. Chunks are hashed and written on the snapshot runner.
+#pragma once
+
+#include "sync/snapshot_download.hpp"
+#include "sync/snapshotter.hpp"
+
+namespace tuvalo::sync {
+
+class SnapshotFetcher {
+ public:
+  // `on_stored` is called when a download has become a complete snapshot in the store.
+  SnapshotFetcher(Context& context, std::function<void(const SnapshotOffer&)> on_stored)
+      : context_(context), on_stored_(std::move(on_stored)) {}
+
+  bool is_active() const { return download_ != nullptr; }
+  // Requires !is_active(). Chunks that an interrupted download of the same snapshot stored are kept.
+  void start(const SnapshotOffer& offer);
+  // Abandons the download once its snapshot is no longer trusted, which is when honest peers may have replaced it.
+  void on_tick();
+  void on_manifest(protocol::ValidatorIndex peer, const ManifestReply& reply);
+  void on_chunk(protocol::ValidatorIndex peer, ChunkReply reply);
+
+ private:
+  // Returns the indexes of the chunks that are already stored and valid.
+  std::vector<uint32_t> prepare_store(const SnapshotManifest& manifest) const;
+  void advance();
+
+  Context& context_;
+  std::function<void(const SnapshotOffer&)> on_stored_;
+  std::shared_ptr<SnapshotDownload> download_;
+  bool is_committing_ = false;
+};
+
+}  // namespace tuvalo::sync
