@@ -54,6 +54,10 @@ struct BlockResult {
 };
 using BlockResultPtr = std::shared_ptr<const BlockResult>;
 
+// Checks the public result, the outputs and the updates against the header. An omitted update looks like a dummy leaf,
+// so it shows only as a gap in that account's chain of updates.
+[[nodiscard]] Result<> check_result(const BlockResult& result);
+
 // Not thread-safe.
 class Settler {
  public:

@@ -9,6 +9,8 @@ namespace tuvalo::protocol {
 
 // Stake is bonded collateral, in micro-USD.
 inline constexpr Stake default_min_bond{1'000 * micro_usd_per_usd};
+// A full validator set of these stays within the total that a Committee takes.
+inline constexpr Stake max_bond{uint64_t{1} << 52};
 // Longer than previous_key_blocks, so that at most two epoch keys are in use.
 inline constexpr uint64_t min_epoch_blocks = 50;
 inline constexpr size_t max_market_count = 1024;

@@ -1,0 +1,1 @@
+tuvalo_add_library(epochs PUBLIC tuvalo_execution)

@@ -1,0 +1,1 @@
+tuvalo_add_library(execution PUBLIC tuvalo_exchange tuvalo_protocol)

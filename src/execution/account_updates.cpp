@@ -1,0 +1,58 @@
+#include "execution/settler.hpp"
+
+namespace tuvalo::execution {
+
+using namespace protocol;
+
+AccountUpdates::AccountUpdates(std::vector<AccountUpdate> updates, const std::vector<Hash>& leaves)
+    : updates_(std::move(updates)), leaf_indexes_(updates_.size()) {
+  // Any fixed order of the hashes hides the accounts' order; comparing a leading word first is the fastest.
+  std::vector<std::pair<uint64_t, uint32_t>> order(leaves.size());
+  for (uint32_t index = 0; index < leaves.size(); ++index) {
+    order[index] = {std::bit_cast<uint64_t>(crypto::truncate_bytes<8>(leaves[index])), index};
+  }
+  std::ranges::sort(order);
+  std::vector<Hash> sorted_leaves;
+  sorted_leaves.reserve(leaves.size());
+  for (const auto& [prefix, index] : order) {
+    if (index < leaf_indexes_.size()) leaf_indexes_[index] = static_cast<uint32_t>(sorted_leaves.size());
+    sorted_leaves.push_back(leaves[index]);
+  }
+  tree_ = crypto::MerkleTree(std::move(sorted_leaves));
+}
+
+std::optional<size_t> AccountUpdates::find_index(const AccountId& account) const {
+  const auto found = std::ranges::lower_bound(updates_, account, {}, &AccountUpdate::account);
+  if (found == updates_.end() || found->account != account) return std::nullopt;
+  return found - updates_.begin();
+}
+
+std::optional<ProvenUpdate> AccountUpdates::find_proven_update(const AccountId& account) const {
+  const auto index = find_index(account);
+  if (!index) return std::nullopt;
+  return ProvenUpdate{updates_[*index], get_path(*index)};
+}
+
+void AccountUpdates::encode_to(Encoder& encoder) const {
+  const auto leaves = tree_.get_leaves();
+  encoder.write(updates_, leaf_indexes_, std::vector<Hash>(leaves.begin(), leaves.end()));
+}
+
+void AccountUpdates::decode_from(Decoder& decoder) {
+  decoder.read(updates_, leaf_indexes_);
+  tree_ = crypto::MerkleTree(decoder.read<std::vector<Hash>>());
+  if (leaf_indexes_.size() != updates_.size() ||
+      std::ranges::any_of(leaf_indexes_, [&](uint32_t index) { return index >= tree_.get_leaf_count(); }) ||
+      std::ranges::adjacent_find(updates_, std::greater_equal(), &AccountUpdate::account) != updates_.end()) {
+    decoder.fail("account updates do not fit their tree");
+  }
+}
+
+bool AccountUpdates::is_consistent() const {
+  for (size_t index = 0; index < updates_.size(); ++index) {
+    if (updates_[index].compute_leaf_hash() != tree_.get_leaves()[leaf_indexes_[index]]) return false;
+  }
+  return true;
+}
+
+}  // namespace tuvalo::execution

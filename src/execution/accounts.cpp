@@ -1,0 +1,68 @@
+#include "execution/accounts.hpp"
+
+namespace tuvalo::execution {
+
+using namespace protocol;
+
+const AuthorizeKey* Account::find_trade_key(const PublicKey& trade_key, uint64_t time_ms) const {
+  const auto found = std::ranges::find(trade_keys, trade_key, &AuthorizeKey::key);
+  return found != trade_keys.end() && found->expiry_time_ms >= time_ms ? &*found : nullptr;
+}
+
+ActionResult Account::authorize_key(const AuthorizeKey& request, uint64_t time_ms) {
+  if (request.expiry_time_ms <= time_ms) return tl::unexpected(ActionRefusal::invalid_key_expiry);
+  std::erase_if(trade_keys,
+                [&](const AuthorizeKey& entry) { return entry.key == request.key || entry.expiry_time_ms < time_ms; });
+  if (trade_keys.size() >= max_trade_key_count) return tl::unexpected(ActionRefusal::too_many_keys);
+  trade_keys.push_back(request);
+  return {};
+}
+
+ActionResult Account::revoke_key(const PublicKey& trade_key) {
+  const size_t count = std::erase_if(trade_keys, [&](const AuthorizeKey& entry) { return entry.key == trade_key; });
+  if (count == 0) return tl::unexpected(ActionRefusal::unknown_key);
+  return {};
+}
+
+const Account* AccountTable::find_account(const AccountId& id) const {
+  const auto index = find_index(id);
+  return index ? &accounts_[*index] : nullptr;
+}
+
+exchange::AccountIndex AccountTable::add_account(const PublicKey& key, const crypto::StealthPublicKeys& stealth_keys) {
+  const auto index = static_cast<exchange::AccountIndex>(accounts_.size());
+  accounts_.push_back({.key = key, .id = crypto::derive_account_id(key), .stealth_keys = stealth_keys});
+  indexes_.emplace(accounts_.back().id, index);
+  ++unfunded_count_;
+  return index;
+}
+
+void AccountTable::mark_funded(exchange::AccountIndex index) {
+  if (!std::exchange(accounts_[index].is_funded, true)) --unfunded_count_;
+}
+
+bool AccountTable::has_held_deposit(const AccountId& id, Money min_amount) const {
+  const auto found = held_deposits_.find(id);
+  return found != held_deposits_.end() && std::ranges::max(found->second) >= min_amount;
+}
+
+std::vector<Money> AccountTable::take_held_deposits(const AccountId& id) {
+  auto node = held_deposits_.extract(id);
+  return node ? std::move(node.mapped()) : std::vector<Money>();
+}
+
+void AccountTable::decode_from(Decoder& decoder) {
+  *this = {};
+  decoder.read(accounts_, held_deposits_);
+  indexes_.reserve(accounts_.size());
+  for (Account& account : accounts_) {
+    account.id = crypto::derive_account_id(account.key);
+    if (!indexes_.emplace(account.id, indexes_.size()).second) decoder.fail("an account appears twice");
+    if (!account.is_funded) ++unfunded_count_;
+  }
+  if (std::ranges::any_of(held_deposits_, [](const auto& entry) { return entry.second.empty(); })) {
+    decoder.fail("a list of held deposits is empty");
+  }
+}
+
+}  // namespace tuvalo::execution

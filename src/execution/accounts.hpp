@@ -1,0 +1,68 @@
+// Who may act for each account, and where its updates and notes stand. Balances and positions are the exchange's.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+
+#include "exchange/exchange.hpp"
+#include "protocol/account_update.hpp"
+
+namespace tuvalo::execution {
+
+using ActionResult = Result<void, protocol::Refusal>;
+
+struct alignas(64) Account {
+  // Every order reads these, so they share a cache line.
+  protocol::PublicKey key{};
+  protocol::Height update_height;
+  uint32_t slot = 0;  // in Effects::accounts while the block at `update_height` is applied; not part of the state
+  protocol::AccountId id{};
+
+  bool is_funded = false;
+  protocol::Epoch note_epoch;
+  uint64_t note_count = 0;  // in `note_epoch`
+  crypto::StealthPublicKeys stealth_keys;
+  std::vector<protocol::AuthorizeKey> trade_keys;
+  TUVALO_FIELDS(key, update_height, is_funded, note_epoch, note_count, stealth_keys, trade_keys)
+
+  // Null unless `trade_key` is authorized at `time_ms`.
+  const protocol::AuthorizeKey* find_trade_key(const protocol::PublicKey& trade_key, uint64_t time_ms) const;
+  // Adds the key, or changes its expiry.
+  [[nodiscard]] ActionResult authorize_key(const protocol::AuthorizeKey& request, uint64_t time_ms);
+  [[nodiscard]] ActionResult revoke_key(const protocol::PublicKey& trade_key);
+};
+
+// Indexed like the exchange's accounts: in order of registration.
+class AccountTable {
+ public:
+  std::optional<exchange::AccountIndex> find_index(const protocol::AccountId& id) const {
+    const auto found = indexes_.find(id);
+    return found != indexes_.end() ? std::optional(found->second) : std::nullopt;
+  }
+  const Account* find_account(const protocol::AccountId& id) const;
+  Account& operator[](exchange::AccountIndex index) { return accounts_[index]; }
+  size_t get_count() const { return accounts_.size(); }
+  size_t get_unfunded_count() const { return unfunded_count_; }
+
+  // The account of `key` must not exist.
+  exchange::AccountIndex add_account(const protocol::PublicKey& key, const crypto::StealthPublicKeys& stealth_keys);
+  void mark_funded(exchange::AccountIndex index);
+
+  // Credited deposits that wait for their account to register, or for room in a balance at its limit.
+  void hold_deposit(const protocol::AccountId& id, protocol::Money amount) { held_deposits_[id].push_back(amount); }
+  bool has_held_deposit(const protocol::AccountId& id, protocol::Money min_amount) const;
+  std::vector<protocol::Money> take_held_deposits(const protocol::AccountId& id);
+
+  void encode_to(Encoder& encoder) const { encoder.write(accounts_, held_deposits_); }
+  void decode_from(Decoder& decoder);
+
+ private:
+  std::vector<Account> accounts_;
+  std::map<protocol::AccountId, std::vector<protocol::Money>> held_deposits_;
+
+  // Derived from `accounts_`.
+  boost::unordered_flat_map<protocol::AccountId, exchange::AccountIndex, FixedBytesHash> indexes_;
+  size_t unfunded_count_ = 0;
+};
+
+}  // namespace tuvalo::execution

@@ -1,0 +1,57 @@
+#include "execution/deposit_tracker.hpp"
+
+namespace tuvalo::execution {
+
+using namespace protocol;
+
+bool DepositTracker::add_attestation(const Committee& committee, ValidatorIndex validator, const Deposit& deposit) {
+  if (is_credited(deposit.id)) return false;
+  uint32_t& open_count = open_counts_[validator];
+  if (open_count >= max_open_attestation_count && !attesters_.contains(deposit)) return false;
+  auto& attesters = attesters_[deposit];
+  if (attesters.insert(validator).second) ++open_count;
+
+  // A repeated attestation counts again, because stakes may have changed.
+  Stake stake;
+  for (const ValidatorIndex attester : attesters) stake += committee.get_stake(attester);
+  if (!committee.is_reached(Threshold::quorum, stake)) return false;
+
+  for (auto entry = attesters_.lower_bound(Deposit{deposit.id});
+       entry != attesters_.end() && entry->first.id == deposit.id;) {
+    for (const ValidatorIndex attester : entry->second) --open_counts_[attester];
+    entry = attesters_.erase(entry);
+  }
+  mark_credited(deposit.id);
+  return true;
+}
+
+bool DepositTracker::is_credited(uint64_t id) const {
+  const auto after = credited_ranges_.upper_bound(id);
+  return after != credited_ranges_.begin() && std::prev(after)->second >= id;
+}
+
+void DepositTracker::mark_credited(uint64_t id) {
+  uint64_t last_id = id;
+  auto after = credited_ranges_.upper_bound(id);
+  if (after != credited_ranges_.end() && after->first == id + 1) {
+    last_id = after->second;
+    after = credited_ranges_.erase(after);
+  }
+  if (after != credited_ranges_.begin() && std::prev(after)->second + 1 == id) {
+    std::prev(after)->second = last_id;
+  } else {
+    credited_ranges_.emplace_hint(after, id, last_id);
+  }
+}
+
+void DepositTracker::remove_non_members(const Committee& committee) {
+  const auto is_non_member = [&](const auto& entry) { return committee.find_validator(entry.first) == nullptr; };
+  for (const auto& count : open_counts_) {
+    if (!is_non_member(count) || count.second == 0) continue;
+    for (auto& [deposit, attesters] : attesters_) attesters.erase(count.first);
+    std::erase_if(attesters_, [](const auto& entry) { return entry.second.empty(); });
+  }
+  std::erase_if(open_counts_, is_non_member);
+}
+
+}  // namespace tuvalo::execution

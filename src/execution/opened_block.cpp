@@ -1,0 +1,147 @@
+#include "execution/opened_block.hpp"
+
+#include "execution/deposit_seal.hpp"
+#include "protocol/limits.hpp"
+
+namespace tuvalo::execution {
+
+using namespace protocol;
+
+namespace {
+
+// How many records of each kind one lane may put in one block. The rest are skipped and their senders repeat them, so
+// a faulty validator cannot make a block slow to apply. In the order of protocol::Record's alternatives.
+constexpr std::array<uint32_t, std::variant_size_v<Record>> max_lane_record_counts{32, 8, 2, 32, 4};
+
+// Below this many envelopes, waking other threads costs more than it saves.
+constexpr size_t task_envelope_count = 256;
+
+struct RawRecord {
+  ValidatorIndex lane = 0;
+  ByteView bytes;
+};
+
+std::vector<RawRecord> select_records(const FullBlock& block) {
+  std::vector<RawRecord> records;
+  boost::container::flat_map<std::pair<ValidatorIndex, uint8_t>, uint32_t> counts;
+  for (const auto& [batch, verdict] : block.batches) {
+    const ValidatorIndex lane = batch->header.lane;
+    for (const Bytes& bytes : batch->body.records) {
+      if (bytes.empty() || bytes[0] >= max_lane_record_counts.size()) continue;
+      if (++counts[{lane, bytes[0]}] <= max_lane_record_counts[bytes[0]]) records.push_back({lane, bytes});
+    }
+  }
+  return records;
+}
+
+// Uses only the keys that are in use at one block, so the result never depends on which others a validator has.
+class BlockOpener {
+ public:
+  BlockOpener(KeyRing keys, std::vector<Epoch> key_epochs)
+      : keys_(std::move(keys)), key_epochs_(std::move(key_epochs)) {}
+
+  void open_orders(const VerifiedBatch& entry, std::span<OpenedOrder> orders) const {
+    OpenedEnvelopes opened = open_available_envelopes(*entry.batch, keys_);
+    for (const uint16_t index : entry.verdict.invalid_indexes) {
+      if (index < opened.size()) opened[index].reset();
+    }
+    for (size_t i = 0; i < opened.size(); ++i) {
+      const crypto::Envelope& envelope = entry.batch->body.envelopes[i];
+      if (opened[i] && is_in_use(Epoch(crypto::get_key_epoch(envelope)))) open_order(envelope, *opened[i], orders[i]);
+    }
+  }
+
+  std::optional<OpenedRecord> open_record(const RawRecord& raw) const {
+    auto record = protocol::open_record(keys_.get_chain_id(), raw.bytes);
+    if (!record) return std::nullopt;
+    OpenedRecord opened{raw.lane, std::move(*record)};
+    if (const auto* attestation = std::get_if<DepositAttestation>(&opened.record.record)) {
+      if (!is_in_use(attestation->key_epoch)) return std::nullopt;
+      auto deposits = open_deposits(*keys_.find_key(attestation->key_epoch), opened.record.signer, *attestation);
+      if (!deposits) return std::nullopt;
+      opened.deposits = std::move(*deposits);
+    }
+    return opened;
+  }
+
+ private:
+  bool is_in_use(Epoch epoch) const { return std::ranges::find(key_epochs_, epoch) != key_epochs_.end(); }
+
+  void open_order(const crypto::Envelope& envelope, const crypto::SignedAction& signed_action,
+                  OpenedOrder& order) const {
+    const std::optional<Action> action = decode_action(signed_action.action);
+    order.is_valid = true;
+    order.is_well_formed = action.has_value();
+    order.action = action ? *action : Action{decode_expiry(signed_action.action)};
+    order.signer = signed_action.signer;
+    order.id = crypto::get_commitment(envelope);
+    if (const auto* registration = std::get_if<Register>(&order.action.body)) {
+      // The action may have been sealed again since the proof was made, so either key will do.
+      order.has_valid_possession_proof = std::ranges::any_of(key_epochs_, [&](Epoch epoch) {
+        return crypto::verify_viewer_possession(keys_.get_chain_id(), keys_.find_key(epoch)->get_secret(),
+                                                crypto::derive_account_id(order.signer), registration->keys,
+                                                registration->possession_proof);
+      });
+    }
+  }
+
+  KeyRing keys_;
+  std::vector<Epoch> key_epochs_;
+};
+
+}  // namespace
+
+void EpochCursor::advance(const Block& block) {
+  if (block.epoch != epoch) epoch_first_height = block.height;
+  epoch = block.epoch;
+  height = block.height;
+}
+
+std::vector<Epoch> EpochCursor::get_required_key_epochs(const Block& block) const {
+  EpochCursor next = *this;
+  next.advance(block);
+  if (next.epoch.value == 0) return {};
+  if (next.epoch.value == 1 || next.height >= next.epoch_first_height + previous_key_blocks) return {next.epoch};
+  return {next.epoch, next.epoch - 1};
+}
+
+bool EpochCursor::is_snapshot_height(uint64_t snapshot_blocks) const {
+  if (height.value == 0) return false;
+  return height.value % snapshot_blocks == 0 ||
+         (epoch.value > 0 && height + 1 == epoch_first_height + previous_key_blocks);
+}
+
+Result<OpenedBlockPtr, MissingKey> open_block(const FullBlock& block, const EpochCursor& cursor, const KeyRing& keys,
+                                              WorkerPool& pool) {
+  std::vector<Epoch> key_epochs = cursor.get_required_key_epochs(*block.block);
+  for (const Epoch epoch : key_epochs) {
+    if (!keys.has_key(epoch)) return tl::unexpected(MissingKey{epoch});
+  }
+  auto opened = std::make_shared<OpenedBlock>();
+  opened->block = block.block;
+  opened->verdict_hash = block.compute_verdict_hash();
+  if (!key_epochs.empty()) opened->key = keys.find_key(key_epochs.front());
+  const BlockOpener opener(keys, std::move(key_epochs));
+
+  std::vector<size_t> offsets{0};
+  for (const VerifiedBatch& entry : block.batches)
+    offsets.push_back(offsets.back() + entry.batch->body.envelopes.size());
+  opened->orders.resize(offsets.back());
+  const size_t grain = std::max<size_t>(1, block.batches.size() * task_envelope_count / (offsets.back() + 1));
+  pool.run_parallel(block.batches.size(), grain, [&](size_t begin, size_t end) {
+    for (size_t i = begin; i < end; ++i)
+      opener.open_orders(block.batches[i], std::span(opened->orders).subspan(offsets[i]));
+  });
+
+  const std::vector<RawRecord> raw_records = select_records(block);
+  std::vector<std::optional<OpenedRecord>> records(raw_records.size());
+  pool.run_parallel(records.size(), 4, [&](size_t begin, size_t end) {
+    for (size_t i = begin; i < end; ++i) records[i] = opener.open_record(raw_records[i]);
+  });
+  for (std::optional<OpenedRecord>& record : records) {
+    if (record) opened->records.push_back(std::move(*record));
+  }
+  return opened;
+}
+
+}  // namespace tuvalo::execution

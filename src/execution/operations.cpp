@@ -1,0 +1,97 @@
+#include "execution/operations.hpp"
+
+#include "util/overloaded.hpp"
+
+namespace tuvalo::execution {
+
+using namespace protocol;
+
+namespace {
+
+Result<> check_proposal(const Staking& staking, const exchange::Exchange& exchange, const Proposal& proposal) {
+  return std::visit(
+      Overloaded{[&](const AdmitValidator& admission) { return staking.check_admission(admission.operator_key); },
+                 [&](const ChainParameters& parameters) { return validate_parameters(parameters); },
+                 [&](const SetMarket& market) -> Result<> {
+                   TUVALO_TRY(resolve_market(exchange, market.parameters));
+                   return {};
+                 }},
+      proposal);
+}
+
+Result<> cast_vote(OperatorState& state, const Operator& voter, const Proposal& proposal, Height expiry_height,
+                   StakingContext& context) {
+  if (!voter.index || context.committee.find_validator(*voter.index) == nullptr ||
+      voter.status == ValidatorStatus::slashed) {
+    return make_error("the operator has no vote in epoch {}", context.committee.get_epoch());
+  }
+  const bool has_passed =
+      TUVALO_TRY(state.governance.add_vote(context.committee, *voter.index, proposal, expiry_height));
+  context.result.staking_events.push_back({StakingEventKind::voted, crypto::derive_account_id(voter.key), voter.index});
+  if (!has_passed) return {};
+  ScheduledProposal passed{context.height, proposal};
+  if (const auto* admission = std::get_if<AdmitValidator>(&proposal)) {
+    state.staking.admit(admission->operator_key, context);
+  } else {
+    passed.effective_height = context.height + context.parameters.governance_delay_blocks;
+    state.governance.schedule_proposal(passed);
+  }
+  context.result.passed_proposals.push_back(std::move(passed));
+  return {};
+}
+
+}  // namespace
+
+std::vector<Hash> WithdrawalQueue::take_hashes() {
+  std::ranges::sort(hashes_);
+  return std::exchange(hashes_, {});
+}
+
+Result<> apply_request(OperatorState& state, const PublicKey& operator_key, const OperatorRequest& request,
+                       const exchange::Exchange& exchange, StakingContext& context) {
+  const Operator* entry = state.staking.find_operator(operator_key);
+  if (entry == nullptr) return make_error("operator {} is unknown; deposit to its balance first", to_hex(operator_key));
+  if (request.nonce != entry->nonce) return make_error("the nonce is {}, expected {}", request.nonce, entry->nonce);
+  if (request.expiry_height < context.height) {
+    return make_error("the request expired at height {}, before height {}", request.expiry_height, context.height);
+  }
+  const auto visitor = Overloaded{
+      [&](const CastVote& vote) -> Result<> {
+        TUVALO_TRY(check_proposal(state.staking, exchange, vote.proposal));
+        return cast_vote(state, *entry, vote.proposal, request.expiry_height, context);
+      },
+      [&](const Withdraw& withdraw) -> Result<> {
+        if (state.withdrawals.is_full()) return make_error("the withdrawal queue is full; retry in a few seconds");
+        TUVALO_TRY(state.staking.apply(operator_key, withdraw, context));
+        state.withdrawals.add(
+            make_operator_withdrawal(context.committee.get_chain_id(), operator_key, request.nonce, withdraw));
+        return {};
+      },
+      [&](const auto& operation) -> Result<> { return state.staking.apply(operator_key, operation, context); }};
+  TUVALO_TRY(std::visit(visitor, request.operation));
+  state.staking.count_request(operator_key);
+  return {};
+}
+
+WithdrawalAuthorization make_operator_withdrawal(const ChainId& chain_id, const PublicKey& operator_key, uint64_t nonce,
+                                                 const Withdraw& withdraw) {
+  const Hash id = crypto::hash_encoded("tuvalo/operator-withdrawal", chain_id, operator_key, nonce);
+  return {crypto::truncate_bytes<sizeof(WithdrawalId)>(id), withdraw.amount, withdraw.destination};
+}
+
+Result<MarketId> resolve_market(const exchange::Exchange& exchange, const MarketParameters& parameters) {
+  TUVALO_TRY(exchange::validate_market_parameters(parameters));
+  const auto market_count = static_cast<MarketId>(exchange.get_market_count());
+  for (MarketId market = 0; market < market_count; ++market) {
+    const MarketParameters& listed = exchange.get_market_parameters(market);
+    if (listed.name != parameters.name) continue;
+    if (listed.tick != parameters.tick || listed.lot != parameters.lot) {
+      return make_error("the tick and lot of market {} cannot change", listed.name);
+    }
+    return market;
+  }
+  if (market_count >= max_market_count) return make_error("the limit of {} markets is reached", max_market_count);
+  return market_count;
+}
+
+}  // namespace tuvalo::execution

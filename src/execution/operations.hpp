@@ -1,0 +1,48 @@
+// Applies operators' requests and evidence. They touch only OperatorState, which is small enough to copy, so the check
+// of a submitted record is the very code that executes it.
+#pragma once
+
+#include "exchange/exchange.hpp"
+#include "execution/governance.hpp"
+#include "execution/staking.hpp"
+
+namespace tuvalo::execution {
+
+// The hashes of withdrawal authorizations that wait for the next publication height.
+class WithdrawalQueue {
+ public:
+  static constexpr size_t max_count = 4096;
+
+  bool is_full() const { return hashes_.size() >= max_count; }
+  void add(const protocol::WithdrawalAuthorization& authorization) { hashes_.push_back(compute_hash(authorization)); }
+  // Sorted, so that the order of execution stays hidden.
+  std::vector<protocol::Hash> take_hashes();
+
+  TUVALO_FIELDS(hashes_)
+
+ private:
+  std::vector<protocol::Hash> hashes_;
+};
+
+struct OperatorState {
+  Staking staking;
+  Governance governance;
+  WithdrawalQueue withdrawals;
+  TUVALO_FIELDS(staking, governance, withdrawals)
+};
+
+// A request that fails changes nothing.
+[[nodiscard]] Result<> apply_request(OperatorState& state, const protocol::PublicKey& operator_key,
+                                     const protocol::OperatorRequest& request, const exchange::Exchange& exchange,
+                                     StakingContext& context);
+
+// The authorization that an operator's Withdraw request with this `nonce` yields.
+protocol::WithdrawalAuthorization make_operator_withdrawal(const protocol::ChainId& chain_id,
+                                                           const protocol::PublicKey& operator_key, uint64_t nonce,
+                                                           const protocol::Withdraw& withdraw);
+
+// The id that SetMarket gives `parameters`: that of the market with its name, or the next. Fails if it cannot apply.
+[[nodiscard]] Result<protocol::MarketId> resolve_market(const exchange::Exchange& exchange,
+                                                        const protocol::MarketParameters& parameters);
+
+}  // namespace tuvalo::execution

@@ -1,0 +1,17 @@
+// How many stealth outputs and update leaves a block shows, given how many it has.
+#pragma once
+
+#include "crypto/epoch_key.hpp"
+
+namespace tuvalo::execution {
+
+// Every block with an order shows `min_padded_count` as long as it has at most half as many. Busier blocks add secret
+// noise that grows with the count. An idle block shows none, apart from a secret one in `idle_cover_blocks`, which
+// makes a lone liquidation or trigger deniable.
+inline constexpr size_t min_padded_count = 32;
+inline constexpr uint64_t idle_cover_blocks = 128;
+
+// `noise` is secret, uniform and used for one count of one block.
+size_t compute_padded_count(size_t real_count, bool has_orders, const crypto::Hash& noise);
+
+}  // namespace tuvalo::execution

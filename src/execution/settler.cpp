@@ -1,0 +1,274 @@
+#include "execution/settler.hpp"
+
+#include <numeric>
+
+#include "execution/padding.hpp"
+#include "protocol/note.hpp"
+#include "util/assert.hpp"
+
+namespace tuvalo::execution {
+
+using namespace protocol;
+
+namespace {
+
+using Channels = std::vector<std::optional<crypto::StealthChannel>>;
+
+// Task sizes of roughly 100 to 400 µs.
+constexpr size_t task_account_count = 64;
+constexpr size_t task_output_count = 16;
+constexpr size_t task_channel_count = 4;
+
+// The indexes of `items`, grouped by account slot and otherwise in order.
+class SlotGroups {
+ public:
+  template <class Item>
+  SlotGroups(const std::vector<Item>& items, size_t slot_count) : offsets_(slot_count + 2), indexes_(items.size()) {
+    for (const Item& item : items) ++offsets_[item.slot + 2];
+    std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
+    for (uint32_t index = 0; index < items.size(); ++index) indexes_[offsets_[items[index].slot + 1]++] = index;
+  }
+
+  std::span<const uint32_t> get_indexes(size_t slot) const {
+    return std::span(indexes_).subspan(offsets_[slot], offsets_[slot + 1] - offsets_[slot]);
+  }
+
+ private:
+  std::vector<uint32_t> offsets_;
+  std::vector<uint32_t> indexes_;
+};
+
+void set_position(std::vector<PositionUpdate>& positions, const FillEvent& fill) {
+  auto position = std::ranges::lower_bound(positions, fill.market, {}, &PositionUpdate::market);
+  if (position == positions.end() || position->market != fill.market) position = positions.emplace(position);
+  *position = {fill.market, fill.position_size, fill.entry_notional};
+}
+
+// Builds one block's updates and outputs. Outputs are a phase of their own, so that the scalar multiplications of one
+// busy account are spread over all threads.
+class BlockSettlement {
+ public:
+  BlockSettlement(const Effects& effects, const Channels& channels)
+      : effects_(effects),
+        channels_(channels),
+        secret_(effects.block->key->get_secret()),
+        height_(effects.block->block->height),
+        outcome_groups_(effects.outcomes, effects.accounts.size()),
+        event_groups_(effects.events, effects.accounts.size()),
+        withdrawal_groups_(effects.withdrawals, effects.accounts.size()),
+        slots_(effects.accounts.size()),
+        updates_(effects.accounts.size()) {
+    std::iota(slots_.begin(), slots_.end(), 0);
+    std::ranges::sort(slots_, {}, [&](uint32_t slot) -> const AccountId& { return effects.accounts[slot].id; });
+    note_offsets_.reserve(slots_.size() + 1);
+    note_offsets_.push_back(0);
+    for (const uint32_t slot : slots_)
+      note_offsets_.push_back(note_offsets_.back() + effects.accounts[slot].note_count);
+    notes_.resize(note_offsets_.back());
+  }
+
+  void settle(BlockResult& result, ResultHeader& header, WorkerPool& pool) {
+    run_each(pool, updates_.size(), task_account_count, [&](size_t index) { build_update(index); });
+
+    result.outputs.resize(get_padded_count(notes_.size(), "output-count"));
+    run_each(pool, result.outputs.size(), task_output_count, [&](size_t index) {
+      result.outputs[index] = index < notes_.size() ? create_output(notes_[index])
+                                                    : crypto::create_dummy_output(secret_, height_.value, index);
+    });
+    std::ranges::sort(result.outputs);
+
+    std::vector<Hash> leaves(get_padded_count(updates_.size(), "update-count"));
+    run_each(pool, leaves.size(), task_account_count, [&](size_t index) {
+      leaves[index] = index < updates_.size() ? updates_[index].compute_leaf_hash()
+                                              : secret_.compute_prf("dummy-update", height_.value, index);
+    });
+    result.updates = AccountUpdates(std::move(updates_), leaves);
+    header.output_count = static_cast<uint32_t>(result.outputs.size());
+  }
+
+ private:
+  struct PendingNote {
+    Note note;
+    uint32_t update_index = 0;
+    uint32_t offset = 0;  // among the update's notes
+  };
+
+  static void run_each(WorkerPool& pool, size_t count, size_t grain, const auto& body) {
+    pool.run_parallel(count, grain, [&](size_t begin, size_t end) {
+      for (size_t index = begin; index < end; ++index) body(index);
+    });
+  }
+
+  size_t get_padded_count(size_t real_count, std::string_view purpose) const {
+    return compute_padded_count(real_count, !effects_.block->orders.empty(),
+                                secret_.compute_prf(purpose, height_.value));
+  }
+
+  void build_update(size_t index) {
+    const uint32_t slot = slots_[index];
+    const TouchedAccount& account = effects_.accounts[slot];
+    AccountUpdate& update = updates_[index];
+    update.account = account.id;
+    update.height = height_;
+    update.is_registered = account.index.has_value();
+    update.previous_height = account.previous_height;
+    update.salt = crypto::truncate_bytes<sizeof(crypto::Salt)>(secret_.compute_prf("update-salt", height_.value, slot));
+    update.balance = account.balance;
+    update.first_note_index = account.first_note_index;
+    update.stealth_addresses.resize(account.note_count);
+
+    const auto event_indexes = event_groups_.get_indexes(slot);
+    update.events.reserve(event_indexes.size());
+    for (const uint32_t event_index : event_indexes) {
+      const TradingEvent& event = update.events.emplace_back(effects_.events[event_index].event);
+      if (const auto* fill = std::get_if<FillEvent>(&event)) set_position(update.positions, *fill);
+    }
+    for (const uint32_t withdrawal_index : withdrawal_groups_.get_indexes(slot)) {
+      update.withdrawals.push_back(effects_.withdrawals[withdrawal_index].authorization);
+    }
+    add_outcomes(update, outcome_groups_.get_indexes(slot), event_indexes);
+    if (account.note_count > 0) prepare_notes(index);
+  }
+
+  void add_outcomes(AccountUpdate& update, std::span<const uint32_t> outcome_indexes,
+                    std::span<const uint32_t> event_indexes) const {
+    update.outcomes.reserve(outcome_indexes.size());
+    uint32_t own_index = 0;
+    const auto skip_events_before = [&](uint32_t block_index) {
+      while (own_index < event_indexes.size() && event_indexes[own_index] < block_index) ++own_index;
+      return own_index;
+    };
+    for (const uint32_t outcome_index : outcome_indexes) {
+      const RawOutcome& raw = effects_.outcomes[outcome_index];
+      const uint32_t begin = skip_events_before(raw.event_begin);
+      const uint32_t end = skip_events_before(raw.event_end);
+      update.outcomes.push_back(
+          {effects_.block->orders[raw.position].id, raw.position, raw.refusal, begin, end - begin});
+    }
+  }
+
+  // Walks backwards from the final balance.
+  void prepare_notes(size_t index) {
+    const AccountUpdate& update = updates_[index];
+    Money balance = update.balance;
+    auto offset = static_cast<uint32_t>(update.stealth_addresses.size());
+    auto withdrawal = update.withdrawals.rbegin();
+    for (auto event = update.events.rbegin(); event != update.events.rend(); ++event) {
+      std::optional<Note> note = make_note(*event);
+      if (!note) continue;
+      note->balance = balance;
+      balance -= note->amount;
+      if (note->kind == NoteKind::withdrawal) {
+        note->withdrawal_id = withdrawal->id;
+        note->destination = withdrawal->destination;
+        ++withdrawal;
+      }
+      --offset;
+      notes_[note_offsets_[index] + offset] = {*note, static_cast<uint32_t>(index), offset};
+    }
+  }
+
+  crypto::StealthOutput create_output(const PendingNote& pending) {
+    AccountUpdate& update = updates_[pending.update_index];
+    const crypto::StealthChannel& channel = *channels_[*effects_.accounts[slots_[pending.update_index]].index];
+    const uint64_t note_index = update.first_note_index + pending.offset;
+    const auto output =
+        channel.create_output(note_index, encode_note(pending.note, derive_note_mask(channel, note_index)));
+    update.stealth_addresses[pending.offset] = output.address;
+    return output;
+  }
+
+  const Effects& effects_;
+  const Channels& channels_;
+  const crypto::EpochSecret& secret_;
+  Height height_;
+  SlotGroups outcome_groups_;
+  SlotGroups event_groups_;
+  SlotGroups withdrawal_groups_;
+  std::vector<uint32_t> slots_;  // ascending by account id, like `updates_`
+  std::vector<AccountUpdate> updates_;
+  std::vector<size_t> note_offsets_;
+  std::vector<PendingNote> notes_;
+};
+
+Hash compute_output_root(std::span<const crypto::StealthOutput> outputs) {
+  std::vector<Hash> leaves(outputs.size());
+  std::ranges::transform(outputs, leaves.begin(), compute_output_leaf);
+  return crypto::compute_merkle_root(leaves);
+}
+
+}  // namespace
+
+Settler::Settler(const ChainId& chain_id) : chain_id_(chain_id), last_root_(chain_id) {}
+
+BlockResultPtr Settler::settle(const Effects& effects, WorkerPool& pool) {
+  const Hashed<Block>& block = *effects.block->block;
+  TUVALO_ASSERT(block.height == get_height() + 1);
+  auto result = std::make_shared<BlockResult>();
+  ResultHeader header{.epoch = block.epoch,
+                      .height = block.height,
+                      .block_hash = block.hash,
+                      .time_ms = block.time_ms,
+                      .previous_root = last_root_,
+                      .history_root = history_.get_root(),
+                      .order_count = static_cast<uint32_t>(effects.block->orders.size()),
+                      .verdict_hash = effects.block->verdict_hash,
+                      .public_hash = compute_hash(effects.public_result)};
+  if (effects.block->key) {
+    derive_channels(effects, pool);
+    BlockSettlement(effects, channels_).settle(*result, header, pool);
+  }
+  header.update_root = result->updates.get_root();
+  header.output_root = compute_output_root(result->outputs);
+  if (effects.next_epoch) header.next_epoch_hash = compute_hash(*effects.next_epoch);
+
+  result->header = Hashed<ResultHeader>(header);
+  result->public_result = effects.public_result;
+  result->next_epoch = effects.next_epoch;
+  result->pending_epoch = effects.pending_epoch;
+  result->is_snapshot_height = effects.is_snapshot_height;
+  result->revoked_keys = effects.revoked_keys;
+  last_root_ = result->header.hash;
+  history_.append(last_root_, &result->history_nodes);
+  return result;
+}
+
+void Settler::derive_channels(const Effects& effects, WorkerPool& pool) {
+  const EpochKey& key = *effects.block->key;
+  if (std::exchange(channel_epoch_, key.get_epoch()) != key.get_epoch()) channels_.clear();
+  std::vector<const TouchedAccount*> missing;
+  for (const TouchedAccount& account : effects.accounts) {
+    if (account.note_count == 0) continue;
+    if (*account.index >= channels_.size()) channels_.resize(*account.index + 1);
+    if (!channels_[*account.index]) missing.push_back(&account);
+  }
+  pool.run_parallel(missing.size(), task_channel_count, [&](size_t begin, size_t end) {
+    for (const TouchedAccount* account : std::span(missing).subspan(begin, end - begin)) {
+      auto& channel = channels_[*account->index];
+      channel = crypto::StealthChannel::derive_for_validator(chain_id_, key.get_epoch().value, key.get_secret(),
+                                                             account->id, account->stealth_keys);
+      TUVALO_ASSERT(channel);  // Registration checked the keys.
+    }
+  });
+}
+
+void Settler::encode_to(Encoder& encoder) const { encoder.write(chain_id_, last_root_, history_); }
+
+void Settler::decode_from(Decoder& decoder) {
+  *this = Settler();
+  decoder.read(chain_id_, last_root_, history_);
+}
+
+Result<> check_result(const BlockResult& result) {
+  const ResultHeader& header = result.header;
+  const auto mismatch = [&](std::string_view part) {
+    return make_error("the {} of height {} do not match its result header", part, header.height);
+  };
+  if (compute_hash(result.public_result) != header.public_hash) return mismatch("public effects");
+  if (compute_output_root(result.outputs) != header.output_root) return mismatch("stealth outputs");
+  if (result.updates.get_root() != header.update_root || !result.updates.is_consistent())
+    return mismatch("account updates");
+  return {};
+}
+
+}  // namespace tuvalo::execution

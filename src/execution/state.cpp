@@ -1,0 +1,158 @@
+#include "execution/state.hpp"
+
+#include "execution/state_data.hpp"
+
+namespace tuvalo::execution {
+
+using namespace protocol;
+
+namespace {
+
+constexpr uint32_t state_format_version = 1;
+
+std::vector<uint64_t> get_funding_times_ms(const exchange::Exchange& exchange) {
+  std::vector<uint64_t> times_ms(exchange.get_market_count());
+  for (size_t market = 0; market < times_ms.size(); ++market) {
+    times_ms[market] = exchange.get_market_status(market).funding_time_ms;
+  }
+  return times_ms;
+}
+
+void report_funding(const exchange::Exchange& exchange, std::span<const uint64_t> previous_times_ms,
+                    PublicResult& result) {
+  for (size_t market = 0; market < previous_times_ms.size(); ++market) {
+    const MarketStatus status = exchange.get_market_status(market);
+    if (status.funding_time_ms != previous_times_ms[market]) {
+      result.funding_rates.push_back({static_cast<MarketId>(market), status.funding_rate_ppb});
+    }
+  }
+}
+
+}  // namespace
+
+State::State() : data_(std::make_unique<StateData>()) {}
+State::State(const State& other) : data_(std::make_unique<StateData>(*other.data_)) {}
+State::State(State&& other) noexcept = default;
+State::~State() = default;
+
+State& State::operator=(State other) noexcept {
+  data_ = std::move(other.data_);
+  return *this;
+}
+
+Result<State> State::create(const Genesis& genesis) {
+  State state;
+  StateData& data = *state.data_;
+  data.committee = TUVALO_TRY(create_genesis_committee(genesis));
+  data.chain_id = data.committee->get_chain_id();
+  data.snapshot_blocks = genesis.snapshot_blocks;
+  data.parameters = genesis.parameters;
+  data.operators.staking = Staking(genesis);
+  data.pending_epoch = PendingEpoch{Epoch(1), Height(0), data.committee->get_validators()};
+  // The first block publishes it like any later deposit to the fund.
+  data.insurance_deposits = genesis.insurance_fund;
+  for (const MarketParameters& market : genesis.markets) {
+    const auto added = data.exchange.add_market(market);
+    if (!added) return make_error("market {}: {}", data.exchange.get_market_count(), added.error().message);
+  }
+  return state;
+}
+
+Effects State::apply(const OpenedBlockPtr& block) {
+  Effects effects{block};
+  const std::vector<uint64_t> funding_times_ms = get_funding_times_ms(data_->exchange);
+  begin_block(*data_, effects);
+  const std::vector<Deposit> deposits = apply_records(*data_, effects);
+  apply_orders(*data_, deposits, effects);
+  report_funding(data_->exchange, funding_times_ms, effects.public_result);
+  end_block(*data_, effects);
+  return effects;
+}
+
+const ChainId& State::get_chain_id() const { return data_->chain_id; }
+const EpochCursor& State::get_cursor() const { return data_->cursor; }
+uint64_t State::get_time_ms() const { return data_->time_ms; }
+const CommitteePtr& State::get_committee() const { return data_->committee; }
+const std::optional<EpochInfo>& State::get_next_epoch() const { return data_->next_epoch; }
+const std::optional<PendingEpoch>& State::get_pending_epoch() const { return data_->pending_epoch; }
+bool State::is_deposit_credited(uint64_t deposit_id) const { return data_->deposits.is_credited(deposit_id); }
+const exchange::Exchange& State::get_exchange() const { return data_->exchange; }
+
+std::optional<AccountView> State::get_account_view(const AccountId& account) const {
+  const auto index = data_->accounts.find_index(account);
+  return index ? std::optional(data_->exchange.get_account_view(*index)) : std::nullopt;
+}
+
+std::optional<std::vector<AuthorizeKey>> State::get_trade_keys(const AccountId& account) const {
+  const Account* entry = data_->accounts.find_account(account);
+  if (entry == nullptr) return std::nullopt;
+  std::vector<AuthorizeKey> keys = entry->trade_keys;
+  std::erase_if(keys, [&](const AuthorizeKey& key) { return key.expiry_time_ms < data_->time_ms; });
+  return keys;
+}
+
+std::optional<uint64_t> State::get_key_expiry_ms(const AccountId& account, const PublicKey& key) const {
+  if (crypto::derive_account_id(key) == account) return UINT64_MAX;
+  const Account* entry = data_->accounts.find_account(account);
+  const AuthorizeKey* trade_key = entry != nullptr ? entry->find_trade_key(key, data_->time_ms) : nullptr;
+  return trade_key != nullptr ? std::optional(trade_key->expiry_time_ms) : std::nullopt;
+}
+
+Height State::get_latest_update_height(const AccountId& account) const {
+  const Account* entry = data_->accounts.find_account(account);
+  return entry != nullptr ? entry->update_height : Height();
+}
+
+std::vector<MarketView> State::get_markets() const {
+  const exchange::Exchange& exchange = data_->exchange;
+  std::vector<MarketView> markets;
+  markets.reserve(exchange.get_market_count());
+  for (size_t market = 0; market < exchange.get_market_count(); ++market) {
+    markets.push_back({exchange.get_market_parameters(market), exchange.get_market_status(market)});
+  }
+  return markets;
+}
+
+StakingView State::get_staking_view() const {
+  const OperatorState& operators = data_->operators;
+  return {get_height(),
+          data_->committee->get_info(),
+          data_->parameters,
+          operators.staking.get_operators(),
+          operators.governance.get_open_proposals(),
+          operators.governance.get_scheduled_proposals(),
+          operators.staking.get_totals()};
+}
+
+Result<> State::check_public_record(const SignedRecord& record) const {
+  OperatorState trial = data_->operators;
+  PublicResult result;
+  StakingContext context{get_height() + 1, data_->parameters, *data_->committee, result};
+  if (const auto* request = std::get_if<OperatorRequest>(&record.record)) {
+    return apply_request(trial, record.signer, *request, data_->exchange, context);
+  }
+  const auto* evidence = std::get_if<Evidence>(&record.record);
+  if (evidence == nullptr) return make_error("only operator requests and evidence can be submitted");
+  const ValidatorIndex offender = TUVALO_TRY(data_->evidence_window.verify_evidence(data_->chain_id, *evidence));
+  TUVALO_TRY(trial.staking.slash(offender, context));
+  return {};
+}
+
+void State::encode_to(Encoder& encoder) const {
+  encoder.write(state_format_version, data_->committee->get_info(), *data_);
+}
+
+void State::decode_from(Decoder& decoder) {
+  if (decoder.read<uint32_t>() != state_format_version) return decoder.fail("the state's format version is unknown");
+  auto info = decoder.read<EpochInfo>();
+  data_ = std::make_unique<StateData>();
+  decoder.read(*data_);
+  auto committee = Committee::create(data_->chain_id, std::move(info));
+  if (!committee) return decoder.fail("the validator set is invalid");
+  data_->committee = std::move(*committee);
+  if (!validate_parameters(data_->parameters) || data_->snapshot_blocks == 0) decoder.fail("a parameter is invalid");
+  if (!data_->operators.staking.is_conserved()) decoder.fail("stake is not conserved");
+  if (data_->accounts.get_count() != data_->exchange.get_account_count()) decoder.fail("the account counts differ");
+}
+
+}  // namespace tuvalo::execution

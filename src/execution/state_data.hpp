@@ -1,0 +1,49 @@
+// The parts of State, shared by the files that implement it.
+#pragma once
+
+#include "execution/accounts.hpp"
+#include "execution/deposit_tracker.hpp"
+#include "execution/effects.hpp"
+#include "execution/evidence_window.hpp"
+#include "execution/operations.hpp"
+#include "execution/oracle.hpp"
+#include "execution/replay_window.hpp"
+
+namespace tuvalo::execution {
+
+struct StateData {
+  protocol::ChainId chain_id{};
+  uint64_t snapshot_blocks = 1;
+  protocol::ChainParameters parameters;
+  EpochCursor cursor;
+  uint64_t time_ms = 0;
+
+  protocol::CommitteePtr committee;  // encoded as its EpochInfo
+  std::optional<protocol::PendingEpoch> pending_epoch;
+  std::optional<protocol::EpochInfo> next_epoch;
+  OperatorState operators;
+  EvidenceWindow evidence_window;
+  Oracle oracle;
+  DepositTracker deposits;
+  protocol::Money unpaid_fees;         // taken from the exchange, and less than a payout unit after each payout
+  protocol::Money insurance_deposits;  // on their way into the exchange's fund
+
+  ReplayWindow replay_window;
+  AccountTable accounts;
+  exchange::Exchange exchange;
+  TUVALO_FIELDS(chain_id, snapshot_blocks, parameters, cursor, time_ms, pending_epoch, next_epoch, operators,
+                evidence_window, oracle, deposits, unpaid_fees, insurance_deposits, replay_window, accounts, exchange)
+};
+
+// The steps of one block, in this order. Each reports to `effects`, whose `block` is set.
+
+// Moves to the block's height and epoch, pays fees and enacts due proposals.
+void begin_block(StateData& state, Effects& effects);
+// Returns the deposits to traders' accounts that reached a quorum.
+std::vector<protocol::Deposit> apply_records(StateData& state, Effects& effects);
+// Applies the deposits and the orders, and ends the exchange's block.
+void apply_orders(StateData& state, std::span<const protocol::Deposit> deposits, Effects& effects);
+// Publishes withdrawals, and fixes the next validator set when it is due.
+void end_block(StateData& state, Effects& effects);
+
+}  // namespace tuvalo::execution

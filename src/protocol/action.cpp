@@ -1,0 +1,27 @@
+#include "protocol/action.hpp"
+
+#include "util/assert.hpp"
+
+namespace tuvalo::protocol {
+
+crypto::ActionBytes encode_action(const Action& action) {
+  crypto::hash_detail::ScratchBuffer scratch;
+  Encoder(scratch.bytes).write(action);
+  crypto::ActionBytes padded{};
+  TUVALO_ASSERT(scratch.bytes.size() <= padded.size());
+  std::ranges::copy(scratch.bytes, padded.begin());
+  return padded;
+}
+
+std::optional<Action> decode_action(const crypto::ActionBytes& bytes) {
+  static constexpr crypto::ActionBytes zeros{};
+  Decoder decoder(bytes);
+  const auto action = decoder.read<Action>();
+  const ByteView padding = decoder.get_remaining();
+  if (!decoder.is_valid() || !std::equal(padding.begin(), padding.end(), zeros.begin())) return std::nullopt;
+  return action;
+}
+
+Expiry decode_expiry(const crypto::ActionBytes& bytes) { return Decoder(bytes).read<Expiry>(); }
+
+}  // namespace tuvalo::protocol

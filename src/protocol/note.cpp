@@ -1,0 +1,89 @@
+#include "protocol/note.hpp"
+
+#include "util/overloaded.hpp"
+
+namespace tuvalo::protocol {
+namespace {
+
+// Note indexes count up from zero, so the upper half of the index space is free for masks.
+constexpr uint64_t mask_index_bit = uint64_t{1} << 63;
+
+// The masked fields open the encoding and are exactly as long as the mask.
+void apply_mask(crypto::NoteBytes& bytes, const Hash& mask) {
+  for (size_t i = 0; i < mask.size(); ++i) bytes[i] ^= mask[i];
+}
+
+// Calls `visit` with the encoded fields, in order. The fields after `kind` depend on it.
+void visit_fields(auto& note, auto visit) {
+  visit(note.amount, note.balance, note.position_size, note.client_order_id, note.kind);
+  if (note.kind == NoteKind::fill) visit(note.market, note.fill_type, note.side, note.price, note.size, note.fee);
+  if (note.kind == NoteKind::funding) visit(note.market);
+  if (note.kind == NoteKind::withdrawal) visit(note.withdrawal_id, note.destination);
+}
+
+Note make_fill_note(const FillEvent& fill) {
+  return {.kind = NoteKind::fill,
+          .market = fill.market,
+          .fill_type = fill.type,
+          .side = fill.side,
+          .price = fill.price,
+          .size = fill.size,
+          .fee = fill.fee,
+          .amount = fill.amount,
+          .position_size = fill.position_size,
+          .client_order_id = fill.client_order_id.value_or(0)};
+}
+
+}  // namespace
+
+std::optional<Note> make_note(const TradingEvent& event) {
+  using MaybeNote = std::optional<Note>;
+  return std::visit(Overloaded{[](const FillEvent& fill) -> MaybeNote { return make_fill_note(fill); },
+                               [](const FundingEvent& funding) -> MaybeNote {
+                                 return Note{
+                                     .kind = NoteKind::funding, .market = funding.market, .amount = funding.amount};
+                               },
+                               [](const DepositEvent& change) -> MaybeNote {
+                                 return Note{.kind = NoteKind::deposit, .amount = change.amount};
+                               },
+                               [](const WithdrawalEvent& change) -> MaybeNote {
+                                 return Note{.kind = NoteKind::withdrawal, .amount = change.amount};
+                               },
+                               [](const WriteOffEvent& change) -> MaybeNote {
+                                 return Note{.kind = NoteKind::write_off, .amount = change.amount};
+                               },
+                               [](const auto& other) -> MaybeNote {
+                                 static_assert(!requires { other.amount; }, "every event that settles needs a note");
+                                 return std::nullopt;
+                               }},
+                    event);
+}
+
+Hash derive_note_mask(const crypto::StealthChannel& channel, uint64_t index) {
+  return channel.derive_note_key(index | mask_index_bit);
+}
+
+crypto::NoteBytes encode_note(const Note& note, const Hash& mask) {
+  Bytes encoded;
+  encoded.reserve(crypto::note_size);
+  visit_fields(note, [&](const auto&... fields) { Encoder(encoded).write(fields...); });
+  crypto::NoteBytes bytes{};
+  std::ranges::copy(encoded, bytes.begin());
+  apply_mask(bytes, mask);
+  return bytes;
+}
+
+Result<Note> decode_note(const crypto::NoteBytes& bytes, const std::optional<Hash>& mask) {
+  crypto::NoteBytes unmasked = bytes;
+  apply_mask(unmasked, mask.value_or(crypto::truncate_bytes<32>(bytes)));
+  Decoder decoder(unmasked);
+  Note note;
+  visit_fields(note, [&](auto&... fields) { decoder.read(fields...); });
+  if (std::ranges::any_of(decoder.get_remaining(), std::identity())) decoder.fail("the padding is not zero");
+  if (!decoder.is_valid()) return make_error("malformed note: {}", decoder.get_failure());
+  return note;
+}
+
+Hash compute_output_leaf(const crypto::StealthOutput& output) { return crypto::hash_encoded("tuvalo/output", output); }
+
+}  // namespace tuvalo::protocol
