@@ -9,7 +9,10 @@ bool DepositTracker::add_attestation(const Committee& committee, ValidatorIndex 
   uint32_t& open_count = open_counts_[validator];
   if (open_count >= max_open_attestation_count && !attesters_.contains(deposit)) return false;
   auto& attesters = attesters_[deposit];
-  if (attesters.insert(validator).second) ++open_count;
+  if (std::ranges::count(attesters, validator) == 0) {
+    attesters.push_back(validator);
+    ++open_count;
+  }
 
   // A repeated attestation counts again, because stakes may have changed.
   Stake stake;
@@ -48,7 +51,7 @@ void DepositTracker::remove_non_members(const Committee& committee) {
   const auto is_non_member = [&](const auto& entry) { return committee.find_validator(entry.first) == nullptr; };
   for (const auto& count : open_counts_) {
     if (!is_non_member(count) || count.second == 0) continue;
-    for (auto& [deposit, attesters] : attesters_) attesters.erase(count.first);
+    for (auto& [deposit, attesters] : attesters_) std::erase(attesters, count.first);
     std::erase_if(attesters_, [](const auto& entry) { return entry.second.empty(); });
   }
   std::erase_if(open_counts_, is_non_member);

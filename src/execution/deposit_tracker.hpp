@@ -2,7 +2,6 @@
 // credited again.
 #pragma once
 
-#include <boost/container/flat_set.hpp>
 #include <map>
 
 #include "protocol/records.hpp"
@@ -26,7 +25,7 @@ class DepositTracker {
   void mark_credited(uint64_t id);
 
   std::map<uint64_t, uint64_t> credited_ranges_;  // first id to last id; consecutive ids take one entry
-  std::map<protocol::Deposit, boost::container::flat_set<protocol::ValidatorIndex>> attesters_;
+  std::map<protocol::Deposit, std::vector<protocol::ValidatorIndex>> attesters_;
   std::map<protocol::ValidatorIndex, uint32_t> open_counts_;
 };
 

@@ -19,9 +19,9 @@ class AccountUpdates {
   const std::vector<protocol::AccountUpdate>& get_updates() const { return updates_; }
   // The index in get_updates().
   std::optional<size_t> find_index(const protocol::AccountId& account) const;
-  crypto::MerklePath get_path(size_t index) const { return tree_.get_path(leaf_indexes_[index]); }
   const crypto::MerkleTree& get_tree() const { return tree_; }
   uint32_t get_leaf_index(size_t index) const { return leaf_indexes_[index]; }
+  crypto::MerklePath get_path(size_t index) const { return tree_.get_path(leaf_indexes_[index]); }
   std::optional<protocol::ProvenUpdate> find_proven_update(const protocol::AccountId& account) const;
 
   void encode_to(Encoder& encoder) const;

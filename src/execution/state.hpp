@@ -8,12 +8,6 @@
 
 namespace tuvalo::execution {
 
-struct MarketView {
-  protocol::MarketParameters parameters;
-  protocol::MarketStatus status;
-  TUVALO_FIELDS(parameters, status)
-};
-
 struct StateData;
 
 // Const functions may run concurrently with each other, but not with apply().
@@ -56,7 +50,7 @@ class State {
   const exchange::Exchange& get_exchange() const;
 
   // Public reads.
-  std::vector<MarketView> get_markets() const;
+  std::vector<protocol::MarketView> get_markets() const;
   StakingView get_staking_view() const;
   // Why an operator request or evidence would be refused in the next block. Other records are always refused: they are
   // not taken from the public.
