@@ -1,0 +1,263 @@
+// Real ingresses in front of a scripted chain, for tests. Every 50 ms it makes a block in which each valid order
+// executes once and is accepted.
+#pragma once
+
+#include "ingress/ingress.hpp"
+#include "ingress/virtual_loop_testing.hpp"
+#include "protocol/limits.hpp"
+
+namespace tuvalo::ingress {
+
+class TestChain {
+ public:
+  struct Validator final : Backend {
+    Validator(TestChain& owner, protocol::ValidatorIndex validator_index) : chain(owner), index(validator_index) {}
+
+    void submit_batch(BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) override {
+      batch_sizes.push_back(body.envelopes.size());
+      last_token = token;
+      if (is_cut_off) return;
+      const protocol::BatchHeader header{chain.get_epoch(), index, batch_sizes.size(), {}, digest};
+      chain.loop.post_after(1ms, [this, token, header] {
+        if (ingress) ingress->on_promise(token, header, chain.sign_promise(header));
+      });
+      if (!chain.is_losing_batches) chain.pending_.push_back({this, token, std::move(body)});
+    }
+    void read_trade_key_expiries(std::vector<TradeKeyQuery> queries,
+                                 ReadHandler<std::vector<std::optional<uint64_t>>> on_read) override {
+      std::vector<std::optional<uint64_t>> expiries;
+      for (const auto& [account, key] : queries) {
+        const auto found = chain.trade_keys.find({account, key});
+        expiries.emplace_back();
+        if (found != chain.trade_keys.end() && found->second >= chain.loop.get_wall_time_ms())
+          expiries.back() = found->second;
+        if (crypto::derive_account_id(key) == account) expiries.back() = UINT64_MAX;
+      }
+      on_read(expiries);
+    }
+    void read_update_heights(std::vector<protocol::AccountId> accounts, protocol::Height height,
+                             ReadHandler<std::vector<std::optional<protocol::Height>>> on_read) override {
+      std::vector<std::optional<protocol::Height>> heights;
+      heights.reserve(accounts.size());
+      for (const auto& account : accounts) {
+        heights.emplace_back(is_denying_updates ? protocol::Height() : chain.find_update_height(account, height));
+      }
+      on_read(heights);
+    }
+    void read_updates(const protocol::AccountId& account, protocol::Height after, size_t max_count,
+                      ReadHandler<ReadResult<std::vector<CertifiedUpdate>>> on_read) override {
+      if (!has_history) return on_read(tl::unexpected(protocol::ReadFailure::unavailable));
+      std::vector<CertifiedUpdate> updates;
+      for (size_t i = after.value; i < chain.results_.size() && updates.size() < max_count && !is_denying_updates;
+           ++i) {
+        const auto& [result, signatures] = chain.results_[i];
+        if (auto proven = result->updates.find_proven_update(account))
+          updates.push_back({{result->header, signatures}, *proven});
+      }
+      on_read(updates);
+    }
+    void read_account(const protocol::AccountId& /*account*/,
+                      ReadHandler<ReadResult<protocol::AccountSnapshot>> on_read) override {
+      on_read(protocol::AccountSnapshot{chain.get_height(), {.balance = protocol::Money(7)}});
+    }
+    void read_markets(ReadHandler<ReadResult<protocol::MarketsSnapshot>> on_read) override {
+      on_read(protocol::MarketsSnapshot{chain.get_height(), {{.parameters = {.name = "BTCUSDC"}}}});
+    }
+
+    TestChain& chain;
+    protocol::ValidatorIndex index;
+    std::shared_ptr<Ingress> ingress;  // Reset it to kill the validator.
+    Budget budget{{}, 100'000, 1'000};
+    bool is_cut_off = false;          // From the other validators.
+    bool is_denying_updates = false;  // Claims that no account has any.
+    bool has_history = true;
+    BatchToken last_token;
+    Instant result_time;
+    std::vector<size_t> batch_sizes;
+  };
+
+  VirtualLoop loop;
+  std::shared_ptr<protocol::Genesis> genesis = std::make_shared<protocol::Genesis>();
+  protocol::ChainId chain_id{};
+  std::vector<crypto::SigningKey> keys;
+  protocol::CommitteePtr committee;
+  std::deque<Validator> validators;
+
+  bool is_halted = false;
+  bool is_losing_batches = false;  // After pre-confirming them.
+  std::map<std::pair<protocol::AccountId, protocol::PublicKey>, uint64_t> trade_keys;
+  // These three act on the next block.
+  std::vector<execution::RevokedKey> revoked_keys;
+  std::vector<protocol::AccountId> deposits;
+  bool is_epoch_ending = true;
+  std::vector<protocol::OrderId> executed_orders;
+
+  static uint16_t get_port(size_t validator_index) { return 1000 + validator_index; }
+
+  explicit TestChain(size_t validator_count = 4, Options options = {}) {
+    *genesis = {.name = "test",
+                .proof_profile = crypto::ProofProfile::none,
+                .proof_iteration_count = crypto::get_iteration_count(crypto::ProofProfile::none)};
+    for (size_t index = 0; index < validator_count; ++index) {
+      keys.push_back(crypto::SigningKey::from_seed(crypto::hash_encoded("test/consensus-key", index)));
+      const protocol::ValidatorDescriptor descriptor{"validator",
+                                                     keys.back().get_public_key(),
+                                                     crypto::hash_encoded("test/tls-key", index),
+                                                     {.client = fmt::format("127.0.0.1:{}", get_port(index))}};
+      genesis->validators.push_back({descriptor, keys.back().get_public_key(), protocol::Stake(1)});
+    }
+    chain_id = genesis->compute_chain_id();
+    committee = protocol::create_genesis_committee(*genesis).value();
+    key_ring_ = execution::KeyRing(chain_id);
+    for (size_t index = 0; index < validator_count; ++index) {
+      options.address = {"127.0.0.1", get_port(index)};
+      options.identity.public_key = genesis->validators[index].descriptor.tls_key;
+      Validator& validator = validators.emplace_back(*this, index);
+      validator.ingress = start_ingress(options, {loop, loop, pool_, validator, genesis, keys[index]}).value();
+    }
+    tick();
+  }
+
+  protocol::Height get_height() const { return protocol::Height(results_.size()); }
+  protocol::Epoch get_epoch() const { return committee->get_epoch(); }
+
+  template <class Statement>
+  protocol::SignatureSet sign_by_first(const Statement& statement, size_t signer_count) const {
+    protocol::SignatureSet signatures;
+    for (size_t signer = 0; signer < signer_count; ++signer) {
+      signatures.emplace_back(signer, keys[signer].sign(protocol::compute_signing_hash(chain_id, statement)));
+    }
+    return signatures;
+  }
+
+  void make_block() {
+    auto result = std::make_shared<execution::BlockResult>();
+    std::map<protocol::AccountId, protocol::AccountUpdate> updates;
+    for (const protocol::AccountId& account : std::exchange(deposits, {})) {
+      updates[account].events.emplace_back(protocol::DepositEvent{protocol::Money(1)});
+    }
+    for (const PendingBatch& batch : std::exchange(pending_, {})) execute(batch, updates);
+    result->updates = seal_updates(updates);
+    result->revoked_keys = std::exchange(revoked_keys, {});
+
+    protocol::EpochInfo next_epoch{get_epoch() + 1, committee->get_validators()};
+    protocol::ResultHeader header{.epoch = get_epoch(),
+                                  .height = get_height() + 1,
+                                  .time_ms = loop.get_wall_time_ms(),
+                                  .update_root = result->updates.get_root()};
+    const bool is_boundary = std::exchange(is_epoch_ending, false);
+    if (is_boundary) {
+      const crypto::EpochSecret secret(crypto::hash_encoded("test/epoch-secret", next_epoch.epoch));
+      key_ring_ = key_ring_.with_secret(next_epoch.epoch, secret);
+      next_epoch.keys = secret.derive_public_keys();
+      header.next_epoch_hash = protocol::compute_hash(next_epoch);
+    }
+    result->header = protocol::Hashed(header);
+    protocol::ResultCertificate certificate{result->header};
+    certificate.signatures = sign_by_first(certificate.get_statement(), (is_boundary ? 2 : 1) * keys.size() / 3 + 1);
+    results_.emplace_back(result, certificate.signatures);
+    if (is_boundary) {
+      committee = protocol::Committee::create(chain_id, next_epoch).value();
+      epoch_start_height_ = get_height();
+    }
+    for (Validator& validator : validators) {
+      if (!validator.ingress || validator.is_cut_off) continue;
+      validator.result_time = loop.get_now();
+      validator.ingress->on_result(result, certificate.signatures);
+      validator.ingress->set_keys(key_ring_);
+      if (is_boundary) validator.ingress->enter_epoch({certificate, next_epoch});
+    }
+  }
+
+ private:
+  struct PendingBatch {
+    Validator* validator;
+    BatchToken token;
+    protocol::BatchBody body;
+  };
+
+  void tick() {
+    if (!is_halted) make_block();
+    for (Validator& validator : validators) {
+      if (!validator.ingress) continue;
+      const Duration age = loop.get_now() - validator.result_time;
+      validator.ingress->set_status(
+          {age > 500ms ? protocol::ChainState::stalled : protocol::ChainState::live, get_height(), age});
+      validator.budget.counted_through = validator.last_token;
+      validator.ingress->set_budget(validator.budget);
+    }
+    loop.post_after(50ms, [this] { tick(); });
+  }
+
+  protocol::SignedPromise sign_promise(const protocol::BatchHeader& header) const {
+    const protocol::Promise promise{get_epoch(),
+                                    protocol::Round(get_height().value + 1),
+                                    {{header.lane, header.sequence, protocol::compute_hash(header)}}};
+    return {promise,
+            keys[committee->get_leader(promise.round)].sign(protocol::compute_signing_hash(chain_id, promise))};
+  }
+
+  void execute(const PendingBatch& batch, std::map<protocol::AccountId, protocol::AccountUpdate>& updates) {
+    protocol::Verdict verdict;
+    for (size_t index = 0; index < batch.body.envelopes.size(); ++index) {
+      const crypto::Envelope& envelope = batch.body.envelopes[index];
+      const protocol::Epoch key_epoch(crypto::get_key_epoch(envelope));
+      const crypto::SignedAction opened = key_ring_.find_key(key_epoch)->borrow_opener()->open(envelope).value();
+      if (!crypto::verify_item(crypto::make_verification_item(envelope, opened), genesis->proof_iteration_count)) {
+        verdict.invalid_indexes.push_back(index);
+        continue;
+      }
+      const protocol::Action action = protocol::decode_action(opened.action).value();
+      const protocol::OrderId id = crypto::get_commitment(envelope);
+      const bool is_key_usable =
+          key_epoch == get_epoch() || get_height() < epoch_start_height_ + protocol::previous_key_blocks;
+      if (!is_key_usable || action.expiry.height <= get_height() || !used_ids_.insert(id).second) continue;
+      const auto* account_action = std::get_if<protocol::AccountAction>(&action.body);
+      updates[account_action != nullptr ? account_action->account : crypto::derive_account_id(opened.signer)]
+          .outcomes.push_back({id});
+      executed_orders.push_back(id);
+    }
+    if (!batch.validator->ingress) return;
+    batch.validator->ingress->on_verdict(batch.token, verdict);
+    batch.validator->ingress->on_finalized(batch.token);
+  }
+
+  execution::AccountUpdates seal_updates(std::map<protocol::AccountId, protocol::AccountUpdate>& by_account) {
+    std::vector<protocol::AccountUpdate> updates;
+    std::vector<protocol::Hash> leaves;
+    for (auto& [account, update] : by_account) {
+      update.account = account;
+      update.height = get_height() + 1;
+      update.previous_height = find_update_height(account, get_height());
+      update_heights_[account].insert(update.height);
+      leaves.push_back(update.compute_leaf_hash());
+      updates.push_back(update);
+    }
+    leaves.push_back(crypto::hash_encoded("test/dummy-leaf", get_height()));
+    return {std::move(updates), leaves};
+  }
+
+  protocol::Height find_update_height(const protocol::AccountId& account, protocol::Height max_height) {
+    const std::set<protocol::Height>& heights = update_heights_[account];
+    const auto above = heights.upper_bound(max_height);
+    return above == heights.begin() ? protocol::Height() : *std::prev(above);
+  }
+
+  InlinePool pool_;
+  execution::KeyRing key_ring_;
+  protocol::Height epoch_start_height_;
+  std::vector<PendingBatch> pending_;
+  std::vector<std::pair<execution::BlockResultPtr, protocol::SignatureSet>> results_;
+  std::map<protocol::AccountId, std::set<protocol::Height>> update_heights_;
+  std::set<protocol::OrderId> used_ids_;
+};
+
+inline crypto::SigningKey make_test_key(size_t index) {
+  return crypto::SigningKey::from_seed(crypto::hash_encoded("test/trader-key", index));
+}
+
+inline protocol::AccountId get_account_id(const crypto::SigningKey& key) {
+  return crypto::derive_account_id(key.get_public_key());
+}
+
+}  // namespace tuvalo::ingress

@@ -1,0 +1,281 @@
+#include <gmock/gmock.h>
+
+#include "ingress/chain_testing.hpp"
+
+namespace tuvalo::ingress {
+namespace {
+
+using namespace protocol;
+using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// Speaks the protocol by hand to validator 0.
+struct RawTrader {
+  TestChain& chain;
+  crypto::SigningKey key;
+  AccountId account;
+  crypto::SeededRandom random;
+  crypto::EnvelopeSealer sealer = create_sealer();
+  net::ConnectionPtr connection;
+  std::vector<ValidatorMessage> received;
+
+  RawTrader(TestChain& test_chain, size_t index)
+      : chain(test_chain), key(make_test_key(index)), account(get_account_id(key)), random(index) {
+    chain.loop.connect({.address = {"127.0.0.1", TestChain::get_port(0)}, .server_key = std::nullopt},
+                       [this](Result<net::ConnectionPtr> opened) { connection = opened.value(); });
+    chain.loop.run_until([&] { return connection != nullptr; });
+    connection->start({[this](ByteView frame) { received.push_back(decode<ValidatorMessage>(frame).value()); },
+                       [](const net::CloseCause&) {}});
+  }
+
+  crypto::EnvelopeSealer create_sealer() {
+    return crypto::EnvelopeSealer::create(chain.chain_id, chain.get_epoch().value, *chain.committee->get_info().keys,
+                                          chain.genesis->proof_iteration_count, random)
+        .value();
+  }
+  void send(const TraderMessage& message) const { connection->send(encode(message)); }
+  Login make_login() const {
+    const LoginStatement statement{connection->get_channel_binding(), account};
+    return {account, key.get_public_key(), key.sign(compute_signing_hash(chain.chain_id, statement))};
+  }
+  void log_in() const {
+    send(Hello{.chain_id = chain.chain_id, .known_epoch = chain.get_epoch()});
+    send(LoginRequest{{make_login()}});
+  }
+  crypto::SignedAction sign(const TradingAction& operation = PlaceOrder{}, int64_t expiry_blocks = 8) {
+    const Action action{{chain.get_height() + expiry_blocks, UINT64_MAX}, AccountAction{account, operation}};
+    return crypto::sign_action(chain.chain_id, key, encode_action(action), random.generate_bytes<16>());
+  }
+  void submit(const crypto::SignedAction& action, size_t copy_count = 1) {
+    for (size_t sent = 0; sent < copy_count; sent += max_submit_envelope_count) {
+      send(Submit{std::vector(std::min(copy_count - sent, max_submit_envelope_count), sealer.seal(action))});
+    }
+  }
+
+  template <class Message>
+  std::vector<Message> collect(Duration duration = 10ms) {
+    chain.loop.run_for(duration);
+    std::vector<Message> messages;
+    for (const ValidatorMessage& message : received) {
+      if (const auto* match = std::get_if<Message>(&message)) messages.push_back(*match);
+    }
+    return messages;
+  }
+  std::vector<AdmissionRefusal> collect_refusals() {
+    std::vector<AdmissionRefusal> reasons;
+    for (const Refusals& refusals : collect<Refusals>()) {
+      for (const RefusedOrder& order : refusals.orders) reasons.push_back(order.reason);
+    }
+    return reasons;
+  }
+  std::string_view get_disconnect_reason(Duration duration = 10ms) {
+    const auto messages = collect<Disconnect>(duration);
+    return messages.empty() ? "none" : get_name(messages[0].reason);
+  }
+};
+
+struct IngressTest : testing::Test {
+  TestChain chain;
+  TestChain::Validator& validator = chain.validators[0];
+  RawTrader trader{chain, 0};
+
+  void set_budget(int64_t order_count, int64_t reserve_count) {
+    validator.budget = {validator.last_token, order_count, reserve_count};
+    validator.ingress->set_budget(validator.budget);
+  }
+};
+
+TEST_F(IngressTest, SealsTheFirstBatchAtOnceAndTheNextAtTheInterval) {
+  trader.log_in();
+  trader.submit(trader.sign());
+  chain.loop.run_for(600us);
+  EXPECT_THAT(validator.batch_sizes, ElementsAre(1));
+  trader.submit(trader.sign());
+  trader.submit(trader.sign());
+  chain.loop.run_for(1800us);
+  EXPECT_THAT(validator.batch_sizes, ElementsAre(1));
+  chain.loop.run_for(200us);
+  EXPECT_THAT(validator.batch_sizes, ElementsAre(1, 2));
+}
+
+TEST_F(IngressTest, SendsOneMessagePerBatchAndPerBlockAndOnlyToTheOwner) {
+  RawTrader other(chain, 1);
+  trader.log_in();
+  other.log_in();
+  Submit submit;
+  for (int i = 0; i < 300; ++i) submit.envelopes.push_back(trader.sealer.seal(trader.sign()));
+  trader.send(submit);
+  const auto updates = trader.collect<ProvenUpdates>(500ms);
+  ASSERT_THAT(updates, SizeIs(1));
+  EXPECT_THAT(updates[0].updates.at(0).outcomes, SizeIs(300));
+  EXPECT_THAT(trader.collect<Preconfirmation>(), SizeIs(1));
+  EXPECT_THAT(other.received, SizeIs(2)) << "a status and a login reply";
+}
+
+TEST_F(IngressTest, NamesWhatIsWrongWithTheFirstMessage) {
+  const auto get_reason = [&](const Bytes& frame) {
+    RawTrader sender(chain, 1);
+    sender.connection->send(frame);
+    return sender.get_disconnect_reason();
+  };
+  EXPECT_EQ(get_reason({0xff, 1}), "malformed_message");
+  EXPECT_EQ(get_reason({}), "malformed_message");
+  EXPECT_EQ(get_reason(encode(TraderMessage(Submit{}))), "malformed_message");
+  EXPECT_EQ(get_reason(encode(TraderMessage(Hello{2, chain.chain_id}))), "unsupported_version");
+  EXPECT_EQ(get_reason(encode(TraderMessage(Hello{}))), "wrong_chain");
+  EXPECT_EQ(validator.ingress->get_statistics().connection_count, 1);
+}
+
+TEST_F(IngressTest, RefusesALoginSignedForAnotherConnection) {
+  RawTrader relay(chain, 1);
+  relay.log_in();
+  relay.send(LoginRequest{{trader.make_login()}});
+  EXPECT_EQ(relay.get_disconnect_reason(), "invalid_login");
+  EXPECT_EQ(validator.ingress->get_statistics().login_count, 0);
+}
+
+TEST_F(IngressTest, ServesNothingOfAnAccountThatIsNotLoggedIn) {
+  RawTrader other(chain, 1);
+  other.log_in();
+  other.submit(trader.sign());
+  other.send(AccountRequest{1, trader.account});
+  other.send(UpdatesRequest{trader.account});
+  other.send(DropRequest{2, chain.get_epoch(), chain.get_height(), {trader.account}});
+  EXPECT_THAT(other.collect_refusals(), ElementsAre(AdmissionRefusal::not_logged_in));
+  EXPECT_EQ(std::get<ReadFailure>(other.collect<AccountReply>().at(0).result), ReadFailure::not_authorized);
+  EXPECT_EQ(other.collect<UpdatesReply>().at(0).failure, ReadFailure::not_authorized);
+  EXPECT_THAT(other.collect<DropReply>().at(0).statement.accounts, IsEmpty());
+}
+
+TEST_F(IngressTest, SignsNoDropStatementForAHeightItHasNotReached) {
+  trader.log_in();
+  trader.send(DropRequest{1, chain.get_epoch(), chain.get_height() + 1, {trader.account}});
+  EXPECT_THAT(trader.collect<DropReply>().at(0).statement.accounts, IsEmpty());
+}
+
+TEST_F(IngressTest, StopsServingATradeKeyAtItsExpiry) {
+  trader.account = get_account_id(make_test_key(1));
+  chain.trade_keys[{trader.account, trader.key.get_public_key()}] = chain.loop.get_wall_time_ms() + 200;
+  trader.log_in();
+  const auto replies = trader.collect<LoginReply>(300ms);
+  ASSERT_THAT(replies, SizeIs(2));
+  EXPECT_TRUE(replies[0].results.at(0).is_authorized);
+  EXPECT_FALSE(replies[1].results.at(0).is_authorized);
+  chain.deposits.push_back(trader.account);
+  EXPECT_THAT(trader.collect<ProvenUpdates>(100ms), IsEmpty());
+}
+
+TEST_F(IngressTest, RefusesBadActionsByName) {
+  trader.log_in();
+  trader.submit(trader.sign(PlaceOrder{}, 0));
+  trader.submit(trader.sign(PlaceOrder{}, 100));
+  crypto::ActionBytes garbage;
+  garbage.fill(0xff);
+  trader.submit(crypto::sign_action(chain.chain_id, trader.key, garbage, {}));
+  EXPECT_THAT(trader.collect_refusals(), ElementsAre(AdmissionRefusal::expired, AdmissionRefusal::expiry_too_far,
+                                                     AdmissionRefusal::malformed_action));
+  EXPECT_THAT(validator.batch_sizes, IsEmpty());
+}
+
+TEST_F(IngressTest, AdmitsNothingAfterAnEnvelopeThatDoesNotDecrypt) {
+  trader.log_in();
+  Submit submit;
+  for (int i = 0; i < 3; ++i) submit.envelopes.push_back(trader.sealer.seal(trader.sign()));
+  submit.envelopes[1][100] ^= 1;
+  trader.send(submit);
+  EXPECT_EQ(trader.get_disconnect_reason(), "invalid_envelope");
+  EXPECT_THAT(validator.batch_sizes, ElementsAre(1));
+}
+
+TEST_F(IngressTest, TakesThePreviousKeyOnlyWhileItWorks) {
+  trader.log_in();
+  chain.is_epoch_ending = true;
+  chain.loop.run_for(1s);
+  trader.submit(trader.sign());
+  EXPECT_THAT(trader.collect<ProvenUpdates>(1s), SizeIs(1));
+  EXPECT_THAT(trader.collect<EpochProofs>(), SizeIs(1));
+  trader.submit(trader.sign());
+  EXPECT_EQ(trader.get_disconnect_reason(), "unknown_epoch_key");
+}
+
+TEST_F(IngressTest, CutsOffOnlyTheSessionThatSentABadSignature) {
+  RawTrader honest(chain, 1);
+  trader.log_in();
+  honest.log_in();
+  crypto::SignedAction forged = trader.sign();
+  forged.signature[0] ^= 1;
+  honest.submit(honest.sign());
+  trader.submit(forged);
+  honest.submit(honest.sign());
+  EXPECT_EQ(trader.get_disconnect_reason(100ms), "invalid_proof_or_signature");
+  EXPECT_EQ(honest.get_disconnect_reason(), "none");
+  EXPECT_THAT(chain.executed_orders, SizeIs(2));
+}
+
+TEST_F(IngressTest, ClosesConnectionsWhoseOrdersOrUpdatesItLost) {
+  trader.log_in();
+  trader.submit(trader.sign());
+  chain.loop.run_for(1ms);
+  validator.ingress->on_abandoned(validator.last_token);
+  EXPECT_EQ(trader.get_disconnect_reason(), "batch_abandoned");
+
+  RawTrader subscriber(chain, 1);
+  subscriber.log_in();
+  validator.is_cut_off = true;
+  chain.loop.run_for(100ms);
+  validator.is_cut_off = false;
+  EXPECT_EQ(subscriber.get_disconnect_reason(100ms), "catching_up");
+}
+
+TEST_F(IngressTest, ClosesAnIdleConnection) {
+  trader.log_in();
+  EXPECT_EQ(trader.get_disconnect_reason(61s), "idle_timeout");
+}
+
+TEST_F(IngressTest, RefusesCancelsAndReduceOnlyOrdersLast) {
+  trader.log_in();
+  set_budget(0, 10);
+  trader.submit(trader.sign());
+  trader.submit(trader.sign(CancelOrder{}));
+  trader.submit(trader.sign(PlaceOrder{.reduce_only = true}));
+  EXPECT_THAT(trader.collect_refusals(), ElementsAre(AdmissionRefusal::overloaded));
+  EXPECT_EQ(validator.ingress->get_statistics().admitted_count, 2);
+}
+
+TEST_F(IngressTest, AFloodLeavesPartOfTheBudgetToOtherConnections) {
+  RawTrader other(chain, 1);
+  trader.log_in();
+  other.log_in();
+  set_budget(900, 0);
+  trader.submit(trader.sign(), 5000);
+  other.submit(other.sign(), 50);
+  EXPECT_THAT(trader.collect_refusals(), SizeIs(5000 - 800));
+  EXPECT_THAT(other.collect_refusals(), IsEmpty());
+}
+
+TEST_F(IngressTest, AbsorbsItsShareOfAMicroburstFromOneTrader) {
+  chain.is_halted = true;
+  trader.log_in();
+  trader.submit(trader.sign(), 20'000);
+  EXPECT_THAT(trader.collect_refusals(), IsEmpty());
+  EXPECT_THAT(validator.batch_sizes, Each(testing::Le(max_batch_envelope_count)));
+  EXPECT_EQ(validator.ingress->get_statistics().preconfirmed_count, 20'000);
+}
+
+TEST(IngressQuotas, ApplyToAConnectionAndToAnAccountAcrossConnections) {
+  TestChain chain(4, {.connection_order_quota = {10, 20}, .account_order_quota = {10, 30}});
+  RawTrader first(chain, 0);
+  RawTrader second(chain, 0);
+  first.log_in();
+  second.log_in();
+  first.submit(first.sign(), 21);
+  EXPECT_THAT(first.collect_refusals(), ElementsAre(AdmissionRefusal::connection_quota));
+  second.submit(second.sign(), 11);
+  second.submit(second.sign(CancelAll{}));
+  EXPECT_THAT(second.collect_refusals(), ElementsAre(AdmissionRefusal::account_quota));
+}
+
+}  // namespace
+}  // namespace tuvalo::ingress

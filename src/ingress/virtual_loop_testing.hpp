@@ -1,0 +1,160 @@
+// One loop with a virtual clock and an in-memory network, for tests. Servers are told apart by port.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "crypto/hash.hpp"
+#include "net/runtime.hpp"
+
+namespace tuvalo::ingress {
+
+class VirtualLoop final : public net::Loop, public net::Network, public Clock {
+ public:
+  Duration one_way_delay = 500us;
+  // Nothing reaches or leaves these servers.
+  std::set<uint16_t> silent_ports;
+  // Sees each frame that a server sends, and may change it. Returning false discards it.
+  std::function<bool(uint16_t port, Bytes& frame)> filter_server_frame;
+  size_t frame_count = 0;
+
+  ~VirtualLoop() override {
+    is_stopped_ = true;
+    tasks_.clear();
+  }
+
+  Instant get_now() const override { return now_; }
+  uint64_t get_wall_time_ms() const override { return now_.time_since_epoch() / 1ms; }
+  net::Network& get_network() override { return *this; }
+  void post(Task task) override { post_after({}, std::move(task)); }
+  void post_after(Duration delay, Task task) override {
+    if (!is_stopped_) tasks_.emplace(now_ + delay, std::move(task));
+  }
+
+  // Returns false if `is_done` is still false after `timeout`.
+  bool run_until(const std::function<bool()>& is_done, Duration timeout = 20s) {
+    const Instant end = now_ + timeout;
+    while (!is_done()) {
+      if (tasks_.empty() || tasks_.begin()->first > end) {
+        now_ = end;
+        return false;
+      }
+      const auto node = tasks_.extract(tasks_.begin());
+      now_ = node.key();
+      node.mapped()();
+    }
+    return true;
+  }
+  void run_for(Duration duration) {
+    run_until([] { return false; }, duration);
+  }
+
+  Result<std::unique_ptr<net::Listener>> listen(net::ListenOptions options, net::AcceptHandler on_accept) override {
+    return std::make_unique<Server>(*this, std::move(options), std::move(on_accept));
+  }
+
+  void connect(net::ConnectOptions options, net::ConnectHandler on_connect) override {
+    post_after(4 * one_way_delay, [this, options, on_connect] {
+      const uint16_t port = options.address.port;
+      if (silent_ports.contains(port)) return post_after(options.timeout, [=] { on_connect(make_error("timeout")); });
+      const auto found = servers_.find(port);
+      if (found == servers_.end()) return on_connect(make_error("connection refused"));
+      const net::TlsPublicKey& key = found->second->options.identity.public_key;
+      if (options.server_key.value_or(key) != key) return on_connect(make_error("the server's key differs"));
+      const net::ChannelBinding binding = crypto::hash_encoded("test/binding", ++connection_count_);
+      const auto client = std::make_shared<Endpoint>(*this, options.address, binding, false);
+      const auto server = std::make_shared<Endpoint>(*this, options.address, binding, true);
+      client->peer = server;
+      server->peer = client;
+      found->second->on_accept(server);
+      on_connect(client);
+    });
+  }
+
+ private:
+  struct Server final : net::Listener {
+    Server(VirtualLoop& owner, net::ListenOptions listen_options, net::AcceptHandler handler)
+        : loop(owner), options(std::move(listen_options)), on_accept(std::move(handler)) {
+      loop.servers_[options.address.port] = this;
+    }
+    ~Server() override { loop.servers_.erase(options.address.port); }
+    const net::Address& get_address() const override { return options.address; }
+
+    VirtualLoop& loop;
+    net::ListenOptions options;
+    net::AcceptHandler on_accept;
+  };
+
+  struct Endpoint final : net::Connection, std::enable_shared_from_this<Endpoint> {
+    Endpoint(VirtualLoop& owner, net::Address server_address, const net::ChannelBinding& channel, bool is_accepted)
+        : loop(owner), address(std::move(server_address)), binding(channel), is_server(is_accepted) {}
+    ~Endpoint() override { close(); }
+
+    void start(net::ConnectionHandlers new_handlers) override {
+      handlers = std::move(new_handlers);
+      resume_reading();
+    }
+    void send(net::SharedFrame frame) override { send(ByteView(*frame)); }
+    void send(ByteView frame) override {
+      Bytes bytes(frame.begin(), frame.end());
+      if (is_closed || (is_server && loop.filter_server_frame && !loop.filter_server_frame(address.port, bytes)))
+        return;
+      ++loop.frame_count;
+      transmit(std::move(bytes));
+    }
+    size_t get_queued_bytes() const override { return 0; }
+    void set_limits(const net::ConnectionLimits& /*limits*/) override {}
+    void pause_reading() override { is_reading = false; }
+    void resume_reading() override {
+      is_reading = true;
+      loop.post([weak = weak_from_this()] {
+        if (const auto endpoint = weak.lock()) endpoint->deliver();
+      });
+    }
+    void close() override {
+      if (!std::exchange(is_closed, true)) transmit(std::nullopt);
+    }
+    const std::optional<net::TlsPublicKey>& get_peer_key() const override { return peer_key; }
+    const net::ChannelBinding& get_channel_binding() const override { return binding; }
+    const net::Address& get_remote_address() const override { return address; }
+
+    // An empty value is the end of the stream.
+    void transmit(std::optional<Bytes> frame) {
+      if (loop.is_stopped_ || loop.silent_ports.contains(address.port)) return;
+      loop.post_after(loop.one_way_delay, [weak = peer, frame = std::move(frame)] {
+        const auto endpoint = weak.lock();
+        if (!endpoint) return;
+        endpoint->inbox.push_back(frame);
+        endpoint->deliver();
+      });
+    }
+    void deliver() {
+      while (is_reading && !is_closed && !inbox.empty()) {
+        const std::optional<Bytes> frame = std::move(inbox.front());
+        inbox.pop_front();
+        is_closed = !frame;
+        frame ? handlers.on_frame(*frame) : handlers.on_close({net::CloseReason::closed_by_peer, "closed by the peer"});
+      }
+    }
+
+    VirtualLoop& loop;
+    net::Address address;
+    net::ChannelBinding binding;
+    bool is_server;
+    bool is_reading = false;
+    bool is_closed = false;
+    std::optional<net::TlsPublicKey> peer_key;
+    std::weak_ptr<Endpoint> peer;
+    net::ConnectionHandlers handlers;
+    std::deque<std::optional<Bytes>> inbox;
+  };
+
+  Instant now_{1'000s};
+  bool is_stopped_ = false;
+  uint64_t connection_count_ = 0;
+  std::map<uint16_t, Server*> servers_;
+  std::multimap<Instant, Task> tasks_;
+};
+
+}  // namespace tuvalo::ingress
