@@ -11,8 +11,8 @@ namespace tuvalo::api {
 class ApiClient {
  public:
   // Sends one request. Tests substitute their own for the network.
-  using Transport = std::function<Result<net::HttpResponse>(std::string_view method, std::string_view target,
-                                                            std::string_view body)>;
+  using Transport =
+      std::function<Result<net::HttpResponse>(std::string_view method, std::string_view target, std::string_view body)>;
 
   explicit ApiClient(std::string url, Duration timeout = 10s);
   ApiClient(std::string url, Transport transport) : url_(std::move(url)), transport_(std::move(transport)) {}

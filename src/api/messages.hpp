@@ -2,12 +2,8 @@
 // result header. docs/http-api.md lists the endpoints.
 #pragma once
 
-#include <map>
-
-#include "crypto/merkle.hpp"
-#include "crypto/stealth.hpp"
-#include "protocol/block.hpp"
 #include "protocol/public_result.hpp"
+#include "storage/result_store.hpp"
 
 namespace tuvalo::api {
 
@@ -46,7 +42,9 @@ struct TagPrefix {
   static TagPrefix from_tag(const crypto::StealthTag& tag, uint8_t bit_count);
   bool is_valid() const { return bit_count <= max_bit_count && bits >> bit_count == 0; }
   // Less if `tag` sorts before the bucket, and equal if it is in it.
-  std::strong_ordering compare_tag(const crypto::StealthTag& tag) const { return from_tag(tag, bit_count).bits <=> bits; }
+  std::strong_ordering compare_tag(const crypto::StealthTag& tag) const {
+    return from_tag(tag, bit_count).bits <=> bits;
+  }
 };
 
 // One height's bucket with its neighbor on each side. Outputs are sorted by tag, so nothing can have been left out.
@@ -94,21 +92,16 @@ struct LookupRequest {
   TUVALO_FIELDS(tip_height, buckets)
 };
 
-struct ProvenOutput {
-  crypto::StealthOutput output;
-  crypto::MerklePath path;
-  TUVALO_FIELDS(output, path)
-};
-
 struct ProvenHeight {
   protocol::Hashed<protocol::ResultHeader> header;
   crypto::MerklePath history_path;  // under the tip's history_root; unused for the tip itself
-  std::vector<ProvenOutput> outputs;
+  std::vector<storage::OutputWithPath> outputs;
   TUVALO_FIELDS(header, history_path, outputs)
 };
 // Ascending by height.
 using LookupReply = std::vector<ProvenHeight>;
 
-[[nodiscard]] Result<> check_proven_height(const ProvenHeight& proven, const protocol::Hashed<protocol::ResultHeader>& tip);
+[[nodiscard]] Result<> check_proven_height(const ProvenHeight& proven,
+                                           const protocol::Hashed<protocol::ResultHeader>& tip);
 
 }  // namespace tuvalo::api

@@ -279,14 +279,18 @@ StorageResult<> BatchLog::sync() {
   return state_->sync_result;
 }
 
-StorageResult<protocol::BatchPtr> BatchLog::read_batch(const LogLocation& location) const {
-  const LogRecord record = TUVALO_TRY(state_->read_record(location));
+StorageResult<Bytes> BatchLog::read_encoded_batch(const LogLocation& location) const {
+  LogRecord record = TUVALO_TRY(state_->read_record(location));
   if (record.type != RecordType::batch || record.location != location) {
     return make_storage_error(ErrorKind::damaged, "batch log segment {} has another record at offset {}",
                               location.segment, location.offset);
   }
-  return decode_stored<protocol::BatchPtr>(record.payload,
-                                           get_segment_path(state_->options.directory, location.segment));
+  return std::move(record.payload);
+}
+
+StorageResult<protocol::BatchPtr> BatchLog::read_batch(const LogLocation& location) const {
+  const Bytes encoded = TUVALO_TRY(read_encoded_batch(location));
+  return decode_stored<protocol::BatchPtr>(encoded, get_segment_path(state_->options.directory, location.segment));
 }
 
 void BatchLog::release(const protocol::Block& finalized) {

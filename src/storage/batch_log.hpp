@@ -41,6 +41,8 @@ class BatchLog {
 
   // ErrorKind::missing if the batch was pruned.
   [[nodiscard]] StorageResult<protocol::BatchPtr> read_batch(const LogLocation& location) const;
+  // For passing a batch on, without the cost of hashing its body.
+  [[nodiscard]] StorageResult<Bytes> read_encoded_batch(const LogLocation& location) const;
 
   // Ends the pending state of all records up to `finalized`, rivals included. Call it only after that block and its
   // batches' locations are durable in the ResultStore. Heights may be skipped.

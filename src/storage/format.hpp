@@ -1,4 +1,4 @@
-// Internal to this library: checksums, file names, and the frame that gives stored bytes a type and a format version.
+// Checksums, file names, and the frame that gives stored bytes a type and a format version.
 //
 //   frame: "TVLO", u16 type, u16 version, payload, u64 XXH3 of everything before it
 //
@@ -18,6 +18,8 @@ enum class FrameType : uint16_t {
   epoch_secret = 5,
   snapshot_chunk = 6,
   snapshot_manifest = 7,
+  observer_progress = 8,
+  saved_statement = 9,
 };
 inline constexpr uint16_t format_version = 1;
 inline constexpr size_t frame_overhead_size = 16;

@@ -2,6 +2,7 @@
 
 #include "storage/format.hpp"
 #include "storage/height_log.hpp"
+#include "storage/output_paths.hpp"
 #include "storage/update_record.hpp"
 #include "util/assert.hpp"
 
@@ -11,7 +12,7 @@ namespace {
 using protocol::Height;
 
 // Indexed by ResultPart.
-constexpr std::array part_names{"blocks", "certificates", "outputs", "updates", "epochs"};
+constexpr std::array part_names{"blocks", "certificates", "outputs", "updates", "epochs", "output-paths"};
 
 // The heights that are durable. It is replaced after the records, so it never names an incomplete one.
 struct Manifest {
@@ -131,6 +132,25 @@ StorageResult<StoredOutputs> ResultStore::get_outputs(Height height) const {
   return state_->get_value<StoredOutputs>(ResultPart::outputs, height.value);
 }
 
+StorageResult<> ResultStore::put_output_paths(Height height, const crypto::MerkleTree& output_tree) {
+  return state_->get_log(ResultPart::output_paths).put_record(height.value, encode_output_paths(output_tree));
+}
+
+StorageResult<OutputWithPath> ResultStore::get_output(const protocol::ResultHeader& header, uint32_t index) const {
+  TUVALO_ASSERT(index < header.output_count);
+  HeightLog& output_log = state_->get_log(ResultPart::outputs);
+  HeightLog& path_log = state_->get_log(ResultPart::output_paths);
+  const HeightLog::Extent outputs = TUVALO_TRY(output_log.find_extent(header.height.value));
+  const HeightLog::Extent paths = TUVALO_TRY(path_log.find_extent(header.height.value));
+  StorageResult<OutputWithPath> output = read_output(header, index, outputs, paths);
+  if (has_error(output, ErrorKind::damaged)) {
+    // The whole records have checksums, so reading them marks the damaged one.
+    TUVALO_TRY(output_log.get_record(header.height.value));
+    TUVALO_TRY(path_log.get_record(header.height.value));
+  }
+  return output;
+}
+
 StorageResult<> ResultStore::put_updates(Height height, std::span<const StoredUpdate> updates) {
   return state_->get_log(ResultPart::updates)
       .put_record(height.value, seal_updates(state_->get_key(), height, updates));
@@ -162,7 +182,8 @@ StorageResult<protocol::EpochProof> ResultStore::get_epoch_proof(protocol::Epoch
 }
 
 void ResultStore::discard_from(Height first_height) {
-  for (const ResultPart part : {ResultPart::block, ResultPart::certificate, ResultPart::outputs, ResultPart::updates}) {
+  for (const ResultPart part : {ResultPart::block, ResultPart::certificate, ResultPart::outputs, ResultPart::updates,
+                                ResultPart::output_paths}) {
     state_->get_log(part).forget_heights(first_height.value, UINT64_MAX);
   }
 }

@@ -40,7 +40,13 @@ struct StoredUpdateWithPath {
   crypto::MerklePath path;
 };
 
-enum class ResultPart : uint8_t { block, certificate, outputs, updates, epoch_proof };
+struct OutputWithPath {
+  crypto::StealthOutput output;
+  crypto::MerklePath path;  // under the result header's output_root
+  TUVALO_FIELDS(output, path)
+};
+
+enum class ResultPart : uint8_t { block, certificate, outputs, updates, epoch_proof, output_paths };
 
 struct ResultStoreOptions {
   Path directory;
@@ -68,6 +74,11 @@ class ResultStore {
   [[nodiscard]] StorageResult<> put_outputs(protocol::Height height, ByteView public_result,
                                             std::span<const crypto::StealthOutput> outputs);
   [[nodiscard]] StorageResult<StoredOutputs> get_outputs(protocol::Height height) const;
+
+  // Optional. Stores the upper levels of the outputs' Merkle tree, which get_output() needs.
+  [[nodiscard]] StorageResult<> put_output_paths(protocol::Height height, const crypto::MerkleTree& output_tree);
+  // Reads about 3 KB whatever the size of the block, and checks the path. Requires index < header.output_count.
+  [[nodiscard]] StorageResult<OutputWithPath> get_output(const protocol::ResultHeader& header, uint32_t index) const;
 
   // `updates` are in the order of their Merkle leaves. They are encrypted at rest.
   [[nodiscard]] StorageResult<> put_updates(protocol::Height height, std::span<const StoredUpdate> updates);

@@ -1,0 +1,131 @@
+#include "api/range_endpoints.hpp"
+
+#include "storage/format.hpp"
+
+namespace tuvalo::api {
+namespace {
+
+using protocol::Height;
+using storage::ErrorKind;
+using storage::StorageResult;
+
+// Bounds the hashing that one request for buckets can cause.
+constexpr size_t max_scanned_output_count = 200'000;
+
+using ItemEncoder = std::function<StorageResult<>(uint64_t index, Bytes& body)>;
+
+// Encodes a vector of the requested items, up to the first that `encode_item` cannot supply.
+Result<Bytes, HttpError> encode_range(const net::HttpRequest& request, const ItemEncoder& encode_item) {
+  const uint64_t first = TUVALO_TRY(get_integer_parameter(request, "from"));
+  const uint64_t requested_count = TUVALO_TRY(get_integer_parameter(request, "count", 1));
+  if (requested_count == 0) return tl::unexpected(HttpError(400, "the parameter count must be at least 1"));
+  Bytes body(sizeof(uint32_t));
+  uint32_t count = 0;
+  for (; count < std::min(requested_count, max_range_count) && body.size() < max_range_bytes; ++count) {
+    const size_t old_size = body.size();
+    const StorageResult<> encoded = encode_item(first + count, body);
+    if (encoded) continue;
+    if (count == 0) return tl::unexpected(encoded.error());
+    body.resize(old_size);
+    break;
+  }
+  std::memcpy(body.data(), &count, sizeof count);
+  return body;
+}
+
+net::HttpResponse make_raw_response(ByteView body) {
+  return {200, "application/octet-stream", std::string(to_text(body))};
+}
+
+// Encodes a FullBlock, copying each batch as it is stored.
+StorageResult<> encode_full_block(const PublicApiSources& sources, Height height, Bytes& body) {
+  const storage::StoredBlock stored = TUVALO_TRY(sources.results.get_block(height));
+  const protocol::ResultCertificate certificate = TUVALO_TRY(sources.results.get_certificate(height));
+  protocol::FullBlock verdicts;
+  for (const protocol::Verdict& verdict : stored.verdicts) verdicts.batches.push_back({nullptr, verdict});
+  if (verdicts.compute_verdict_hash() != certificate.header.verdict_hash) {
+    return storage::make_storage_error(ErrorKind::missing, "the bodies of height {} were never stored", height);
+  }
+  size_t size = body.size();
+  for (const storage::LogLocation& location : stored.locations) size += location.size;
+  if (size > body.capacity()) body.reserve(std::max(size + (64 << 10), 2 * body.capacity()));
+  Encoder encoder(body);
+  encoder.write(stored.block, static_cast<uint32_t>(stored.locations.size()));
+  for (size_t index = 0; index < stored.locations.size(); ++index) {
+    encoder.write_bytes(TUVALO_TRY(sources.log.read_encoded_batch(stored.locations[index])));
+    encoder.write(stored.verdicts[index]);
+  }
+  return {};
+}
+
+}  // namespace
+
+StorageResult<PublishedResult> read_published_result(const storage::ResultStore& results, Height height) {
+  PublishedResult result;
+  result.certificate = TUVALO_TRY(results.get_certificate(height));
+  result.block = TUVALO_TRY(results.get_block(height)).block;
+  storage::StoredOutputs stored = TUVALO_TRY(results.get_outputs(height));
+  result.public_result =
+      TUVALO_TRY(storage::decode_stored<protocol::PublicResult>(stored.public_result, "a stored public result"));
+  result.outputs = std::move(stored.outputs);
+  return result;
+}
+
+HttpResult serve_epoch_proofs(const PublicApiSources& sources, const net::HttpRequest& request) {
+  const auto encode_proof = [&](uint64_t epoch, Bytes& body) -> StorageResult<> {
+    if (epoch > UINT32_MAX) return storage::make_storage_error(ErrorKind::missing, "epoch {} is out of range", epoch);
+    Encoder(body).write(TUVALO_TRY(sources.results.get_epoch_proof(protocol::Epoch(epoch))));
+    return {};
+  };
+  return encode_range(request, encode_proof).map(make_raw_response);
+}
+
+HttpResult serve_results(const PublicApiSources& sources, const net::HttpRequest& request) {
+  const bool has_outputs = TUVALO_TRY(get_integer_parameter(request, "outputs", 1)) != 0;
+  size_t output_count = 0;
+  const auto encode_result = [&](uint64_t height, Bytes& body) -> StorageResult<> {
+    if (output_count >= max_scanned_output_count)
+      return storage::make_storage_error(ErrorKind::missing, "limit reached");
+    PublishedResult result = TUVALO_TRY(read_published_result(sources.results, Height(height)));
+    output_count += result.outputs.size();
+    if (!has_outputs) result.outputs.clear();
+    Encoder(body).write(result);
+    return {};
+  };
+  return encode_range(request, encode_result).map(make_raw_response);
+}
+
+HttpResult serve_full_blocks(const PublicApiSources& sources, const net::HttpRequest& request) {
+  const auto encode_block = [&](uint64_t height, Bytes& body) {
+    return encode_full_block(sources, Height(height), body);
+  };
+  return encode_range(request, encode_block).map(make_raw_response);
+}
+
+HttpResult serve_complete_buckets(const PublicApiSources& sources, const net::HttpRequest& request) {
+  const uint64_t bit_count = TUVALO_TRY(get_integer_parameter(request, "bit_count"));
+  const uint64_t bits = TUVALO_TRY(get_integer_parameter(request, "prefix"));
+  const TagPrefix prefix{static_cast<uint8_t>(std::min<uint64_t>(bit_count, UINT8_MAX)), bits};
+  if (!prefix.is_valid()) {
+    return tl::unexpected(HttpError(
+        400,
+        fmt::format("bit_count must be at most {}, and prefix must fit in that many bits", TagPrefix::max_bit_count)));
+  }
+  size_t output_count = 0;
+  protocol::SignatureSet last_signatures;
+  const auto encode_bucket = [&](uint64_t height, Bytes& body) -> StorageResult<> {
+    if (output_count >= max_scanned_output_count)
+      return storage::make_storage_error(ErrorKind::missing, "limit reached");
+    protocol::ResultCertificate certificate = TUVALO_TRY(sources.results.get_certificate(Height(height)));
+    const storage::StoredOutputs stored = TUVALO_TRY(sources.results.get_outputs(Height(height)));
+    output_count += stored.outputs.size();
+    Encoder(body).write(make_complete_bucket(certificate.header, stored.outputs, prefix));
+    last_signatures = std::move(certificate.signatures);
+    return {};
+  };
+  Bytes body = TUVALO_TRY(encode_range(request, encode_bucket));
+  Encoder(body).write(last_signatures);
+  return make_raw_response(body);
+}
+
+}  // namespace tuvalo::api

@@ -1,0 +1,4 @@
+tuvalo_add_library(
+  observer
+  PUBLIC tuvalo_api tuvalo_launch
+  PRIVATE RocksDB::rocksdb-shared prometheus-cpp::core spdlog::spdlog)

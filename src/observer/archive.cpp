@@ -1,0 +1,238 @@
+#include "observer/archive.hpp"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "storage/format.hpp"
+
+namespace tuvalo::observer {
+namespace {
+
+using api::HttpError;
+using protocol::Height;
+using storage::ErrorKind;
+using storage::ResultPart;
+
+constexpr size_t buckets_per_task = 64;
+constexpr size_t heights_per_task = 256;
+
+tl::unexpected<storage::StorageError> make_history_error() {
+  return make_storage_error(ErrorKind::damaged,
+                            "the history file is damaged: delete the directory \"index\" to rebuild it");
+}
+
+// Runs `run_range` on ranges that cover [0, count), and concatenates the results in order.
+template <class T, class RunRange>
+StorageResult<std::vector<T>> collect_parallel(WorkerPool& pool, size_t count, size_t grain, RunRange run_range) {
+  std::vector<StorageResult<std::vector<T>>> parts((count + grain - 1) / grain);
+  pool.run_parallel(parts.size(), 1, [&](size_t begin, size_t end) {
+    for (size_t part = begin; part < end; ++part)
+      parts[part] = run_range(part * grain, std::min(count, (part + 1) * grain));
+  });
+  std::vector<T> all;
+  for (auto& part : parts) std::ranges::move(TUVALO_TRY(part), std::back_inserter(all));
+  return all;
+}
+
+// `positions` are sorted.
+std::vector<std::span<const OutputPosition>> group_by_height(std::span<const OutputPosition> positions) {
+  std::vector<std::span<const OutputPosition>> groups;
+  for (auto first = positions.begin(); first != positions.end();) {
+    const auto end = std::ranges::upper_bound(first, positions.end(), first->height, {}, &OutputPosition::height);
+    groups.emplace_back(std::exchange(first, end), end);
+  }
+  return groups;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Archive>> Archive::open(const ObserverConfig& config, const protocol::ChainId& chain_id) {
+  storage::FileSystem& file_system = storage::get_posix_file_system();
+  const storage::Path index_directory = config.data_directory / "index";
+  const storage::Path body_directory =
+      config.body_directory.empty() ? config.data_directory / "bodies" : config.body_directory;
+  std::unique_ptr<Archive> archive(new Archive);
+  archive->locks_.push_back(TUVALO_TRY(file_system.lock_directory(config.data_directory)));
+  archive->locks_.push_back(TUVALO_TRY(file_system.lock_directory(body_directory)));
+  TUVALO_TRY(file_system.create_directory(index_directory));
+  archive->index_ = TUVALO_TRY(TagIndex::open(index_directory / "tags"));
+  archive->history_file_.emplace(
+      TUVALO_TRY(file_system.open_file(index_directory / "history", storage::OpenMode::create)));
+  TUVALO_TRY(file_system.sync_directory(index_directory));
+  TUVALO_TRY(archive->load_progress(chain_id, config.data_directory));
+  archive->results_ = TUVALO_TRY(storage::ResultStore::open(file_system, {config.data_directory / "results"}));
+  archive->log_ = TUVALO_TRY(storage::BatchLog::open(file_system, {body_directory, config.max_body_bytes},
+                                                     *archive->progress_.last_block))
+                      .log;
+  TUVALO_TRY(archive->sync());
+  return archive;
+}
+
+Result<> Archive::load_progress(const protocol::ChainId& chain_id, const storage::Path& directory) {
+  const Bytes frame = TUVALO_TRY(index_->read_progress());
+  progress_ = {.chain_id = chain_id, .last_block = protocol::make_genesis_block(chain_id)};
+  if (frame.empty()) return {};
+  const ByteView payload =
+      TUVALO_TRY(storage::open_frame(storage::FrameType::observer_progress, frame, directory / "index"));
+  progress_ = TUVALO_TRY(storage::decode_stored<Progress>(payload, directory / "index"));
+  if (progress_.chain_id != chain_id) {
+    return make_error("the data directory {} holds the chain {}, but the genesis is that of {}", directory.string(),
+                      to_hex(progress_.chain_id), to_hex(chain_id));
+  }
+  output_counts_ = TUVALO_TRY(index_->read_output_counts());
+  return {};
+}
+
+StorageResult<> Archive::start_from_checkpoint(const VerifiedResult& checkpoint,
+                                               const crypto::MerkleAccumulator& history) {
+  const protocol::ResultHeader& header = checkpoint.result.certificate.header;
+  TUVALO_TRY(history_file_->put_peaks(history));
+  {
+    const std::lock_guard lock(mutex_);
+    progress_.first_height = header.height;
+    progress_.first_epoch = header.epoch + (checkpoint.result.public_result.is_epoch_start ? 0 : 1);
+    progress_.history = history;
+  }
+  return append_result(checkpoint, {});
+}
+
+StorageResult<> Archive::put_absent_parts(const VerifiedResult& verified,
+                                          std::span<const protocol::VerifiedBatch> batches) {
+  const api::PublishedResult& result = verified.result;
+  const Height height = result.block->height;
+  const auto is_absent = [&](ResultPart part) { return !results_->get_heights(part).contains(height.value); };
+  if (is_absent(ResultPart::block)) {
+    storage::StoredBlock stored{result.block};
+    for (const auto& [batch, verdict] : batches) {
+      stored.locations.push_back(TUVALO_TRY(log_->append_batch(*batch)));
+      stored.verdicts.push_back(verdict);
+    }
+    TUVALO_TRY(results_->put_block(stored));
+  }
+  if (is_absent(ResultPart::outputs))
+    TUVALO_TRY(results_->put_outputs(height, encode(result.public_result), result.outputs));
+  if (is_absent(ResultPart::output_paths)) TUVALO_TRY(results_->put_output_paths(height, verified.output_tree));
+  if (is_absent(ResultPart::certificate)) TUVALO_TRY(results_->put_certificate(result.certificate));
+  return {};
+}
+
+StorageResult<> Archive::append_result(const VerifiedResult& verified,
+                                       std::span<const protocol::VerifiedBatch> batches) {
+  const protocol::Hashed<protocol::ResultHeader>& header = verified.result.certificate.header;
+  TUVALO_TRY(put_absent_parts(verified, batches));
+  TUVALO_TRY(index_->add_outputs(header, verified.result.outputs));
+  crypto::MerkleAccumulator history = progress_.history;
+  TUVALO_TRY(history_file_->append_leaf(history, header.hash));
+  const std::lock_guard lock(mutex_);
+  progress_.history = std::move(history);
+  progress_.last_block = verified.result.block;
+  changed_counts_[header.epoch] = output_counts_[header.epoch] += header.output_count;
+  return {};
+}
+
+StorageResult<> Archive::sync() {
+  TUVALO_TRY(log_->sync());
+  TUVALO_TRY(results_->sync());
+  TUVALO_TRY(history_file_->sync());
+  TUVALO_TRY(index_->commit(storage::make_frame(storage::FrameType::observer_progress, encode(progress_)),
+                            std::exchange(changed_counts_, {})));
+  log_->release(*progress_.last_block);
+  return log_->prune(progress_.last_block->height);
+}
+
+Progress Archive::get_progress() const {
+  const std::lock_guard lock(mutex_);
+  return progress_;
+}
+
+std::optional<Height> Archive::find_damaged_height() const {
+  const Progress progress = get_progress();
+  for (const ResultPart part :
+       {ResultPart::block, ResultPart::certificate, ResultPart::outputs, ResultPart::output_paths}) {
+    const Height absent(results_->get_heights(part).find_next_absent(progress.first_height.value));
+    if (absent <= progress.last_block->height) return absent;
+  }
+  return std::nullopt;
+}
+
+Result<protocol::Hashed<protocol::ResultHeader>, HttpError> Archive::get_header(Height height) const {
+  const Progress progress = get_progress();
+  if (height < progress.first_height || height > progress.last_block->height) {
+    return tl::unexpected(HttpError(404, fmt::format("block {} is not final here", height)));
+  }
+  return TUVALO_TRY(results_->get_certificate(height)).header;
+}
+
+Result<api::IndexSummary, HttpError> Archive::get_summary(protocol::Epoch first_counted_epoch) const {
+  std::unique_lock lock(mutex_);
+  api::IndexSummary summary{progress_.first_height, progress_.first_epoch};
+  summary.output_counts = {output_counts_.lower_bound(first_counted_epoch), output_counts_.end()};
+  const Height height = progress_.last_block->height;
+  lock.unlock();
+  if (height == Height(0)) return tl::unexpected(HttpError(503, "this observer has no block yet"));
+  summary.tip = TUVALO_TRY(results_->get_certificate(height));
+  return summary;
+}
+
+StorageResult<api::ProvenHeight> Archive::prove_outputs(std::span<const OutputPosition> positions,
+                                                        const protocol::Hashed<protocol::ResultHeader>& tip,
+                                                        const crypto::MerkleNodeReader& read_node) const {
+  const Height height = positions.front().height;
+  api::ProvenHeight proven{TUVALO_TRY(results_->get_certificate(height)).header};
+  if (height < tip.height) {
+    auto path = crypto::build_accumulator_path(height.value - 1, tip.height.value - 1, read_node);
+    if (!path || crypto::compute_root_from_path(proven.header.hash, *path) != tip.history_root)
+      return make_history_error();
+    proven.history_path = std::move(*path);
+  }
+  for (const OutputPosition& position : positions) {
+    proven.outputs.push_back(TUVALO_TRY(results_->get_output(proven.header, position.index)));
+  }
+  return proven;
+}
+
+Result<api::LookupReply, HttpError> Archive::look_up_buckets(const api::LookupRequest& request,
+                                                             WorkerPool& pool) const {
+  if (request.buckets.size() > api::max_lookup_bucket_count ||
+      !std::ranges::all_of(request.buckets, &api::TagPrefix::is_valid, &api::EpochBucket::prefix)) {
+    return tl::unexpected(HttpError(400, fmt::format("a lookup takes at most {} prefixes of at most {} bits",
+                                                     api::max_lookup_bucket_count, api::TagPrefix::max_bit_count)));
+  }
+  const protocol::Hashed<protocol::ResultHeader> tip = TUVALO_TRY(get_header(request.tip_height));
+  const auto find_range = [&](size_t begin, size_t end) {
+    return index_->find_outputs(std::span(request.buckets).subspan(begin, end - begin), tip.height,
+                                api::max_lookup_output_count);
+  };
+  auto positions =
+      TUVALO_TRY(collect_parallel<OutputPosition>(pool, request.buckets.size(), buckets_per_task, find_range));
+  if (positions.size() > api::max_lookup_output_count) {
+    return tl::unexpected(
+        HttpError(413, fmt::format("the buckets hold more than {} outputs", api::max_lookup_output_count)));
+  }
+  std::ranges::sort(positions);
+  positions.erase(std::unique(positions.begin(), positions.end()), positions.end());
+
+  const auto groups = group_by_height(positions);
+  const auto prove_range = [&](size_t begin, size_t end) -> StorageResult<api::LookupReply> {
+    // Neighboring heights share most of their paths.
+    boost::unordered_flat_map<std::pair<uint8_t, uint64_t>, std::optional<crypto::Hash>> nodes;
+    const crypto::MerkleNodeReader read_node = [&](uint8_t level, uint64_t index) {
+      std::optional<crypto::Hash>& node = nodes[{level, index}];
+      if (!node) node = history_file_->read_node(level, index);
+      return node;
+    };
+    api::LookupReply reply;
+    for (size_t group = begin; group < end; ++group)
+      reply.push_back(TUVALO_TRY(prove_outputs(groups[group], tip, read_node)));
+    return reply;
+  };
+  return TUVALO_TRY(collect_parallel<api::ProvenHeight>(pool, groups.size(), heights_per_task, prove_range));
+}
+
+Result<crypto::MerkleAccumulator, HttpError> Archive::get_history(Height height) const {
+  const protocol::Hashed<protocol::ResultHeader> header = TUVALO_TRY(get_header(height));
+  std::optional<crypto::MerkleAccumulator> history = history_file_->read_accumulator(height.value - 1);
+  if (!history || history->get_root() != header.history_root) return make_history_error();
+  return std::move(*history);
+}
+
+}  // namespace tuvalo::observer

@@ -1,0 +1,77 @@
+// Everything that an observer stores, which is the definition of "published". It holds a gapless range of verified
+// heights. One thread writes; the const functions may be called from any thread.
+#pragma once
+
+#include <mutex>
+
+#include "api/public_api.hpp"
+#include "observer/config.hpp"
+#include "observer/history_file.hpp"
+#include "observer/tag_index.hpp"
+
+namespace tuvalo::observer {
+
+// A result whose certificate and contents have been checked.
+struct VerifiedResult {
+  api::PublishedResult result;
+  crypto::MerkleTree output_tree;
+};
+
+struct Progress {
+  protocol::ChainId chain_id{};
+  protocol::Height first_height{1};
+  protocol::Epoch first_epoch;
+  crypto::MerkleAccumulator history;  // over the result roots up to and including the last block's
+  protocol::BlockPtr last_block;
+  TUVALO_FIELDS(chain_id, first_height, first_epoch, history, last_block)
+};
+
+class Archive {
+ public:
+  // Fails if another process uses the directory, or if it holds another chain.
+  [[nodiscard]] static Result<std::unique_ptr<Archive>> open(const ObserverConfig& config,
+                                                             const protocol::ChainId& chain_id);
+
+  // Makes `checkpoint` the first height of an empty archive. `history` must match its history_root.
+  [[nodiscard]] StorageResult<> start_from_checkpoint(const VerifiedResult& checkpoint,
+                                                      const crypto::MerkleAccumulator& history);
+  // `verified` is the next height. `batches` is empty if its bodies are not kept.
+  [[nodiscard]] StorageResult<> append_result(const VerifiedResult& verified,
+                                              std::span<const protocol::VerifiedBatch> batches);
+  // Stores the parts of a height that are absent.
+  [[nodiscard]] StorageResult<> put_absent_parts(const VerifiedResult& verified,
+                                                 std::span<const protocol::VerifiedBatch> batches = {});
+  // Makes every appended height durable, and prunes bodies.
+  [[nodiscard]] StorageResult<> sync();
+
+  Progress get_progress() const;
+  // The first height that damage removed.
+  std::optional<protocol::Height> find_damaged_height() const;
+  storage::ResultStore& get_results() const { return *results_; }
+  const storage::BatchLog& get_log() const { return *log_; }
+
+  Result<api::IndexSummary, api::HttpError> get_summary(protocol::Epoch first_counted_epoch) const;
+  Result<api::LookupReply, api::HttpError> look_up_buckets(const api::LookupRequest& request, WorkerPool& pool) const;
+  Result<crypto::MerkleAccumulator, api::HttpError> get_history(protocol::Height height) const;
+
+ private:
+  Archive() = default;
+  Result<> load_progress(const protocol::ChainId& chain_id, const storage::Path& directory);
+  StorageResult<api::ProvenHeight> prove_outputs(std::span<const OutputPosition> positions,
+                                                 const protocol::Hashed<protocol::ResultHeader>& tip,
+                                                 const crypto::MerkleNodeReader& read_node) const;
+  Result<protocol::Hashed<protocol::ResultHeader>, api::HttpError> get_header(protocol::Height height) const;
+
+  std::vector<std::unique_ptr<storage::DirectoryLock>> locks_;
+  std::unique_ptr<storage::ResultStore> results_;
+  std::unique_ptr<storage::BatchLog> log_;
+  std::unique_ptr<TagIndex> index_;
+  std::optional<HistoryFile> history_file_;
+  OutputCounts changed_counts_;  // since the last sync
+
+  mutable std::mutex mutex_;  // held to change the two below, and by other threads to read them
+  Progress progress_;
+  OutputCounts output_counts_;
+};
+
+}  // namespace tuvalo::observer

@@ -1,0 +1,59 @@
+#include "observer/config.hpp"
+
+#include <spdlog/common.h>
+
+#include "launch/toml_schema.hpp"
+#include "net/http.hpp"
+
+namespace tuvalo::observer {
+namespace {
+
+constexpr uint64_t min_body_bytes = 1 << 20;
+
+void bind_config(launch::TomlSchema& schema, ObserverConfig& config) {
+  schema.require_version(1);
+  schema.require("genesis_file", config.genesis_file);
+  schema.require("data_directory", config.data_directory);
+  schema.bind("listen", config.listen);
+  schema.bind("max_body_bytes", config.max_body_bytes);
+  schema.bind("body_directory", config.body_directory);
+  schema.bind("verify_proofs", config.verifies_proofs);
+  schema.bind("start_height", config.start_height.value, 1);
+  schema.bind("thread_count", config.thread_count, 1, 1024);
+  schema.bind("upstream_timeout_ms", config.upstream_timeout, 1ms);
+  schema.bind("log_level", config.log_level);
+  schema.bind_tables("upstreams", config.upstream_urls,
+                     [](launch::TomlSchema& upstream, std::string& url) { upstream.require("url", url); });
+}
+
+Result<> validate_config(const ObserverConfig& config) {
+  if (config.upstream_urls.empty()) return make_error("at least one [[upstreams]] table with a url is required");
+  for (const std::string& url : config.upstream_urls) TUVALO_TRY(net::parse_url(url));
+  if (config.max_body_bytes != 0 && config.max_body_bytes < min_body_bytes) {
+    return make_error("max_body_bytes must be 0 or at least {}", min_body_bytes);
+  }
+  if (config.verifies_proofs && config.max_body_bytes == 0) {
+    return make_error("verify_proofs needs order bodies, so max_body_bytes must not be 0");
+  }
+  if (spdlog::level::from_str(config.log_level) == spdlog::level::off) {
+    return make_error("log_level must be trace, debug, info, warning or error");
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<ObserverConfig> read_observer_config(const launch::Path& path) {
+  ObserverConfig config;
+  TUVALO_TRY(launch::read_toml_file(path, [&](launch::TomlSchema& schema) { bind_config(schema, config); }));
+  if (const Result<> valid = validate_config(config); !valid) {
+    return make_error("{}: {}", path.string(), valid.error().message);
+  }
+  return config;
+}
+
+std::string format_observer_config(ObserverConfig config) {
+  return launch::format_toml([&](launch::TomlSchema& schema) { bind_config(schema, config); });
+}
+
+}  // namespace tuvalo::observer

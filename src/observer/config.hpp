@@ -1,0 +1,28 @@
+// An observer's configuration file. docs/observer.md explains each setting.
+#pragma once
+
+#include "launch/text_file.hpp"
+#include "net/address.hpp"
+#include "protocol/types.hpp"
+#include "util/time.hpp"
+
+namespace tuvalo::observer {
+
+struct ObserverConfig {
+  launch::Path genesis_file;
+  launch::Path data_directory;
+  net::Address listen{"127.0.0.1", 8080};
+  std::vector<std::string> upstream_urls;        // of validators or observers
+  uint64_t max_body_bytes = uint64_t{64} << 30;  // zero fetches no order bodies
+  launch::Path body_directory{};                 // empty: inside the data directory
+  bool verifies_proofs = false;
+  protocol::Height start_height{1};  // above 1, an empty observer starts from that height's certificate
+  size_t thread_count = 4;           // for requests, and again for proofs
+  Duration upstream_timeout = 3s;
+  std::string log_level = "info";
+};
+
+[[nodiscard]] Result<ObserverConfig> read_observer_config(const launch::Path& path);
+std::string format_observer_config(ObserverConfig config);
+
+}  // namespace tuvalo::observer

@@ -1,0 +1,234 @@
+#include "observer/follower.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace tuvalo::observer {
+namespace {
+
+using protocol::Epoch;
+using protocol::Height;
+using storage::ErrorKind;
+
+constexpr Duration poll_interval = 20ms;
+constexpr Duration retry_interval = 100ms;
+constexpr Duration sync_interval = 1s;
+constexpr Duration max_upstream_idle_time = 400ms;
+// Bounds the time between two syncs, and before a shutdown.
+constexpr uint64_t max_orders_per_poll = 200'000;
+constexpr uint64_t max_heights_per_poll = 256;
+constexpr uint64_t max_live_lag_blocks = 40;
+constexpr size_t max_heights_without_quorum = 16;
+
+}  // namespace
+
+Follower::Follower(const ObserverConfig& config, const protocol::Genesis& genesis,
+                   protocol::CommitteePtr genesis_committee, std::vector<api::ApiClient> upstreams, Archive& archive,
+                   WorkerPool& pool)
+    : config_(config),
+      genesis_(genesis),
+      genesis_committee_(std::move(genesis_committee)),
+      upstreams_(std::move(upstreams)),
+      archive_(archive),
+      pool_(pool),
+      committee_(genesis_committee_),
+      last_errors_(upstreams_.size()) {}
+
+Follower::Attempt<> Follower::fetch_epoch_proofs() {
+  const Epoch first(archive_.get_results().get_heights(storage::ResultPart::epoch_proof).find_next_absent(1));
+  protocol::CommitteePtr committee = TUVALO_TRY(get_committee(first - 1));
+  const std::vector<protocol::EpochProof> proofs = TUVALO_TRY(get_upstream().get_epoch_proofs(first));
+  if (proofs.empty()) return make_error("it has no proof of epoch {}", first);
+  for (const protocol::EpochProof& proof : proofs) {
+    committee = TUVALO_TRY(protocol::verify_epoch_proof(*committee, proof, checker_));
+    TUVALO_TRY(archive_.get_results().put_epoch_proof(proof));
+  }
+  return {};
+}
+
+Follower::Attempt<protocol::CommitteePtr> Follower::get_committee(Epoch epoch) {
+  if (epoch == Epoch(0)) return genesis_committee_;
+  while (committee_->get_epoch() != epoch) {
+    StorageResult<protocol::EpochProof> proof = archive_.get_results().get_epoch_proof(epoch);
+    if (proof || has_error(proof, ErrorKind::fatal)) {
+      protocol::EpochInfo info = TUVALO_TRY(proof).info;
+      committee_ = TUVALO_TRY(protocol::Committee::create(genesis_committee_->get_chain_id(), std::move(info)));
+    } else {
+      TUVALO_TRY(fetch_epoch_proofs());
+    }
+  }
+  return committee_;
+}
+
+Follower::Attempt<std::vector<VerifiedResult>> Follower::fetch_results(Height first, uint64_t count) {
+  std::vector<api::PublishedResult> results = TUVALO_TRY(get_upstream().get_results(first, count));
+  std::vector<VerifiedResult> verified;
+  uint64_t order_count = 0;
+  for (api::PublishedResult& result : results) {
+    const protocol::ResultCertificate& certificate = result.certificate;
+    const protocol::CommitteePtr committee = TUVALO_TRY(get_committee(certificate.header.epoch));
+    const Result<> signatures = checker_.check(*committee, certificate.get_statement(), certificate.signatures,
+                                               protocol::Threshold::one_honest);
+    if (!signatures) {
+      return make_error("the certificate of height {} is invalid: {}", certificate.header.height,
+                        signatures.error().message);
+    }
+    crypto::MerkleTree output_tree = api::build_output_tree(result.outputs);
+    TUVALO_TRY(api::check_published_result(result, output_tree));
+    order_count += certificate.header.order_count;
+    verified.push_back({std::move(result), std::move(output_tree)});
+    if (config_.max_body_bytes > 0 && order_count >= max_orders_per_poll) break;
+  }
+  return verified;
+}
+
+// Returns no blocks if they are pruned. An upstream that has them becomes the current one.
+Follower::Attempt<std::deque<protocol::FullBlock>> Follower::fetch_bodies(Height first, uint64_t count,
+                                                                          bool may_ask_others) {
+  std::vector<protocol::FullBlock> bodies = TUVALO_TRY(get_upstream().get_full_blocks(first, count));
+  for (size_t offset = 1; may_ask_others && bodies.empty() && offset < upstreams_.size(); ++offset) {
+    const size_t index = (upstream_index_ + offset) % upstreams_.size();
+    bodies = upstreams_[index].get_full_blocks(first, count).value_or(std::vector<protocol::FullBlock>{});
+    if (!bodies.empty()) upstream_index_ = index;
+  }
+  return std::deque(std::make_move_iterator(bodies.begin()), std::make_move_iterator(bodies.end()));
+}
+
+Result<> Follower::check_body(const protocol::FullBlock& body, const protocol::ResultHeader& header,
+                              const protocol::Block& parent) {
+  if (body.block->hash != header.block_hash || body.compute_verdict_hash() != header.verdict_hash) {
+    return make_error("the bodies of height {} do not match their result", header.height);
+  }
+  TUVALO_TRY(protocol::check_batches(body, parent.payload.lane_tips));
+  if (!config_.verifies_proofs) return {};
+  std::vector<const crypto::Envelope*> accepted;
+  for (const auto& [batch, verdict] : body.batches) {
+    for (size_t index = 0; index < batch->body.envelopes.size(); ++index) {
+      if (!std::ranges::binary_search(verdict.invalid_indexes, index))
+        accepted.push_back(&batch->body.envelopes[index]);
+    }
+  }
+  std::atomic<size_t> invalid_count = 0;
+  pool_.run_parallel(accepted.size(), 16, [&](size_t begin, size_t end) {
+    for (size_t index = begin; index < end; ++index) {
+      if (!crypto::verify_envelope_proof(*accepted[index], genesis_.proof_iteration_count)) ++invalid_count;
+    }
+  });
+  if (invalid_count > 0) {
+    return make_error("validators certified {} invalid proofs at height {}", invalid_count.load(), header.height);
+  }
+  counters_.verified_proof_count += accepted.size();
+  return {};
+}
+
+Follower::Attempt<size_t> Follower::fetch_checkpoint() {
+  const std::vector<VerifiedResult> results = TUVALO_TRY(fetch_results(config_.start_height, 1));
+  if (results.empty()) return make_error("it does not have start_height {}", config_.start_height);
+  const Result<crypto::MerkleAccumulator> history = get_upstream().get_history(config_.start_height);
+  if (!history) return make_error("start_height needs an observer as upstream: {}", history.error().message);
+  if (history->get_root() != results[0].result.certificate.header.history_root) {
+    return make_error("the history of height {} does not match its root", config_.start_height);
+  }
+  TUVALO_TRY(archive_.start_from_checkpoint(results[0], *history));
+  return 1;
+}
+
+Follower::Attempt<bool> Follower::has_quorum(const protocol::ResultCertificate& certificate) {
+  const protocol::CommitteePtr committee = TUVALO_TRY(get_committee(certificate.header.epoch));
+  protocol::Stake stake;
+  for (const protocol::ValidatorSignature& signature : certificate.signatures)
+    stake += committee->get_stake(signature.signer);
+  return committee->is_reached(protocol::Threshold::quorum, stake);
+}
+
+Follower::Attempt<size_t> Follower::fetch_next_heights() {
+  const Height first = archive_.get_progress().last_block->height + 1;
+  if (first == Height(1) && config_.start_height > first) return fetch_checkpoint();
+  const std::vector<VerifiedResult> results = TUVALO_TRY(fetch_results(first, max_heights_per_poll));
+  std::deque<protocol::FullBlock> bodies;
+  bool may_ask_others = true;
+  for (const VerifiedResult& verified : results) {
+    const protocol::ResultHeader& header = verified.result.certificate.header;
+    const Progress progress = archive_.get_progress();
+    if (header.history_root != progress.history.get_root()) {
+      return make_error("the certified result of height {} does not extend the stored chain", header.height);
+    }
+    const bool needs_body = config_.max_body_bytes > 0 &&
+                            verified.result.block->payload.lane_tips != progress.last_block->payload.lane_tips;
+    if (needs_body && bodies.empty()) {
+      bodies = TUVALO_TRY(fetch_bodies(header.height, (first + results.size() - header.height).value, may_ask_others));
+      may_ask_others &= !bodies.empty();
+      counters_.missing_body_count += bodies.empty();
+    }
+    protocol::FullBlock body;
+    if (!bodies.empty()) {
+      body = std::move(bodies.front());
+      bodies.pop_front();
+      TUVALO_TRY(check_body(body, header, *progress.last_block));
+    }
+    TUVALO_TRY(archive_.append_result(verified, body.batches));
+    counters_.order_count += header.order_count;
+    counters_.output_count += header.output_count;
+    if (!verified.result.public_result.withdrawal_hashes.empty() &&
+        !TUVALO_TRY(has_quorum(verified.result.certificate))) {
+      heights_without_quorum_.push_back(header.height);
+      if (heights_without_quorum_.size() > max_heights_without_quorum) heights_without_quorum_.pop_front();
+    }
+  }
+  return results.size();
+}
+
+Follower::Attempt<> Follower::repair_archive() {
+  const storage::RangeSet epochs = archive_.get_results().get_heights(storage::ResultPart::epoch_proof);
+  if (epochs.find_next_absent(1) <= archive_.get_progress().last_block->epoch.value) TUVALO_TRY(fetch_epoch_proofs());
+  if (const std::optional<Height> height = archive_.find_damaged_height()) {
+    const uint64_t stored_count = (archive_.get_progress().last_block->height + 1 - *height).value;
+    const auto results = TUVALO_TRY(fetch_results(*height, std::min(stored_count, max_heights_per_poll)));
+    if (results.empty()) return make_error("it lacks height {}, which is damaged here", *height);
+    for (const VerifiedResult& verified : results) TUVALO_TRY(archive_.put_absent_parts(verified));
+    spdlog::warn("repaired the damaged result of height {} from {}", *height, get_upstream().get_url());
+    ++counters_.repaired_height_count;
+  }
+  if (heights_without_quorum_.empty()) return {};
+  std::ranges::rotate(heights_without_quorum_, heights_without_quorum_.begin() + 1);
+  const auto results = TUVALO_TRY(fetch_results(heights_without_quorum_.back(), 1));
+  if (results.empty() || !TUVALO_TRY(has_quorum(results[0].result.certificate))) return {};
+  heights_without_quorum_.pop_back();
+  TUVALO_TRY(archive_.get_results().put_certificate(results[0].result.certificate));
+  return {};
+}
+
+void Follower::select_next_upstream(Instant now) {
+  upstream_index_ = (upstream_index_ + 1) % upstreams_.size();
+  last_progress_time_ = now;
+}
+
+Result<Duration> Follower::poll_upstream(Instant now) {
+  Attempt<size_t> height_count = fetch_next_heights();
+  const Height upstream_height = get_upstream().get_tip().finalized_height;
+  if (now - last_sync_time_ >= sync_interval && (height_count || !height_count.error().is_fatal)) {
+    last_sync_time_ = now;
+    if (height_count) height_count = repair_archive().map([&] { return *height_count; });
+    TUVALO_TRY(archive_.sync());
+  }
+  if (!height_count) {
+    const Failure& failure = height_count.error();
+    if (failure.is_fatal) return make_error("{}", failure.message);
+    ++counters_.upstream_error_count;
+    if (std::exchange(last_errors_[upstream_index_], failure.message) != failure.message) {
+      spdlog::warn("upstream {} failed: {}", get_upstream().get_url(), failure.message);
+    }
+    select_next_upstream(now);
+    return retry_interval;
+  }
+  const Height height = archive_.get_progress().last_block->height;
+  counters_.is_caught_up = height > Height(0) && upstream_height <= height + max_live_lag_blocks;
+  if (*height_count > 0) {
+    last_progress_time_ = now;
+    last_errors_[upstream_index_].clear();
+  } else if (now - last_progress_time_ > max_upstream_idle_time) {
+    select_next_upstream(now);
+  }
+  return *height_count > 0 && upstream_height > height ? 0ms : poll_interval;
+}
+
+}  // namespace tuvalo::observer

@@ -1,0 +1,79 @@
+// Copies the chain from upstream nodes into an archive. It trusts only the genesis: nothing is stored before its
+// certificate and hashes are checked, and an upstream that fails, lags or serves invalid data is replaced by the next.
+//
+// poll_upstream() blocks on the network and the disk, so it needs a thread of its own. get_counters() is thread-safe.
+#pragma once
+
+#include <deque>
+
+#include "api/api_client.hpp"
+#include "observer/archive.hpp"
+#include "protocol/signature_checker.hpp"
+
+namespace tuvalo::observer {
+
+struct FollowerCounters {
+  std::atomic<bool> is_caught_up = false;
+  std::atomic<uint64_t> order_count = 0;
+  std::atomic<uint64_t> output_count = 0;
+  std::atomic<uint64_t> verified_proof_count = 0;
+  std::atomic<uint64_t> missing_body_count = 0;  // heights whose bodies no upstream had
+  std::atomic<uint64_t> repaired_height_count = 0;
+  std::atomic<uint64_t> upstream_error_count = 0;
+};
+
+class Follower {
+ public:
+  // `upstreams` is not empty. The referenced arguments outlive the Follower.
+  Follower(const ObserverConfig& config, const protocol::Genesis& genesis, protocol::CommitteePtr genesis_committee,
+           std::vector<api::ApiClient> upstreams, Archive& archive, WorkerPool& pool);
+
+  // Fetches one range of heights, and returns the time until the next call. An error stops the observer.
+  [[nodiscard]] Result<Duration> poll_upstream(Instant now);
+
+  const FollowerCounters& get_counters() const { return counters_; }
+
+ private:
+  // A failure of this node's own storage is fatal; any other is the upstream's.
+  struct Failure {
+    Failure(Error error) : message(std::move(error.message)) {}
+    Failure(storage::StorageError error) : message(std::move(error.message)), is_fatal(true) {}
+    std::string message;
+    bool is_fatal = false;
+  };
+  template <class T = void>
+  using Attempt = Result<T, Failure>;
+
+  api::ApiClient& get_upstream() { return upstreams_[upstream_index_]; }
+  void select_next_upstream(Instant now);
+
+  Attempt<protocol::CommitteePtr> get_committee(protocol::Epoch epoch);
+  Attempt<> fetch_epoch_proofs();
+  Attempt<std::vector<VerifiedResult>> fetch_results(protocol::Height first, uint64_t count);
+  Attempt<std::deque<protocol::FullBlock>> fetch_bodies(protocol::Height first, uint64_t count, bool may_ask_others);
+  Result<> check_body(const protocol::FullBlock& body, const protocol::ResultHeader& header,
+                      const protocol::Block& parent);
+  Attempt<size_t> fetch_checkpoint();
+  Attempt<size_t> fetch_next_heights();
+  Attempt<bool> has_quorum(const protocol::ResultCertificate& certificate);
+  Attempt<> repair_archive();
+
+  const ObserverConfig& config_;
+  const protocol::Genesis& genesis_;
+  const protocol::CommitteePtr genesis_committee_;
+  std::vector<api::ApiClient> upstreams_;
+  Archive& archive_;
+  WorkerPool& pool_;
+
+  protocol::SignatureChecker checker_;
+  protocol::CommitteePtr committee_;  // the last one used
+  size_t upstream_index_ = 0;
+  std::vector<std::string> last_errors_;  // by upstream, so that a repeated error is logged once
+  Instant last_progress_time_{};
+  Instant last_sync_time_{};
+  // A withdrawal proof needs a quorum's signatures, which an upstream may gather after it first serves the result.
+  std::deque<protocol::Height> heights_without_quorum_;
+  FollowerCounters counters_;
+};
+
+}  // namespace tuvalo::observer

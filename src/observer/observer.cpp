@@ -1,0 +1,151 @@
+#include "observer/observer.hpp"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/json/object.hpp>
+
+#include "launch/genesis_file.hpp"
+#include "net/system_runtime.hpp"
+
+namespace tuvalo::observer {
+namespace {
+
+using api::HttpResult;
+using protocol::Height;
+
+constexpr uint64_t min_stall_age_ms = 1000;
+
+prometheus::MetricFamily make_metric(std::string_view name, std::string help, uint64_t value) {
+  prometheus::ClientMetric metric;
+  metric.counter.value = metric.gauge.value = static_cast<double>(value);
+  const auto type = name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
+  return {fmt::format("tuvalo_{}", name), std::move(help), type, {metric}};
+}
+
+}  // namespace
+
+void add_index_routes(api::PublicApi& public_api, const Archive& archive, WorkerPool& pool) {
+  public_api.add_route("GET", "/v1/raw/index", [&archive](const net::HttpRequest& request) -> HttpResult {
+    const uint64_t epoch = TUVALO_TRY(api::get_integer_parameter(request, "from", 0));
+    return api::make_binary_response(
+        TUVALO_TRY(archive.get_summary(protocol::Epoch(std::min<uint64_t>(epoch, UINT32_MAX)))));
+  });
+  public_api.add_route("GET", "/v1/raw/history", [&archive](const net::HttpRequest& request) -> HttpResult {
+    const Height height(TUVALO_TRY(api::get_integer_parameter(request, "height")));
+    return api::make_binary_response(TUVALO_TRY(archive.get_history(height)));
+  });
+  public_api.add_route("POST", "/v1/raw/lookup", [&archive, &pool](const net::HttpRequest& request) -> HttpResult {
+    const Result<api::LookupRequest> lookup = decode<api::LookupRequest>(to_bytes(request.body));
+    if (!lookup) return tl::unexpected(api::HttpError(400, lookup.error().message));
+    return api::make_binary_response(TUVALO_TRY(archive.look_up_buckets(*lookup, pool)));
+  });
+}
+
+Observer::Observer(ObserverConfig config, protocol::Genesis genesis, net::Runtime& runtime,
+                   std::function<void(Error)> on_failure)
+    : config_(std::move(config)),
+      genesis_(std::move(genesis)),
+      clock_(runtime.get_clock()),
+      start_time_ms_(clock_.get_wall_time_ms()),
+      loop_(runtime.create_loop("follower", net::Priority::normal)),
+      on_failure_(std::move(on_failure)) {}
+
+Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, protocol::Genesis genesis,
+                                                  net::Runtime& runtime, std::function<void(Error)> on_failure) {
+  const protocol::CommitteePtr committee = TUVALO_TRY(protocol::create_genesis_committee(genesis));
+  std::unique_ptr<Observer> observer(
+      new Observer(std::move(config), std::move(genesis), runtime, std::move(on_failure)));
+  Observer& self = *observer;
+  self.archive_ = TUVALO_TRY(Archive::open(self.config_, committee->get_chain_id()));
+
+  std::vector<api::ApiClient> upstreams;
+  upstreams.reserve(self.config_.upstream_urls.size());
+  for (const std::string& url : self.config_.upstream_urls) upstreams.emplace_back(url, self.config_.upstream_timeout);
+  const size_t thread_count = self.config_.thread_count;
+  WorkerPool& request_pool = runtime.create_pool("requests", thread_count, net::Priority::normal);
+  WorkerPool& proof_pool =
+      self.config_.verifies_proofs ? runtime.create_pool("proofs", thread_count, net::Priority::normal) : request_pool;
+  self.follower_.emplace(self.config_, self.genesis_, committee, std::move(upstreams), *self.archive_, proof_pool);
+  self.public_api_.emplace(api::PublicApiSources{self.genesis_, self.archive_->get_results(), self.archive_->get_log(),
+                                                 [&self] { return self.get_tip(); }, request_pool});
+  add_index_routes(*self.public_api_, *self.archive_, request_pool);
+
+  net::HttpServerOptions options{self.config_.listen};
+  options.max_connection_count = 256;
+  options.max_body_bytes = 64 << 10;
+  options.make_error_response = std::bind_front(&api::PublicApi::make_error_response, &*self.public_api_);
+  self.server_ = TUVALO_TRY(net::start_http_server(options, std::bind_front(&Observer::handle_request, &self)));
+  self.loop_.post([&self] { self.poll_upstream(); });
+  return observer;
+}
+
+void Observer::poll_upstream() {
+  const Result<Duration> delay = follower_->poll_upstream(clock_.get_now());
+  if (!delay) return on_failure_(delay.error());
+  loop_.post_after(*delay, [this] { poll_upstream(); });
+}
+
+// Health checks do not wait behind other requests.
+void Observer::handle_request(net::HttpRequest request, std::shared_ptr<net::HttpResponder> responder) {
+  if (request.method == "GET" && request.path == "/v1/status") return responder->reply(get_status());
+  if (request.method == "GET" && request.path == "/metrics") return responder->reply(get_metrics());
+  public_api_->handle_request(std::move(request), std::move(responder));
+}
+
+api::ChainTip Observer::get_tip() const {
+  const protocol::BlockPtr block = archive_->get_progress().last_block;
+  const uint64_t time_ms = block->height == Height(0) ? start_time_ms_ : block->time_ms;
+  return {block->height, std::max(clock_.get_wall_time_ms(), time_ms) - time_ms};
+}
+
+net::HttpResponse Observer::get_status() const {
+  const protocol::BlockPtr block = archive_->get_progress().last_block;
+  const bool is_stalled =
+      get_tip().age_ms > std::max<uint64_t>(min_stall_age_ms, 4 * uint64_t{genesis_.block_interval_ms});
+  const char* state = !follower_->get_counters().is_caught_up ? "catching_up" : is_stalled ? "stalled" : "live";
+  return public_api_->make_json_response({{"state", state},
+                                          {"epoch", block->epoch.value},
+                                          {"leader", block->proposer},
+                                          {"is_voting", false},
+                                          {"first_height", archive_->get_progress().first_height.value}});
+}
+
+net::HttpResponse Observer::get_metrics() const {
+  const api::ChainTip tip = get_tip();
+  const FollowerCounters& counters = follower_->get_counters();
+  const std::vector<prometheus::MetricFamily> families{
+      make_metric("finalized_height", "The height of the newest verified block.", tip.finalized_height.value),
+      make_metric("age_ms", "The age of the newest verified block.", tip.age_ms),
+      make_metric("observer_caught_up", "1 if the observer is level with its upstream.", counters.is_caught_up),
+      make_metric("observer_body_bytes", "The size of the stored order bodies.", archive_->get_log().get_size_bytes()),
+      make_metric("observer_orders_total", "Orders in verified blocks.", counters.order_count),
+      make_metric("observer_outputs_total", "Indexed outputs, padding included.", counters.output_count),
+      make_metric("observer_verified_proofs_total", "Proofs that were checked.", counters.verified_proof_count),
+      make_metric("observer_missing_bodies_total", "Heights whose bodies no upstream had.",
+                  counters.missing_body_count),
+      make_metric("observer_repairs_total", "Repairs of damaged results.", counters.repaired_height_count),
+      make_metric("observer_upstream_errors_total", "Failed or invalid upstream replies.",
+                  counters.upstream_error_count)};
+  return public_api_->add_tip_headers(
+      {200, "text/plain; version=0.0.4", prometheus::TextSerializer().Serialize(families)});
+}
+
+Result<> run_observer(const ObserverConfig& config) {
+  spdlog::set_level(spdlog::level::from_str(config.log_level));
+  protocol::Genesis genesis = TUVALO_TRY(launch::read_genesis_file(config.genesis_file));
+  net::ShutdownSignal shutdown;
+  net::SystemRuntime runtime;
+  Result<> result;
+  const auto observer = TUVALO_TRY(Observer::start(config, std::move(genesis), runtime, [&](Error error) {
+    result = tl::unexpected(std::move(error));
+    shutdown.request_shutdown();
+  }));
+  spdlog::info("the observer listens on {}", net::to_string(observer->get_address()));
+  shutdown.wait();
+  runtime.stop();
+  return result;
+}
+
+}  // namespace tuvalo::observer

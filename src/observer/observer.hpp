@@ -1,0 +1,46 @@
+// A node with no secret: it follows the chain, and serves the public API with the tag index that statements need.
+#pragma once
+
+#include "net/runtime.hpp"
+#include "observer/follower.hpp"
+
+namespace tuvalo::observer {
+
+// Adds /v1/raw/index, /v1/raw/lookup and /v1/raw/history.
+void add_index_routes(api::PublicApi& public_api, const Archive& archive, WorkerPool& pool);
+
+class Observer {
+ public:
+  // `on_failure` is called at most once, on another thread, when storage fails. Stop `runtime` before destroying this.
+  [[nodiscard]] static Result<std::unique_ptr<Observer>> start(ObserverConfig config, protocol::Genesis genesis,
+                                                               net::Runtime& runtime,
+                                                               std::function<void(Error)> on_failure);
+
+  const net::Address& get_address() const { return server_->get_address(); }
+
+ private:
+  Observer(ObserverConfig config, protocol::Genesis genesis, net::Runtime& runtime,
+           std::function<void(Error)> on_failure);
+
+  void poll_upstream();
+  void handle_request(net::HttpRequest request, std::shared_ptr<net::HttpResponder> responder);
+  api::ChainTip get_tip() const;
+  net::HttpResponse get_status() const;
+  net::HttpResponse get_metrics() const;
+
+  const ObserverConfig config_;
+  const protocol::Genesis genesis_;
+  const Clock& clock_;
+  const uint64_t start_time_ms_;
+  net::Loop& loop_;
+  std::function<void(Error)> on_failure_;
+  std::unique_ptr<Archive> archive_;
+  std::optional<Follower> follower_;
+  std::optional<api::PublicApi> public_api_;
+  std::unique_ptr<net::HttpServer> server_;
+};
+
+// Runs until SIGINT or SIGTERM, or until storage fails.
+[[nodiscard]] Result<> run_observer(const ObserverConfig& config);
+
+}  // namespace tuvalo::observer

@@ -1,0 +1,48 @@
+// Finds the outputs of one epoch by tag prefix. It is a RocksDB database, which also holds the observer's progress, so
+// that one synced write commits both. Every function is thread-safe.
+#pragma once
+
+#include "api/messages.hpp"
+
+namespace rocksdb {
+class DB;
+}
+
+namespace tuvalo::observer {
+
+using storage::StorageResult;
+
+struct OutputPosition {
+  protocol::Height height;
+  uint32_t index = 0;
+  auto operator<=>(const OutputPosition&) const = default;
+};
+
+using OutputCounts = std::map<protocol::Epoch, uint64_t>;
+
+class TagIndex {
+ public:
+  [[nodiscard]] static StorageResult<std::unique_ptr<TagIndex>> open(const storage::Path& directory);
+  ~TagIndex();
+
+  // Adding a height again is harmless.
+  [[nodiscard]] StorageResult<> add_outputs(const protocol::ResultHeader& header,
+                                            std::span<const crypto::StealthOutput> outputs);
+  // Returns the positions of the buckets' outputs up to `max_height`, and stops once it has more than `max_count`.
+  [[nodiscard]] StorageResult<std::vector<OutputPosition>> find_outputs(std::span<const api::EpochBucket> buckets,
+                                                                        protocol::Height max_height,
+                                                                        size_t max_count) const;
+
+  // Makes `progress`, `changed_counts` and every added output durable.
+  [[nodiscard]] StorageResult<> commit(ByteView progress, const OutputCounts& changed_counts);
+  // Empty before the first commit.
+  [[nodiscard]] StorageResult<Bytes> read_progress() const;
+  [[nodiscard]] StorageResult<OutputCounts> read_output_counts() const;
+
+ private:
+  explicit TagIndex(std::unique_ptr<rocksdb::DB> database);
+
+  std::unique_ptr<rocksdb::DB> database_;
+};
+
+}  // namespace tuvalo::observer

@@ -1,0 +1,1 @@
+tuvalo_add_library(wallet PUBLIC tuvalo_launch)
