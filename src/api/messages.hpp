@@ -2,6 +2,8 @@
 // result header. docs/http-api.md lists the endpoints.
 #pragma once
 
+#include <map>
+
 #include "protocol/public_result.hpp"
 #include "storage/result_store.hpp"
 

@@ -15,15 +15,19 @@ void add_node_commands(Command& root);
 void add_launch_commands(Command& root);
 void add_devnet_commands(Command& root);
 void add_load_commands(Command& root);
+void add_key_commands(Command& root);
+void add_history_commands(Command& root);
 void add_replay_command(Command& root);
 
 // In the order of `tuvalo --help`.
 inline constexpr std::array command_groups{
-    add_devnet_commands,  //
-    add_load_commands,    //
-    add_replay_command,   //
-    add_node_commands,    //
-    add_launch_commands,  //
+    add_devnet_commands,   //
+    add_load_commands,     //
+    add_replay_command,    //
+    add_key_commands,      //
+    add_history_commands,  //
+    add_node_commands,     //
+    add_launch_commands,   //
 };
 
 // Every option of `devnet create` but --dir.

@@ -3,6 +3,7 @@
 #include "cli/commands.hpp"
 #include "node/config_file.hpp"
 #include "node/run.hpp"
+#include "observer/observer.hpp"
 
 namespace tuvalo::cli {
 namespace {
@@ -34,6 +35,8 @@ void add_node_commands(Command& root) {
   add_config_command(root, "validator", "Run a validator", node::read_validator_config, node::run_validator);
   add_config_command(root, "verifier", "Run a verifier, which checks proofs for its operator's validator",
                      node::read_verifier_config, node::run_verifier);
+  add_config_command(root, "observer", "Run an observer, which follows the chain and serves its public data",
+                     observer::read_observer_config, observer::run_observer);
   add_config_command(root, "init", "Prepare a validator's data directory, once, before the chain's first start",
                      node::read_validator_config, initialize_validator);
 }

@@ -1,0 +1,189 @@
+#include <iostream>
+
+#include "cli/commands.hpp"
+#include "client/trader.hpp"
+#include "wallet/key_file.hpp"
+
+namespace tuvalo::cli {
+namespace {
+
+using launch::Path;
+
+constexpr uint64_t hour_ms = 3'600'000;
+
+struct NewKeyOptions {
+  Path output;
+  bool is_encrypted = false;
+  Path passphrase_file;
+  Path phrase_file;
+};
+
+void add_new_key_options(Command& command, NewKeyOptions& options) {
+  command.add_option("--output", options.output, "The key file to create").require();
+  command.add_option("--encrypt", options.is_encrypted, "Ask for a passphrase that encrypts the key file");
+  command.add_option("--passphrase-file", options.passphrase_file, "Encrypt the key file with this file's first line");
+}
+
+Result<> write_key_file(const NewKeyOptions& options, const wallet::KeyFile& key_file) {
+  std::string passphrase;
+  if (!options.passphrase_file.empty()) {
+    passphrase = TUVALO_TRY(wallet::read_passphrase_file(options.passphrase_file));
+  } else if (options.is_encrypted) {
+    passphrase = TUVALO_TRY(wallet::prompt_for_secret("New passphrase: "));
+    if (passphrase.empty()) return make_error("the passphrase is empty");
+    if (passphrase != TUVALO_TRY(wallet::prompt_for_secret("Repeat it: "))) return make_error("the passphrases differ");
+  }
+  return wallet::create_key_file(options.output, key_file, passphrase);
+}
+
+Result<> create_account_key(const NewKeyOptions& options) {
+  const std::string phrase = crypto::generate_phrase(crypto::get_system_random());
+  const crypto::TraderKeys keys = TUVALO_TRY(crypto::TraderKeys::from_phrase(phrase));
+  TUVALO_TRY(write_key_file(options, keys));
+  fmt::print(stderr, "Created account {}. Write down its recovery phrase, which is stored nowhere:\n",
+             to_hex(keys.get_account_id()));
+  std::cout << phrase << '\n';
+  return {};
+}
+
+Result<> restore_account_key(const NewKeyOptions& options) {
+  const std::string phrase = TUVALO_TRY(
+      options.phrase_file.empty() ? wallet::prompt_for_secret("Recovery phrase: ")
+                                  : launch::read_text_file(options.phrase_file, launch::FileAccess::owner_only));
+  const crypto::TraderKeys keys = TUVALO_TRY(crypto::TraderKeys::from_phrase(phrase));
+  TUVALO_TRY(write_key_file(options, keys));
+  fmt::print(stderr, "Restored account {}.\n", to_hex(keys.get_account_id()));
+  return {};
+}
+
+struct KeyOptions {
+  Path key_file;
+  Path passphrase_file;
+  Path output;
+  protocol::ChainId chain_id{};
+  std::vector<net::Address> validators;
+  crypto::PublicKey public_key{};
+  uint16_t lifetime_hours = 720;
+};
+
+KeyOptions& add_key_options(Command& command) {
+  auto& options = command.create_state<KeyOptions>();
+  command.add_option("--key-file", options.key_file, "The trader's key file").require();
+  command.add_option("--passphrase-file", options.passphrase_file, "Holds the key file's passphrase");
+  return options;
+}
+
+KeyOptions& add_chain_options(Command& command) {
+  KeyOptions& options = add_key_options(command);
+  command.add_option("--chain-id", "HEX", options.chain_id, parse_fixed_hex<32>, "The chain to act on").require();
+  command
+      .add_option("--validator", "HOST:PORT", options.validators, net::parse_address, "Any validator's client address")
+      .require();
+  return options;
+}
+
+Result<> print_public_identity(const KeyOptions& options) {
+  const wallet::KeyFile key_file = TUVALO_TRY(wallet::read_key_file(options.key_file, options.passphrase_file));
+  const wallet::TradeKey signer = wallet::get_signer(key_file);
+  std::cout << fmt::format(R"({{"kind":"{}","account":"{}","public_key":"{}"}})",
+                           std::holds_alternative<wallet::TradeKey>(key_file) ? "trade_only" : "account",
+                           to_hex(signer.account), to_hex(signer.key.get_public_key()))
+            << '\n';
+  return {};
+}
+
+Result<> export_viewer_key(const KeyOptions& options) {
+  const crypto::TraderKeys keys = TUVALO_TRY(wallet::read_trader_keys(options.key_file, options.passphrase_file));
+  return launch::create_text_file(options.output, crypto::format_viewer_key(keys.viewer_key) + "\n",
+                                  launch::FileAccess::owner_only);
+}
+
+// Sends one action as the account key, and returns once a final block has applied it.
+Result<> execute_action(const KeyOptions& options,
+                        const std::function<client::OrderHandle(client::Trader&, const crypto::TraderKeys&)>& submit) {
+  const crypto::TraderKeys keys = TUVALO_TRY(wallet::read_trader_keys(options.key_file, options.passphrase_file));
+  const auto trader = TUVALO_TRY(client::Trader::connect(
+      {{std::make_shared<client::ChainVerifier>(options.chain_id), options.validators}, {keys.account_key}}));
+  const client::OrderProgress progress = TUVALO_TRY(submit(*trader, keys).wait_until_final());
+  if (!progress.outcome) {
+    return make_error("the action ended as {}{}", get_name(progress.state),
+                      progress.admission_refusal ? fmt::format(": {}", get_name(*progress.admission_refusal)) : "");
+  }
+  if (progress.outcome->refusal)
+    return make_error("the chain refused the action: {}", get_name(*progress.outcome->refusal));
+  fmt::print(stderr, "Final at height {}.\n", progress.outcome->height);
+  return {};
+}
+
+void add_offline_commands(Command& group) {
+  Command& create = group.add_command("create", "Create an account's key file and print its recovery phrase");
+  auto& created = create.create_state<NewKeyOptions>();
+  add_new_key_options(create, created);
+  create.run = [&created] { return create_account_key(created); };
+
+  Command& restore = group.add_command("restore", "Create an account's key file from its recovery phrase");
+  auto& restored = restore.create_state<NewKeyOptions>();
+  add_new_key_options(restore, restored);
+  restore.add_option("--phrase-file", restored.phrase_file, "Holds the phrase; by default the terminal is asked");
+  restore.run = [&restored] { return restore_account_key(restored); };
+
+  Command& show = group.add_command("show", "Print a key file's account and public key");
+  show.run = [&options = add_key_options(show)] { return print_public_identity(options); };
+
+  Command& viewer =
+      group.add_command("export-viewer", "Write the viewer key, which reads everything and moves nothing");
+  KeyOptions& exported = add_key_options(viewer);
+  viewer.add_option("--output", exported.output, "The file to create").require();
+  viewer.run = [&exported] { return export_viewer_key(exported); };
+
+  Command& trade = group.add_command("create-trade-key", "Create a trade-only key file and print its public key");
+  auto& [new_key, account] = trade.create_state<std::pair<NewKeyOptions, crypto::AccountId>>();
+  trade.add_option("--account", "HEX", account, parse_fixed_hex<16>, "The account that it trades for").require();
+  add_new_key_options(trade, new_key);
+  trade.run = [&options = new_key, &account_id = account]() -> Result<> {
+    const auto key = crypto::SigningKey::from_seed(crypto::get_system_random().generate_bytes<32>());
+    TUVALO_TRY(write_key_file(options, wallet::TradeKey{key, account_id}));
+    std::cout << to_hex(key.get_public_key()) << '\n';
+    return {};
+  };
+}
+
+void add_chain_commands(Command& group) {
+  Command& open = group.add_command("register", "Open the account on a chain");
+  open.run = [&options = add_chain_options(open)] {
+    return execute_action(options, &client::Trader::register_account);
+  };
+
+  Command& authorize = group.add_command("authorize", "Let a trade-only key trade for the account");
+  KeyOptions& authorized = add_chain_options(authorize);
+  authorize.add_option("--public-key", "HEX", authorized.public_key, parse_fixed_hex<32>, "The trade-only key")
+      .require();
+  authorize.add_option("--hours", authorized.lifetime_hours, "The time until the authorization expires");
+  authorize.run = [&authorized] {
+    return execute_action(authorized, [&](client::Trader& trader, const crypto::TraderKeys&) {
+      const auto now =
+          std::chrono::duration_cast<std::chrono::milliseconds>(std::chrono::system_clock::now().time_since_epoch());
+      return trader.submit(
+          protocol::AuthorizeKey{authorized.public_key, now.count() + authorized.lifetime_hours * hour_ms});
+    });
+  };
+
+  Command& revoke = group.add_command("revoke", "End a trade-only key's authorization");
+  KeyOptions& revoked = add_chain_options(revoke);
+  revoke.add_option("--public-key", "HEX", revoked.public_key, parse_fixed_hex<32>, "The trade-only key").require();
+  revoke.run = [&revoked] {
+    return execute_action(revoked, [&](client::Trader& trader, const crypto::TraderKeys&) {
+      return trader.submit(protocol::RevokeKey{revoked.public_key});
+    });
+  };
+}
+
+}  // namespace
+
+void add_key_commands(Command& root) {
+  Command& group = root.add_command("key", "Manage a trader's keys");
+  add_offline_commands(group);
+  add_chain_commands(group);
+}
+
+}  // namespace tuvalo::cli

@@ -1,0 +1,38 @@
+#include "statement/chain_reader.hpp"
+
+namespace tuvalo::statement {
+
+Result<protocol::Genesis> fetch_genesis(api::ApiClient& node,
+                                        const std::optional<protocol::ChainId>& expected_chain_id) {
+  protocol::Genesis genesis = TUVALO_TRY(node.get_genesis());
+  if (expected_chain_id && genesis.compute_chain_id() != *expected_chain_id) {
+    return make_error("it serves the chain {}, not {}", to_hex(genesis.compute_chain_id()), to_hex(*expected_chain_id));
+  }
+  TUVALO_TRY(protocol::validate_genesis(genesis));
+  return genesis;
+}
+
+Result<protocol::CommitteePtr> ChainReader::get_committee(protocol::Epoch epoch) {
+  const protocol::Epoch trusted_epoch = committees_.front()->get_epoch();
+  if (epoch < trusted_epoch)
+    return make_error("it is in epoch {}, but epoch {} is known to exist", epoch, trusted_epoch);
+  while (committees_.back()->get_epoch() < epoch) {
+    const protocol::Epoch last_epoch = committees_.back()->get_epoch();
+    const auto proofs = TUVALO_TRY(node_.get_epoch_proofs(last_epoch + 1, (epoch - last_epoch).value));
+    if (proofs.empty()) return make_error("it omitted the proof of epoch {}", last_epoch + 1);
+    for (const protocol::EpochProof& proof : proofs) {
+      committees_.push_back(TUVALO_TRY(protocol::verify_epoch_proof(*committees_.back(), proof, checker_)));
+    }
+  }
+  return committees_[(epoch - trusted_epoch).value];
+}
+
+Result<> ChainReader::verify_certificate(const protocol::ResultCertificate& certificate) {
+  const protocol::CommitteePtr committee = TUVALO_TRY(get_committee(certificate.header.epoch));
+  const Result<> checked =
+      checker_.check(*committee, certificate.get_statement(), certificate.signatures, protocol::Threshold::one_honest);
+  if (checked) return {};
+  return make_error("the certificate of height {} is invalid: {}", certificate.header.height, checked.error().message);
+}
+
+}  // namespace tuvalo::statement

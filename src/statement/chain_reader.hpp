@@ -1,0 +1,27 @@
+// Internal to this library: follows the chain of validator sets that a node serves, and checks certificates against it.
+#pragma once
+
+#include "api/api_client.hpp"
+#include "protocol/signature_checker.hpp"
+
+namespace tuvalo::statement {
+
+// Fails if the node's genesis is not that of `expected_chain_id`.
+[[nodiscard]] Result<protocol::Genesis> fetch_genesis(api::ApiClient& node,
+                                                      const std::optional<protocol::ChainId>& expected_chain_id);
+
+class ChainReader {
+ public:
+  ChainReader(api::ApiClient& node, protocol::CommitteePtr trusted) : node_(node), committees_{std::move(trusted)} {}
+
+  // Fetches and verifies the epoch proofs that lead to `epoch`, which must not precede the trusted one.
+  [[nodiscard]] Result<protocol::CommitteePtr> get_committee(protocol::Epoch epoch);
+  [[nodiscard]] Result<> verify_certificate(const protocol::ResultCertificate& certificate);
+
+ private:
+  api::ApiClient& node_;
+  std::vector<protocol::CommitteePtr> committees_;
+  protocol::SignatureChecker checker_;
+};
+
+}  // namespace tuvalo::statement

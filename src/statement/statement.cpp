@@ -1,0 +1,282 @@
+#include "statement/statement.hpp"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cmath>
+#include <deque>
+#include <set>
+
+#include "statement/chain_reader.hpp"
+
+namespace tuvalo::statement {
+namespace {
+
+using protocol::Epoch;
+using protocol::Height;
+
+// An epoch's scan ends after this many absent notes in a row, so a shorter run of omitted notes is always noticed.
+constexpr size_t min_window_size = 4;
+constexpr size_t max_open_epoch_count = 256;
+// From this many expected outputs, receiving under a quarter is no accident.
+constexpr double min_significant_output_count = 64;
+// A completeness proof is per height, where a short prefix already leaves few outputs.
+constexpr uint8_t completeness_bit_count = 8;
+
+struct EpochScan {
+  protocol::CommitteePtr committee;
+  crypto::StealthChannel channel;
+  uint8_t bit_count = 0;
+  double bucket_size = 0;  // that the observer's output count implies
+  uint64_t next_index = 0;
+  size_t window_size = min_window_size;
+  size_t requested_count = 0;  // in the current request
+  bool is_done = false;
+  std::map<uint64_t, Entry> found;  // by note index, until every earlier epoch is done
+};
+
+class Updater {
+ public:
+  Updater(Statement& statement, const crypto::ViewerKey& key, api::ApiClient& observer, const UpdateOptions& options,
+          protocol::CommitteePtr trusted)
+      : statement_(statement),
+        key_(key),
+        observer_(observer),
+        options_(options),
+        chain_(observer, std::move(trusted)) {}
+
+  Result<> update_entries() {
+    const Epoch start_epoch = std::max(statement_.epoch_info.epoch, statement_.first_epoch);
+    summary_ = TUVALO_TRY(observer_.get_index_summary(start_epoch));
+    const protocol::ResultHeader& tip = summary_.tip.header;
+    if (tip.height < statement_.height) {
+      return make_error("it is at height {}, behind the saved statement at {}", tip.height, statement_.height);
+    }
+    if (summary_.first_epoch > start_epoch && summary_.first_height > statement_.height + 1) {
+      return make_error("it holds no epoch before {0}: use an observer with the whole chain, or start at epoch {0}",
+                        summary_.first_epoch);
+    }
+    TUVALO_TRY(chain_.verify_certificate(summary_.tip));
+    statement_.is_proven_complete = false;
+    for (Epoch epoch = start_epoch; epoch <= tip.epoch || !scans_.empty();) {
+      for (; epoch <= tip.epoch && scans_.size() < max_open_epoch_count; ++epoch) TUVALO_TRY(open_scan(epoch));
+      TUVALO_TRY(look_up_windows());
+      TUVALO_TRY(commit_entries());
+      if (options_.on_progress) options_.on_progress();
+    }
+    if (options_.proves_completeness) TUVALO_TRY(prove_completeness(start_epoch));
+    statement_.epoch_info = TUVALO_TRY(chain_.get_committee(tip.epoch))->get_info();
+    statement_.height = tip.height;
+    statement_.is_proven_complete = options_.proves_completeness;
+    return {};
+  }
+
+ private:
+  using Probes = boost::unordered_flat_map<crypto::StealthTag, std::pair<EpochScan*, uint64_t>, FixedBytesHash>;
+
+  Result<crypto::StealthChannel> derive_channel(const protocol::Committee& committee) const {
+    const auto& keys = committee.get_info().keys;
+    const auto channel = keys ? crypto::StealthChannel::derive_for_viewer(committee.get_chain_id(),
+                                                                          committee.get_epoch().value, *keys, key_)
+                              : std::nullopt;
+    if (!channel) return make_error("the viewer key or the key of epoch {} is invalid", committee.get_epoch());
+    return *channel;
+  }
+
+  const Entry* find_last_entry(Epoch epoch) const {
+    const auto end = std::ranges::upper_bound(statement_.entries, epoch, {}, &Entry::epoch);
+    return end != statement_.entries.begin() && std::prev(end)->epoch == epoch ? &*std::prev(end) : nullptr;
+  }
+
+  uint64_t count_entries(Epoch epoch) const {
+    const Entry* last = find_last_entry(epoch);
+    return last != nullptr ? last->note_index + 1 : 0;
+  }
+
+  Result<> open_scan(Epoch epoch) {
+    const protocol::CommitteePtr committee = TUVALO_TRY(chain_.get_committee(epoch));
+    EpochScan scan{committee, TUVALO_TRY(derive_channel(*committee))};
+    scan.bucket_size = static_cast<double>(summary_.output_counts[epoch]);
+    for (; scan.bucket_size > options_.bucket_size && scan.bit_count < api::TagPrefix::max_bit_count;
+         ++scan.bit_count) {
+      scan.bucket_size /= 2;
+    }
+    scan.next_index = count_entries(epoch);
+    scans_.push_back(std::move(scan));
+    return {};
+  }
+
+  // Asks for the next window of notes of as many epochs as fit in one request.
+  Result<> look_up_windows() {
+    size_t capacity =
+        std::min(api::max_lookup_bucket_count, api::max_lookup_output_count / 2 / (options_.bucket_size + 1));
+    Probes probes;
+    // Sorted, so that the request does not show the order of the notes.
+    std::set<std::tuple<Epoch, uint8_t, uint64_t>> buckets;
+    double expected_count = 0;
+    for (EpochScan& scan : scans_) {
+      scan.requested_count = scan.is_done || capacity < min_window_size ? 0 : std::min(scan.window_size, capacity);
+      capacity -= scan.requested_count;
+      for (uint64_t index = scan.next_index; index < scan.next_index + scan.requested_count; ++index) {
+        const crypto::StealthTag tag = scan.channel.derive_tag(index);
+        probes[tag] = {&scan, index};
+        const api::TagPrefix prefix = api::TagPrefix::from_tag(tag, scan.bit_count);
+        if (buckets.emplace(scan.committee->get_epoch(), prefix.bit_count, prefix.bits).second)
+          expected_count += scan.bucket_size;
+      }
+    }
+    api::LookupRequest request{summary_.tip.header.height};
+    for (const auto& [epoch, bit_count, bits] : buckets) request.buckets.push_back({epoch, {bit_count, bits}});
+    const size_t output_count = TUVALO_TRY(read_reply(TUVALO_TRY(observer_.look_up_buckets(request)), probes));
+    for (EpochScan& scan : scans_) TUVALO_TRY(advance_scan(scan));
+    if (expected_count >= min_significant_output_count && output_count < expected_count / 4) {
+      return make_error("it omitted outputs or overstated their number: {} arrived, but about {:.0f} were expected",
+                        output_count, expected_count);
+    }
+    return {};
+  }
+
+  // Other accounts' outputs are checked too: otherwise an observer could alter them to learn which ones matter.
+  Result<size_t> read_reply(const api::LookupReply& reply, const Probes& probes) {
+    std::set<std::pair<Height, uint64_t>> positions;
+    for (const api::ProvenHeight& proven : reply) {
+      TUVALO_TRY(api::check_proven_height(proven, summary_.tip.header));
+      for (const auto& [output, path] : proven.outputs) {
+        positions.emplace(proven.header.height, path.index);
+        const auto probe = probes.find(output.tag);
+        if (probe == probes.end()) continue;
+        const auto [scan, index] = probe->second;
+        const auto plaintext = crypto::open_note(scan->channel.derive_note_key(index), output);
+        if (!plaintext) return make_error("a certified note of height {} does not decrypt", proven.header.height);
+        const protocol::Note note =
+            TUVALO_TRY(protocol::decode_note(*plaintext, protocol::derive_note_mask(scan->channel, index)));
+        scan->found[index] = {scan->committee->get_epoch(),
+                              index,
+                              proven.header.height,
+                              proven.header.time_ms,
+                              static_cast<uint32_t>(path.index),
+                              output.address,
+                              note};
+      }
+    }
+    return positions.size();
+  }
+
+  static Result<> advance_scan(EpochScan& scan) {
+    if (scan.requested_count == 0) return {};
+    const uint64_t end_index = scan.next_index + scan.requested_count;
+    while (scan.found.contains(scan.next_index)) ++scan.next_index;
+    if (scan.found.upper_bound(scan.next_index) != scan.found.end()) {
+      return make_error("it omitted note {} of epoch {}", scan.next_index, scan.committee->get_epoch());
+    }
+    scan.is_done = end_index - scan.next_index >= min_window_size;
+    scan.window_size = scan.next_index == end_index ? 4 * scan.requested_count : min_window_size;
+    return {};
+  }
+
+  Result<> commit_entries() {
+    for (; !scans_.empty(); scans_.pop_front()) {
+      EpochScan& scan = scans_.front();
+      for (const auto& [index, entry] : std::exchange(scan.found, {})) {
+        TUVALO_TRY(check_balance(entry));
+        statement_.entries.push_back(entry);
+        if (statement_.epoch_info.epoch != entry.epoch) statement_.epoch_info = scan.committee->get_info();
+      }
+      if (!scan.is_done) break;
+    }
+    return {};
+  }
+
+  Result<> check_balance(const Entry& entry) const {
+    if (statement_.entries.empty() && statement_.first_epoch > Epoch(1)) return {};
+    const protocol::Money balance =
+        statement_.entries.empty() ? protocol::Money(0) : statement_.entries.back().note.balance;
+    if (__int128{balance.value} + entry.note.amount.value == entry.note.balance.value) return {};
+    return make_error("it omitted a note before height {}: the balance does not add up", entry.height);
+  }
+
+  Result<> prove_completeness(Epoch epoch) {
+    const protocol::ResultHeader& tip = summary_.tip.header;
+    for (Height height = statement_.height + 1; epoch <= tip.epoch && height <= tip.height; ++epoch) {
+      if (const Entry* last = find_last_entry(epoch)) height = std::max(height, last->height);
+      if (statement_.first_epoch > Epoch(1)) height = std::max(height, summary_.first_height);
+      height = TUVALO_TRY(prove_absence(epoch, height));
+    }
+    return {};
+  }
+
+  // Proves that the epoch's next note is at no height from `height` on, and returns the height after the epoch.
+  Result<Height> prove_absence(Epoch epoch, Height height) {
+    const crypto::StealthChannel channel = TUVALO_TRY(derive_channel(*TUVALO_TRY(chain_.get_committee(epoch))));
+    const crypto::StealthTag tag = channel.derive_tag(count_entries(epoch));
+    const api::TagPrefix prefix = api::TagPrefix::from_tag(tag, completeness_bit_count);
+    const Height end_height = summary_.tip.header.height + 1;
+    for (uint64_t count = 16; height < end_height; count = std::min(2 * count, api::max_range_count)) {
+      const api::CompleteBuckets reply =
+          TUVALO_TRY(observer_.get_complete_buckets(height, std::min(count, (end_height - height).value), prefix));
+      if (reply.buckets.empty()) return make_error("it omitted height {}", height);
+      TUVALO_TRY(chain_.verify_certificate({reply.buckets.back().header, reply.last_signatures}));
+      for (size_t offset = 1; offset < reply.buckets.size(); ++offset) {
+        if (reply.buckets[offset].header.previous_root != reply.buckets[offset - 1].header.hash) {
+          return make_error("the result of height {} is not in the certified chain", height + (offset - 1));
+        }
+      }
+      for (const api::CompleteBucket& bucket : reply.buckets) {
+        if (bucket.header.epoch > epoch) return height;
+        TUVALO_TRY(api::check_complete_bucket(bucket, prefix));
+        if (std::ranges::count(bucket.outputs, tag, &crypto::StealthOutput::tag) > 0) {
+          return make_error("it omitted note {} of epoch {}, at height {}", count_entries(epoch), epoch, height);
+        }
+        ++height;
+      }
+    }
+    return height;
+  }
+
+  Statement& statement_;
+  const crypto::ViewerKey& key_;
+  api::ApiClient& observer_;
+  const UpdateOptions& options_;
+  ChainReader chain_;
+  api::IndexSummary summary_;
+  std::deque<EpochScan> scans_;
+};
+
+Result<> update_from_observer(Statement& statement, const crypto::ViewerKey& key, api::ApiClient& observer,
+                              const UpdateOptions& options) {
+  protocol::Genesis genesis =
+      TUVALO_TRY(fetch_genesis(observer, statement.genesis ? statement.genesis->compute_chain_id() : options.chain_id));
+  const protocol::ChainId chain_id = genesis.compute_chain_id();
+  if (!statement.genesis || (options.proves_completeness && !statement.is_proven_complete)) {
+    const protocol::EpochInfo first_info = TUVALO_TRY(protocol::create_genesis_committee(genesis))->get_info();
+    statement = {std::move(genesis), std::max(statement.first_epoch, Epoch(1)), first_info};
+  }
+  protocol::CommitteePtr trusted = TUVALO_TRY(protocol::Committee::create(chain_id, statement.epoch_info));
+  return Updater(statement, key, observer, options, std::move(trusted)).update_entries();
+}
+
+}  // namespace
+
+void Entry::encode_to(Encoder& encoder) const {
+  encoder.write(epoch, note_index, height, time_ms, output_index, address, protocol::encode_note(note, {}));
+}
+
+void Entry::decode_from(Decoder& decoder) {
+  decoder.read(epoch, note_index, height, time_ms, output_index, address);
+  const Result<protocol::Note> decoded = protocol::decode_note(decoder.read<crypto::NoteBytes>(), crypto::Hash{});
+  if (!decoded) return decoder.fail("a note is invalid");
+  note = *decoded;
+}
+
+Result<> update_statement(Statement& statement, const crypto::ViewerKey& key, api::ApiClient& observer,
+                          const UpdateOptions& options) {
+  if (options.bucket_size == 0 || options.bucket_size > max_bucket_size) {
+    return make_error("the bucket size must be from 1 to {}, not {}", max_bucket_size, options.bucket_size);
+  }
+  if (statement.genesis && options.chain_id && statement.genesis->compute_chain_id() != *options.chain_id) {
+    return make_error("the saved statement belongs to the chain {}", to_hex(statement.genesis->compute_chain_id()));
+  }
+  const Result<> updated = update_from_observer(statement, key, observer, options);
+  if (!updated) return make_error("observer {}: {}", observer.get_url(), updated.error().message);
+  return {};
+}
+
+}  // namespace tuvalo::statement

@@ -1,0 +1,52 @@
+// Rebuilds an account's statement from its viewer key and an untrusted observer. Every entry is proven against a
+// certified root, an omitted note shows as a gap in the note indexes or in the running balance, and the observer
+// sees tag prefixes only. The cost follows the account's own notes, plus a constant per epoch.
+#pragma once
+
+#include "api/api_client.hpp"
+#include "protocol/note.hpp"
+
+namespace tuvalo::statement {
+
+struct Entry {
+  protocol::Epoch epoch;
+  uint64_t note_index = 0;  // among the account's notes of the epoch
+  protocol::Height height;
+  uint64_t time_ms = 0;
+  uint32_t output_index = 0;  // among the outputs of the height
+  crypto::StealthAddress address{};
+  protocol::Note note;
+
+  void encode_to(Encoder& encoder) const;
+  void decode_from(Decoder& decoder);
+  bool operator==(const Entry&) const = default;
+};
+
+struct Statement {
+  std::optional<protocol::Genesis> genesis;  // absent until the first update
+  protocol::Epoch first_epoch{1};            // earlier notes are left out
+  protocol::EpochInfo epoch_info;            // verified; all notes of earlier epochs are in `entries`
+  protocol::Height height;                   // of the last update that succeeded
+  bool is_proven_complete = false;           // up to `height`
+  std::vector<Entry> entries;                // in the order of settlement
+  TUVALO_FIELDS(genesis, first_epoch, epoch_info, height, is_proven_complete, entries)
+};
+
+struct UpdateOptions {
+  // Without it, the first update trusts the observer's genesis.
+  std::optional<protocol::ChainId> chain_id;
+  // Each bucket holds between half this many and this many other outputs, on average.
+  uint32_t bucket_size = 4;
+  // Also proves, height by height, that no note follows the last one of each epoch. This cost follows the chain.
+  bool proves_completeness = false;
+  // Called whenever the statement has advanced and could be saved.
+  std::function<void()> on_progress;
+};
+inline constexpr uint32_t max_bucket_size = 1024;
+
+// Extends `statement` to the observer's newest height. An error names the observer; the entries verified before it
+// stay in `statement`, and a later call resumes after them.
+[[nodiscard]] Result<> update_statement(Statement& statement, const crypto::ViewerKey& key, api::ApiClient& observer,
+                                        const UpdateOptions& options = {});
+
+}  // namespace tuvalo::statement
