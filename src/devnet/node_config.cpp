@@ -4,6 +4,7 @@
 #include "launch/genesis_file.hpp"
 #include "launch/key_files.hpp"
 #include "node/config_file.hpp"
+#include "observer/config.hpp"
 
 namespace tuvalo::devnet {
 namespace {
@@ -64,7 +65,8 @@ Result<> write_configs(const Devnet& devnet, const std::vector<net::Address>& ad
     if (node.role == Role::validator) {
       texts.push_back(format_validator_config(devnet, listen_address));
     } else if (node.role == Role::observer) {
-      texts.push_back(fmt::format("{}listen = \"{}\"\n", format_chain_keys(devnet), net::to_string(listen_address)));
+      texts.push_back(fmt::format("{}listen = \"{}\"\nmax_body_bytes = 1073741824\n", format_chain_keys(devnet),
+                                  net::to_string(listen_address)));
     } else {
       const size_t validator_index = node.index / verifiers_per_validator;
       const Path key_path = launch::get_key_path(devnet.get_key_directory(node), launch::KeyKind::tls);
@@ -103,6 +105,7 @@ Result<> apply_settings(const Devnet& devnet, const Node& node, const std::vecto
 
 Result<Path> check_config(Role role, const Path& path) {
   if (role == Role::validator) return TUVALO_TRY(node::read_validator_config(path)).data_directory;
+  if (role == Role::observer) return TUVALO_TRY(observer::read_observer_config(path)).data_directory;
   TUVALO_TRY(node::read_verifier_config(path));
   return Path();
 }

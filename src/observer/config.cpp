@@ -2,7 +2,9 @@
 
 #include <spdlog/common.h>
 
-#include "launch/toml_schema.hpp"
+#include <random>
+
+#include "launch/genesis_file.hpp"
 #include "net/http.hpp"
 
 namespace tuvalo::observer {
@@ -11,8 +13,6 @@ namespace {
 constexpr uint64_t min_body_bytes = 1 << 20;
 
 void bind_config(launch::TomlSchema& schema, ObserverConfig& config) {
-  schema.require_version(1);
-  schema.require("genesis_file", config.genesis_file);
   schema.require("data_directory", config.data_directory);
   schema.bind("listen", config.listen);
   schema.bind("max_body_bytes", config.max_body_bytes);
@@ -27,7 +27,6 @@ void bind_config(launch::TomlSchema& schema, ObserverConfig& config) {
 }
 
 Result<> validate_config(const ObserverConfig& config) {
-  if (config.upstream_urls.empty()) return make_error("at least one [[upstreams]] table with a url is required");
   for (const std::string& url : config.upstream_urls) TUVALO_TRY(net::parse_url(url));
   if (config.max_body_bytes != 0 && config.max_body_bytes < min_body_bytes) {
     return make_error("max_body_bytes must be 0 or at least {}", min_body_bytes);
@@ -45,15 +44,24 @@ Result<> validate_config(const ObserverConfig& config) {
 
 Result<ObserverConfig> read_observer_config(const launch::Path& path) {
   ObserverConfig config;
-  TUVALO_TRY(launch::read_toml_file(path, [&](launch::TomlSchema& schema) { bind_config(schema, config); }));
+  launch::Path genesis_file;
+  std::optional<protocol::ChainId> chain_id;
+  TUVALO_TRY(launch::read_toml_file(path, [&](launch::TomlSchema& schema) {
+    schema.require("genesis_file", genesis_file);
+    schema.bind("chain_id", chain_id);
+    bind_config(schema, config);
+  }));
+  config.genesis = TUVALO_TRY(launch::read_genesis_file(genesis_file, chain_id));
+  if (config.upstream_urls.empty()) {
+    for (const protocol::GenesisValidator& validator : config.genesis.validators) {
+      config.upstream_urls.push_back("http://" + validator.descriptor.addresses.http);
+    }
+    std::ranges::shuffle(config.upstream_urls, std::random_device());
+  }
   if (const Result<> valid = validate_config(config); !valid) {
     return make_error("{}: {}", path.string(), valid.error().message);
   }
   return config;
-}
-
-std::string format_observer_config(ObserverConfig config) {
-  return launch::format_toml([&](launch::TomlSchema& schema) { bind_config(schema, config); });
 }
 
 }  // namespace tuvalo::observer

@@ -3,13 +3,13 @@
 
 #include "launch/text_file.hpp"
 #include "net/address.hpp"
-#include "protocol/types.hpp"
+#include "protocol/genesis.hpp"
 #include "util/time.hpp"
 
 namespace tuvalo::observer {
 
 struct ObserverConfig {
-  launch::Path genesis_file;
+  protocol::Genesis genesis;
   launch::Path data_directory;
   net::Address listen{"127.0.0.1", 8080};
   std::vector<std::string> upstream_urls;        // of validators or observers
@@ -22,7 +22,7 @@ struct ObserverConfig {
   std::string log_level = "info";
 };
 
+// Also reads the genesis. If the file lists no upstream, they are the genesis validators, in random order.
 [[nodiscard]] Result<ObserverConfig> read_observer_config(const launch::Path& path);
-std::string format_observer_config(ObserverConfig config);
 
 }  // namespace tuvalo::observer

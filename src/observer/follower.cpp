@@ -21,11 +21,9 @@ constexpr size_t max_heights_without_quorum = 16;
 
 }  // namespace
 
-Follower::Follower(const ObserverConfig& config, const protocol::Genesis& genesis,
-                   protocol::CommitteePtr genesis_committee, std::vector<api::ApiClient> upstreams, Archive& archive,
-                   WorkerPool& pool)
+Follower::Follower(const ObserverConfig& config, protocol::CommitteePtr genesis_committee,
+                   std::vector<api::ApiClient> upstreams, Archive& archive, WorkerPool& pool)
     : config_(config),
-      genesis_(genesis),
       genesis_committee_(std::move(genesis_committee)),
       upstreams_(std::move(upstreams)),
       archive_(archive),
@@ -110,7 +108,7 @@ Result<> Follower::check_body(const protocol::FullBlock& body, const protocol::R
   std::atomic<size_t> invalid_count = 0;
   pool_.run_parallel(accepted.size(), 16, [&](size_t begin, size_t end) {
     for (size_t index = begin; index < end; ++index) {
-      if (!crypto::verify_envelope_proof(*accepted[index], genesis_.proof_iteration_count)) ++invalid_count;
+      if (!crypto::verify_envelope_proof(*accepted[index], config_.genesis.proof_iteration_count)) ++invalid_count;
     }
   });
   if (invalid_count > 0) {

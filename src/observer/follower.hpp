@@ -25,7 +25,7 @@ struct FollowerCounters {
 class Follower {
  public:
   // `upstreams` is not empty. The referenced arguments outlive the Follower.
-  Follower(const ObserverConfig& config, const protocol::Genesis& genesis, protocol::CommitteePtr genesis_committee,
+  Follower(const ObserverConfig& config, protocol::CommitteePtr genesis_committee,
            std::vector<api::ApiClient> upstreams, Archive& archive, WorkerPool& pool);
 
   // Fetches one range of heights, and returns the time until the next call. An error stops the observer.
@@ -59,7 +59,6 @@ class Follower {
   Attempt<> repair_archive();
 
   const ObserverConfig& config_;
-  const protocol::Genesis& genesis_;
   const protocol::CommitteePtr genesis_committee_;
   std::vector<api::ApiClient> upstreams_;
   Archive& archive_;

@@ -6,7 +6,6 @@
 
 #include <boost/json/object.hpp>
 
-#include "launch/genesis_file.hpp"
 #include "net/system_runtime.hpp"
 
 namespace tuvalo::observer {
@@ -43,20 +42,17 @@ void add_index_routes(api::PublicApi& public_api, const Archive& archive, Worker
   });
 }
 
-Observer::Observer(ObserverConfig config, protocol::Genesis genesis, net::Runtime& runtime,
-                   std::function<void(Error)> on_failure)
+Observer::Observer(ObserverConfig config, net::Runtime& runtime, std::function<void(Error)> on_failure)
     : config_(std::move(config)),
-      genesis_(std::move(genesis)),
       clock_(runtime.get_clock()),
       start_time_ms_(clock_.get_wall_time_ms()),
       loop_(runtime.create_loop("follower", net::Priority::normal)),
       on_failure_(std::move(on_failure)) {}
 
-Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, protocol::Genesis genesis,
-                                                  net::Runtime& runtime, std::function<void(Error)> on_failure) {
-  const protocol::CommitteePtr committee = TUVALO_TRY(protocol::create_genesis_committee(genesis));
-  std::unique_ptr<Observer> observer(
-      new Observer(std::move(config), std::move(genesis), runtime, std::move(on_failure)));
+Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, net::Runtime& runtime,
+                                                  std::function<void(Error)> on_failure) {
+  const protocol::CommitteePtr committee = TUVALO_TRY(protocol::create_genesis_committee(config.genesis));
+  std::unique_ptr<Observer> observer(new Observer(std::move(config), runtime, std::move(on_failure)));
   Observer& self = *observer;
   self.archive_ = TUVALO_TRY(Archive::open(self.config_, committee->get_chain_id()));
 
@@ -67,9 +63,10 @@ Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, protoco
   WorkerPool& request_pool = runtime.create_pool("requests", thread_count, net::Priority::normal);
   WorkerPool& proof_pool =
       self.config_.verifies_proofs ? runtime.create_pool("proofs", thread_count, net::Priority::normal) : request_pool;
-  self.follower_.emplace(self.config_, self.genesis_, committee, std::move(upstreams), *self.archive_, proof_pool);
-  self.public_api_.emplace(api::PublicApiSources{self.genesis_, self.archive_->get_results(), self.archive_->get_log(),
-                                                 [&self] { return self.get_tip(); }, request_pool});
+  self.follower_.emplace(self.config_, committee, std::move(upstreams), *self.archive_, proof_pool);
+  self.public_api_.emplace(api::PublicApiSources{self.config_.genesis, self.archive_->get_results(),
+                                                 self.archive_->get_log(), [&self] { return self.get_tip(); },
+                                                 request_pool});
   add_index_routes(*self.public_api_, *self.archive_, request_pool);
 
   net::HttpServerOptions options{self.config_.listen};
@@ -103,7 +100,7 @@ api::ChainTip Observer::get_tip() const {
 net::HttpResponse Observer::get_status() const {
   const protocol::BlockPtr block = archive_->get_progress().last_block;
   const bool is_stalled =
-      get_tip().age_ms > std::max<uint64_t>(min_stall_age_ms, 4 * uint64_t{genesis_.block_interval_ms});
+      get_tip().age_ms > std::max<uint64_t>(min_stall_age_ms, 4 * uint64_t{config_.genesis.block_interval_ms});
   const char* state = !follower_->get_counters().is_caught_up ? "catching_up" : is_stalled ? "stalled" : "live";
   return public_api_->make_json_response({{"state", state},
                                           {"epoch", block->epoch.value},
@@ -134,11 +131,10 @@ net::HttpResponse Observer::get_metrics() const {
 
 Result<> run_observer(const ObserverConfig& config) {
   spdlog::set_level(spdlog::level::from_str(config.log_level));
-  protocol::Genesis genesis = TUVALO_TRY(launch::read_genesis_file(config.genesis_file));
   net::ShutdownSignal shutdown;
   net::SystemRuntime runtime;
   Result<> result;
-  const auto observer = TUVALO_TRY(Observer::start(config, std::move(genesis), runtime, [&](Error error) {
+  const auto observer = TUVALO_TRY(Observer::start(config, runtime, [&](Error error) {
     result = tl::unexpected(std::move(error));
     shutdown.request_shutdown();
   }));

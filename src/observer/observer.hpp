@@ -12,15 +12,13 @@ void add_index_routes(api::PublicApi& public_api, const Archive& archive, Worker
 class Observer {
  public:
   // `on_failure` is called at most once, on another thread, when storage fails. Stop `runtime` before destroying this.
-  [[nodiscard]] static Result<std::unique_ptr<Observer>> start(ObserverConfig config, protocol::Genesis genesis,
-                                                               net::Runtime& runtime,
+  [[nodiscard]] static Result<std::unique_ptr<Observer>> start(ObserverConfig config, net::Runtime& runtime,
                                                                std::function<void(Error)> on_failure);
 
   const net::Address& get_address() const { return server_->get_address(); }
 
  private:
-  Observer(ObserverConfig config, protocol::Genesis genesis, net::Runtime& runtime,
-           std::function<void(Error)> on_failure);
+  Observer(ObserverConfig config, net::Runtime& runtime, std::function<void(Error)> on_failure);
 
   void poll_upstream();
   void handle_request(net::HttpRequest request, std::shared_ptr<net::HttpResponder> responder);
@@ -29,7 +27,6 @@ class Observer {
   net::HttpResponse get_metrics() const;
 
   const ObserverConfig config_;
-  const protocol::Genesis genesis_;
   const Clock& clock_;
   const uint64_t start_time_ms_;
   net::Loop& loop_;
