@@ -42,6 +42,7 @@ struct ClientOptions {
 struct ResumedAction {
   crypto::SignedAction action;
   uint64_t tag = 0;
+  bool is_refused = false;  // Listener::on_refused() came for it, so it is not sent again.
 };
 
 struct AccountOptions {

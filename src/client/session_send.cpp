@@ -39,7 +39,7 @@ Result<AccountId> Session::add_account(AccountOptions options) {
       context_.options.max_pending_order_count) {
     return make_error("{} unresolved actions exceed max_pending_order_count", options.unresolved_actions.size());
   }
-  for (const auto& [action, tag] : options.unresolved_actions) {
+  for (const auto& [action, tag, is_refused] : options.unresolved_actions) {
     const protocol::OrderId order_id = crypto::compute_commitment(context_.get_verifier().get_chain_id(), action);
     if (action.signer != public_key || !crypto::verify_signature(public_key, order_id, action.signature)) {
       return make_error("the unresolved action with tag {} is not signed by this key for this chain", tag);
@@ -53,8 +53,12 @@ Result<AccountId> Session::add_account(AccountOptions options) {
   if (options.resume_after || context_.head.has_head()) {
     account.stream.emplace(options.resume_after.value_or(context_.head.get_height()));
   }
-  for (const auto& [action, tag] : options.unresolved_actions) {
-    if (const SubmitResult order_id = add_order(index, action, tag, true)) orders_.find(*order_id)->has_left = true;
+  for (const auto& [action, tag, is_refused] : options.unresolved_actions) {
+    if (const SubmitResult order_id = add_order(index, action, tag, true)) {
+      Order& order = *orders_.find(*order_id);
+      order.has_left = true;
+      order.is_refused = is_refused;
+    }
   }
   is_review_due_ = is_review_due_ || !options.unresolved_actions.empty();
   request_poll();

@@ -1,0 +1,53 @@
+// docs/protocol-vectors.json is what the code sends today. Run with TUVALO_UPDATE_VECTORS=1 to rewrite it.
+#include <fmt/format.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "client/client_testing.hpp"
+
+namespace tuvalo::client {
+namespace {
+
+constexpr const char* vectors_path = "docs/protocol-vectors.json";
+
+std::string format_hex_list(const std::vector<protocol::OrderId>& ids) {
+  std::vector<std::string> texts;
+  texts.reserve(ids.size());
+  for (const protocol::OrderId& id : ids) texts.push_back(fmt::format("\"{}\"", to_hex(id)));
+  return fmt::format("[{}]", fmt::join(texts, ", "));
+}
+
+TEST(ProtocolVectors, MatchThePublishedFile) {
+  TestChain chain;
+  std::vector<std::string> frames;
+  chain.loop.filter_server_frame = [&](uint16_t port, Bytes& frame) {
+    frames.push_back(
+        fmt::format(R"(    {{"validator": {}, "hex": "{}"}})", port - TestChain::get_port(0), to_hex(frame)));
+    return true;
+  };
+  TestClient trader(chain);
+  const protocol::AccountId account = trader.add_account({make_test_key(0)});
+  trader.submit(account, 3);
+  ASSERT_TRUE(trader.wait_until_resolved());
+  chain.is_losing_batches = true;
+  trader.submit(account);
+  trader.client->read_account(account, [](const auto&) {});
+  trader.client->read_markets([](const auto&) {});
+  ASSERT_TRUE(trader.wait_until_resolved());
+
+  const std::string expected = fmt::format(
+      "{{\n  \"description\": \"The messages that validators sent to one client, without length prefixes. Three orders "
+      "are saved, and a fourth is pre-confirmed and then dropped. first_signed_action is action, signer, signature and "
+      "salt.\",\n  \"chain_id\": \"{}\",\n  \"account_id\": \"{}\",\n  \"first_signed_action\": \"{}\",\n"
+      "  \"saved_order_ids\": {},\n  \"dropped_order_ids\": {},\n  \"messages\": [\n{}\n  ]\n}}\n",
+      to_hex(chain.chain_id), to_hex(account), to_hex(encode(trader.signed_actions[0].action)),
+      format_hex_list(trader.saved), format_hex_list(trader.dropped), fmt::join(frames, ",\n"));
+  if (std::getenv("TUVALO_UPDATE_VECTORS") != nullptr) std::ofstream(vectors_path) << expected;
+  std::stringstream published;
+  published << std::ifstream(vectors_path).rdbuf();
+  EXPECT_TRUE(published.str() == expected) << vectors_path << " differs from the code";
+}
+
+}  // namespace
+}  // namespace tuvalo::client
