@@ -73,7 +73,8 @@ class Command {
   template <class T>
   Option& add_option(std::string option_name, T& target, std::string help) {
     if constexpr (std::is_same_v<T, bool>) {
-      return add_option(std::move(option_name), "", target, [](const auto&) { return Result<bool>(true); }, std::move(help));
+      return add_option(
+          std::move(option_name), "", target, [](const auto&) { return Result<bool>(true); }, std::move(help));
     } else {
       using Value = ValueOf<T>::Type;
       const char* value_name = std::is_arithmetic_v<Value> ? "N" : std::is_same_v<Value, std::string> ? "TEXT" : "PATH";

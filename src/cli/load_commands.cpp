@@ -1,3 +1,4 @@
+#include <atomic>
 #include <iostream>
 
 #include "check/check.hpp"
@@ -57,8 +58,9 @@ void add_load_command(Command& root) {
   command.add_option("--shard-count", options.shard_count, "The number of such parts");
   command.add_option("--start-time-ms", options.start_time_ms, "The Unix time at which all shards start");
   command.run = [&]() -> Result<> {
-    net::ShutdownSignal signal;
-    options.is_interrupted = [&] { return signal.wait_for(0s); };
+    std::atomic<bool> is_interrupted = false;
+    options.is_interrupted = [&] { return is_interrupted.load(); };
+    const net::ShutdownWatcher watcher([&] { is_interrupted = true; });
     const load::Report report = TUVALO_TRY(load::run_load(options, std::cout, std::cerr));
     std::cout << load::format_report(report) << '\n';
     return {};

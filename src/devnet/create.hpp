@@ -15,7 +15,7 @@ struct CreateOptions {
   // By default the number of stakes, else of validator hosts, else default_validator_count.
   std::optional<uint32_t> validator_count;
   std::vector<uint32_t> stakes;  // Relative weights. Equal by default.
-  uint32_t observer_count = 0;
+  uint32_t observer_count = 1;
   uint32_t verifiers_per_validator = 0;
   std::optional<uint32_t> trader_count;
   std::optional<uint32_t> market_count;

@@ -1,8 +1,5 @@
 #include "devnet/temporary_devnet.hpp"
 
-#include <atomic>
-#include <thread>
-
 #include "devnet/control.hpp"
 #include "net/system_runtime.hpp"
 
@@ -15,27 +12,17 @@ Result<> run_with_devnet(CreateOptions options, std::ostream& progress,
     const std::string suffix = to_hex(crypto::get_system_random().generate_bytes<6>());
     options.directory = std::filesystem::temp_directory_path() / ("tuvalo-" + suffix);
   }
-  net::ShutdownSignal signal;
   const Devnet devnet = TUVALO_TRY(create_devnet(options));
   const auto remove_if_temporary = [&](const Path& path) {
     std::error_code ignored;
     if (is_temporary) std::filesystem::remove_all(path, ignored);
   };
 
-  std::atomic<bool> is_finished = false;
-  std::thread signal_thread([&] {
-    signal.wait();
-    if (is_finished.exchange(true)) return;
+  const net::ShutdownWatcher watcher([&] {
     if (stop_nodes(devnet)) remove_if_temporary(devnet.directory);
     constexpr int interrupted_exit_code = 130;
     std::_Exit(interrupted_exit_code);
   });
-  const auto join_signal_thread = [&](void*) {
-    is_finished = true;
-    signal.request_shutdown();
-    signal_thread.join();
-  };
-  const std::shared_ptr<void> join_guard(nullptr, join_signal_thread);
 
   Result<> result = bring_up(devnet, {.lifetime = Lifetime::ends_with_caller}, progress);
   if (result) {

@@ -90,6 +90,17 @@ bool ShutdownSignal::wait_for(Duration timeout) {
 
 void ShutdownSignal::request_shutdown() { state_->context.stop(); }
 
+ShutdownWatcher::ShutdownWatcher(Task on_signal)
+    : thread_([this, on_signal = std::move(on_signal)](const std::stop_token& destruction) {
+        signal_.wait();
+        if (!destruction.stop_requested()) on_signal();
+      }) {}
+
+ShutdownWatcher::~ShutdownWatcher() {
+  thread_.request_stop();
+  signal_.request_shutdown();
+}
+
 size_t get_available_core_count() {
   cpu_set_t cores;
   size_t count = sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;

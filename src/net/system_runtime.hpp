@@ -4,6 +4,7 @@
 #pragma once
 
 #include <memory>
+#include <thread>
 
 #include "net/runtime.hpp"
 
@@ -44,6 +45,17 @@ class ShutdownSignal {
  private:
   struct State;
   std::unique_ptr<State> state_;
+};
+
+// Calls `on_signal` on a thread of its own at the first SIGINT or SIGTERM, for programs whose main thread is busy.
+class ShutdownWatcher {
+ public:
+  explicit ShutdownWatcher(Task on_signal);
+  ~ShutdownWatcher();
+
+ private:
+  ShutdownSignal signal_;
+  std::jthread thread_;
 };
 
 // The number of cores that this process may use, given its affinity mask and its control group's quota.
