@@ -2,12 +2,15 @@
 JOBS ?= $(shell nproc)
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING
 
-.PHONY: build build-tests test lint format clean
+.PHONY: build demo build-tests test lint format clean
 
 build:
 	@scripts/install-packages build
 	@$(CONFIGURE) -B build/release
 	@cmake --build build/release -j $(JOBS) --target tuvalo
+
+demo: build
+	@build/release/bin/tuvalo demo
 
 build-tests:
 	@scripts/install-packages build test

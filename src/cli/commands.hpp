@@ -11,6 +11,7 @@ struct CreateOptions;
 
 namespace tuvalo::cli {
 
+void add_demo_command(Command& root);
 void add_node_commands(Command& root);
 void add_launch_commands(Command& root);
 void add_devnet_commands(Command& root);
@@ -21,6 +22,7 @@ void add_replay_command(Command& root);
 
 // In the order of `tuvalo --help`.
 inline constexpr std::array command_groups{
+    add_demo_command,      //
     add_devnet_commands,   //
     add_load_commands,     //
     add_replay_command,    //

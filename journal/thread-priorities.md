@@ -1,0 +1,33 @@
+# Thread priorities
+
+## Problem
+
+Verification can use every core, in tasks of milliseconds. Consensus and network threads wake thousands of times a second
+and a trader waits for each. A node has no privilege, so it can only lower priorities.
+
+## Measurement
+
+Four cores of a shared EPYC virtual machine, Linux 7.3. Five threads spin under the policy in the first column. Three
+threads sleep 500 µs and then compute for 300 µs; the figure is how late they finish, in µs, for three runs of 3,000
+samples. "Short slice" gives the three a 100 µs time slice through `sched_setattr`.
+
+| Spinning threads | Short slice | p50 | p99 | p99.9 |
+|---|---|---|---|---|
+| nice 0 | no | 26, 21, 29 | 6,808, 7,629, 7,025 | 10,143, 9,381, 10,076 |
+| nice 0 | yes | 437, 22, 560 | 5,077, 3,984, 4,946 | 6,902, 4,052, 6,989 |
+| nice 5 | no | 29, 24, 110 | 186, 3,189, 6,093 | 9,129, 9,185, 7,090 |
+| nice 5 | yes | 24, 21, 29 | 1,224, 3,981, 3,959 | 4,195, 6,049, 4,091 |
+| nice 19 | no | 18, 24, 28 | 55, 60, 63 | 124, 168, 97 |
+| nice 19 | yes | 20, 24, 27 | 51, 67, 59 | 106, 99, 90 |
+| `SCHED_IDLE` | no | 19, 28, 25 | 53, 64, 63 | 109, 84, 86 |
+| `SCHED_IDLE` | yes | 21, 27, 27 | 52, 63, 66 | 79, 88, 92 |
+
+## Decision
+
+- Background threads use `SCHED_IDLE`. It and nice 19 both remove the delay, and `SCHED_IDLE` is slightly better at p99.9.
+- Normal threads use nice 5, and latency-critical threads the short slice. The guess that the short slice would make a
+  waking thread always preempt was wrong: it lowers p99.9 by about a third, and against equal priority it raised the median
+  in two runs. So long-running work must be background or leave cores free.
+
+A thread under `SCHED_IDLE` can lose its core for long while it holds a lock. Posting a task to a loop or a pool therefore
+takes no lock: producers push onto an atomic list and signal an eventfd or a semaphore.
