@@ -76,6 +76,8 @@ struct ProvenBlock {
   TUVALO_FIELDS(block, proof)
 };
 
+inline BlockRef get_block_ref(const protocol::Hashed<Block>& block) { return {block.epoch, block.round, block.hash}; }
+
 // The certificate of round 0, which names the block that the epoch builds on.
 QuorumCertificate make_epoch_start_qc(Epoch epoch, const Hash& block_hash);
 

@@ -30,8 +30,8 @@ struct BuildPayload {
 };
 
 // Call on_payload_available() once `block` and its batches after the tips of `parent` are held and synced, or never if
-// they are invalid. An epoch tail has no batches, but is stored like any other block. A request is obsolete once a
-// block of the same or a later round is final.
+// they are invalid. An epoch tail has no batches, but is stored like any other block. Only the next request makes
+// this one obsolete: a vote that follows finality still counts as participation.
 struct RequirePayload {
   BlockPtr block;
   BlockPtr parent;

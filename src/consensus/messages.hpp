@@ -47,17 +47,22 @@ struct Progress {
   TUVALO_FIELDS(epoch, round, qc_round, finalized_height)
 };
 
-// Unsigned and non-binding: it affects timing, never safety.
-struct Heartbeat {
+struct RoundTripProbe {
   uint64_t sent_us = 0;  // on the sender's monotonic clock
   // The receiver's latest `sent_us` plus the time for which the sender held it.
   std::optional<uint64_t> echo_us;
+  TUVALO_FIELDS(sent_us, echo_us)
+};
+
+// Unsigned and non-binding: it affects timing, never safety.
+struct Heartbeat {
+  std::optional<RoundTripProbe> probe;  // only in heartbeats that the transport does not defer
   Progress progress;
   Height executed_height;
   std::optional<Round> first_leader_round;  // the sender proposes in no earlier round; absent if in none at all
   std::vector<ValidatorIndex> suspects;
   uint32_t node_value = 0;
-  TUVALO_FIELDS(sent_us, echo_us, progress, executed_height, first_leader_round, suspects, node_value)
+  TUVALO_FIELDS(probe, progress, executed_height, first_leader_round, suspects, node_value)
 };
 
 struct StatusRequest {

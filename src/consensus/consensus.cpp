@@ -1,0 +1,96 @@
+#include "consensus/consensus.hpp"
+
+#include "consensus/replica.hpp"
+
+namespace tuvalo::consensus {
+
+Bytes make_genesis_safety_record() { return encode_safety_record({}); }
+
+Result<std::unique_ptr<Consensus>> Consensus::create(StartState state, SignatureChecker& checker, Instant now,
+                                                     uint64_t wall_time_ms) {
+  const Epoch expected_epoch = get_next_block_epoch(*state.finalized_block);
+  if (state.committee->get_epoch() != expected_epoch) {
+    return make_error("the committee is of epoch {}, expected {}", state.committee->get_epoch(), expected_epoch);
+  }
+  std::optional<SafetyRecord> record;
+  if (state.safety_record) record = TUVALO_TRY(decode_safety_record(*state.safety_record));
+  return std::unique_ptr<Consensus>(
+      new Consensus(std::make_unique<Replica>(std::move(state), std::move(record), checker, now, wall_time_ms)));
+}
+
+Consensus::Consensus(std::unique_ptr<Replica> replica) : replica_(std::move(replica)) {}
+
+Consensus::~Consensus() = default;
+
+void Consensus::on_tick(Instant now, uint64_t wall_time_ms) {
+  replica_->set_time(now);
+  replica_->on_tick(wall_time_ms);
+}
+
+void Consensus::on_message(Instant now, ValidatorIndex sender, const Message& message) {
+  replica_->set_time(now);
+  replica_->on_message(sender, message);
+}
+
+void Consensus::on_safety_record_synced(Instant now) {
+  replica_->set_time(now);
+  replica_->on_safety_record_synced();
+}
+
+void Consensus::on_payload_built(Instant now, protocol::Payload payload) {
+  replica_->set_time(now);
+  replica_->propose(std::move(payload));
+  replica_->advance();
+}
+
+void Consensus::on_payload_available(Instant now, const Hash& block_hash) {
+  replica_->set_time(now);
+  replica_->on_payload_available(block_hash);
+}
+
+void Consensus::on_block_executed(Instant now, Height height) {
+  replica_->set_time(now);
+  replica_->executed_height_ = height;
+  replica_->advance();
+}
+
+void Consensus::add_committee(Instant now, CommitteePtr committee) {
+  replica_->set_time(now);
+  replica_->add_committee(std::move(committee));
+  replica_->advance();
+}
+
+void Consensus::set_ready_to_lead(bool is_ready) { replica_->is_ready_to_lead_ = is_ready; }
+
+void Consensus::set_node_value(uint32_t value) { replica_->node_value_ = value; }
+
+std::vector<Command> Consensus::take_commands() { return std::exchange(replica_->commands_, {}); }
+
+Instant Consensus::get_next_deadline() const { return replica_->get_next_deadline(); }
+
+std::vector<LeaderSlot> Consensus::get_upcoming_leaders(size_t count) const {
+  return replica_->get_upcoming_leaders(count);
+}
+
+std::optional<Round> Consensus::get_promise_round() const { return replica_->get_promise_round(); }
+
+bool Consensus::is_suspected(ValidatorIndex peer) const { return replica_->detector_.is_suspected(peer); }
+
+uint32_t Consensus::get_node_value(ValidatorIndex peer) const { return replica_->detector_.get_node_value(peer); }
+
+const CommitteePtr& Consensus::get_committee() const { return replica_->epoch_->committee; }
+
+std::optional<ValidatorIndex> Consensus::get_own_index() const { return replica_->epoch_->own_index; }
+
+LeaderSlot Consensus::get_current_slot() const {
+  const Round round = replica_->get_round();
+  return {round, replica_->get_committee().get_leader(round)};
+}
+
+const BlockPtr& Consensus::get_finalized_block() const { return replica_->finalizer_.get_newest_block(); }
+
+bool Consensus::is_voting() const { return replica_->is_voting(); }
+
+const Counters& Consensus::get_counters() const { return replica_->counters_; }
+
+}  // namespace tuvalo::consensus

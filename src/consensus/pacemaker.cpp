@@ -1,0 +1,97 @@
+#include "consensus/pacemaker.hpp"
+
+namespace tuvalo::consensus {
+namespace {
+
+// Above the scheduling delays of a shared host, and low enough that a leader's death leaves a gap under 120 ms.
+constexpr Duration proposal_timeout = 48ms;
+// From a proposal to its certificate. It covers fetching batches and syncing them.
+constexpr Duration certification_timeout = 150ms;
+constexpr Duration max_certification_latency = 500ms;
+constexpr uint64_t max_backoff_exponent = 3;
+constexpr uint64_t max_consecutive_skip_count = 64;
+
+// A leader up to this late stamps its block with the scheduled time, and later leaders make up the delay.
+constexpr Duration schedule_tolerance = 25ms;
+constexpr Duration max_catch_up_per_block = 15ms;
+constexpr Duration clock_resolution_margin = 2ms;
+
+// It doubles with each timed-out round, so that clock skew delays the chain but does not halt it.
+constexpr uint64_t block_time_tolerance_ms = 1000;
+constexpr uint64_t max_tolerance_exponent = 16;
+
+uint64_t to_milliseconds(Duration duration) { return static_cast<uint64_t>(duration / 1ms); }
+
+uint64_t get_distance(uint64_t left, uint64_t right) { return std::max(left, right) - std::min(left, right); }
+
+}  // namespace
+
+Pacemaker::Pacemaker(Duration block_interval, Instant now, uint64_t wall_time_ms)
+    : block_interval_(block_interval), round_entered_at_(now), parent_proposed_at_(now - block_interval) {
+  set_wall_time(now, wall_time_ms);
+}
+
+void Pacemaker::set_wall_time(Instant now, uint64_t wall_time_ms) {
+  wall_clock_offset_ = std::chrono::milliseconds(wall_time_ms) - now.time_since_epoch();
+}
+
+uint64_t Pacemaker::get_wall_time_ms(Instant now) const {
+  return to_milliseconds(now.time_since_epoch() + wall_clock_offset_);
+}
+
+void Pacemaker::discount_stall(Duration stall) {
+  round_entered_at_ = std::max(round_entered_at_, parent_proposed_at_ + block_interval_) + stall;
+  if (proposal_received_at_) *proposal_received_at_ += stall;
+}
+
+void Pacemaker::enter_round(Instant now, RoundEnd previous_round_end) {
+  round_entered_at_ = now;
+  proposal_received_at_.reset();
+  failed_round_count_ = previous_round_end == RoundEnd::certified ? 0 : failed_round_count_ + 1;
+  if (previous_round_end == RoundEnd::certified) timed_out_round_count_ = 0;
+  if (previous_round_end == RoundEnd::timed_out) ++timed_out_round_count_;
+}
+
+void Pacemaker::on_block_certified(Instant now, std::optional<Instant> proposed_at) {
+  parent_proposed_at_ = proposed_at.value_or(now);
+  const Duration latency = std::min(now - parent_proposed_at_, max_certification_latency);
+  certification_latency_ = std::max(latency, certification_latency_ * 3 / 4);
+}
+
+// The monotonic clock alone would drift by the queueing delay of every proposal, and the wall clock alone would turn
+// skew into gaps. So the wall clock corrects the monotonic estimate, within narrow bounds.
+Instant Pacemaker::get_proposal_time(const Block& parent) const {
+  const Instant estimate = parent_proposed_at_ + block_interval_;
+  const uint64_t distance_ms = get_distance(parent.time_ms, get_wall_time_ms(parent_proposed_at_));
+  if (distance_ms > to_milliseconds(schedule_tolerance)) return estimate;
+  const Instant scheduled(std::chrono::milliseconds(parent.time_ms) + block_interval_ - wall_clock_offset_);
+  return std::clamp(scheduled, estimate - std::min(max_catch_up_per_block, block_interval_ / 2),
+                    estimate + clock_resolution_margin);
+}
+
+uint64_t Pacemaker::choose_block_time_ms(const Block& parent, Instant now) const {
+  const uint64_t wall_time_ms = get_wall_time_ms(now);
+  const uint64_t scheduled_ms = parent.time_ms + to_milliseconds(block_interval_);
+  const bool is_on_schedule = get_distance(wall_time_ms, scheduled_ms) <= to_milliseconds(schedule_tolerance);
+  return std::max(is_on_schedule ? scheduled_ms : wall_time_ms, parent.time_ms + 1);
+}
+
+bool Pacemaker::is_block_time_acceptable(const Block& block, const Block& parent, Instant now) const {
+  const uint64_t expected_ms = std::max(get_wall_time_ms(now), parent.time_ms + 1);
+  const uint64_t tolerance_ms = block_time_tolerance_ms << std::min(timed_out_round_count_, max_tolerance_exponent);
+  // Above the clock, the allowance is not measured from the parent, or each block could add it again.
+  if (block.time_ms > expected_ms) return block.time_ms - get_wall_time_ms(now) <= tolerance_ms;
+  return expected_ms - block.time_ms <= tolerance_ms;
+}
+
+Instant Pacemaker::get_round_deadline(Duration round_trip) const {
+  const int backoff_factor = 1 << std::min(timed_out_round_count_, max_backoff_exponent);
+  const Instant start = std::max(round_entered_at_, parent_proposed_at_ + block_interval_);
+  if (!proposal_received_at_) return start + backoff_factor * (proposal_timeout + 2 * round_trip);
+  return *proposal_received_at_ + backoff_factor * (certification_timeout + 3 * round_trip) +
+         2 * certification_latency_;
+}
+
+bool Pacemaker::may_skip_leader() const { return failed_round_count_ < max_consecutive_skip_count; }
+
+}  // namespace tuvalo::consensus

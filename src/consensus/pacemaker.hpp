@@ -1,0 +1,47 @@
+// When to propose and when to give up on a round. Timeouts follow the measured round trip, back off with a cap and
+// reset on progress. Nothing here affects safety.
+#pragma once
+
+#include "consensus/certificates.hpp"
+#include "util/time.hpp"
+
+namespace tuvalo::consensus {
+
+enum class RoundEnd : uint8_t { certified, skipped, timed_out };
+
+class Pacemaker {
+ public:
+  Pacemaker(Duration block_interval, Instant now, uint64_t wall_time_ms);
+
+  void set_wall_time(Instant now, uint64_t wall_time_ms);
+  // Extends the round by time in which this process did not run, and so could not have received a proposal.
+  void discount_stall(Duration stall);
+
+  void enter_round(Instant now, RoundEnd previous_round_end);
+  void on_proposal(Instant now) { proposal_received_at_ = now; }
+  // The newest certified block was proposed at about `proposed_at`.
+  void on_block_certified(Instant now, std::optional<Instant> proposed_at);
+
+  // When the leader proposes a child of the newest certified block.
+  Instant get_proposal_time(const Block& parent) const;
+  uint64_t choose_block_time_ms(const Block& parent, Instant now) const;
+  bool is_block_time_acceptable(const Block& block, const Block& parent, Instant now) const;
+
+  Instant get_round_deadline(Duration round_trip) const;
+  // False after a long run of failed rounds, so that rounds in which nobody leads do not spin.
+  bool may_skip_leader() const;
+
+ private:
+  uint64_t get_wall_time_ms(Instant now) const;
+
+  Duration block_interval_;
+  Duration wall_clock_offset_{};
+  Instant round_entered_at_;
+  Instant parent_proposed_at_;
+  std::optional<Instant> proposal_received_at_;
+  Duration certification_latency_{};  // a decaying maximum
+  uint64_t failed_round_count_ = 0;   // since the last certified one
+  uint64_t timed_out_round_count_ = 0;
+};
+
+}  // namespace tuvalo::consensus

@@ -1,0 +1,223 @@
+#include <spdlog/spdlog.h>
+
+#include "consensus/replica.hpp"
+
+namespace tuvalo::consensus {
+namespace {
+
+// A validator sends frequent heartbeats, and makes promises, somewhat before its peers expect it to.
+constexpr size_t watched_leader_count = 3;
+constexpr size_t promising_leader_count = 5;
+constexpr uint64_t max_leader_search_rounds = 64;
+
+constexpr Duration inquiry_interval = 50ms;
+constexpr Duration fetch_retry_interval = 15ms;
+constexpr Duration later_epoch_notice_interval = 100ms;
+constexpr Duration response_cost = 5ms;
+constexpr Duration max_response_debt = 50ms;
+
+template <class Signed>
+void keep_newest(std::optional<Signed>& kept, const Signed& received) {
+  const auto get_position = [](const Signed& value) { return std::pair(value.statement.epoch, value.statement.round); };
+  if (!kept || get_position(received) > get_position(*kept)) kept = received;
+}
+
+}  // namespace
+
+Progress Replica::get_progress() const {
+  return {get_epoch(), get_round(), epoch_->highest.qc.statement.round, finalizer_.get_newest_block()->height};
+}
+
+Result<> Replica::handle(ValidatorIndex sender, const Heartbeat& heartbeat) {
+  const Progress own = get_progress();
+  detector_.on_heartbeat(now_, sender, heartbeat, own.finalized_height);
+  poller_.on_progress(now_, sender, heartbeat.progress, own);
+  return {};
+}
+
+// The signatures are stored unverified; their signer verifies them.
+void Replica::remember_signature(ValidatorIndex sender, const Message& message) {
+  if (const auto* vote = std::get_if<Vote>(&message)) {
+    keep_newest(latest_signatures_[sender].vote, *vote);
+  } else if (const auto* commit_vote = std::get_if<CommitVote>(&message)) {
+    keep_newest(latest_signatures_[sender].commit_vote, *commit_vote);
+  } else if (const auto* timeout = std::get_if<Timeout>(&message)) {
+    keep_newest(latest_signatures_[sender].timeout, timeout->timeout);
+  }
+}
+
+bool Replica::try_spend_response_budget(ValidatorIndex peer) {
+  Instant& paid_until = response_budgets_[peer];
+  if (paid_until > now_ + max_response_debt) return false;
+  paid_until = std::max(paid_until, now_) + response_cost;
+  return true;
+}
+
+Result<> Replica::handle(ValidatorIndex sender, const StatusRequest& request) {
+  // Until this validator is back in the epoch of its record, its certificates would understate what it has seen.
+  const bool is_behind_record = rules_.get_epoch() > get_epoch();
+  if (is_behind_record || !try_spend_response_budget(sender)) return {};
+  StatusResponse response{request.nonce, std::nullopt, epoch_->highest, latest_signatures_[sender]};
+  const std::optional<ProvenBlock>& proven = finalizer_.get_proven_block();
+  if (proven && proven->block->height > request.finalized_height) response.finalized = proven;
+  commands_.emplace_back(SendMessage{sender, std::move(response)});
+  return {};
+}
+
+Result<> Replica::handle(ValidatorIndex sender, const StatusResponse& response) {
+  if (const auto& proven = response.finalized; proven && proven->block->height > get_progress().finalized_height) {
+    const auto later = later_committees_.find(proven->block->epoch);
+    if (later != later_committees_.end() || proven->block->epoch == get_epoch()) {
+      TUVALO_TRY(
+          check_finality(later != later_committees_.end() ? *later->second : get_committee(), *proven, checker_));
+      finalize(*proven);
+    }
+  }
+  const Epoch epoch = response.certificates.get_epoch();
+  if (epoch > get_epoch()) {
+    if (now_ < next_later_epoch_notice_at_) return {};
+    next_later_epoch_notice_at_ = now_ + later_epoch_notice_interval;
+    if (!later_committees_.contains(epoch)) commands_.emplace_back(LaterEpochSeen{sender, epoch});
+    return {};
+  }
+  if (epoch == get_epoch()) TUVALO_TRY(learn_certificates(response.certificates.qc, response.certificates.tc));
+  if (response.nonce == nonce_ && !restart_.may_sign()) {
+    restart_.on_response(sender, contradicts_record(response.requester_signatures));
+  }
+  return {};
+}
+
+bool Replica::contradicts_record(const LatestSignatures& signatures) {
+  if (!epoch_->own_index || rules_.get_epoch() != get_epoch()) return false;
+  const auto is_above = [&](const auto& signed_value, Round recorded_round) {
+    return signed_value && signed_value->statement.epoch == get_epoch() &&
+           signed_value->statement.round > recorded_round &&
+           checker_.is_valid(get_committee(), signed_value->statement, {*epoch_->own_index, signed_value->signature});
+  };
+  const VotingState& state = rules_.get_state();
+  return is_above(signatures.vote, state.voted_round) || is_above(signatures.timeout, state.timeout_round) ||
+         is_above(signatures.commit_vote, state.lock.qc.statement.round);
+}
+
+void Replica::try_finish_restart() {
+  if (rules_.get_epoch() != get_epoch()) return;
+  const std::optional<Round> last_unsafe_round =
+      restart_.try_finish(now_, epoch_->highest, executed_height_, detector_.get_quorum_round_trip());
+  if (!last_unsafe_round) return;
+  rules_.resume(epoch_->highest, *last_unsafe_round);
+  if (*last_unsafe_round > Round()) {
+    epoch_->first_leader_round = std::max(leader_round_limit_, *last_unsafe_round + max_promise_lead_rounds) + 1;
+  }
+  has_record_ = true;
+  revisions_.mark_changed();
+  pacemaker_.enter_round(now_, RoundEnd::certified);
+  spdlog::info("consensus signs again in epoch {}: votes after round {}, proposals from round {}", get_epoch(),
+               *last_unsafe_round, epoch_->first_leader_round);
+}
+
+Result<> Replica::handle(ValidatorIndex sender, const BlockRequest& request) {
+  if (!try_spend_response_budget(sender)) return {};
+  const auto current = epoch_->proposals.find(get_round());
+  if (current != epoch_->proposals.end() && current->second.proposal.block->hash == request.block_hash) {
+    commands_.emplace_back(SendMessage{sender, current->second.proposal});
+  }
+  BlockResponse response = tree_.answer(request);
+  if (!response.blocks.empty()) commands_.emplace_back(SendMessage{sender, std::move(response)});
+  return {};
+}
+
+Result<> Replica::handle(ValidatorIndex /*sender*/, const BlockResponse& response) {
+  for (const BlockPtr& block : tree_.accept(response)) learn_committee(*block);
+  return {};
+}
+
+void Replica::send_requests() {
+  const Progress own = get_progress();
+  const StatusRequest status_request{nonce_, own.finalized_height};
+  if (!restart_.may_sign() && now_ >= next_inquiry_at_) {
+    next_inquiry_at_ = now_ + inquiry_interval;
+    for (const protocol::ValidatorInfo& validator : get_committee().get_validators()) {
+      if (validator.index != epoch_->own_index && restart_.needs_response_from(validator.index)) {
+        commands_.emplace_back(SendMessage{validator.index, status_request});
+      }
+    }
+  }
+  if (const auto peer = poller_.take_peer_to_ask(now_, own)) commands_.emplace_back(SendMessage{*peer, status_request});
+
+  const Duration retry_interval = fetch_retry_interval + detector_.get_quorum_round_trip() / 2;
+  for (const auto& [block_hash, attempt] : tree_.take_due_fetches(now_, retry_interval)) {
+    const size_t first_peer = block_hash[0] + epoch_->own_index.value_or(0);
+    if (const auto peer = detector_.choose_peer(first_peer + attempt)) {
+      commands_.emplace_back(SendMessage{*peer, BlockRequest{block_hash, finalizer_.get_reported_height()}});
+    }
+  }
+  // A leader that died while broadcasting reached only some validators, and each of those can forward its proposal.
+  RoundState& state = epoch_->round;
+  if (state.unknown_vote && now_ >= state.next_proposal_request && !epoch_->proposals.contains(own.round)) {
+    const auto [voter, block_hash] = *std::exchange(state.unknown_vote, std::nullopt);
+    commands_.emplace_back(SendMessage{voter, BlockRequest{block_hash, own.finalized_height}});
+  }
+}
+
+void Replica::send_heartbeats() {
+  const std::vector<LeaderSlot> slots = get_upcoming_leaders(promising_leader_count);
+  // The current leader stays watched after its proposal, because voters may need batches that only it holds.
+  std::vector<ValidatorIndex> leaders{get_committee().get_leader(get_round())};
+  for (const LeaderSlot& slot : slots) leaders.push_back(slot.leader);
+  detector_.update(now_, std::span(leaders).first(std::min(leaders.size(), watched_leader_count + 1)));
+  const bool is_upcoming_leader = std::ranges::find(leaders, epoch_->own_index) != leaders.end();
+  detector_.send_heartbeats(now_,
+                            {.progress = get_progress(),
+                             .executed_height = executed_height_,
+                             .first_leader_round = get_first_leader_round(),
+                             .node_value = node_value_},
+                            is_upcoming_leader, commands_);
+}
+
+// A validator that only follows says whether it could lead, so that it loses no turn when it joins.
+std::optional<Round> Replica::get_first_leader_round() const {
+  if (!is_ready_to_lead_ || !restart_.may_sign() || rules_.get_epoch() != get_epoch()) return std::nullopt;
+  return epoch_->first_leader_round;
+}
+
+bool Replica::is_abstaining(Round round) const {
+  const ValidatorIndex leader = get_committee().get_leader(round);
+  if (leader != epoch_->own_index) return detector_.is_abstaining(leader, round);
+  const std::optional<Round> first_round = get_first_leader_round();
+  return !first_round || round < *first_round;
+}
+
+bool Replica::should_skip_leader() const {
+  const Round round = get_round();
+  if (rules_.is_timeout_only(round)) return true;
+  if (!pacemaker_.may_skip_leader()) return false;
+  if (is_abstaining(round) && !epoch_->proposals.contains(round)) return true;
+  return detector_.is_suspected_by_quorum(get_committee().get_leader(round));
+}
+
+std::vector<LeaderSlot> Replica::get_upcoming_leaders(size_t count) const {
+  const RoundState& state = epoch_->round;
+  const bool is_round_spent = state.has_proposed || state.timeout_sent_at || epoch_->proposals.contains(get_round());
+  const Round first_round = is_round_spent ? get_round() + 1 : get_round();
+  count = std::min(count, get_committee().get_validators().size());
+  std::vector<LeaderSlot> slots;
+  for (Round round = first_round; slots.size() < count && round < first_round + max_leader_search_rounds; ++round) {
+    const ValidatorIndex leader = get_committee().get_leader(round);
+    if (std::ranges::find(slots, leader, &LeaderSlot::leader) != slots.end() || is_abstaining(round)) continue;
+    const bool is_own = leader == epoch_->own_index;
+    if (is_own ? detector_.is_suspected_by_quorum(leader) : detector_.is_suspected(leader)) continue;
+    slots.push_back({round, leader});
+  }
+  return slots;
+}
+
+std::optional<Round> Replica::get_promise_round() const {
+  if (!may_sign()) return std::nullopt;
+  const Round limit = std::min(get_round() + max_promise_lead_rounds, epoch_->synced_leader_round_limit);
+  for (const LeaderSlot& slot : get_upcoming_leaders(promising_leader_count)) {
+    if (slot.leader == epoch_->own_index && slot.round <= limit) return slot.round;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tuvalo::consensus

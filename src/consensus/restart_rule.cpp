@@ -1,0 +1,63 @@
+#include "consensus/restart_rule.hpp"
+
+namespace tuvalo::consensus {
+
+// Long enough for a moving chain to finalize a block, and for every reachable peer to contradict the record.
+constexpr Duration halt_timeout = 300ms;
+
+void RestartRule::enter_epoch(Instant now, CommitteePtr committee, std::optional<ValidatorIndex> own_index) {
+  committee_ = std::move(committee);
+  own_index_ = own_index;
+  last_progress_at_ = now;
+  if (fresh_block_) {
+    last_unsafe_round_ = fresh_block_->second = Round();
+    return;
+  }
+  may_sign_ = false;
+  responders_.clear();
+  last_unsafe_round_.reset();
+}
+
+void RestartRule::on_response(ValidatorIndex peer, bool is_contradicted) {
+  if (may_sign_) return;
+  responders_.insert(peer);
+  if (!is_contradicted || !is_record_trusted_) return;
+  is_record_trusted_ = false;
+  if (!has_quorum()) {
+    last_unsafe_round_.reset();
+    fresh_block_.reset();
+  }
+}
+
+void RestartRule::on_block_finalized(Instant now, const Block& block) {
+  last_progress_at_ = now;
+  if (!fresh_block_ && last_unsafe_round_ && block.epoch == committee_->get_epoch() &&
+      block.round > *last_unsafe_round_) {
+    fresh_block_.emplace(block.height, block.round);
+  }
+}
+
+bool RestartRule::has_quorum() const {
+  Stake stake = own_index_ && is_record_trusted_ ? committee_->get_stake(*own_index_) : Stake();
+  for (const ValidatorIndex peer : responders_) stake += committee_->get_stake(peer);
+  return committee_->is_reached(Threshold::quorum, stake);
+}
+
+std::optional<Round> RestartRule::try_finish(Instant now, const RoundCertificates& certificates, Height executed_height,
+                                             Duration round_trip) {
+  if (may_sign_) return std::nullopt;
+  if (!last_unsafe_round_) {
+    if (!has_quorum()) return std::nullopt;
+    last_unsafe_round_ = certificates.get_ended_round() + 2;
+    last_progress_at_ = now;
+  }
+  const bool has_caught_up =
+      fresh_block_ && executed_height >= fresh_block_->first && certificates.qc.statement.round >= fresh_block_->second;
+  const bool is_halted = now - last_progress_at_ > halt_timeout + 2 * round_trip;
+  if (!has_caught_up && !(is_halted && is_record_trusted_)) return std::nullopt;
+  may_sign_ = true;
+  is_record_trusted_ = true;
+  return last_unsafe_round_;
+}
+
+}  // namespace tuvalo::consensus

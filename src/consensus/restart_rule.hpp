@@ -1,0 +1,50 @@
+// Decides when a validator that has just started may sign again. An old disk looks like a good one, so the decision
+// rests on what peers answer to a fresh nonce.
+//
+// H is the highest ended round known to a quorum. Whatever the validator signed before it started names a round of at
+// most H + 2, and its promises one of at most H + 2 + max_promise_lead_rounds.
+#pragma once
+
+#include <set>
+
+#include "consensus/certificates.hpp"
+#include "util/time.hpp"
+
+namespace tuvalo::consensus {
+
+inline constexpr uint64_t max_promise_lead_rounds = 16;
+
+class RestartRule {
+ public:
+  explicit RestartRule(bool has_record) : is_record_trusted_(has_record) {}
+
+  // The inquiry starts over unless the epoch that ended is known to have outlasted the restart.
+  void enter_epoch(Instant now, CommitteePtr committee, std::optional<ValidatorIndex> own_index);
+
+  bool may_sign() const { return may_sign_; }
+  bool needs_response_from(ValidatorIndex peer) const { return !may_sign_ && !responders_.contains(peer); }
+
+  // `is_contradicted`: the peer holds a signature that the safety record does not cover.
+  void on_response(ValidatorIndex peer, bool is_contradicted);
+  void on_block_finalized(Instant now, const Block& block);
+
+  // Returns H + 2 at the moment when signing becomes allowed, or round 0 if the epoch began after the restart.
+  // `certificates` are the highest learned, those of every response included.
+  std::optional<Round> try_finish(Instant now, const RoundCertificates& certificates, Height executed_height,
+                                  Duration round_trip);
+
+ private:
+  bool has_quorum() const;
+
+  CommitteePtr committee_;
+  std::optional<ValidatorIndex> own_index_;
+  bool is_record_trusted_;
+  bool may_sign_ = false;
+  std::set<ValidatorIndex> responders_;
+  std::optional<Round> last_unsafe_round_;  // H + 2
+  Instant last_progress_at_;
+  // The first finalized block above H + 2, which was certified after the restart.
+  std::optional<std::pair<Height, Round>> fresh_block_;
+};
+
+}  // namespace tuvalo::consensus

@@ -1,0 +1,63 @@
+// Aggregates votes, commit votes and timeouts into certificates. A signature is verified only while it can still
+// complete a certificate. The caller bounds memory by limiting the rounds that it passes.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <map>
+
+#include "consensus/commands.hpp"
+
+namespace tuvalo::consensus {
+
+// For protocol::VoteStatement and protocol::CommitStatement. Only a signer's first statement of a round counts.
+template <class Statement>
+class VoteCollector {
+ public:
+  struct Outcome {
+    bool is_invalid = false;
+    std::optional<protocol::SignatureSet> quorum;  // on the statement just added
+    std::optional<EquivocationFound> equivocation;
+  };
+
+  VoteCollector(CommitteePtr committee, SignatureChecker& checker)
+      : committee_(std::move(committee)), checker_(&checker) {}
+
+  // `signer` is a member. Unless `is_needed`, the signature is stored unverified.
+  Outcome add(ValidatorIndex signer, const Statement& statement, const Signature& signature, bool is_needed);
+  // Merges the valid signatures on `statement` into `signatures`.
+  void add_late_signatures(const Statement& statement, protocol::SignatureSet& signatures);
+  void erase_before(Round round) { rounds_.erase(rounds_.begin(), rounds_.lower_bound(round)); }
+
+ private:
+  struct Entry {
+    Statement statement;
+    Signature signature{};
+    bool is_verified = false;
+    bool has_equivocated = false;
+  };
+  using Entries = boost::container::flat_map<ValidatorIndex, Entry>;
+
+  bool verify(ValidatorIndex signer, Entry& entry);
+  std::optional<protocol::SignatureSet> find_quorum(const Entries& entries, const Statement& statement) const;
+
+  CommitteePtr committee_;
+  SignatureChecker* checker_;
+  std::map<Round, Entries> rounds_;
+};
+
+// Holds the verified timeouts of one round.
+class TimeoutCollector {
+ public:
+  bool contains(ValidatorIndex signer) const { return entries_.contains(signer); }
+  // Returns the certificate once a quorum has timed out.
+  std::optional<TimeoutCertificate> add(const Committee& committee, ValidatorIndex signer,
+                                        const SignedTimeout& timeout);
+  // Whether the validators that have not timed out are less than a quorum.
+  bool is_quorum_lost(const Committee& committee) const;
+
+ private:
+  boost::container::flat_map<ValidatorIndex, TimeoutCertificate::Entry> entries_;
+  Stake stake_;
+};
+
+}  // namespace tuvalo::consensus
