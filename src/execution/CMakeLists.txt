@@ -1,1 +1,1 @@
-tuvalo_add_library(execution PUBLIC tuvalo_exchange tuvalo_protocol)
+tuvalo_add_library(execution PUBLIC tuvalo_exchange tuvalo_protocol TEST tuvalo_net tuvalo_trace)

@@ -1,0 +1,198 @@
+#include <gtest/gtest.h>
+
+#include "execution/chain_testing.hpp"
+
+namespace tuvalo::execution {
+namespace {
+
+PlaceOrder make_order(ClientOrderId id) { return {id, 0, Side::buy, test_price, Size(1)}; }
+
+Genesis make_short_epoch_genesis() {
+  Genesis genesis = make_test_genesis();
+  genesis.parameters.epoch_blocks = 100;
+  genesis.parameters.max_unfunded_account_count = 2;
+  return genesis;
+}
+
+class OrdersTest : public testing::Test {
+ protected:
+  crypto::SignedAction sign_order(const crypto::SigningKey& key, ClientOrderId id, Expiry expiry) {
+    return chain.sign(key, {expiry, AccountAction{alice.get_account_id(), make_order(id)}});
+  }
+  OrderId submit_as(const crypto::SigningKey& key, const AccountOperation& operation) {
+    return chain.submit(chain.sign(key, {chain.get_expiry(), AccountAction{alice.get_account_id(), operation}}));
+  }
+
+  TestChain chain{make_short_epoch_genesis()};
+  crypto::TraderKeys alice = chain.add_trader(0);
+  crypto::SigningKey trade_key = make_test_key("test/trade-key", 0);
+};
+
+TEST_F(OrdersTest, AnOrderExecutesOnceHoweverOftenItIsIncluded) {
+  const auto order = sign_order(alice.account_key, 1, {chain.state.get_height() + 1 + max_expiry_blocks, UINT64_MAX});
+  OrderId id = chain.submit(order);
+  for (int block = 0; block < 90; ++block) {
+    id = chain.submit(order);
+    chain.run_block();
+  }
+  EXPECT_EQ(chain.get_outcomes(id), "ok");
+}
+
+TEST_F(OrdersTest, AnOrderOutsideTheExpiryWindowHasNoOutcome) {
+  const Height next = chain.state.get_height() + 1;
+  const OrderId past = chain.submit(sign_order(alice.account_key, 1, {next - 1, UINT64_MAX}));
+  const OrderId last = chain.submit(sign_order(alice.account_key, 2, {next, UINT64_MAX}));
+  const OrderId far = chain.submit(sign_order(alice.account_key, 3, {next + max_expiry_blocks + 1, UINT64_MAX}));
+  chain.run_block();
+  EXPECT_EQ(chain.get_outcomes(past), "");
+  EXPECT_EQ(chain.get_outcomes(last), "ok");
+  EXPECT_EQ(chain.get_outcomes(far), "");
+}
+
+TEST_F(OrdersTest, AnOrderPastItsExpiryTimeIsRefusedOnce) {
+  const auto order = sign_order(alice.account_key, 1, {chain.get_expiry().height, chain.time_ms});
+  chain.submit(order);
+  EXPECT_EQ(chain.run_order(chain.submit(order)), "expired");
+}
+
+TEST_F(OrdersTest, ACorruptedOrRejectedCopyDoesNotUseUpTheOrderId) {
+  const auto order = sign_order(alice.account_key, 1, chain.get_expiry());
+  chain.submit(order);
+  chain.body.envelopes.back()[100] ^= 1;
+  chain.verdict.invalid_indexes = {1};
+  EXPECT_EQ(chain.run_order(chain.submit(order)), "");
+  EXPECT_EQ(chain.run_order(chain.submit(order)), "ok");
+}
+
+TEST_F(OrdersTest, AMalformedActionIsRefused) {
+  crypto::ActionBytes bytes = encode_action({chain.get_expiry(), AccountAction{alice.get_account_id(), make_order(1)}});
+  bytes.back() = 1;
+  EXPECT_EQ(chain.run_order(chain.submit(crypto::sign_action(chain.chain_id, alice.account_key, bytes, {}))),
+            "malformed_action");
+}
+
+TEST_F(OrdersTest, AnUnauthorizedKeyNeverReachesTheAccountAndUsesUpItsOrderId) {
+  const Height update_height = chain.state.get_latest_update_height(alice.get_account_id());
+  const auto order = sign_order(trade_key, 1, chain.get_expiry());
+  EXPECT_EQ(chain.run_order(chain.submit(order)), "unauthorized_key");
+  EXPECT_EQ(chain.find_update(alice.get_account_id()), nullptr);
+  EXPECT_EQ(chain.state.get_latest_update_height(alice.get_account_id()), update_height);
+  const AccountUpdate* update = chain.find_update(crypto::derive_account_id(trade_key.get_public_key()));
+  ASSERT_NE(update, nullptr);
+  EXPECT_FALSE(update->is_registered);
+  EXPECT_EQ(update->balance, Money());
+
+  chain.submit(alice, AuthorizeKey{trade_key.get_public_key(), UINT64_MAX});
+  EXPECT_EQ(chain.run_order(chain.submit(order)), "unauthorized_key");
+}
+
+TEST_F(OrdersTest, AStrangerCannotTellWhetherAnAccountExists) {
+  const Action action{chain.get_expiry(), AccountAction{make_trader(9).get_account_id(), make_order(1)}};
+  EXPECT_EQ(chain.run_order(chain.submit(chain.sign(trade_key, action))), "unauthorized_key");
+}
+
+TEST_F(OrdersTest, AnUnregisteredSignerIsRefusedWithoutGrowingState) {
+  chain.run_blocks(10);
+  State untouched = chain.state;
+  const Height height = chain.state.get_height() + 1;
+  const auto stranger = make_trader(1);
+  const Action action{{height, UINT64_MAX}, AccountAction{stranger.get_account_id(), make_order(1)}};
+  EXPECT_EQ(chain.run_order(chain.submit(chain.sign(stranger.account_key, action))), "not_registered");
+
+  FullBlock without_order = chain.blocks.back();
+  without_order.batches.erase(without_order.batches.begin());
+  untouched.apply(open_block(without_order, untouched.get_cursor(), chain.keys, chain.pool).value());
+  EXPECT_EQ(encode(chain.state), encode(untouched));
+}
+
+TEST_F(OrdersTest, ARefusalBeforeRegistrationInTheSameBlockSharesItsUpdate) {
+  const auto bob = make_trader(1);
+  const OrderId early = chain.submit(bob, CancelAll{});
+  chain.submit_registration(bob);
+  EXPECT_EQ(chain.run_order(chain.submit(bob, CancelAll{})), "ok");
+  EXPECT_EQ(chain.get_outcomes(early), "not_registered");
+  ASSERT_EQ(chain.results.back()->updates.get_updates().size(), 1);
+  EXPECT_TRUE(chain.find_update(bob.get_account_id())->is_registered);
+}
+
+TEST_F(OrdersTest, RegistrationNeedsTheViewerSecretAndHappensOnce) {
+  EXPECT_EQ(chain.run_order(chain.submit_registration(alice)), "already_registered");
+  const auto copy = chain.sign(make_trader(1).account_key, {chain.get_expiry(), chain.make_registration(alice)});
+  EXPECT_EQ(chain.run_order(chain.submit(copy)), "invalid_possession_proof");
+}
+
+TEST_F(OrdersTest, PastTheLimitOfUnfundedAccountsRegistrationNeedsADeposit) {
+  EXPECT_EQ(chain.run_order(chain.submit_registration(make_trader(1))), "ok");
+  EXPECT_EQ(chain.run_order(chain.submit_registration(make_trader(2))), "ok");
+  EXPECT_EQ(chain.run_order(chain.submit_registration(make_trader(3))), "deposit_required");
+  chain.deposit(make_trader(3).get_account_id(), to_usd(1));
+  EXPECT_EQ(chain.run_order(chain.submit_registration(make_trader(3))), "ok");
+  chain.deposit(make_trader(1).get_account_id(), to_usd(1));
+  EXPECT_EQ(chain.run_order(chain.submit_registration(make_trader(4))), "ok");
+}
+
+TEST_F(OrdersTest, ATradeKeyOnlyTradesAndOnlyUntilItExpires) {
+  const PublicKey key = trade_key.get_public_key();
+  EXPECT_EQ(chain.run_order(chain.submit(alice, AuthorizeKey{key, chain.time_ms})), "invalid_key_expiry");
+  EXPECT_EQ(chain.run_order(chain.submit(alice, AuthorizeKey{key, chain.time_ms + 1'000})), "ok");
+  EXPECT_TRUE(chain.state.is_key_authorized(alice.get_account_id(), key));
+  EXPECT_EQ(chain.run_order(submit_as(trade_key, make_order(1))), "ok");
+  EXPECT_EQ(chain.run_order(submit_as(trade_key, Withdraw{to_usd(5)})), "trade_only_key");
+  EXPECT_EQ(chain.run_order(submit_as(trade_key, AuthorizeKey{key, UINT64_MAX})), "trade_only_key");
+  chain.run_blocks(20);
+  EXPECT_FALSE(chain.state.is_key_authorized(alice.get_account_id(), key));
+  EXPECT_EQ(chain.run_order(submit_as(trade_key, make_order(2))), "unauthorized_key");
+}
+
+TEST_F(OrdersTest, RevocationTakesEffectAtItsPositionInTheBlock) {
+  const PublicKey key = trade_key.get_public_key();
+  chain.submit(alice, AuthorizeKey{key, UINT64_MAX});
+  const OrderId before = submit_as(trade_key, make_order(1));
+  chain.submit(alice, RevokeKey{key});
+  EXPECT_EQ(chain.run_order(submit_as(trade_key, make_order(2))), "unauthorized_key");
+  EXPECT_EQ(chain.get_outcomes(before), "ok");
+  EXPECT_EQ(chain.results.back()->revoked_keys, (std::vector<RevokedKey>{{alice.get_account_id(), key}}));
+  EXPECT_EQ(chain.run_order(chain.submit(alice, RevokeKey{key})), "unknown_key");
+}
+
+TEST_F(OrdersTest, TradeKeysAreLimited) {
+  for (uint8_t i = 0; i < max_trade_key_count; ++i) chain.submit(alice, AuthorizeKey{{i}, UINT64_MAX});
+  EXPECT_EQ(chain.run_order(chain.submit(alice, AuthorizeKey{{255}, UINT64_MAX})), "too_many_keys");
+  EXPECT_EQ(chain.state.get_trade_keys(alice.get_account_id())->size(), max_trade_key_count);
+}
+
+TEST_F(OrdersTest, ThePreviousKeyWorksUntilTheSnapshotThatFollowsAnEpochChange) {
+  const Register registration = chain.make_registration(make_trader(1));
+  chain.run_to_next_epoch();
+  const auto resealed = chain.sign(make_trader(1).account_key, {chain.get_expiry(), registration});
+  EXPECT_EQ(chain.run_order(chain.submit(resealed)), "ok");
+  chain.run_blocks(previous_key_blocks - 3);
+  const auto run_under_old_key = [&](ClientOrderId id) {
+    chain.body.envelopes.push_back(chain.seal(sign_order(alice.account_key, id, chain.get_expiry()), Epoch(1)));
+    return chain.run_order(crypto::get_commitment(chain.body.envelopes.back()));
+  };
+  EXPECT_EQ(run_under_old_key(1), "ok");
+  EXPECT_TRUE(chain.results.back()->is_snapshot_height);
+
+  State newcomer = decode<State>(encode(chain.state)).value();
+  Settler settler = decode<Settler>(encode(chain.settler)).value();
+  EXPECT_EQ(run_under_old_key(2), "");
+  const KeyRing new_key_only = chain.keys.without_epochs_before(Epoch(2));
+  const auto opened = open_block(chain.blocks.back(), newcomer.get_cursor(), new_key_only, chain.pool);
+  EXPECT_EQ(settler.settle(newcomer.apply(opened.value()), chain.pool)->header.hash, chain.results.back()->header.hash);
+}
+
+TEST_F(OrdersTest, AMissingKeyIsReportedAndNeverMakesAnEnvelopeInvalid) {
+  chain.submit(alice, make_order(1));
+  FullBlock block = chain.make_block();
+  Batch batch = *block.batches[0].batch;
+  EXPECT_EQ(open_envelopes(batch, KeyRing(chain.chain_id)).error().epoch, Epoch(1));
+  EXPECT_EQ(open_block(block, chain.state.get_cursor(), KeyRing(chain.chain_id), chain.pool).error().epoch, Epoch(1));
+  for (const uint32_t epoch : {0, 1, 2, 3}) {
+    batch.header.epoch = Epoch(epoch);
+    EXPECT_EQ(open_envelopes(batch, chain.keys).value()[0].has_value(), epoch == 1 || epoch == 2) << epoch;
+  }
+}
+
+}  // namespace
+}  // namespace tuvalo::execution

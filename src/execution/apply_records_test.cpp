@@ -1,0 +1,170 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "execution/chain_testing.hpp"
+#include "execution/deposit_attester.hpp"
+#include "execution/deposit_tracker.hpp"
+#include "execution/oracle_reporter.hpp"
+
+namespace tuvalo::execution {
+namespace {
+
+// Validator 3 holds just under a third of stake.
+class RecordsTest : public testing::Test {
+ protected:
+  Price get_mark() const { return chain.state.get_markets()[0].status.oracle_price; }
+  Money get_balance() const { return chain.state.get_account_view(alice.get_account_id())->balance; }
+  void report(ValidatorIndex validator, int64_t price) {
+    chain.submit_record(OracleReport{chain.time_ms, {Price(price)}}, make_consensus_key(validator));
+  }
+
+  TestChain chain{make_test_genesis({3'000, 2'000, 1'667, 3'333})};
+  crypto::TraderKeys alice = chain.add_trader(0, to_usd(1));
+};
+
+TEST_F(RecordsTest, WildReportsFromUnderAThirdKeepTheMarkInTheHonestRange) {
+  chain.absent = {0, 1, 2, 3};
+  std::mt19937_64 random(3);
+  for (int round = 0; round < 200; ++round) {
+    chain.time_ms += 6'000;  // Earlier reports are stale.
+    const int64_t low = test_price.value + round * 100;
+    const ValidatorIndex silent = random() % 4;
+    for (ValidatorIndex honest = 0; honest < 3; ++honest) {
+      if (honest != silent) report(honest, low + static_cast<int64_t>(random() % 50));
+    }
+    report(3, random() % 2 == 0 ? 1 : INT64_MAX);
+    ASSERT_EQ(chain.run_block().public_result.oracle_prices.size(), 1);
+    ASSERT_GE(get_mark().value, low);
+    ASSERT_LT(get_mark().value, low + 50);
+  }
+}
+
+TEST_F(RecordsTest, APriceNeedsFreshReportsFromAQuorumOfMembers) {
+  chain.absent = {0, 1, 2, 3};
+  chain.time_ms += 6'000;
+  report(0, 5);
+  report(3, 5);
+  report(2, 0);
+  report(9, 5);
+  chain.submit_record(OracleReport{chain.time_ms + 60'000, {Price(5)}}, make_consensus_key(1));
+  chain.run_block();
+  EXPECT_EQ(get_mark(), test_price);
+  report(1, 5);
+  chain.run_block();
+  EXPECT_EQ(get_mark(), Price(5));
+}
+
+TEST_F(RecordsTest, AReplayedReportDoesNotUndoANewerOne) {
+  chain.absent = {0, 1, 2, 3};
+  const uint64_t old_time_ms = chain.time_ms - 1;
+  for (ValidatorIndex validator = 0; validator < 4; ++validator) {
+    report(validator, 7);
+    chain.submit_record(OracleReport{old_time_ms, {Price(9)}}, make_consensus_key(validator));
+  }
+  chain.run_block();
+  EXPECT_EQ(get_mark(), Price(7));
+}
+
+TEST_F(RecordsTest, AFalseDepositCreditsNothingAndDoesNotBlockTheTrueOne) {
+  const Deposit honest{7, DepositTarget::account, alice.get_account_id(), to_usd(10)};
+  Deposit forged = honest;
+  forged.amount = to_usd(1'000'000);
+  for (int repeat = 0; repeat < 4; ++repeat) chain.attest(3, {forged});
+  chain.attest(9, {honest});
+  chain.attest(0, {honest});
+  chain.attest(1, {honest});
+  chain.run_block();
+  EXPECT_EQ(get_balance(), to_usd(1));
+  chain.attest(2, {honest});
+  chain.run_block();
+  EXPECT_EQ(get_balance(), to_usd(11));
+  chain.attest_by_all({honest, forged});
+  chain.run_block();
+  EXPECT_EQ(get_balance(), to_usd(11));
+}
+
+TEST_F(RecordsTest, ACopiedAttestationDoesNotCount) {
+  const Deposit deposit{7, DepositTarget::account, alice.get_account_id(), to_usd(10)};
+  const auto sealed =
+      seal_deposits(*chain.keys.find_key(Epoch(1)), make_consensus_key(0).get_public_key(), {deposit}, chain.random);
+  for (ValidatorIndex validator = 0; validator < 4; ++validator)
+    chain.submit_record(sealed, make_consensus_key(validator));
+  chain.run_block();
+  EXPECT_FALSE(chain.state.is_deposit_credited(7));
+}
+
+TEST_F(RecordsTest, DepositsAreHeldUntilTheAccountRegisters) {
+  const auto bob = make_trader(1);
+  chain.deposit(bob.get_account_id(), to_usd(3));
+  chain.deposit(bob.get_account_id(), to_usd(4));
+  chain.run_blocks(5);
+  EXPECT_FALSE(chain.state.get_account_view(bob.get_account_id()));
+  chain.run_order(chain.submit_registration(bob));
+  EXPECT_EQ(chain.find_update(bob.get_account_id())->balance, to_usd(7));
+  EXPECT_EQ(chain.find_update(bob.get_account_id())->stealth_addresses.size(), 2);
+}
+
+TEST_F(RecordsTest, MalformedRecordsAreSkipped) {
+  const Bytes valid = sign_record(chain.chain_id, OracleReport{chain.time_ms, {Price(7)}}, make_consensus_key(0));
+  for (size_t i = 0; i < valid.size(); ++i) {
+    Bytes altered = valid;
+    altered[i] ^= 0x80;
+    EXPECT_FALSE(open_record(chain.chain_id, altered)) << i;
+    chain.submit_record(altered);
+    chain.submit_record(Bytes(valid.begin(), valid.begin() + static_cast<ptrdiff_t>(i)));
+  }
+  EXPECT_EQ(chain.run_block().public_result, PublicResult{});
+  EXPECT_FALSE(open_record(ChainId{1}, valid));
+}
+
+TEST_F(RecordsTest, TheAttesterRepeatsADepositUntilItIsCredited) {
+  DepositAttester attester(make_consensus_key(0), chain.random);
+  Deposit deposit{7, DepositTarget::account, alice.get_account_id(), to_usd(10)};
+  ASSERT_TRUE(attester.add_deposits({{deposit, deposit}}));
+  EXPECT_TRUE(attester.poll_attestation(chain.state, chain.keys));  // It is lost.
+  EXPECT_FALSE(attester.poll_attestation(chain.state, chain.keys));
+  chain.attest(1, {deposit});
+  chain.attest(2, {deposit});
+  deposit.amount = to_usd(11);
+  EXPECT_FALSE(attester.add_deposits({{deposit}}));
+  EXPECT_FALSE(attester.add_deposits({{Deposit{8}}}));
+  for (int block = 0; block < 130; ++block) {
+    if (auto record = attester.poll_attestation(chain.state, chain.keys)) chain.submit_record(std::move(*record));
+    chain.run_block();
+  }
+  EXPECT_EQ(get_balance(), to_usd(11));
+  EXPECT_EQ(attester.get_queued_count(), 0);
+}
+
+TEST_F(RecordsTest, TheReporterStopsReportingAPriceThatIsNotRepeated) {
+  OracleReporter reporter(chain.chain_id, make_consensus_key(0));
+  const auto poll_prices = [&](Duration time) {
+    return std::get<OracleReport>(open_record(chain.chain_id, reporter.poll_report(Instant(time), 1).value())->record)
+        .prices;
+  };
+  EXPECT_TRUE(poll_prices(0s).empty());
+  EXPECT_FALSE(reporter.set_prices({{{0, Price(5)}, {1, Price(0)}}}, Instant(0s)));
+  EXPECT_FALSE(reporter.poll_report(Instant(500ms), 1));
+  ASSERT_TRUE(reporter.set_prices({{{1, Price(5)}}}, Instant(500ms)));
+  EXPECT_EQ(poll_prices(500ms), (std::vector{Price(0), Price(5)}));
+  EXPECT_EQ(poll_prices(6s), (std::vector{Price(0), Price(0)}));
+}
+
+TEST_F(RecordsTest, CreditedIdsMatchANaiveSet) {
+  DepositTracker tracker;
+  std::set<uint64_t> expected;
+  std::mt19937_64 random(5);
+  for (int step = 0; step < 400; ++step) {
+    const uint64_t id = random() % 60 - 30;  // Around both ends of the id range.
+    bool is_credited = false;
+    for (ValidatorIndex validator = 0; validator < 4; ++validator) {
+      is_credited |= tracker.add_attestation(*chain.state.get_committee(), validator, {id, {}, {}, Money(1)});
+    }
+    ASSERT_EQ(is_credited, expected.insert(id).second);
+  }
+  EXPECT_LT(encode(tracker).size(), 100);
+}
+
+}  // namespace
+}  // namespace tuvalo::execution

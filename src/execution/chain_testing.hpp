@@ -1,0 +1,223 @@
+// A chain without consensus, for tests and benchmarks: it makes finalized blocks from what is submitted, executes them,
+// reports prices, deals keys and changes epochs.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "execution/deposit_seal.hpp"
+#include "execution/settler.hpp"
+#include "execution/state.hpp"
+#include "protocol/limits.hpp"
+
+namespace tuvalo::execution {
+
+using namespace protocol;
+
+constexpr Money to_usd(int64_t usd) { return Money(usd * micro_usd_per_usd); }
+constexpr Stake to_stake(uint64_t usd) { return Stake(usd * micro_usd_per_usd); }
+
+inline crypto::SigningKey make_test_key(std::string_view role, uint64_t index) {
+  return crypto::SigningKey::from_seed(crypto::hash_encoded(role, index));
+}
+inline crypto::SigningKey make_consensus_key(uint64_t index) { return make_test_key("test/consensus-key", index); }
+inline crypto::SigningKey make_operator_key(uint64_t index) { return make_test_key("test/operator-key", index); }
+inline crypto::TraderKeys make_trader(uint64_t index) {
+  return crypto::TraderKeys::from_seed(crypto::hash_encoded("test/trader", index));
+}
+
+inline ValidatorDescriptor make_descriptor(uint64_t index) {
+  return {fmt::format("validator-{}", index), make_consensus_key(index).get_public_key(),
+          crypto::hash_encoded("test/tls-key", index)};
+}
+
+// One market whose price starts at `test_price`, where one lot is worth 100 USD.
+inline constexpr Price test_price{1'000'000};
+
+inline Genesis make_test_genesis(const std::vector<uint64_t>& stakes_usd = {10'000, 10'000, 10'000, 10'000}) {
+  Genesis genesis{.name = "test", .proof_profile = crypto::ProofProfile::none, .proof_iteration_count = 0};
+  genesis.markets = {{.name = "BTCUSDC"}};
+  for (const uint64_t stake : stakes_usd) {
+    const size_t index = genesis.validators.size();
+    genesis.validators.push_back({make_descriptor(index), make_operator_key(index).get_public_key(), to_stake(stake)});
+  }
+  return genesis;
+}
+
+class TestChain {
+ public:
+  // Runs until epoch 1 has begun.
+  explicit TestChain(const Genesis& genesis = make_test_genesis())
+      : state(State::create(genesis).value()),
+        chain_id(state.get_chain_id()),
+        settler(chain_id),
+        keys(chain_id),
+        prices(genesis.markets.size(), test_price),
+        last_block(make_genesis_block(chain_id)) {
+    run_to_next_epoch();
+  }
+
+  static crypto::EpochSecret get_secret(Epoch epoch) {
+    return crypto::EpochSecret(crypto::hash_encoded("test/epoch-secret", epoch));
+  }
+  Epoch get_epoch() const { return state.get_cursor().epoch; }
+  Expiry get_expiry() const { return {state.get_height() + default_expiry_blocks, UINT64_MAX}; }
+
+  crypto::SignedAction sign(const crypto::SigningKey& key, const Action& action) {
+    return crypto::sign_action(chain_id, key, encode_action(action), random.generate_bytes<16>());
+  }
+
+  crypto::Envelope seal(const crypto::SignedAction& action, Epoch key_epoch) {
+    if (!sealers_.contains(key_epoch)) {
+      const auto public_keys = get_secret(key_epoch).derive_public_keys();
+      sealers_.emplace(key_epoch,
+                       crypto::EnvelopeSealer::create(chain_id, key_epoch.value, public_keys, 0, random).value());
+    }
+    crypto::Envelope envelope = sealers_.at(key_epoch).seal(action);
+    keys.find_key(key_epoch)->borrow_opener()->mask(envelope);
+    return envelope;
+  }
+
+  OrderId submit(const crypto::SignedAction& action) {
+    body.envelopes.push_back(seal(action, get_epoch()));
+    return crypto::get_commitment(body.envelopes.back());
+  }
+  OrderId submit(const crypto::TraderKeys& trader, const AccountOperation& operation) {
+    return submit(sign(trader.account_key, {get_expiry(), AccountAction{trader.get_account_id(), operation}}));
+  }
+
+  Register make_registration(const crypto::TraderKeys& trader) const {
+    const auto public_keys = *state.get_committee()->get_info().keys;
+    return {trader.stealth_public_keys, *crypto::prove_viewer_possession(chain_id, public_keys, trader.viewer_key)};
+  }
+  OrderId submit_registration(const crypto::TraderKeys& trader) {
+    return submit(sign(trader.account_key, {get_expiry(), make_registration(trader)}));
+  }
+
+  void submit_record(const Record& record, const crypto::SigningKey& key) {
+    records_.push_back(sign_record(chain_id, record, key));
+  }
+  void submit_record(Bytes record) { records_.push_back(std::move(record)); }
+
+  void attest(ValidatorIndex validator, const std::vector<Deposit>& deposits) {
+    const crypto::SigningKey key = make_consensus_key(validator);
+    submit_record(seal_deposits(*keys.find_key(get_epoch()), key.get_public_key(), deposits, random), key);
+  }
+  void attest_by_all(const std::vector<Deposit>& deposits) {
+    for (const ValidatorInfo& member : state.get_committee()->get_validators()) attest(member.index, deposits);
+  }
+  void deposit(const AccountId& account, Money amount, DepositTarget target = DepositTarget::account) {
+    attest_by_all({{next_deposit_id++, target, account, amount}});
+  }
+
+  crypto::TraderKeys add_trader(uint64_t index, Money balance = to_usd(100'000)) {
+    crypto::TraderKeys trader = make_trader(index);
+    deposit(trader.get_account_id(), balance);
+    submit_registration(trader);
+    run_block();
+    return trader;
+  }
+
+  // Takes what was submitted. Envelopes go in lane 0, and each record in a lane of its own.
+  FullBlock make_block() {
+    add_validator_records();
+    const Epoch epoch = state.get_next_epoch() ? state.get_next_epoch()->epoch : get_epoch();
+    if (epoch.value > 0 && !keys.has_key(epoch)) keys = keys.with_secret(epoch, get_secret(epoch));
+    FullBlock full;
+    const auto add_batch = [&](ValidatorIndex lane, BatchBody contents, Verdict batch_verdict) {
+      const BatchHeader header{.epoch = epoch, .lane = lane};
+      full.batches.push_back(
+          {std::make_shared<Batch>(Batch{Hashed(header), {}, std::move(contents)}), std::move(batch_verdict)});
+    };
+    add_batch(0, std::exchange(body, {}), std::exchange(verdict, {}));
+    for (Bytes& record : std::exchange(records_, {})) add_batch(full.batches.size(), {{}, {std::move(record)}}, {});
+    Block block{
+        .epoch = epoch, .round = last_block->round + 1, .height = last_block->height + 1, .time_ms = time_ms += 50};
+    block.payload.lane_tips = lane_tips;
+    full.block = last_block = std::make_shared<Hashed<Block>>(std::move(block));
+    return full;
+  }
+
+  const BlockResult& run_block() {
+    blocks.push_back(make_block());
+    const OpenedBlockPtr opened = open_block(blocks.back(), state.get_cursor(), keys, pool).value();
+    results.push_back(settler.settle(state.apply(opened), pool));
+    return *results.back();
+  }
+  void run_blocks(uint64_t count) {
+    for (uint64_t i = 0; i < count; ++i) run_block();
+  }
+  // Through the first block of the next epoch.
+  void run_to_next_epoch() {
+    for (const Epoch epoch = get_epoch(); get_epoch() == epoch;) run_block();
+  }
+
+  // In the last block.
+  const AccountUpdate* find_update(const AccountId& account) const {
+    const auto index = results.back()->updates.find_index(account);
+    return index ? &results.back()->updates.get_updates()[*index] : nullptr;
+  }
+  // Over all blocks, joined by commas: "ok" or the refusal's name for each outcome of `id`.
+  std::string get_outcomes(const OrderId& id) const {
+    std::string text;
+    for (const BlockResultPtr& result : results) {
+      for (const AccountUpdate& update : result->updates.get_updates()) {
+        for (const OrderOutcome& outcome : update.outcomes) {
+          if (outcome.order_id != id) continue;
+          text += fmt::format("{}{}", text.empty() ? "" : ",", outcome.refusal ? get_name(*outcome.refusal) : "ok");
+        }
+      }
+    }
+    return text;
+  }
+  std::string run_order(const OrderId& id) {
+    run_block();
+    return get_outcomes(id);
+  }
+
+  KeyAnnouncement make_announcement() const {
+    const PendingEpoch& pending = *state.get_pending_epoch();
+    KeyAnnouncement announcement{{compute_hash(pending), get_secret(pending.epoch).derive_public_keys()}};
+    for (const ValidatorInfo& member : pending.validators) {
+      if (absent.contains(member.index) || state.get_committee()->find_validator(member.index) == nullptr) continue;
+      const Hash message = compute_signing_hash(chain_id, announcement.statement);
+      announcement.signatures.push_back({member.index, make_consensus_key(member.index).sign(message)});
+    }
+    return announcement;
+  }
+
+  State state;
+  ChainId chain_id;
+  Settler settler;
+  KeyRing keys;
+  InlinePool pool;
+  crypto::SeededRandom random{1};
+  uint64_t time_ms = 1'800'000'000'000;
+  uint64_t next_deposit_id = 0;
+
+  std::vector<Price> prices;        // what validators report, every 20 blocks
+  std::set<ValidatorIndex> absent;  // they neither report nor acknowledge keys. Validator 0 proposes every block.
+  bool is_dealing = true;
+  BatchBody body;      // the next block's envelopes
+  Verdict verdict;     // on `body`
+  LaneTips lane_tips;  // of the next block
+
+  BlockPtr last_block;
+  std::vector<FullBlock> blocks;
+  std::vector<BlockResultPtr> results;
+
+ private:
+  void add_validator_records() {
+    if (state.get_pending_epoch() && is_dealing) submit_record(make_announcement(), make_consensus_key(0));
+    if (last_block->height.value % 20 != 0) return;
+    for (const ValidatorInfo& member : state.get_committee()->get_validators()) {
+      if (!absent.contains(member.index))
+        submit_record(OracleReport{time_ms, prices}, make_consensus_key(member.index));
+    }
+  }
+
+  std::vector<Bytes> records_;
+  std::map<Epoch, crypto::EnvelopeSealer> sealers_;
+};
+
+}  // namespace tuvalo::execution

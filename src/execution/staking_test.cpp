@@ -1,0 +1,376 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "execution/chain_testing.hpp"
+
+namespace tuvalo::execution {
+namespace {
+
+using testing::HasSubstr;
+
+Genesis make_staking_genesis() {
+  Genesis genesis = make_test_genesis({10'000, 10'000, 10'000, 10'000, 10'000});
+  genesis.parameters = {.epoch_blocks = 100,
+                        .evidence_window_blocks = 120,
+                        .unbonding_blocks = 150,
+                        .governance_delay_blocks = 30,
+                        .jail_after_blocks = 200,
+                        .fee_payout_unit = to_usd(1)};
+  return genesis;
+}
+
+class StakingTest : public testing::Test {
+ protected:
+  static AccountId get_id(uint64_t index) {
+    return crypto::derive_account_id(make_operator_key(index).get_public_key());
+  }
+  Operator get_operator(uint64_t index) const { return chain.state.get_staking_view().operators[get_id(index)]; }
+  Stake get_voting_stake(ValidatorIndex index) const { return chain.state.get_committee()->get_stake(index); }
+
+  // Executes the record whatever the check says, and returns "ok" or the check's error.
+  std::string run_record(const Record& record, const crypto::SigningKey& key) {
+    const Bytes bytes = sign_record(chain.chain_id, record, key);
+    const auto checked = chain.state.check_public_record(open_record(chain.chain_id, bytes).value());
+    chain.submit_record(bytes);
+    chain.run_block();
+    return checked ? "ok" : checked.error().message;
+  }
+  std::string run_request(uint64_t index, const Operation& operation, uint64_t lifetime_blocks = 50) {
+    const uint64_t nonce = get_operator(index).nonce;
+    const OperatorRequest request{nonce, chain.state.get_height() + lifetime_blocks, operation};
+    std::string outcome = run_record(request, make_operator_key(index));
+    EXPECT_EQ(get_operator(index).nonce, nonce + (outcome == "ok" ? 1 : 0));
+    return outcome;
+  }
+  void fund(uint64_t index, int64_t usd) {
+    chain.deposit(get_id(index), to_usd(usd), DepositTarget::operator_balance);
+    chain.run_block();
+  }
+  void pass_proposal(const Proposal& proposal) {
+    for (int voter = 0; voter < 4; ++voter) ASSERT_EQ(run_request(voter, CastVote{proposal}), "ok");
+  }
+  void join(uint64_t index, uint64_t usd) {
+    fund(index, static_cast<int64_t>(usd));
+    ASSERT_EQ(run_request(index, Join{make_descriptor(index), to_stake(usd)}), "ok");
+    pass_proposal(AdmitValidator{make_operator_key(index).get_public_key()});
+  }
+
+  template <class Statement>
+  Signature sign(const Statement& statement, ValidatorIndex signer) const {
+    return make_consensus_key(signer).sign(compute_signing_hash(chain.chain_id, statement));
+  }
+  template <class Statement>
+  Equivocation<Statement> make_equivocation(ValidatorIndex signer, const Statement& first,
+                                            const Statement& second) const {
+    return {signer, first, sign(first, signer), second, sign(second, signer)};
+  }
+  template <class Statement = VoteStatement>
+  Equivocation<Statement> make_double_signature(ValidatorIndex signer) const {
+    return make_equivocation(signer, Statement{{chain.get_epoch(), Round(5), {1}}},
+                             Statement{{chain.get_epoch(), Round(5), {2}}});
+  }
+  std::string run_evidence(const Evidence& evidence) { return run_record(evidence, make_test_key("test/anyone", 0)); }
+
+  void expect_conservation() const {
+    const StakingView view = chain.state.get_staking_view();
+    const exchange::Totals totals = chain.state.get_exchange().compute_totals();
+    Stake held;
+    for (const auto& [id, entry] : view.operators) {
+      held += entry.balance + entry.bond;
+      for (const UnbondingEntry& unbonding : entry.unbonding) held += unbonding.amount;
+    }
+    EXPECT_EQ(held + view.totals.withdrawn + Stake(static_cast<uint64_t>(totals.insurance_fund)),
+              to_stake(50'000) + view.totals.deposited + view.totals.fees_paid);
+  }
+  void TearDown() override { expect_conservation(); }
+
+  TestChain chain{make_staking_genesis()};
+};
+
+TEST_F(StakingTest, JoiningNeedsABondAndAQuorumAndRampsUp) {
+  EXPECT_THAT(run_request(5, Join{make_descriptor(5), to_stake(1'000)}), HasSubstr("deposit to its balance first"));
+  fund(5, 20'000);
+  EXPECT_THAT(run_request(5, Join{make_descriptor(5), to_stake(999)}), HasSubstr("below min_bond"));
+  EXPECT_THAT(run_request(5, Join{make_descriptor(5), to_stake(20'001)}), HasSubstr("balance"));
+  EXPECT_THAT(run_request(5, Join{make_descriptor(1), to_stake(20'000)}), HasSubstr("belongs to validator 1"));
+  EXPECT_EQ(run_request(5, Join{make_descriptor(5), to_stake(20'000)}), "ok");
+  const CastVote vote{AdmitValidator{make_operator_key(5).get_public_key()}};
+  EXPECT_THAT(run_request(5, vote), HasSubstr("no vote"));
+  for (const int voter : {0, 1, 2, 2}) EXPECT_EQ(run_request(voter, vote, 200), "ok");
+  chain.run_to_next_epoch();
+  EXPECT_EQ(get_voting_stake(5), Stake());
+  EXPECT_EQ(run_request(3, vote), "ok");
+  chain.run_to_next_epoch();
+  EXPECT_EQ(get_voting_stake(5), to_stake(12'500));
+  chain.run_to_next_epoch();
+  EXPECT_EQ(get_voting_stake(5), to_stake(20'000));
+}
+
+TEST_F(StakingTest, ANewcomerWaitsWhileItWouldCostTheQuorum) {
+  chain.absent = {4};
+  join(5, 20'000);
+  chain.run_to_next_epoch();
+  EXPECT_EQ(get_voting_stake(5), Stake());
+  chain.absent = {};
+  chain.run_to_next_epoch();
+  EXPECT_GT(get_voting_stake(5), Stake());
+}
+
+TEST_F(StakingTest, AddedStakeNeverReachesAThird) {
+  fund(1, 1'000'000);
+  EXPECT_EQ(run_request(1, AddStake{to_stake(1'000'000)}), "ok");
+  EXPECT_EQ(get_voting_stake(1), to_stake(10'000));
+  chain.run_to_next_epoch();
+  EXPECT_EQ(get_voting_stake(1), to_stake(20'000) - 1);
+}
+
+TEST_F(StakingTest, UnbondedStakeIsWithdrawableOnlyAfterItsEvidenceHasExpired) {
+  const auto evidence = make_double_signature(1);
+  EXPECT_THAT(run_request(1, Unbond{to_stake(9'001)}), HasSubstr("below min_bond"));
+  EXPECT_EQ(run_request(1, Unbond{to_stake(4'000)}), "ok");
+  chain.run_to_next_epoch();
+  EXPECT_EQ(get_voting_stake(1), to_stake(6'000));
+  EXPECT_THAT(run_request(1, Withdraw{to_usd(4'000)}), HasSubstr("balance of 0"));
+  while (get_operator(1).balance == Stake()) chain.run_block();
+  EXPECT_THAT(run_evidence(evidence), HasSubstr("expired"));
+  EXPECT_EQ(run_request(1, Withdraw{to_usd(4'000), {7}}), "ok");
+  chain.run_blocks((get_withdrawal_publication_height(chain.state.get_height()) - chain.state.get_height()).value);
+  EXPECT_EQ(chain.results.back()->public_result.withdrawal_hashes.size(), 1);
+}
+
+TEST_F(StakingTest, ARequestTakesEffectOnceAndNotAfterItsExpiry) {
+  const OperatorRequest request{0, chain.state.get_height() + 10, Unbond{Stake(1)}};
+  EXPECT_EQ(run_record(request, make_operator_key(1)), "ok");
+  EXPECT_THAT(run_record(request, make_operator_key(1)), HasSubstr("nonce is 0, expected 1"));
+  EXPECT_EQ(get_operator(1).bond, to_stake(10'000) - 1);
+  EXPECT_THAT(run_request(2, CastVote{ChainParameters{}}, 0), HasSubstr("expired"));
+  EXPECT_THAT(run_record(OracleReport{}, make_consensus_key(0)), HasSubstr("only operator requests and evidence"));
+}
+
+TEST_F(StakingTest, LeavingWaitsWhileItWouldCostTheQuorum) {
+  chain.absent = {4};
+  for (const int leaver : {1, 2}) EXPECT_EQ(run_request(leaver, Leave{}), "ok");
+  chain.run_to_next_epoch();
+  EXPECT_EQ(get_voting_stake(1), Stake());
+  EXPECT_EQ(get_voting_stake(2), to_stake(10'000));
+  EXPECT_TRUE(get_operator(1).unbonding.at(0).release_height);
+  EXPECT_FALSE(get_operator(2).unbonding.at(0).release_height);
+  EXPECT_THAT(run_request(1, AddStake{Stake(1)}), HasSubstr("status is left"));
+}
+
+TEST_F(StakingTest, KeysAndAddressesChangeAtBoundariesWithoutCostingTheQuorum) {
+  ValidatorDescriptor moved = make_descriptor(2);
+  moved.addresses.peer = "127.0.0.1:7000";
+  EXPECT_EQ(run_request(1, UpdateDescriptor{make_descriptor(11)}), "ok");
+  EXPECT_EQ(run_request(2, UpdateDescriptor{moved}), "ok");
+  const auto old_key_evidence = make_double_signature(1);
+  chain.run_to_next_epoch();
+  EXPECT_EQ(chain.state.get_committee()->find_validator(1)->consensus_key, make_descriptor(11).consensus_key);
+  EXPECT_EQ(chain.state.get_committee()->find_validator(2)->addresses.peer, "");
+  EXPECT_EQ(run_evidence(old_key_evidence), "ok");
+}
+
+TEST_F(StakingTest, AKeyIsAnnouncedOnlyWithAQuorumOfAcknowledgements) {
+  chain.is_dealing = false;
+  chain.run_blocks(100);
+  std::vector<KeyAnnouncement> forgeries(4, chain.make_announcement());
+  forgeries[0].signatures.resize(3);
+  forgeries[1].signatures.assign(5, forgeries[1].signatures[0]);
+  forgeries[2].statement.keys.envelope_key[0] ^= 1;
+  forgeries[3].statement.pending_hash[0] ^= 1;
+  for (const KeyAnnouncement& forgery : forgeries) chain.submit_record(forgery, make_consensus_key(0));
+  EXPECT_FALSE(chain.run_block().next_epoch);
+  chain.is_dealing = true;
+  const BlockResult& result = chain.run_block();
+  EXPECT_EQ(result.header.next_epoch_hash, compute_hash(result.next_epoch.value()));
+  EXPECT_FALSE(result.pending_epoch);
+}
+
+TEST_F(StakingTest, APendingSetThatCannotDealIsChosenAgain) {
+  join(5, 20'000);
+  chain.is_dealing = false;
+  chain.run_blocks(100);
+  ASSERT_EQ(chain.state.get_pending_epoch()->validators.size(), 6);
+  chain.absent = {4};
+  chain.is_dealing = true;
+  chain.run_to_next_epoch();
+  EXPECT_EQ(get_voting_stake(5), Stake());
+}
+
+TEST_F(StakingTest, LongDowntimeJailsAndTheValidatorCanReturn) {
+  chain.absent = {4};
+  chain.run_blocks(150);
+  chain.absent = {};
+  chain.run_blocks(200);
+  EXPECT_EQ(get_operator(4).status, ValidatorStatus::active);
+  chain.absent = {4};
+  chain.run_blocks(320);
+  EXPECT_EQ(get_operator(4).status, ValidatorStatus::jailed);
+  EXPECT_EQ(get_voting_stake(4), Stake());
+  EXPECT_EQ(get_operator(4).bond, to_stake(10'000));
+
+  chain.absent = {3};
+  chain.run_blocks(320);
+  EXPECT_EQ(get_operator(3).status, ValidatorStatus::active) << "jailing must leave four validators";
+  chain.absent = {};
+  EXPECT_EQ(run_request(4, Unjail{}), "ok");
+  chain.run_blocks(220);
+  EXPECT_EQ(get_voting_stake(4), to_stake(10'000));
+}
+
+TEST_F(StakingTest, ProposalsNeedUnexpiredVotesAndWaitOutTheirDelay) {
+  ChainParameters parameters = make_staking_genesis().parameters;
+  parameters.unbonding_blocks = 1;
+  EXPECT_THAT(run_request(0, CastVote{parameters}), HasSubstr("unbonding_blocks"));
+  parameters.unbonding_blocks = 500;
+  EXPECT_EQ(run_request(0, CastVote{parameters}, 2), "ok");
+  for (const int voter : {1, 2, 3}) EXPECT_EQ(run_request(voter, CastVote{parameters}), "ok");
+  EXPECT_TRUE(chain.state.get_staking_view().scheduled_proposals.empty());
+  EXPECT_EQ(run_request(4, CastVote{parameters}), "ok");
+  chain.run_blocks(29);
+  EXPECT_EQ(chain.state.get_staking_view().parameters.unbonding_blocks, 150);
+  EXPECT_EQ(chain.run_block().public_result.parameters, parameters);
+  EXPECT_EQ(chain.state.get_staking_view().parameters, parameters);
+}
+
+TEST_F(StakingTest, AVoteListsOrChangesAMarket) {
+  EXPECT_THAT(run_request(0, CastVote{SetMarket{{.name = "BTCUSDC", .tick = {1, 0}, .tick_lot_value = 1'000}}}),
+              HasSubstr("cannot change"));
+  pass_proposal(SetMarket{{.name = "ETHUSDC"}});
+  pass_proposal(SetMarket{{.name = "BTCUSDC", .taker_fee_ppm = 900}});
+  EXPECT_EQ(chain.state.get_markets().size(), 1);
+  chain.run_blocks(30);
+  EXPECT_EQ(chain.state.get_markets().at(1).parameters.name, "ETHUSDC");
+  EXPECT_EQ(chain.state.get_markets().at(0).parameters.taker_fee_ppm, 900);
+}
+
+TEST_F(StakingTest, FeesArePaidByStakeAndPresence) {
+  EXPECT_EQ(run_request(1, Unbond{to_stake(5'000)}), "ok");
+  chain.absent = {4};
+  chain.run_to_next_epoch();
+  const auto maker = chain.add_trader(0);
+  const auto taker = chain.add_trader(1);
+  chain.submit(maker, PlaceOrder{1, 0, Side::sell, test_price, Size(1'175)});
+  chain.submit(taker, PlaceOrder{1, 0, Side::buy, test_price, Size(1'175)});
+  chain.run_to_next_epoch();
+  // The fees are 70.50 USD, of which whole payout units are paid.
+  EXPECT_EQ(get_operator(0).balance, to_stake(20));
+  EXPECT_EQ(get_operator(1).balance, to_stake(10));
+  EXPECT_EQ(get_operator(4).balance, Stake());
+  EXPECT_EQ(chain.state.get_staking_view().totals.fees_paid, to_stake(70));
+  chain.submit(maker, PlaceOrder{2, 0, Side::sell, test_price, Size(575)});
+  chain.submit(taker, PlaceOrder{2, 0, Side::buy, test_price, Size(575)});
+  chain.run_to_next_epoch();
+  EXPECT_EQ(chain.state.get_staking_view().totals.fees_paid, to_stake(105));
+}
+
+TEST_F(StakingTest, EachKindOfEquivocationSlashesOnce) {
+  const ResultStatement result{chain.get_epoch(), Height(2), {1}, {1}};
+  const ResultStatement rival{chain.get_epoch(), Height(2), {1}, {2}};
+  const std::vector<Evidence> offences{make_double_signature<ProposalStatement>(0),
+                                       make_double_signature<VoteStatement>(1),
+                                       make_double_signature<CommitStatement>(2), make_equivocation(3, result, rival)};
+  EXPECT_EQ(run_request(1, Unbond{to_stake(9'000)}), "ok");
+  for (const Evidence& evidence : offences) {
+    EXPECT_EQ(run_evidence(evidence), "ok");
+    EXPECT_THAT(run_evidence(evidence), HasSubstr("already slashed"));
+  }
+  EXPECT_EQ(chain.state.get_staking_view().totals.slashed, to_stake(4 * 500));
+}
+
+TEST_F(StakingTest, ASlashedValidatorIsRemovedEarlyAndForGood) {
+  EXPECT_EQ(run_evidence(make_double_signature(2)), "ok");
+  chain.run_blocks(min_epoch_blocks);
+  EXPECT_EQ(get_voting_stake(2), Stake());
+  EXPECT_THAT(run_request(2, Unjail{}), HasSubstr("status is slashed"));
+  chain.run_blocks(220);
+  EXPECT_EQ(get_operator(2).balance, to_stake(9'500));
+}
+
+TEST_F(StakingTest, WhatAnHonestValidatorSignsIsNoEvidence) {
+  const VoteStatement vote{{chain.get_epoch(), Round(5), {1}}};
+  EXPECT_THAT(run_evidence(make_equivocation(1, vote, vote)), HasSubstr("do not conflict"));
+  EXPECT_THAT(run_evidence(make_equivocation(1, vote, VoteStatement{{vote.epoch, Round(6), {2}}})),
+              HasSubstr("do not conflict"));
+  EXPECT_THAT(run_evidence(make_equivocation(1, vote, VoteStatement{{Epoch(0), Round(5), {2}}})),
+              HasSubstr("do not conflict"));
+  auto forged = make_double_signature(1);
+  forged.second_signature = sign(CommitStatement{forged.second}, 1);
+  EXPECT_THAT(run_evidence(forged), HasSubstr("not from validator 1"));
+  forged.second_signature = sign(forged.second, 2);
+  EXPECT_THAT(run_evidence(forged), HasSubstr("not from validator 1"));
+  EXPECT_THAT(run_evidence(make_double_signature(9)), HasSubstr("not a member"));
+  EXPECT_EQ(chain.state.get_staking_view().totals.slashed, Stake());
+}
+
+class BrokenPromiseTest : public StakingTest {
+ protected:
+  BrokenPromiseTest() {
+    for (uint64_t sequence = 1; sequence <= 3; ++sequence) {
+      headers.push_back({chain.get_epoch(), 2, sequence, sequence == 1 ? Hash{} : compute_hash(headers.back())});
+    }
+  }
+
+  LaneTip get_tip(size_t sequence) const { return {2, sequence, compute_hash(headers[sequence - 1])}; }
+
+  // Validator 0 promises batch 3 of lane 2, and finalizes a block that reaches `tip`.
+  BrokenPromise run_promised_block(const LaneTip& tip) {
+    chain.lane_tips = {tip};
+    chain.run_block();
+    const Promise promise{chain.last_block->epoch, chain.last_block->round, {get_tip(3)}};
+    return {{promise, sign(promise, 0)}, *chain.last_block, {headers[1], headers[2]}};
+  }
+
+  std::vector<BatchHeader> headers;
+};
+
+TEST_F(BrokenPromiseTest, AFinalizedBlockThatOmitsAPromisedBatchSlashesItsLeader) {
+  EXPECT_EQ(run_evidence(run_promised_block(get_tip(1))), "ok");
+  EXPECT_EQ(get_operator(0).status, ValidatorStatus::slashed);
+}
+
+TEST_F(BrokenPromiseTest, AKeptVoidForgedOrExpiredPromiseDoesNot) {
+  BrokenPromise kept = run_promised_block(get_tip(3));
+  EXPECT_THAT(run_evidence(kept), HasSubstr("does not extend"));
+  kept.block.payload.lane_tips = {get_tip(1)};
+  EXPECT_THAT(run_evidence(kept), HasSubstr("not the finalized block"));
+  EXPECT_THAT(run_evidence(run_promised_block({2, 1, {9}})), HasSubstr("does not extend"));
+
+  const BrokenPromise broken = run_promised_block(get_tip(1));
+  BrokenPromise altered = broken;
+  altered.headers.pop_back();
+  EXPECT_THAT(run_evidence(altered), HasSubstr("not in the promise"));
+  altered.promise.promise.batches = {get_tip(2)};
+  EXPECT_THAT(run_evidence(altered), HasSubstr("not from validator 0"));
+  altered = broken;
+  altered.block = *chain.last_block;
+  EXPECT_THAT(run_evidence(altered), HasSubstr("not of the promise's epoch"));
+  chain.run_blocks(120);
+  EXPECT_THAT(run_evidence(broken), HasSubstr("expired"));
+}
+
+TEST_F(StakingTest, RandomOperationsConserveStakeAndSurviveSnapshots) {
+  std::mt19937_64 random(11);
+  for (int step = 0; step < 1'500; ++step) {
+    const uint64_t index = random() % 8;
+    const uint64_t usd = 1 + random() % 5'000;
+    const uint64_t candidate = 5 + get_operator(5).index.has_value() + get_operator(6).index.has_value();
+    const std::vector<Operation> operations{Join{make_descriptor(index), to_stake(usd)},
+                                            AddStake{to_stake(usd)},
+                                            Unbond{to_stake(usd)},
+                                            Unjail{},
+                                            Withdraw{to_usd(static_cast<int64_t>(usd))},
+                                            CastVote{AdmitValidator{make_operator_key(candidate).get_public_key()}}};
+    if (step % 20 == 0) fund(index, 3'000);
+    if (step == 700) run_evidence(make_double_signature(2));
+    run_request(index, step == 1'000 ? Leave{} : operations[random() % operations.size()], 500);
+    if (step % 50 == 0) chain.state = decode<State>(encode(chain.state)).value();
+    expect_conservation();
+  }
+  EXPECT_GT(get_voting_stake(5), Stake());
+  EXPECT_GT(chain.state.get_staking_view().totals.withdrawn, Stake());
+}
+
+}  // namespace
+}  // namespace tuvalo::execution
