@@ -15,4 +15,6 @@ add_link_options(-fuse-ld=mold)
 if(TUVALO_SANITIZE)
   add_compile_options(-fsanitize=${TUVALO_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${TUVALO_SANITIZE})
+  # Asio uses fences that its locks make redundant, and GCC warns about each.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
 endif()

@@ -116,7 +116,7 @@ Result<Path> write_chain_file(const CreateOptions& options, const Devnet& devnet
   std::string text = launch::format_chain_file(chain);
   for (const std::string& setting : options.chain_settings)
     text = TUVALO_TRY(launch::apply_toml_assignment(text, setting));
-  const Path path = devnet.directory / "chain.toml";
+  Path path = devnet.directory / "chain.toml";
   TUVALO_TRY(launch::create_text_file(path, text));
   return path;
 }

@@ -52,7 +52,7 @@ class HttpTest : public testing::Test {
     return socket;
   }
 
-  Tcp::socket open_websocket(WebSocketHandlers handlers) {
+  Tcp::socket open_websocket(const WebSocketHandlers& handlers) {
     start_server(
         [handlers](const HttpRequest&, const ResponderPtr& responder) { responder->accept_websocket(handlers); });
     return send_raw_request(
@@ -149,8 +149,8 @@ TEST_F(HttpTest, WebSocketClosesSlowReader) {
   options.max_websocket_queued_bytes = 1'000'000;
   std::promise<std::shared_ptr<WebSocket>> opened;
   std::promise<void> closed;
-  const Tcp::socket socket = open_websocket(
-      {.on_open = [&](auto websocket) { opened.set_value(websocket); }, .on_close = [&] { closed.set_value(); }});
+  const Tcp::socket socket = open_websocket({.on_open = [&](const auto& websocket) { opened.set_value(websocket); },
+                                             .on_close = [&] { closed.set_value(); }});
   const auto websocket = opened.get_future().get();
   for (int index = 0; index < 500; ++index) websocket->send(std::string(100'000, 'x'));
   EXPECT_EQ(closed.get_future().wait_for(60s), std::future_status::ready);

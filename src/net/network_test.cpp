@@ -37,7 +37,7 @@ class NetworkTest : public testing::Test {
   ~NetworkTest() override { runtime.stop(); }
 
   template <class Function>
-  auto run_on_loop(Function function) {
+  auto run_on_loop(const Function& function) {
     auto task = std::make_shared<std::packaged_task<decltype(function())()>>(function);
     auto result = task->get_future();
     loop.post([task] { (*task)(); });

@@ -41,7 +41,7 @@ std::optional<json::object> fetch_json(const std::string& url, const std::string
 json::object wait_for_state(const std::string& url, std::string_view state) {
   std::optional<json::object> status;
   if (wait_until(default_timeout,
-                 [&] { return (status = fetch_json(url, "/v1/status")) && status->at("state") == state; }))
+                 [&] { return (status = fetch_json(url, "/v1/status")) && status->at("state").as_string() == state; }))
     return *status;
   throw std::runtime_error(fmt::format("{} is not {}: {}", url, state, status ? json::serialize(*status) : "no reply"));
 }
