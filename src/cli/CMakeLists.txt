@@ -8,6 +8,5 @@ add_executable(tuvalo main.cpp)
 target_compile_definitions(tuvalo PRIVATE TUVALO_VERSION="${PROJECT_VERSION}")
 target_link_libraries(tuvalo PRIVATE tuvalo_cli CLI11::CLI11)
 if(NOT TUVALO_SANITIZE)
-  # No symbol of jemalloc is named, so the linker must be told to keep it.
-  target_link_libraries(tuvalo PRIVATE -Wl,--push-state,--no-as-needed PkgConfig::jemalloc -Wl,--pop-state)
+  target_link_libraries(tuvalo PRIVATE PkgConfig::jemalloc)
 endif()
