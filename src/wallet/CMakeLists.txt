@@ -1,1 +1,1 @@
-tuvalo_add_library(wallet PUBLIC tuvalo_launch)
+tuvalo_add_library(wallet PUBLIC tuvalo_launch TEST tuvalo_storage)

@@ -1,0 +1,225 @@
+// A synthetic chain with real certificates, stealth outputs and envelopes, served by the production API without
+// sockets.
+#pragma once
+
+#include <random>
+
+#include "api/api_client.hpp"
+#include "api/public_api.hpp"
+#include "protocol/committee_testing.hpp"
+#include "protocol/note.hpp"
+#include "storage/storage_testing.hpp"
+
+namespace tuvalo::api {
+
+using storage::require_value;
+
+inline net::HttpRequest make_request(std::string_view method, std::string_view target, std::string_view body = {}) {
+  const size_t query_start = std::min(target.find('?'), target.size());
+  const std::string_view query = target.substr(std::min(query_start + 1, target.size()));
+  return {std::string(method),
+          std::string(target.substr(0, query_start)),
+          std::string(query),
+          require_value(net::parse_query(query)),
+          {},
+          std::string(body)};
+}
+
+// May alter a reply before the client sees it.
+using ReplyFilter = std::function<void(const net::HttpRequest&, net::HttpResponse&)>;
+
+inline ApiClient connect_directly(const PublicApi& api, std::string url = "http://test", ReplyFilter filter = {}) {
+  return {std::move(url), [&api, filter = std::move(filter)](auto method, auto target, auto body) {
+            const net::HttpRequest request = make_request(method, target, body);
+            net::HttpResponse response = api.answer_request(request);
+            if (filter) filter(request, response);
+            return response;
+          }};
+}
+
+// Applies `alter` to each successful reply of `path`.
+template <class Reply>
+ReplyFilter make_filter(std::string path, std::function<void(Reply&)> alter) {
+  return
+      [path = std::move(path), alter = std::move(alter)](const net::HttpRequest& request, net::HttpResponse& response) {
+        if (request.path != path || response.status != 200) return;
+        Reply reply = require_value(decode<Reply>(to_bytes(response.body)));
+        alter(reply);
+        response.body = to_text(encode(reply));
+      };
+}
+
+class TestAccount {
+ public:
+  explicit TestAccount(int seed) : keys(crypto::TraderKeys::from_seed(crypto::hash_encoded("test/trader", seed))) {}
+
+  const crypto::TraderKeys keys;
+  std::vector<protocol::Note> notes;
+  std::map<protocol::Epoch, uint64_t> note_counts;
+};
+
+struct TestBlockContents {
+  std::vector<TestAccount*> filled_accounts;  // one fill for each element
+  size_t dummy_count = 8;
+  std::vector<protocol::BatchBody> bodies;
+  bool ends_epoch = false;
+  std::vector<protocol::Hash> withdrawal_hashes;
+};
+
+// Produces consecutive certified blocks, and stores nothing.
+class TestChainBuilder {
+ public:
+  struct Produced {
+    PublishedResult result;
+    std::vector<protocol::VerifiedBatch> batches;
+    std::optional<protocol::EpochProof> epoch_proof;
+  };
+
+  explicit TestChainBuilder(std::string name = "test") {
+    genesis = {std::move(name), crypto::ProofProfile::none, 0};
+    genesis.markets = {{.name = "BTCUSDC"}};
+    for (const protocol::ValidatorInfo& info : signers_.committee->get_validators()) {
+      genesis.validators.push_back(
+          {{info.name, info.consensus_key, info.tls_key, {"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3", "127.0.0.1:4"}},
+           crypto::SigningKey::from_seed(info.tls_key).get_public_key(),
+           info.stake});
+    }
+    last_root_ = chain_id = genesis.compute_chain_id();
+    committee = require_value(protocol::create_genesis_committee(genesis));
+    last_block_ = protocol::make_genesis_block(chain_id);
+  }
+
+  static crypto::EpochSecret get_secret(protocol::Epoch epoch) {
+    return crypto::EpochSecret(crypto::hash_encoded("test/epoch-secret", epoch));
+  }
+
+  protocol::Height get_height() const { return last_block_->height; }
+
+  protocol::SignatureSet sign_result(const protocol::ResultCertificate& certificate, size_t signer_count) const {
+    protocol::SignatureSet signatures;
+    const protocol::Hash message = protocol::compute_signing_hash(chain_id, certificate.get_statement());
+    for (protocol::ValidatorIndex signer = 0; signer < signer_count; ++signer) {
+      signatures.push_back({signer, signers_.keys[signer].sign(message)});
+    }
+    return signatures;
+  }
+
+  // The certificate has 2 of the 4 validators' signatures, or 3 at the end of an epoch.
+  Produced produce_block(const TestBlockContents& contents) {
+    Produced produced;
+    PublishedResult& result = produced.result;
+    protocol::Block block{committee->get_epoch(), last_block_->round + 1, last_block_->height + 1};
+    block.time_ms = 1'800'000'000'000 + 50 * block.height.value;
+    block.payload.lane_tips = last_block_->payload.lane_tips;
+    protocol::ResultHeader header{block.epoch, block.height, {}, block.time_ms, last_root_, history_.get_root()};
+    for (const protocol::BatchBody& body : contents.bodies) {
+      const protocol::LaneTip tip = protocol::get_lane_tip(block.payload.lane_tips, 0);
+      const protocol::Hashed batch_header(
+          protocol::BatchHeader{block.epoch, 0, tip.sequence + 1, tip.digest, body.compute_digest()});
+      produced.batches.push_back({std::make_shared<protocol::Batch>(batch_header, protocol::Signature{}, body)});
+      protocol::set_lane_tip(block.payload.lane_tips, produced.batches.back().batch->get_tip());
+      header.order_count += body.envelopes.size();
+    }
+    last_block_ = result.block = std::make_shared<protocol::Hashed<protocol::Block>>(block);
+    result.public_result.withdrawal_hashes = contents.withdrawal_hashes;
+    result.outputs = make_outputs(contents);
+    header.block_hash = result.block->hash;
+    header.verdict_hash = protocol::FullBlock{result.block, produced.batches}.compute_verdict_hash();
+    header.output_count = result.outputs.size();
+    header.output_root = build_output_tree(result.outputs).get_root();
+    header.public_hash = protocol::compute_hash(result.public_result);
+    if (contents.ends_epoch) {
+      const protocol::Epoch epoch = block.epoch + 1;
+      produced.epoch_proof = {{}, {epoch, committee->get_validators(), get_secret(epoch).derive_public_keys()}};
+      header.next_epoch_hash = protocol::compute_hash(produced.epoch_proof->info);
+      committee = require_value(protocol::Committee::create(chain_id, produced.epoch_proof->info));
+    }
+    result.certificate.header = protocol::Hashed(header);
+    result.certificate.signatures = sign_result(result.certificate, contents.ends_epoch ? 3 : 2);
+    if (produced.epoch_proof) produced.epoch_proof->certificate = result.certificate;
+    history_.append(last_root_ = result.certificate.header.hash);
+    return produced;
+  }
+
+  protocol::Genesis genesis;
+  protocol::ChainId chain_id{};
+  protocol::CommitteePtr committee;  // of the next block
+
+ private:
+  crypto::StealthOutput make_fill(TestAccount& account) {
+    const protocol::Epoch epoch = committee->get_epoch();
+    const auto channel = crypto::StealthChannel::derive_for_validator(
+        chain_id, epoch.value, get_secret(epoch), account.keys.get_account_id(), account.keys.stealth_public_keys);
+    protocol::Note note{.price = protocol::Price(1 + random_() % 100'000), .size = protocol::Size(1 + random_() % 100)};
+    note.fee = protocol::Money(1 + random_() % 1000);
+    note.amount = -note.fee;
+    note.balance = note.amount + (account.notes.empty() ? protocol::Money(0) : account.notes.back().balance);
+    note.client_order_id = account.notes.size() + 1;
+    account.notes.push_back(note);
+    const uint64_t index = account.note_counts[epoch]++;
+    return channel->create_output(index, protocol::encode_note(note, protocol::derive_note_mask(*channel, index)));
+  }
+
+  std::vector<crypto::StealthOutput> make_outputs(const TestBlockContents& contents) {
+    std::vector<crypto::StealthOutput> outputs(contents.dummy_count);
+    for (crypto::StealthOutput& output : outputs) {
+      std::array<uint64_t, sizeof output / 8> words{};
+      std::ranges::generate(words, std::ref(random_));
+      output = std::bit_cast<crypto::StealthOutput>(words);
+    }
+    for (TestAccount* account : contents.filled_accounts) outputs.push_back(make_fill(*account));
+    std::ranges::sort(outputs);
+    return outputs;
+  }
+
+  const protocol::TestCommittee signers_{{1, 1, 1, 1}};
+  std::mt19937_64 random_{1};
+  protocol::BlockPtr last_block_;
+  protocol::Hash last_root_{};
+  crypto::MerkleAccumulator history_;
+};
+
+// Stores and serves its blocks as a validator does. It starts at height 1, which ends epoch 0.
+class TestChain : public TestChainBuilder {
+ public:
+  explicit TestChain(std::string name = "test") : TestChainBuilder(std::move(name)) {
+    add_block({.dummy_count = 0, .ends_epoch = true});
+  }
+
+  PublishedResult add_block(const TestBlockContents& contents = {}) {
+    const Produced produced = produce_block(contents);
+    storage::StoredBlock stored{produced.result.block};
+    for (const auto& [batch, verdict] : produced.batches) {
+      stored.locations.push_back(require_value(log->append_batch(*batch)));
+      stored.verdicts.push_back(verdict);
+    }
+    require_value(results->put_block(stored));
+    require_value(results->put_outputs(get_height(), encode(produced.result.public_result), produced.result.outputs));
+    require_value(results->put_certificate(produced.result.certificate));
+    if (produced.epoch_proof) require_value(results->put_epoch_proof(*produced.epoch_proof));
+    served_height_ = get_height().value;
+    return produced.result;
+  }
+
+  // Its envelopes have valid proofs.
+  protocol::BatchBody make_body(size_t envelope_count) {
+    auto sealer = require_value(
+        crypto::EnvelopeSealer::create(chain_id, committee->get_epoch().value, *committee->get_info().keys,
+                                       genesis.proof_iteration_count, crypto::get_system_random()));
+    protocol::BatchBody body;
+    while (body.envelopes.size() < envelope_count) body.envelopes.push_back(sealer.seal({}));
+    return body;
+  }
+
+  storage::MemoryFileSystem disk;
+  const std::unique_ptr<storage::ResultStore> results =
+      require_value(storage::ResultStore::open(disk, {"/results", {}, 16}));
+  const std::unique_ptr<storage::BatchLog> log = require_value(storage::BatchLog::open(disk, {"/log"}, {})).log;
+  InlinePool pool;
+  PublicApi api{{genesis, *results, *log, [this] { return ChainTip{protocol::Height(served_height_), 7}; }, pool}};
+
+ private:
+  std::atomic<uint64_t> served_height_ = 0;
+};
+
+}  // namespace tuvalo::api

@@ -1,0 +1,139 @@
+#include "api/public_api.hpp"
+
+#include <gmock/gmock.h>
+
+#include <boost/json.hpp>
+
+#include "api/chain_testing.hpp"
+
+namespace tuvalo::api {
+namespace {
+
+namespace json = boost::json;
+using protocol::Height;
+
+json::object get_json(const TestChain& chain, std::string_view target, unsigned expected_status = 200,
+                      std::string_view method = "GET") {
+  const net::HttpResponse response = chain.api.answer_request(make_request(method, target));
+  EXPECT_EQ(response.status, expected_status) << target;
+  json::object body = json::parse(response.body).as_object();
+  EXPECT_EQ(body.at("finalized_height"), chain.get_height().value) << target;
+  EXPECT_EQ(body.at("age_ms"), 7);
+  return body;
+}
+
+TEST(PublicApi, DescribesBlocksAndTheChain) {
+  TestChain chain;
+  const PublishedResult result = chain.add_block({.bodies = {chain.make_body(3)}});
+  const json::object block = get_json(chain, "/v1/blocks/2");
+  EXPECT_EQ(block.at("hash").as_string(), to_hex(result.block->hash));
+  EXPECT_EQ(block.at("result_root").as_string(), to_hex(result.certificate.header.hash));
+  EXPECT_EQ(block.at("order_count"), 3);
+  EXPECT_EQ(block.at("output_count"), 8);
+  EXPECT_EQ(get_json(chain, "/v1/blocks/2/outputs").at("outputs").at(0).at("stealth_address").as_string(),
+            to_hex(result.outputs[0].address));
+  EXPECT_EQ(get_json(chain, "/v1/blocks/0").at("result_root"),
+            get_json(chain, "/v1/blocks/1").at("previous_result_root"));
+  EXPECT_EQ(get_json(chain, "/v1/chain").at("chain_id").as_string(), to_hex(chain.chain_id));
+}
+
+TEST(PublicApi, ErrorsNameTheirCauseAndCarryTheTip) {
+  const TestChain chain;
+  const std::vector<std::tuple<std::string, unsigned, std::string>> cases{
+      {"/v1/blocks/2", 404, "block 2 is not final"},
+      {"/v1/blocks/18446744073709551615", 404, "not final"},
+      {"/v1/blocks/18446744073709551616", 400, "height must be an integer"},
+      {"/v1/blocks/-1", 400, "height"},
+      {"/v1/blocks/", 400, "height"},
+      {"/v1/unknown", 404, "no such endpoint"},
+      {"/v1/raw/results", 400, "from is required"},
+      {"/v1/raw/results?from=1&count=0", 400, "count"},
+      {"/v1/raw/epochs?from=4294967297", 404, "not final"},
+      {"/v1/raw/buckets?from=1&bit_count=256&prefix=0", 400, "bit_count"},
+      {"/v1/raw/buckets?from=1&bit_count=2&prefix=4", 400, "prefix"}};
+  for (const auto& [target, status, cause] : cases) {
+    EXPECT_THAT(get_json(chain, target, status).at("error").as_string().c_str(), testing::HasSubstr(cause));
+  }
+  get_json(chain, "/v1/blocks/1", 405, "DELETE");
+}
+
+TEST(PublicApi, ServesRangesThatVerify) {
+  TestChain chain;
+  for (int count = 0; count < 5; ++count) chain.add_block({.bodies = {chain.make_body(2), chain.make_body(1)}});
+  ApiClient client = connect_directly(chain.api);
+  EXPECT_EQ(require_value(client.get_genesis()), chain.genesis);
+  EXPECT_EQ(client.get_tip().finalized_height, Height(6));
+  EXPECT_EQ(require_value(client.get_epoch_proofs(protocol::Epoch(1))).size(), 1);
+  EXPECT_THAT(require_value(client.get_results(Height(7), 1)), testing::IsEmpty());
+  EXPECT_THAT(require_value(client.get_results(Height(2), 1, false))[0].outputs, testing::IsEmpty());
+  const auto results = require_value(client.get_results(Height(2), 100));
+  ASSERT_EQ(results.size(), 5);
+  EXPECT_TRUE(check_published_result(results[0], build_output_tree(results[0].outputs)));
+  const auto blocks = require_value(client.get_full_blocks(Height(2), 2));
+  ASSERT_EQ(blocks.size(), 2);
+  EXPECT_TRUE(protocol::check_batches(blocks[1], blocks[0].block->payload.lane_tips));
+
+  require_value(chain.results->put_block({blocks[0].block}));
+  EXPECT_THAT(require_value(client.get_full_blocks(Height(2), 1)), testing::IsEmpty());
+}
+
+TEST(PublicApi, DamageIsReportedWithoutAPath) {
+  TestChain chain;
+  storage::flip_bit(chain.disk, "/results/blocks/000000000000.heights", 17 * 32 + 5);
+  EXPECT_THAT(json::serialize(get_json(chain, "/v1/blocks/1", 503)), testing::Not(testing::HasSubstr("/results")));
+}
+
+TEST(PublicApi, RefusesRequestsPastItsBacklog) {
+  struct HoldingPool final : WorkerPool {
+    size_t get_thread_count() const override { return 1; }
+    void post(Task task) override { tasks.push_back(std::move(task)); }
+    void run_parallel(size_t count, size_t, const std::function<void(size_t, size_t)>& body) override {
+      body(0, count);
+    }
+    std::vector<Task> tasks;
+  } pool;
+  struct CountingResponder final : net::HttpResponder {
+    void reply(net::HttpResponse response) override { ++counts[response.status]; }
+    bool is_websocket_upgrade() const override { return false; }
+    void accept_websocket(net::WebSocketHandlers) override { ADD_FAILURE(); }
+    std::map<unsigned, int> counts;
+  };
+  const TestChain chain;
+  PublicApi api({chain.genesis, *chain.results, *chain.log, [] { return ChainTip{}; }, pool});
+  const auto responder = std::make_shared<CountingResponder>();
+  for (int round = 0; round < 2; ++round) {
+    for (int count = 0; count < 300; ++count) api.handle_request(make_request("GET", "/v1/raw/genesis"), responder);
+    for (const Task& task : std::exchange(pool.tasks, {})) task();
+  }
+  EXPECT_EQ(responder->counts, (std::map<unsigned, int>{{200, 512}, {503, 88}}));
+}
+
+TEST(CompleteBucket, ProvesEveryPrefixAndRefusesAShortenedRange) {
+  TestChain chain;
+  for (const size_t output_count : {0, 1, 2, 50}) {
+    const PublishedResult result = chain.add_block({.dummy_count = output_count});
+    const crypto::MerkleTree tree = build_output_tree(result.outputs);
+    for (uint64_t bits = 0; bits < 16; ++bits) {
+      const TagPrefix prefix{4, bits};
+      const CompleteBucket bucket = make_complete_bucket(result.certificate.header, result.outputs, prefix);
+      ASSERT_TRUE(check_complete_bucket(bucket, prefix));
+      const auto count_matches = [&](const auto& outputs) {
+        return std::ranges::count_if(outputs, [&](const auto& output) { return output.tag[0] >> 4 == bits; });
+      };
+      for (size_t first = 0; first < output_count; ++first) {
+        for (size_t count = 1; first + count <= output_count && count < 8; ++count) {
+          const CompleteBucket other{bucket.header,
+                                     static_cast<uint32_t>(first),
+                                     {result.outputs.begin() + first, result.outputs.begin() + first + count},
+                                     tree.get_range_proof(first, count)};
+          ASSERT_TRUE(!check_complete_bucket(other, prefix) ||
+                      count_matches(other.outputs) == count_matches(result.outputs));
+        }
+      }
+      EXPECT_EQ(check_complete_bucket({bucket.header}, prefix).has_value(), output_count == 0);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tuvalo::api

@@ -1,0 +1,261 @@
+#include "statement/statement.hpp"
+
+#include <gmock/gmock.h>
+
+#include <boost/json.hpp>
+
+#include "observer/observer_testing.hpp"
+#include "statement/disclosure.hpp"
+#include "statement/format.hpp"
+#include "statement/statement_file.hpp"
+
+namespace tuvalo::statement {
+namespace {
+
+using api::connect_directly;
+using api::LookupReply;
+using api::make_filter;
+using api::TestAccount;
+using protocol::Epoch;
+using storage::require_value;
+using testing::AllOf;
+using testing::HasSubstr;
+
+std::vector<protocol::Note> get_notes(const Statement& statement) {
+  std::vector<protocol::Note> notes(statement.entries.size());
+  std::ranges::transform(statement.entries, notes.begin(), &Entry::note);
+  return notes;
+}
+
+class StatementTest : public testing::Test {
+ protected:
+  // The account has 6 fills in each of epochs 1, 3 and 4, and none in epoch 2.
+  StatementTest() {
+    for (int index = 0; index < 32; ++index) {
+      const bool is_filled = index / 8 != 1 && index % 8 < 6;
+      chain.add_block({{is_filled ? &account : &other, &other}, 30, {}, index % 8 == 7 && index != 31});
+    }
+    observer.poll_upstream();
+  }
+
+  Result<> update(Statement& statement, const api::ReplyFilter& filter = {}, const UpdateOptions& options = {}) {
+    api::ApiClient client = connect_directly(*observer.api, "http://the-observer", filter);
+    return update_statement(statement, account.keys.viewer_key, client, options);
+  }
+
+  Statement fetch_statement() {
+    Statement statement;
+    require_value(update(statement));
+    return statement;
+  }
+
+  std::string get_error(const api::ReplyFilter& filter, const UpdateOptions& options = {}) {
+    Statement statement;
+    const Result<> result = update(statement, filter, options);
+    EXPECT_TRUE(std::ranges::equal(get_notes(statement), std::span(account.notes).first(statement.entries.size())));
+    if (result) return "no error";
+    EXPECT_THAT(result.error().message, HasSubstr("http://the-observer"));
+    return result.error().message;
+  }
+
+  static api::ReplyFilter omit_output(const crypto::StealthAddress& address) {
+    return make_filter<LookupReply>("/v1/raw/lookup", [address](LookupReply& reply) {
+      for (auto& proven : reply)
+        std::erase_if(proven.outputs, [&](const auto& entry) { return entry.output.address == address; });
+    });
+  }
+
+  TestAccount account{1};
+  TestAccount other{2};
+  api::TestChain chain;
+  observer::TestObserver observer{chain};
+};
+
+TEST_F(StatementTest, RebuildsEveryNoteAtAnyBucketSize) {
+  chain.add_block({std::vector(3000, &account)});
+  observer.poll_upstream();
+  for (const uint32_t bucket_size : {1U, 4U, 64U}) {
+    Statement statement;
+    require_value(
+        update(statement, {}, {.chain_id = chain.chain_id, .bucket_size = bucket_size, .proves_completeness = true}));
+    EXPECT_EQ(get_notes(statement), account.notes);
+    EXPECT_EQ(statement.height, chain.get_height());
+  }
+}
+
+TEST_F(StatementTest, AWrongKeyGivesAnEmptyStatementAndAWrongChainAnError) {
+  Statement statement;
+  api::ApiClient client = connect_directly(*observer.api);
+  require_value(update_statement(statement, TestAccount(3).keys.viewer_key, client));
+  EXPECT_EQ(format_entries(statement.entries, chain.genesis, Format::json), "[]\n");
+  EXPECT_THAT(get_error({}, {.chain_id = protocol::ChainId{1}}), HasSubstr("serves the chain"));
+  api::ApiClient validator = connect_directly(chain.api);
+  EXPECT_THAT(update_statement(statement, account.keys.viewer_key, validator).error().message, HasSubstr("404"));
+}
+
+TEST_F(StatementTest, ResumesFromAFileAfterAnyInterruption) {
+  storage::MemoryFileSystem disk;
+  const crypto::ViewerKey& key = account.keys.viewer_key;
+  EXPECT_FALSE(require_value(load_statement(disk, "/state", key)));
+  Statement statement;
+  for (int allowed_count = 0; allowed_count < 12; ++allowed_count) {
+    int request_count = 0;
+    std::ignore = update(statement, [&](const auto&, net::HttpResponse& response) {
+      if (++request_count > allowed_count) response.status = 503;
+    });
+    require_value(save_statement(disk, "/state", key, statement));
+    statement = require_value(load_statement(disk, "/state", key)).value();
+    chain.add_block({{&account}, 8, {}, allowed_count % 3 == 0});
+    observer.poll_upstream(1);
+  }
+  size_t bucket_count = 0;
+  require_value(update(statement, [&](const net::HttpRequest& request, auto&) {
+    if (!request.body.empty()) bucket_count += decode<api::LookupRequest>(to_bytes(request.body))->buckets.size();
+  }));
+  EXPECT_EQ(get_notes(statement), account.notes);
+  EXPECT_LE(bucket_count, 8);
+  EXPECT_THAT(load_statement(disk, "/state", other.keys.viewer_key).error().message, HasSubstr("another viewer key"));
+}
+
+TEST_F(StatementTest, NamesAnObserverThatAltersAnything) {
+  const auto alter_lookup = [](void (*alter)(api::ProvenHeight&)) {
+    return make_filter<LookupReply>("/v1/raw/lookup", [alter](LookupReply& reply) { alter(reply.front()); });
+  };
+  EXPECT_THAT(get_error(alter_lookup([](auto& proven) { proven.outputs[0].output.sealed_note[9] ^= 1; })),
+              HasSubstr("output root"));
+  EXPECT_THAT(get_error(alter_lookup([](auto& proven) { proven.outputs[0].path.index ^= 1; })),
+              HasSubstr("output root"));
+  EXPECT_THAT(get_error(alter_lookup([](auto& proven) { ++proven.header.time_ms; })), HasSubstr("certified history"));
+  EXPECT_THAT(get_error(make_filter<api::IndexSummary>("/v1/raw/index",
+                                                       [](auto& summary) { summary.tip.signatures.pop_back(); })),
+              HasSubstr("certificate"));
+  EXPECT_THAT(get_error(make_filter<std::vector<protocol::EpochProof>>(
+                  "/v1/raw/epochs", [](auto& proofs) { proofs[2].info.keys = proofs[0].info.keys; })),
+              HasSubstr("does not announce"));
+}
+
+TEST_F(StatementTest, NamesAnObserverThatOmitsAnyNote) {
+  const std::vector<Entry> entries = fetch_statement().entries;
+  ASSERT_EQ(entries.size(), 18);
+  for (const Entry& entry : entries) {
+    // Only the proof of completeness can show that the very last note exists.
+    EXPECT_THAT(get_error(omit_output(entry.address), {.proves_completeness = entry == entries.back()}),
+                HasSubstr("omitted"));
+  }
+  const auto omit_all = make_filter<LookupReply>("/v1/raw/lookup", [](LookupReply& reply) { reply.clear(); });
+  EXPECT_THAT(get_error(omit_all, {.proves_completeness = true}), HasSubstr("omitted note 0 of epoch 1"));
+}
+
+TEST_F(StatementTest, AForgedProofOfCompletenessFails) {
+  const auto alter_buckets = [&](void (*alter)(api::CompleteBuckets&)) {
+    return get_error(make_filter<api::CompleteBuckets>("/v1/raw/buckets", alter), {.proves_completeness = true});
+  };
+  EXPECT_THAT(alter_buckets([](auto& reply) { reply.buckets[0].outputs.pop_back(); }), HasSubstr("bucket"));
+  EXPECT_THAT(alter_buckets([](auto& reply) { reply.buckets[0].header.output_count = 0; }),
+              HasSubstr("certified chain"));
+  EXPECT_THAT(alter_buckets([](auto& reply) { reply.buckets.clear(); }), HasSubstr("omitted height"));
+}
+
+TEST_F(StatementTest, SendsPrefixesOnlyAndNoticesAnInflatedOutputCount) {
+  Statement statement;
+  require_value(update(statement, [](const net::HttpRequest& request, auto&) {
+    if (request.body.empty()) return;
+    const auto lookup = require_value(decode<api::LookupRequest>(to_bytes(request.body)));
+    for (const api::EpochBucket& bucket : lookup.buckets) EXPECT_EQ(bucket.prefix.bit_count, 6);
+  }));
+  const auto inflate = make_filter<api::IndexSummary>("/v1/raw/index", [](auto& summary) {
+    for (auto& [epoch, count] : summary.output_counts) count <<= 25;
+  });
+  EXPECT_THAT(get_error(inflate, {.bucket_size = 8}), HasSubstr("overstated"));
+}
+
+TEST_F(StatementTest, AnObserverFromACheckpointServesLaterEpochsOnly) {
+  observer::TestObserver partial(chain.genesis, {connect_directly(*observer.api)},
+                                 {.start_height = protocol::Height(15)});
+  partial.poll_upstream();
+  api::ApiClient client = connect_directly(*partial.api);
+  Statement statement;
+  EXPECT_THAT(update_statement(statement, account.keys.viewer_key, client).error().message,
+              HasSubstr("start at epoch 3"));
+  statement = {.first_epoch = Epoch(3)};
+  require_value(update_statement(statement, account.keys.viewer_key, client, {.proves_completeness = true}));
+  EXPECT_TRUE(std::ranges::equal(get_notes(statement), std::span(account.notes).subspan(6)));
+}
+
+TEST(Format, WritesJsonCsvAndATable) {
+  const protocol::Genesis genesis{.markets = {{.name = "BTCUSDC"}}};
+  using protocol::Money;
+  const protocol::Note fill{.side = protocol::Side::sell,
+                            .price = protocol::Price(1234),
+                            .size = protocol::Size(5),
+                            .fee = Money(7),
+                            .amount = Money(-7),
+                            .balance = Money(993),
+                            .client_order_id = 42};
+  const std::vector<Entry> entries{
+      {.height = protocol::Height(2),
+       .note = {.kind = protocol::NoteKind::deposit, .amount = Money(1000), .balance = Money(1000)}},
+      {.height = protocol::Height(3), .note = fill}};
+  const boost::json::value json = boost::json::parse(format_entries(entries, genesis, Format::json));
+  EXPECT_EQ(json.at(0).at("kind"), "deposit");
+  EXPECT_EQ(json.at(1).at("market"), 0);
+  EXPECT_EQ(json.at(1).at("side"), "sell");
+  EXPECT_EQ(json.at(1).at("price_ticks"), 1234);
+  EXPECT_EQ(json.at(1).at("size_lots"), 5);
+  EXPECT_THAT(format_entries(entries, genesis, require_value(parse_format("CSV"))),
+              AllOf(HasSubstr("\n2,0,deposit,,,,,,,1000,1000,,,,,00"),
+                    HasSubstr("\n3,0,fill,0,sell,maker,1234,5,7,-7,993,0,42,,,00")));
+  EXPECT_THAT(format_entries(entries, genesis, Format::table), testing::ContainsRegex("BTCUSDC +sell +123.4 +0.005"));
+}
+
+TEST_F(StatementTest, ADisclosureProvesOneTradeAndNothingElse) {
+  const Entry entry = fetch_statement().entries[7];
+  api::ApiClient validator = connect_directly(chain.api);
+  const Disclosure created =
+      require_value(create_disclosure(account.keys, chain.chain_id, entry, "audit \"7\"\n", validator));
+  const storage::TemporaryDirectory directory;
+  const std::string text = format_disclosure(created);
+  require_value(launch::create_text_file(directory.get_path() / "proof", text));
+  const Disclosure disclosure = require_value(read_disclosure_file(directory.get_path() / "proof"));
+
+  const Entry disclosed = require_value(verify_disclosure(disclosure, validator)).entry;
+  EXPECT_EQ(disclosed.address, entry.address);
+  EXPECT_EQ(disclosed.note,
+            (protocol::Note{.price = entry.note.price, .size = entry.note.size, .fee = entry.note.fee}));
+  for (const ByteView identity :
+       std::initializer_list<ByteView>{account.keys.get_account_id(), account.keys.account_key.get_public_key(),
+                                       account.keys.spend_key.get_public_key()}) {
+    EXPECT_THAT(text, testing::Not(HasSubstr(to_hex(identity))));
+  }
+  size_t opened_count = 0;
+  for (const api::PublishedResult& result : require_value(validator.get_results(protocol::Height(1), 100))) {
+    for (const auto& output : result.outputs)
+      opened_count += crypto::open_note(disclosure.claim.note_key, output).has_value();
+  }
+  EXPECT_EQ(opened_count, 1);
+}
+
+TEST_F(StatementTest, AnAlteredDisclosureOrOneSignedWithoutTheSpendKeyFails) {
+  const Entry entry = fetch_statement().entries[0];
+  api::ApiClient node = connect_directly(*observer.api);
+  const Disclosure valid = require_value(create_disclosure(account.keys, chain.chain_id, entry, "audit", node));
+  for (void (*alter)(Disclosure&) : std::initializer_list<void (*)(Disclosure&)>{
+           [](Disclosure& proof) { proof.claim.message = "another audit"; },
+           [](Disclosure& proof) { proof.claim.note_key[0] ^= 1; },
+           [](Disclosure& proof) { proof.claim.output_index = 1000; }, [](Disclosure& proof) { ++proof.claim.height; },
+           [](Disclosure& proof) { proof.claim.height = protocol::Height(1000); },
+           [](Disclosure& proof) { proof.chain_id[0] ^= 1; }}) {
+    Disclosure altered = valid;
+    alter(altered);
+    EXPECT_FALSE(verify_disclosure(altered, node));
+  }
+  crypto::TraderKeys viewer = account.keys;
+  viewer.spend_key = crypto::SigningKey::from_seed(viewer.viewer_key.secret.bytes);
+  EXPECT_THAT(verify_disclosure(require_value(create_disclosure(viewer, chain.chain_id, entry, "audit", node)), node)
+                  .error()
+                  .message,
+              HasSubstr("owner did not sign"));
+}
+
+}  // namespace
+}  // namespace tuvalo::statement
