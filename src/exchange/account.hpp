@@ -68,10 +68,12 @@ class Positions {
   auto begin() const { return positions_.begin(); }
   auto end() const { return positions_.end(); }
 
-  Position* find(MarketId market) {
+  const Position* find(MarketId market) const {
     const size_t index = find_index(market);
     return index < markets_.size() && markets_[index] == market ? &positions_[index] : nullptr;
   }
+  Position* find(MarketId market) { return const_cast<Position*>(std::as_const(*this).find(market)); }
+  size_t get_count() const { return positions_.size(); }
 
   // Adding invalidates references to the account's other positions.
   Position& find_or_add(MarketId market) {

@@ -1,5 +1,6 @@
 #include "exchange/deleveraging.hpp"
 
+#include "exchange/prefetch.hpp"
 #include "exchange/settlement.hpp"
 #include "util/assert.hpp"
 
@@ -51,9 +52,12 @@ class Deleverager {
  private:
   void rank_holders() {
     std::vector<std::pair<Wide, AccountIndex>> scores;
-    scores.reserve(market_.holders[get_opposite(side_)].size());
-    for (const AccountIndex holder : market_.holders[get_opposite(side_)]) {
-      scores.emplace_back(-compute_score(state_, state_.accounts[holder], market_), holder);
+    const auto& holders = market_.holders[get_opposite(side_)];
+    scores.reserve(holders.size());
+    AccountPrefetcher prefetcher(state_, market_.id);
+    for (auto holder = holders.begin(); holder != holders.end(); ++holder) {
+      prefetcher.advance(holder, holders.end());
+      scores.emplace_back(-compute_score(state_, state_.accounts[*holder], market_), *holder);
     }
     std::ranges::sort(scores, std::greater());
     ranking_.accounts.resize(scores.size());
@@ -79,9 +83,18 @@ class Deleverager {
       const AccountIndex holder = ranking_.accounts.back();
       const int64_t size = std::min(compute_capacity(state_.accounts[holder], price), position_.get_lots());
       if (size < position_.get_lots()) ranking_.accounts.pop_back();
+      prefetch_next_holders();
       if (size > 0) trade_with(holder, price, size, cover_per_lot);
     }
     return true;
+  }
+
+  // The next liquidation in this market continues down the same ranking.
+  void prefetch_next_holders() const {
+    const std::vector<AccountIndex>& holders = ranking_.accounts;
+    if (holders.size() < 3) return;
+    prefetch_objects(std::span(&std::as_const(state_).accounts[holders.end()[-3]], 1));
+    prefetch_positions(state_.accounts[holders.end()[-2]], market_.id);
   }
 
   void trade_with(AccountIndex index, int64_t price, int64_t size, int64_t cover_per_lot) {

@@ -5,6 +5,7 @@
 #include "exchange/liquidation.hpp"
 #include "exchange/margin.hpp"
 #include "exchange/order_entry.hpp"
+#include "exchange/prefetch.hpp"
 #include "exchange/settings.hpp"
 #include "exchange/snapshot.hpp"
 #include "exchange/views.hpp"
@@ -76,6 +77,8 @@ void Exchange::begin_block(uint64_t height, uint64_t time_ms) {
   ++state_->block_count;
   state_->match_steps_left = order_match_steps_per_block;
   state_->events.clear();
+  // Room for the largest sweep. Untouched pages cost nothing, while growing would copy megabytes inside a block.
+  state_->events.reserve(2 * order_match_steps_per_block);
   expire_blocked_ids(*state_);
   fire_dead_man_switches(*state_);
 }
@@ -143,6 +146,8 @@ TradingResult Exchange::apply(AccountIndex account, const protocol::TradingActio
       },
       action);
 }
+
+void Exchange::prefetch(std::span<const PendingAction> actions) const { prefetch_actions(*state_, actions); }
 
 Money Exchange::take_collected_fees() {
   Treasury& treasury = state_->treasury;

@@ -23,6 +23,14 @@ struct AccountEvent {
   bool operator==(const AccountEvent&) const = default;
 };
 
+struct PendingAction {
+  AccountIndex account = 0;
+  const protocol::TradingAction* action = nullptr;
+};
+
+// How many actions to pass to Exchange::prefetch() at a time.
+inline constexpr size_t prefetch_batch_size = 32;
+
 // Where the money is. Always: equity + insurance_fund + fees - bad_debt = net_deposits.
 struct Totals {
   __int128 equity = 0;
@@ -70,6 +78,9 @@ class Exchange {
   [[nodiscard]] TradingResult deposit_to_insurance_fund(protocol::Money amount);
   // A refusal emits no event. Events for other accounts (makers) may be among those of a success.
   [[nodiscard]] TradingResult apply(AccountIndex account, const protocol::TradingAction& action);
+  // Loads what the next actions will read into the processor's cache, all at once instead of one miss after another.
+  // It is optional, accepts invalid actions, and changes no result.
+  void prefetch(std::span<const PendingAction> actions) const;
   // Removes and returns the trading fees collected since the last call. Fees that repaid bad debt are not among them.
   protocol::Money take_collected_fees();
 

@@ -4,6 +4,7 @@
 #include "exchange/margin.hpp"
 #include "exchange/matching.hpp"
 #include "exchange/open_orders.hpp"
+#include "exchange/prefetch.hpp"
 #include "exchange/review.hpp"
 
 namespace tuvalo::exchange {
@@ -111,7 +112,9 @@ void run_liquidations(State& state) {
   }
   state.match_steps_left = liquidation_match_steps_per_block;
   auto& queue = state.liquidation_queue;
+  AccountPrefetcher prefetcher(state);
   for (int64_t work = liquidation_work_per_block; work > 0 && state.match_steps_left > 0 && !queue.empty();) {
+    prefetcher.advance(queue.begin(), queue.end(), &RankedAccount::second);
     const AccountIndex index = queue.extract(queue.begin()).value().second;
     state.accounts[index].liquidation_priority = no_level;
     work -= liquidate_account(state, index);

@@ -11,6 +11,8 @@
 
 namespace tuvalo::exchange {
 
+using RankedAccount = std::pair<int64_t, AccountIndex>;
+
 struct Tier {
   int64_t notional_floor = 0;
   int64_t initial_bps = 0;
@@ -47,7 +49,7 @@ struct Market {
   MarketId id = 0;
   Wide open_interest = 0;
   BySide<boost::unordered_flat_set<AccountIndex>> holders;  // Their order must never reach the state.
-  BySide<absl::btree_set<std::pair<int64_t, AccountIndex>, std::greater<>>> review_index;
+  BySide<absl::btree_set<RankedAccount, std::greater<>>> review_index;
 
   void derive_values();
 

@@ -1,6 +1,9 @@
 #include "exchange/matching.hpp"
 
+#include <boost/container/static_vector.hpp>
+
 #include "exchange/open_orders.hpp"
+#include "exchange/prefetch.hpp"
 #include "exchange/settlement.hpp"
 
 namespace tuvalo::exchange {
@@ -85,6 +88,17 @@ void execute_trade(State& state, Market& market, OrderIndex index, Taker& taker,
   settle_trade(state, market, maker, {taker.account, taker.client_order_id, type, taker.remaining_size, trade.taker});
 }
 
+// A sweep meets one cold account after another.
+void prefetch_makers(const State& state, const Market& market, Side side) {
+  boost::container::static_vector<AccountIndex, AccountPrefetcher::batch_size> makers;
+  state.books.visit_orders(market.id, side, [&](const Order& order) {
+    makers.push_back(order.account);
+    state.books.prefetch_neighbors(order);
+    return makers.size() < makers.capacity();
+  });
+  AccountPrefetcher(state, market.id).advance(makers.begin(), makers.end());
+}
+
 bool take_step(State& state, Taker& taker) {
   if (taker.steps_left <= 0) return false;
   --taker.steps_left;
@@ -95,7 +109,8 @@ bool take_step(State& state, Taker& taker) {
 }  // namespace
 
 std::optional<CancelReason> match(State& state, Market& market, Taker& taker) {
-  while (taker.remaining_size > 0) {
+  for (size_t step = 1; taker.remaining_size > 0; ++step) {
+    if (step % AccountPrefetcher::batch_size == 0) prefetch_makers(state, market, get_opposite(taker.side));
     if (taker.reduce_only && state.accounts[taker.account].positions.find(market.id)->size == 0) {
       return CancelReason::reduce_only;
     }

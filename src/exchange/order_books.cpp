@@ -4,6 +4,14 @@ namespace tuvalo::exchange {
 
 OrderKeyHash::OrderKeyHash() : seed_(FixedBytesHash{}(FixedBytes<32>{})) {}
 
+void OrderBooks::prefetch_neighbors(const Order& order) const {
+  prefetch_line(&levels_[order.level]);
+  for (const OrderIndex index :
+       {order.previous_in_level, order.next_in_level, order.previous_in_position, order.next_in_position}) {
+    prefetch_line(index == no_index ? &order : &orders_[index]);
+  }
+}
+
 void OrderBooks::insert(const Order& order, OrderIndex& position_list) {
   const OrderIndex index = orders_.add(order);
   const auto [entry, is_new] = books_[order.market][order.side].try_emplace(get_sign(order.side) * order.price);

@@ -94,6 +94,9 @@ class OrderBooks {
     return levels_[levels.rbegin()->second].first;
   }
 
+  // Prefetches what remove() writes.
+  void prefetch_neighbors(const Order& order) const;
+
   // Queues `order` last at its price, and links it into the list that starts at `position_list`.
   void insert(const Order& order, OrderIndex& position_list);
   void remove(OrderIndex index, OrderIndex& position_list);

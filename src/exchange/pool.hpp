@@ -2,11 +2,26 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 namespace tuvalo::exchange {
 
 inline constexpr uint32_t no_index = UINT32_MAX;
+
+inline void prefetch_line(const void* address) {
+  __builtin_prefetch(address);
+  // GCC takes a function that only prefetches for one without effect, and deletes the calls to it.
+  asm volatile("");
+}
+
+template <class T>
+void prefetch_objects(std::span<const T> objects) {
+  constexpr size_t cache_line_bytes = 64;
+  const auto bytes = std::as_bytes(objects);
+  for (size_t offset = 0; offset < bytes.size(); offset += cache_line_bytes) prefetch_line(&bytes[offset]);
+  if (!bytes.empty()) prefetch_line(&bytes.back());
+}
 
 template <class T>
 class Pool {

@@ -1,6 +1,7 @@
 #include "exchange/review.hpp"
 
 #include "exchange/margin.hpp"
+#include "exchange/prefetch.hpp"
 
 namespace tuvalo::exchange {
 namespace {
@@ -91,8 +92,10 @@ void index_account(State& state, AccountIndex index, const Assessment& assessmen
 // Values the accounts whose level was crossed. New levels for the healthy ones can wait in the review queue.
 bool discover_accounts(State& state, Market& market, Side side, int64_t& work) {
   auto& index = market.review_index[side];
+  AccountPrefetcher prefetcher(state, market.id);
   while (!index.empty() && index.begin()->first > market.get_review_level(side)) {
     if (--work < 0) return false;
+    prefetcher.advance(index.begin(), index.end(), &RankedAccount::second);
     const AccountIndex owner = index.extract(index.begin()).value().second;
     Account& account = state.accounts[owner];
     account.positions.find(market.id)->review_level = no_level;
@@ -110,7 +113,9 @@ bool discover_accounts(State& state, Market& market, Side side, int64_t& work) {
 
 void drain_review_queue(State& state) {
   int64_t work = review_work_per_block;
+  AccountPrefetcher prefetcher(state);
   for (size_t count = state.review_queue.size(); count > 0 && work > 0; --count) {
+    prefetcher.advance(state.review_queue.begin(), state.review_queue.end());
     const AccountIndex index = state.review_queue.front();
     state.review_queue.pop_front();
     state.accounts[index].is_in_review_queue = false;

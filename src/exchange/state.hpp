@@ -70,7 +70,7 @@ struct State {
   std::vector<BySide<TriggerIndex>> trigger_indexes;
   absl::btree_set<std::pair<uint64_t, DeadManKey>> dead_man_queue;
   boost::unordered_flat_set<OrderKey, OrderKeyHash> blocked_ids;
-  absl::btree_set<std::pair<int64_t, AccountIndex>> liquidation_queue;
+  absl::btree_set<RankedAccount> liquidation_queue;
 
   // Not encoded, and without effect across blocks.
   uint64_t valuation_epoch = 1;  // Advances whenever a mark, a funding index or a parameter changes.

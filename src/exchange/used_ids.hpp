@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "exchange/pool.hpp"
 #include "protocol/trading.hpp"
 
 namespace tuvalo::exchange {
@@ -21,6 +22,9 @@ class UsedIds {
   // Requires `lookup` to be the result of find(`id`), and unused.
   void insert(protocol::ClientOrderId id, Lookup lookup);
 
+  // Prefetches the highest runs, which are all that ascending ids read and all there are in most accounts.
+  void prefetch() const { prefetch_objects(std::span(runs_).last(std::min(runs_.size(), max_prefetched_runs))); }
+
   void encode_to(Encoder& encoder) const { encoder.write(insert_count_, runs_); }
   void decode_from(Decoder& decoder);
 
@@ -31,6 +35,8 @@ class UsedIds {
     uint64_t last_insert = 0;
     TUVALO_FIELDS(first, last, last_insert)
   };
+
+  static constexpr size_t max_prefetched_runs = 64;
 
   void forget_older_runs();
 

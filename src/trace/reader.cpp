@@ -1,6 +1,7 @@
 #include "trace/reader.hpp"
 
-#include <boost/algorithm/string/predicate.hpp>
+#include <fmt/format.h>
+
 #include <boost/container/small_vector.hpp>
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/parse.hpp>
@@ -40,15 +41,17 @@ class Fields {
   template <class Enum>
   Enum get_enum(std::string_view name) {
     const json::string* text = get_value(name).if_string();
-    std::string choices;
-    for (int index = 0; index <= static_cast<int>(get_last_value(Enum{})); ++index) {
-      const std::string_view choice = get_name(static_cast<Enum>(index));
-      if (text != nullptr && text->size() == choice.size() && boost::iequals(*text, choice, std::locale::classic())) {
-        return static_cast<Enum>(index);
-      }
-      choices.append(index == 0 ? "" : ", ").append(choice);
-    }
-    fail(name, fmt::format("must be one of {}", choices));
+    static const auto choices = [] {
+      std::array<std::string_view, static_cast<size_t>(get_last_value(Enum{})) + 1> names;
+      for (size_t index = 0; index < names.size(); ++index) names[index] = get_name(static_cast<Enum>(index));
+      return names;
+    }();
+    const auto choice = std::ranges::find_if(choices, [&](std::string_view candidate) {
+      return text != nullptr &&
+             std::ranges::equal(*text, candidate, {}, [](unsigned char letter) { return std::tolower(letter); });
+    });
+    if (choice != choices.end()) return static_cast<Enum>(choice - choices.begin());
+    fail(name, fmt::format("must be one of {}", fmt::join(choices, ", ")));
     return Enum{};
   }
 

@@ -19,6 +19,7 @@ using protocol::FillType;
 constexpr uint64_t block_interval_us = 50'000;
 constexpr uint64_t oracle_refresh_interval_us = 1'000'000;
 constexpr size_t max_events_per_block = 1 << 16;
+constexpr size_t read_ahead_events = 4 * max_events_per_block;
 // Deferred work gets this many empty blocks, in a gap and after the last event. The rest of a longer gap is skipped.
 constexpr uint64_t max_idle_blocks = 200;
 
@@ -40,18 +41,20 @@ class Replayer {
 
   Result<ReplayReport> run() {
     TUVALO_TRY(create_exchange(source_.get_header()));
-    TraceEvent next;
-    bool has_next = TUVALO_TRY(source_.read_event(next));
-    std::vector<TraceEvent> events;
-    for (uint64_t time_us = 0, idle_blocks = 0; has_next || idle_blocks < max_idle_blocks;) {
-      if (idle_blocks == max_idle_blocks) time_us = next.time_us - next.time_us % block_interval_us;
-      events.clear();
-      while (has_next && next.time_us < time_us + block_interval_us && events.size() < max_events_per_block) {
-        events.push_back(next);
-        has_next = TUVALO_TRY(source_.read_event(next));
+    uint64_t time_us = 0;
+    for (uint64_t idle_blocks = 0;;) {
+      TUVALO_TRY(read_ahead());
+      const auto pending =
+          std::span(pending_).subspan(next_index_).first(std::min(pending_.size() - next_index_, max_events_per_block));
+      if (idle_blocks == max_idle_blocks) {
+        if (pending.empty()) break;
+        time_us = pending.front().time_us - pending.front().time_us % block_interval_us;
       }
+      const auto events = std::span(
+          pending.begin(), std::ranges::lower_bound(pending, time_us + block_interval_us, {}, &TraceEvent::time_us));
       run_block(time_us, events);
       TUVALO_TRY(record_events());
+      next_index_ += events.size();
       idle_blocks = events.empty() ? idle_blocks + 1 : 0;
       if (events.size() < max_events_per_block) time_us += block_interval_us;
     }
@@ -76,6 +79,17 @@ class Replayer {
     return {};
   }
 
+  // Parsing between any two blocks would push the exchange out of the cache, so it is done many blocks at a time.
+  Result<> read_ahead() {
+    if (is_source_exhausted_ || pending_.size() - next_index_ >= max_events_per_block) return {};
+    pending_.erase(pending_.begin(), pending_.begin() + static_cast<ptrdiff_t>(std::exchange(next_index_, 0)));
+    for (TraceEvent event; pending_.size() < read_ahead_events; pending_.push_back(event)) {
+      is_source_exhausted_ = !TUVALO_TRY(source_.read_event(event));
+      if (is_source_exhausted_) break;
+    }
+    return {};
+  }
+
   void run_block(uint64_t time_us, std::span<const TraceEvent> events) {
     const auto start = std::chrono::steady_clock::now();
     exchange_.begin_block(++height_, time_us / 1'000);
@@ -86,13 +100,26 @@ class Replayer {
         count_refusal(exchange_.set_oracle_price(market, exchange_.get_market_status(market).oracle_price));
       }
     }
-    for (const TraceEvent& event : events) count_refusal(apply_event(event));
+    for (size_t index = 0; index < events.size(); ++index) {
+      if (index % exchange::prefetch_batch_size == 0) prefetch_events(events.subspan(index));
+      count_refusal(apply_event(events[index]));
+    }
     exchange_.end_block();
 
     const std::chrono::nanoseconds elapsed = std::chrono::steady_clock::now() - start;
     elapsed_ += elapsed;
     report_.max_block_us = std::max<uint64_t>(report_.max_block_us, elapsed.count() / 1'000);
     report_.event_count += events.size();
+  }
+
+  void prefetch_events(std::span<const TraceEvent> events) const {
+    std::array<exchange::PendingAction, exchange::prefetch_batch_size> actions;
+    size_t count = 0;
+    for (const TraceEvent& event : events.first(std::min(events.size(), actions.size()))) {
+      if (const auto* action = std::get_if<protocol::TradingAction>(&event.payload))
+        actions[count++] = {event.trader, action};
+    }
+    exchange_.prefetch(std::span(actions).first(count));
   }
 
   exchange::TradingResult apply_event(const TraceEvent& event) {
@@ -130,6 +157,9 @@ class Replayer {
   TraceSource& source_;
   std::optional<LineWriter> fills_;
   exchange::Exchange exchange_;
+  std::vector<TraceEvent> pending_;
+  size_t next_index_ = 0;
+  bool is_source_exhausted_ = false;
   ReplayReport report_;
   uint64_t height_ = 0;
   uint64_t refresh_time_us_ = 0;

@@ -1,0 +1,187 @@
+// The exchange at scale and in its worst blocks.
+#include <benchmark/benchmark.h>
+#include <sys/resource.h>
+
+#include <random>
+
+#include "exchange/exchange_testing.hpp"
+
+namespace tuvalo::exchange {
+namespace {
+
+using protocol::MarketId;
+using Clock = std::chrono::steady_clock;
+
+double measure_seconds(auto&& work) {
+  const auto start = Clock::now();
+  work();
+  return std::chrono::duration<double>(Clock::now() - start).count();
+}
+
+// At `scale` 10: 400,000 accounts with a position each and 1.1M resting orders in 120 markets, with 100,000 price
+// levels in one book and 17,000 orders at one price. Traffic is uniform over accounts and orders, the worst case for
+// caches.
+class LargeVenue : public TestVenue {
+ public:
+  explicit LargeVenue(int64_t scale) : scale_(scale), last_ids_(40'000 * scale) {
+    protocol::MarketParameters parameters = make_test_market();
+    parameters.tick = {1, 4};
+    parameters.tick_lot_value = 100;
+    for (MarketId market = 0; market < market_count; ++market) {
+      parameters.name = fmt::format("M{}", market);
+      add_market(parameters, mark);
+    }
+    for (AccountIndex account = 0; account < last_ids_.size(); ++account) {
+      add_account(to_usd(1'000'000));
+      if (account % 2 == 1) trade(account, account - 1, 5, mark, draw_market());
+      if (account % 4'096 == 0) advance_block(0);
+    }
+    for (int64_t index = 0; index < 110'000 * scale; ++index) {
+      orders_.push_back(draw_order(index));
+      TUVALO_ASSERT(exchange.apply(orders_.back().first, orders_.back().second));
+      if (index % 4'096 == 0) advance_block(0);
+    }
+  }
+
+  // 7,500 actions: a random order is cancelled and another placed, and one action in a hundred takes liquidity.
+  void draw_block() {
+    actions_.clear();
+    while (actions_.size() < 7'500) {
+      const auto index = static_cast<int64_t>(random_() % orders_.size());
+      actions_.emplace_back(orders_[index].first,
+                            protocol::CancelOrder{orders_[index].second.client_order_id, orders_[index].second.market});
+      actions_.emplace_back(orders_[index] = draw_order(index));
+      if (random_() % 50 != 0) continue;
+      auto [account, taker] = draw_order(index);
+      taker.side = get_opposite(taker.side);
+      taker.size = protocol::Size(1);
+      taker.time_in_force = protocol::TimeInForce::ioc;
+      actions_.emplace_back(account, taker);
+    }
+  }
+
+  size_t run_block(bool should_prefetch) {
+    for (MarketId market = height % 10; market < market_count; market += 10)
+      set_price(mark + static_cast<int64_t>(height % 7), market);
+    std::vector<PendingAction> pending;
+    pending.reserve(actions_.size());
+    for (const auto& [account, action] : actions_) pending.push_back({account, &action});
+    for (size_t index = 0; index < pending.size(); ++index) {
+      if (should_prefetch && index % prefetch_batch_size == 0) exchange.prefetch(std::span(pending).subspan(index));
+      benchmark::DoNotOptimize(exchange.apply(pending[index].account, *pending[index].action));
+    }
+    exchange.end_block();
+    exchange.begin_block(++height, time_ms += 50);
+    return pending.size();
+  }
+
+ private:
+  static constexpr MarketId market_count = 120;
+  static constexpr int64_t mark = 1'000'000;
+
+  MarketId draw_market() { return static_cast<MarketId>(1 + random_() % (market_count - 1)); }
+
+  std::pair<AccountIndex, protocol::PlaceOrder> draw_order(int64_t index) {
+    const auto account = static_cast<AccountIndex>(random_() % last_ids_.size());
+    protocol::PlaceOrder order;
+    if (index < 10'000 * scale_) {
+      order = make_order(5, mark - 1 - index);
+    } else if (index < 11'700 * scale_) {
+      order = make_order(-5, mark + 1);
+    } else {
+      const int64_t sign = random_() % 2 == 0 ? 1 : -1;
+      order = make_order(5 * sign, mark - sign * static_cast<int64_t>(1 + random_() % 200), draw_market());
+    }
+    order.client_order_id = (uint64_t{1} << 32) + ++last_ids_[account];
+    return {account, order};
+  }
+
+  int64_t scale_;
+  std::mt19937_64 random_{1};
+  std::vector<uint32_t> last_ids_;
+  std::vector<std::pair<AccountIndex, protocol::PlaceOrder>> orders_;
+  std::vector<std::pair<AccountIndex, protocol::TradingAction>> actions_;
+};
+
+void measure_scale(benchmark::State& state) {
+  LargeVenue venue(state.range(0));
+  double seconds = 0;
+  size_t action_count = 0;
+  while (state.KeepRunning()) {
+    venue.draw_block();
+    const double block_seconds = measure_seconds([&] { action_count += venue.run_block(state.range(1) != 0); });
+    state.SetIterationTime(block_seconds);
+    seconds += block_seconds;
+  }
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  state.counters["ns_per_action"] = 1e9 * seconds / static_cast<double>(action_count);
+  state.counters["resting_orders"] = static_cast<double>(venue.exchange.get_statistics().resting_order_count);
+  state.counters["process_peak_mib"] = static_cast<double>(usage.ru_maxrss) / 1'024;
+}
+BENCHMARK(measure_scale)
+    ->ArgNames({"scale", "prefetch"})
+    ->ArgsProduct({{1, 10}, {0, 1}})
+    ->Iterations(200)
+    ->UseManualTime();
+
+void measure_snapshot(benchmark::State& state) {
+  const LargeVenue venue(10);
+  while (state.KeepRunning()) {
+    Bytes bytes;
+    state.counters["encode_ms"] = 1e3 * measure_seconds([&] { bytes = encode(venue.exchange); });
+    state.counters["decode_ms"] = 1e3 * measure_seconds([&] { TUVALO_ASSERT(decode<Exchange>(bytes)); });
+    state.counters["mib"] = static_cast<double>(bytes.size()) / (1 << 20);
+  }
+}
+BENCHMARK(measure_snapshot)->Iterations(1);
+
+void measure_cascade(benchmark::State& state) {
+  while (state.KeepRunning()) {
+    CascadeVenue venue;
+    venue.crash();
+    double worst_seconds = 0;
+    int block_count = 0;
+    for (size_t handled = 0; handled < CascadeVenue::victim_count; ++block_count) {
+      worst_seconds = std::max(worst_seconds, measure_seconds([&] { venue.exchange.end_block(); }));
+      handled += select_events<protocol::LiquidationEvent>(venue.exchange.get_events()).size();
+      venue.exchange.begin_block(++venue.height, venue.time_ms += 50);
+    }
+    state.counters["blocks"] = block_count;
+    state.SetIterationTime(worst_seconds);
+  }
+}
+BENCHMARK(measure_cascade)->Iterations(1)->UseManualTime()->Unit(benchmark::kMillisecond);
+
+// One order fills 40,000 resting orders of as many accounts.
+void measure_sweep(benchmark::State& state) {
+  while (state.KeepRunning()) {
+    TestVenue venue;
+    venue.add_market(make_test_market(), 100'000);
+    for (int index = 0; index < 40'000; ++index)
+      venue.place(venue.add_account(to_usd(100'000)), -1, 100'000 + index % 5'000);
+    const AccountIndex taker = venue.add_account(to_usd(10'000'000'000));
+    venue.advance_block();
+    state.SetIterationTime(measure_seconds([&] {
+      venue.place(taker, 40'000, 105'000);
+      venue.exchange.end_block();
+    }));
+    TUVALO_ASSERT(venue.get_position(taker) == 40'000);
+  }
+}
+BENCHMARK(measure_sweep)->Iterations(3)->UseManualTime()->Unit(benchmark::kMillisecond);
+
+void measure_cancel_all(benchmark::State& state) {
+  while (state.KeepRunning()) {
+    TestVenue venue;
+    venue.add_market(make_test_market(), 100'000);
+    const AccountIndex maker = venue.add_account(to_usd(10'000'000'000));
+    for (int index = 0; index < 10'000; ++index) venue.place(maker, -1, 100'000 + index);
+    venue.advance_block();
+    state.SetIterationTime(measure_seconds([&] { TUVALO_ASSERT(venue.exchange.apply(maker, protocol::CancelAll{})); }));
+  }
+}
+BENCHMARK(measure_cancel_all)->Iterations(3)->UseManualTime()->Unit(benchmark::kMillisecond);
+
+}  // namespace
+}  // namespace tuvalo::exchange
