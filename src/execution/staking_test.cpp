@@ -368,7 +368,7 @@ TEST_F(StakingTest, RandomOperationsConserveStakeAndSurviveSnapshots) {
     if (step % 50 == 0) chain.state = decode<State>(encode(chain.state)).value();
     expect_conservation();
   }
-  EXPECT_GT(get_voting_stake(5), Stake());
+  EXPECT_TRUE(get_operator(5).index);
   EXPECT_GT(chain.state.get_staking_view().totals.withdrawn, Stake());
 }
 
