@@ -1,5 +1,7 @@
 #include "execution/opened_block.hpp"
 
+#include "util/assert.hpp"
+
 #include "execution/deposit_seal.hpp"
 #include "protocol/limits.hpp"
 
@@ -113,6 +115,8 @@ bool EpochCursor::is_snapshot_height(uint64_t snapshot_blocks) const {
 
 Result<OpenedBlockPtr, MissingKey> open_block(const FullBlock& block, const EpochCursor& cursor, const KeyRing& keys,
                                               WorkerPool& pool) {
+  // Records are checked against the chain id of `keys`, so a default one would silently reject them all.
+  TUVALO_ASSERT(keys.get_chain_id() != ChainId{});
   std::vector<Epoch> key_epochs = cursor.get_required_key_epochs(*block.block);
   for (const Epoch epoch : key_epochs) {
     if (!keys.has_key(epoch)) return tl::unexpected(MissingKey{epoch});

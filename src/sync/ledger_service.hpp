@@ -81,7 +81,7 @@ class LedgerService {
   BlockFetcher block_fetcher_{context_.committees, context_.peers, context_.checker};
   SnapshotFetcher snapshot_fetcher_;
 
-  execution::KeyRing keys_;
+  execution::KeyRing keys_{context_.committees.get_newest().get_chain_id()};
   bool is_started_ = false;
   bool is_loading_ = false;
   bool is_advance_scheduled_ = false;
