@@ -18,12 +18,19 @@ EventLoop::EventLoop(std::string_view name, Priority priority, WorkerPool& hands
 EventLoop::~EventLoop() = default;
 
 void EventLoop::post(Task task) {
-  if (is_stopping_ || !queue_.push(std::move(task))) return;
+  if (is_stopping_) return;
+  queue_.push(std::move(task));
   // Asio's own post takes the loop's lock, so other threads use the eventfd.
   if (context_.get_executor().running_in_this_thread()) {
-    asio::post(context_, [this] { run_posted_tasks(); });
-  } else {
+    if (std::exchange(is_round_posted_, true)) return;
+    asio::post(context_, [this] {
+      is_round_posted_ = false;
+      run_posted_tasks();
+    });
+  } else if (const uint64_t round = round_; signaled_round_ != round) {
+    // The round is marked only after the write, so no thread relies on one that was preempted before its own.
     eventfd_write(wakeup_descriptor_, 1);
+    signaled_round_ = round;
   }
 }
 
@@ -81,6 +88,7 @@ void EventLoop::wait_for_wakeup() {
 
 // Tasks posted meanwhile wait for the next round, so a task that posts itself cannot starve the sockets.
 void EventLoop::run_posted_tasks() {
+  ++round_;
   queue_.collect();
   while (!is_stopping_) {
     const Task task = queue_.pop();

@@ -50,6 +50,10 @@ class EventLoop final : public Loop {
   asio::posix::stream_descriptor wakeup_;
   int wakeup_descriptor_;
   uint64_t wakeup_count_ = 0;
+  // A round collects and runs the posted tasks. One signal during a round suffices to start the next.
+  std::atomic<uint64_t> round_ = 1;
+  std::atomic<uint64_t> signaled_round_ = 0;
+  bool is_round_posted_ = false;
   std::vector<Task> flushes_;
   std::chrono::steady_clock::time_point flush_deadline_;
   std::unique_ptr<TcpNetwork> network_;

@@ -17,14 +17,11 @@ class TaskQueue {
   TaskQueue& operator=(const TaskQueue&) = delete;
   ~TaskQueue() { clear(); }
 
-  // May be called from any thread. Returns true for the first push since the last collect().
-  bool push(Task task) {
-    auto* node = new Node{std::move(task), nullptr};
-    Node* newest = pushed_.load(std::memory_order_relaxed);
-    do {
-      node->next = newest;
-    } while (!pushed_.compare_exchange_weak(newest, node, std::memory_order_release, std::memory_order_relaxed));
-    return newest == nullptr;
+  // May be called from any thread.
+  void push(Task task) {
+    auto* node = new Node{std::move(task), pushed_.load(std::memory_order_relaxed)};
+    while (!pushed_.compare_exchange_weak(node->next, node)) {
+    }
   }
 
   // The functions below are for one consumer at a time.
@@ -32,7 +29,7 @@ class TaskQueue {
   // Makes the tasks pushed so far visible to pop(), unless earlier ones are still waiting.
   void collect() {
     if (collected_ != nullptr) return;
-    for (Node* node = pushed_.exchange(nullptr, std::memory_order_acquire); node != nullptr;) {
+    for (Node* node = pushed_.exchange(nullptr); node != nullptr;) {
       Node* older = std::exchange(node->next, collected_);
       collected_ = std::exchange(node, older);
     }
