@@ -83,7 +83,7 @@ Result<> Archive::load_progress(const protocol::ChainId& chain_id, const storage
 }
 
 StorageResult<> Archive::start_from_checkpoint(const VerifiedResult& checkpoint,
-                                               const crypto::MerkleAccumulator& history) {
+                                               const crypto::MerkleAccumulator& history, WorkerPool& pool) {
   const protocol::ResultHeader& header = checkpoint.result.certificate.header;
   TUVALO_TRY(history_file_->put_peaks(history));
   {
@@ -92,7 +92,7 @@ StorageResult<> Archive::start_from_checkpoint(const VerifiedResult& checkpoint,
     progress_.first_epoch = header.epoch + (checkpoint.result.public_result.is_epoch_start ? 0 : 1);
     progress_.history = history;
   }
-  return append_result(checkpoint, {});
+  return append_result(checkpoint, {}, pool);
 }
 
 StorageResult<> Archive::put_absent_parts(const VerifiedResult& verified,
@@ -115,11 +115,16 @@ StorageResult<> Archive::put_absent_parts(const VerifiedResult& verified,
   return {};
 }
 
-StorageResult<> Archive::append_result(const VerifiedResult& verified,
-                                       std::span<const protocol::VerifiedBatch> batches) {
+StorageResult<> Archive::append_result(const VerifiedResult& verified, std::span<const protocol::VerifiedBatch> batches,
+                                       WorkerPool& pool) {
   const protocol::Hashed<protocol::ResultHeader>& header = verified.result.certificate.header;
-  TUVALO_TRY(put_absent_parts(verified, batches));
-  TUVALO_TRY(index_->add_outputs(header, verified.result.outputs));
+  StorageResult<> stored;
+  StorageResult<> indexed;
+  run_both(
+      pool, [&] { stored = put_absent_parts(verified, batches); },
+      [&] { indexed = index_->add_outputs(header, verified.result.outputs); });
+  TUVALO_TRY(stored);
+  TUVALO_TRY(indexed);
   crypto::MerkleAccumulator history = progress_.history;
   TUVALO_TRY(history_file_->append_leaf(history, header.hash));
   const std::lock_guard lock(mutex_);

@@ -11,6 +11,14 @@
 
 namespace tuvalo::observer {
 
+// Runs the two tasks concurrently if `pool` has an idle thread.
+inline void run_both(WorkerPool& pool, const Task& first, const Task& second) {
+  pool.run_parallel(2, 1, [&](size_t begin, size_t end) {
+    if (begin == 0) first();
+    if (end == 2) second();
+  });
+}
+
 // A result whose certificate and contents have been checked.
 struct VerifiedResult {
   api::PublishedResult result;
@@ -34,10 +42,10 @@ class Archive {
 
   // Makes `checkpoint` the first height of an empty archive. `history` must match its history_root.
   [[nodiscard]] StorageResult<> start_from_checkpoint(const VerifiedResult& checkpoint,
-                                                      const crypto::MerkleAccumulator& history);
+                                                      const crypto::MerkleAccumulator& history, WorkerPool& pool);
   // `verified` is the next height. `batches` is empty if its bodies are not kept.
   [[nodiscard]] StorageResult<> append_result(const VerifiedResult& verified,
-                                              std::span<const protocol::VerifiedBatch> batches);
+                                              std::span<const protocol::VerifiedBatch> batches, WorkerPool& pool);
   // Stores the parts of a height that are absent.
   [[nodiscard]] StorageResult<> put_absent_parts(const VerifiedResult& verified,
                                                  std::span<const protocol::VerifiedBatch> batches = {});

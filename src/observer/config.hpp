@@ -17,7 +17,7 @@ struct ObserverConfig {
   launch::Path body_directory{};                 // empty: inside the data directory
   bool verifies_proofs = false;
   protocol::Height start_height{1};  // above 1, an empty observer starts from that height's certificate
-  size_t thread_count = 4;           // for requests, and again for proofs
+  size_t thread_count = 4;           // for requests, and again for following the chain
   Duration upstream_timeout = 3s;
   std::string log_level = "info";
 };

@@ -126,7 +126,7 @@ Follower::Attempt<size_t> Follower::fetch_checkpoint() {
   if (history->get_root() != results[0].result.certificate.header.history_root) {
     return make_error("the history of height {} does not match its root", config_.start_height);
   }
-  TUVALO_TRY(archive_.start_from_checkpoint(results[0], *history));
+  TUVALO_TRY(archive_.start_from_checkpoint(results[0], *history, pool_));
   return 1;
 }
 
@@ -138,39 +138,53 @@ Follower::Attempt<bool> Follower::has_quorum(const protocol::ResultCertificate& 
   return committee->is_reached(protocol::Threshold::quorum, stake);
 }
 
+Follower::Attempt<protocol::FullBlock> Follower::load_body(BodyQueue& queue, const api::PublishedResult& result,
+                                                           const protocol::Block& parent) {
+  const Height height = result.block->height;
+  if (queue.bodies.empty() && config_.max_body_bytes > 0 &&
+      result.block->payload.lane_tips != parent.payload.lane_tips) {
+    queue.bodies = TUVALO_TRY(fetch_bodies(height, (queue.end_height - height).value, queue.may_ask_others));
+    queue.may_ask_others &= !queue.bodies.empty();
+    counters_.missing_body_count += queue.bodies.empty();
+  }
+  if (queue.bodies.empty()) return protocol::FullBlock{};
+  protocol::FullBlock body = std::move(queue.bodies.front());
+  queue.bodies.pop_front();
+  TUVALO_TRY(check_body(body, result.certificate.header, parent));
+  return body;
+}
+
+Follower::Attempt<> Follower::record_stored_result(const api::PublishedResult& result) {
+  counters_.order_count += result.certificate.header.order_count;
+  counters_.output_count += result.outputs.size();
+  if (result.public_result.withdrawal_hashes.empty() || TUVALO_TRY(has_quorum(result.certificate))) return {};
+  heights_without_quorum_.push_back(result.block->height);
+  if (heights_without_quorum_.size() > max_heights_without_quorum) heights_without_quorum_.pop_front();
+  return {};
+}
+
 Follower::Attempt<size_t> Follower::fetch_next_heights() {
-  const Height first = archive_.get_progress().last_block->height + 1;
+  const protocol::BlockPtr parent = archive_.get_progress().last_block;
+  const Height first = parent->height + 1;
   if (first == Height(1) && config_.start_height > first) return fetch_checkpoint();
   const std::vector<VerifiedResult> results = TUVALO_TRY(fetch_results(first, max_heights_per_poll));
-  std::deque<protocol::FullBlock> bodies;
-  bool may_ask_others = true;
-  for (const VerifiedResult& verified : results) {
-    const protocol::ResultHeader& header = verified.result.certificate.header;
-    const Progress progress = archive_.get_progress();
-    if (header.history_root != progress.history.get_root()) {
-      return make_error("the certified result of height {} does not extend the stored chain", header.height);
+  if (results.empty()) return 0;
+  BodyQueue queue{first + results.size()};
+  Attempt<protocol::FullBlock> next_body = load_body(queue, results[0].result, *parent);
+  for (size_t index = 0; index < results.size(); ++index) {
+    const api::PublishedResult& result = results[index].result;
+    if (result.certificate.header.history_root != archive_.get_progress().history.get_root()) {
+      return make_error("the certified result of height {} does not extend the stored chain", result.block->height);
     }
-    const bool needs_body = config_.max_body_bytes > 0 &&
-                            verified.result.block->payload.lane_tips != progress.last_block->payload.lane_tips;
-    if (needs_body && bodies.empty()) {
-      bodies = TUVALO_TRY(fetch_bodies(header.height, (first + results.size() - header.height).value, may_ask_others));
-      may_ask_others &= !bodies.empty();
-      counters_.missing_body_count += bodies.empty();
-    }
-    protocol::FullBlock body;
-    if (!bodies.empty()) {
-      body = std::move(bodies.front());
-      bodies.pop_front();
-      TUVALO_TRY(check_body(body, header, *progress.last_block));
-    }
-    TUVALO_TRY(archive_.append_result(verified, body.batches));
-    counters_.order_count += header.order_count;
-    counters_.output_count += header.output_count;
-    if (!verified.result.public_result.withdrawal_hashes.empty() &&
-        !TUVALO_TRY(has_quorum(verified.result.certificate))) {
-      heights_without_quorum_.push_back(header.height);
-      if (heights_without_quorum_.size() > max_heights_without_quorum) heights_without_quorum_.pop_front();
-    }
+    const protocol::FullBlock body = TUVALO_TRY(next_body);
+    StorageResult<> appended;
+    run_both(
+        pool_, [&] { appended = archive_.append_result(results[index], body.batches, pool_); },
+        [&] {
+          if (index + 1 < results.size()) next_body = load_body(queue, results[index + 1].result, *result.block);
+        });
+    TUVALO_TRY(appended);
+    TUVALO_TRY(record_stored_result(result));
   }
   return results.size();
 }

@@ -44,6 +44,13 @@ class Follower {
   template <class T = void>
   using Attempt = Result<T, Failure>;
 
+  // Bodies that were fetched ahead, for the heights below `end_height`.
+  struct BodyQueue {
+    protocol::Height end_height;
+    std::deque<protocol::FullBlock> bodies{};
+    bool may_ask_others = true;
+  };
+
   api::ApiClient& get_upstream() { return upstreams_[upstream_index_]; }
   void select_next_upstream(Instant now);
 
@@ -53,6 +60,9 @@ class Follower {
   Attempt<std::deque<protocol::FullBlock>> fetch_bodies(protocol::Height first, uint64_t count, bool may_ask_others);
   Result<> check_body(const protocol::FullBlock& body, const protocol::ResultHeader& header,
                       const protocol::Block& parent);
+  Attempt<protocol::FullBlock> load_body(BodyQueue& queue, const api::PublishedResult& result,
+                                         const protocol::Block& parent);
+  Attempt<> record_stored_result(const api::PublishedResult& result);
   Attempt<size_t> fetch_checkpoint();
   Attempt<size_t> fetch_next_heights();
   Attempt<bool> has_quorum(const protocol::ResultCertificate& certificate);

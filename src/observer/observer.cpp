@@ -61,9 +61,8 @@ Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, net::Ru
   for (const std::string& url : self.config_.upstream_urls) upstreams.emplace_back(url, self.config_.upstream_timeout);
   const size_t thread_count = self.config_.thread_count;
   WorkerPool& request_pool = runtime.create_pool("requests", thread_count, net::Priority::normal);
-  WorkerPool& proof_pool =
-      self.config_.verifies_proofs ? runtime.create_pool("proofs", thread_count, net::Priority::normal) : request_pool;
-  self.follower_.emplace(self.config_, committee, std::move(upstreams), *self.archive_, proof_pool);
+  WorkerPool& follower_pool = runtime.create_pool("following", thread_count, net::Priority::normal);
+  self.follower_.emplace(self.config_, committee, std::move(upstreams), *self.archive_, follower_pool);
   self.public_api_.emplace(api::PublicApiSources{self.config_.genesis, self.archive_->get_results(),
                                                  self.archive_->get_log(), [&self] { return self.get_tip(); },
                                                  request_pool});

@@ -27,7 +27,7 @@ class TestObserver {
     while_stopped();
     archive = require_value(Archive::open(config, config.genesis.compute_chain_id()));
     follower.emplace(config, require_value(protocol::create_genesis_committee(config.genesis)), upstreams_, *archive,
-                     pool_);
+                     *follower_pool);
     const auto get_tip = [this] { return api::ChainTip{get_height()}; };
     api.emplace(api::PublicApiSources{config.genesis, archive->get_results(), archive->get_log(), get_tip, pool_});
     add_index_routes(*api, *archive, pool_);
@@ -42,8 +42,10 @@ class TestObserver {
 
  private:
   storage::TemporaryDirectory directory_;
+  InlinePool pool_;
 
  public:
+  WorkerPool* follower_pool = &pool_;  // a change applies from the next restart
   ObserverConfig config;
   std::unique_ptr<Archive> archive;
   std::optional<Follower> follower;
@@ -51,7 +53,6 @@ class TestObserver {
 
  private:
   std::vector<api::ApiClient> upstreams_;
-  InlinePool pool_;
   Instant now_{};
 };
 
