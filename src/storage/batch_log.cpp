@@ -71,6 +71,7 @@ struct BatchLog::State {
   boost::unordered_flat_map<Hash, PendingRecord, FixedBytesHash> pending;
   std::map<uint64_t, uint64_t> segment_sizes;
   uint64_t total_bytes = 0;
+  uint64_t appended_bytes = 0;  // since the last prune()
   // The highest height with a record in each segment. A segment that is not listed is needed by no height.
   std::map<uint64_t, Height> last_heights;
 
@@ -88,6 +89,7 @@ struct BatchLog::State {
     const std::lock_guard lock(index_mutex);
     segment_sizes[segment] += location.size;
     total_bytes += location.size;
+    appended_bytes += location.size;
     return location;
   }
 
@@ -307,13 +309,17 @@ StorageResult<> BatchLog::prune(Height max_pruned_height) {
   {
     const std::lock_guard lock(state_->index_mutex);
     std::erase_if(state_->last_heights, [&](const auto& entry) { return entry.second <= max_pruned_height; });
-    if (state_->total_bytes <= state_->options.max_bytes) return {};
+    // Leaves room for what is appended until the next call, even if the rate doubles.
+    const uint64_t max_bytes = state_->options.max_bytes;
+    const uint64_t reserve_bytes = std::max(max_bytes / 16, 2 * std::exchange(state_->appended_bytes, 0));
+    const uint64_t target_bytes = max_bytes - std::min(reserve_bytes, max_bytes / 2);
+    if (state_->total_bytes <= target_bytes) return {};
     std::set<uint64_t> pending_segments;
     for (const auto& [hash, record] : state_->pending) pending_segments.insert(record.location.segment);
     // The last segment's checkpoint may not be durable yet, so the one before it stays too.
     auto& sizes = state_->segment_sizes;
     const auto first_kept = std::prev(sizes.end(), std::min<size_t>(2, sizes.size()));
-    for (auto entry = sizes.begin(); entry != first_kept && state_->total_bytes > state_->options.max_bytes;) {
+    for (auto entry = sizes.begin(); entry != first_kept && state_->total_bytes > target_bytes;) {
       if (pending_segments.contains(entry->first) || state_->last_heights.contains(entry->first)) {
         ++entry;
         continue;

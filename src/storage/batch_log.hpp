@@ -20,7 +20,7 @@ struct LogLocation {
 
 struct BatchLogOptions {
   Path directory;
-  uint64_t max_bytes = uint64_t{16} << 30;  // prune() removes the oldest segments while the log is larger
+  uint64_t max_bytes = uint64_t{16} << 30;  // prune() removes the oldest segments to keep the log below it
   uint32_t segment_bytes = 64 << 20;        // lowered to an eighth of max_bytes if that is less
 };
 

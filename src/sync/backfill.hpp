@@ -40,7 +40,7 @@ class Backfill {
   void advance(uint64_t height_count);
 
   const PeerTable& peers_;
-  RequestScheduler scheduler_{{.max_requests_per_peer = 1, .hedge_delay = 2s, .timeout = 5s}};
+  RequestScheduler scheduler_{{.max_requests_per_peer = 1, .hedge_delay = 2s, .min_timeout = 3s}};
   std::vector<HeightRange> gaps_;
   protocol::Height first_update_height_;
   std::map<protocol::ValidatorIndex, Bytes> partial_replies_;

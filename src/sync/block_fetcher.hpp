@@ -38,7 +38,7 @@ class BlockFetcher {
   const CommitteeChain& committees_;
   const PeerTable& peers_;
   protocol::SignatureChecker& checker_;
-  RequestScheduler scheduler_{{.max_requests_per_peer = 4, .hedge_delay = 300ms, .timeout = 3s}};
+  RequestScheduler scheduler_{{.max_requests_per_peer = 4, .hedge_delay = 300ms}};
   std::vector<uint64_t> needed_heights_;
   std::map<std::pair<protocol::ValidatorIndex, uint64_t>, PartialBlock> partial_blocks_;
 };

@@ -13,6 +13,8 @@ constexpr Duration status_poll_interval = 60ms;
 constexpr Duration fetch_delay = 100ms;
 // After waiting this long, its body is taken to be pruned or its key to be gone, and a snapshot is downloaded.
 constexpr Duration snapshot_delay = 1s;
+// Far behind, blocks would only compete with the download. If that is slow, they may still be the faster way.
+constexpr Duration replay_pause = 3s;
 // A block this far below the target is fetched at once, which also skips its verification.
 constexpr uint64_t fetch_lag_blocks = 8;
 // Peers have evicted the batches of a block this far below their executed height from memory.
@@ -57,6 +59,7 @@ void LedgerService::on_state_loaded(std::shared_ptr<Checkpoint> checkpoint) {
 void LedgerService::discard_state() {
   ++generation_;
   is_caught_up_ = false;
+  required_height_.reset();
   progress_at_ = context_.clock.get_now();
   executor_.reset(nullptr);
   certifier_.reset(readable_root_.height);
@@ -78,7 +81,17 @@ void LedgerService::choose_state() {
   const bool is_far_behind = height >= std::max(tip_height, recovered_height_) + context_.genesis.snapshot_blocks;
   // Peers that took a snapshot themselves may hold no certificate for a height that was executed here.
   const bool is_unreadable = unreadable_blocks_.size() >= max_lag_blocks && height > executed_block_->height;
+  if (is_far_behind) replay_resumes_at_ = context_.clock.get_now() + replay_pause;
   if (is_far_behind || is_unreadable || (is_stalled && height > tip_height)) snapshot_fetcher_.start(offers.front());
+}
+
+void LedgerService::on_snapshot_stored(const SnapshotOffer& offer) {
+  snapshotter_.add_offer(offer);
+  if (offer.height > get_state_height()) load_state(offer.height);
+}
+
+std::optional<Height> LedgerService::get_state_height() const {
+  return executor_.has_state() ? std::optional(executed_block_->height) : std::nullopt;
 }
 
 void LedgerService::acquire_blocks() {
@@ -140,17 +153,24 @@ void LedgerService::exchange_statuses() {
 }
 
 void LedgerService::update_caught_up() {
-  const Height height = executed_block_->height;
+  const bool is_close = executor_.has_state() && executed_block_->height + max_lag_blocks >= get_target_height();
+  const bool is_caught_up = is_close && (is_caught_up_ || has_reached_quorum());
+  if (is_caught_up == std::exchange(is_caught_up_, is_caught_up)) return;
+  required_height_.reset();
+  spdlog::info("{} at height {}", is_caught_up ? "caught up" : "catching up", executed_block_->height);
+}
+
+bool LedgerService::has_reached_quorum() {
   const Committee& committee = context_.committees.get_newest();
-  const bool was_caught_up = is_caught_up_;
-  if (!is_executing() || height + max_lag_blocks < get_target_height() || height < recovered_height_) {
-    is_caught_up_ = false;
-  } else if (!is_caught_up_ && readable_root_.height >= reported_readable_height_) {
-    const ValidatorIndex self = find_member(committee).value_or(Member{no_validator}).index;
-    is_caught_up_ = context_.peers.is_quorum_at_or_below(committee, self, height + caught_up_lag_blocks);
-  }
-  if (is_caught_up_ == was_caught_up) return;
-  spdlog::info("{} at height {}", is_caught_up_ ? "caught up" : "catching up", height);
+  const ValidatorIndex self = find_member(committee).value_or(Member{no_validator}).index;
+  const auto finalized_height = context_.peers.find_quorum_height(committee, self, &PeerStatus::finalized_height);
+  const auto executed_height = context_.peers.find_quorum_height(committee, self, &PeerStatus::executed_height);
+  if (!finalized_height || !executed_height) return false;
+  // Execution always trails finality, so the finalized height is a fixed goal and the executed height a moving one.
+  const Height goal = std::max(*finalized_height, queue_.get_finalized_height());
+  required_height_ = std::min(required_height_.value_or(goal), goal);
+  return readable_root_.height >= std::max(*required_height_, reported_readable_height_) &&
+         executed_block_->height + caught_up_lag_blocks >= *executed_height;
 }
 
 void LedgerService::on_status(ValidatorIndex peer, PeerStatus status) {
@@ -189,10 +209,12 @@ void LedgerService::on_block_reply(ValidatorIndex peer, BlockReply reply) {
 }
 
 PeerStatus LedgerService::make_peer_status(bool is_reply_expected) const {
-  // What is stored counts even before it is replayed, so that a restarted validator never seems further behind than it
-  // is.
-  return {context_.committees.get_newest().get_epoch(), std::max(executed_block_->height, recovered_height_),
-          archive_.get_stored_height(), snapshotter_.get_offers(), is_reply_expected};
+  return {context_.committees.get_newest().get_epoch(),
+          queue_.get_finalized_height(),
+          executed_block_->height,
+          archive_.get_stored_height(),
+          snapshotter_.get_offers(),
+          is_reply_expected};
 }
 
 }  // namespace tuvalo::sync

@@ -21,6 +21,8 @@ struct LedgerOptions {
   uint64_t update_retention_blocks = 8'192;
   uint64_t update_backfill_blocks = 1'200;
   uint64_t max_served_bytes_per_second = 128 << 20;  // to all peers together
+  // Validators that differ in it offer different manifests, so it is not part of a validator's configuration.
+  uint32_t snapshot_chunk_bytes = reply_bytes;
   uint32_t heights_per_file = storage::ResultStoreOptions().heights_per_file;
 };
 

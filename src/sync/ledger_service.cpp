@@ -20,11 +20,7 @@ LedgerService::LedgerService(Context context, storage::SafetyFile signed_results
           context_, [this](const ExecutedBlockPtr& block) { on_executed(block); }, [this] { advance(); }),
       archive_(context_, std::move(signed_results_file), recovered.finalized_block->height),
       queue_(make_genesis_block(context_.committees.get_newest().get_chain_id())),
-      snapshot_fetcher_(context_,
-                        [this](const SnapshotOffer& offer) {
-                          snapshotter_.add_offer(offer);
-                          load_state(offer.height);
-                        }),
+      snapshot_fetcher_(context_, [this](const SnapshotOffer& offer) { on_snapshot_stored(offer); }),
       executed_block_(queue_.get_tip()),
       recovered_height_(recovered.finalized_block->height) {
   queue_.add_finalized(recovered.finalized_block);
@@ -45,7 +41,7 @@ void LedgerService::on_tick() {
   account_reader_.resume_reads(readable_root_.height);
   archive_.maintain(get_snapshot_height(), false);
   exchange_statuses();
-  snapshot_fetcher_.on_tick();
+  snapshot_fetcher_.on_tick(get_state_height());
   choose_state();
   advance();
   update_caught_up();
@@ -123,7 +119,8 @@ LedgerStatus LedgerService::get_status() const {
 }
 
 void LedgerService::advance() {
-  if (context_.has_failed || !is_executing()) return;
+  if (context_.has_failed || !executor_.has_state()) return;
+  if (snapshot_fetcher_.is_active() && context_.clock.get_now() < replay_resumes_at_) return;
   acquire_blocks();
   submit_block();
 }

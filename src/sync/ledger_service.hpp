@@ -38,7 +38,6 @@ class LedgerService {
   };
 
   void advance();
-  bool is_executing() const { return executor_.has_state() && !snapshot_fetcher_.is_active(); }
   void submit_block();
   void on_executed(const ExecutedBlockPtr& block);
   std::optional<protocol::ValidatorSignature> sign_result(const ExecutedBlock& block,
@@ -56,10 +55,14 @@ class LedgerService {
   void on_state_loaded(std::shared_ptr<Checkpoint> checkpoint);
   void discard_state();
   void choose_state();
+  void on_snapshot_stored(const SnapshotOffer& offer);
+  // Empty while no state is loaded.
+  std::optional<protocol::Height> get_state_height() const;
   void acquire_blocks();
   void add_ready_block(ReadyBlock block);
   void exchange_statuses();
   void update_caught_up();
+  bool has_reached_quorum();
   void on_status(protocol::ValidatorIndex peer, PeerStatus status);
   void on_epoch_proofs(protocol::ValidatorIndex peer, const EpochProofReply& reply);
   void on_block_reply(protocol::ValidatorIndex peer, BlockReply reply);
@@ -99,10 +102,12 @@ class LedgerService {
 
   protocol::Height recovered_height_;
   protocol::Height trusted_height_;
+  std::optional<protocol::Height> required_height_;  // to count as caught up
   // Blocks up to it are taken only with a certificate, because a wrong verdict may have caused the mismatch.
   protocol::Height mismatch_height_;
   Instant progress_at_{};
   Instant advanced_at_{};
+  Instant replay_resumes_at_{};
   Instant status_sent_at_{};
   Instant ancestor_requested_at_{};
 };

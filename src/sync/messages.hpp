@@ -37,11 +37,12 @@ inline constexpr size_t max_snapshot_offer_count = 4;
 
 struct PeerStatus {
   protocol::Epoch epoch;  // the newest whose committee the sender knows
+  protocol::Height finalized_height;
   protocol::Height executed_height;
   protocol::Height stored_height;  // of the newest block that the sender can serve with a certificate
   std::vector<SnapshotOffer> snapshots;
   bool is_reply_expected = false;
-  TUVALO_FIELDS(epoch, executed_height, stored_height, snapshots, is_reply_expected)
+  TUVALO_FIELDS(epoch, finalized_height, executed_height, stored_height, snapshots, is_reply_expected)
 };
 
 struct EpochProofRequest {
@@ -102,8 +103,9 @@ struct SnapshotManifest {
   uint32_t version = current_version;
   protocol::Height height;
   protocol::Hash block_hash{};
+  uint32_t chunk_bytes = 0;  // of every chunk but the last
   std::vector<protocol::Hash> chunk_hashes;
-  TUVALO_FIELDS(version, height, block_hash, chunk_hashes)
+  TUVALO_FIELDS(version, height, block_hash, chunk_bytes, chunk_hashes)
 };
 using ManifestPtr = std::shared_ptr<const protocol::Hashed<SnapshotManifest>>;
 

@@ -1,5 +1,6 @@
 #include "sync/peer_table.hpp"
 
+#include <ranges>
 #include <set>
 
 namespace tuvalo::sync {
@@ -29,27 +30,33 @@ bool PeerTable::has_snapshot(ValidatorIndex peer, const SnapshotOffer& offer) co
   return status != nullptr && std::ranges::find(status->snapshots, offer) != status->snapshots.end();
 }
 
-Height PeerTable::get_trusted_height(const Committee& committee) const {
+std::vector<std::pair<Height, Stake>> PeerTable::sort_heights(const Committee& committee, HeightField field) const {
   std::vector<std::pair<Height, Stake>> heights;
   heights.reserve(reports_.size());
-  for (const auto& [peer, report] : reports_) {
-    heights.emplace_back(report.status.executed_height, committee.get_stake(peer));
-  }
-  std::ranges::sort(heights, std::greater());
+  for (const auto& [peer, report] : reports_) heights.emplace_back(report.status.*field, committee.get_stake(peer));
+  std::ranges::sort(heights);
+  return heights;
+}
+
+Height PeerTable::get_trusted_height(const Committee& committee) const {
+  const auto heights = sort_heights(committee, &PeerStatus::executed_height);
   Stake total_stake;
-  for (const auto& [height, stake] : heights) {
+  for (const auto& [height, stake] : std::views::reverse(heights)) {
     total_stake += stake;
     if (committee.is_reached(Threshold::one_honest, total_stake)) return height;
   }
   return Height(0);
 }
 
-bool PeerTable::is_quorum_at_or_below(const Committee& committee, ValidatorIndex self, Height height) const {
-  Stake stake = committee.get_stake(self);
-  for (const auto& [peer, report] : reports_) {
-    if (report.status.executed_height <= height) stake += committee.get_stake(peer);
+std::optional<Height> PeerTable::find_quorum_height(const Committee& committee, ValidatorIndex self,
+                                                    HeightField field) const {
+  Stake total_stake = committee.get_stake(self);
+  if (committee.is_reached(Threshold::quorum, total_stake)) return Height(0);
+  for (const auto& [height, stake] : sort_heights(committee, field)) {
+    total_stake += stake;
+    if (committee.is_reached(Threshold::quorum, total_stake)) return height;
   }
-  return committee.is_reached(Threshold::quorum, stake);
+  return std::nullopt;
 }
 
 std::vector<SnapshotOffer> PeerTable::get_trusted_snapshots(const Committee& committee) const {

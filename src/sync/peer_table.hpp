@@ -11,6 +11,8 @@ namespace tuvalo::sync {
 
 class PeerTable {
  public:
+  using HeightField = protocol::Height PeerStatus::*;
+
   // A report replaces the peer's last one, whether it is higher or lower.
   void on_status(protocol::ValidatorIndex peer, PeerStatus status, Instant now);
   void expire_statuses(Instant now);
@@ -22,9 +24,9 @@ class PeerTable {
 
   // The highest height that more than a third of stake has executed.
   protocol::Height get_trusted_height(const protocol::Committee& committee) const;
-  // Whether `self` and the peers that are at or below `height` make a quorum.
-  bool is_quorum_at_or_below(const protocol::Committee& committee, protocol::ValidatorIndex self,
-                             protocol::Height height) const;
+  // The lowest height that `self` and enough peers for a quorum do not exceed in `field`. Empty if too few report.
+  std::optional<protocol::Height> find_quorum_height(const protocol::Committee& committee,
+                                                     protocol::ValidatorIndex self, HeightField field) const;
   // The snapshots that more than a third of stake offers, newest first.
   std::vector<SnapshotOffer> get_trusted_snapshots(const protocol::Committee& committee) const;
 
@@ -33,6 +35,10 @@ class PeerTable {
     PeerStatus status;
     Instant received_at;
   };
+  // Ascending.
+  std::vector<std::pair<protocol::Height, protocol::Stake>> sort_heights(const protocol::Committee& committee,
+                                                                         HeightField field) const;
+
   std::map<protocol::ValidatorIndex, Report> reports_;
   std::vector<protocol::ValidatorIndex> peers_;
 };

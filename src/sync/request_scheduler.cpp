@@ -40,7 +40,7 @@ std::vector<ScheduledRequest> RequestScheduler::schedule(std::span<const uint64_
     if (best == nullptr) continue;
     ++best->request_count;
     requests.push_back({best->peer, item});
-    pending_.push_back({requests.back(), now, now + limits_.timeout});
+    pending_.push_back({requests.back(), now, now});
   }
   return requests;
 }
@@ -51,14 +51,19 @@ bool RequestScheduler::is_pending(ScheduledRequest request) const {
 
 void RequestScheduler::record_progress(ScheduledRequest request, Instant now) {
   const auto found = std::ranges::find(pending_, request, &PendingRequest::request);
-  if (found != pending_.end()) found->expires_at = now + limits_.timeout;
+  if (found != pending_.end()) found->continued_at = now;
 }
 
 void RequestScheduler::finish(ScheduledRequest request, RequestOutcome outcome, Instant now) {
   const auto found = std::ranges::find(pending_, request, &PendingRequest::request);
   if (found == pending_.end()) return;
   const Duration elapsed = now - found->sent_at;
+  const Instant continued_at = found->continued_at;
   pending_.erase(found);
+  // A peer answers in order, so its earlier requests or their replies were lost.
+  std::erase_if(pending_, [&](const PendingRequest& pending) {
+    return pending.request.peer == request.peer && pending.continued_at < continued_at;
+  });
 
   Peer& peer = peers_[request.peer];
   if (outcome == RequestOutcome::succeeded) {
@@ -66,7 +71,7 @@ void RequestScheduler::finish(ScheduledRequest request, RequestOutcome outcome, 
     peer.backoff /= 2;
   } else if (outcome == RequestOutcome::unavailable) {
     // Raising the estimate keeps a peer that refuses quickly from being the first choice for ever.
-    peer.latency = std::min(2 * peer.latency, limits_.timeout);
+    peer.latency = std::min(2 * peer.latency, limits_.max_timeout);
     peer.usable_at = std::max(peer.usable_at, now + unavailable_backoff);
   } else {
     penalize(request.peer, now);
@@ -75,7 +80,7 @@ void RequestScheduler::finish(ScheduledRequest request, RequestOutcome outcome, 
 
 void RequestScheduler::penalize(ValidatorIndex peer_index, Instant now) {
   Peer& peer = peers_[peer_index];
-  peer.latency = limits_.timeout;
+  peer.latency = limits_.max_timeout;
   // Requests that fail together count once.
   if (peer.usable_at > now + unavailable_backoff) return;
   peer.backoff = std::clamp(2 * peer.backoff, min_failure_backoff, max_failure_backoff);
@@ -84,8 +89,9 @@ void RequestScheduler::penalize(ValidatorIndex peer_index, Instant now) {
 
 void RequestScheduler::expire_requests(Instant now) {
   std::erase_if(pending_, [&](const PendingRequest& pending) {
-    if (now < pending.expires_at) return false;
-    penalize(pending.request.peer, now);
+    Duration& latency = peers_[pending.request.peer].latency;
+    if (now - pending.continued_at < std::clamp(10 * latency, limits_.min_timeout, limits_.max_timeout)) return false;
+    latency = std::max(latency, (now - pending.continued_at) / 5);
     return true;
   });
 }

@@ -1,6 +1,6 @@
 // Spreads requests for numbered items (heights, chunks) over peers. A peer gets work in proportion to its measured
 // speed and never more than `max_requests_per_peer` at once, a slow request is repeated at another peer before it times
-// out, and a peer that fails is skipped for an exponentially growing time. So no peer can stall a transfer.
+// out, and a peer that sends bad data is skipped for an exponentially growing time. So no peer can stall a transfer.
 #pragma once
 
 #include <functional>
@@ -16,7 +16,9 @@ namespace tuvalo::sync {
 struct RequestLimits {
   size_t max_requests_per_peer = 4;
   Duration hedge_delay = 300ms;
-  Duration timeout = 3s;
+  // A request times out after ten times its peer's latency, within these bounds.
+  Duration min_timeout = 1s;
+  Duration max_timeout = 5s;
 };
 
 struct ScheduledRequest {
@@ -28,7 +30,7 @@ struct ScheduledRequest {
 enum class RequestOutcome : uint8_t {
   succeeded,
   unavailable,  // the peer answered that it lacks the item or is busy
-  failed,       // the peer sent bad data or timed out
+  failed,       // the peer sent bad data
 };
 
 class RequestScheduler {
@@ -54,7 +56,7 @@ class RequestScheduler {
   struct PendingRequest {
     ScheduledRequest request;
     Instant sent_at;
-    Instant expires_at;
+    Instant continued_at;  // when the last part was requested
   };
   struct Peer {
     Duration latency = 10ms;

@@ -32,7 +32,7 @@ class SnapshotDownload {
 
   SnapshotOffer offer_;
   const PeerTable& peers_;
-  RequestScheduler scheduler_{{.max_requests_per_peer = 4, .hedge_delay = 500ms, .timeout = 3s}};
+  RequestScheduler scheduler_{{.max_requests_per_peer = 4, .hedge_delay = 500ms}};
   ManifestPtr manifest_;
   std::vector<ChunkState> chunks_;  // empty until on_resumed()
   size_t checking_count_ = 0;

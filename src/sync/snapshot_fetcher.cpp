@@ -12,13 +12,14 @@ void SnapshotFetcher::start(const SnapshotOffer& offer) {
   advance();
 }
 
-void SnapshotFetcher::on_tick() {
+void SnapshotFetcher::on_tick(std::optional<Height> executed_height) {
   if (!is_active() || is_committing_) return;
   const SnapshotOffer offer = download_->get_offer();
-  if (std::ranges::count(context_.peers.get_trusted_snapshots(context_.committees.get_newest()), offer) > 0) {
-    return advance();
-  }
-  spdlog::warn("abandoning the snapshot of height {}: too few peers still offer it", offer.height);
+  const bool is_needed = offer.height > executed_height;
+  const std::vector<SnapshotOffer> offers = context_.peers.get_trusted_snapshots(context_.committees.get_newest());
+  if (is_needed && std::ranges::count(offers, offer) > 0) return advance();
+  spdlog::info("abandoning the snapshot of height {}: {}", offer.height,
+               is_needed ? "too few peers still offer it" : "execution has reached it");
   download_ = nullptr;
 }
 

@@ -15,8 +15,9 @@ class SnapshotFetcher {
   bool is_active() const { return download_ != nullptr; }
   // Requires !is_active(). Chunks that an interrupted download of the same snapshot stored are kept.
   void start(const SnapshotOffer& offer);
-  // Abandons the download once its snapshot is no longer trusted, which is when honest peers may have replaced it.
-  void on_tick();
+  // Abandons the download once `executed_height` reaches it, or once it is no longer trusted, which is when honest
+  // peers may have replaced it.
+  void on_tick(std::optional<protocol::Height> executed_height);
   void on_manifest(protocol::ValidatorIndex peer, const ManifestReply& reply);
   void on_chunk(protocol::ValidatorIndex peer, ChunkReply reply);
 

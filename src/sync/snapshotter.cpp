@@ -8,7 +8,6 @@ namespace tuvalo::sync {
 
 using namespace protocol;
 
-constexpr size_t chunk_bytes = reply_bytes;
 // As many as the store keeps.
 constexpr size_t offered_snapshot_count = 2;
 static_assert(offered_snapshot_count <= max_snapshot_offer_count);
@@ -99,7 +98,7 @@ std::shared_ptr<Checkpoint> Snapshotter::read_checkpoint(Height height) {
   const ManifestPtr manifest = read_manifest(context_, height);
   if (manifest == nullptr) return nullptr;
 
-  // Every chunk but the last is full, and the hashes confirm it.
+  const size_t chunk_bytes = manifest->chunk_bytes;
   const size_t chunk_count = manifest->chunk_hashes.size();
   const auto encoding = std::make_unique_for_overwrite<uint8_t[]>(chunk_count * chunk_bytes);
   std::atomic<size_t> byte_count = 0;
@@ -137,7 +136,9 @@ storage::StorageResult<SnapshotOffer> Snapshotter::write_snapshot(const Hashed<B
   encoder.write(*state_);
   snapshot_bytes_ = encoding.size();
 
-  SnapshotManifest manifest{.height = block.height, .block_hash = block.hash};
+  SnapshotManifest manifest{
+      .height = block.height, .block_hash = block.hash, .chunk_bytes = context_.options.snapshot_chunk_bytes};
+  const size_t chunk_bytes = manifest.chunk_bytes;
   for (size_t offset = 0; offset < encoding.size(); offset += chunk_bytes) {
     const ByteView chunk = ByteView(encoding).subspan(offset, std::min(chunk_bytes, encoding.size() - offset));
     TUVALO_TRY(context_.snapshots->put_chunk(block.height, manifest.chunk_hashes.size(), chunk));

@@ -1,0 +1,214 @@
+// The live path, restarts from the local disk, storage failures and reads.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "sync/cluster_testing.hpp"
+
+namespace tuvalo::sync {
+namespace {
+
+using namespace protocol;
+
+class LedgerTest : public testing::Test {
+ protected:
+  bool wait_until_all_current() {
+    return cluster.run_until([&] { return std::ranges::all_of(cluster.validators, &TestValidator::is_current); });
+  }
+
+  void lose_result_votes() {
+    cluster.filter_message = [](ValidatorIndex, ValidatorIndex, Message& message) {
+      return std::holds_alternative<ResultVote>(message) ? std::nullopt : std::optional<Duration>(1ms);
+    };
+  }
+
+  // The heights of one page, each checked against its certificate.
+  std::optional<std::vector<Height>> read_page(size_t trader_index, Height after, size_t max_count) {
+    std::optional<std::vector<Height>> heights;
+    bool is_read = false;
+    validator.ledger->read_updates(chain.get_account_id(trader_index), after, max_count, [&](const auto& page) {
+      is_read = true;
+      if (!page) return;
+      heights.emplace();
+      for (const auto& [certificate, proven] : *page) {
+        EXPECT_TRUE(proven.is_under_root(certificate.header.update_root));
+        heights->push_back(proven.update.height);
+      }
+    });
+    EXPECT_TRUE(cluster.run_until([&] { return is_read; }));
+    return heights;
+  }
+
+  std::optional<Height> read_update_height(const AccountId& account, Height height) {
+    std::vector<std::optional<Height>> heights;
+    validator.ledger->read_update_heights({account}, height, [&](auto result) { heights = std::move(result); });
+    EXPECT_TRUE(cluster.run_until([&] { return !heights.empty(); }));
+    return heights.at(0);
+  }
+
+  TestCluster cluster;
+  TestChain& chain = cluster.chain;
+  TestValidator& validator = cluster.validators[3];
+};
+
+TEST_F(LedgerTest, CertifiesAndStoresEveryBlockAcrossEpochsWithoutFetching) {
+  cluster.run_to_height(250);
+  for (const TestValidator& each : cluster.validators) {
+    EXPECT_TRUE(each.is_current());
+    EXPECT_TRUE(each.has_all_history());
+    EXPECT_EQ(each.certified_height, Height(250));
+    EXPECT_EQ(each.newest_epoch, Epoch(3));
+    EXPECT_EQ(each.sent_vote_count, 3 * 250);
+    EXPECT_EQ(each.get_counters().fetched_block_count, 0);
+    EXPECT_GE(each.get_counters().taken_snapshot_count, 250 / TestChain::snapshot_blocks);
+  }
+}
+
+TEST_F(LedgerTest, RestartReplaysOnlyTheBlocksAfterTheNewestSnapshot) {
+  cluster.run_to_height(2 * TestChain::snapshot_blocks + 10);
+  cluster.is_halted = true;
+  cluster.run_for(2s);
+  validator.kill();
+  validator.start();
+  EXPECT_FALSE(validator.ledger->get_status().is_caught_up);
+  ASSERT_TRUE(wait_until_all_current());
+  EXPECT_EQ(validator.get_counters().replayed_block_count, 10);
+  EXPECT_EQ(validator.get_counters().fetched_block_count, 0);
+}
+
+TEST_F(LedgerTest, BlockFinalizedJustBeforeAHaltBecomesReadableAfterLostVotes) {
+  cluster.run_to_height(20);
+  lose_result_votes();
+  cluster.run_to_height(23);
+  cluster.is_halted = true;
+  cluster.run_for(1s);
+  EXPECT_EQ(validator.ledger->get_status().executed_height, Height(23));
+  EXPECT_EQ(validator.ledger->get_status().readable_height, Height(20));
+  cluster.filter_message = nullptr;
+  EXPECT_TRUE(wait_until_all_current());
+}
+
+TEST(LedgerPowerLossTest, PowerLossEverywhereLosesNoFinalizedBlock) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    SCOPED_TRACE(seed);
+    TestCluster cluster;
+    cluster.run_to_height(TestChain::snapshot_blocks - 12 + 4 * seed);
+    cluster.is_halted = true;
+    for (TestValidator& validator : cluster.validators) {
+      validator.kill();
+      validator.disk->lose_power(seed * 4 + (&validator == &cluster.validators[0]));
+      validator.start();
+    }
+    EXPECT_TRUE(cluster.run_until([&] {
+      return std::ranges::all_of(cluster.validators, [](const TestValidator& validator) {
+        return validator.is_current() && validator.has_all_history();
+      });
+    }));
+  }
+}
+
+TEST_F(LedgerTest, ValidatorWithAWrongResultStopsServingAndResynchronizes) {
+  for (const uint64_t height : {20, 140}) {
+    validator.wrong_verdict_height = Height(height);
+    const uint64_t mismatch_count = validator.get_counters().result_mismatch_count;
+    ASSERT_TRUE(cluster.run_until([&] { return validator.get_counters().result_mismatch_count > mismatch_count; }));
+    EXPECT_FALSE(validator.ledger->get_status().is_caught_up);
+    EXPECT_EQ(validator.ledger->get_status().readable_height, Height(height - 1));
+    ASSERT_TRUE(wait_until_all_current());
+    EXPECT_EQ(validator.get_counters().result_mismatch_count, mismatch_count + 1);
+  }
+  EXPECT_TRUE(cluster.run_until([&] { return validator.has_all_history(); }));
+  EXPECT_TRUE(cluster.validators[0].equivocations.empty());
+}
+
+TEST_F(LedgerTest, RestartNeverSignsASecondRootForAHeight) {
+  cluster.run_to_height(19);
+  cluster.is_halted = true;
+  lose_result_votes();
+  validator.wrong_verdict_height = Height(20);
+  cluster.add_block();
+  cluster.run_for(2s);
+  validator.kill();
+  validator.wrong_verdict_height.reset();
+  validator.start();
+  cluster.run_for(2s);
+  EXPECT_EQ(validator.ledger->get_status().executed_height, Height(20));
+  EXPECT_EQ(validator.sent_vote_count, 0);
+}
+
+TEST_F(LedgerTest, FullDiskAndFailedSyncAreFatalAndLoseNothing) {
+  for (const bool is_disk_full : {true, false}) {
+    cluster.run_to_height(chain.get_height().value + 30);
+    if (is_disk_full) {
+      validator.disk->set_capacity_bytes(validator.disk->get_used_bytes());
+    } else {
+      validator.disk->fail_syncs_after(3);
+    }
+    ASSERT_TRUE(cluster.run_until([&] { return validator.fatal_error.has_value(); }));
+    EXPECT_THAT(validator.fatal_error->message, testing::HasSubstr("/data/"));
+    bool is_synced = false;
+    validator.ledger->sync_log([&] { is_synced = true; });
+    cluster.run_for(1s);
+    EXPECT_FALSE(is_synced);
+
+    validator.kill();
+    validator.disk->set_capacity_bytes(UINT64_MAX);
+    validator.disk->fail_syncs_after(std::nullopt);
+    validator.disk->lose_power(1);
+    validator.start();
+    EXPECT_TRUE(cluster.run_until([&] { return validator.is_current() && validator.has_all_history(); }));
+  }
+}
+
+TEST_F(LedgerTest, BodiesStayUnderTheirCap) {
+  constexpr uint64_t max_bytes = 4 << 20;
+  validator.kill();
+  validator.options.log.max_bytes = max_bytes;
+  validator.start();
+  cluster.is_halted = true;
+  uint64_t largest_size = 0;
+  for (size_t index = 0; index < 800; ++index) {
+    cluster.add_block(40);
+    cluster.run_for(50ms);
+    largest_size = std::max(largest_size, validator.ledger->get_batch_log().get_size_bytes());
+  }
+  EXPECT_GT(cluster.validators[0].ledger->get_batch_log().get_size_bytes(), 3 * max_bytes);
+  EXPECT_LE(largest_size, max_bytes);
+  EXPECT_TRUE(validator.has_all_history());
+}
+
+TEST_F(LedgerTest, PagesOfUpdatesAreCompleteForBusyAndQuietAccounts) {
+  cluster.run_to_height(140);
+  cluster.is_halted = true;
+  for (size_t trader_index = 0; trader_index < TestChain::trader_count; ++trader_index) {
+    std::vector<Height> heights;
+    while (true) {
+      const auto page = read_page(trader_index, heights.empty() ? Height(0) : heights.back(), 7).value();
+      EXPECT_LE(page.size(), 7);
+      if (page.empty()) break;
+      heights.insert(heights.end(), page.begin(), page.end());
+    }
+    EXPECT_FALSE(heights.empty());
+    EXPECT_EQ(heights, chain.get_update_heights(trader_index));
+  }
+}
+
+TEST_F(LedgerTest, UpdateHeightIsExactOrUnknown) {
+  validator.kill();
+  validator.options.update_retention_blocks = 80;
+  validator.start();
+  cluster.run_to_height(250);
+  cluster.is_halted = true;
+  cluster.run_for(2s);
+  EXPECT_EQ(read_update_height(chain.get_account_id(0), Height(240)), Height(240));
+  EXPECT_EQ(read_update_height(chain.get_account_id(4), Height(239)), Height(224));
+  EXPECT_EQ(read_update_height(chain.get_account_id(7), Height(250)), Height(128));
+  EXPECT_EQ(read_update_height(AccountId{1}, Height(250)), Height(0));
+  EXPECT_EQ(read_update_height(chain.get_account_id(0), Height(251)), std::nullopt);
+  // These need pruned updates.
+  EXPECT_EQ(read_update_height(chain.get_account_id(0), Height(50)), std::nullopt);
+  EXPECT_EQ(read_page(0, Height(50), 7), std::nullopt);
+  EXPECT_EQ(read_page(7, Height(50), 7), std::nullopt);
+}
+
+}  // namespace
+}  // namespace tuvalo::sync
