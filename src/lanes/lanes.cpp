@@ -155,6 +155,15 @@ bool Lanes::try_finish(const PayloadCheck& check) {
   return true;
 }
 
+bool Lanes::holds_batches(const LaneTips& parent_tips, const protocol::Block& block,
+                          const AvailabilityTest& is_available) const {
+  return std::ranges::all_of(block.payload.lane_tips, [&](const LaneTip& tip) {
+    const Chain chain = context_.pool.find_chain(get_lane_tip(parent_tips, tip.lane), tip);
+    return chain.status == Chain::Status::complete &&
+           std::ranges::all_of(chain.batches, [&](const BatchPtr& batch) { return is_available(batch->header.hash); });
+  });
+}
+
 std::optional<std::vector<BatchPtr>> Lanes::collect_batches(Instant now, const LaneTips& parent_tips,
                                                             const protocol::Block& block) {
   context_.now = now;

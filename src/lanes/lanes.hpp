@@ -28,6 +28,9 @@ class Lanes {
                       const AvailabilityTest& is_available);
   // Leads to an AcceptPayload command once the block's batches are here, unless its tips are invalid.
   void check_payload(Instant now, protocol::BlockPtr block, protocol::BlockPtr parent);
+  // Whether every batch of the block is here and passes `is_available`. It fetches nothing.
+  bool holds_batches(const LaneTips& parent_tips, const protocol::Block& block,
+                     const AvailabilityTest& is_available) const;
   // Returns a finalized block's batches in no particular order, or fetches the missing ones (see RetryCollection).
   std::optional<std::vector<BatchPtr>> collect_batches(Instant now, const LaneTips& parent_tips,
                                                        const protocol::Block& block);

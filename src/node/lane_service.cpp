@@ -115,11 +115,17 @@ void LaneService::sync_payload(const protocol::BlockPtr& block) {
 void LaneService::on_block_finalized(const protocol::Block& block) {
   finalized_height_ = std::max(finalized_height_, block.height);
   lanes_.on_block_finalized(block);
+  // The pool's byte limit must also hold while execution stands still, as during a snapshot download.
+  verification_.edit_scheduler().forget_batches(lanes_.on_block_executed(context_.ledger.get_status().executed_height));
   drain_.request();
 }
 
 std::optional<protocol::FullBlock> LaneService::collect_block(const protocol::LaneTips& parent_tips,
-                                                              const protocol::BlockPtr& block) {
+                                                              const protocol::BlockPtr& block, bool may_fetch) {
+  const auto is_decided = [this](const protocol::Hash& digest) {
+    return verification_.get_scheduler().is_decided(digest);
+  };
+  if (!may_fetch && !lanes_.holds_batches(parent_tips, *block, is_decided)) return std::nullopt;
   drain_.request();
   const Instant now = context_.clock.get_now();
   const auto batches = lanes_.collect_batches(now, parent_tips, *block);

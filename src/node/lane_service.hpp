@@ -26,7 +26,7 @@ class LaneService {
   void require_payload(const protocol::BlockPtr& block, const protocol::BlockPtr& parent);
   void on_block_finalized(const protocol::Block& block);
   std::optional<protocol::FullBlock> collect_block(const protocol::LaneTips& parent_tips,
-                                                   const protocol::BlockPtr& block);
+                                                   const protocol::BlockPtr& block, bool may_fetch);
   void on_block_executed(protocol::Height height);
 
   VerificationService& get_verification() { return verification_; }

@@ -138,8 +138,8 @@ void ValidatorCore::broadcast_message(sync::Message message) {
 }
 
 std::optional<protocol::FullBlock> ValidatorCore::collect_block(const protocol::LaneTips& parent_tips,
-                                                                const protocol::BlockPtr& block) {
-  auto full_block = lanes_->collect_block(parent_tips, block);
+                                                                const protocol::BlockPtr& block, bool may_fetch) {
+  auto full_block = lanes_->collect_block(parent_tips, block, may_fetch);
   if (full_block) timeline_.finish_stage(block->height, Stage::verdicts);
   return full_block;
 }

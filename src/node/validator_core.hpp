@@ -38,7 +38,7 @@ class ValidatorCore final : public Validator, private sync::Host {
   void send_message(protocol::ValidatorIndex peer, sync::Message message) override;
   void broadcast_message(sync::Message message) override;
   std::optional<protocol::FullBlock> collect_block(const protocol::LaneTips& parent_tips,
-                                                   const protocol::BlockPtr& block) override;
+                                                   const protocol::BlockPtr& block, bool may_fetch) override;
   void on_state_loaded(const sync::LoadedState& state) override;
   void on_executed(const protocol::BlockPtr& block, const execution::BlockResultPtr& result) override;
   void on_readable(const execution::BlockResultPtr& result, const protocol::ResultCertificate& certificate) override;

@@ -109,17 +109,16 @@ void LedgerService::acquire_blocks() {
     }
     const BlockPtr parent = queue_.find_finalized(height - 1);
     const BlockPtr block = queue_.find_finalized(height);
-    const bool is_collectable =
-        parent != nullptr && block != nullptr && height > mismatch_height_ &&
-        (height + max_collection_lag_blocks > trusted_height_ || wait_duration >= snapshot_delay);
-    if (is_collectable) {
-      if (std::optional<FullBlock> full_block = context_.host.collect_block(parent->payload.lane_tips, block)) {
+    const bool is_known = parent != nullptr && block != nullptr && height > mismatch_height_;
+    const bool may_fetch = height + max_collection_lag_blocks > trusted_height_ || wait_duration >= snapshot_delay;
+    if (is_known) {
+      if (auto full_block = context_.host.collect_block(parent->payload.lane_tips, block, may_fetch)) {
         add_ready_block({std::move(*full_block)});
         continue;
       }
     }
     const Height target_height = get_target_height();
-    if (wait_duration >= fetch_delay || height + (is_collectable ? fetch_lag_blocks : 0) <= target_height) {
+    if (wait_duration >= fetch_delay || height + (is_known ? fetch_lag_blocks : 0) <= target_height) {
       fetched_heights.push_back(value);
     }
   }

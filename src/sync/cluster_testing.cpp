@@ -89,7 +89,8 @@ void TestValidator::broadcast_message(Message message) {
   }
 }
 
-std::optional<FullBlock> TestValidator::collect_block(const LaneTips& parent_tips, const BlockPtr& block) {
+std::optional<FullBlock> TestValidator::collect_block(const LaneTips& parent_tips, const BlockPtr& block,
+                                                      bool /*may_fetch*/) {
   FullBlock full_block = cluster_.chain.get_block(block->height);
   EXPECT_TRUE(check_batches(full_block, parent_tips));
   for (const VerifiedBatch& entry : full_block.batches) {

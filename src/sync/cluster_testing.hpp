@@ -51,7 +51,7 @@ class TestValidator final : Host, TaskRunner, WorkerPool {
   void send_message(protocol::ValidatorIndex peer, Message message) override;
   void broadcast_message(Message message) override;
   std::optional<protocol::FullBlock> collect_block(const protocol::LaneTips& parent_tips,
-                                                   const protocol::BlockPtr& block) override;
+                                                   const protocol::BlockPtr& block, bool may_fetch) override;
   void on_state_loaded(const LoadedState& state) override;
   void on_executed(const protocol::BlockPtr& block, const execution::BlockResultPtr& result) override;
   void on_readable(const execution::BlockResultPtr& result, const protocol::ResultCertificate& certificate) override;

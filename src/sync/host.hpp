@@ -36,9 +36,9 @@ class Host {
   virtual void broadcast_message(Message message) = 0;
 
   // Returns a finalized block with its batches and verdicts in execution order. While any is missing it returns
-  // nothing, starts to fetch or verify them, and later calls Ledger::retry_collection().
+  // nothing; with `may_fetch` it also starts to fetch or verify them, and later calls Ledger::retry_collection().
   virtual std::optional<protocol::FullBlock> collect_block(const protocol::LaneTips& parent_tips,
-                                                           const protocol::BlockPtr& block) = 0;
+                                                           const protocol::BlockPtr& block, bool may_fetch) = 0;
 
   // Heights ascend over these two together, and skip only at on_state_loaded(), which comes first. After a restart they
   // begin below RecoveredLedger::finalized_block. They may also pass the last block that consensus has finalized.
