@@ -1,0 +1,254 @@
+// The naive model: what happens at the beginning and the end of a block.
+#include "exchange/model_testing.hpp"
+
+namespace tuvalo::exchange::model {
+
+using namespace protocol;
+
+void Model::begin_block(uint64_t height, uint64_t time_ms) {
+  height_ = height;
+  time_ms_ = time_ms;
+  std::set<std::tuple<uint64_t, AccountIndex, std::optional<MarketId>>> expired;
+  for (AccountIndex account = 0; account < traders_.size(); ++account) {
+    std::erase_if(traders_[account].blocked_at_height, [&](const auto& entry) { return height > entry.second + 40; });
+    for (const auto& [market, deadline_ms] : traders_[account].dead_man_deadlines_ms) {
+      if (deadline_ms <= time_ms) expired.emplace(deadline_ms, account, market);
+    }
+  }
+  for (const auto& [deadline_ms, account, market] : expired) {
+    traders_[account].dead_man_deadlines_ms.erase(market);
+    cancel_where(account, CancelReason::dead_man_switch, [scope = market](const PlaceOrder& order) {
+      return order.trigger == TriggerType::none && (!scope || scope == order.market);
+    });
+  }
+}
+
+void Model::end_block() {
+  run_funding();
+  run_triggers();
+  run_liquidations();
+  previous_block_time_ms_ = time_ms_;
+}
+
+// max(impact price - mark, 0) x `lots` for the bids (`sign` 1), and the mirror image for the asks.
+Integer Model::get_impact_excess(MarketId market, int sign, Integer lots) const {
+  std::multimap<int64_t, int64_t, std::greater<>> sizes;
+  for (const auto& [owner, order, filled] : orders_) {
+    if (order.market == market && order.trigger == TriggerType::none && to_sign(order.side) == sign) {
+      sizes.emplace(sign * (order.price.value - listings_[market].mark), order.size.value);
+    }
+  }
+  Integer excess;
+  for (const auto& [distance, size] : sizes) {
+    excess += std::min<Integer>(lots, size) * distance;
+    lots -= std::min<Integer>(lots, size);
+  }
+  return lots > 0 || excess < 0 ? 0 : excess;
+}
+
+void Model::run_funding() {
+  for (size_t market = 0; market < listings_.size(); ++market) {
+    Listing& listing = listings_[market];
+    const Integer lot_value = get_value(market, listing.mark, 1);
+    if (time_ms_ / 3'600'000 > previous_block_time_ms_ / 3'600'000 && !listing.premiums.empty()) {
+      const Integer mean =
+          std::accumulate(listing.premiums.begin(), listing.premiums.end(), Integer()) / listing.premiums.size();
+      const Integer cap = Integer(listing.parameters.max_funding_rate_ppm) * 1'000;
+      const Integer rate =
+          std::clamp<Integer>((mean + std::clamp<Integer>(100'000 - mean, -500'000, 500'000)) / 8, -cap, cap);
+      listing.funding_index +=
+          rate * (bug_ == Bug::funding_charges_halts ? 720 : listing.premiums.size()) / 720 * lot_value;
+      listing.premiums.clear();
+    }
+    if (time_ms_ / 5'000 > previous_block_time_ms_ / 5'000 && is_fresh(market)) {
+      const Integer lots = round_up(listing.parameters.impact_notional.value, lot_value);
+      listing.premiums.push_back((get_impact_excess(market, 1, lots) - get_impact_excess(market, -1, lots)) * billion /
+                                 (lots * listing.mark));
+    }
+  }
+}
+
+void Model::run_triggers() {
+  // Markets take turns going first. Within one, upward triggers precede downward ones, the nearest and oldest first.
+  std::multimap<std::tuple<size_t, int, int64_t>, OpenOrder> due;
+  for (const OpenOrder& open : orders_) {
+    const PlaceOrder& order = open.order;
+    const int direction = to_sign(order.side) * (order.trigger == TriggerType::stop ? 1 : -1);
+    if (order.trigger == TriggerType::none || !is_fresh(order.market) ||
+        direction * listings_[order.market].mark < direction * order.trigger_price.value) {
+      continue;
+    }
+    const size_t turn = (order.market + listings_.size() - height_ % listings_.size()) % listings_.size();
+    due.emplace(std::tuple(turn, -direction, direction * order.trigger_price.value), open);
+  }
+  for (const auto& [key, open] : due) {
+    const PlaceOrder& order = open.order;
+    if (find_order(open.owner, order.client_order_id) == nullptr) continue;
+    erase_order(open.owner, order.client_order_id);
+    events.push_back({open.owner, OrderTriggeredEvent{order.client_order_id, order.market}});
+    if (const Refusal refusal = enter(open.owner, order, 0, std::nullopt)) {
+      events.push_back({open.owner, OrderCancelledEvent{order.client_order_id, order.market,
+                                                        CancelReason::trigger_refused, order.size, refusal}});
+    }
+  }
+}
+
+std::vector<Group> Model::list_groups(AccountIndex account) const {
+  std::vector<Group> groups;
+  for (size_t market = 0; market < listings_.size(); ++market) {
+    if (get_holding(account, market).is_isolated) groups.emplace_back(market);
+  }
+  groups.emplace_back();
+  return groups;
+}
+
+std::vector<MarketId> Model::list_fresh_markets(AccountIndex account, Group group) const {
+  std::vector<MarketId> markets = list_markets(account, group);
+  std::erase_if(markets, [&](MarketId market) { return !is_fresh(market); });
+  return markets;
+}
+
+// mark x (1 - s x r x E / MM), where r is the position's maintenance margin over its notional.
+int64_t Model::get_bankruptcy_price(AccountIndex account, MarketId market) const {
+  const Group group = get_group(account, market);
+  const Integer& size = get_holding(account, market).size;
+  const int64_t mark = listings_[market].mark;
+  const Integer distance = round_down(mark * get_position_maintenance(account, market) * get_equity(account, group),
+                                      get_notional(account, market) * get_maintenance(account, group));
+  const Integer highest =
+      std::min(raise_two(46) / get_value(market, 1, 1), raise_two(62) / get_value(market, 1, abs(size)));
+  return static_cast<int64_t>(std::clamp<Integer>(mark - size.sign() * distance, 1, highest));
+}
+
+bool Model::needs_backstop(AccountIndex account, Group group) const {
+  return get_equity(account, group) * 3 < get_maintenance(account, group) * 2;
+}
+
+void Model::sell_slices(AccountIndex account, MarketId market) {
+  const Group group = get_group(account, market);
+  const auto get_lots = [&] { return abs(get_holding(account, market).size); };
+  const int sign = -get_holding(account, market).size.sign();
+  const Integer slice =
+      std::max(round_up(get_lots(), 5), round_up(listings_[market].parameters.liquidation_slice_notional.value,
+                                                 get_value(market, listings_[market].mark, 1)));
+  while (get_lots() > 0 && get_equity(account, group) < get_maintenance(account, group)) {
+    const int64_t bankruptcy_price = get_bankruptcy_price(account, market);
+    const int64_t limit = needs_backstop(account, group)
+                              ? sign * std::max(sign * bankruptcy_price, sign * get_band_limit(market, sign))
+                              : bankruptcy_price;
+    PlaceOrder order{0,
+                     market,
+                     sign > 0 ? Side::buy : Side::sell,
+                     Price(limit),
+                     Size(static_cast<int64_t>(std::min(slice, get_lots()))),
+                     TimeInForce::ioc,
+                     true};
+    match(account, order, bankruptcy_price);
+    if (order.size.value > 0) return;
+  }
+}
+
+void Model::rank(MarketId market, int sign) {
+  std::set<std::tuple<bool, Integer, AccountIndex>> keys;
+  for (AccountIndex account = 0; account < traders_.size(); ++account) {
+    const Holding& holding = get_holding(account, market);
+    if (holding.size.sign() != sign) continue;
+    const Integer equity = get_equity(account, get_group(account, market));
+    const Integer notional = get_notional(account, market);
+    const auto to_ratio = [](const Integer& numerator, const Integer& denominator) {
+      return std::clamp<Integer>(round_down(numerator * raise_two(20), denominator), -raise_two(62), raise_two(62));
+    };
+    const Integer profit = sign * (notional - holding.entry_notional);
+    keys.emplace(equity <= 0, equity <= 0 ? 0 : -to_ratio(profit, holding.entry_notional) * to_ratio(notional, equity),
+                 account);
+  }
+  auto& [time_ms, accounts] = listings_[market].rankings[sign];
+  time_ms = time_ms_;
+  accounts.clear();
+  for (const auto& key : keys) accounts.push_back(std::get<2>(key));
+}
+
+void Model::close_down_ranking(AccountIndex account, MarketId market, int64_t price, int64_t covered_ticks) {
+  const Integer& size = get_holding(account, market).size;
+  const int sign = size.sign();
+  if (sign == 0) return;
+  std::vector<AccountIndex>& ranking = listings_[market].rankings[-sign].second;
+  const Integer loss_per_lot = get_value(market, sign * (price - listings_[market].mark), 1);
+  while (size != 0 && !ranking.empty()) {
+    const AccountIndex other = ranking.front();
+    Integer lots = std::min(abs(size), -sign * get_holding(other, market).size);
+    if (loss_per_lot > 0 && bug_ != Bug::deleverage_below_zero)
+      lots = std::min(lots, get_equity(other, get_group(other, market)) / loss_per_lot);
+    if (lots < abs(size)) ranking.erase(ranking.begin());
+    if (lots <= 0) continue;
+    execute_trade({other, {}, FillType::auto_deleverage, sign, 0, 0},
+                  {account,
+                   {},
+                   FillType::liquidation,
+                   -sign,
+                   -get_value(market, covered_ticks, lots),
+                   static_cast<int64_t>(abs(size) - lots)},
+                  market, price, static_cast<int64_t>(lots));
+  }
+}
+
+void Model::deleverage(AccountIndex account, MarketId market) {
+  const Integer& size = get_holding(account, market).size;
+  const int sign = size.sign();
+  const int64_t mark = listings_[market].mark;
+  const int64_t bankruptcy_price = get_bankruptcy_price(account, market);
+  const auto covered_ticks =
+      static_cast<int64_t>(std::min<Integer>(std::max<int64_t>(sign * (bankruptcy_price - mark), 0),
+                                             get_available_fund(market) / get_value(market, 1, abs(size))));
+  const int64_t price = bankruptcy_price - sign * covered_ticks;
+  if (time_ms_ < listings_[market].rankings[-sign].first + 1'000)
+    close_down_ranking(account, market, price, covered_ticks);
+  if (size != 0) rank(market, -sign);
+  close_down_ranking(account, market, price, covered_ticks);
+  if (size != 0) rank(market, -sign);
+  close_down_ranking(account, market, mark, 0);
+}
+
+void Model::liquidate(AccountIndex account, Group group) {
+  std::vector<MarketId> markets = list_fresh_markets(account, group);
+  if (markets.empty() || get_equity(account, group) >= get_maintenance(account, group)) return;
+  if (!traders_[account].groups_in_liquidation.contains(group)) {
+    events.push_back({account, LiquidationEvent{group, to_money(get_equity(account, group)),
+                                                to_money(get_maintenance(account, group))}});
+  }
+  cancel_where(account, CancelReason::liquidation,
+               [&](const PlaceOrder& order) { return !group || group == order.market; });
+  std::ranges::stable_sort(markets, std::greater(),
+                           [&](MarketId market) { return get_position_maintenance(account, market); });
+  for (const MarketId market : markets) sell_slices(account, market);
+  for (const MarketId market : markets) {
+    if (get_holding(account, market).size != 0 && needs_backstop(account, group)) deleverage(account, market);
+  }
+  traders_[account].groups_in_liquidation.erase(group);
+  if (get_equity(account, group) < get_maintenance(account, group))
+    traders_[account].groups_in_liquidation.insert(group);
+}
+
+void Model::run_liquidations() {
+  std::set<std::pair<Integer, AccountIndex>> queue;
+  for (AccountIndex account = 0; account < traders_.size(); ++account) {
+    std::set<Integer> priorities;
+    for (const Group group : list_groups(account)) {
+      std::set<Group>& in_liquidation = traders_[account].groups_in_liquidation;
+      if (get_equity(account, group) >= get_maintenance(account, group)) {
+        in_liquidation.erase(group);
+      } else if (!list_fresh_markets(account, group).empty()) {
+        const Integer ratio = round_down(get_equity(account, group) * raise_two(20), get_maintenance(account, group));
+        const bool is_waiting = in_liquidation.contains(group) && !needs_backstop(account, group);
+        priorities.insert(std::max(ratio, -raise_two(62)) + (is_waiting ? raise_two(20) : 0));
+      }
+    }
+    if (!priorities.empty())
+      queue.emplace(*priorities.begin() * (bug_ == Bug::best_account_liquidated_first ? -1 : 1), account);
+  }
+  for (const auto& [priority, account] : queue) {
+    for (const Group group : list_groups(account)) liquidate(account, group);
+  }
+}
+
+}  // namespace tuvalo::exchange::model

@@ -1,0 +1,327 @@
+// The naive model: valuation, fills and matching.
+#include "exchange/model_testing.hpp"
+
+namespace tuvalo::exchange::model {
+
+using namespace protocol;
+
+Integer round_down(const Integer& numerator, const Integer& denominator) {
+  const Integer quotient = numerator / denominator;
+  return quotient * denominator > numerator ? quotient - 1 : quotient;
+}
+
+Model::Model(const std::vector<MarketParameters>& markets, uint32_t account_count, Bug bug)
+    : bug_(bug), traders_(account_count, {.holdings = std::vector<Holding>(markets.size())}) {
+  for (const MarketParameters& parameters : markets) listings_.push_back({parameters});
+}
+
+bool Model::is_fresh(MarketId market) const {
+  const Listing& listing = listings_[market];
+  return listing.mark != 0 && time_ms_ <= listing.mark_time_ms + listing.parameters.oracle_max_age_ms;
+}
+
+Integer Model::get_value(MarketId market, const Integer& price, const Integer& size) const {
+  return price * size * listings_[market].parameters.tick_lot_value;
+}
+
+Integer Model::get_notional(AccountIndex account, MarketId market) const {
+  return get_value(market, listings_[market].mark, abs(get_holding(account, market).size));
+}
+
+Integer Model::get_owed_funding(AccountIndex account, MarketId market) const {
+  const Holding& holding = get_holding(account, market);
+  return round_up(holding.size * (listings_[market].funding_index - holding.funding_index), billion);
+}
+
+Integer Model::get_initial(AccountIndex account, MarketId market, const Integer& lots) const {
+  const Integer notional = get_value(market, listings_[market].mark, lots);
+  Integer margin;
+  for (const MarginTier& tier : listings_[market].parameters.tiers) {
+    if (notional >= tier.notional_floor.value) margin = round_up(notional * tier.initial_margin_bps, 10'000);
+  }
+  const int leverage = get_holding(account, market).leverage;
+  return leverage == 0 ? margin : std::max(margin, round_up(notional, leverage));
+}
+
+Integer Model::get_open_lots(AccountIndex account, MarketId market, int sign) const {
+  Integer lots;
+  for (const auto& [owner, order, filled] : orders_) {
+    if (owner == account && order.market == market && to_sign(order.side) == sign && !order.reduce_only &&
+        order.trigger == TriggerType::none) {
+      lots += order.size.value;
+    }
+  }
+  return lots;
+}
+
+Integer Model::get_exposure(AccountIndex account, MarketId market) const {
+  const Integer& size = get_holding(account, market).size;
+  return std::max(abs(size + get_open_lots(account, market, 1)), abs(size - get_open_lots(account, market, -1)));
+}
+
+// Each band of notional pays its own tier's rate, like a progressive tax.
+Integer Model::get_position_maintenance(AccountIndex account, MarketId market) const {
+  const auto& tiers = listings_[market].parameters.tiers;
+  Integer rest = get_notional(account, market);
+  Integer total;
+  for (auto tier = tiers.rbegin(); tier != tiers.rend(); ++tier) {
+    if (rest < tier->notional_floor.value) continue;
+    const Integer band = bug_ == Bug::no_tier_deduction ? rest : rest - tier->notional_floor.value;
+    total += band * tier->maintenance_margin_bps;
+    rest -= band;
+  }
+  return round_up(total, 10'000);
+}
+
+Group Model::get_group(AccountIndex account, MarketId market) const {
+  return get_holding(account, market).is_isolated ? Group(market) : std::nullopt;
+}
+
+std::vector<MarketId> Model::list_markets(AccountIndex account, Group group) const {
+  std::vector<MarketId> markets;
+  for (size_t market = 0; market < listings_.size(); ++market) {
+    if (get_group(account, market) == group && get_holding(account, market).size != 0) markets.push_back(market);
+  }
+  return markets;
+}
+
+Integer Model::get_equity(AccountIndex account, Group group) const {
+  Integer equity = group ? get_holding(account, *group).margin : traders_[account].cash;
+  for (const MarketId market : list_markets(account, group)) {
+    const Holding& holding = get_holding(account, market);
+    equity += holding.size.sign() * (get_notional(account, market) - holding.entry_notional) -
+              get_owed_funding(account, market);
+  }
+  return equity;
+}
+
+Integer Model::get_initial(AccountIndex account, Group group) const {
+  if (group) return get_initial(account, *group, abs(get_holding(account, *group).size));
+  Integer margin;
+  for (size_t market = 0; market < listings_.size(); ++market) {
+    margin += get_initial(account, market, get_exposure(account, market));
+    if (get_holding(account, market).is_isolated) margin -= get_initial(account, Group(market));
+  }
+  return margin;
+}
+
+Integer Model::get_maintenance(AccountIndex account, Group group) const {
+  Integer margin;
+  for (const MarketId market : list_markets(account, group)) margin += get_position_maintenance(account, market);
+  return margin;
+}
+
+std::optional<Integer> Model::get_free_equity(AccountIndex account, Group group) const {
+  Integer notional;
+  for (const MarketId market : list_markets(account, group)) {
+    if (!is_fresh(market)) return std::nullopt;
+    notional += get_notional(account, market);
+  }
+  return std::max<Integer>(get_equity(account, group) - std::max(get_initial(account, group), round_up(notional, 10)),
+                           0);
+}
+
+Integer Model::get_available_fund(MarketId market) const {
+  if (bug_ == Bug::no_insurance_budget) return fund_;
+  return std::min(fund_, listings_[market].parameters.insurance_budget.value - listings_[market].drawn);
+}
+
+int64_t Model::get_band_limit(MarketId market, int sign) const {
+  const Listing& listing = listings_[market];
+  const Integer limit = listing.mark + sign * (Integer(listing.mark) * listing.parameters.price_band_bps / 10'000);
+  return static_cast<int64_t>(std::clamp<Integer>(limit, 1, raise_two(46) / listing.parameters.tick_lot_value));
+}
+
+void Model::receive_income(Integer& balance, const Integer& amount) {
+  balance += std::max<Integer>(amount - bad_debt_, 0);
+  bad_debt_ = std::max<Integer>(bad_debt_ - amount, 0);
+}
+
+void Model::move_fund(MarketId market, const Integer& amount) {
+  if (amount > 0) receive_income(fund_, amount);
+  if (amount < 0) fund_ += amount;
+  listings_[market].drawn = std::max<Integer>(listings_[market].drawn - amount, 0);
+}
+
+void Model::pay_funding(AccountIndex account, MarketId market) {
+  Holding& holding = traders_[account].holdings[market];
+  const Integer owed = get_owed_funding(account, market);
+  funding_dust_ += owed * billion - holding.size * (listings_[market].funding_index - holding.funding_index);
+  receive_income(fund_, funding_dust_ / billion);
+  funding_dust_ %= billion;
+  holding.funding_index = listings_[market].funding_index;
+  (holding.is_isolated ? holding.margin : traders_[account].cash) -= owed;
+  if (owed != 0) events.push_back({account, FundingEvent{market, to_money(-owed)}});
+}
+
+void Model::book_fill(const Leg& leg, MarketId market, int64_t price, int64_t size) {
+  Trader& trader = traders_[leg.account];
+  Holding& holding = trader.holdings[market];
+  const Integer closed = holding.size.sign() == -leg.sign ? std::min<Integer>(abs(holding.size), size) : 0;
+  Integer profit;
+  if (closed > 0) {
+    const Integer share = holding.size > 0 ? round_up(holding.entry_notional * closed, holding.size)
+                                           : round_down(holding.entry_notional * closed, -holding.size);
+    profit = holding.size.sign() * (get_value(market, price, closed) - share);
+    holding.entry_notional -= share;
+  }
+  holding.entry_notional += get_value(market, price, size - closed);
+  holding.size += leg.sign * size;
+  (holding.is_isolated ? holding.margin : trader.cash) += profit - leg.fee;
+  if (holding.is_isolated) {
+    Integer moved;
+    if (closed < size)
+      moved = std::max<Integer>(get_initial(leg.account, Group(market)) - get_equity(leg.account, market), 0);
+    if (holding.size == 0 && holding.margin > 0) moved = -holding.margin;
+    holding.margin += moved;
+    trader.cash -= moved;
+  }
+  if (leg.type == FillType::liquidation) {
+    move_fund(market, leg.fee);
+  } else {
+    receive_income(fees_, leg.fee);
+  }
+  events.push_back(
+      {leg.account, FillEvent{leg.id, market, leg.sign > 0 ? Side::buy : Side::sell, leg.type, Price(price), Size(size),
+                              Size(leg.remaining), to_money(profit), to_money(leg.fee), to_money(profit - leg.fee),
+                              Size(static_cast<int64_t>(holding.size)), to_money(holding.entry_notional)}});
+}
+
+bool Model::would_allow_fill(const Leg& leg, MarketId market, int64_t price, int64_t size, bool is_resting) const {
+  Model after = *this;
+  if (is_resting) after.find_order(leg.account, *leg.id)->order.size.value -= size;
+  after.pay_funding(leg.account, market);
+  after.book_fill(leg, market, price, size);
+  const AccountIndex account = leg.account;
+  const Holding& holding = after.get_holding(account, market);
+  const Group group = get_group(account, market);
+  if (holding.size.sign() == leg.sign) {
+    if (abs(holding.size) > raise_two(40) ||
+        std::max(holding.entry_notional, after.get_notional(account, market)) > raise_two(56))
+      return false;
+    if (group) return after.get_equity(account, Group()) >= after.get_initial(account, Group());
+  }
+  const Integer equity = after.get_equity(account, group);
+  const Integer maintenance = after.get_maintenance(account, group);
+  return equity >= after.get_initial(account, group) ||
+         (maintenance <= get_maintenance(account, group) &&
+          equity * get_maintenance(account, group) >= get_equity(account, group) * maintenance);
+}
+
+void Model::execute_trade(const Leg& maker, const Leg& taker, MarketId market, int64_t price, int64_t size) {
+  std::vector<std::pair<Leg, int>> legs;
+  for (const Leg& leg : {maker, taker}) {
+    pay_funding(leg.account, market);
+    legs.emplace_back(leg, get_holding(leg.account, market).size.sign());
+  }
+  for (const auto& [leg, old_sign] : legs) book_fill(leg, market, price, size);
+  for (const auto& [leg, old_sign] : legs) {
+    if (old_sign != 0 && get_holding(leg.account, market).size.sign() != old_sign) finish_position(leg.account, market);
+  }
+}
+
+void Model::finish_position(AccountIndex account, MarketId market) {
+  cancel_where(account, CancelReason::reduce_only,
+               [&](const PlaceOrder& order) { return order.market == market && order.reduce_only; });
+  traders_[account].groups_in_liquidation.erase(market);
+  const Group group = get_group(account, market);
+  Integer& balance = group ? traders_[account].holdings[market].margin : traders_[account].cash;
+  if (balance >= 0 || !list_markets(account, group).empty()) return;
+  const Integer covered = std::min<Integer>(-balance, get_available_fund(market));
+  move_fund(market, -covered);
+  bad_debt_ += -balance - covered;
+  events.push_back({account, WriteOffEvent{to_money(-balance)}});
+  balance = 0;
+}
+
+// The best resting order for a taker of `sign`.
+std::optional<OpenOrder> Model::find_best(MarketId market, int sign, int64_t limit) const {
+  std::optional<OpenOrder> best;
+  for (const OpenOrder& open : orders_) {
+    const PlaceOrder& order = open.order;
+    if (order.market != market || order.trigger != TriggerType::none || to_sign(order.side) == sign ||
+        sign * order.price.value > sign * limit)
+      continue;
+    if (!best || sign * order.price.value < sign * best->order.price.value ||
+        (bug_ == Bug::newest_order_first && order.price == best->order.price)) {
+      best = open;
+    }
+  }
+  return best;
+}
+
+std::optional<CancelReason> Model::match(AccountIndex account, PlaceOrder& order,
+                                         std::optional<int64_t> bankruptcy_price) {
+  const MarketId market = order.market;
+  const MarketParameters& parameters = listings_[market].parameters;
+  const int sign = to_sign(order.side);
+  while (order.size.value > 0) {
+    if (order.reduce_only && get_holding(account, market).size == 0) return CancelReason::reduce_only;
+    const std::optional<OpenOrder> best = find_best(market, sign, order.price.value);
+    if (!best) break;
+    const ClientOrderId id = best->order.client_order_id;
+    const auto cancel_best = [&](CancelReason reason) {
+      cancel_where(best->owner, reason, [&](const PlaceOrder& other) { return other.client_order_id == id; });
+    };
+    if (best->owner == account) {
+      cancel_best(CancelReason::self_trade);
+      continue;
+    }
+    const int64_t price = best->order.price.value;
+    Integer lots = std::min(order.size, best->order.size).value;
+    if (order.reduce_only) lots = std::min(lots, abs(get_holding(account, market).size));
+    if (best->order.reduce_only && bug_ != Bug::no_reduce_only_cap)
+      lots = std::min(lots, abs(get_holding(best->owner, market).size));
+    const Integer surplus = bankruptcy_price ? get_value(market, sign * (*bankruptcy_price - price), 1) : 0;
+    if (surplus < 0) lots = std::min(lots, get_available_fund(market) / -surplus);
+    if (lots == 0) return CancelReason::reduce_only;
+
+    const auto size = static_cast<int64_t>(lots);
+    const auto get_fee = [&](uint32_t ppm) {
+      return (bug_ == Bug::fee_rounds_down ? round_down : round_up)(get_value(market, price, size) * ppm, 1'000'000);
+    };
+    const Leg maker{
+        best->owner, id, FillType::maker, -sign, get_fee(parameters.maker_fee_ppm), best->order.size.value - size};
+    Leg taker{account,
+              order.client_order_id,
+              FillType::taker,
+              sign,
+              get_fee(parameters.taker_fee_ppm),
+              order.size.value - size};
+    if (bankruptcy_price)
+      taker = {account, {}, FillType::liquidation, sign, std::min(get_fee(10'000), surplus * size), taker.remaining};
+    if (bug_ != Bug::no_maker_margin_check && !would_allow_fill(maker, market, price, size, true)) {
+      cancel_best(CancelReason::insufficient_margin);
+      continue;
+    }
+    if (!bankruptcy_price && !would_allow_fill(taker, market, price, size, false))
+      return CancelReason::insufficient_margin;
+
+    order.size.value -= size;
+    find_order(best->owner, id)->order.size.value -= size;
+    find_order(best->owner, id)->filled += size;
+    if (maker.remaining == 0) erase_order(best->owner, id);
+    execute_trade(maker, taker, market, price, size);
+  }
+  return std::nullopt;
+}
+
+AccountView Model::get_view(AccountIndex account) const {
+  Integer balance = traders_[account].cash;
+  Integer equity;
+  for (const Holding& holding : traders_[account].holdings) balance += holding.margin;
+  for (const Group group : list_groups(account)) equity += get_equity(account, group);
+  AccountView view{to_money(balance),
+                   to_money(equity),
+                   to_money(get_equity(account, Group())),
+                   to_money(get_initial(account, Group())),
+                   to_money(get_maintenance(account, Group())),
+                   to_money(bad_debt_ > 0 ? 0 : get_free_equity(account, Group()).value_or(0))};
+  for (const OpenOrder& open : orders_) {
+    if (open.owner == account) view.open_orders.push_back({open.order, Size(open.filled)});
+  }
+  std::ranges::sort(view.open_orders, {}, [](const OpenOrderView& open) { return open.order.client_order_id; });
+  return view;
+}
+
+}  // namespace tuvalo::exchange::model

@@ -1,0 +1,175 @@
+// A naive exchange written from docs/trading-rules.md, as the reference for property tests. It shares no code with the
+// engine: it keeps every order in one list, recomputes each margin from nothing in unbounded integers, scans every
+// account in every block, and undoes a fill by restoring a copy. It has no limits on work or counts.
+#pragma once
+
+#include <boost/multiprecision/cpp_int.hpp>
+#include <functional>
+#include <map>
+#include <numeric>
+#include <set>
+
+#include "exchange/exchange.hpp"
+
+namespace tuvalo::exchange::model {
+
+using Integer = boost::multiprecision::number<boost::multiprecision::cpp_int_backend<>, boost::multiprecision::et_off>;
+using protocol::CancelReason;
+using protocol::ClientOrderId;
+using protocol::MarketId;
+using protocol::PlaceOrder;
+using protocol::TradingRefusal;
+using Refusal = std::optional<TradingRefusal>;
+// A margin group: one isolated market, or nothing for the cross positions.
+using Group = std::optional<MarketId>;
+
+// A fault planted on purpose, to show that the comparison would notice one.
+TUVALO_NAMED_ENUM(Bug, none, newest_order_first, larger_modify_keeps_priority, fee_rounds_down, no_instant_loss,
+                  no_maker_margin_check, no_reduce_only_cap, no_tier_deduction, funding_charges_halts,
+                  best_account_liquidated_first, no_insurance_budget, deleverage_below_zero, no_id_blocking)
+
+struct Holding {
+  Integer size, entry_notional, margin, funding_index;
+  int leverage = 0;
+  bool is_isolated = false;
+};
+
+struct Trader {
+  Integer cash;
+  std::vector<Holding> holdings;
+  std::set<ClientOrderId> used_ids;
+  std::map<ClientOrderId, uint64_t> blocked_at_height;
+  std::map<std::optional<MarketId>, uint64_t> dead_man_deadlines_ms;
+  std::set<Group> groups_in_liquidation;
+};
+
+struct OpenOrder {
+  AccountIndex owner = 0;
+  PlaceOrder order;
+  int64_t filled = 0;
+};
+
+struct Listing {
+  protocol::MarketParameters parameters;
+  int64_t mark = 0;
+  uint64_t mark_time_ms = 0;
+  Integer funding_index, drawn;
+  std::vector<Integer> premiums;
+  std::map<int, std::pair<uint64_t, std::vector<AccountIndex>>> rankings;  // By the sign of the positions.
+};
+
+struct Leg {
+  AccountIndex account = 0;
+  std::optional<ClientOrderId> id;
+  protocol::FillType type = protocol::FillType::maker;
+  int sign = 1;
+  Integer fee;
+  int64_t remaining = 0;
+};
+
+Integer round_down(const Integer& numerator, const Integer& denominator);
+inline Integer round_up(const Integer& numerator, const Integer& denominator) {
+  return -round_down(-numerator, denominator);
+}
+inline int to_sign(protocol::Side side) { return side == protocol::Side::buy ? 1 : -1; }
+inline protocol::Money to_money(const Integer& value) {
+  return protocol::Money(static_cast<int64_t>(std::clamp<Integer>(value, -INT64_MAX, INT64_MAX)));
+}
+
+class Model {
+ public:
+  Model(const std::vector<protocol::MarketParameters>& markets, uint32_t account_count, Bug bug);
+
+  void begin_block(uint64_t height, uint64_t time_ms);
+  void end_block();
+  void update_market(MarketId market, const protocol::MarketParameters& parameters);
+  Refusal set_oracle_price(MarketId market, int64_t price);
+  Refusal deposit(std::optional<AccountIndex> account, int64_t amount);
+  Refusal withdraw(AccountIndex account, int64_t amount);
+  Refusal apply(AccountIndex account, const protocol::TradingAction& action);
+
+  // Without positions.
+  protocol::AccountView get_view(AccountIndex account) const;
+  const Holding& get_holding(AccountIndex account, MarketId market) const { return traders_[account].holdings[market]; }
+  Integer get_fees() const { return fees_; }
+  Integer get_bad_debt() const { return bad_debt_; }
+
+  std::vector<AccountEvent> events;
+
+ private:
+  // Valuation.
+  bool is_fresh(MarketId market) const;
+  Integer get_value(MarketId market, const Integer& price, const Integer& size) const;
+  Integer get_notional(AccountIndex account, MarketId market) const;
+  Integer get_owed_funding(AccountIndex account, MarketId market) const;
+  Integer get_initial(AccountIndex account, MarketId market, const Integer& lots) const;
+  Integer get_open_lots(AccountIndex account, MarketId market, int sign) const;
+  Integer get_exposure(AccountIndex account, MarketId market) const;
+  Integer get_position_maintenance(AccountIndex account, MarketId market) const;
+  Group get_group(AccountIndex account, MarketId market) const;
+  std::vector<MarketId> list_markets(AccountIndex account, Group group) const;
+  Integer get_equity(AccountIndex account, Group group) const;
+  Integer get_initial(AccountIndex account, Group group) const;
+  Integer get_maintenance(AccountIndex account, Group group) const;
+  std::optional<Integer> get_free_equity(AccountIndex account, Group group) const;
+  Integer get_available_fund(MarketId market) const;
+  int64_t get_band_limit(MarketId market, int sign) const;
+
+  // Fills.
+  void receive_income(Integer& balance, const Integer& amount);
+  void move_fund(MarketId market, const Integer& amount);
+  void pay_funding(AccountIndex account, MarketId market);
+  void book_fill(const Leg& leg, MarketId market, int64_t price, int64_t size);
+  bool would_allow_fill(const Leg& leg, MarketId market, int64_t price, int64_t size, bool is_resting) const;
+  void execute_trade(const Leg& maker, const Leg& taker, MarketId market, int64_t price, int64_t size);
+  void finish_position(AccountIndex account, MarketId market);
+  std::optional<OpenOrder> find_best(MarketId market, int sign, int64_t limit) const;
+  std::optional<CancelReason> match(AccountIndex account, PlaceOrder& order, std::optional<int64_t> bankruptcy_price);
+
+  // Orders.
+  OpenOrder* find_order(AccountIndex account, ClientOrderId id);
+  void erase_order(AccountIndex account, ClientOrderId id);
+  void cancel_where(AccountIndex account, CancelReason reason, const std::function<bool(const PlaceOrder&)>& predicate);
+  Refusal check_fields(const PlaceOrder& order) const;
+  Refusal check_margin(AccountIndex account, const PlaceOrder& order) const;
+  Refusal enter(AccountIndex account, PlaceOrder order, int64_t filled,
+                const std::optional<protocol::TradingEvent>& event);
+  Refusal act(AccountIndex account, const PlaceOrder& action);
+  Refusal act(AccountIndex account, const protocol::CancelOrder& action);
+  Refusal act(AccountIndex account, const protocol::ModifyOrder& action);
+  Refusal act(AccountIndex account, const protocol::CancelAll& action);
+  Refusal act(AccountIndex account, const protocol::SetDeadManSwitch& action);
+  Refusal act(AccountIndex account, const protocol::SetLeverage& action);
+  Refusal act(AccountIndex account, const protocol::SetMarginMode& action);
+  Refusal act(AccountIndex account, const protocol::TransferIsolatedMargin& action);
+  Refusal report_settings(AccountIndex account, MarketId market);
+
+  // The end of a block.
+  Integer get_impact_excess(MarketId market, int sign, Integer lots) const;
+  void run_funding();
+  void run_triggers();
+  std::vector<Group> list_groups(AccountIndex account) const;
+  std::vector<MarketId> list_fresh_markets(AccountIndex account, Group group) const;
+  int64_t get_bankruptcy_price(AccountIndex account, MarketId market) const;
+  bool needs_backstop(AccountIndex account, Group group) const;
+  void sell_slices(AccountIndex account, MarketId market);
+  void rank(MarketId market, int sign);
+  void close_down_ranking(AccountIndex account, MarketId market, int64_t price, int64_t covered_ticks);
+  void deleverage(AccountIndex account, MarketId market);
+  void liquidate(AccountIndex account, Group group);
+  void run_liquidations();
+
+  Bug bug_;
+  uint64_t height_ = 0;
+  uint64_t time_ms_ = 0;
+  uint64_t previous_block_time_ms_ = 0;
+  std::vector<Listing> listings_;
+  std::vector<Trader> traders_;
+  std::vector<OpenOrder> orders_;  // Resting and trigger orders, oldest first.
+  Integer net_deposits_, fund_, fees_, bad_debt_, funding_dust_;
+};
+
+inline const Integer billion = 1'000'000'000;
+inline Integer raise_two(unsigned exponent) { return Integer(1) << exponent; }
+
+}  // namespace tuvalo::exchange::model

@@ -1,0 +1,41 @@
+#include "exchange/used_ids.hpp"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "exchange/limits.hpp"
+
+namespace tuvalo::exchange {
+namespace {
+
+TEST(UsedIds, MergesIdsThatArriveOutOfOrder) {
+  std::vector<uint64_t> order(2'000);
+  std::iota(order.begin(), order.end(), UINT64_MAX - 999);
+  std::ranges::shuffle(order, std::mt19937_64(1));
+  UsedIds ids;
+  for (const uint64_t id : order) {
+    ASSERT_FALSE(ids.find(id).is_used);
+    ids.insert(id, ids.find(id));
+  }
+  for (const uint64_t id : order) ASSERT_TRUE(ids.find(id).is_used);
+  EXPECT_FALSE(ids.find(1'000).is_used);
+  EXPECT_LT(encode(ids).size(), 64);
+}
+
+TEST(UsedIds, RemembersTheLatestRandomIdsInBoundedMemory) {
+  std::mt19937_64 random(1);
+  std::vector<uint64_t> history;
+  UsedIds ids;
+  for (size_t count = 1; count <= 20'000; ++count) {
+    const uint64_t id = history.emplace_back(random());
+    ASSERT_FALSE(ids.find(id).is_used);
+    ids.insert(id, ids.find(id));
+    ASSERT_TRUE(ids.find(history[count - std::min(count, remembered_id_runs)]).is_used);
+  }
+  EXPECT_LT(encode(ids).size(), 50'000);
+  EXPECT_EQ(encode(decode<UsedIds>(encode(ids)).value()), encode(ids));
+}
+
+}  // namespace
+}  // namespace tuvalo::exchange
