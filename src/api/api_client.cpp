@@ -15,17 +15,6 @@ uint64_t get_integer_header(const net::HttpResponse& response, std::string_view 
   return value;
 }
 
-// The server's text reaches terminals and logs, so it is shortened and limited to printable characters.
-std::string get_error_cause(const net::HttpResponse& response) {
-  boost::json::error_code error;
-  const boost::json::value body = boost::json::parse(response.body, error);
-  const boost::json::value* cause = body.find_pointer("/error", error);
-  if (cause == nullptr || !cause->is_string()) return "it is not a Tuvalo node's reply";
-  std::string text(cause->get_string().subview(0, 200));
-  std::ranges::replace_if(text, [](char character) { return character < ' ' || character > '~'; }, '?');
-  return text;
-}
-
 template <class T, class GetIndex>
 Result<> check_range(const std::vector<T>& items, uint64_t first, uint64_t count, GetIndex get_index) {
   for (size_t offset = 0; offset < items.size(); ++offset) {
@@ -38,6 +27,17 @@ Result<> check_range(const std::vector<T>& items, uint64_t first, uint64_t count
 
 }  // namespace
 
+// The server's text reaches terminals and logs, so it is shortened and limited to printable characters.
+std::string get_error_cause(const net::HttpResponse& response) {
+  boost::json::error_code error;
+  const boost::json::value body = boost::json::parse(response.body, error);
+  const boost::json::value* cause = body.find_pointer("/error", error);
+  if (cause == nullptr || !cause->is_string()) return "it is not a Tuvalo node's reply";
+  std::string text(cause->get_string().subview(0, 200));
+  std::ranges::replace_if(text, [](char character) { return character < ' ' || character > '~'; }, '?');
+  return text;
+}
+
 ApiClient::ApiClient(std::string url, Duration timeout) : url_(std::move(url)) {
   const auto client = std::make_shared<net::HttpClient>(url_, net::HttpClientOptions{timeout});
   transport_ = [client](std::string_view method, std::string_view target, std::string_view body) {
@@ -47,16 +47,21 @@ ApiClient::ApiClient(std::string url, Duration timeout) : url_(std::move(url)) {
   };
 }
 
-template <class T>
-Result<T> ApiClient::fetch_value(const std::string& target, bool may_be_absent, ByteView body) {
-  const net::HttpResponse response = TUVALO_TRY(transport_(body.empty() ? "GET" : "POST", target, to_text(body)));
+Result<std::optional<std::string>> ApiClient::fetch_body(const std::string& target, bool may_be_absent, ByteView body) {
+  net::HttpResponse response = TUVALO_TRY(transport_(body.empty() ? "GET" : "POST", target, to_text(body)));
   tip_ = {Height(get_integer_header(response, "X-Finalized-Height")), get_integer_header(response, "X-Age-Ms")};
-  if (response.status == 404 && may_be_absent && net::find_header(response.headers, "X-Age-Ms")) return T{};
+  if (response.status == 404 && may_be_absent && net::find_header(response.headers, "X-Age-Ms")) return std::nullopt;
   if (response.status != 200) {
     return make_error("{} returned status {}: {}", target.substr(0, target.find('?')), response.status,
                       get_error_cause(response));
   }
-  return decode<T>(to_bytes(response.body));
+  return std::move(response.body);
+}
+
+template <class T>
+Result<T> ApiClient::fetch_value(const std::string& target, bool may_be_absent, ByteView body) {
+  const std::optional<std::string> reply = TUVALO_TRY(fetch_body(target, may_be_absent, body));
+  return reply ? decode<T>(to_bytes(*reply)) : T{};
 }
 
 Result<protocol::Genesis> ApiClient::get_genesis() { return fetch_value<protocol::Genesis>("/v1/raw/genesis", false); }

@@ -8,6 +8,9 @@
 
 namespace tuvalo::api {
 
+// The cause in a node's error reply.
+std::string get_error_cause(const net::HttpResponse& response);
+
 class ApiClient {
  public:
   // Sends one request. Tests substitute their own for the network.
@@ -36,6 +39,10 @@ class ApiClient {
   [[nodiscard]] Result<LookupReply> look_up_buckets(const LookupRequest& request);
   // The accumulator whose root is the history_root of `height`.
   [[nodiscard]] Result<crypto::MerkleAccumulator> get_history(protocol::Height height);
+
+  // Any other endpoint; a POST if `body` is not empty. Returns nothing only for status 404 with `may_be_absent`.
+  [[nodiscard]] Result<std::optional<std::string>> fetch_body(const std::string& target, bool may_be_absent = false,
+                                                              ByteView body = {});
 
  private:
   // With `may_be_absent`, status 404 gives an empty value.

@@ -19,17 +19,23 @@ void add_load_commands(Command& root);
 void add_key_commands(Command& root);
 void add_history_commands(Command& root);
 void add_replay_command(Command& root);
+void add_staking_commands(Command& root);
+void add_evidence_commands(Command& root);
+void add_bridge_commands(Command& root);
 
 // In the order of `tuvalo --help`.
 inline constexpr std::array command_groups{
-    add_demo_command,      //
-    add_devnet_commands,   //
-    add_load_commands,     //
-    add_replay_command,    //
-    add_key_commands,      //
-    add_history_commands,  //
-    add_node_commands,     //
-    add_launch_commands,   //
+    add_demo_command,       //
+    add_devnet_commands,    //
+    add_load_commands,      //
+    add_replay_command,     //
+    add_key_commands,       //
+    add_history_commands,   //
+    add_node_commands,      //
+    add_launch_commands,    //
+    add_staking_commands,   //
+    add_evidence_commands,  //
+    add_bridge_commands,    //
 };
 
 // Every option of `devnet create` but --dir.

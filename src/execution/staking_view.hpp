@@ -58,6 +58,14 @@ struct StakingView {
   std::vector<protocol::ScheduledProposal> scheduled_proposals;
   StakingTotals totals;
   TUVALO_FIELDS(height, epoch, parameters, operators, open_proposals, scheduled_proposals, totals)
+
+  // In this epoch; zero for a non-member.
+  protocol::Stake get_voting_stake(const Operator& entry) const {
+    for (const protocol::ValidatorInfo& member : epoch.validators) {
+      if (member.index == entry.index) return member.stake;
+    }
+    return {};
+  }
 };
 
 }  // namespace tuvalo::execution

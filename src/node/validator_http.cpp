@@ -20,7 +20,8 @@ ValidatorHttp::ValidatorHttp(const ValidatorConfig& config, Validator& validator
     : config_(config),
       validator_(validator),
       api_({config.genesis, validator.get_result_store(), validator.get_batch_log(),
-            [&validator] { return get_tip(validator); }, pool}) {}
+            [&validator] { return get_tip(validator); }, pool}),
+      state_endpoints_(validator, api_, pool) {}
 
 Result<> ValidatorHttp::start() {
   net::HttpServerOptions options{.address = config_.listen.http,
@@ -59,9 +60,7 @@ void ValidatorHttp::handle_public_request(net::HttpRequest request, const Respon
     validator_.format_metrics([this, responder](std::string text) {
       responder->reply(api_.add_tip_headers({200, "text/plain; version=0.0.4", std::move(text)}));
     });
-  } else if (request.method == "POST" && request.path == "/v1/records") {
-    validator_.submit_record({request.body.begin(), request.body.end()}, make_completion(responder));
-  } else {
+  } else if (!state_endpoints_.handle_request(request, responder)) {
     api_.handle_request(std::move(request), responder);
   }
 }

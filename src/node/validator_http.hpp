@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/public_api.hpp"
+#include "node/state_endpoints.hpp"
 #include "node/validator.hpp"
 
 namespace tuvalo::node {
@@ -25,6 +26,7 @@ class ValidatorHttp {
   const ValidatorConfig& config_;
   Validator& validator_;
   api::PublicApi api_;
+  StateEndpoints state_endpoints_;
   std::unique_ptr<net::HttpServer> public_server_;
   std::unique_ptr<net::HttpServer> operator_server_;
 };

@@ -1,0 +1,124 @@
+// The commands that connect the chain to the outside: withdrawal proofs and the oracle feeder.
+#include <iostream>
+
+#include "cli/commands.hpp"
+#include "cli/session_options.hpp"
+#include "exchange/decimal.hpp"
+#include "launch/genesis_file.hpp"
+#include "operator_tools/oracle_feeder.hpp"
+#include "operator_tools/proofs.hpp"
+
+namespace tuvalo::cli {
+namespace {
+
+using namespace protocol;
+using launch::Path;
+
+constexpr std::string_view proof_file_magic = "tuvalo-withdrawal-proof-1\n";
+
+void print_authorization(const WithdrawalProof& proof) {
+  const WithdrawalAuthorization& authorization = proof.authorization;
+  std::cout << fmt::format("id = \"{}\"\namount_usd = \"{}\"\ndestination = \"{}\"\nheight = {}\n",
+                           to_hex(authorization.id), exchange::format_money(authorization.amount),
+                           to_hex(authorization.destination), proof.certificate.header.height);
+}
+
+void add_prove_command(Command& group) {
+  Command& command =
+      group.add_command("prove", "Save the quorum-signed proof of a withdrawal; an observer's URL works too");
+  auto& authorization = command.create_state<WithdrawalAuthorization>();
+  auto& height = command.create_state<uint64_t>();
+  auto& output_path = command.create_state<Path>();
+  command.add_option("--id", "HEX", authorization.id, parse_fixed_hex<sizeof(WithdrawalId)>, "The withdrawal's id")
+      .require();
+  command.add_option("--amount", "USD", authorization.amount, parse_positive_usd, "The amount").require();
+  command.add_option("--destination", "HEX", authorization.destination, parse_destination, "The payee's address")
+      .require();
+  command.add_option("--height", height, "The height at which it executed").require();
+  command.add_option("--output", output_path, "The proof file to create").require();
+  command.run = [&, &options = add_session_options(command)]() -> Result<> {
+    if (height == 0) return make_error("--height is 0, expected at least 1");
+    operator_tools::ChainSession session = TUVALO_TRY(options.open_session());
+    return save_withdrawal_proof(output_path, TUVALO_TRY(operator_tools::build_withdrawal_proof(
+                                                  session, authorization, Height(height), Height(height))));
+  };
+}
+
+void add_verify_command(Command& group) {
+  struct Options {
+    Path proof_file;
+    Path genesis_file;
+    std::optional<Path> spent_directory;
+  };
+  Command& command = group.add_command("verify", "Check a withdrawal proof offline, and print what it authorizes");
+  auto& options = command.create_state<Options>();
+  command.add_option("proof", options.proof_file, "The proof file").require();
+  command.add_option("--genesis", options.genesis_file, "The genesis file").require();
+  command.add_option("--spent-dir", options.spent_directory, "Record the id here, and refuse one that is recorded");
+  command.run = [&]() -> Result<> {
+    const Genesis genesis = TUVALO_TRY(launch::read_genesis_file(options.genesis_file));
+    const auto proof = TUVALO_TRY(read_encoded_file<WithdrawalProof>(options.proof_file, proof_file_magic));
+    TUVALO_TRY(verify_withdrawal_proof(TUVALO_TRY(create_genesis_committee(genesis)), proof));
+    if (options.spent_directory) {
+      const Path marker = *options.spent_directory / to_hex(proof.authorization.id);
+      if (std::error_code error; exists(marker, error))
+        return make_error("withdrawal {} is already used", marker.filename().string());
+      // This fails too if another process has created the marker since.
+      TUVALO_TRY(launch::create_text_file(marker, ""));
+    }
+    print_authorization(proof);
+    return {};
+  };
+}
+
+void add_feeder_command(Command& root) {
+  Command& command = root.add_command("oracle-feeder", "Feed a validator prices from HTTP JSON sources");
+  auto& path = command.create_state<Path>();
+  auto& is_single_round = command.create_state<bool>();
+  command.add_option("--config", path, "The feeder's TOML configuration file").require();
+  command.add_option("--once", is_single_round, "Feed one round, print the prices, and fail on any problem");
+  command.run = [&]() -> Result<> {
+    const auto config = TUVALO_TRY(operator_tools::read_feeder_config(path));
+    if (!is_single_round) {
+      operator_tools::run_feeder(config);
+      return {};
+    }
+    const operator_tools::FeedRound round = TUVALO_TRY(operator_tools::OracleFeeder(config).run_round());
+    for (const std::string& price : round.prices) std::cout << price << '\n';
+    if (!round.problems.empty()) return make_error("{}", fmt::join(round.problems, "\n"));
+    return {};
+  };
+}
+
+}  // namespace
+
+Result<Money> parse_positive_usd(const std::string& text) {
+  const Money amount = TUVALO_TRY(exchange::parse_money(text));
+  if (amount.value <= 0) return make_error("the amount {} is not positive", text);
+  return amount;
+}
+
+Result<ExternalAddress> parse_destination(const std::string& text) {
+  const bool has_prefix = text.starts_with("0x") || text.starts_with("0X");
+  const Bytes bytes = TUVALO_TRY(parse_hex(std::string_view(text).substr(has_prefix ? 2 : 0)));
+  if (bytes.size() != 20 && bytes.size() != 32)
+    return make_error("the address has {} bytes, expected 20 or 32", bytes.size());
+  ExternalAddress address{};
+  std::ranges::copy_backward(bytes, address.end());
+  return address;
+}
+
+Result<> save_withdrawal_proof(const Path& path, const WithdrawalProof& proof) {
+  TUVALO_TRY(launch::create_text_file(path, fmt::format("{}{}", proof_file_magic, to_text(encode(proof)))));
+  print_authorization(proof);
+  return {};
+}
+
+void add_bridge_commands(Command& root) {
+  Command& withdrawal = root.add_command("withdrawal", "Make or check the proof that a quorum authorized a withdrawal");
+  add_prove_command(withdrawal);
+  add_verify_command(withdrawal);
+  add_feeder_command(root);
+}
+
+}  // namespace tuvalo::cli

@@ -1,0 +1,244 @@
+#include <iostream>
+
+#include "cli/commands.hpp"
+#include "cli/session_options.hpp"
+#include "exchange/decimal.hpp"
+#include "execution/operations.hpp"
+#include "launch/genesis_file.hpp"
+#include "launch/key_files.hpp"
+#include "operator_tools/proofs.hpp"
+#include "util/overloaded.hpp"
+
+namespace tuvalo::cli {
+namespace {
+
+using namespace protocol;
+using launch::Path;
+using operator_tools::ChainSession;
+
+// Short, so that a request whose command was interrupted cannot take effect much later.
+constexpr uint64_t request_lifetime_blocks = 1'200;
+constexpr uint32_t default_vote_lifetime_blocks = 1'728'000;
+
+struct RequestOptions {
+  Path key_directory;
+  uint32_t lifetime_blocks = request_lifetime_blocks;
+
+  Result<crypto::SigningKey> read_key() const {
+    return launch::read_signing_key(get_key_path(key_directory, launch::KeyKind::staking), launch::KeyKind::staking);
+  }
+};
+
+RequestOptions& add_request_options(Command& command) {
+  auto& options = command.create_state<RequestOptions>();
+  command.add_option("--keys", options.key_directory, "The directory that holds staking.key").require();
+  return options;
+}
+
+using OperationMaker = std::function<Result<Operation>(ChainSession&, const PublicKey& operator_key)>;
+
+// Makes `command` sign and submit the operation that `make_operation` returns.
+RequestOptions& set_request(Command& command, OperationMaker make_operation) {
+  const SessionOptions& session_options = add_session_options(command);
+  RequestOptions& options = add_request_options(command);
+  command.run = [&, make_operation = std::move(make_operation)]() -> Result<> {
+    const crypto::SigningKey key = TUVALO_TRY(options.read_key());
+    ChainSession session = TUVALO_TRY(session_options.open_session());
+    const Operation operation = TUVALO_TRY(make_operation(session, key.get_public_key()));
+    const auto receipt = TUVALO_TRY(session.submit_request(key, operation, options.lifetime_blocks));
+    std::cout << fmt::format("executed by height {}\n", receipt.last_height);
+    return {};
+  };
+  return options;
+}
+
+std::string format_stake(Stake stake) { return exchange::format_money(Money(static_cast<int64_t>(stake.value))); }
+
+std::string describe_proposal(const Proposal& proposal) {
+  return std::visit(
+      Overloaded{[](const AdmitValidator& admission) { return "admit " + to_hex(admission.operator_key); },
+                 [](const SetMarket& market) { return "set market " + market.parameters.name; },
+                 [](const ChainParameters&) { return std::string("set the chain's parameters"); }},
+      proposal);
+}
+
+void print_staking_view(const execution::StakingView& view) {
+  std::cout << fmt::format("height {}, epoch {}; amounts in USD\n", view.height, view.epoch.epoch);
+  constexpr auto row_format = "{:>5}  {:<20} {:<9} {:>18} {:>18} {:>18} {:>18}  {}\n";
+  std::cout << fmt::format(row_format, "INDEX", "NAME", "STATUS", "VOTING", "BOND", "UNBONDING", "BALANCE",
+                           "OPERATOR ID");
+  std::vector<std::pair<AccountId, execution::Operator>> operators(view.operators.begin(), view.operators.end());
+  std::ranges::stable_sort(operators, {}, [](const auto& entry) { return entry.second.index.value_or(UINT16_MAX); });
+  for (const auto& [id, entry] : operators) {
+    Stake unbonding;
+    for (const execution::UnbondingEntry& part : entry.unbonding) unbonding += part.amount;
+    std::cout << fmt::format(row_format, entry.index ? std::to_string(*entry.index) : "-", entry.descriptor.name,
+                             get_name(entry.status), format_stake(view.get_voting_stake(entry)),
+                             format_stake(entry.bond), format_stake(unbonding), format_stake(entry.balance),
+                             to_hex(id));
+  }
+  for (const auto& [proposal, vote_expiries] : view.open_proposals) {
+    std::cout << fmt::format("open with {} votes: {}\n", vote_expiries.size(), describe_proposal(proposal));
+  }
+  for (const auto& [effective_height, proposal] : view.scheduled_proposals) {
+    std::cout << fmt::format("passed, effective at height {}: {}\n", effective_height, describe_proposal(proposal));
+  }
+}
+
+void add_read_commands(Command& group) {
+  Command& show = group.add_command("show", "Print every operator's stake, and the open and passed proposals");
+  show.run = [&options = add_session_options(show)]() -> Result<> {
+    ChainSession session = TUVALO_TRY(options.open_session());
+    print_staking_view(TUVALO_TRY(session.fetch_staking_view()));
+    return {};
+  };
+  Command& id = group.add_command("id", "Print the operator id, which a deposit to the operator's balance names");
+  id.run = [&options = add_request_options(id)]() -> Result<> {
+    std::cout << to_hex(crypto::derive_account_id(TUVALO_TRY(options.read_key()).get_public_key())) << '\n';
+    return {};
+  };
+}
+
+void add_join_command(Command& group) {
+  Command& command = group.add_command("join", "Bond stake from the operator's balance and ask to be admitted");
+  auto& path = command.create_state<Path>();
+  command.add_option("--descriptor", path, "The file that `tuvalo descriptor` wrote; its stake is the bond").require();
+  set_request(command, [&](ChainSession& session, const PublicKey& operator_key) -> Result<Operation> {
+    const auto [chain_name, validator] = TUVALO_TRY(launch::read_descriptor_file(path)).statement;
+    if (chain_name != session.get_genesis().name) {
+      return make_error("{} is for chain \"{}\", expected \"{}\"", path.string(), chain_name,
+                        session.get_genesis().name);
+    }
+    if (validator.operator_key != operator_key) return make_error("{} names another operator key", path.string());
+    return Join{validator.descriptor, validator.stake};
+  });
+}
+
+template <class StakeOperation>
+void add_amount_command(Command& group, std::string name, std::string description) {
+  Command& command = group.add_command(std::move(name), std::move(description));
+  auto& amount = command.create_state<Money>();
+  command.add_option("--amount", "USD", amount, parse_positive_usd, "The amount").require();
+  set_request(command, [&](auto&, const auto&) { return Operation(StakeOperation{Stake(amount.value)}); });
+}
+
+Result<std::string> check_address(const std::string& text) {
+  return net::to_string(TUVALO_TRY(net::parse_address(text)));
+}
+
+void add_update_command(Command& group) {
+  struct Changes {
+    std::optional<std::string> name, peer, sync, client, http;
+    std::optional<FixedBytes<32>> consensus_key, tls_key;
+  };
+  Command& command = group.add_command("update", "Rotate a key, or change an address or the name");
+  auto& changes = command.create_state<Changes>();
+  command.add_option("--name", changes.name, "The new public name");
+  command.add_option("--consensus-key", "HEX", changes.consensus_key, parse_fixed_hex<32>, "The new public key");
+  command.add_option("--tls-key", "HEX", changes.tls_key, parse_fixed_hex<32>, "The new public key");
+  command.add_option("--peer-address", "HOST:PORT", changes.peer, check_address, "For consensus");
+  command.add_option("--sync-address", "HOST:PORT", changes.sync, check_address, "For catch-up");
+  command.add_option("--client-address", "HOST:PORT", changes.client, check_address, "For traders");
+  command.add_option("--http-address", "HOST:PORT", changes.http, check_address, "For public reads");
+  set_request(command, [&](ChainSession& session, const PublicKey& operator_key) -> Result<Operation> {
+    const ValidatorDescriptor old = TUVALO_TRY(session.fetch_operator(operator_key)).descriptor;
+    const ValidatorDescriptor updated{
+        changes.name.value_or(old.name),
+        changes.consensus_key.value_or(old.consensus_key),
+        changes.tls_key.value_or(old.tls_key),
+        {changes.peer.value_or(old.addresses.peer), changes.sync.value_or(old.addresses.sync),
+         changes.client.value_or(old.addresses.client), changes.http.value_or(old.addresses.http)}};
+    if (updated == old) return make_error("the options change nothing");
+    return UpdateDescriptor{updated};
+  });
+}
+
+void add_withdraw_command(Command& group) {
+  Command& command = group.add_command("withdraw", "Withdraw from the operator's balance, and save the authorization");
+  auto& withdraw = command.create_state<Withdraw>();
+  auto& output_path = command.create_state<Path>();
+  command.add_option("--amount", "USD", withdraw.amount, parse_positive_usd, "The amount").require();
+  command.add_option("--destination", "HEX", withdraw.destination, parse_destination, "The payee's address").require();
+  command.add_option("--output", output_path, "The proof file to create").require();
+  const SessionOptions& session_options = add_session_options(command);
+  const RequestOptions& options = add_request_options(command);
+  command.run = [&]() -> Result<> {
+    if (std::error_code error; exists(output_path, error)) return make_error("{} exists", output_path.string());
+    const crypto::SigningKey key = TUVALO_TRY(options.read_key());
+    ChainSession session = TUVALO_TRY(session_options.open_session());
+    const auto receipt = TUVALO_TRY(session.submit_request(key, withdraw, options.lifetime_blocks));
+    const auto authorization =
+        execution::make_operator_withdrawal(session.get_chain_id(), key.get_public_key(), receipt.nonce, withdraw);
+    // With these, `tuvalo withdrawal prove` can finish the job if this command fails from here on.
+    std::cout << fmt::format("withdrawal {} executed at a height from {} to {}\n", to_hex(authorization.id),
+                             receipt.first_height, receipt.last_height)
+              << std::flush;
+    return save_withdrawal_proof(output_path, TUVALO_TRY(operator_tools::build_withdrawal_proof(
+                                                  session, authorization, receipt.first_height, receipt.last_height)));
+  };
+}
+
+void set_vote(Command& command, std::function<Result<Proposal>(ChainSession&)> make_proposal) {
+  RequestOptions& options = set_request(
+      command, [make_proposal = std::move(make_proposal)](ChainSession& session, const auto&) -> Result<Operation> {
+        return CastVote{TUVALO_TRY(make_proposal(session))};
+      });
+  options.lifetime_blocks = default_vote_lifetime_blocks;
+  command.add_option("--lifetime-blocks", options.lifetime_blocks, "How long the vote counts");
+}
+
+void add_vote_commands(Command& group) {
+  Command& admit = group.add_command("admit", "Vote to admit a candidate");
+  auto& admission = admit.create_state<AdmitValidator>();
+  admit.add_option("--operator-key", "HEX", admission.operator_key, parse_fixed_hex<32>, "The candidate's").require();
+  set_vote(admit, [&](ChainSession&) { return Proposal(admission); });
+
+  Command& market = group.add_command("market", "Vote to list a market, or to change the one with its name");
+  auto& market_path = market.create_state<Path>();
+  market.add_option("--file", market_path, "TOML with the keys of one [[markets]] table of a genesis").require();
+  set_vote(market, [&](ChainSession& session) -> Result<Proposal> {
+    MarketParameters parameters;
+    const auto bind = [&](launch::TomlSchema& schema) { launch::bind_market(schema, parameters); };
+    TUVALO_TRY(launch::read_toml_file(market_path, bind));
+    // Keys that the file leaves out keep a listed market's values.
+    for (const MarketView& listed : TUVALO_TRY(operator_tools::fetch_markets(session.get_client()))) {
+      if (listed.parameters.name == parameters.name) parameters = listed.parameters;
+    }
+    TUVALO_TRY(launch::read_toml_file(market_path, bind));
+    return SetMarket{parameters};
+  });
+
+  Command& chain = group.add_command("parameters", "Vote to change the chain's parameters");
+  auto& chain_path = chain.create_state<Path>();
+  chain.add_option("--file", chain_path, "TOML with the keys to change, as in [parameters] of a genesis").require();
+  set_vote(chain, [&](ChainSession& session) -> Result<Proposal> {
+    const execution::StakingView view = TUVALO_TRY(session.fetch_staking_view());
+    // A proposal holds every parameter, so it must not undo one that has passed and waits.
+    ChainParameters parameters = view.parameters;
+    for (const ScheduledProposal& scheduled : view.scheduled_proposals) {
+      if (const auto* passed = std::get_if<ChainParameters>(&scheduled.proposal)) parameters = *passed;
+    }
+    TUVALO_TRY(
+        launch::read_toml_file(chain_path, [&](auto& schema) { launch::bind_chain_parameters(schema, parameters); }));
+    return parameters;
+  });
+}
+
+}  // namespace
+
+void add_staking_commands(Command& root) {
+  Command& stake = root.add_command("stake", "Bond, unbond, join, leave and rotate keys on a running chain");
+  add_read_commands(stake);
+  add_join_command(stake);
+  add_amount_command<AddStake>(stake, "add", "Move an amount from the operator's balance to its bond");
+  add_amount_command<Unbond>(stake, "unbond", "Return part of the bond to the balance after the unbonding period");
+  set_request(stake.add_command("leave", "Unbond everything and leave the validator set for good"),
+              [](auto&, const auto&) { return Operation(Leave{}); });
+  set_request(stake.add_command("unjail", "Return to the validator set after downtime"),
+              [](auto&, const auto&) { return Operation(Unjail{}); });
+  add_update_command(stake);
+  add_withdraw_command(stake);
+  add_vote_commands(root.add_command("vote", "Vote on a candidate, a market or the chain's parameters"));
+}
+
+}  // namespace tuvalo::cli

@@ -1,0 +1,198 @@
+#include "node/state_endpoints.hpp"
+
+#include <boost/json.hpp>
+
+#include "exchange/decimal.hpp"
+#include "util/overloaded.hpp"
+
+namespace tuvalo::node {
+
+namespace json = boost::json;
+using namespace protocol;
+
+namespace {
+
+constexpr std::array<std::string_view, 4> read_paths{"/v1/staking", "/v1/markets", "/v1/raw/staking",
+                                                     "/v1/raw/markets"};
+constexpr size_t max_waiting_reader_count = 256;
+constexpr size_t max_records_per_height = 8;
+
+json::object describe_parameters(const ChainParameters& parameters) {
+  return {{"epoch_blocks", parameters.epoch_blocks},
+          {"min_bond_micro_usd", parameters.min_bond.value},
+          {"evidence_window_blocks", parameters.evidence_window_blocks},
+          {"unbonding_blocks", parameters.unbonding_blocks},
+          {"governance_delay_blocks", parameters.governance_delay_blocks},
+          {"jail_after_blocks", parameters.jail_after_blocks},
+          {"slash_bps", parameters.slash_bps},
+          {"fee_payout_unit_micro_usd", parameters.fee_payout_unit.value},
+          {"oracle_report_max_age_ms", parameters.oracle_report_max_age_ms},
+          {"max_unfunded_account_count", parameters.max_unfunded_account_count}};
+}
+
+json::object describe_market(const MarketParameters& market) {
+  json::array tiers;
+  for (const MarginTier& tier : market.tiers) {
+    tiers.push_back(json::object{{"notional_floor_micro_usd", tier.notional_floor.value},
+                                 {"initial_margin_bps", tier.initial_margin_bps},
+                                 {"maintenance_margin_bps", tier.maintenance_margin_bps}});
+  }
+  return {{"name", market.name},
+          {"tick", exchange::format_multiple(1, market.tick)},
+          {"lot", exchange::format_multiple(1, market.lot)},
+          {"tick_lot_value_micro_usd", market.tick_lot_value},
+          {"min_notional_micro_usd", market.min_notional.value},
+          {"maker_fee_ppm", market.maker_fee_ppm},
+          {"taker_fee_ppm", market.taker_fee_ppm},
+          {"price_band_bps", market.price_band_bps},
+          {"oracle_max_age_ms", market.oracle_max_age_ms},
+          {"impact_notional_micro_usd", market.impact_notional.value},
+          {"max_funding_rate_ppm", market.max_funding_rate_ppm},
+          {"liquidation_slice_notional_micro_usd", market.liquidation_slice_notional.value},
+          {"insurance_budget_micro_usd", market.insurance_budget.value},
+          {"tiers", std::move(tiers)}};
+}
+
+json::object describe_markets(std::span<const MarketView> markets) {
+  json::array entries;
+  for (const auto& [parameters, status] : markets) {
+    json::object entry = describe_market(parameters);
+    entry.insert({{"market", entries.size()},
+                  {"oracle_price_ticks", status.oracle_price.value},
+                  {"oracle_time_ms", status.oracle_time_ms},
+                  {"funding_rate_ppb", status.funding_rate_ppb},
+                  {"funding_time_ms", status.funding_time_ms}});
+    entries.emplace_back(std::move(entry));
+  }
+  return {{"markets", std::move(entries)}};
+}
+
+json::object describe_proposal(const Proposal& proposal) {
+  return std::visit(
+      Overloaded{
+          [](const AdmitValidator& admission) { return json::object{{"admit", to_hex(admission.operator_key)}}; },
+          [](const SetMarket& market) { return json::object{{"market", describe_market(market.parameters)}}; },
+          [](const ChainParameters& parameters) {
+            return json::object{{"parameters", describe_parameters(parameters)}};
+          }},
+      proposal);
+}
+
+json::object describe_operator(const AccountId& id, const execution::Operator& entry,
+                               const execution::StakingView& view) {
+  json::array unbonding;
+  for (const auto& [amount, release_height] : entry.unbonding) {
+    unbonding.push_back(
+        json::object{{"amount_micro_usd", amount.value},
+                     {"release_height", release_height ? json::value(release_height->value) : nullptr}});
+  }
+  const ValidatorAddresses& addresses = entry.descriptor.addresses;
+  return {{"operator_id", to_hex(id)},
+          {"operator_key", to_hex(entry.key)},
+          {"index", entry.index ? json::value(*entry.index) : nullptr},
+          {"name", entry.descriptor.name},
+          {"status", get_name(entry.status)},
+          {"voting_stake_micro_usd", view.get_voting_stake(entry).value},
+          {"bond_micro_usd", entry.bond.value},
+          {"balance_micro_usd", entry.balance.value},
+          {"unbonding", std::move(unbonding)},
+          {"last_seen_height", entry.last_seen_height.value},
+          {"consensus_key", to_hex(entry.descriptor.consensus_key)},
+          {"tls_key", to_hex(entry.descriptor.tls_key)},
+          {"addresses", json::object{{"peer", addresses.peer},
+                                     {"sync", addresses.sync},
+                                     {"client", addresses.client},
+                                     {"http", addresses.http}}}};
+}
+
+json::object describe_staking(const execution::StakingView& view) {
+  json::array operators;
+  for (const auto& [id, entry] : view.operators) operators.emplace_back(describe_operator(id, entry, view));
+  json::array proposals;
+  for (const auto& [proposal, vote_expiries] : view.open_proposals) {
+    json::object& entry = proposals.emplace_back(describe_proposal(proposal)).as_object();
+    json::array& voters = entry["voters"].emplace_array();
+    for (const auto& [voter, expiry] : vote_expiries) voters.emplace_back(voter);
+  }
+  for (const auto& [effective_height, proposal] : view.scheduled_proposals) {
+    proposals.emplace_back(describe_proposal(proposal)).as_object()["effective_height"] = effective_height.value;
+  }
+  const execution::StakingTotals& totals = view.totals;
+  return {{"height", view.height.value},
+          {"epoch", view.epoch.epoch.value},
+          {"parameters", describe_parameters(view.parameters)},
+          {"operators", std::move(operators)},
+          {"proposals", std::move(proposals)},
+          {"totals_micro_usd", json::object{{"genesis_stake", totals.genesis_stake.value},
+                                            {"deposited", totals.deposited.value},
+                                            {"fees_paid", totals.fees_paid.value},
+                                            {"withdrawn", totals.withdrawn.value},
+                                            {"slashed", totals.slashed.value}}}};
+}
+
+}  // namespace
+
+bool StateEndpoints::handle_request(const net::HttpRequest& request, const Responder& responder) {
+  if (request.method == "POST" && request.path == "/v1/records") {
+    submit_record(request.body, responder);
+  } else if (request.method == "GET" && std::ranges::count(read_paths, request.path) > 0) {
+    read({request.path, responder});
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void StateEndpoints::read(Reader reader) {
+  const Height height = validator_.get_status().finalized_height;
+  std::unique_lock lock(mutex_);
+  if (const PublicStatePtr state = cached_state_; state && state->staking.height >= height) {
+    lock.unlock();
+    return reader.responder->reply(make_response(reader.path, state));
+  }
+  if (waiting_readers_.size() >= max_waiting_reader_count) {
+    return reader.responder->reply(api_.make_error_response(503, "too many reads are waiting; retry"));
+  }
+  waiting_readers_.push_back(std::move(reader));
+  if (waiting_readers_.size() > 1) return;
+  lock.unlock();
+  validator_.read_state([this](const execution::State* state) {
+    PublicStatePtr copy;
+    if (state != nullptr)
+      copy = std::make_shared<PublicState>(PublicState{state->get_staking_view(), state->get_markets()});
+    pool_.post([this, copy] { answer_waiting_readers(copy); });
+  });
+}
+
+void StateEndpoints::answer_waiting_readers(const PublicStatePtr& state) {
+  std::unique_lock lock(mutex_);
+  cached_state_ = state;
+  const std::vector<Reader> readers = std::exchange(waiting_readers_, {});
+  lock.unlock();
+  for (const Reader& reader : readers) reader.responder->reply(make_response(reader.path, state));
+}
+
+net::HttpResponse StateEndpoints::make_response(const std::string& path, const PublicStatePtr& state) const {
+  if (!state) return api_.make_error_response(503, "the validator is catching up");
+  if (path == "/v1/staking") return api_.make_json_response(describe_staking(state->staking));
+  if (path == "/v1/markets") return api_.make_json_response(describe_markets(state->markets));
+  return api_.add_tip_headers(path == "/v1/raw/staking" ? api::make_binary_response(state->staking)
+                                                        : api::make_binary_response(state->markets));
+}
+
+void StateEndpoints::submit_record(const std::string& body, const Responder& responder) {
+  const Height height = validator_.get_status().finalized_height;
+  {
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(record_height_, height) != height) record_count_ = 0;
+    if (++record_count_ > max_records_per_height) {
+      return responder->reply(api_.make_error_response(
+          429, fmt::format("the limit of {} records per block is reached; retry", max_records_per_height)));
+    }
+  }
+  validator_.submit_record({body.begin(), body.end()}, [this, responder](const Result<>& result) {
+    responder->reply(result ? api_.make_json_response({}) : api_.make_error_response(400, result.error().message));
+  });
+}
+
+}  // namespace tuvalo::node

@@ -1,0 +1,124 @@
+#include "operator_tools/chain_session.hpp"
+
+#include <thread>
+
+#include "crypto/random.hpp"
+#include "util/overloaded.hpp"
+
+namespace tuvalo::operator_tools {
+
+using namespace protocol;
+using execution::StakingView;
+
+namespace {
+
+constexpr Duration poll_interval = 50ms;
+// A validator that restarts forgets the records in its lane.
+constexpr uint64_t resubmit_blocks = 40;
+
+template <class T>
+Result<T> fetch_encoded(api::ApiClient& client, const std::string& target) {
+  return decode<T>(to_bytes(*TUVALO_TRY(client.fetch_body(target))));
+}
+
+uint64_t get_nonce(const StakingView& view, const PublicKey& operator_key) {
+  const auto found = view.operators.find(crypto::derive_account_id(operator_key));
+  return found != view.operators.end() ? found->second.nonce : 0;
+}
+
+ValidatorIndex get_accused(const Evidence& evidence) {
+  return std::visit(Overloaded{[](const BrokenPromise& broken) { return broken.block.proposer; },
+                               [](const auto& equivocation) { return equivocation.validator; }},
+                    evidence);
+}
+
+}  // namespace
+
+Result<std::vector<MarketView>> fetch_markets(api::ApiClient& client) {
+  return fetch_encoded<std::vector<MarketView>>(client, "/v1/raw/markets");
+}
+
+Result<ChainSession> ChainSession::open(const std::string& url, const std::optional<ChainId>& expected_chain_id,
+                                        Duration timeout) {
+  api::ApiClient client(url);
+  auto genesis = client.get_genesis();
+  if (!genesis) return make_error("cannot read the genesis from {}: {}", url, genesis.error().message);
+  ChainSession session(std::move(client), std::move(*genesis), timeout);
+  if (expected_chain_id && *expected_chain_id != session.chain_id_) {
+    return make_error("{} serves chain {}, expected {}", url, to_hex(session.chain_id_), to_hex(*expected_chain_id));
+  }
+  return session;
+}
+
+ChainSession::ChainSession(api::ApiClient client, Genesis genesis, Duration timeout)
+    : client_(std::move(client)),
+      genesis_(std::move(genesis)),
+      chain_id_(genesis_.compute_chain_id()),
+      timeout_(timeout) {}
+
+Result<StakingView> ChainSession::fetch_staking_view() {
+  return fetch_encoded<StakingView>(client_, "/v1/raw/staking");
+}
+
+Result<execution::Operator> ChainSession::fetch_operator(const PublicKey& operator_key) {
+  const StakingView view = TUVALO_TRY(fetch_staking_view());
+  const auto found = view.operators.find(crypto::derive_account_id(operator_key));
+  if (found == view.operators.end()) return make_error("the chain does not know operator {}", to_hex(operator_key));
+  return found->second;
+}
+
+Result<> ChainSession::wait_until(std::string_view subject, const std::function<Result<bool>()>& is_done) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout_;
+  while (!TUVALO_TRY(is_done())) {
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return make_error("timeout after {} s while waiting for {}; the chain is at height {}, which is {} ms old",
+                        timeout_ / 1s, subject, client_.get_tip().finalized_height, client_.get_tip().age_ms);
+    }
+    std::this_thread::sleep_for(poll_interval);
+  }
+  return {};
+}
+
+Result<Height> ChainSession::submit_record(const Bytes& record, const Condition& is_applied) {
+  TUVALO_TRY(client_.fetch_body("/v1/records", false, record));
+  Height submit_height = client_.get_tip().finalized_height;
+  Height height;
+  const auto waited = wait_until("the record to take effect", [&]() -> Result<bool> {
+    const StakingView view = TUVALO_TRY(fetch_staking_view());
+    height = view.height;
+    if (is_applied(view)) return true;
+    if (height < submit_height + resubmit_blocks) return false;
+    submit_height = height;
+    const auto resubmitted = client_.fetch_body("/v1/records", false, record);
+    // A refusal may mean that the first copy has just executed.
+    if (!resubmitted && !is_applied(TUVALO_TRY(fetch_staking_view()))) return tl::unexpected(resubmitted.error());
+    return false;
+  });
+  if (waited) return height;
+  return make_error("{}. The record was submitted and may still take effect: check `tuvalo stake show` before retrying",
+                    waited.error().message);
+}
+
+Result<Receipt> ChainSession::submit_request(const crypto::SigningKey& operator_key, const Operation& operation,
+                                             uint64_t lifetime_blocks) {
+  const PublicKey& public_key = operator_key.get_public_key();
+  const StakingView before = TUVALO_TRY(fetch_staking_view());
+  const OperatorRequest request{get_nonce(before, public_key), before.height + lifetime_blocks, operation};
+  const auto is_applied = [&](const StakingView& view) { return get_nonce(view, public_key) > request.nonce; };
+  const Height height = TUVALO_TRY(submit_record(sign_record(chain_id_, request, operator_key), is_applied));
+  return Receipt{request.nonce, before.height + 1, height};
+}
+
+Result<ValidatorIndex> ChainSession::submit_evidence(const Evidence& evidence) {
+  // A key that is used once keeps the submitter anonymous.
+  const auto key = crypto::SigningKey::from_seed(crypto::get_system_random().generate_bytes<32>());
+  const ValidatorIndex accused = get_accused(evidence);
+  TUVALO_TRY(submit_record(sign_record(chain_id_, evidence, key), [&](const StakingView& view) {
+    return std::ranges::any_of(view.operators, [&](const auto& entry) {
+      return entry.second.index == accused && entry.second.status == execution::ValidatorStatus::slashed;
+    });
+  }));
+  return accused;
+}
+
+}  // namespace tuvalo::operator_tools

@@ -1,0 +1,59 @@
+// Reads prices from the HTTP JSON sources that an operator configures, and gives each market's median to the operator's
+// validator. It repeats nothing: a market whose sources fail is left out, and the validator soon stops reporting it.
+#pragma once
+
+#include "api/api_client.hpp"
+#include "launch/text_file.hpp"
+
+namespace tuvalo::operator_tools {
+
+struct PriceField {
+  std::string market;   // its name, in any letter case
+  std::string pointer;  // a JSON Pointer (RFC 6901) to a number, or a string that holds one, in USD
+};
+
+struct PriceSource {
+  std::string name;  // for messages, which never show the URL: it may hold an API key
+  net::Url url;
+  net::HttpFields headers;
+  std::vector<PriceField> fields;
+};
+
+struct FeederConfig {
+  std::string validator_url;  // the public listener, which lists the markets
+  std::string operator_url;
+  std::string operator_token;
+  Duration interval = 500ms;
+  Duration source_timeout = 1s;
+  size_t min_source_count = 1;
+  std::vector<PriceSource> sources;
+};
+
+[[nodiscard]] Result<FeederConfig> read_feeder_config(const launch::Path& path);
+
+struct FeedRound {
+  std::vector<std::string> prices;    // "NAME PRICE" for each market that the validator took
+  std::vector<std::string> problems;  // one per failed source, field or market
+};
+
+// Not thread-safe.
+class OracleFeeder {
+ public:
+  explicit OracleFeeder(FeederConfig config);
+
+  // Queries all sources at once. Fails only if the validator cannot be reached or refuses.
+  [[nodiscard]] Result<FeedRound> run_round();
+
+ private:
+  Result<> post_prices(std::span<const protocol::OraclePrice> prices);
+
+  FeederConfig config_;
+  api::ApiClient validator_;
+  net::HttpClient operator_;
+  std::vector<net::HttpClient> source_clients_;
+};
+
+// Runs rounds until SIGINT or SIGTERM, and logs each problem when it begins.
+void run_feeder(const FeederConfig& config);
+
+}  // namespace tuvalo::operator_tools

@@ -1,0 +1,19 @@
+// Assembles, from public data, the proof of a withdrawal and the evidence of a broken pre-confirmation.
+#pragma once
+
+#include "operator_tools/chain_session.hpp"
+
+namespace tuvalo::operator_tools {
+
+// The withdrawal executed at a height from `first_height` to `last_height`. Waits for its publication, and returns only
+// a proof that verifies.
+[[nodiscard]] Result<protocol::WithdrawalProof> build_withdrawal_proof(
+    ChainSession& session, const protocol::WithdrawalAuthorization& authorization, protocol::Height first_height,
+    protocol::Height last_height);
+
+// `header` is that of a batch in `promise`. Fails, saying why, if the promise was kept or is void.
+[[nodiscard]] Result<protocol::BrokenPromise> build_broken_promise(api::ApiClient& client,
+                                                                   const protocol::SignedPromise& promise,
+                                                                   const protocol::BatchHeader& header);
+
+}  // namespace tuvalo::operator_tools
