@@ -14,6 +14,8 @@ constexpr uint64_t orders_per_connection_thread = 20'000;  // Per second.
 constexpr size_t max_unresolved_count = 2'000'000;
 // Preparation fails after this long without progress.
 constexpr Duration setup_timeout = 30s;
+// A chain that is still stalled after this long is not merely restarting, and the run measures it as it is.
+constexpr Duration max_initial_stall = 10s;
 constexpr Duration progress_interval = 2s;
 
 // Orders are handed to the senders in chunks of this size or this span of intended times, whichever is smaller.
@@ -90,11 +92,8 @@ class LoadRun {
     TUVALO_TRY(send_workload());
     const Instant send_end_time = clock_.get_now();
     const BlockMeasurement blocks = monitor_.get_measurement(send_end_time);
-    wait_until([&] { return clients_.get_progress().unresolved_count == 0; }, options_.drain_timeout);
+    wait_for_outcomes();
     const Duration cpu_time = get_process_cpu_time() - initial_cpu_time;
-    // The other side of the last trades, and the last deposits, arrive on other connections.
-    const protocol::Height last_height = monitor_.get_height() + 2;
-    wait_until([&] { return monitor_.get_height() >= last_height && are_deposits_credited(); }, 1s);
     runtime_.stop();
 
     Report report{.run_id = compute_run_id(),
@@ -113,15 +112,35 @@ class LoadRun {
   }
 
  private:
-  // Returns false on a timeout or an interruption.
-  bool wait_until(const std::function<bool()>& is_done, Duration timeout = 48h) {
-    for (const Instant deadline = clock_.get_now() + timeout; !options_.is_interrupted();
-         std::this_thread::sleep_for(1ms)) {
+  // Returns false on a timeout.
+  bool poll_until(const std::function<bool()>& is_done, Duration timeout) {
+    for (const Instant deadline = clock_.get_now() + timeout;; std::this_thread::sleep_for(1ms)) {
       print_progress_if_due();
       if (is_done()) return true;
-      if (clock_.get_now() > deadline) break;
+      if (clock_.get_now() > deadline) return false;
     }
-    return false;
+  }
+
+  // Returns false on a timeout or an interruption.
+  bool wait_until(const std::function<bool()>& is_done, Duration timeout = 48h) {
+    bool is_interrupted = false;
+    const auto should_stop = [&] {
+      is_interrupted = options_.is_interrupted();
+      return is_interrupted || is_done();
+    };
+    return poll_until(should_stop, timeout) && !is_interrupted;
+  }
+
+  void wait_for_outcomes() {
+    const auto is_resolved = [&] {
+      const PoolProgress total = clients_.get_progress();
+      return total.unsent_count == 0 && total.unresolved_count == 0;
+    };
+    wait_until(is_resolved, options_.drain_timeout);
+    // The other side of the last trades, and the last deposits, arrive on other connections. After an interruption this
+    // is the only wait.
+    const protocol::Height last_height = monitor_.get_height() + 2;
+    poll_until([&] { return is_resolved() && monitor_.get_height() >= last_height && are_deposits_credited(); }, 1s);
   }
 
   bool are_deposits_credited() const { return clients_.get_progress().deposit_count >= requested_deposit_count_; }
@@ -163,7 +182,13 @@ class LoadRun {
                       snapshot->markets[entry.first].status.oracle_price == entry.second;
              });
     };
-    if (wait_until([&] { return are_deposits_credited() && are_prices_set(); }, setup_timeout)) return {};
+    const auto is_applied = [&] { return are_deposits_credited() && are_prices_set(); };
+    if (wait_until(is_applied, max_initial_stall)) return {};
+    if (monitor_.is_stalled()) {
+      progress_ << "the chain is stalled: starting before the prices and deposits at time 0 are final\n";
+      return {};
+    }
+    if (wait_until(is_applied, setup_timeout - max_initial_stall)) return {};
     return make_error("the prices and deposits at time 0 were not finalized within {} s", setup_timeout / 1s);
   }
 

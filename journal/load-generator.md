@@ -1,0 +1,51 @@
+# The load generator
+
+The headline figure is a p99 from the intended send time, so any delay in the generator is charged to the chain, and any
+order that the generator forgets flatters it. The generator had to scale to 400,000 orders/s, with one trader sending 30%,
+and show its own share.
+
+## Signing ahead on a pool
+
+A signature takes 21 µs, so one thread signs at most 48,000 orders/s, and the busiest trader needs 120,000.
+
+| Option | Verdict |
+|---|---|
+| Sign on the connection's thread | Caps one trader below 48,000/s. Not built |
+| Sign on a pool at the intended time | A burst of 60,000 orders is 1.3 s of signing, all of it charged to the chain. Not built |
+| Sign the whole workload before the run | An order's expiry is a height at most 40 blocks ahead, which is unknown then. Not built |
+| Sign on a pool 250 ms ahead, in chunks of 64, and send in order | **Chosen** |
+
+The price is that the expiry is predicted 250 ms early, and that latencies exclude the signature. The documentation says both.
+
+When the generator falls behind, it stops reading the workload instead of queueing signed orders, which would take memory
+and expire in the queue. The delay still counts, because intended times do not move.
+
+## The send tick
+
+Orders due within one tick share a packet. Four validators, profile `none`, 20,000 orders/s for 3 s, alternating, on a
+32-core Zen 5 host that other work kept at a load average of 37:
+
+| Tick | Generator CPU per order, µs | Median send lag, ms |
+|---|---|---|
+| 250 µs (**chosen**) | 78, 83, 84 | 0.28, 0.25, 0.24 |
+| 1 ms | 66, 73, 77 | 2.24, 0.66, 0.63 |
+
+The first 1 ms run met an overloaded cluster, which refused 44% of it. The longer tick saves about a tenth of the CPU and
+adds 0.4 ms to every latency; it would also spare the ingress packets that real traders would send.
+
+At 30,000 orders/s on that busy host, a profile gave 46% of the generator's CPU to the signing threads and 51% to the
+connection threads; 27% of the total was in the kernel.
+
+## What counts as infinite
+
+A pre-confirmation's latency is recorded only when the order finalizes. Recording it on arrival is simpler, but would give
+a good p99 to a cluster that pre-confirms orders and then drops them. One of the first runs did exactly that: at 30,000
+orders/s on the busy host, 6,973 of 180,000 orders were pre-confirmed and dropped.
+
+`finalized_per_second` first divided by the time from the start to the last outcome. That understates a healthy 5 s run by
+the finality latency, 1 to 2%. It now divides by the longer of the sending period and the span of the outcomes.
+
+## Timing blocks
+
+A client hears only of blocks that touch its accounts, so at low rates the gaps between its results are not block gaps. One
+extra client with no account polls every 10 ms, and the highest verified height of any client drives the measurement.
