@@ -31,3 +31,21 @@ samples. "Short slice" gives the three a 100 µs time slice through `sched_setat
 
 A thread under `SCHED_IDLE` can lose its core for long while it holds a lock. Posting a task to a loop or a pool therefore
 takes no lock: producers push onto an atomic list and signal an eventfd or a semaphore.
+
+## Limit: other processes
+
+Priorities order the threads of one scheduling group only. Where the kernel's autogroup feature is on, each session is a
+group, so the nodes of a devnet compete as equals, and any other busy process can starve verification.
+
+Seven validators at 8,000 orders/s for 5 s with the `standard` proof, on 32 cores that compilers kept at a load average of
+38 to 53. Orders refused, of 40,000, in three alternating runs:
+
+| Background policy | One session per node | One session for all |
+|---|---|---|
+| `SCHED_IDLE` | 0; 4,391; 0 | 8,133; 167; 27,860 |
+| nice 19 | 0; 0; 17,992 | 0; 0; 26,817 |
+
+The guess was that one session would help, because every node's network thread would then preempt every node's
+verification. Under this much other load it did not, and the runs are too noisy to rank the two policies. Each node keeps
+its own session and `SCHED_IDLE`. Neither comparison has been made on an otherwise idle machine. A validator needs cores
+that no other process keeps busy.
