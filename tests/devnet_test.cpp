@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "harness/cluster.hpp"
+#include "wallet/key_file.hpp"
 
 namespace tuvalo::harness {
 namespace {
@@ -64,6 +65,17 @@ TEST(DevnetTest, StartSkipsRunningNodesAndFundingTwiceChangesNothing) {
   cluster.run_command("start");
   EXPECT_NE(cluster.get_validator(1).at("pid"), before.at("pid"));
   cluster.wait_for_progress(1);
+}
+
+TEST(DevnetTest, WritesTheKeyFileOfAnExistingTrader) {
+  const Cluster cluster({"--traders", "2"}, "create");
+  const Path path = cluster.get_path("trader.key");
+  EXPECT_THAT(run_tuvalo_to_failure(
+                  {"devnet", "trader-key", "--dir", cluster.get_devnet().directory, "--trader", "2", "--output", path}),
+              HasSubstr("has no trader 2"));
+  cluster.run_command("trader-key", {"--trader", "1", "--output", path});
+  EXPECT_EQ(require_value(wallet::read_trader_keys(path)).viewer_key,
+            cluster.get_devnet().derive_trader_keys(1).viewer_key);
 }
 
 TEST(DevnetTest, HostsThatEachCreateTheDirectoryFormOneChain) {

@@ -3,6 +3,7 @@
 #include "cli/commands.hpp"
 #include "devnet/control.hpp"
 #include "devnet/funding.hpp"
+#include "wallet/key_file.hpp"
 
 namespace tuvalo::cli {
 namespace {
@@ -69,6 +70,18 @@ void add_viewer_key_command(Command& group) {
   command.add_option("--trader", trader_index, "The trader's index, from 0").require();
 }
 
+void add_trader_key_command(Command& group) {
+  Command& command = group.add_command("trader-key", "Write a trader's key file, for the commands that trade");
+  auto& trader_index = command.create_state<uint32_t>();
+  auto& output_path = command.create_state<std::filesystem::path>();
+  set_devnet_action(command, [&](const Devnet& devnet) -> Result<> {
+    TUVALO_TRY(devnet.check_trader_index(trader_index));
+    return wallet::create_key_file(output_path, devnet.derive_trader_keys(trader_index));
+  });
+  command.add_option("--trader", trader_index, "The trader's index, from 0").require();
+  command.add_option("--output", output_path, "The key file to create").require();
+}
+
 // `devnet start` runs it in the background for each validator that it restarts.
 void add_restore_prices_command(Command& group) {
   Command& command = group.add_command("restore-prices", "");
@@ -113,6 +126,7 @@ void add_devnet_commands(Command& root) {
   set_devnet_action(group.add_command("fund", "Set the oracle prices, and fund and register the traders"),
                     [](const Devnet& devnet) { return devnet::fund_traders(devnet, std::cerr); });
   add_viewer_key_command(group);
+  add_trader_key_command(group);
   add_restore_prices_command(group);
 }
 

@@ -12,6 +12,7 @@ namespace {
 // A validator's ports: the four of launch::make_addresses(), then the operator interface.
 constexpr int http_port_offset = 3;
 constexpr int operator_port_offset = 4;
+constexpr uint64_t max_body_bytes = uint64_t{1} << 30;
 
 std::string format_address(net::Address address, int port_offset) {
   address.port += port_offset;
@@ -24,15 +25,16 @@ net::Address get_listen_address(net::Address address) {
   return address;
 }
 
+// The keys that validators and observers share.
 std::string format_chain_keys(const Devnet& devnet) {
-  return fmt::format("genesis_file = \"../genesis.toml\"\nchain_id = \"{}\"\ndata_directory = \"data\"\n",
-                     to_hex(devnet.genesis.compute_chain_id()));
+  return fmt::format(
+      "genesis_file = \"../genesis.toml\"\nchain_id = \"{}\"\ndata_directory = \"data\"\nmax_body_bytes = {}\n",
+      to_hex(devnet.genesis.compute_chain_id()), max_body_bytes);
 }
 
 std::string format_validator_config(const Devnet& devnet, const net::Address& listen_address) {
   const protocol::ValidatorAddresses addresses = launch::make_addresses(listen_address);
   return format_chain_keys(devnet) + fmt::format(R"(key_directory = "keys"
-max_body_bytes = 1073741824
 
 [listen]
 peer = "{}"
@@ -65,8 +67,7 @@ Result<> write_configs(const Devnet& devnet, const std::vector<net::Address>& ad
     if (node.role == Role::validator) {
       texts.push_back(format_validator_config(devnet, listen_address));
     } else if (node.role == Role::observer) {
-      texts.push_back(fmt::format("{}listen = \"{}\"\nmax_body_bytes = 1073741824\n", format_chain_keys(devnet),
-                                  net::to_string(listen_address)));
+      texts.push_back(fmt::format("{}listen = \"{}\"\n", format_chain_keys(devnet), net::to_string(listen_address)));
     } else {
       const size_t validator_index = node.index / verifiers_per_validator;
       const Path key_path = launch::get_key_path(devnet.get_key_directory(node), launch::KeyKind::tls);
