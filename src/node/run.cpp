@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <csignal>
+
 #include "net/system_runtime.hpp"
 #include "node/consensus_service.hpp"
 #include "node/validator_http.hpp"
@@ -20,6 +22,8 @@ Result<> initialize_data_directory(storage::FileSystem& file_system, const stora
 }
 
 Result<> run_validator(const ValidatorConfig& config) {
+  // A write past the file size limit then fails like one to a full disk, with a message.
+  std::signal(SIGXFSZ, SIG_IGN);
   net::ShutdownSignal shutdown;
   std::once_flag failure_flag;
   Result<> outcome;

@@ -28,6 +28,11 @@ void export_ledger_metrics(Metrics& metrics, const sync::Ledger& ledger) {
   metrics.set_value("fetched_blocks_total", "Certified blocks fetched to catch up", counters.fetched_block_count);
   metrics.set_value("backfilled_heights_total", "Heights of history fetched after a snapshot",
                     counters.backfilled_height_count);
+  metrics.set_value("replayed_blocks_total", "Blocks executed again from the local disk",
+                    counters.replayed_block_count);
+  metrics.set_value("served_bytes_total", "Blocks, snapshots and history sent to peers", counters.served_bytes);
+  metrics.set_value("body_log_bytes", "Order bodies on disk", ledger.get_batch_log().get_size_bytes());
+  metrics.set_value("snapshot_bytes", "Size of the last snapshot taken or loaded", counters.snapshot_bytes);
   metrics.set_value("snapshots_taken_total", "Snapshots taken", counters.taken_snapshot_count);
   metrics.set_value("snapshots_downloaded_total", "Snapshots fetched from peers", counters.downloaded_snapshot_count);
   metrics.set_value("result_mismatches_total", "Own results that differed from a certificate",

@@ -34,6 +34,8 @@ Result<sync::RecoveredLedger> ValidatorCore::open_ledger() {
   sync::LedgerOptions options{.directory = config_.data_directory, .keys = config_.consensus_keys};
   options.log.directory = config_.body_directory.empty() ? config_.data_directory / "bodies" : config_.body_directory;
   options.log.max_bytes = config_.max_body_bytes;
+  options.update_retention_blocks = config_.update_retention_blocks;
+  options.max_served_bytes_per_second = config_.max_served_bytes_per_second;
   const sync::Runners runners{core_,
                               execution_,
                               runtime.create_loop("snapshot", Priority::normal),
