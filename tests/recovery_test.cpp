@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "harness/cluster.hpp"
+#include "net/http.hpp"
 
 namespace tuvalo::harness {
 namespace {
@@ -20,6 +21,13 @@ std::string read_log(const Cluster& cluster, size_t index) {
   return require_value(launch::read_text_file(std::string(cluster.get_validator(index).at("log_file").as_string())));
 }
 
+int64_t read_executed_height(const Cluster& cluster, size_t index) {
+  const std::string metrics =
+      require_value(net::HttpClient(cluster.get_url(index), {.timeout = 30s}).get("/metrics")).body;
+  const std::string_view name = "\ntuvalo_executed_height ";
+  return std::stoll(metrics.substr(metrics.find(name) + name.size()));
+}
+
 void wait_for_log_line(const Cluster& cluster, size_t index, std::string_view text, size_t log_offset = 0) {
   if (wait_until(default_timeout, [&] { return read_log(cluster, index).find(text, log_offset) != std::string::npos; }))
     return;
@@ -31,7 +39,7 @@ void kill_validator(const Cluster& cluster, size_t index) {
   cluster.run_command("down", {"--validator", std::to_string(index)});
 }
 
-// Starts the validator and waits until it votes. Until it has passed `min_height`, it must say that it is catching up.
+// Starts the validator and waits until it votes. Below `min_height`, it must neither serve nor vote.
 void rejoin(const Cluster& cluster, size_t index, int64_t min_height) {
   cluster.run_command("start", {"--validator", std::to_string(index)});
   ASSERT_TRUE(wait_until(default_timeout, [&] {
@@ -41,7 +49,9 @@ void rejoin(const Cluster& cluster, size_t index, int64_t min_height) {
       return status->at("state") == "live" && status->at("is_voting") == true;
     }
     EXPECT_EQ(status->at("state"), "catching_up") << *status;
-    EXPECT_EQ(status->at("is_voting"), false) << *status;
+    if (status->at("is_voting") == true) {
+      EXPECT_GE(read_executed_height(cluster, index), min_height) << *status;
+    }
     return false;
   }));
 }

@@ -25,6 +25,7 @@ void export_ledger_metrics(Metrics& metrics, const sync::Ledger& ledger) {
   const sync::LedgerCounters& counters = ledger.get_counters();
   metrics.set_value("execution_backlog_blocks", "Finalized blocks that are not yet executed",
                     (std::max(status.finalized_height, status.executed_height) - status.executed_height).value);
+  metrics.set_value("executed_height", "The last block executed", status.executed_height.value);
   metrics.set_value("fetched_blocks_total", "Certified blocks fetched to catch up", counters.fetched_block_count);
   metrics.set_value("backfilled_heights_total", "Heights of history fetched after a snapshot",
                     counters.backfilled_height_count);

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration maintenance_interval = 1s;
 constexpr Duration backfill_pass_interval = 1s;
+// Per pass. It is three times the rate at which history grows.
+constexpr uint64_t scrub_height_count = 64;
 
 // The first of the last `block_count` heights up to `height`.
 Height get_first_of_last(Height height, uint64_t block_count) {
@@ -106,10 +108,16 @@ void Archive::backfill_history(const TrustedRoot& newest) {
     const LedgerOptions& options = context_.options;
     const Height first_update_height =
         get_first_of_last(newest.height, std::min(options.update_backfill_blocks, options.update_retention_blocks));
+    if (scrub_height_ == Height(0)) scrub_height_ = newest.height;
+    const HeightRange scrubbed{get_first_of_last(scrub_height_, scrub_height_count), scrub_height_};
+    scrub_height_ = scrubbed.first - 1;
     // On the archive runner, so that every block up to `newest` has been stored first.
     context_.run_task(
         context_.runners.archive,
-        [=, this] { return find_history_gaps(*context_.results, newest.height, first_update_height); },
+        [=, this] {
+          scrub_history(context_, scrubbed);
+          return find_history_gaps(*context_.results, newest.height, first_update_height);
+        },
         [=, this](std::vector<HeightRange> gaps) {
           backfill_at_ = context_.clock.get_now() + backfill_pass_interval;
           backfill_root_ = newest;

@@ -1,5 +1,5 @@
 // The ledger's work on the archive runner: storing readable blocks, reading them back for replay, syncing and pruning,
-// and backfill.
+// scrubbing and backfill.
 #pragma once
 
 #include "storage/safety_file.hpp"
@@ -55,6 +55,7 @@ class Archive {
   Backfill backfill_{context_.peers};
   TrustedRoot backfill_root_;
   Instant backfill_at_{};
+  protocol::Height scrub_height_;  // it descends, and starts again from the readable height
 };
 
 }  // namespace tuvalo::sync

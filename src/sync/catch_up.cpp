@@ -40,7 +40,6 @@ void LedgerService::on_state_loaded(std::shared_ptr<Checkpoint> checkpoint) {
   const LoadedState loaded{checkpoint->block, checkpoint->state.get_next_epoch(),
                            checkpoint->state.get_pending_epoch()};
   const Height height = loaded.block->height;
-  spdlog::info("loaded the state of height {}", height);
   executed_block_ = loaded.block;
   readable_root_ = {height, checkpoint->settler.get_last_root()};
   readable_time_ms_ = loaded.block->time_ms;

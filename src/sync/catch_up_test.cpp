@@ -147,6 +147,19 @@ TEST_F(CatchUpTest, DamagedFilesAreRepairedFromPeers) {
   }
 }
 
+TEST_F(CatchUpTest, DamageThatNobodyReadsIsRepairedToo) {
+  cluster.run_to_height(130);
+  cluster.is_halted = true;
+  cluster.run_for(2s);
+  for (uint64_t seed = 0; seed < 20; ++seed)
+    ASSERT_TRUE(validator.disk->flip_random_bit(seed, "/data/results/outputs"));
+  cluster.run_for(10s);
+  EXPECT_GT(validator.get_counters().backfilled_height_count, 0);
+  for (Height height(1); height <= Height(130); ++height) {
+    EXPECT_TRUE(validator.ledger->get_result_store().get_outputs(height)) << height.value;
+  }
+}
+
 TEST_F(CatchUpTest, DownloadResumesAfterTheClientIsKilled) {
   cluster.run_to_height(130);
   cluster.is_halted = true;

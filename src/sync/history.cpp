@@ -168,6 +168,10 @@ size_t store_fetched_history(Context& context, const FetchedHistory& fetched, co
   return height_count;
 }
 
+void scrub_history(Context& context, HeightRange heights) {
+  for (Height height = heights.first; height <= heights.last; ++height) read_height(context, height, false);
+}
+
 std::vector<HeightRange> find_history_gaps(const storage::ResultStore& store, Height last_height,
                                            Height first_update_height) {
   std::vector<HeightRange> gaps;

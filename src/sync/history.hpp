@@ -36,6 +36,9 @@ Bytes read_history(Context& context, const HistoryRequest& request);
 size_t store_fetched_history(Context& context, const FetchedHistory& fetched, const TrustedRoot& newest,
                              const CommitteeChain& committees);
 
+// Reads the permanent parts of `heights`, so that the store notices damage and reports it as a gap.
+void scrub_history(Context& context, HeightRange heights);
+
 // The heights up to `last_height` of which a part is not stored, ascending.
 std::vector<HeightRange> find_history_gaps(const storage::ResultStore& store, protocol::Height last_height,
                                            protocol::Height first_update_height);

@@ -159,6 +159,7 @@ void LedgerService::on_executed(const ExecutedBlockPtr& block) {
       result.public_result.withdrawal_hashes.empty() ? Threshold::one_honest : Threshold::quorum;
   certifier_.on_executed(result.header, committee, sign_result(*block, *committee), threshold,
                          context_.clock.get_now());
+  if (!is_caught_up_) certifier_.expedite(result.header.height);
   if (block->source.certificate) certifier_.on_certificate(*block->source.certificate);
   if (result.header.height > reported_executed_height_) {
     reported_executed_height_ = result.header.height;

@@ -78,6 +78,8 @@ void ResultCertifier::on_certificate(const ResultCertificate& certificate) {
   advance_readable_height();
 }
 
+void ResultCertifier::expedite(Height height) { entries_.at(height).retransmit_at = {}; }
+
 void ResultCertifier::on_tick(Instant now) {
   size_t height_count = 0;
   for (auto& [height, entry] : entries_) {

@@ -41,6 +41,8 @@ class ResultCertifier {
   void on_vote(protocol::ValidatorIndex sender, const ResultVote& vote);
   // The certificate is not verified. It is ignored unless its height is executed and lacks signatures.
   void on_certificate(const protocol::ResultCertificate& certificate);
+  // For a result whose votes have already gone by: asks for signatures at the next tick, not after a timeout.
+  void expedite(protocol::Height height);
   void on_tick(Instant now);
 
   protocol::Height get_readable_height() const { return readable_height_; }
