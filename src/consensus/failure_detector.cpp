@@ -216,13 +216,14 @@ Height FailureDetector::get_certified_height() const {
   return {};
 }
 
-std::optional<ValidatorIndex> FailureDetector::choose_peer(size_t attempt) const {
+std::optional<ValidatorIndex> FailureDetector::choose_peer(size_t offset, size_t attempt) const {
+  // A suspect may be the only holder of a block, so it is asked too, but not at first.
   std::vector<ValidatorIndex> candidates;
   for (const auto& [index, peer] : peers_) {
-    if (!peer.is_silent) candidates.push_back(index);
+    if (!peer.is_silent && (!peer.is_suspected || attempt > 0)) candidates.push_back(index);
   }
   if (candidates.empty()) return std::nullopt;
-  return candidates[attempt % candidates.size()];
+  return candidates[(offset + attempt) % candidates.size()];
 }
 
 }  // namespace tuvalo::consensus

@@ -40,7 +40,7 @@ class FailureDetector {
   // The highest height that more than a third of stake claims to have executed.
   Height get_certified_height() const;
   // Cycles through the peers that are not silent as `attempt` grows.
-  std::optional<ValidatorIndex> choose_peer(size_t attempt) const;
+  std::optional<ValidatorIndex> choose_peer(size_t offset, size_t attempt) const;
 
  private:
   struct Peer {

@@ -76,12 +76,13 @@ uint64_t Pacemaker::choose_block_time_ms(const Block& parent, Instant now) const
   return std::max(is_on_schedule ? scheduled_ms : wall_time_ms, parent.time_ms + 1);
 }
 
-bool Pacemaker::is_block_time_acceptable(const Block& block, const Block& parent, Instant now) const {
+bool Pacemaker::is_block_time_acceptable(const Block& block, const Block& parent, Instant now,
+                                         Duration round_trip) const {
   const uint64_t expected_ms = std::max(get_wall_time_ms(now), parent.time_ms + 1);
   const uint64_t tolerance_ms = block_time_tolerance_ms << std::min(timed_out_round_count_, max_tolerance_exponent);
   // Above the clock, the allowance is not measured from the parent, or each block could add it again.
   if (block.time_ms > expected_ms) return block.time_ms - get_wall_time_ms(now) <= tolerance_ms;
-  return expected_ms - block.time_ms <= tolerance_ms;
+  return expected_ms - block.time_ms <= tolerance_ms + to_milliseconds(round_trip);
 }
 
 Instant Pacemaker::get_round_deadline(Duration round_trip) const {

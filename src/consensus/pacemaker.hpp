@@ -25,7 +25,7 @@ class Pacemaker {
   // When the leader proposes a child of the newest certified block.
   Instant get_proposal_time(const Block& parent) const;
   uint64_t choose_block_time_ms(const Block& parent, Instant now) const;
-  bool is_block_time_acceptable(const Block& block, const Block& parent, Instant now) const;
+  bool is_block_time_acceptable(const Block& block, const Block& parent, Instant now, Duration round_trip) const;
 
   Instant get_round_deadline(Duration round_trip) const;
   // False after a long run of failed rounds, so that rounds in which nobody leads do not spin.

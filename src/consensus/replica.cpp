@@ -218,8 +218,6 @@ void Replica::enter_epoch(CommitteePtr committee) {
     if (lock.qc.statement.round > Round()) state.highest.qc = lock.qc;
     state.highest.tc = lock.tc;
   }
-  // The restart rule covers the first rounds of an epoch without the record.
-  state.synced_leader_round_limit = Round(max_promise_lead_rounds);
 
   later_committees_.erase(later_committees_.begin(), later_committees_.upper_bound(epoch));
   held_messages_.clear();
@@ -244,6 +242,7 @@ Instant Replica::get_next_deadline() const {
     if (instant > now_) deadline = std::min(deadline, instant);
   };
   consider(pacemaker_.get_round_deadline(detector_.get_quorum_round_trip()));
+  consider(epoch_->round.next_proposal_request);
   if (const BlockPtr parent = find_proposal_parent()) consider(pacemaker_.get_proposal_time(*parent));
   return deadline;
 }

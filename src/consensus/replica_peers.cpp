@@ -117,9 +117,9 @@ void Replica::try_finish_restart() {
 
 Result<> Replica::handle(ValidatorIndex sender, const BlockRequest& request) {
   if (!try_spend_response_budget(sender)) return {};
-  const auto current = epoch_->proposals.find(get_round());
-  if (current != epoch_->proposals.end() && current->second.proposal.block->hash == request.block_hash) {
-    commands_.emplace_back(SendMessage{sender, current->second.proposal});
+  for (const auto& [round, received] : epoch_->proposals) {
+    const bool is_votable = round + 1 >= get_round() && received.proposal.block->hash == request.block_hash;
+    if (is_votable) commands_.emplace_back(SendMessage{sender, received.proposal});
   }
   BlockResponse response = tree_.answer(request);
   if (!response.blocks.empty()) commands_.emplace_back(SendMessage{sender, std::move(response)});
@@ -147,7 +147,7 @@ void Replica::send_requests() {
   const Duration retry_interval = fetch_retry_interval + detector_.get_quorum_round_trip() / 2;
   for (const auto& [block_hash, attempt] : tree_.take_due_fetches(now_, retry_interval)) {
     const size_t first_peer = block_hash[0] + epoch_->own_index.value_or(0);
-    if (const auto peer = detector_.choose_peer(first_peer + attempt)) {
+    if (const auto peer = detector_.choose_peer(first_peer, attempt)) {
       commands_.emplace_back(SendMessage{*peer, BlockRequest{block_hash, finalizer_.get_reported_height()}});
     }
   }
@@ -213,7 +213,9 @@ std::vector<LeaderSlot> Replica::get_upcoming_leaders(size_t count) const {
 
 std::optional<Round> Replica::get_promise_round() const {
   if (!may_sign()) return std::nullopt;
-  const Round limit = std::min(get_round() + max_promise_lead_rounds, epoch_->synced_leader_round_limit);
+  // The restart rule covers the first rounds of an epoch without the record, so they need not wait for its sync.
+  const Round covered_round = std::max(epoch_->synced_leader_round_limit, Round(max_promise_lead_rounds));
+  const Round limit = std::min(get_round() + max_promise_lead_rounds, covered_round);
   for (const LeaderSlot& slot : get_upcoming_leaders(promising_leader_count)) {
     if (slot.leader == epoch_->own_index && slot.round <= limit) return slot.round;
   }

@@ -6,7 +6,7 @@ namespace {
 
 constexpr Duration timeout_rebroadcast_interval = 200ms;
 // A vote usually overtakes its proposal by less than this.
-constexpr Duration proposal_request_delay = 8ms;
+constexpr Duration proposal_request_delay = 5ms;
 
 }  // namespace
 
@@ -166,7 +166,7 @@ void Replica::try_vote() {
   if (received.is_handled || round + 1 < get_round()) return;
   const BlockPtr& block = received.proposal.block;
   const BlockPtr parent = tree_.find_or_fetch(block->get_parent_hash(), now_);
-  if (!parent || !pacemaker_.is_block_time_acceptable(*block, *parent, now_)) return;
+  if (!parent || !pacemaker_.is_block_time_acceptable(*block, *parent, now_, detector_.get_quorum_round_trip())) return;
   received.is_handled = true;
   const Result<> validity = check_block(get_committee(), *block, *parent, checker_);
   count_if_invalid(validity);
@@ -215,7 +215,7 @@ BlockPtr Replica::find_proposal_parent() const {
   const Round round = get_round();
   if (get_committee().get_leader(round) != epoch_->own_index || is_abstaining(round)) return nullptr;
   if (epoch_->round.has_proposed || epoch_->round.timeout_sent_at) return nullptr;
-  if (round > epoch_->synced_leader_round_limit || !revisions_.is_synced(epoch_->first_revision)) return nullptr;
+  if (round > epoch_->synced_leader_round_limit) return nullptr;
   const Round qc_round = epoch_->highest.qc.statement.round;
   if (qc_round < get_finalized_round()) return nullptr;
   if (epoch_->highest.tc && qc_round < epoch_->highest.tc->get_highest_qc_round()) return nullptr;

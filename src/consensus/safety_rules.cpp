@@ -1,4 +1,4 @@
-// cmake/weakenings.cmake mutates expressions of this file, to test that the simulators detect each mutation.
+// sim/weakenings.cmake mutates expressions of this file, to test that the simulators detect each mutation.
 #include "consensus/safety_rules.hpp"
 
 namespace tuvalo::consensus {

@@ -1,0 +1,16 @@
+// Selects a weakening of the safety rules. It has an effect only in a program that links the mutated copy of the rules
+// that weakenings.cmake writes.
+#pragma once
+
+#include "protocol/trading.hpp"
+
+namespace tuvalo::sim {
+
+namespace enum_detail = protocol::enum_detail;
+
+TUVALO_NAMED_ENUM(Weakening, none, no_timeout_guard, same_round_timeout_guard, no_lock_on_commit_vote, one_qc_is_final,
+                  two_chain_with_gap, highest_qc_ignored, vote_after_timeout)
+
+inline Weakening active_weakening = Weakening::none;
+
+}  // namespace tuvalo::sim
