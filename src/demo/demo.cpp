@@ -116,8 +116,8 @@ Result<> show_load(const Devnet& devnet, uint64_t rate, std::ostream& output) {
     const boost::json::value& value = summary.at(key).at(quantile);
     return value.is_null() ? "infinite" : fmt::format("{:.1f} ms", value.to_number<double>());
   };
-  output << "   " << summary.at("finalized") << " of " << summary.at("sent") << " finalized, " << summary.at("fills")
-         << " fills\n";
+  output << "   " << summary.at("finalized") << " of " << summary.at("sent") << " finalized, " << summary.at("refused")
+         << " refused, " << summary.at("fills") << " fills\n";
   for (const auto& [name, key] :
        {std::pair("pre-confirmation", "preconfirmation_ms"), std::pair("finality", "finality_ms")}) {
     output << fmt::format("   {}: p50 {}, p99 {}\n", name, format_latency(key, "p50"), format_latency(key, "p99"));
@@ -143,7 +143,8 @@ Result<> run_demo(std::ostream& output) {
     const protocol::Height height = TUVALO_TRY(show_trades(devnet, output));
     TUVALO_TRY(show_public_block(observer_url, height, output));
     TUVALO_TRY(show_history(devnet, observer_url, height, output));
-    return show_load(devnet, 200 * std::min<size_t>(core_count, 25), output);
+    // A modest rate, because the machine may be busy with other work. `tuvalo bench` measures capacity.
+    return show_load(devnet, std::min<size_t>(200 * core_count, 1000), output);
   }));
   output << "\nThe cluster is stopped and deleted. To keep one running: tuvalo devnet up --dir DIRECTORY\n";
   return {};
