@@ -20,6 +20,8 @@ enum class FrameType : uint16_t {
   snapshot_manifest = 7,
   observer_progress = 8,
   saved_statement = 9,
+  journal_record = 10,
+  journal_checkpoint = 11,
 };
 inline constexpr uint16_t format_version = 1;
 inline constexpr size_t frame_overhead_size = 16;
