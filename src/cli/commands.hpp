@@ -19,6 +19,7 @@ void add_load_commands(Command& root);
 void add_key_commands(Command& root);
 void add_history_commands(Command& root);
 void add_replay_command(Command& root);
+void add_gateway_command(Command& root);
 void add_staking_commands(Command& root);
 void add_evidence_commands(Command& root);
 void add_bridge_commands(Command& root);
@@ -28,6 +29,7 @@ inline constexpr std::array command_groups{
     add_demo_command,       //
     add_devnet_commands,    //
     add_load_commands,      //
+    add_gateway_command,    //
     add_replay_command,     //
     add_key_commands,       //
     add_history_commands,   //

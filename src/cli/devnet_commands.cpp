@@ -3,6 +3,7 @@
 #include "cli/commands.hpp"
 #include "devnet/control.hpp"
 #include "devnet/funding.hpp"
+#include "devnet/trader_gateway.hpp"
 #include "wallet/key_file.hpp"
 
 namespace tuvalo::cli {
@@ -82,6 +83,18 @@ void add_trader_key_command(Command& group) {
   command.add_option("--output", output_path, "The key file to create").require();
 }
 
+void add_trader_gateway_command(Command& group) {
+  Command& command = group.add_command("gateway", "Start a trader's gateway, and print its address and credentials");
+  auto& trader_index = command.create_state<uint32_t>();
+  auto& port = command.create_state<uint16_t>();
+  set_devnet_action(command, [&](const Devnet& devnet) -> Result<> {
+    std::cout << TUVALO_TRY(devnet::start_gateway(devnet, trader_index, port)) << '\n';
+    return {};
+  });
+  command.add_option("--trader", trader_index, "The trader's index, from 0").require();
+  command.add_option("--port", port, "The port on 127.0.0.1; by default a free one");
+}
+
 // `devnet start` runs it in the background for each validator that it restarts.
 void add_restore_prices_command(Command& group) {
   Command& command = group.add_command("restore-prices", "");
@@ -127,6 +140,7 @@ void add_devnet_commands(Command& root) {
                     [](const Devnet& devnet) { return devnet::fund_traders(devnet, std::cerr); });
   add_viewer_key_command(group);
   add_trader_key_command(group);
+  add_trader_gateway_command(group);
   add_restore_prices_command(group);
 }
 

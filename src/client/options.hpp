@@ -42,7 +42,8 @@ struct ClientOptions {
 struct ResumedAction {
   crypto::SignedAction action;
   uint64_t tag = 0;
-  bool is_refused = false;  // Listener::on_refused() came for it, so it is not sent again.
+  // It is awaited but not sent again. Set it if Listener::on_refused() came for it, or if an earlier key signed it.
+  bool is_refused = false;
 };
 
 struct AccountOptions {

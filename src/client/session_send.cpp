@@ -41,7 +41,8 @@ Result<AccountId> Session::add_account(AccountOptions options) {
   }
   for (const auto& [action, tag, is_refused] : options.unresolved_actions) {
     const protocol::OrderId order_id = crypto::compute_commitment(context_.get_verifier().get_chain_id(), action);
-    if (action.signer != public_key || !crypto::verify_signature(public_key, order_id, action.signature)) {
+    if ((action.signer != public_key && !is_refused) ||
+        !crypto::verify_signature(action.signer, order_id, action.signature)) {
       return make_error("the unresolved action with tag {} is not signed by this key for this chain", tag);
     }
   }

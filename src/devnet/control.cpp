@@ -4,12 +4,12 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/json.hpp>
-#include <fstream>
 
 #include "devnet/feeder.hpp"
 #include "devnet/funding.hpp"
 #include "devnet/host_list.hpp"
 #include "devnet/node_config.hpp"
+#include "devnet/trader_gateway.hpp"
 #include "devnet/wait.hpp"
 #include "launch/toml_schema.hpp"
 #include "net/http.hpp"
@@ -143,13 +143,6 @@ Result<> start_node(const Devnet& devnet, const Node& node, const StartOptions& 
   return {};
 }
 
-std::string read_last_line(const Path& path) {
-  std::ifstream file(path);
-  std::string last_line;
-  for (std::string line; std::getline(file, line);) last_line = line;
-  return last_line;
-}
-
 Result<> check_live(const Node& node, net::HttpClient& client) {
   const net::HttpResponse response = TUVALO_TRY(client.get("/v1/status"));
   json::error_code error;
@@ -203,6 +196,7 @@ Result<> start_nodes(const Devnet& devnet, const StartOptions& options) {
 
 Result<> stop_nodes(const Devnet& devnet, const NodeSelection& selection) {
   const auto lock = TUVALO_TRY(lock_devnet(devnet));
+  if (!selection.validator_index) TUVALO_TRY(stop_gateways(devnet));
   std::vector<ProcessId> processes;
   for (const Node& node : TUVALO_TRY(select_nodes(devnet, selection))) {
     if (const std::optional<NodeState> state = TUVALO_TRY(read_state(devnet, node)))

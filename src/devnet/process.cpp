@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <csignal>
 #include <cstring>
+#include <fstream>
 #include <iterator>
 #include <optional>
 #include <sstream>
@@ -89,6 +90,13 @@ Result<ProcessId> start_process(const std::vector<std::string>& arguments, const
   close(log_descriptor);
   if (pid < 0) return make_error("cannot start a process: {}", std::strerror(fork_error));
   return ProcessId{pid, read_status(pid).value_or(ProcessStatus()).start_time_ticks};
+}
+
+std::string read_last_line(const launch::Path& path) {
+  std::ifstream file(path);
+  std::string last_line;
+  for (std::string line; std::getline(file, line);) last_line = line;
+  return last_line;
 }
 
 bool is_running(const ProcessId& process) {

@@ -24,6 +24,9 @@ enum class Lifetime : uint8_t {
 [[nodiscard]] Result<ProcessId> start_process(const std::vector<std::string>& arguments, const launch::Path& log_path,
                                               Lifetime lifetime);
 
+// Of a log file. Empty if it cannot be read.
+std::string read_last_line(const launch::Path& path);
+
 // If the process has been killed but still holds its files and ports, waits until it has released them.
 bool is_running(const ProcessId& process);
 

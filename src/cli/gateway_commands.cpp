@@ -1,0 +1,33 @@
+#include <unistd.h>
+
+#include <iostream>
+
+#include "cli/commands.hpp"
+#include "gateway/gateway.hpp"
+
+namespace tuvalo::cli {
+namespace {
+
+Result<> serve_gateway(const gateway::Config& config) {
+  gateway::Options options;
+  options.on_ready = [&](const net::Address& address, const gateway::Credentials& credentials) {
+    std::cout << "the API key and secret are in " << (config.data_directory / "credentials.toml").string() << '\n';
+    // The address holds the secret, so it stays out of log files.
+    if (isatty(STDOUT_FILENO) != 0)
+      std::cout << "trading page: " << gateway::make_page_url(address, credentials) << '\n';
+    std::cout.flush();
+  };
+  return gateway::run_gateway(config, options);
+}
+
+}  // namespace
+
+void add_gateway_command(Command& root) {
+  Command& command =
+      root.add_command("gateway", "Run a trader's gateway, which serves Binance's futures API on loopback");
+  auto& path = command.create_state<std::filesystem::path>();
+  command.add_option("--config", path, "The gateway's TOML configuration file").require();
+  command.run = [&path]() -> Result<> { return serve_gateway(TUVALO_TRY(gateway::read_config(path))); };
+}
+
+}  // namespace tuvalo::cli

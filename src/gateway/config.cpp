@@ -1,0 +1,75 @@
+#include "gateway/config.hpp"
+
+#include "crypto/random.hpp"
+#include "gateway/request_guard.hpp"
+#include "launch/toml_schema.hpp"
+
+namespace tuvalo::gateway {
+namespace {
+
+constexpr size_t min_credential_length = 32;
+
+void bind_config(launch::TomlSchema& schema, Config& config) {
+  schema.bind("genesis_file", config.genesis_file);
+  schema.bind("chain_id", config.chain_id);
+  schema.bind("seed", config.seed);
+  schema.require("key_file", config.key_file);
+  schema.bind("passphrase_file", config.passphrase_file);
+  schema.require("data_directory", config.data_directory);
+  schema.bind("listen", config.listen);
+  schema.bind("request_timeout_ms", config.request_timeout, 100ms);
+  schema.bind("observer_url", config.observer_url);
+  schema.bind("viewer_key_file", config.viewer_key_file);
+}
+
+Result<> validate_config(const Config& config) {
+  if (!config.genesis_file && !(config.chain_id && config.seed)) {
+    return make_error("expected genesis_file, or both chain_id and seed");
+  }
+  if (!is_loopback_name(config.listen.host)) {
+    return make_error("listen is {}, expected a loopback address: the API is not encrypted", to_string(config.listen));
+  }
+  if (config.request_timeout > 25s) return make_error("request_timeout_ms is above 25000");
+  if (config.observer_url) TUVALO_TRY(net::parse_url(*config.observer_url));
+  return {};
+}
+
+}  // namespace
+
+Result<Config> read_config(const Path& path) {
+  Config config;
+  TUVALO_TRY(launch::read_toml_file(path, [&](launch::TomlSchema& schema) { bind_config(schema, config); }));
+  if (const Result<> valid = validate_config(config); !valid) {
+    return make_error("{}: {}", path.string(), valid.error().message);
+  }
+  return config;
+}
+
+std::string format_config(Config config) {
+  return launch::format_toml([&](launch::TomlSchema& schema) { bind_config(schema, config); });
+}
+
+Result<Credentials> read_or_create_credentials(const Path& data_directory) {
+  const Path path = data_directory / "credentials.toml";
+  crypto::RandomSource& random = crypto::get_system_random();
+  Credentials credentials{to_hex(random.generate_bytes<32>()), to_hex(random.generate_bytes<32>())};
+  const auto bind_credentials = [&](launch::TomlSchema& schema) {
+    schema.require("api_key", credentials.api_key);
+    schema.require("api_secret", credentials.api_secret);
+  };
+  if (std::error_code error; !std::filesystem::exists(path, error)) {
+    TUVALO_TRY(launch::create_text_file(path, launch::format_toml(bind_credentials), launch::FileAccess::owner_only));
+  }
+  TUVALO_TRY(launch::read_toml_file(path, bind_credentials, launch::FileAccess::owner_only));
+  if (std::min(credentials.api_key.size(), credentials.api_secret.size()) < min_credential_length) {
+    return make_error("{}: api_key and api_secret need at least {} characters", path.string(), min_credential_length);
+  }
+  return credentials;
+}
+
+std::string make_page_url(const net::Address& address, const Credentials& credentials) {
+  return fmt::format("http://{}/#api_key={}&api_secret={}", to_string(address),
+                     net::encode_url_component(credentials.api_key), net::encode_url_component(credentials.api_secret));
+}
+
+}  // namespace tuvalo::gateway

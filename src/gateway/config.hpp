@@ -1,0 +1,45 @@
+// The gateway's configuration file and API credentials. docs/gateway.md lists the keys.
+#pragma once
+
+#include "launch/text_file.hpp"
+#include "net/address.hpp"
+#include "protocol/types.hpp"
+#include "util/time.hpp"
+
+namespace tuvalo::gateway {
+
+using launch::Path;
+
+struct Config {
+  // Either the genesis file, or the chain id and a validator's client address.
+  std::optional<Path> genesis_file;
+  std::optional<protocol::ChainId> chain_id;
+  std::optional<net::Address> seed;
+
+  Path key_file;
+  std::optional<Path> passphrase_file;
+  Path data_directory;
+  net::Address listen{"127.0.0.1", 8470};
+  // After it, a request is answered as "outcome unknown".
+  Duration request_timeout = 5s;
+
+  // For the statement. The viewer key is needed only if `key_file` holds a trade-only key.
+  std::optional<std::string> observer_url;
+  std::optional<Path> viewer_key_file;
+};
+
+[[nodiscard]] Result<Config> read_config(const Path& path);
+std::string format_config(Config config);
+
+struct Credentials {
+  std::string api_key;
+  std::string api_secret;
+};
+
+// Reads credentials.toml in `data_directory`, and first creates it with random values if it is missing.
+[[nodiscard]] Result<Credentials> read_or_create_credentials(const Path& data_directory);
+
+// The address of the trading page. The credentials are in the fragment, which a browser sends to no server.
+std::string make_page_url(const net::Address& address, const Credentials& credentials);
+
+}  // namespace tuvalo::gateway

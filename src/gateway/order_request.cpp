@@ -1,0 +1,98 @@
+#include "gateway/order_request.hpp"
+
+#include "exchange/decimal.hpp"
+
+namespace tuvalo::gateway {
+namespace {
+
+using namespace protocol;
+
+constexpr size_t max_name_length = 36;
+
+template <class T>
+ApiResult<T> check_positive(const Result<T>& value, std::string_view name, ErrorCode code) {
+  if (!value) return make_api_error(ErrorCode::precision, "Parameter '{}': {}.", name, value.error().message);
+  if (value->value <= 0) return make_api_error(code, "Parameter '{}' must be above zero.", name);
+  return *value;
+}
+
+ApiResult<> check_unsupported(const Parameters& parameters) {
+  for (const char* name : {"callbackRate", "activationPrice", "activatePrice", "goodTillDate", "icebergQty"}) {
+    if (parameters.find(name)) return make_api_error(ErrorCode::unsupported, "Parameter '{}' is not supported.", name);
+  }
+  if (TUVALO_TRY(parameters.get_flag("closePosition"))) {
+    return make_api_error(ErrorCode::unsupported, "closePosition is not supported; send a quantity with reduceOnly.");
+  }
+  if (!is_equal_ignoring_case(parameters.find("positionSide").value_or("BOTH"), "BOTH")) {
+    return make_api_error(ErrorCode::hedge_mode, "positionSide must be BOTH: there is no hedge mode.");
+  }
+  TUVALO_TRY(parameters.get_choice<bool>("priceMatch", {{"NONE", true}}, true));
+  TUVALO_TRY(parameters.get_choice<bool>("selfTradePreventionMode", {{"EXPIRE_MAKER", true}, {"NONE", true}}, true));
+  return {};
+}
+
+ApiResult<std::string> parse_name(const Parameters& parameters) {
+  const std::string_view name = parameters.find_any({"newClientOrderId", "clientAlgoId"}).value_or("");
+  const auto is_allowed = [](char character) {
+    return std::isalnum(static_cast<unsigned char>(character)) != 0 ||
+           std::string_view(".:/_-").find(character) != std::string_view::npos;
+  };
+  if (name.size() <= max_name_length && std::ranges::all_of(name, is_allowed)) return std::string(name);
+  return make_api_error(ErrorCode::invalid_client_order_id,
+                        "A client order id has at most {} letters, digits and characters of .:/_-", max_name_length);
+}
+
+}  // namespace
+
+ApiResult<Price> parse_price(const Parameters& parameters, std::string_view name, const Market& market) {
+  return check_positive(exchange::parse_price(TUVALO_TRY(parameters.get_text(name)), market.parameters), name,
+                        ErrorCode::invalid_price);
+}
+
+ApiResult<Size> parse_quantity(const Parameters& parameters, const Market& market) {
+  return check_positive(exchange::parse_size(TUVALO_TRY(parameters.get_text("quantity")), market.parameters),
+                        "quantity", ErrorCode::invalid_quantity);
+}
+
+ApiResult<Side> parse_side(const Parameters& parameters) {
+  return parameters.get_choice<Side>("side", {{"BUY", Side::buy}, {"SELL", Side::sell}});
+}
+
+ApiResult<OrderRequest> parse_order_request(const Parameters& parameters, const Markets& markets) {
+  TUVALO_TRY(check_unsupported(parameters));
+  const Market& market = *TUVALO_TRY(markets.require_symbol(parameters));
+  using Kind = std::pair<OrderType, TriggerType>;
+  const auto [type, trigger] = TUVALO_TRY(
+      parameters.get_choice<Kind>("type", {{"LIMIT", {OrderType::limit, TriggerType::none}},
+                                           {"MARKET", {OrderType::market, TriggerType::none}},
+                                           {"STOP", {OrderType::limit, TriggerType::stop}},
+                                           {"STOP_MARKET", {OrderType::market, TriggerType::stop}},
+                                           {"TAKE_PROFIT", {OrderType::limit, TriggerType::take_profit}},
+                                           {"TAKE_PROFIT_MARKET", {OrderType::market, TriggerType::take_profit}}}));
+  PlaceOrder order{.market = market.id, .type = type, .trigger = trigger};
+  order.side = TUVALO_TRY(parse_side(parameters));
+  order.size = TUVALO_TRY(parse_quantity(parameters, market));
+  order.reduce_only = TUVALO_TRY(parameters.get_flag("reduceOnly"));
+  order.time_in_force = TUVALO_TRY(parameters.get_choice<TimeInForce>("timeInForce",
+                                                                      {{"GTC", TimeInForce::gtc},
+                                                                       {"IOC", TimeInForce::ioc},
+                                                                       {"FOK", TimeInForce::fok},
+                                                                       {"GTX", TimeInForce::post_only}},
+                                                                      TimeInForce::gtc));
+  order.max_slippage_bps = TUVALO_TRY(parameters.get_integer("maxSlippageBps", 10'000, order.max_slippage_bps));
+
+  const char* trigger_name = parameters.find("stopPrice") ? "stopPrice" : "triggerPrice";
+  if (type == OrderType::limit) order.price = TUVALO_TRY(parse_price(parameters, "price", market));
+  if (trigger != TriggerType::none) order.trigger_price = TUVALO_TRY(parse_price(parameters, trigger_name, market));
+  if (type == OrderType::market && parameters.find("price")) {
+    return make_api_error(ErrorCode::invalid_parameter, "A market order takes no 'price'.");
+  }
+  if (trigger == TriggerType::none && parameters.find(trigger_name)) {
+    return make_api_error(ErrorCode::invalid_parameter, "This order type takes no '{}'.", trigger_name);
+  }
+  const bool awaits_outcome =
+      TUVALO_TRY(parameters.get_choice<bool>("newOrderRespType", {{"ACK", false}, {"RESULT", true}}, false));
+  return OrderRequest{order, TUVALO_TRY(parse_name(parameters)), awaits_outcome};
+}
+
+}  // namespace tuvalo::gateway

@@ -1,0 +1,22 @@
+// Reads Binance's order parameters. A feature that this chain lacks is refused by name, never ignored.
+#pragma once
+
+#include "gateway/markets.hpp"
+
+namespace tuvalo::gateway {
+
+struct OrderRequest {
+  protocol::PlaceOrder order;  // Without its id.
+  std::string name;            // Empty if the request has none.
+  bool awaits_outcome = false;
+};
+
+[[nodiscard]] ApiResult<OrderRequest> parse_order_request(const Parameters& parameters, const Markets& markets);
+
+// Both refuse a value that is off the grid or not positive.
+[[nodiscard]] ApiResult<protocol::Price> parse_price(const Parameters& parameters, std::string_view name,
+                                                     const Market& market);
+[[nodiscard]] ApiResult<protocol::Size> parse_quantity(const Parameters& parameters, const Market& market);
+[[nodiscard]] ApiResult<protocol::Side> parse_side(const Parameters& parameters);
+
+}  // namespace tuvalo::gateway

@@ -1,0 +1,222 @@
+#include "gateway/view_format.hpp"
+
+namespace tuvalo::gateway {
+namespace {
+
+using namespace protocol;
+
+const char* format_side(Side side) { return side == Side::buy ? "BUY" : "SELL"; }
+
+const char* format_time_in_force(TimeInForce time_in_force) {
+  return std::array{"GTC", "IOC", "FOK", "GTX"}.at(static_cast<size_t>(time_in_force));
+}
+
+const char* format_type(OrderType type, TriggerType trigger) {
+  const bool is_market = type == OrderType::market;
+  if (trigger == TriggerType::stop) return is_market ? "STOP_MARKET" : "STOP";
+  if (trigger == TriggerType::take_profit) return is_market ? "TAKE_PROFIT_MARKET" : "TAKE_PROFIT";
+  return is_market ? "MARKET" : "LIMIT";
+}
+
+const char* format_current_type(const Order& order) {
+  return format_type(order.terms.type, order.awaits_trigger() ? order.terms.trigger : TriggerType::none);
+}
+
+const char* format_status(const Order& order) {
+  switch (order.status) {
+    case OrderStatus::pending:
+    case OrderStatus::open:
+      return order.filled_size.value > 0 ? "PARTIALLY_FILLED" : "NEW";
+    case OrderStatus::filled:
+      return "FILLED";
+    case OrderStatus::cancelled:
+      return "CANCELED";
+    case OrderStatus::expired:
+      return order.reason == get_name(CancelReason::self_trade) ? "EXPIRED_IN_MATCH" : "EXPIRED";
+    case OrderStatus::rejected:
+      return "REJECTED";
+    case OrderStatus::dropped:
+      return "EXPIRED";
+    case OrderStatus::unknown:
+      break;
+  }
+  return "UNKNOWN";
+}
+
+const char* format_algo_status(const Order& order) {
+  if (!order.is_triggered) return format_status(order);
+  if (!order.has_ended()) return "TRIGGERED";
+  return order.filled_size.value > 0 ? "FINISHED" : format_status(order);
+}
+
+const char* format_stage(const Order& order) {
+  if (order.status == OrderStatus::dropped) return "dropped";
+  if (order.status == OrderStatus::unknown) return "unknown";
+  if (order.status != OrderStatus::pending) return "saved";
+  if (order.timeline.leader) return "preconfirmed";
+  return order.reason.empty() ? "sent" : "refused";
+}
+
+// The fields that Binance does not have.
+void add_timeline(json::object& object, const Order& order) {
+  const Timeline& timeline = order.timeline;
+  const auto set_if_reached = [&](std::string_view key, uint64_t value) {
+    object[key] = value != 0 ? json::value(value) : json::value();
+  };
+  object["stage"] = format_stage(order);
+  object["reason"] = order.reason.empty() ? json::value() : json::value(order.reason);
+  set_if_reached("submitTimeUs", timeline.submit_time_us);
+  set_if_reached("preconfirmedTimeUs", timeline.preconfirmed_time_us);
+  set_if_reached("savedTimeUs", timeline.saved_time_us);
+  set_if_reached("height", timeline.height.value);
+  object["leader"] = timeline.leader ? json::value(*timeline.leader) : json::value();
+}
+
+const char* format_execution_type(const OrderChange& change) {
+  if (change.kind == ChangeKind::traded) return "TRADE";
+  if (change.kind == ChangeKind::modified) return "AMENDMENT";
+  if (change.kind != ChangeKind::ended) return "NEW";
+  return change.order.status == OrderStatus::cancelled ? "CANCELED" : "EXPIRED";
+}
+
+// The fields that both kinds of event have.
+json::object describe_event_terms(const Order& order, const Market& market) {
+  const PlaceOrder& terms = order.terms;
+  return {{"s", market.parameters.name},
+          {"S", format_side(terms.side)},
+          {"ps", "BOTH"},
+          {"f", format_time_in_force(terms.time_in_force)},
+          {"q", format_size(terms.size, market)},
+          {"p", format_price(terms.price, market)},
+          {"ap", format_average_price(order.filled_notional, order.filled_size, market)},
+          {"R", terms.reduce_only},
+          {"wt", "MARK_PRICE"},
+          {"cp", false},
+          {"T", order.update_time_ms},
+          {"reason", order.reason}};
+}
+
+json::object describe_algo_event(const Order& order, const Market& market) {
+  json::object fields = describe_event_terms(order, market);
+  fields.insert({{"caid", order.name},
+                 {"aid", order.get_id()},
+                 {"at", "CONDITIONAL"},
+                 {"o", format_type(order.terms.type, order.terms.trigger)},
+                 {"X", format_algo_status(order)},
+                 {"ai", order.is_triggered ? std::to_string(order.get_id()) : ""},
+                 {"tp", format_price(order.terms.trigger_price, market)}});
+  return fields;
+}
+
+json::object describe_trade_event(const OrderChange& change, const Market& market) {
+  const Order& order = change.order;
+  const Trade trade = change.trade.value_or(Trade{});
+  json::object fields = describe_event_terms(order, market);
+  fields.insert({{"c", order.name},
+                 {"i", order.get_id()},
+                 {"o", format_current_type(order)},
+                 {"ot", format_type(order.terms.type, order.terms.trigger)},
+                 {"sp", format_price(order.terms.trigger_price, market)},
+                 {"x", format_execution_type(change)},
+                 {"X", format_status(order)},
+                 {"z", format_size(order.filled_size, market)},
+                 {"l", format_size(trade.fill.size, market)},
+                 {"L", format_price(trade.fill.price, market)},
+                 {"n", format_money(trade.fill.fee)},
+                 {"N", settlement_asset},
+                 {"t", trade.id},
+                 {"m", trade.fill.type == FillType::maker},
+                 {"rp", format_money(trade.fill.realized_pnl)}});
+  return fields;
+}
+
+}  // namespace
+
+json::object describe_order(const Order& order, const Market& market) {
+  const PlaceOrder& terms = order.terms;
+  json::object object{{"orderId", order.get_id()},
+                      {"clientOrderId", order.name},
+                      {"symbol", market.parameters.name},
+                      {"status", format_status(order)},
+                      {"side", format_side(terms.side)},
+                      {"positionSide", "BOTH"},
+                      {"type", format_current_type(order)},
+                      {"origType", format_type(terms.type, terms.trigger)},
+                      {"timeInForce", format_time_in_force(terms.time_in_force)},
+                      {"price", format_price(terms.price, market)},
+                      {"stopPrice", format_price(terms.trigger_price, market)},
+                      {"origQty", format_size(terms.size, market)},
+                      {"executedQty", format_size(order.filled_size, market)},
+                      {"cumQuote", format_money(order.filled_notional)},
+                      {"avgPrice", format_average_price(order.filled_notional, order.filled_size, market)},
+                      {"reduceOnly", terms.reduce_only},
+                      {"closePosition", false},
+                      {"workingType", "MARK_PRICE"},
+                      {"time", order.create_time_ms},
+                      {"updateTime", order.update_time_ms}};
+  add_timeline(object, order);
+  return object;
+}
+
+json::object describe_algo_order(const Order& order, const Market& market) {
+  const PlaceOrder& terms = order.terms;
+  json::object object{{"algoId", order.get_id()},
+                      {"clientAlgoId", order.name},
+                      {"algoType", "CONDITIONAL"},
+                      {"symbol", market.parameters.name},
+                      {"algoStatus", format_algo_status(order)},
+                      {"side", format_side(terms.side)},
+                      {"positionSide", "BOTH"},
+                      {"orderType", format_type(terms.type, terms.trigger)},
+                      {"timeInForce", format_time_in_force(terms.time_in_force)},
+                      {"price", format_price(terms.price, market)},
+                      {"triggerPrice", format_price(terms.trigger_price, market)},
+                      {"quantity", format_size(terms.size, market)},
+                      {"executedQty", format_size(order.filled_size, market)},
+                      {"actualOrderId", order.is_triggered ? std::to_string(order.get_id()) : ""},
+                      {"actualPrice", format_average_price(order.filled_notional, order.filled_size, market)},
+                      {"reduceOnly", terms.reduce_only},
+                      {"closePosition", false},
+                      {"workingType", "MARK_PRICE"},
+                      {"createTime", order.create_time_ms},
+                      {"updateTime", order.update_time_ms}};
+  add_timeline(object, order);
+  return object;
+}
+
+json::object describe_trade(const Trade& trade, const Market& market) {
+  const FillEvent& fill = trade.fill;
+  return {{"id", trade.id},
+          {"orderId", fill.client_order_id.value_or(0)},
+          {"symbol", market.parameters.name},
+          {"side", format_side(fill.side)},
+          {"positionSide", "BOTH"},
+          {"buyer", fill.side == Side::buy},
+          {"maker", fill.type == FillType::maker},
+          {"price", format_price(fill.price, market)},
+          {"qty", format_size(fill.size, market)},
+          {"quoteQty", format_money(trade.notional)},
+          {"realizedPnl", format_money(fill.realized_pnl)},
+          {"commission", format_money(fill.fee)},
+          {"commissionAsset", settlement_asset},
+          {"marginAsset", settlement_asset},
+          {"time", trade.time_ms},
+          {"fillType", get_name(fill.type)},
+          {"height", trade.height.value},
+          {"stealthAddress", to_hex(trade.stealth_address)}};
+}
+
+std::vector<json::object> describe_order_change(const OrderChange& change, const Market& market, uint64_t now_ms) {
+  std::vector<json::object> events;
+  const auto add_event = [&](const char* type, json::object fields) {
+    events.push_back({{"e", type}, {"E", now_ms}, {"T", change.order.update_time_ms}});
+    events.back().emplace("o", std::move(fields));
+  };
+  if (change.order.awaits_trigger() || change.kind == ChangeKind::triggered) {
+    add_event("ALGO_UPDATE", describe_algo_event(change.order, market));
+  }
+  if (!change.order.awaits_trigger()) add_event("ORDER_TRADE_UPDATE", describe_trade_event(change, market));
+  return events;
+}
+
+}  // namespace tuvalo::gateway

@@ -1,0 +1,50 @@
+// A request's parameters, from its query and its form body. Names and enumerated values match in any letter case.
+#pragma once
+
+#include "gateway/api_error.hpp"
+
+namespace tuvalo::gateway {
+
+template <class T>
+using Choices = std::initializer_list<std::pair<std::string_view, T>>;
+
+bool is_equal_ignoring_case(std::string_view left, std::string_view right);
+
+class Parameters {
+ public:
+  // Fails if a name is repeated.
+  [[nodiscard]] static ApiResult<Parameters> create(net::HttpFields fields);
+  [[nodiscard]] static ApiResult<Parameters> parse_request(const net::HttpRequest& request);
+  // One element of batchOrders.
+  [[nodiscard]] static ApiResult<Parameters> parse_object(const json::value& value);
+
+  // An empty value counts as absent.
+  std::optional<std::string_view> find(std::string_view name) const;
+  // The first of `names` that is present.
+  std::optional<std::string_view> find_any(std::initializer_list<std::string_view> names) const;
+
+  // Without a `fallback`, the parameter is mandatory.
+  [[nodiscard]] ApiResult<std::string_view> get_text(std::string_view name) const;
+  [[nodiscard]] ApiResult<uint64_t> get_integer(std::string_view name, uint64_t max = UINT64_MAX,
+                                                std::optional<uint64_t> fallback = {}) const;
+  [[nodiscard]] ApiResult<json::array> get_array(std::string_view name, size_t max_size) const;
+  [[nodiscard]] ApiResult<bool> get_flag(std::string_view name) const;
+
+  template <class T>
+  [[nodiscard]] ApiResult<T> get_choice(std::string_view name, Choices<T> choices,
+                                        std::optional<T> fallback = {}) const {
+    if (fallback && !find(name)) return *fallback;
+    const std::string_view text = TUVALO_TRY(get_text(name));
+    std::string expected;
+    for (const auto& [choice, value] : choices) {
+      if (is_equal_ignoring_case(text, choice)) return value;
+      expected += fmt::format(" {}", choice);
+    }
+    return make_api_error(ErrorCode::invalid_parameter, "Parameter '{}' must be one of:{}.", name, expected);
+  }
+
+ private:
+  net::HttpFields fields_;
+};
+
+}  // namespace tuvalo::gateway

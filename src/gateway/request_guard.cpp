@@ -1,0 +1,79 @@
+#include "gateway/request_guard.hpp"
+
+#include <openssl/hmac.h>
+
+#include "crypto/secret.hpp"
+
+namespace tuvalo::gateway {
+namespace {
+
+constexpr uint64_t default_receive_window_ms = 5'000;
+constexpr uint64_t max_receive_window_ms = 60'000;
+constexpr uint64_t max_clock_lead_ms = 1'000;
+
+// Removes a last parameter `signature` from `fields` and returns its value.
+std::optional<std::string_view> remove_signature(std::string_view& fields) {
+  constexpr std::string_view prefix = "signature=";
+  const size_t separator = fields.rfind('&');
+  const std::string_view last = separator == std::string_view::npos ? fields : fields.substr(separator + 1);
+  if (!last.starts_with(prefix)) return std::nullopt;
+  fields = fields.substr(0, separator == std::string_view::npos ? 0 : separator);
+  return last.substr(prefix.size());
+}
+
+}  // namespace
+
+bool is_loopback_name(std::string_view host) {
+  return host == "127.0.0.1" || host == "::1" || is_equal_ignoring_case(host, "localhost");
+}
+
+ApiResult<> check_host_and_origin(const net::HttpRequest& request) {
+  const std::string host(net::find_header(request.headers, "Host").value_or(""));
+  Result<net::Address> address = net::parse_address(host);
+  if (!address) address = net::parse_address(host + ":80");
+  if (!address || !is_loopback_name(address->host)) {
+    return make_api_error(ErrorCode::not_authorized, "The Host header must name 127.0.0.1, [::1] or localhost.");
+  }
+  const std::optional<std::string_view> origin = net::find_header(request.headers, "Origin");
+  if (origin && !is_equal_ignoring_case(*origin, "http://" + host)) {
+    return make_api_error(ErrorCode::not_authorized, "Requests from other web origins are refused.");
+  }
+  return {};
+}
+
+ApiResult<> check_api_key(const net::HttpRequest& request, const Credentials& credentials) {
+  const std::string_view key = net::find_header(request.headers, "X-MBX-APIKEY").value_or("");
+  if (crypto::is_equal_in_constant_time(to_bytes(key), to_bytes(credentials.api_key))) return {};
+  return make_api_error(ErrorCode::not_authorized, "The X-MBX-APIKEY header is missing or not this gateway's key.");
+}
+
+std::string compute_signature(std::string_view secret, std::string_view payload) {
+  crypto::Hash digest{};
+  HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), to_bytes(payload).data(), payload.size(),
+       digest.data(), nullptr);
+  return to_hex(digest);
+}
+
+ApiResult<> check_signature(const net::HttpRequest& request, const Credentials& credentials) {
+  std::string_view query = request.raw_query;
+  std::string_view body = request.body;
+  std::optional<std::string_view> signature = remove_signature(body);
+  if (!signature) signature = remove_signature(query);
+  if (!signature) return make_api_error(ErrorCode::signature, "The last parameter must be 'signature'.");
+
+  const std::string expected = compute_signature(credentials.api_secret, fmt::format("{}{}", query, body));
+  const Result<Bytes> received = parse_hex(*signature);
+  if (received && crypto::is_equal_in_constant_time(to_bytes(to_hex(*received)), to_bytes(expected))) return {};
+  return make_api_error(ErrorCode::signature, "Signature for this request is not valid.");
+}
+
+ApiResult<> check_timestamp(const Parameters& parameters, uint64_t now_ms) {
+  const uint64_t timestamp_ms = TUVALO_TRY(parameters.get_integer("timestamp"));
+  const uint64_t window_ms =
+      TUVALO_TRY(parameters.get_integer("recvWindow", max_receive_window_ms, default_receive_window_ms));
+  if (timestamp_ms <= now_ms + max_clock_lead_ms && timestamp_ms + window_ms >= now_ms) return {};
+  return make_api_error(ErrorCode::timestamp, "Timestamp {} is outside the recvWindow of {} ms at time {}.",
+                        timestamp_ms, window_ms, now_ms);
+}
+
+}  // namespace tuvalo::gateway

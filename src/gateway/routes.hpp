@@ -1,0 +1,47 @@
+// The API's endpoints. Handlers run on the account's loop.
+#pragma once
+
+#include "gateway/account_service.hpp"
+
+namespace tuvalo::gateway {
+
+class StatementService;
+
+using Reply = std::function<void(ApiResult<json::value>)>;
+
+struct Services {
+  AccountService& account;
+  UserStream& stream;
+  StatementService& statement;
+};
+
+// Either it fails, or it calls `reply` exactly once, now or later.
+using Handler = std::function<ApiResult<>(Services& services, const Parameters& parameters, const Reply& reply)>;
+
+enum class Access : uint8_t { open, api_key, signature };
+
+struct Route {
+  Access access = Access::signature;
+  Handler handler;
+};
+
+// By method and path, such as "GET /fapi/v1/time".
+using Routes = std::map<std::string, Route, std::less<>>;
+
+void add_order_routes(Routes& routes);
+void add_query_routes(Routes& routes);
+void add_account_routes(Routes& routes);
+
+// For an endpoint that answers at once.
+inline Handler make_query_handler(std::function<ApiResult<json::value>(Services&, const Parameters&)> query) {
+  return [query = std::move(query)](Services& services, const Parameters& parameters, const Reply& reply) {
+    reply(query(services, parameters));
+    return ApiResult<>();
+  };
+}
+
+// Submits `action`, and replies with `success` once it has executed.
+[[nodiscard]] ApiResult<> execute_action(AccountService& account, const protocol::TradingAction& action,
+                                         json::value success, const Reply& reply);
+
+}  // namespace tuvalo::gateway
