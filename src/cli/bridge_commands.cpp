@@ -28,6 +28,7 @@ void add_prove_command(Command& group) {
       group.add_command("prove", "Save the quorum-signed proof of a withdrawal; an observer's URL works too");
   auto& authorization = command.create_state<WithdrawalAuthorization>();
   auto& height = command.create_state<uint64_t>();
+  auto& last_height = command.create_state<uint64_t>();
   auto& output_path = command.create_state<Path>();
   command.add_option("--id", "HEX", authorization.id, parse_fixed_hex<sizeof(WithdrawalId)>, "The withdrawal's id")
       .require();
@@ -35,12 +36,15 @@ void add_prove_command(Command& group) {
   command.add_option("--destination", "HEX", authorization.destination, parse_destination, "The payee's address")
       .require();
   command.add_option("--height", height, "The height at which it executed").require();
+  command.add_option("--last-height", last_height,
+                     "If the height is not known exactly, the end of the range to search");
   command.add_option("--output", output_path, "The proof file to create").require();
   command.run = [&, &options = add_session_options(command)]() -> Result<> {
     if (height == 0) return make_error("--height is 0, expected at least 1");
     operator_tools::ChainSession session = TUVALO_TRY(options.open_session());
-    return save_withdrawal_proof(output_path, TUVALO_TRY(operator_tools::build_withdrawal_proof(
-                                                  session, authorization, Height(height), Height(height))));
+    return save_withdrawal_proof(
+        output_path, TUVALO_TRY(operator_tools::build_withdrawal_proof(session, authorization, Height(height),
+                                                                       Height(std::max(height, last_height)))));
   };
 }
 

@@ -45,8 +45,9 @@ RequestOptions& set_request(Command& command, OperationMaker make_operation) {
     const crypto::SigningKey key = TUVALO_TRY(options.read_key());
     ChainSession session = TUVALO_TRY(session_options.open_session());
     const Operation operation = TUVALO_TRY(make_operation(session, key.get_public_key()));
-    const auto receipt = TUVALO_TRY(session.submit_request(key, operation, options.lifetime_blocks));
-    std::cout << fmt::format("executed by height {}\n", receipt.last_height);
+    const auto request = TUVALO_TRY(session.make_request(key.get_public_key(), operation, options.lifetime_blocks));
+    const Height height = TUVALO_TRY(session.submit_request(key, request));
+    std::cout << fmt::format("executed by height {}\n", height);
     return {};
   };
   return options;
@@ -166,15 +167,17 @@ void add_withdraw_command(Command& group) {
     if (std::error_code error; exists(output_path, error)) return make_error("{} exists", output_path.string());
     const crypto::SigningKey key = TUVALO_TRY(options.read_key());
     ChainSession session = TUVALO_TRY(session_options.open_session());
-    const auto receipt = TUVALO_TRY(session.submit_request(key, withdraw, options.lifetime_blocks));
+    const auto request = TUVALO_TRY(session.make_request(key.get_public_key(), withdraw, options.lifetime_blocks));
+    const Height first_height = request.expiry_height - options.lifetime_blocks + 1;
     const auto authorization =
-        execution::make_operator_withdrawal(session.get_chain_id(), key.get_public_key(), receipt.nonce, withdraw);
-    // With these, `tuvalo withdrawal prove` can finish the job if this command fails from here on.
-    std::cout << fmt::format("withdrawal {} executed at a height from {} to {}\n", to_hex(authorization.id),
-                             receipt.first_height, receipt.last_height)
+        execution::make_operator_withdrawal(session.get_chain_id(), key.get_public_key(), request.nonce, withdraw);
+    std::cout << fmt::format(
+                     "# If this is interrupted: tuvalo withdrawal prove --id {} --height {} --last-height {} ...\n",
+                     to_hex(authorization.id), first_height, request.expiry_height)
               << std::flush;
+    const Height last_height = TUVALO_TRY(session.submit_request(key, request));
     return save_withdrawal_proof(output_path, TUVALO_TRY(operator_tools::build_withdrawal_proof(
-                                                  session, authorization, receipt.first_height, receipt.last_height)));
+                                                  session, authorization, first_height, last_height)));
   };
 }
 

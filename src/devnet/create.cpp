@@ -63,23 +63,6 @@ std::vector<Node> assign_hosts(const CreateOptions& options, const HostList& hos
   return nodes;
 }
 
-// Searches below the kernel's range for outgoing connections, from a random start, so that devnets can coexist.
-Result<uint16_t> find_free_ports(size_t port_count) {
-  constexpr size_t min_port = 10'000;
-  constexpr size_t max_port = 32'000;
-  net::SystemRuntime runtime;
-  net::Network& network = runtime.create_loop("ports", net::Priority::normal).get_network();
-  for (int attempt = 0; attempt < 100; ++attempt) {
-    const size_t base_port = min_port + crypto::get_system_random().generate_u64() % (max_port - min_port - port_count);
-    size_t port = base_port;
-    while (port < base_port + port_count &&
-           network.listen({.address = {std::string(loopback_host), static_cast<uint16_t>(port)}}, {}))
-      ++port;
-    if (port == base_port + port_count) return base_port;
-  }
-  return make_error("found no {} consecutive free ports; choose them with --base-port", port_count);
-}
-
 // Returns each node's first address, and sets its URLs.
 Result<std::vector<net::Address>> assign_ports(const CreateOptions& options, std::vector<Node>& nodes) {
   size_t port_count = 0;
@@ -163,6 +146,23 @@ Result<Devnet> write_devnet(const CreateOptions& options, const Path& directory)
 }
 
 }  // namespace
+
+// Searches below the kernel's range for outgoing connections, from a random start, so that devnets can coexist.
+Result<uint16_t> find_free_ports(size_t port_count) {
+  constexpr size_t min_port = 10'000;
+  constexpr size_t max_port = 32'000;
+  net::SystemRuntime runtime;
+  net::Network& network = runtime.create_loop("ports", net::Priority::normal).get_network();
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    const size_t base_port = min_port + crypto::get_system_random().generate_u64() % (max_port - min_port - port_count);
+    size_t port = base_port;
+    while (port < base_port + port_count &&
+           network.listen({.address = {std::string(loopback_host), static_cast<uint16_t>(port)}}, {}))
+      ++port;
+    if (port == base_port + port_count) return base_port;
+  }
+  return make_error("found no {} consecutive free ports; choose them with --base-port", port_count);
+}
 
 Result<Devnet> create_devnet(const CreateOptions& options) {
   std::error_code error;

@@ -29,6 +29,7 @@ class OrderApplier {
   void apply_orders(std::span<const OpenedOrder> orders) {
     effects_.outcomes.reserve(orders.size());
     for (uint32_t position = 0; position < orders.size(); ++position) {
+      if (position % exchange::prefetch_batch_size == 0) prefetch_actions(orders.subspan(position));
       const OpenedOrder& order = orders[position];
       const Height expiry = order.action.expiry.height;
       if (!order.is_valid || !ReplayWindow::is_in_window(expiry, height_)) continue;
@@ -59,6 +60,21 @@ class OrderApplier {
     uint32_t slot = 0;
     ActionResult result;
   };
+
+  // Overlaps the cache misses of the next orders, which would otherwise follow one another.
+  void prefetch_actions(std::span<const OpenedOrder> orders) {
+    std::array<exchange::PendingAction, exchange::prefetch_batch_size> actions;
+    size_t count = 0;
+    for (const OpenedOrder& order : orders.first(std::min(orders.size(), actions.size()))) {
+      const auto* action = std::get_if<AccountAction>(&order.action.body);
+      const auto* trading = action != nullptr ? std::get_if<TradingAction>(&action->operation) : nullptr;
+      const auto index = trading != nullptr ? state_.accounts.find_index(action->account) : std::nullopt;
+      if (!index) continue;
+      __builtin_prefetch(&state_.accounts[*index]);
+      actions[count++] = {*index, trading};
+    }
+    exchange_.prefetch({actions.data(), count});
+  }
 
   uint32_t get_event_count() const { return static_cast<uint32_t>(exchange_.get_events().size()); }
 

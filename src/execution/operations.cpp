@@ -69,7 +69,7 @@ Result<> apply_request(OperatorState& state, const PublicKey& operator_key, cons
       },
       [&](const auto& operation) -> Result<> { return state.staking.apply(operator_key, operation, context); }};
   TUVALO_TRY(std::visit(visitor, request.operation));
-  state.staking.count_request(operator_key);
+  state.staking.count_request(operator_key, request);
   return {};
 }
 

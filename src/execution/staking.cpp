@@ -169,9 +169,10 @@ Result<> Staking::apply(const PublicKey& key, const Withdraw& withdraw, StakingC
   return {};
 }
 
-void Staking::count_request(const PublicKey& key) {
+void Staking::count_request(const PublicKey& key, const OperatorRequest& request) {
   Operator& entry = get_operator(key);
   entry.key = key;
+  entry.last_request_hash = compute_hash(request);
   ++entry.nonce;
 }
 

@@ -41,7 +41,7 @@ class Staking {
   [[nodiscard]] Result<> apply(const protocol::PublicKey& key, const protocol::Unjail& unjail, StakingContext& context);
   [[nodiscard]] Result<> apply(const protocol::PublicKey& key, const protocol::Withdraw& withdraw,
                                StakingContext& context);
-  void count_request(const protocol::PublicKey& key);
+  void count_request(const protocol::PublicKey& key, const protocol::OperatorRequest& request);
 
   [[nodiscard]] Result<> check_admission(const protocol::PublicKey& key) const;
   // Requires check_admission().

@@ -219,7 +219,7 @@ TEST_F(StakingTest, LongDowntimeJailsAndTheValidatorCanReturn) {
   EXPECT_EQ(get_voting_stake(4), to_stake(10'000));
 }
 
-TEST_F(StakingTest, ProposalsNeedUnexpiredVotesAndWaitOutTheirDelay) {
+TEST_F(StakingTest, DriftAnExpiredVoteDoesNotCountAndAPassedChangeWaitsOutItsDelay) {
   ChainParameters parameters = make_staking_genesis().parameters;
   parameters.unbonding_blocks = 1;
   EXPECT_THAT(run_request(0, CastVote{parameters}), HasSubstr("unbonding_blocks"));

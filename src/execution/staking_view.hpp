@@ -22,6 +22,7 @@ struct UnbondingEntry {
 struct Operator {
   protocol::PublicKey key{};  // zero until its first request
   uint64_t nonce = 0;
+  protocol::Hash last_request_hash{};  // tells a sender whether it was its request that took the last nonce
   protocol::Stake balance;
   protocol::Stake bond;
   std::vector<UnbondingEntry> unbonding;
@@ -30,7 +31,8 @@ struct Operator {
   protocol::ValidatorDescriptor descriptor;
   protocol::Height last_seen_height;
   uint64_t present_block_count = 0;  // in this epoch
-  TUVALO_FIELDS(key, nonce, balance, bond, unbonding, status, index, descriptor, last_seen_height, present_block_count)
+  TUVALO_FIELDS(key, nonce, last_request_hash, balance, bond, unbonding, status, index, descriptor, last_seen_height,
+                present_block_count)
 };
 
 struct OpenProposal {

@@ -21,9 +21,9 @@ Result<T> fetch_encoded(api::ApiClient& client, const std::string& target) {
   return decode<T>(to_bytes(*TUVALO_TRY(client.fetch_body(target))));
 }
 
-uint64_t get_nonce(const StakingView& view, const PublicKey& operator_key) {
+execution::Operator get_operator(const StakingView& view, const PublicKey& operator_key) {
   const auto found = view.operators.find(crypto::derive_account_id(operator_key));
-  return found != view.operators.end() ? found->second.nonce : 0;
+  return found != view.operators.end() ? found->second : execution::Operator();
 }
 
 ValidatorIndex get_accused(const Evidence& evidence) {
@@ -61,10 +61,7 @@ Result<StakingView> ChainSession::fetch_staking_view() {
 }
 
 Result<execution::Operator> ChainSession::fetch_operator(const PublicKey& operator_key) {
-  const StakingView view = TUVALO_TRY(fetch_staking_view());
-  const auto found = view.operators.find(crypto::derive_account_id(operator_key));
-  if (found == view.operators.end()) return make_error("the chain does not know operator {}", to_hex(operator_key));
-  return found->second;
+  return get_operator(TUVALO_TRY(fetch_staking_view()), operator_key);
 }
 
 Result<> ChainSession::wait_until(std::string_view subject, const std::function<Result<bool>()>& is_done) {
@@ -99,14 +96,24 @@ Result<Height> ChainSession::submit_record(const Bytes& record, const Condition&
                     waited.error().message);
 }
 
-Result<Receipt> ChainSession::submit_request(const crypto::SigningKey& operator_key, const Operation& operation,
-                                             uint64_t lifetime_blocks) {
-  const PublicKey& public_key = operator_key.get_public_key();
-  const StakingView before = TUVALO_TRY(fetch_staking_view());
-  const OperatorRequest request{get_nonce(before, public_key), before.height + lifetime_blocks, operation};
-  const auto is_applied = [&](const StakingView& view) { return get_nonce(view, public_key) > request.nonce; };
-  const Height height = TUVALO_TRY(submit_record(sign_record(chain_id_, request, operator_key), is_applied));
-  return Receipt{request.nonce, before.height + 1, height};
+Result<OperatorRequest> ChainSession::make_request(const PublicKey& operator_key, const Operation& operation,
+                                                   uint64_t lifetime_blocks) {
+  const StakingView view = TUVALO_TRY(fetch_staking_view());
+  return OperatorRequest{get_operator(view, operator_key).nonce, view.height + lifetime_blocks, operation};
+}
+
+Result<Height> ChainSession::submit_request(const crypto::SigningKey& operator_key, const OperatorRequest& request) {
+  execution::Operator entry;
+  const auto is_nonce_used = [&](const StakingView& view) {
+    entry = get_operator(view, operator_key.get_public_key());
+    return entry.nonce > request.nonce;
+  };
+  const Height height = TUVALO_TRY(submit_record(sign_record(chain_id_, request, operator_key), is_nonce_used));
+  if (entry.last_request_hash == compute_hash(request)) return height;
+  return make_error(
+      "another request of this operator ran at the same time and may have taken nonce {}: check `tuvalo stake show` "
+      "before retrying",
+      request.nonce);
 }
 
 Result<ValidatorIndex> ChainSession::submit_evidence(const Evidence& evidence) {

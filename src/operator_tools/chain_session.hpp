@@ -6,13 +6,6 @@
 
 namespace tuvalo::operator_tools {
 
-// Where a request that took effect lies.
-struct Receipt {
-  uint64_t nonce = 0;
-  protocol::Height first_height;
-  protocol::Height last_height;
-};
-
 // Every function blocks. Not thread-safe.
 class ChainSession {
  public:
@@ -26,11 +19,16 @@ class ChainSession {
   const protocol::ChainId& get_chain_id() const { return chain_id_; }
 
   [[nodiscard]] Result<execution::StakingView> fetch_staking_view();
+  // Empty for an unknown operator.
   [[nodiscard]] Result<execution::Operator> fetch_operator(const protocol::PublicKey& operator_key);
 
   // The request expires `lifetime_blocks` after the current height.
-  [[nodiscard]] Result<Receipt> submit_request(const crypto::SigningKey& operator_key,
-                                               const protocol::Operation& operation, uint64_t lifetime_blocks);
+  [[nodiscard]] Result<protocol::OperatorRequest> make_request(const protocol::PublicKey& operator_key,
+                                                               const protocol::Operation& operation,
+                                                               uint64_t lifetime_blocks);
+  // Returns a height by which the request had taken effect.
+  [[nodiscard]] Result<protocol::Height> submit_request(const crypto::SigningKey& operator_key,
+                                                        const protocol::OperatorRequest& request);
   // Returns the slashed validator.
   [[nodiscard]] Result<protocol::ValidatorIndex> submit_evidence(const protocol::Evidence& evidence);
 

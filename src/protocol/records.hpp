@@ -124,6 +124,7 @@ struct CastVote {
 using Operation = std::variant<Join, AddStake, Unbond, Leave, UpdateDescriptor, Unjail, CastVote, Withdraw>;
 
 struct OperatorRequest {
+  static constexpr std::string_view tag = "tuvalo/operator-request";
   uint64_t nonce = 0;  // the number of this operator's requests that have taken effect
   Height expiry_height;
   Operation operation;
