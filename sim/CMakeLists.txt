@@ -1,11 +1,20 @@
+# The linker takes a symbol from an object file in preference to a library. That is how these programs substitute
+# signatures and weakened safety rules without a switch in the production code.
 include(weakenings.cmake)
 
-# The linker takes a symbol from an object file in preference to a library, which is how both substitutions work.
-set(consensus_directory ${PROJECT_SOURCE_DIR}/src/consensus)
-file(GLOB swarm_sources CONFIGURE_DEPENDS ${consensus_directory}/*_testing.cpp)
-add_library(swarm OBJECT ${swarm_sources})
+file(GLOB swarm_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/consensus/*_testing.cpp)
+add_library(swarm OBJECT ${swarm_sources} substitute_signature.cpp)
 target_include_directories(swarm PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(swarm PUBLIC tuvalo_consensus spdlog::spdlog)
+
+add_library(simulator STATIC byzantine.cpp checker.cpp cluster.cpp endpoint.cpp log.cpp network.cpp operators.cpp
+                             process.cpp scenario.cpp scheduler.cpp trader.cpp)
+target_include_directories(simulator PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(simulator PUBLIC tuvalo_node tuvalo_client spdlog::spdlog)
+
+add_executable(simulate main.cpp)
+target_link_libraries(simulate PRIVATE simulator swarm CLI11::CLI11)
+add_test(NAME sim.cluster_seeds COMMAND simulate --count 60 --jobs 2)
 
 tuvalo_write_weakened_rules(${CMAKE_CURRENT_BINARY_DIR}/weakened_safety_rules.cpp)
 add_executable(weakening_test weakening_test.cpp ${CMAKE_CURRENT_BINARY_DIR}/weakened_safety_rules.cpp)

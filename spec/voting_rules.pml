@@ -11,9 +11,7 @@
  *
  * Defining one of the names under "#if" weakens a rule, and the search must then find a fork.
  */
-#ifndef ROUNDS
 #define ROUNDS 4
-#endif
 #ifndef BYZANTINE
 #define BYZANTINE 1
 #endif
@@ -109,9 +107,10 @@ inline time_out(validator, qc) {
   reported[validator] = get_round(qc)
 }
 
+/* A commit vote only restricts its signer, so one on a block that is already final is left out. */
 #define may_commit_vote(validator, qc) \
-  (qc > 0 && has_qc(qc) && timeouts_allow_commit(validator, get_round(qc)) && \
-   (commit_voters[qc] >> validator & 1) == 0 && count_bits(commit_voters[qc]) < QUORUM)
+  (qc > 0 && qc != highest_final && has_qc(qc) && timeouts_allow_commit(validator, get_round(qc)) && \
+   (commit_voters[qc] >> validator & 1) == 0)
 
 inline commit_vote(validator, qc) {
 #if !defined(NO_LOCK_ON_COMMIT_VOTE)
@@ -119,7 +118,7 @@ inline commit_vote(validator, qc) {
 #endif
   commit_voters[qc] = commit_voters[qc] | (1 << validator);
   if
-  :: count_bits(commit_voters[qc]) == QUORUM -> finalize(qc)
+  :: count_bits(commit_voters[qc]) == QUORUM -> commit_voters[qc] = 0; finalize(qc)
   :: else
   fi
 }
@@ -152,16 +151,17 @@ end:
   od
 }
 
-/* One process for each pair of an honest validator and a block whose certificate it may act on. */
-#define ACTOR ((_pid - 1) % HONEST)
-#define CERTIFIED ((_pid - 1) / HONEST)
+#define SELF (_pid - 1)
+#define ACT_ON(qc) \
+  :: d_step { may_vote(SELF, 2 * round - 1, qc) -> vote(SELF, 2 * round - 1, qc) } \
+  :: d_step { may_vote(SELF, 2 * round, qc) -> vote(SELF, 2 * round, qc) } \
+  :: d_step { may_time_out(SELF, qc) -> time_out(SELF, qc) } \
+  :: d_step { may_commit_vote(SELF, qc) -> commit_vote(SELF, qc) }
 
-active [HONEST * BLOCKS] proctype act() {
+/* Each honest validator acts on the certificate of any block. */
+active [HONEST] proctype act() {
 end:
   do
-  :: d_step { may_vote(ACTOR, 2 * round - 1, CERTIFIED) -> vote(ACTOR, 2 * round - 1, CERTIFIED) }
-  :: d_step { may_vote(ACTOR, 2 * round, CERTIFIED) -> vote(ACTOR, 2 * round, CERTIFIED) }
-  :: d_step { may_time_out(ACTOR, CERTIFIED) -> time_out(ACTOR, CERTIFIED) }
-  :: d_step { may_commit_vote(ACTOR, CERTIFIED) -> commit_vote(ACTOR, CERTIFIED) }
+  ACT_ON(0) ACT_ON(1) ACT_ON(2) ACT_ON(3) ACT_ON(4) ACT_ON(5) ACT_ON(6) ACT_ON(7) ACT_ON(8)
   od
 }

@@ -1,0 +1,191 @@
+#include "sim/byzantine.hpp"
+
+#include "node/peer_transport.hpp"
+
+namespace tuvalo::sim {
+namespace {
+
+using namespace protocol;
+
+// Each rewrite() changes a message in place, and returns false to drop it.
+class Rewriter {
+ public:
+  Rewriter(Cluster& cluster, const Host& host, std::set<Misbehavior> misbehaviors)
+      : scheduler_(cluster.scheduler),
+        checker_(cluster.checker),
+        chain_id_(cluster.genesis.compute_chain_id()),
+        index_(host.validator_index),
+        key_(make_consensus_key(index_)),
+        misbehaviors_(std::move(misbehaviors)),
+        victims_(scheduler_.draw() | scheduler_.draw()) {}
+
+  net::SharedFrame operator()(HostId receiver, uint16_t server_port, net::SharedFrame frame) {
+    if (frame->empty()) return frame;
+    is_victim_ = (victims_ >> receiver % 64 & 1) != 0;
+    std::optional<Bytes> bytes = server_port == client_port ? rewrite_frame<ValidatorMessage>(*frame)
+                                                            : rewrite_frame<node::PeerMessage>(*frame);
+    if (!bytes) return nullptr;
+    if (has(Misbehavior::flip_bits) && scheduler_.draw_chance(10)) flip_bit(*bytes);
+    return std::make_shared<const Bytes>(std::move(*bytes));
+  }
+
+ private:
+  bool has(Misbehavior misbehavior) const { return misbehaviors_.contains(misbehavior); }
+
+  void flip_bit(MutableByteView bytes) {
+    if (!bytes.empty()) bytes[scheduler_.draw(bytes.size())] ^= 1U << scheduler_.draw(8);
+  }
+
+  template <class Statement>
+  Signature sign(const Statement& statement) const {
+    return key_.sign(compute_signing_hash(chain_id_, statement));
+  }
+
+  template <class Message>
+  std::optional<Bytes> rewrite_frame(const Bytes& frame) {
+    Message message = decode<Message>(frame).value();
+    return rewrite(message) ? std::optional(encode(message)) : std::nullopt;
+  }
+
+  template <class... Alternatives>
+  bool rewrite(std::variant<Alternatives...>& message) {
+    return std::visit([this](auto& alternative) { return rewrite(alternative); }, message);
+  }
+
+  template <class Message>
+  bool rewrite(Message& /*message*/) {
+    return true;
+  }
+
+  bool rewrite(consensus::Proposal& proposal) {
+    Block block = *proposal.block;
+    if (block.proposer != index_ || block.is_epoch_tail) return true;
+    const BlockPtr parent = checker_.find_block(block.epoch, block.parent.statement.round);
+    if (has(Misbehavior::break_promises) && parent) block.payload.lane_tips = parent->payload.lane_tips;
+    if (has(Misbehavior::equivocate) && is_victim_) ++block.time_ms;
+    proposal.block = std::make_shared<const Hashed<Block>>(std::move(block));
+    proposal.signature = sign(ProposalStatement{consensus::get_block_ref(*proposal.block)});
+    return true;
+  }
+
+  bool rewrite(consensus::Heartbeat& heartbeat) {
+    if (!has(Misbehavior::lie_about_progress)) return true;
+    heartbeat.executed_height = heartbeat.progress.finalized_height = draw_false_height();
+    heartbeat.progress.epoch = heartbeat.progress.epoch + scheduler_.draw(2);
+    heartbeat.suspects = {0, 1, 2, 3, 4, 5, 6};
+    heartbeat.node_value = UINT32_MAX;
+    return true;
+  }
+
+  bool rewrite(lanes::BatchMessage& message) {
+    if (has(Misbehavior::censor_traders) || (has(Misbehavior::withhold_batches) && is_victim_)) return false;
+    if (!has(Misbehavior::forge_orders) || message.batch->header.lane != index_) return true;
+    BatchBody body = message.batch->body;
+    BatchHeader header = message.batch->header;
+    for (crypto::Envelope& envelope : body.envelopes) envelope[(header.sequence * 97) % envelope.size()] ^= 1U;
+    header.body = body.compute_digest();
+    message.batch = std::make_shared<const Batch>(Batch{Hashed(header), sign(header), std::move(body)});
+    forged_digests_.push_back(message.batch->header.hash);
+    return true;
+  }
+
+  bool rewrite(lanes::BatchReply& /*reply*/) { return !has(Misbehavior::withhold_batches); }
+
+  bool rewrite(verification::Message& message) {
+    if (has(Misbehavior::lie_in_verdicts) && is_victim_) {
+      for (verification::Report& report : message.reports) report.verdict.invalid_indexes = {0};
+    }
+    for (const Hash& digest : std::exchange(forged_digests_, {})) message.reports.push_back({digest});
+    return true;
+  }
+
+  bool rewrite(sync::ResultVote& vote) {
+    if (!has(Misbehavior::sign_false_results) || !is_victim_) return true;
+    vote.statement.result_root[0] ^= 1U;
+    vote.signature = sign(vote.statement);
+    return true;
+  }
+
+  Height draw_false_height() { return Height(scheduler_.draw_chance(50) ? scheduler_.draw(1'000'000) : 0); }
+
+  bool rewrite(sync::PeerStatus& status) {
+    if (!has(Misbehavior::lie_about_progress)) return true;
+    status.executed_height = status.stored_height = draw_false_height();
+    status.snapshots.insert(status.snapshots.begin(), {status.stored_height, crypto::hash_encoded("sim/false", 0)});
+    status.snapshots.resize(std::min(status.snapshots.size(), sync::max_snapshot_offer_count));
+    return true;
+  }
+
+  bool rewrite(sync::ChunkReply& reply) {
+    if (has(Misbehavior::corrupt_sync)) flip_bit(reply.chunk);
+    return true;
+  }
+
+  bool rewrite(sync::HistoryReply& reply) {
+    if (has(Misbehavior::corrupt_sync)) flip_bit(reply.slice);
+    return true;
+  }
+
+  bool rewrite(sync::BlockReply& reply) {
+    if (!has(Misbehavior::corrupt_sync)) return true;
+    if (reply.head && !reply.head->verdicts.empty() && scheduler_.draw_chance(50)) {
+      reply.head->verdicts.back().invalid_indexes = {0};
+    } else if (!reply.batches.empty()) {
+      reply.batches.erase(reply.batches.begin());
+    }
+    return true;
+  }
+
+  bool rewrite(epochs::Deal& deal) {
+    if (!has(Misbehavior::deal_badly) || !is_victim_) return true;
+    deal.secret = crypto::EpochSecret(crypto::hash_encoded("sim/false", scheduler_.draw()));
+    // A consistent rival secret is acknowledged, and splits the acknowledgements between two keys.
+    if (scheduler_.draw_chance(50)) deal.statement.keys = deal.secret.derive_public_keys();
+    return scheduler_.draw_chance(75);
+  }
+
+  bool rewrite(epochs::SecretReply& reply) {
+    if (has(Misbehavior::deal_badly)) reply.secret = crypto::EpochSecret(crypto::hash_encoded("sim/false", 0));
+    return true;
+  }
+
+  bool rewrite(Preconfirmation& /*message*/) { return !has(Misbehavior::censor_traders); }
+  bool rewrite(Refusals& /*refusals*/) { return !has(Misbehavior::censor_traders); }
+  bool rewrite(ProvenUpdates& /*updates*/) { return !has(Misbehavior::lie_to_traders) || scheduler_.draw_chance(50); }
+
+  bool rewrite(UpdatesReply& reply) {
+    if (!has(Misbehavior::lie_to_traders)) return true;
+    if (!reply.blocks.empty()) reply.blocks.erase(reply.blocks.begin());
+    if (reply.blocks.empty()) reply.failure = ReadFailure::unavailable;
+    return true;
+  }
+
+  bool rewrite(DropReply& reply) {
+    if (!has(Misbehavior::lie_to_traders)) return true;
+    std::ranges::fill(reply.statement.update_heights, Height());
+    reply.signature = sign(reply.statement);
+    return true;
+  }
+
+  Scheduler& scheduler_;
+  const Checker& checker_;
+  ChainId chain_id_;
+  ValidatorIndex index_;
+  crypto::SigningKey key_;
+  std::set<Misbehavior> misbehaviors_;
+  uint64_t victims_;  // a bit per host
+  bool is_victim_ = false;
+  std::vector<Hash> forged_digests_;
+};
+
+}  // namespace
+
+void set_misbehavior(Cluster& cluster, const Host& host, const std::set<Misbehavior>& misbehaviors) {
+  FrameFilter& filter = cluster.fabric.edit_conditions(host.id).filter;
+  filter = nullptr;
+  if (misbehaviors.empty()) return;
+  cluster.checker.mark_faulty(host.validator_index);
+  filter = Rewriter(cluster, host, misbehaviors);
+}
+
+}  // namespace tuvalo::sim

@@ -1,0 +1,95 @@
+#include "sim/checker.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace tuvalo::sim {
+
+using protocol::Height;
+
+// Covers the clock skew between a leader and a reader, and the time from finality to a result certificate.
+constexpr Duration age_tolerance = 1500ms;
+
+Checker::Checker(Scheduler& scheduler, const protocol::Genesis& genesis)
+    : scheduler_(scheduler), epoch_info_(protocol::create_genesis_committee(genesis).value()->get_info()) {}
+
+void Checker::report(const std::string& violation) {
+  if (!violation_.empty()) return;
+  violation_ = fmt::format("{} (at {} ms)", violation, scheduler_.get_now().time_since_epoch() / 1ms);
+  spdlog::error("violation: {}", violation_);
+}
+
+void Checker::on_finalized(size_t host, const protocol::BlockPtr& block) {
+  const auto [entry, is_new] = blocks_.try_emplace(block->height, block, scheduler_.get_now());
+  if (entry->second.block->hash != block->hash) fail("P1: host {} finalized a rival block {}", host, block->height);
+  if (!is_new) return;
+  spdlog::debug("block {} is final: epoch {}, round {}, proposer {}", block->height, block->epoch, block->round,
+                block->proposer);
+  blocks_by_round_.try_emplace({block->epoch, block->round}, block);
+  const auto parent = blocks_.find(block->height - 1);
+  if (parent != blocks_.end() && parent->second.block->hash != block->get_parent_hash()) {
+    fail("P1: block {} of host {} does not extend the final block before it", block->height, host);
+  }
+  const auto& next_epoch = block->payload.next_epoch;
+  if (next_epoch && next_epoch->epoch > epoch_info_.epoch) epoch_info_ = *next_epoch;
+}
+
+void Checker::on_executed(size_t host, const execution::BlockResultPtr& result) {
+  const Height height = result->header.height;
+  const auto block = blocks_.find(height);
+  if (block != blocks_.end() && block->second.block->hash != result->header.block_hash) {
+    fail("P1: host {} executed a block at height {} that is not the final one", host, height);
+  }
+  const auto [entry, is_new] = results_.try_emplace(height, result);
+  if (entry->second->header.hash != result->header.hash) fail("P2: host {} has another result at {}", host, height);
+  if (is_new) record_effects(*result);
+}
+
+void Checker::record_effects(const execution::BlockResult& result) {
+  const Height height = result.header.height;
+  for (const protocol::AccountUpdate& update : result.updates.get_updates()) {
+    for (const protocol::OrderOutcome& outcome : update.outcomes) {
+      if (!executions_.try_emplace(outcome.order_id, height, outcome).second) {
+        fail("P3: an order executed at heights {} and {}", executions_.at(outcome.order_id).height, height);
+      }
+    }
+    fill_count_ += std::ranges::count_if(
+        update.events, [](const auto& event) { return std::holds_alternative<protocol::FillEvent>(event); });
+  }
+  for (const protocol::StakingEvent& event : result.public_result.staking_events) {
+    if (event.kind != protocol::StakingEventKind::slashed) continue;
+    ++slashed_count_;
+    if (!is_excused(*event.validator)) fail("honest validator {} was slashed at height {}", *event.validator, height);
+  }
+}
+
+void Checker::check_status(size_t host, const node::ValidatorStatus& status) {
+  const Height height = status.finalized_height;
+  if (height > get_executed_height()) return fail("P4: host {} reports height {}, which is not final", host, height);
+  const auto block = blocks_.find(height);
+  if (block == blocks_.end() || status.state == protocol::ChainState::catching_up) return;
+  const Duration age = scheduler_.get_now() - block->second.finalized_at;
+  if (status.age + age_tolerance < age) {
+    fail("P4: host {} reports height {} as {} ms old, but it is {} ms old", host, height, status.age / 1ms, age / 1ms);
+  }
+}
+
+Height Checker::get_finalized_height() const { return blocks_.empty() ? Height() : blocks_.rbegin()->first; }
+
+Height Checker::get_executed_height() const { return results_.empty() ? Height() : results_.rbegin()->first; }
+
+protocol::BlockPtr Checker::find_block(protocol::Epoch epoch, protocol::Round round) const {
+  const auto found = blocks_by_round_.find({epoch, round});
+  return found != blocks_by_round_.end() ? found->second : nullptr;
+}
+
+execution::BlockResultPtr Checker::find_result(Height height) const {
+  const auto found = results_.find(height);
+  return found != results_.end() ? found->second : nullptr;
+}
+
+const Checker::Execution* Checker::find_execution(const protocol::OrderId& order_id) const {
+  const auto found = executions_.find(order_id);
+  return found != executions_.end() ? &found->second : nullptr;
+}
+
+}  // namespace tuvalo::sim

@@ -1,0 +1,73 @@
+// The record of what honest validators finalized and executed, against which everything else is checked.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "node/validator.hpp"
+#include "sim/scheduler.hpp"
+
+namespace tuvalo::sim {
+
+class Checker {
+ public:
+  struct Execution {
+    protocol::Height height;
+    protocol::OrderOutcome outcome;
+  };
+
+  Checker(Scheduler& scheduler, const protocol::Genesis& genesis);
+
+  // Keeps the first violation.
+  template <class... Args>
+  void fail(fmt::format_string<Args...> format, Args&&... args) {
+    report(fmt::format(format, std::forward<Args>(args)...));
+  }
+  const std::string& get_violation() const { return violation_; }
+
+  // An excused validator may be slashed and may break its promises. A faulty one need not catch up either.
+  void excuse(protocol::ValidatorIndex validator) { excused_.insert(validator); }
+  void mark_faulty(protocol::ValidatorIndex validator) { faulty_.insert(validator); }
+  bool is_excused(protocol::ValidatorIndex validator) const { return excused_.contains(validator) || is_faulty(validator); }
+  bool is_faulty(protocol::ValidatorIndex validator) const { return faulty_.contains(validator); }
+
+  // P1: one block per height.
+  void on_finalized(size_t host, const protocol::BlockPtr& block);
+  // P2: one result per height. Each order executes at most once, and only faulty validators are slashed.
+  void on_executed(size_t host, const execution::BlockResultPtr& result);
+  // P4: a read names a final height and does not understate its age.
+  void check_status(size_t host, const node::ValidatorStatus& status);
+
+  protocol::Height get_finalized_height() const;
+  protocol::Height get_executed_height() const;
+  protocol::BlockPtr find_block(protocol::Epoch epoch, protocol::Round round) const;
+  execution::BlockResultPtr find_result(protocol::Height height) const;
+  const Execution* find_execution(const protocol::OrderId& order_id) const;
+  // Of the epoch that follows the newest finalized block.
+  const protocol::EpochInfo& get_epoch_info() const { return epoch_info_; }
+  size_t get_slashed_count() const { return slashed_count_; }
+  size_t get_fill_count() const { return fill_count_; }
+
+ private:
+  struct FinalBlock {
+    protocol::BlockPtr block;
+    Instant finalized_at;
+  };
+
+  void report(const std::string& violation);
+  void record_effects(const execution::BlockResult& result);
+
+  Scheduler& scheduler_;
+  std::string violation_;
+  std::set<protocol::ValidatorIndex> faulty_;
+  std::set<protocol::ValidatorIndex> excused_;
+  protocol::EpochInfo epoch_info_;
+  std::map<protocol::Height, FinalBlock> blocks_;
+  std::map<std::pair<protocol::Epoch, protocol::Round>, protocol::BlockPtr> blocks_by_round_;
+  std::map<protocol::Height, execution::BlockResultPtr> results_;
+  std::map<protocol::OrderId, Execution> executions_;
+  size_t slashed_count_ = 0;
+  size_t fill_count_ = 0;
+};
+
+}  // namespace tuvalo::sim

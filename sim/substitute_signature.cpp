@@ -1,0 +1,22 @@
+// Replaces src/crypto/signature.cpp at link time. Anyone can compute these signatures, which is harmless because the
+// simulated adversary signs only with its own keys. They still bind a key to a digest, at a hundredth of the cost.
+#include "crypto/signature.hpp"
+
+namespace tuvalo::crypto {
+namespace {
+
+Signature compute_substitute(const PublicKey& public_key, const Hash& digest) {
+  Signature signature{};
+  std::ranges::copy(Hasher().update(public_key).update(digest).finish(), signature.begin());
+  return signature;
+}
+
+}  // namespace
+
+Signature SigningKey::sign(const Hash& digest) const { return compute_substitute(public_key_, digest); }
+
+bool verify_signature(const PublicKey& public_key, const Hash& digest, const Signature& signature) {
+  return signature == compute_substitute(public_key, digest);
+}
+
+}  // namespace tuvalo::crypto

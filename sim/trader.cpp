@@ -1,0 +1,153 @@
+#include "sim/trader.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace tuvalo::sim {
+
+using namespace protocol;
+
+namespace {
+
+std::string format_id(const OrderId& id) { return to_hex(std::span(id).first(4)); }
+
+}  // namespace
+
+Trader::Trader(Cluster& cluster, HostId host)
+    : cluster_(cluster),
+      checker_(cluster.checker),
+      host_(host),
+      keys_(crypto::TraderKeys::from_seed(crypto::hash_encoded("sim/trader", host))),
+      process_(cluster.create_process(host, conditions)),
+      loop_(process_.create_loop("client", net::Priority::latency_critical)),
+      client_(client::start_client({.verifier = client::ChainVerifier::create(cluster.genesis).value()},
+                                   {loop_, process_, process_.get_random(), *this})
+                  .value()) {
+  cluster.add_deposit(DepositTarget::account, keys_.get_account_id(), 1'000'000);
+  loop_.post([this] {
+    if (!client_->add_account({keys_.account_key})) checker_.fail("trader {} could not add its account", host_);
+    tick();
+  });
+}
+
+Trader::~Trader() { process_.stop(); }
+
+void Trader::tick() {
+  Scheduler& scheduler = cluster_.scheduler;
+  if (is_trading_ && is_registered_) {
+    for (uint64_t count = 1 + scheduler.draw(2); count > 0; --count) submit_order();
+  } else if (is_trading_ && get_unresolved_count() == 0) {
+    track(client_->register_account(keys_));
+  }
+  audit_promises();
+  loop_.post_after(scheduler.draw(1ms, 200ms), [this] { tick(); });
+}
+
+void Trader::submit_order() {
+  Scheduler& scheduler = cluster_.scheduler;
+  TradingAction action = CancelOrder{scheduler.draw(next_client_order_id_)};
+  if (scheduler.draw_chance(70)) {
+    action = PlaceOrder{.client_order_id = next_client_order_id_++,
+                        .side = scheduler.draw_chance(50) ? Side::buy : Side::sell,
+                        .price = oracle_price + static_cast<int64_t>(scheduler.draw(5)) - 2,
+                        .size = Size(1 + static_cast<int64_t>(scheduler.draw(3)))};
+  }
+  const uint64_t expiry_blocks = scheduler.draw_chance(80) ? default_expiry_blocks : 1 + scheduler.draw(max_expiry_blocks);
+  track(client_->submit(keys_.get_account_id(), action, {.expiry_blocks = expiry_blocks}));
+}
+
+void Trader::track(const client::SubmitResult& order_id) {
+  if (!order_id) return;
+  spdlog::debug("order {} is sent", format_id(*order_id));
+  orders_.emplace(*order_id, OrderState::sent);
+}
+
+void Trader::resolve(const client::OrderRef& order, OrderState state) {
+  spdlog::debug("order {} is {}", format_id(order.id), state == OrderState::saved ? "saved" : "dropped");
+  if (std::exchange(orders_.at(order.id), state) != OrderState::sent) {
+    checker_.fail("P3: order {} ended twice", format_id(order.id));
+  }
+}
+
+void Trader::on_preconfirmed(const client::OrderRef& /*order*/, const client::PreconfirmedPtr& preconfirmed) {
+  if (unaudited_promises_.empty() || unaudited_promises_.back() != preconfirmed) {
+    unaudited_promises_.push_back(preconfirmed);
+  }
+}
+
+// A promise is provably broken if the final block of its round stops right before the promised batch.
+void Trader::audit_promises() {
+  std::erase_if(unaudited_promises_, [&](const client::PreconfirmedPtr& preconfirmed) {
+    const Promise& promise = preconfirmed->message.promise.promise;
+    const BatchHeader& header = preconfirmed->message.header;
+    const BlockPtr block = checker_.find_block(promise.epoch, promise.round);
+    if (!block) return promise.epoch + 1 < checker_.get_epoch_info().epoch;
+    if (block->height + 3 > checker_.get_executed_height()) return false;
+    const LaneTip predecessor{header.lane, header.sequence - 1, header.previous_digest};
+    if (get_lane_tip(block->payload.lane_tips, header.lane) != predecessor) return true;
+    if (!checker_.is_excused(preconfirmed->leader)) {
+      checker_.fail("P3: honest leader {} broke its promise in block {}", preconfirmed->leader, block->height);
+    }
+    cluster_.submit_record(Evidence(BrokenPromise{preconfirmed->message.promise, *block, {header}}), keys_.account_key);
+    return true;
+  });
+}
+
+void Trader::on_saved(const client::OrderRef& order, const client::Saved& saved) {
+  resolve(order, OrderState::saved);
+  ++saved_count_;
+  is_registered_ |= saved.update.is_registered;
+  const Checker::Execution* execution = checker_.find_execution(order.id);
+  if (execution == nullptr || execution->height != saved.header.height || execution->outcome != saved.outcome) {
+    checker_.fail("P1: order {} was reported saved with an outcome that the chain lacks", format_id(order.id));
+  }
+}
+
+void Trader::on_dropped(const client::OrderRef& order) {
+  resolve(order, OrderState::dropped);
+  ++dropped_count_;
+}
+
+void Trader::on_unknown(const client::OrderRef& order, client::UnknownCause cause) {
+  checker_.fail("P3: order {} ended as unknown: {}", format_id(order.id), get_name(cause));
+}
+
+void Trader::on_update(const ResultHeader& header, const AccountUpdate& update) {
+  const execution::BlockResultPtr result = checker_.find_result(header.height);
+  const std::optional<ProvenUpdate> expected = result ? result->updates.find_proven_update(update.account) : std::nullopt;
+  if (!expected || expected->update != update) {
+    checker_.fail("P2: trader {} got an update at height {} that the chain lacks", host_, header.height);
+  }
+  if (!update.is_registered) return;
+  if (update.previous_height != std::exchange(last_update_height_, update.height)) {
+    checker_.fail("P3: trader {} missed or repeated an update before height {}", host_, update.height);
+  }
+}
+
+void Trader::on_updates_missed(const AccountId& /*account*/, Height height) {
+  checker_.fail("P3: trader {} cannot get its updates up to height {}", host_, height);
+}
+
+void Trader::on_result(const Hashed<ResultHeader>& header) {
+  const execution::BlockResultPtr result = checker_.find_result(header.height);
+  if (!result || result->header.hash != header.hash) {
+    checker_.fail("P2: trader {} accepted a false result at height {}", host_, header.height);
+  }
+}
+
+void Trader::on_status(const client::ClientStatus& status) {
+  spdlog::debug("the client is {} at height {}, on validator {}", get_name(status.state), status.height,
+                status.validator ? std::to_string(*status.validator) : "none");
+}
+
+void Trader::on_connection_error(const Error& error) { spdlog::debug("connection error: {}", error.message); }
+
+void Trader::check_history() {
+  for (const auto& [id, state] : orders_) {
+    if (state == OrderState::sent) checker_.fail("P3: order {} of trader {} never ended", format_id(id), host_);
+    if (state == OrderState::dropped && checker_.find_execution(id) != nullptr) {
+      checker_.fail("P3: order {} was reported dropped, but executed", format_id(id));
+    }
+  }
+}
+
+}  // namespace tuvalo::sim
