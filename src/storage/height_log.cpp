@@ -76,6 +76,7 @@ StorageResult<HeightLog::WritableFile*> HeightLog::open_writable(uint64_t height
     header = FileHeader{file_number * heights_per_file_, heights_per_file_};
     TUVALO_TRY(file->write(0, make_frame(FrameType::height_file_header, encode(*header))));
     is_directory_dirty_ = true;
+    close_readable_files();
   }
   TUVALO_TRY(header);
   const uint64_t index_end = header_size + heights_per_file_ * entry_size;
@@ -117,15 +118,31 @@ StorageResult<> HeightLog::put_record(uint64_t height, ByteView record) {
   return {};
 }
 
+// An open file would keep the space of a removed one, and hide a new one of the same name.
+void HeightLog::close_readable_files() {
+  const std::lock_guard lock(cache_mutex_);
+  readable_files_ = {};
+}
+
+StorageResult<FilePtr> HeightLog::open_readable(uint64_t height) {
+  const uint64_t file_number = height / heights_per_file_;
+  const std::lock_guard lock(cache_mutex_);
+  auto& [cached_number, cached_file] = readable_files_[file_number % readable_files_.size()];
+  if (cached_file && cached_number == file_number) return cached_file;
+  StorageResult<FilePtr> file = file_system_.open_file(get_path(height), OpenMode::existing);
+  if (has_error(file, ErrorKind::missing)) file.error().kind = ErrorKind::damaged;
+  cached_file = TUVALO_TRY(file);
+  cached_number = file_number;
+  return cached_file;
+}
+
 StorageResult<HeightLog::Extent> HeightLog::read_extent(uint64_t height) {
   // Held while reading the entry, because a read that overlaps a write may see half of it.
-  const std::lock_guard lock(mutex_);
+  const std::shared_lock lock(mutex_);
   if (!heights_.contains(height)) {
     return make_storage_error(ErrorKind::missing, "{} has no record of height {}", directory_.string(), height);
   }
-  StorageResult<FilePtr> file = file_system_.open_file(get_path(height), OpenMode::existing);
-  if (has_error(file, ErrorKind::missing)) file.error().kind = ErrorKind::damaged;
-  const FilePtr opened = TUVALO_TRY(file);
+  const FilePtr opened = TUVALO_TRY(open_readable(height));
   const auto replacement = replacements_.find(height);
   const IndexEntry entry =
       replacement != replacements_.end() ? replacement->second : TUVALO_TRY(read_entry(*opened, height));
@@ -147,7 +164,7 @@ StorageResult<Bytes> HeightLog::get_record(uint64_t height) {
 }
 
 RangeSet HeightLog::get_heights() const {
-  const std::lock_guard lock(mutex_);
+  const std::shared_lock lock(mutex_);
   return heights_;
 }
 
@@ -194,6 +211,7 @@ StorageResult<> HeightLog::prune(uint64_t first_kept_height) {
     const std::lock_guard write_lock(write_mutex_);
     dirty_files_.erase(dirty_files_.begin(), dirty_files_.lower_bound(first_kept_height / heights_per_file_));
     forget_heights(0, first_kept_file_height - 1);
+    close_readable_files();
   }
   const std::vector<uint64_t> first_heights = TUVALO_TRY(list_numbered_files(file_system_, directory_, file_suffix));
   for (const uint64_t first_height : first_heights) {

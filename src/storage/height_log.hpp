@@ -6,6 +6,7 @@
 #pragma once
 
 #include <mutex>
+#include <shared_mutex>
 
 #include "storage/file_system.hpp"
 #include "storage/range_set.hpp"
@@ -63,6 +64,8 @@ class HeightLog {
   };
 
   uint64_t get_entry_offset(uint64_t height) const;
+  void close_readable_files();
+  StorageResult<FilePtr> open_readable(uint64_t height);
   StorageResult<WritableFile*> open_writable(uint64_t height);
   StorageResult<> write_entry(File& file, uint64_t height, const IndexEntry& entry) const;
   StorageResult<IndexEntry> read_entry(File& file, uint64_t height) const;
@@ -77,7 +80,10 @@ class HeightLog {
   std::map<uint64_t, WritableFile> dirty_files_;  // by file number
   bool is_directory_dirty_ = true;
 
-  mutable std::mutex mutex_;
+  std::mutex cache_mutex_;
+  std::array<std::pair<uint64_t, FilePtr>, 256> readable_files_;  // file number and file, at that number's remainder
+
+  mutable std::shared_mutex mutex_;
   RangeSet heights_;
   RangeSet promised_heights_;  // returned by the last sync, or by the one in progress
   // New entries of promised heights. They reach the file only after their record is durable.

@@ -111,8 +111,9 @@ StorageResult<SafetyFile> SafetyFile::open(FileSystem& file_system, const Path& 
   if (even_id.sequence % 2 != 0 || older.sequence + 1 != newer.sequence) {
     return make_storage_error(ErrorKind::damaged, "{} is damaged: its slots are not consecutive", path.string());
   }
-  // A killed process may have left its last write in the page cache only.
+  // A killed process may have left its last write, or its replacement of the file, in the page cache only.
   TUVALO_TRY(file->sync());
+  TUVALO_TRY(file_system.sync_directory(path.parent_path()));
   for (const WriteId& write_id : {newer, older}) {
     std::optional<Bytes> record = TUVALO_TRY(read_record(slots[write_id.sequence % 2], write_id, path));
     if (record) return SafetyFile(file_system, path, std::move(file), slot_size, write_id.sequence, std::move(*record));
