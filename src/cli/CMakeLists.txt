@@ -6,7 +6,7 @@ tuvalo_add_library(
 
 add_executable(tuvalo main.cpp)
 target_compile_definitions(tuvalo PRIVATE TUVALO_VERSION="${PROJECT_VERSION}")
-target_link_libraries(tuvalo PRIVATE tuvalo_cli CLI11::CLI11)
+target_link_libraries(tuvalo PRIVATE tuvalo_cli CLI11::CLI11 spdlog::spdlog)
 if(NOT TUVALO_SANITIZE)
   target_link_libraries(tuvalo PRIVATE PkgConfig::jemalloc)
 endif()

@@ -1,4 +1,6 @@
 // The `tuvalo` program. It exits with 0 on success, 1 if the command failed, and 2 if the command line is wrong.
+#include <spdlog/cfg/env.h>
+
 #include <CLI/CLI.hpp>
 #include <iostream>
 
@@ -50,6 +52,7 @@ Result<> run_command(const Command& command) {
 }
 
 int run_program(int argc, char** argv) {
+  spdlog::cfg::load_env_levels();  // SPDLOG_LEVEL=debug, for instance
   Command root;
   for (const auto add_group : command_groups) add_group(root);
 

@@ -12,6 +12,8 @@ using protocol::Height;
 using storage::ErrorKind;
 using storage::ResultPart;
 
+// Counts the outputs above the requested tip too, so that no request scans a whole epoch.
+constexpr size_t max_scanned_count = 4 * api::max_lookup_output_count;
 constexpr size_t buckets_per_task = 64;
 constexpr size_t heights_per_task = 256;
 
@@ -204,11 +206,13 @@ Result<api::LookupReply, HttpError> Archive::look_up_buckets(const api::LookupRe
   }
   const protocol::Hashed<protocol::ResultHeader> tip = TUVALO_TRY(get_header(request.tip_height));
   const auto find_range = [&](size_t begin, size_t end) {
-    return index_->find_outputs(std::span(request.buckets).subspan(begin, end - begin), tip.height,
-                                api::max_lookup_output_count);
+    return index_->find_outputs(std::span(request.buckets).subspan(begin, end - begin), max_scanned_count);
   };
   auto positions =
       TUVALO_TRY(collect_parallel<OutputPosition>(pool, request.buckets.size(), buckets_per_task, find_range));
+  if (positions.size() <= max_scanned_count) {
+    std::erase_if(positions, [&](const OutputPosition& position) { return position.height > tip.height; });
+  }
   if (positions.size() > api::max_lookup_output_count) {
     return tl::unexpected(
         HttpError(413, fmt::format("the buckets hold more than {} outputs", api::max_lookup_output_count)));

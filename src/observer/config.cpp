@@ -1,7 +1,5 @@
 #include "observer/config.hpp"
 
-#include <spdlog/common.h>
-
 #include <random>
 
 #include "launch/genesis_file.hpp"
@@ -21,7 +19,6 @@ void bind_config(launch::TomlSchema& schema, ObserverConfig& config) {
   schema.bind("start_height", config.start_height.value, 1);
   schema.bind("thread_count", config.thread_count, 1, 1024);
   schema.bind("upstream_timeout_ms", config.upstream_timeout, 1ms);
-  schema.bind("log_level", config.log_level);
   schema.bind_tables("upstreams", config.upstream_urls,
                      [](launch::TomlSchema& upstream, std::string& url) { upstream.require("url", url); });
 }
@@ -33,9 +30,6 @@ Result<> validate_config(const ObserverConfig& config) {
   }
   if (config.verifies_proofs && config.max_body_bytes == 0) {
     return make_error("verify_proofs needs order bodies, so max_body_bytes must not be 0");
-  }
-  if (spdlog::level::from_str(config.log_level) == spdlog::level::off) {
-    return make_error("log_level must be trace, debug, info, warning or error");
   }
   return {};
 }

@@ -19,7 +19,6 @@ struct ObserverConfig {
   protocol::Height start_height{1};  // above 1, an empty observer starts from that height's certificate
   size_t thread_count = 4;           // for requests, and again for following the chain
   Duration upstream_timeout = 3s;
-  std::string log_level = "info";
 };
 
 // Also reads the genesis. If the file lists no upstream, they are the genesis validators, in random order.

@@ -129,7 +129,6 @@ net::HttpResponse Observer::get_metrics() const {
 }
 
 Result<> run_observer(const ObserverConfig& config) {
-  spdlog::set_level(spdlog::level::from_str(config.log_level));
   net::ShutdownSignal shutdown;
   net::SystemRuntime runtime;
   Result<> result;

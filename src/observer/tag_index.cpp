@@ -82,7 +82,7 @@ StorageResult<> TagIndex::add_outputs(const protocol::ResultHeader& header,
 }
 
 StorageResult<std::vector<OutputPosition>> TagIndex::find_outputs(std::span<const api::EpochBucket> buckets,
-                                                                  protocol::Height max_height, size_t max_count) const {
+                                                                  size_t max_count) const {
   rocksdb::ReadOptions options;
   options.fill_cache = false;  // tags are never looked up twice
   const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
@@ -95,7 +95,6 @@ StorageResult<std::vector<OutputPosition>> TagIndex::find_outputs(std::span<cons
       const std::string_view key = iterator->key().ToStringView();
       if (key.substr(0, position_offset) > last_key) break;
       const protocol::Height height(parse_big_endian(key.substr(position_offset, height_size)));
-      if (height > max_height) continue;
       positions.push_back({height, static_cast<uint32_t>(parse_big_endian(key.substr(position_offset + height_size)))});
     }
     TUVALO_TRY(check_status(iterator->status()));

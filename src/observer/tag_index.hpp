@@ -28,9 +28,8 @@ class TagIndex {
   // Adding a height again is harmless.
   [[nodiscard]] StorageResult<> add_outputs(const protocol::ResultHeader& header,
                                             std::span<const crypto::StealthOutput> outputs);
-  // Returns the positions of the buckets' outputs up to `max_height`, and stops once it has more than `max_count`.
+  // Returns the positions of the buckets' outputs, and stops once it has more than `max_count`.
   [[nodiscard]] StorageResult<std::vector<OutputPosition>> find_outputs(std::span<const api::EpochBucket> buckets,
-                                                                        protocol::Height max_height,
                                                                         size_t max_count) const;
 
   // Makes `progress`, `changed_counts` and every added output durable.
