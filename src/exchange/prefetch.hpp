@@ -20,7 +20,7 @@ class AccountPrefetcher {
 
   // Once per batch, prefetches the accounts that `get_account` finds in the elements from `next` on.
   template <class Iterator, class Projection = std::identity>
-  void advance(Iterator next, Iterator end, Projection get_account = {}) {
+  void advance(Iterator next, const Iterator& end, Projection get_account = {}) {
     if (call_count_++ % batch_size != 0) return;
     std::array<const Account*, batch_size> accounts{};
     size_t count = 0;

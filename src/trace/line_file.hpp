@@ -7,7 +7,7 @@
 
 #include "util/result.hpp"
 
-struct gzFile_s;
+struct gzFile_s;  // NOLINT(readability-identifier-naming)
 
 namespace tuvalo::trace {
 
