@@ -11,8 +11,8 @@ constexpr int64_t intervals_per_premium_period = 8;
 Wide compute_impact_excess(const State& state, const Market& market, Side side, int64_t lots) {
   Wide excess = 0;
   int level_count = 0;
-  state.books.visit_levels(market.id, side, [&](int64_t price, int64_t total_size) {
-    const int64_t taken = std::min(lots, total_size);
+  state.books.visit_levels(market.id, side, [&](int64_t price, const OrderBooks::Level& level) {
+    const int64_t taken = std::min(lots, level.total_size);
     excess += multiply(get_sign(side) * (price - market.get_mark()), taken);
     lots -= taken;
     // Later levels are worse, so a sum that is not positive stays so.

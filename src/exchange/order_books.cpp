@@ -5,7 +5,8 @@ namespace tuvalo::exchange {
 OrderKeyHash::OrderKeyHash() : seed_(FixedBytesHash{}(FixedBytes<32>{})) {}
 
 void OrderBooks::prefetch_neighbors(const Order& order) const {
-  prefetch_line(&levels_[order.level]);
+  prefetch_line(&pages_[order.page].occupied);
+  prefetch_line(&pages_[order.page].levels[get_slot(order)]);
   for (const OrderIndex index :
        {order.previous_in_level, order.next_in_level, order.previous_in_position, order.next_in_position}) {
     prefetch_line(index == no_index ? &order : &orders_[index]);
@@ -14,15 +15,17 @@ void OrderBooks::prefetch_neighbors(const Order& order) const {
 
 void OrderBooks::insert(const Order& order, OrderIndex& position_list) {
   const OrderIndex index = orders_.add(order);
-  const auto [entry, is_new] = books_[order.market][order.side].try_emplace(get_sign(order.side) * order.price);
-  if (is_new) entry->second = levels_.add({});
-  Level& level = levels_[entry->second];
+  const auto [entry, is_new] = books_[order.market][order.side].try_emplace(get_page_key(order));
+  if (is_new) entry->second = pages_.add({});
+  Page& page = pages_[entry->second];
+  page.occupied |= 1U << get_slot(order);
+  Level& level = page.levels[get_slot(order)];
 
   Order& stored = orders_[index];
-  stored.level = entry->second;
+  stored.page = entry->second;
   stored.previous_in_level = level.last;
   stored.next_in_level = no_index;
-  (is_new ? level.first : orders_[level.last].next_in_level) = index;
+  (level.last == no_index ? level.first : orders_[level.last].next_in_level) = index;
   level.last = index;
   level.total_size += order.size;
 
@@ -36,13 +39,15 @@ void OrderBooks::insert(const Order& order, OrderIndex& position_list) {
 
 void OrderBooks::remove(OrderIndex index, OrderIndex& position_list) {
   const Order& order = orders_[index];
-  Level& level = levels_[order.level];
+  Page& page = pages_[order.page];
+  Level& level = page.levels[get_slot(order)];
   level.total_size -= order.size;
   (level.first == index ? level.first : orders_[order.previous_in_level].next_in_level) = order.next_in_level;
   (level.last == index ? level.last : orders_[order.next_in_level].previous_in_level) = order.previous_in_level;
-  if (level.first == no_index) {
-    books_[order.market][order.side].erase(get_sign(order.side) * order.price);
-    levels_.release(order.level);
+  if (level.first == no_index) page.occupied ^= 1U << get_slot(order);
+  if (page.occupied == 0) {
+    books_[order.market][order.side].erase(get_page_key(order));
+    pages_.release(order.page);
   }
 
   (position_list == index ? position_list : orders_[order.previous_in_position].next_in_position) =
@@ -59,7 +64,7 @@ void OrderBooks::reduce(OrderIndex index, int64_t size, int64_t filled_size) {
   Order& order = orders_[index];
   order.size -= size;
   order.filled_size = std::min(order.filled_size, INT64_MAX - filled_size) + filled_size;
-  levels_[order.level].total_size -= size;
+  pages_[order.page].levels[get_slot(order)].total_size -= size;
 }
 
 }  // namespace tuvalo::exchange

@@ -1,9 +1,11 @@
 // The resting orders of every market in price-time priority. It knows nothing of margin.
-// Finding, shrinking and removing an order take constant time, plus a B-tree update when a price level comes or goes.
+// Price levels are grouped in pages of adjacent prices. Finding, shrinking and removing an order take constant time,
+// and the B-tree that orders the pages changes only when a page comes or goes.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
+#include <bit>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "exchange/exchange.hpp"
@@ -41,7 +43,7 @@ struct alignas(64) Order {
   bool reduce_only = false;
   TUVALO_FIELDS(client_order_id, price, size, filled_size, account, post_only, reduce_only)
 
-  uint32_t level = no_index;
+  uint32_t page = no_index;
   OrderIndex previous_in_level = no_index;
   OrderIndex next_in_level = no_index;
   OrderIndex previous_in_position = no_index;
@@ -89,9 +91,12 @@ class OrderBooks {
 
   // Returns the first order of `side` that a taker limited at `limit_price` can trade with, or `no_index`.
   OrderIndex find_match(MarketId market, Side side, int64_t limit_price) const {
-    const Levels& levels = books_[market][side];
-    if (levels.empty() || levels.rbegin()->first < get_sign(side) * limit_price) return no_index;
-    return levels_[levels.rbegin()->second].first;
+    const Pages& pages = books_[market][side];
+    if (pages.empty()) return no_index;
+    const auto [page_key, page_index] = *pages.rbegin();
+    const int slot = std::bit_width(pages_[page_index].occupied) - 1;
+    return page_key * levels_per_page + slot < get_sign(side) * limit_price ? no_index
+                                                                            : pages_[page_index].levels[slot].first;
   }
 
   // Prefetches what remove() writes.
@@ -103,38 +108,52 @@ class OrderBooks {
   // Lowers the remaining size by `size`, of which `filled_size` was traded. The order keeps its priority.
   void reduce(OrderIndex index, int64_t size, int64_t filled_size);
 
-  // Calls `visit(price, total_size)`, best price first, while it returns true.
-  void visit_levels(MarketId market, Side side, auto&& visit) const {
-    const Levels& levels = books_[market][side];
-    for (auto entry = levels.rbegin(); entry != levels.rend(); ++entry) {
-      if (!visit(get_sign(side) * entry->first, levels_[entry->second].total_size)) return;
-    }
-  }
-
-  // Calls `visit(order)` in priority order while it returns true.
-  void visit_orders(MarketId market, Side side, auto&& visit) const {
-    const Levels& levels = books_[market][side];
-    for (auto entry = levels.rbegin(); entry != levels.rend(); ++entry) {
-      for (OrderIndex index = levels_[entry->second].first; index != no_index; index = orders_[index].next_in_level) {
-        if (!visit(orders_[index])) return;
-      }
-    }
-  }
-
- private:
   struct Level {
     OrderIndex first = no_index;
     OrderIndex last = no_index;
     int64_t total_size = 0;
   };
-  // Keyed by sign x price, so the best level of either side is last, where a B-tree moves the fewest entries.
-  using Levels = absl::btree_map<int64_t, uint32_t>;
+
+  // Calls `visit(price, level)`, best price first, while it returns true.
+  void visit_levels(MarketId market, Side side, auto&& visit) const {
+    const Pages& pages = books_[market][side];
+    for (auto entry = pages.rbegin(); entry != pages.rend(); ++entry) {
+      const Page& page = pages_[entry->second];
+      for (uint32_t occupied = page.occupied; occupied != 0; occupied ^= std::bit_floor(occupied)) {
+        const int slot = std::bit_width(occupied) - 1;
+        if (!visit(get_sign(side) * (entry->first * levels_per_page + slot), page.levels[slot])) return;
+      }
+    }
+  }
+
+  // Calls `visit(order)` in priority order while it returns true.
+  void visit_orders(MarketId market, Side side, auto&& visit) const {
+    visit_levels(market, side, [&](int64_t /*price*/, const Level& level) {
+      OrderIndex index = level.first;
+      while (index != no_index && visit(orders_[index])) index = orders_[index].next_in_level;
+      return index == no_index;
+    });
+  }
+
+ private:
+  static constexpr int page_bits = 4;
+  static constexpr int levels_per_page = 1 << page_bits;
+
+  struct Page {
+    uint32_t occupied = 0;  // A bit for each level that has an order.
+    std::array<Level, levels_per_page> levels;
+  };
+  // A level's key is sign x price, so the best page of either side is last, where a B-tree moves the fewest entries.
+  using Pages = absl::btree_map<int64_t, uint32_t>;
+  static int64_t get_page_key(const Order& order) { return (get_sign(order.side) * order.price) >> page_bits; }
+  static size_t get_slot(const Order& order) { return (get_sign(order.side) * order.price) & (levels_per_page - 1); }
+
   // Sharded so that a rehash moves a small share of the orders.
   static constexpr size_t shard_count = 64;
 
   Pool<Order> orders_;
-  Pool<Level> levels_;
-  std::vector<BySide<Levels>> books_;
+  Pool<Page> pages_;
+  std::vector<BySide<Pages>> books_;
   std::array<boost::unordered_flat_map<OrderKey, OrderIndex, OrderKeyHash>, shard_count> shards_;
 };
 

@@ -33,7 +33,7 @@ class Pool {
 
   // Reuses the most recently released index, whose memory is the most likely to be cached. Without releases the
   // indexes count up from 0.
-  uint32_t add(T value) {
+  uint32_t add(const T& value) {
     uint32_t index = end_;
     if (free_indexes_.empty()) {
       if (end_++ % chunk_size == 0) chunks_.emplace_back(chunk_size);
@@ -41,7 +41,7 @@ class Pool {
       index = free_indexes_.back();
       free_indexes_.pop_back();
     }
-    (*this)[index] = std::move(value);
+    (*this)[index] = value;
     return index;
   }
 
