@@ -1,8 +1,9 @@
 # Every target installs the packages that it needs. README.md lists the targets.
 JOBS ?= $(shell nproc)
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING
+export PATH := $(CURDIR)/build/node/node_modules/.bin:$(PATH)
 
-.PHONY: build demo build-tests test lint format clean
+.PHONY: build typescript demo build-tests test lint format clean
 
 build:
 	@scripts/install-packages build
@@ -12,7 +13,14 @@ build:
 demo: build
 	@build/release/bin/tuvalo demo
 
-build-tests:
+node_modules/.package-lock.json: package-lock.json
+	@scripts/install-node
+	@npm ci --loglevel error
+
+typescript: node_modules/.package-lock.json
+	@npm run --silent build
+
+build-tests: typescript
 	@scripts/install-packages build test
 	@$(CONFIGURE) -B build/release -DTUVALO_TESTS=ON
 	@cmake --build build/release -j $(JOBS)
@@ -23,10 +31,12 @@ test: build-tests
 lint: build-tests
 	@scripts/install-packages lint
 	JOBS=$(JOBS) scripts/lint
+	npm run --silent lint
 
-format:
+format: node_modules/.package-lock.json
 	@scripts/install-packages lint
 	git ls-files '*.cpp' '*.hpp' | xargs clang-format-19 -i
+	npm run --silent format
 
 clean:
-	rm -rf build
+	rm -rf build node_modules sdk/typescript/dist

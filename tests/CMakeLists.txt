@@ -12,3 +12,12 @@ target_link_libraries(
 # PROCESSORS keeps ctest from running more clusters at once than the machine can carry.
 gtest_discover_tests(system_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_PREFIX system.
                      WORKING_DIRECTORY ${PROJECT_SOURCE_DIR} PROPERTIES TIMEOUT 900 PROCESSORS 6)
+
+# JavaScript tests (node:test). `make build-tests` installs their dependencies and compiles the TypeScript SDK.
+file(GLOB_RECURSE node_tests CONFIGURE_DEPENDS *.test.js ${PROJECT_SOURCE_DIR}/sdk/typescript/test/*.test.js)
+foreach(test_file IN LISTS node_tests)
+  cmake_path(GET test_file STEM name)
+  add_test(NAME node.${name} COMMAND env TUVALO_PROGRAM=$<TARGET_FILE:tuvalo> node ${test_file}
+           WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  set_tests_properties(node.${name} PROPERTIES TIMEOUT 900 PROCESSORS 6)
+endforeach()

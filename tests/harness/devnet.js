@@ -1,0 +1,60 @@
+// Starts devnets for the JavaScript tests, through the command line alone.
+import { execFile } from "node:child_process";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+
+export const sourceDirectory = join(import.meta.dirname, "../..");
+export const tuvaloProgram = process.env.TUVALO_PROGRAM ?? join(sourceDirectory, "build/release/bin/tuvalo");
+
+/** Runs a program and returns its standard output. Rejects, with its standard error, unless it exits with 0. */
+export async function runProgram(program, commandArguments, options = {}) {
+  const { stdout } = await promisify(execFile)(program, commandArguments.map(String), {
+    maxBuffer: 2 ** 28,
+    ...options,
+  });
+  return stdout;
+}
+
+export function runTuvalo(...commandArguments) {
+  return runProgram(tuvaloProgram, commandArguments);
+}
+
+/** Polls `getValue` until it returns a truthy value, and returns that value. */
+export async function waitUntil(description, getValue, timeoutMs = 120_000) {
+  const deadline = Date.now() + timeoutMs;
+  for (;;) {
+    const value = await getValue();
+    if (value) return value;
+    if (Date.now() > deadline) throw new Error(`timed out after ${timeoutMs} ms waiting until ${description}`);
+    await sleep(20);
+  }
+}
+
+export class Devnet {
+  /** Runs `devnet up` with `options` in a new temporary directory. The caller must call `stop`. */
+  static async start(...options) {
+    const devnet = new Devnet();
+    devnet.scratchDirectory = await mkdtemp(join(tmpdir(), "tuvalo-test-"));
+    devnet.directory = join(devnet.scratchDirectory, "devnet");
+    await devnet.runCommand("up", ...options);
+    return devnet;
+  }
+
+  /** Runs `tuvalo devnet COMMAND --dir DIRECTORY ...options`. */
+  runCommand(command, ...options) {
+    return runTuvalo("devnet", command, "--dir", this.directory, ...options);
+  }
+
+  /** Returns the content of devnet.json. */
+  async readNodes() {
+    return JSON.parse(await readFile(join(this.directory, "devnet.json"), "utf8"));
+  }
+
+  async stop() {
+    await this.runCommand("down");
+    await rm(this.scratchDirectory, { recursive: true });
+  }
+}
