@@ -201,9 +201,9 @@ class LeakTest : public testing::Test {
       for (const auto& [name, value] : response.headers) replies += fmt::format("{}: {}\n", name, value);
       replies += response.body + "\n";
     };
-    for (const char* path :
-         {"/", "/metrics", "/v1/status", "/v1/health", "/v1/chain", "/v1/markets", "/v1/staking", "/v1/deposits",
-          "/v1/oracle", "/v1/records", "/v1/raw/genesis", "/v1/raw/index", "/v1/raw/epochs?from=1&count=99"}) {
+    for (const char* path : {"/", "/metrics", "/v1/status", "/v1/health", "/v1/chain", "/v1/markets", "/v1/staking",
+                             "/v1/deposits", "/v1/oracle", "/v1/records", "/v1/raw/genesis", "/v1/raw/staking",
+                             "/v1/raw/markets", "/v1/raw/index", "/v1/raw/epochs?from=1&count=99"}) {
       fetch("GET", path);
       fetch("POST", path, {1, 2, 3});
     }

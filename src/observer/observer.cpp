@@ -85,7 +85,9 @@ void Observer::poll_upstream() {
 
 // Health checks do not wait behind other requests.
 void Observer::handle_request(net::HttpRequest request, std::shared_ptr<net::HttpResponder> responder) {
-  if (request.method == "GET" && request.path == "/v1/status") return responder->reply(get_status());
+  if (request.method == "GET" && (request.path == "/v1/status" || request.path == "/v1/health")) {
+    return responder->reply(get_status(request.path == "/v1/health"));
+  }
   if (request.method == "GET" && request.path == "/metrics") return responder->reply(get_metrics());
   public_api_->handle_request(std::move(request), std::move(responder));
 }
@@ -96,16 +98,19 @@ api::ChainTip Observer::get_tip() const {
   return {block->height, std::max(clock_.get_wall_time_ms(), time_ms) - time_ms};
 }
 
-net::HttpResponse Observer::get_status() const {
+net::HttpResponse Observer::get_status(bool is_health_check) const {
   const protocol::BlockPtr block = archive_->get_progress().last_block;
   const bool is_stalled =
       get_tip().age_ms > std::max<uint64_t>(min_stall_age_ms, 4 * uint64_t{config_.genesis.block_interval_ms});
-  const char* state = !follower_->get_counters().is_caught_up ? "catching_up" : is_stalled ? "stalled" : "live";
+  const std::string_view state = !follower_->get_counters().is_caught_up ? "catching_up"
+                                 : is_stalled                            ? "stalled"
+                                                                         : "live";
   return public_api_->make_json_response({{"state", state},
                                           {"epoch", block->epoch.value},
                                           {"leader", block->proposer},
                                           {"is_voting", false},
-                                          {"first_height", archive_->get_progress().first_height.value}});
+                                          {"first_height", archive_->get_progress().first_height.value}},
+                                         is_health_check && state != "live" ? 503 : 200);
 }
 
 net::HttpResponse Observer::get_metrics() const {

@@ -23,7 +23,7 @@ class Observer {
   void poll_upstream();
   void handle_request(net::HttpRequest request, std::shared_ptr<net::HttpResponder> responder);
   api::ChainTip get_tip() const;
-  net::HttpResponse get_status() const;
+  net::HttpResponse get_status(bool is_health_check) const;
   net::HttpResponse get_metrics() const;
 
   const ObserverConfig config_;

@@ -134,6 +134,20 @@ TEST_F(StatementTest, NamesAnObserverThatAltersAnything) {
               HasSubstr("does not announce"));
 }
 
+TEST_F(StatementTest, RandomChangesToAnyReplyNeverGiveAWrongEntry) {
+  std::mt19937_64 random(1);
+  size_t error_count = 0;
+  for (int attempt = 0; attempt < 300; ++attempt) {
+    const auto mutate = [&, countdown = random() % 10](const auto&, net::HttpResponse& response) mutable {
+      if (countdown-- != 0) return;
+      const size_t offset = random() % response.body.size();
+      response.body.replace(offset, random() % 2, 1, static_cast<char>(random()));
+    };
+    error_count += get_error(mutate, {.chain_id = chain.chain_id, .proves_completeness = true}) != "no error";
+  }
+  EXPECT_GT(error_count, 200);
+}
+
 TEST_F(StatementTest, NamesAnObserverThatOmitsAnyNote) {
   const std::vector<Entry> entries = fetch_statement().entries;
   ASSERT_EQ(entries.size(), 18);

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "protocol/note.hpp"
 #include "storage/storage_testing.hpp"
 
 namespace tuvalo::storage {
@@ -147,6 +148,26 @@ TEST(ResultStore, UpdatesAreEncryptedAndAWrongKeyIsNamed) {
     const auto damaged = disk.copy_disk();
     flip_bit(*damaged, path, offset);
     ASSERT_TRUE(has_error(open_store(*damaged)->get_updates(Height(1)), ErrorKind::damaged)) << offset;
+  }
+}
+
+TEST(ResultStore, ReadsEachOutputWithItsPath) {
+  MemoryFileSystem disk;
+  const auto store = open_store(disk);
+  std::vector<crypto::StealthOutput> outputs;
+  std::vector<crypto::Hash> leaves;
+  for (uint32_t count = 1; count <= 100; ++count) {
+    leaves.push_back(
+        protocol::compute_output_leaf(outputs.emplace_back(crypto::StealthTag{static_cast<uint8_t>(count)})));
+    const crypto::MerkleTree tree(leaves);
+    const protocol::ResultHeader header{.height = Height(count), .output_count = count, .output_root = tree.get_root()};
+    require_value(store->put_outputs(header.height, Bytes(count), outputs));
+    require_value(store->put_output_paths(header.height, tree));
+    for (uint32_t index = 0; index < count; ++index) {
+      const OutputWithPath found = require_value(store->get_output(header, index));
+      ASSERT_EQ(found.output, outputs[index]);
+      ASSERT_EQ(found.path, tree.get_path(index));
+    }
   }
 }
 

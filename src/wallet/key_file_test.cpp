@@ -48,6 +48,14 @@ TEST_F(KeyFileTest, APassphraseEncryptsTheFile) {
   EXPECT_THAT(read_trader_keys(path, passphrase_path).error().message, HasSubstr("trade-only"));
 }
 
+TEST_F(KeyFileTest, ReadsFilesOfFormatVersion1) {
+  const Path passphrase_path = write_file("passphrase", "sample\n");
+  for (const std::string name : {"plain.sample", "encrypted.sample"}) {
+    const Path copy = write_file(name, require_value(launch::read_text_file("src/wallet/samples/" + name)));
+    EXPECT_EQ(require_value(read_trader_keys(copy, passphrase_path)).viewer_key, keys.viewer_key);
+  }
+}
+
 TEST_F(KeyFileTest, NamesATypingErrorAViewerKeyAndOpenPermissions) {
   require_value(create_key_file(path, keys));
   std::string text = require_value(launch::read_text_file(path));

@@ -1,0 +1,118 @@
+// src/storage/samples holds files of format version 1, which every release must open. A change that fails this test
+// needs a new format version. Before the first release only, TUVALO_UPDATE_SAMPLES=1 writes the samples again.
+#include <gmock/gmock.h>
+
+#include "protocol/note.hpp"
+#include "storage/safety_file.hpp"
+#include "storage/secret_store.hpp"
+#include "storage/snapshot_store.hpp"
+#include "storage/storage_testing.hpp"
+
+namespace tuvalo::storage {
+namespace {
+
+using protocol::Height;
+
+const Path sample_directory = "src/storage/samples";
+
+struct SampleValues {
+  const protocol::FullBlock block{make_test_block(1), {{make_test_batch(0, 1, 1), {{0}}}}};
+  const std::vector<crypto::StealthOutput> outputs = std::vector<crypto::StealthOutput>(17, {{1}, {2}, {3}});
+  const crypto::MerkleTree tree{std::vector(17, protocol::compute_output_leaf(outputs[0]))};
+  const protocol::ResultCertificate certificate{
+      protocol::Hashed(protocol::ResultHeader{.height = Height(1), .output_count = 17, .output_root = tree.get_root()}),
+      {{3}}};
+  const protocol::EpochProof epoch_proof{certificate, {protocol::Epoch(1), {{.name = "validator"}}}};
+  const std::vector<StoredUpdate> updates = make_test_updates(1, 2, 50);
+  const StoredSecret secret{protocol::Epoch(1), crypto::EpochSecret(crypto::Hash{7})};
+  const Bytes record{1, 2, 3};
+};
+
+void write_samples(const SampleValues& values) {
+  FileSystem& files = get_posix_file_system();
+  std::filesystem::remove_all(sample_directory);
+  require_value(SafetyFile::create(files, sample_directory / "safety", values.record));
+  const auto log = require_value(BatchLog::open(files, {sample_directory / "bodies"}, {})).log;
+  const LogLocation location = require_value(log->append_batch(*values.block.batches[0].batch));
+  require_value(log->append_block(*values.block.block));
+  const auto results = require_value(ResultStore::open(files, {sample_directory / "results", make_test_key(), 2}));
+  require_value(results->put_block({values.block.block, {values.block.batches[0].verdict}, {location}}));
+  require_value(results->put_certificate(values.certificate));
+  require_value(results->put_outputs(Height(1), values.record, values.outputs));
+  require_value(results->put_output_paths(Height(1), values.tree));
+  require_value(results->put_updates(Height(1), values.updates));
+  require_value(results->put_epoch_proof(values.epoch_proof));
+  require_value(results->sync());
+  require_value(SecretStore(files, sample_directory / "secrets", make_test_key()).put_secret(values.secret));
+  const auto snapshots = require_value(SnapshotStore::open(files, sample_directory / "snapshots", make_test_key()));
+  require_value(snapshots->put_chunk(Height(1), 0, values.record));
+  require_value(snapshots->commit(Height(1), 1, values.record));
+}
+
+void load_samples(MemoryFileSystem& disk) {
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(sample_directory)) {
+    if (!entry.is_regular_file()) continue;
+    const Path path = "/" / entry.path().lexically_relative(sample_directory);
+    require_value(disk.create_directory(path.parent_path()));
+    require_value(disk.replace_file(path, require_value(get_posix_file_system().read_file(entry.path()))));
+  }
+}
+
+// Reads everything. A value that is returned at all must be the one that was written.
+StorageResult<> check_samples(FileSystem& disk, const SampleValues& values) {
+  const auto check = [](const auto& result, const auto& expected) -> StorageResult<> {
+    if (!result) return tl::unexpected(result.error());
+    EXPECT_EQ(encode(*result), encode(expected));
+    return {};
+  };
+  TUVALO_TRY(check(SafetyFile::open(disk, "/safety").map([](const SafetyFile& file) { return file.get_record(); }),
+                   values.record));
+  const RecoveredLog recovered = TUVALO_TRY(BatchLog::open(disk, {"/bodies"}, {}));
+  const LoadedSecrets secrets = TUVALO_TRY(SecretStore(disk, "/secrets", make_test_key()).load_secrets());
+  if (recovered.blocks.empty() || recovered.batches.empty() || secrets.secrets.empty())
+    return make_storage_error(ErrorKind::damaged, "lost records");
+  EXPECT_EQ(encode(recovered.blocks, recovered.batches),
+            encode(std::vector{values.block.block}, std::vector{values.block.batches[0].batch}));
+  EXPECT_THAT(secrets.secrets, testing::ElementsAre(values.secret));
+  const auto results = TUVALO_TRY(ResultStore::open(disk, {"/results", make_test_key()}));
+  TUVALO_TRY(check(results->get_full_block(Height(1), *recovered.log), values.block));
+  TUVALO_TRY(check(results->get_certificate(Height(1)), values.certificate));
+  TUVALO_TRY(check(results->get_outputs(Height(1)), StoredOutputs{values.record, values.outputs}));
+  TUVALO_TRY(check(results->get_output(values.certificate.header, 3),
+                   OutputWithPath{values.outputs[3], values.tree.get_path(3)}));
+  TUVALO_TRY(check(results->get_updates(Height(1)), values.updates));
+  TUVALO_TRY(check(results->get_epoch_proof(protocol::Epoch(1)), values.epoch_proof));
+  const auto snapshots = TUVALO_TRY(SnapshotStore::open(disk, "/snapshots", make_test_key()));
+  TUVALO_TRY(check(snapshots->get_chunk(Height(1), 0), values.record));
+  return check(snapshots->get_manifest(Height(1)), values.record);
+}
+
+TEST(Samples, OfFormatVersion1Open) {
+  const SampleValues values;
+  if (std::getenv("TUVALO_UPDATE_SAMPLES") != nullptr) write_samples(values);
+  MemoryFileSystem disk;
+  load_samples(disk);
+  require_value(check_samples(disk, values));
+}
+
+TEST(Samples, WithRandomDamageAreNeverFatalAndNeverWrong) {
+  const SampleValues values;
+  MemoryFileSystem original;
+  load_samples(original);
+  size_t damaged_count = 0;
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
+    const auto disk = original.copy_disk();
+    const Path path = disk->flip_random_bit(seed).value();
+    if (seed % 4 == 0) {
+      const Bytes contents = require_value(disk->read_file(path));
+      require_value(disk->replace_file(path, ByteView(contents).first(seed * 7919 % contents.size())));
+    }
+    const StorageResult<> result = check_samples(*disk, values);
+    ASSERT_FALSE(has_error(result, ErrorKind::fatal)) << result.error().message;
+    damaged_count += !result;
+  }
+  EXPECT_GT(damaged_count, 1000);
+}
+
+}  // namespace
+}  // namespace tuvalo::storage
