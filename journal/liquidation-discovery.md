@@ -37,8 +37,8 @@ differs after a restore.
 ## Results
 
 One core of a shared EPYC machine. `exchange_bench`: 11,000 of 40,000 accounts with three positions each are handled in 8
-blocks. The worst block took 17 ms without prefetching (one run) and 6-10 ms with it. The limit is the 8,192 fills per block,
-chosen low because each fill becomes two stealth outputs downstream.
+blocks. The worst block took 17 ms without prefetching (one run) and 6-10 ms with it. The limit of 8,192 fills per block is
+low because each fill becomes two stealth outputs downstream.
 
 ## How it is checked
 
