@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING
 export PATH := $(CURDIR)/build/node/node_modules/.bin:$(PATH)
 
-.PHONY: build typescript demo build-tests test lint format clean
+.PHONY: build typescript demo build-tests test simulate lint format clean
 
 build:
 	@scripts/install-packages build
@@ -27,6 +27,16 @@ build-tests: typescript
 
 test: build-tests
 	ctest --test-dir build/release -j $(JOBS) --output-on-failure
+
+# docs/simulator.md explains the variables.
+SEED ?= 0
+COUNT ?= 1
+LAYER ?= cluster
+simulate:
+	@scripts/install-packages build test
+	@$(CONFIGURE) -B build/release -DTUVALO_TESTS=ON
+	@cmake --build build/release -j $(JOBS) --target simulate
+	build/release/bin/simulate --layer $(LAYER) --seed $(SEED) --count $(COUNT) --jobs $(JOBS) $(if $(VERBOSE),--verbose)
 
 lint: build-tests
 	@scripts/install-packages lint

@@ -12,9 +12,16 @@ add_library(simulator STATIC byzantine.cpp checker.cpp cluster.cpp endpoint.cpp 
 target_include_directories(simulator PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(simulator PUBLIC tuvalo_node tuvalo_client spdlog::spdlog)
 
-add_executable(simulate main.cpp)
+add_executable(simulate main.cpp cached_key_check.cpp)
+target_link_options(simulate PRIVATE -Wl,--wrap=_ZN6tuvalo6crypto19is_valid_public_keyERKSt5arrayIhLm32EE)
+if(NOT TUVALO_SANITIZE)
+  target_link_libraries(simulate PRIVATE PkgConfig::jemalloc)
+endif()
 target_link_libraries(simulate PRIVATE simulator swarm CLI11::CLI11)
-add_test(NAME sim.cluster_seeds COMMAND simulate --count 60 --jobs 2)
+add_test(NAME sim.cluster_seeds COMMAND simulate --count 100 --jobs 2)
+add_test(NAME sim.seed_is_reproducible
+         COMMAND bash -c "for seed in 1 2 5; do diff <($0 --seed $seed) <($0 --seed $seed) || exit 1; done"
+                 $<TARGET_FILE:simulate>)
 
 tuvalo_write_weakened_rules(${CMAKE_CURRENT_BINARY_DIR}/weakened_safety_rules.cpp)
 add_executable(weakening_test weakening_test.cpp ${CMAKE_CURRENT_BINARY_DIR}/weakened_safety_rules.cpp)

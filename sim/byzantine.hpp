@@ -8,18 +8,18 @@ namespace tuvalo::sim {
 namespace enum_detail = protocol::enum_detail;
 
 TUVALO_NAMED_ENUM(Misbehavior,
-                  withhold_batches,       // sends batches to some peers only, and answers no request for them
-                  lie_in_verdicts,        // reports valid envelopes as invalid
-                  break_promises,         // proposes blocks that take no batch
-                  equivocate,             // proposes rival blocks to different peers
-                  censor_traders,         // keeps its lane to itself, and tells traders nothing of their orders
-                  forge_orders,           // corrupts the envelopes in its batches, and reports them valid
-                  lie_to_traders,         // signs false drops, and omits updates
-                  corrupt_sync,           // serves bad snapshot chunks, blocks and history
-                  lie_about_progress,     // claims heights that it lacks, then lowers them
-                  sign_false_results,     // signs other result roots
-                  deal_badly,             // deals wrong secrets, and to some members none
-                  flip_bits)              // sends damaged frames
+                  withhold_batches,    // sends batches to some peers only, and answers no request for them
+                  lie_in_verdicts,     // reports valid envelopes as invalid
+                  break_promises,      // proposes blocks that take no batch
+                  equivocate,          // proposes rival blocks to different peers
+                  censor_traders,      // keeps its lane to itself, and tells traders nothing of their orders
+                  forge_orders,        // corrupts the envelopes in its batches, and reports them valid
+                  lie_to_traders,      // signs false drops, and omits updates
+                  corrupt_sync,        // serves bad snapshot chunks, blocks and history
+                  lie_about_progress,  // claims heights that it lacks, then lowers them
+                  sign_false_results,  // signs other result roots
+                  deal_badly,          // deals wrong secrets, and to some members none
+                  flip_bits)           // sends damaged frames
 
 // Replaces the host's earlier misbehavior. An empty set makes it follow the protocol.
 void set_misbehavior(Cluster& cluster, const Host& host, const std::set<Misbehavior>& misbehaviors);

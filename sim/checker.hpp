@@ -28,7 +28,9 @@ class Checker {
   // An excused validator may be slashed and may break its promises. A faulty one need not catch up either.
   void excuse(protocol::ValidatorIndex validator) { excused_.insert(validator); }
   void mark_faulty(protocol::ValidatorIndex validator) { faulty_.insert(validator); }
-  bool is_excused(protocol::ValidatorIndex validator) const { return excused_.contains(validator) || is_faulty(validator); }
+  bool is_excused(protocol::ValidatorIndex validator) const {
+    return excused_.contains(validator) || is_faulty(validator);
+  }
   bool is_faulty(protocol::ValidatorIndex validator) const { return faulty_.contains(validator); }
 
   // P1: one block per height.

@@ -164,13 +164,15 @@ void Cluster::add_deposit(protocol::DepositTarget target, const protocol::Accoun
 void Cluster::submit_record(const protocol::Record& record, const crypto::SigningKey& key) {
   const Host& host = hosts[scheduler.draw(hosts.size())];
   if (!host.validator) return;
-  host.validator->submit_record(protocol::sign_record(genesis.compute_chain_id(), record, key), [](const Result<>& result) {
-    if (!result) spdlog::debug("a record was refused: {}", result.error().message);
-  });
+  host.validator->submit_record(protocol::sign_record(genesis.compute_chain_id(), record, key),
+                                [](const Result<>& result) {
+                                  if (!result) spdlog::debug("a record was refused: {}", result.error().message);
+                                });
 }
 
 bool Cluster::is_member(const Host& host) const {
-  return std::ranges::count(checker.get_epoch_info().validators, host.validator_index, &protocol::ValidatorInfo::index) > 0;
+  return std::ranges::count(checker.get_epoch_info().validators, host.validator_index,
+                            &protocol::ValidatorInfo::index) > 0;
 }
 
 bool Cluster::has_caught_up(protocol::Height height) const {

@@ -11,7 +11,8 @@ bool is_log_enabled = false;
 
 class VirtualTimeSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
   void sink_it_(const spdlog::details::log_msg& message) override {
-    const double seconds = log_source ? std::chrono::duration<double>(log_source->get_now().time_since_epoch()).count() : 0;
+    const double seconds =
+        log_source ? std::chrono::duration<double>(log_source->get_now().time_since_epoch()).count() : 0;
     const std::optional<size_t> host = log_source ? log_source->get_running_host() : std::nullopt;
     fmt::print(stderr, "{:9.4f} {:>3} {}\n", seconds, host ? std::to_string(*host) : "sim", message.payload);
   }

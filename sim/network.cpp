@@ -105,16 +105,19 @@ void Fabric::accept(const std::shared_ptr<Attempt>& attempt, const std::shared_p
   const net::ChannelBinding binding = crypto::hash_encoded("sim/channel", scheduler_.draw());
   std::optional<net::TlsPublicKey> client_key;
   if (options.identity && server->options.is_client_key_allowed) client_key = options.identity->public_key;
-  const auto client_end = std::make_shared<Endpoint>(
-      *this,
-      Endpoint::Identity{attempt->socket, server_host, options.address.port, server->options.identity.public_key,
-                         binding, options.address},
-      options.limits);
-  const auto server_end = std::make_shared<Endpoint>(
-      *this,
-      Endpoint::Identity{server->socket, client_host, options.address.port, client_key, binding,
-                         {fmt::format("host-{}", client_host), 1}},
-      server->options.limits);
+  const auto client_end =
+      std::make_shared<Endpoint>(*this,
+                                 Endpoint::Identity{attempt->socket, server_host, options.address.port,
+                                                    server->options.identity.public_key, binding, options.address},
+                                 options.limits);
+  const auto server_end = std::make_shared<Endpoint>(*this,
+                                                     Endpoint::Identity{server->socket,
+                                                                        client_host,
+                                                                        options.address.port,
+                                                                        client_key,
+                                                                        binding,
+                                                                        {fmt::format("host-{}", client_host), 1}},
+                                                     server->options.limits);
   client_end->set_peer(server_end);
   server_end->set_peer(client_end);
   endpoints_.insert(endpoints_.end(), {client_end, server_end});

@@ -42,7 +42,8 @@ class Fabric {
   // Ends the host's connections and loses what is in transit. Its peers notice after `notice_delay`.
   void reset_connections(HostId host, Duration notice_delay, std::optional<HostId> peer = {});
 
-  Result<std::unique_ptr<net::Listener>> listen(Socket socket, net::ListenOptions options, net::AcceptHandler on_accept);
+  Result<std::unique_ptr<net::Listener>> listen(Socket socket, net::ListenOptions options,
+                                                net::AcceptHandler on_accept);
   void connect(Socket socket, net::ConnectOptions options, net::ConnectHandler on_connect);
 
  private:

@@ -1,4 +1,5 @@
-// Validators' operators. Each works through a list of staking operations, and resubmits the first until it takes effect.
+// Validators' operators. Each works through a list of staking operations, and resubmits the first until it takes
+// effect.
 #pragma once
 
 #include "sim/cluster.hpp"

@@ -8,7 +8,9 @@ constexpr Duration wake_up_latency = 60us;
 class Process::Thread final : public net::Loop, public net::Network, public WorkerPool {
  public:
   Thread(Process& process, const Duration& max_latency)
-      : queue(process.scheduler_, process.conditions_.paused_until, process.host_), process_(process), max_latency_(max_latency) {}
+      : queue(process.scheduler_, process.conditions_.paused_until, process.host_),
+        process_(process),
+        max_latency_(max_latency) {}
 
   void post(Task task) override {
     Scheduler& scheduler = process_.scheduler_;

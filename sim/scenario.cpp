@@ -209,7 +209,8 @@ class Scenario {
     if (byzantine_ == nullptr) return;
     std::set<Misbehavior> misbehaviors;
     for (uint64_t count = scheduler_.draw(5); count > 0; --count) {
-      const auto misbehavior = static_cast<Misbehavior>(scheduler_.draw(static_cast<uint64_t>(get_last_value(Misbehavior{})) + 1));
+      const auto misbehavior =
+          static_cast<Misbehavior>(scheduler_.draw(static_cast<uint64_t>(get_last_value(Misbehavior{})) + 1));
       spdlog::info("validator 0 will {}", get_name(misbehavior));
       misbehaviors.insert(misbehavior);
     }

@@ -74,7 +74,9 @@ class Scheduler {
     Instant time;
     uint64_t sequence = 0;
     TaskQueue* queue = nullptr;
-    bool operator<(const WakeUp& other) const { return std::tie(time, sequence) > std::tie(other.time, other.sequence); }
+    bool operator<(const WakeUp& other) const {
+      return std::tie(time, sequence) > std::tie(other.time, other.sequence);
+    }
   };
 
   std::mt19937_64 random_;

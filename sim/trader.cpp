@@ -51,7 +51,8 @@ void Trader::submit_order() {
                         .price = oracle_price + static_cast<int64_t>(scheduler.draw(5)) - 2,
                         .size = Size(1 + static_cast<int64_t>(scheduler.draw(3)))};
   }
-  const uint64_t expiry_blocks = scheduler.draw_chance(80) ? default_expiry_blocks : 1 + scheduler.draw(max_expiry_blocks);
+  const uint64_t expiry_blocks =
+      scheduler.draw_chance(80) ? default_expiry_blocks : 1 + scheduler.draw(max_expiry_blocks);
   track(client_->submit(keys_.get_account_id(), action, {.expiry_blocks = expiry_blocks}));
 }
 
@@ -113,7 +114,8 @@ void Trader::on_unknown(const client::OrderRef& order, client::UnknownCause caus
 
 void Trader::on_update(const ResultHeader& header, const AccountUpdate& update) {
   const execution::BlockResultPtr result = checker_.find_result(header.height);
-  const std::optional<ProvenUpdate> expected = result ? result->updates.find_proven_update(update.account) : std::nullopt;
+  const std::optional<ProvenUpdate> expected =
+      result ? result->updates.find_proven_update(update.account) : std::nullopt;
   if (!expected || expected->update != update) {
     checker_.fail("P2: trader {} got an update at height {} that the chain lacks", host_, header.height);
   }

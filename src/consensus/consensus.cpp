@@ -51,6 +51,7 @@ void Consensus::on_payload_available(Instant now, const Hash& block_hash) {
 void Consensus::on_block_executed(Instant now, Height height) {
   replica_->set_time(now);
   replica_->executed_height_ = height;
+  replica_->executed_at_ = now;
   replica_->advance();
 }
 

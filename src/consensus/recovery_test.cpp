@@ -130,6 +130,15 @@ TEST_F(Recovery, VotesWaitForLaggingExecution) {
   EXPECT_LE(get_consensus(0).get_finalized_block()->height, swarm.get_height(0) + 22);
 }
 
+TEST_F(Recovery, ValidatorThatCannotExecuteYetStillCompletesAQuorum) {
+  Swarm& swarm = start_swarm();
+  swarm.nodes[0].execution_latency = 1h;
+  swarm.crash(1);
+  const Height height = swarm.get_height(2);
+  swarm.run_for(4s);
+  EXPECT_GT(swarm.get_height(2), height + 70);
+}
+
 TEST_F(Recovery, TwinLeadersYieldEvidence) {
   Swarm& swarm = start_swarm({.twins = {0}});
   std::set<EquivocationFound::Type> types;

@@ -11,6 +11,7 @@ constexpr Duration tick_interval = 5ms;
 // A longer interval between events means that this process was not running.
 constexpr Duration stall_threshold = 12ms;
 constexpr uint64_t max_execution_lag_blocks = 20;
+constexpr Duration stopped_execution_timeout = 500ms;
 constexpr uint64_t leader_reservation_rounds = max_promise_lead_rounds + 8;
 constexpr size_t max_later_committee_count = 64;
 
@@ -42,7 +43,8 @@ Replica::Replica(StartState state, std::optional<SafetyRecord> record, Signature
       pacemaker_(state.block_interval, now, wall_time_ms),
       detector_(now),
       restart_(record.has_value()),
-      executed_height_(state.finalized_block->height) {
+      executed_height_(state.finalized_block->height),
+      executed_at_(now) {
   tree_.insert(state.finalized_block);
   enter_epoch(std::move(state.committee));
   std::ranges::stable_sort(state.recovered_blocks, {}, [](const BlockPtr& block) { return block->epoch; });
@@ -232,8 +234,16 @@ Round Replica::get_finalized_round() const {
   return block.epoch == get_epoch() ? block.round : Round();
 }
 
+// A slow executor holds the chain back by not voting. One that does not run at all, such as a newcomer's before its
+// first snapshot, would gain nothing by that, so it leaves the limit to the peers that execute.
 bool Replica::is_voting() const {
-  return may_sign() && finalizer_.get_newest_block()->height <= executed_height_ + max_execution_lag_blocks;
+  if (!may_sign()) return false;
+  const auto keeps_up = [&](Height executed_height) {
+    return finalizer_.get_newest_block()->height - std::min(executed_height, finalizer_.get_newest_block()->height) <=
+           Height(max_execution_lag_blocks);
+  };
+  if (keeps_up(executed_height_)) return true;
+  return now_ - executed_at_ > stopped_execution_timeout && keeps_up(detector_.get_certified_height());
 }
 
 Instant Replica::get_next_deadline() const {

@@ -169,6 +169,7 @@ class Replica {
   StatusPoller poller_;
 
   Height executed_height_;
+  Instant executed_at_;
   bool is_ready_to_lead_ = true;
   uint32_t node_value_ = 0;
   std::optional<BlockRef> payload_request_;  // the round and the parent's hash of the outstanding BuildPayload

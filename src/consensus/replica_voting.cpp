@@ -161,9 +161,9 @@ void Replica::try_commit_vote() {
 
 // A vote for the round just certified is late, but still counts as participation.
 void Replica::try_vote() {
-  if (epoch_->proposals.empty() || !is_voting()) return;
+  if (epoch_->proposals.empty()) return;
   auto& [round, received] = *epoch_->proposals.rbegin();
-  if (received.is_handled || round + 1 < get_round()) return;
+  if (received.is_handled || round + 1 < get_round() || !is_voting()) return;
   const BlockPtr& block = received.proposal.block;
   const BlockPtr parent = tree_.find_or_fetch(block->get_parent_hash(), now_);
   if (!parent || !pacemaker_.is_block_time_acceptable(*block, *parent, now_, detector_.get_quorum_round_trip())) return;

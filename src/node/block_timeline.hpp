@@ -28,14 +28,14 @@ class BlockTimeline {
     entry.stage = static_cast<Stage>(static_cast<uint8_t>(stage) + 1);
   }
 
-  // The age counts from when this validator saw the proposal, so a skewed wall clock cannot make a live chain look
-  // stalled. Only a block that was replayed or fetched is dated by its own time.
+  // The age counts from when this validator saw the proposal, so a little clock skew cannot make a live chain look
+  // stalled. A block that was replayed or fetched, or whose proposal a partition held up, is dated by its own time.
   void set_newest_readable(protocol::Height height, uint64_t time_ms) {
-    const auto found = entries_.find(height);
     const uint64_t wall_age_ms = std::max(clock_.get_wall_time_ms(), time_ms) - time_ms;
-    readable_time_ = found != entries_.end()
-                         ? found->second.proposal_time
-                         : clock_.get_now() - std::chrono::milliseconds(time_ms == 0 ? 0 : wall_age_ms);
+    readable_time_ = clock_.get_now() - std::chrono::milliseconds(time_ms == 0 ? 0 : wall_age_ms);
+    if (const auto found = entries_.find(height); found != entries_.end()) {
+      readable_time_ = std::min(found->second.proposal_time, readable_time_ + clock_skew_allowance);
+    }
     entries_.erase(entries_.begin(), entries_.upper_bound(height));
   }
 
@@ -43,6 +43,7 @@ class BlockTimeline {
 
  private:
   static constexpr size_t max_entry_count = 256;
+  static constexpr Duration clock_skew_allowance = 500ms;
 
   struct Entry {
     Instant proposal_time;
