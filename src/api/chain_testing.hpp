@@ -98,8 +98,8 @@ class TestChainBuilder {
   protocol::SignatureSet sign_result(const protocol::ResultCertificate& certificate, size_t signer_count) const {
     protocol::SignatureSet signatures;
     const protocol::Hash message = protocol::compute_signing_hash(chain_id, certificate.get_statement());
-    for (protocol::ValidatorIndex signer = 0; signer < signer_count; ++signer) {
-      signatures.push_back({signer, signers_.keys[signer].sign(message)});
+    for (size_t signer = 0; signer < signer_count; ++signer) {
+      signatures.push_back({static_cast<protocol::ValidatorIndex>(signer), signers_.keys[signer].sign(message)});
     }
     return signatures;
   }
