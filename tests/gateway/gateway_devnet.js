@@ -1,0 +1,116 @@
+// A devnet with gateways, in a process that can connect to loopback only.
+import assert from "node:assert/strict";
+import { createHmac } from "node:crypto";
+import { readFile } from "node:fs/promises";
+import http from "node:http";
+import net from "node:net";
+import { join } from "node:path";
+
+import { Devnet, waitUntil } from "../harness/devnet.js";
+
+// Every TCP and TLS client in Node ends up here, before any name is resolved.
+const refusedHosts = [];
+const connect = net.Socket.prototype.connect;
+net.Socket.prototype.connect = function connectToLoopbackOnly(...args) {
+  const [options, hostArgument] = args.flat();
+  const host = typeof options === "object" ? options.host : hostArgument;
+  if (host === "127.0.0.1") return connect.apply(this, args);
+  refusedHosts.push(host);
+  throw new Error(`a connection to ${host} would leave loopback`);
+};
+
+// Unlike a devnet's default markets, these have fees and a minimum notional.
+function formatMarket(name) {
+  return `{name = "${name}", tick_mantissa = 1, tick_decimals = 1, lot_mantissa = 1, lot_decimals = 3, \
+tick_lot_value_micro_usd = 100, min_notional_micro_usd = 10000000, maker_fee_ppm = 150, taker_fee_ppm = 450, \
+tiers = [{notional_floor_micro_usd = 0, initial_margin_bps = 500, maintenance_margin_bps = 250}]}`;
+}
+
+export class Gateway {
+  constructor(description) {
+    Object.assign(this, description);
+  }
+
+  // Resolves to { status, body }.
+  send(method, target, { headers = {}, body } = {}) {
+    return new Promise((resolve, reject) => {
+      const options = { method, agent: false, headers: { "X-MBX-APIKEY": this.api_key, ...headers } };
+      const request = http.request(this.url + target, options, (response) => {
+        let text = "";
+        response.on("data", (chunk) => (text += chunk)).on("error", reject);
+        response.on("end", () => resolve({ status: response.statusCode, body: JSON.parse(text) }));
+      });
+      request.on("error", reject).end(body);
+    });
+  }
+
+  sign(text) {
+    return createHmac("sha256", this.api_secret).update(text).digest("hex");
+  }
+
+  // A signed request. Resolves to the body, which holds `code` after an error.
+  async call(method, path, parameters = {}, options = {}) {
+    const query = new URLSearchParams({ timestamp: Date.now(), recvWindow: 60_000, ...parameters }).toString();
+    return (await this.send(method, `${path}?${query}&signature=${this.sign(query)}`, options)).body;
+  }
+
+  waitForState(state) {
+    return waitUntil(
+      `the gateway is ${state}`,
+      async () => (await this.send("GET", "/tuvalo/v1/status")).body.state === state,
+    );
+  }
+}
+
+export class GatewayDevnet {
+  static async start(...options) {
+    const markets = `markets=[${["BTCUSDC", "ETHUSDC"].map(formatMarket)}]`;
+    const size = ["--validators", 4, "--traders", 4, "--markets", 2, "--proof-profile", "none"];
+    const started = new GatewayDevnet();
+    started.devnet = await Devnet.start(...size, "--set-chain", markets, ...options);
+    started.validators = (await started.devnet.readNodes()).validators;
+    return started;
+  }
+
+  async startValidators() {
+    await this.devnet.runCommand("start");
+    this.validators = (await this.devnet.readNodes()).validators;
+  }
+
+  async startGateway(traderIndex) {
+    return new Gateway(JSON.parse(await this.devnet.runCommand("gateway", "--trader", traderIndex)));
+  }
+
+  signalValidators(signal, count = Infinity) {
+    for (const { pid } of this.validators.slice(0, count)) process.kill(pid, signal);
+  }
+
+  async getHeight() {
+    const response = await fetch(`${this.validators[0].http_url}/v1/status`).catch(() => undefined);
+    return (await response?.json())?.finalized_height ?? 0;
+  }
+
+  waitForHeight(height) {
+    return waitUntil(`height ${height} is final`, async () => (await this.getHeight()) >= height);
+  }
+
+  async setPrice(market, priceTicks) {
+    for (const { index, operator_url: url } of this.validators) {
+      const token = (
+        await readFile(join(this.devnet.directory, `validator-${index}/keys/operator.token`), "utf8")
+      ).trim();
+      const body = JSON.stringify({ prices: [{ market, price_ticks: priceTicks }], hold: true });
+      const response = await fetch(`${url}/v1/oracle`, {
+        method: "POST",
+        body,
+        headers: { Authorization: `Bearer ${token}` },
+      });
+      assert.equal(response.status, 200, await response.text());
+    }
+  }
+
+  async stop() {
+    await this.devnet.stop();
+    assert.deepEqual(refusedHosts, []);
+  }
+}

@@ -1,0 +1,112 @@
+// What ccxt cannot send: bad input, other origins and the ACK response type.
+import assert from "node:assert/strict";
+import { after, before, describe, it } from "node:test";
+
+import { GatewayDevnet } from "./gateway_devnet.js";
+
+const ORDER = { symbol: "BTCUSDC", side: "BUY", type: "LIMIT", quantity: "0.01", price: "99000" };
+let devnet, gateway;
+
+function placeOrder(changes, options) {
+  return gateway.call("POST", "/fapi/v1/order", { ...ORDER, ...changes }, options);
+}
+
+async function refuseBadParameters() {
+  const cases = [
+    [{ price: "99000.15" }, -1111, /tick 0\.1/],
+    [{ quantity: "0.0105" }, -1111, /lot 0\.001/],
+    [{ price: "1e5" }, -1111, /not a decimal/],
+    [{ quantity: "9".repeat(30) }, -1111, /too large/],
+    [{ quantity: "-1" }, -4003, /above zero/],
+    [{ price: "" }, -1102, /'price'/],
+    [{ symbol: "NOPE" }, -1121, /symbol/],
+    [{ side: "UP" }, -1130, /BUY SELL/],
+    [{ timeInForce: "GTD" }, -1130, /timeInForce/],
+    [{ type: "MARKET" }, -1130, /no 'price'/],
+    [{ stopPrice: "1" }, -1130, /no 'stopPrice'/],
+    [{ positionSide: "LONG" }, -4061, /hedge/],
+    [{ callbackRate: "1" }, -1020, /callbackRate/],
+    [{ newClientOrderId: "<b>=1+1" }, -4015, /letters/],
+    [{ Price: "1" }, -1101, /twice/],
+    [{ recvWindow: "60001" }, -1130, /recvWindow/],
+    [{ timestamp: Date.now() + 3_600_000 }, -1021, /recvWindow/],
+  ];
+  for (const [changes, code, message] of cases) {
+    const error = await placeOrder(changes);
+    assert.equal(error.code, code, JSON.stringify([changes, error]));
+    assert.match(error.msg, message);
+  }
+  for (const batchOrders of ["{", "[]", "{}"]) {
+    assert.equal((await gateway.call("POST", "/fapi/v1/batchOrders", { batchOrders })).code, -1130);
+  }
+  assert.equal((await gateway.send("GET", "/fapi/v9/nothing")).status, 404);
+  assert.deepEqual(await gateway.call("GET", "/tuvalo/v1/orders"), []);
+}
+
+async function refuseOtherOrigins() {
+  for (const headers of [{ Host: "rebound.invalid" }, { Origin: "http://page.invalid" }, { Origin: "null" }]) {
+    assert.equal((await placeOrder({}, { headers })).code, -2015);
+    assert.equal((await gateway.send("GET", "/fapi/v1/time", { headers })).status, 401);
+  }
+  assert.equal((await gateway.send("GET", "/fapi/v1/time", { headers: { Origin: gateway.url } })).status, 200);
+  assert.equal(
+    (await gateway.send("POST", "/fapi/v1/listenKey", { headers: { "X-MBX-APIKEY": "" } })).body.code,
+    -2015,
+  );
+  assert.equal((await gateway.send("GET", "/private/ws?listenKey=wrong")).body.code, -1125);
+  assert.equal((await gateway.send("GET", `/fapi/v3/account?timestamp=${Date.now()}`)).body.code, -1022);
+  assert.deepEqual(await gateway.call("GET", "/tuvalo/v1/orders"), []);
+}
+
+async function acceptSplitParameters() {
+  const query = "symbol=btcusdc&side=buy&type=limit";
+  const body = `quantity=0.010&price=99000.10&timestamp=${Date.now()}&recvWindow=60000`;
+  const signed = await gateway.send("POST", `/fapi/v1/order?${query}`, {
+    body: `${body}&signature=${gateway.sign(query + body)}`,
+  });
+  assert.equal(signed.body.price, "99000.1");
+
+  const batchOrders = JSON.stringify([{ ...ORDER, price: 98000.3, quantity: 0.011 }, 7]);
+  const [order, error] = await gateway.call("POST", "/fapi/v1/batchOrders", { batchOrders });
+  assert.deepEqual([order.price, order.origQty, error.code], ["98000.3", "0.011", -1100]);
+}
+
+async function answerAtEachStage() {
+  const acknowledged = await placeOrder({ newOrderRespType: "ACK", price: "200000" });
+  assert.deepEqual([acknowledged.status, acknowledged.stage, acknowledged.savedTimeUs], ["NEW", "preconfirmed", null]);
+  const refused = await gateway.call("GET", "/fapi/v1/order", { orderId: acknowledged.orderId });
+  assert.deepEqual([refused.status, refused.stage, refused.reason], ["REJECTED", "saved", "outside_price_band"]);
+
+  const saved = await placeOrder({ newOrderRespType: "RESULT" });
+  assert.ok(saved.submitTimeUs < saved.preconfirmedTimeUs && saved.preconfirmedTimeUs < saved.savedTimeUs);
+  assert.deepEqual(await gateway.call("GET", "/tuvalo/v1/orders", { limit: 1 }), [saved]);
+}
+
+async function reportHalt() {
+  devnet.signalValidators("SIGSTOP", 2);
+  const unknown = await placeOrder({ newOrderRespType: "RESULT", newClientOrderId: "halted" });
+  await gateway.waitForState("stalled");
+  const refused = await placeOrder({});
+  devnet.signalValidators("SIGCONT", 2);
+  assert.equal(unknown.code, -1007);
+  assert.match(unknown.msg, /height is \d+, with age \d+ ms/);
+  assert.equal(refused.code, -1001);
+  assert.match(refused.msg, /stalled at height \d+.*Nothing was sent/);
+
+  await gateway.waitForState("live");
+  const order = await gateway.call("GET", "/fapi/v1/order", { origClientOrderId: "halted" });
+  assert.ok(["saved", "dropped"].includes(order.stage), JSON.stringify(order));
+}
+
+describe("raw HTTP", () => {
+  before(async () => {
+    devnet = await GatewayDevnet.start();
+    gateway = await devnet.startGateway(0);
+  });
+  after(() => devnet?.stop());
+  it("refuses bad parameters by name, and sends nothing", refuseBadParameters);
+  it("refuses other host names, other origins and missing credentials", refuseOtherOrigins);
+  it("takes parameters split over query and body, in any letter case, and JSON numbers", acceptSplitParameters);
+  it("answers ACK at the pre-confirmation and RESULT at finality", answerAtEachStage);
+  it("Hyperliquid API: reports an order cut off after submission as unknown, then gives one outcome", reportHalt);
+});

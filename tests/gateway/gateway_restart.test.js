@@ -1,0 +1,112 @@
+// A gateway is killed with orders in flight. The truth is the counterparty's fills and the validators' position.
+import assert from "node:assert/strict";
+import { after, before, describe, it } from "node:test";
+
+import { waitUntil } from "../harness/devnet.js";
+import { GatewayDevnet } from "./gateway_devnet.js";
+
+const ORDER = { symbol: "BTCUSDC", side: "BUY", type: "MARKET", quantity: "0.001" };
+const ORDER_COUNT = 200;
+let devnet, maker;
+
+function placeOrder(gateway, name, responseType) {
+  return gateway.call("POST", "/fapi/v1/order", { ...ORDER, newClientOrderId: name, newOrderRespType: responseType });
+}
+
+function getOrder(gateway, name) {
+  return waitUntil(`${name} has an outcome`, async () => {
+    const order = await gateway.call("GET", "/fapi/v1/order", { origClientOrderId: name });
+    return order.code !== -1007 && order;
+  });
+}
+
+async function getPositionLots(gateway) {
+  const [position] = await gateway.call("GET", "/fapi/v3/positionRisk");
+  return Math.round(Number(position?.positionAmt ?? 0) * 1000);
+}
+
+async function killAndResend(traderIndex, downBlockCount) {
+  let gateway = await devnet.startGateway(traderIndex);
+  const names = Array.from({ length: ORDER_COUNT }, (_, index) => `order-${index}`);
+  const acknowledged = new Set();
+  await Promise.allSettled(
+    names.map(async (name) => {
+      if ((await placeOrder(gateway, name, "ACK")).orderId) acknowledged.add(name);
+      if (acknowledged.size === 20) process.kill(gateway.pid, "SIGKILL");
+    }),
+  );
+  await devnet.waitForHeight((await devnet.getHeight()) + downBlockCount);
+  gateway = await devnet.startGateway(traderIndex);
+
+  const orders = await Promise.all(names.map((name) => getOrder(gateway, name)));
+  const filledCount = orders.filter((order) => order.status === "FILLED").length;
+  for (const [index, order] of orders.entries()) {
+    const isNeverSent = order.code === -2013 && !acknowledged.has(names[index]);
+    assert.ok(order.status === "FILLED" || order.stage === "dropped" || isNeverSent, JSON.stringify(order));
+  }
+  assert.ok(filledCount > 0);
+  assert.equal(await getPositionLots(gateway), filledCount);
+
+  // A bot that lost every reply sends all orders again, until each has executed.
+  const sendUntilExecuted = (name) =>
+    waitUntil(`${name} has filled`, async () => {
+      await placeOrder(gateway, name, "RESULT");
+      return (await getOrder(gateway, name)).status === "FILLED";
+    });
+  await Promise.all(names.map(sendUntilExecuted));
+  assert.equal(await getPositionLots(gateway), ORDER_COUNT);
+  assert.equal((await gateway.call("GET", "/fapi/v1/userTrades")).length, ORDER_COUNT);
+}
+
+async function reportMissedFills() {
+  process.kill(maker.pid, "SIGKILL");
+  const taker = await devnet.startGateway(1);
+  assert.equal((await placeOrder(taker, "while-maker-is-down", "RESULT")).status, "FILLED");
+  maker = await devnet.startGateway(0);
+  await waitUntil("the last fill is reported", async () => (await getOrder(maker, "resting")).executedQty === "0.401");
+  assert.equal((await maker.call("GET", "/fapi/v1/userTrades")).length, 2 * ORDER_COUNT + 1);
+  assert.equal(await getPositionLots(maker), -401);
+}
+
+async function reportDrop() {
+  let gateway = await devnet.startGateway(3);
+  devnet.signalValidators("SIGSTOP");
+  // A reduce-only order is sent even if the gateway has noticed the stall.
+  const lost = gateway
+    .call("POST", "/fapi/v1/order", { ...ORDER, reduceOnly: true, newClientOrderId: "lost" })
+    .catch(() => {});
+  await waitUntil("the order is sent", async () => (await gateway.call("GET", "/tuvalo/v1/orders")).length === 1);
+  const { finalized_height: height } = (await gateway.send("GET", "/tuvalo/v1/status")).body;
+  process.kill(gateway.pid, "SIGKILL");
+  await lost;
+  devnet.signalValidators("SIGKILL");
+  await devnet.startValidators();
+  await devnet.waitForHeight(height + 50);
+  gateway = await devnet.startGateway(3);
+  const order = await getOrder(gateway, "lost");
+  assert.deepEqual([order.status, order.reason, order.executedQty], ["EXPIRED", "dropped", "0.000"]);
+}
+
+describe("a killed gateway", () => {
+  before(async () => {
+    devnet = await GatewayDevnet.start();
+    maker = await devnet.startGateway(0);
+    const resting = {
+      ...ORDER,
+      side: "SELL",
+      type: "LIMIT",
+      quantity: "1",
+      price: "100000",
+      newClientOrderId: "resting",
+    };
+    assert.equal(
+      (await maker.call("POST", "/fapi/v1/order", { ...resting, newOrderRespType: "RESULT" })).status,
+      "NEW",
+    );
+  });
+  after(() => devnet?.stop());
+  it("reports true outcomes and executes no order twice, restarted at once", () => killAndResend(1, 0));
+  it("reports true outcomes and executes no order twice, restarted after the expiry", () => killAndResend(2, 50));
+  it("reports the maker fills that it missed", reportMissedFills);
+  it("reports an order that reached no validator as expired", reportDrop);
+});
