@@ -23,6 +23,8 @@ async function connectExchange({ url, api_key: apiKey, api_secret: secret }) {
   };
   rewriteUrls(exchange.urls.api);
   Object.assign(exchange.exceptions.exact, exchange.exceptions.linear.exact);
+  // Only for this test: with the default of 20 minutes, ccxt's timer keeps the process alive after close().
+  exchange.options.listenKeyRefreshRate = 500;
   await exchange.loadHttpProxyAgent();
   await exchange.loadMarkets();
   return exchange;
