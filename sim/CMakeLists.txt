@@ -23,6 +23,10 @@ add_test(NAME sim.seed_is_reproducible
          COMMAND bash -c "for seed in 1 2 5; do diff <($0 --seed $seed) <($0 --seed $seed) || exit 1; done"
                  $<TARGET_FILE:simulate>)
 
+add_executable(sim_test cluster_test.cpp)
+target_link_libraries(sim_test PRIVATE simulator swarm GTest::gmock GTest::gtest_main)
+gtest_discover_tests(sim_test DISCOVERY_MODE PRE_TEST TEST_PREFIX sim. PROPERTIES TIMEOUT 900)
+
 tuvalo_write_weakened_rules(${CMAKE_CURRENT_BINARY_DIR}/weakened_safety_rules.cpp)
 add_executable(weakening_test weakening_test.cpp ${CMAKE_CURRENT_BINARY_DIR}/weakened_safety_rules.cpp)
 target_link_libraries(weakening_test PRIVATE swarm GTest::gmock GTest::gtest_main)

@@ -48,7 +48,7 @@ void Checker::record_effects(const execution::BlockResult& result) {
   const Height height = result.header.height;
   for (const protocol::AccountUpdate& update : result.updates.get_updates()) {
     for (const protocol::OrderOutcome& outcome : update.outcomes) {
-      if (!executions_.try_emplace(outcome.order_id, height, outcome).second) {
+      if (!executions_.try_emplace(outcome.order_id, height, outcome, update.is_registered).second) {
         fail("P3: an order executed at heights {} and {}", executions_.at(outcome.order_id).height, height);
       }
     }

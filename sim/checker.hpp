@@ -14,6 +14,7 @@ class Checker {
   struct Execution {
     protocol::Height height;
     protocol::OrderOutcome outcome;
+    bool is_registered = true;
   };
 
   Checker(Scheduler& scheduler, const protocol::Genesis& genesis);

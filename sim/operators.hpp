@@ -11,7 +11,8 @@ class Operators {
   // Must be destroyed only after the scheduler has run for the last time.
   explicit Operators(Cluster& cluster);
 
-  // Adds a host, bonds its stake and has every genesis validator vote to admit it.
+  // Adds a host, bonds its stake and has every genesis validator vote to admit it. Call it last: a vote that comes
+  // after the admission never takes effect, and holds up the operations behind it.
   Host& join(uint64_t stake_usd);
   void add_stake(protocol::ValidatorIndex validator, uint64_t amount_usd);
   void enqueue(protocol::ValidatorIndex validator, protocol::Operation operation);

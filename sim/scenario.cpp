@@ -74,8 +74,8 @@ class Scenario {
     const size_t validator_count = cluster_.hosts.size();
     if (scheduler_.draw_chance(30)) operators_.add_stake(1, 1 + scheduler_.draw(3'000));
     if (scheduler_.draw_chance(30)) operators_.enqueue(2, protocol::Unbond{protocol::Stake(500'000'000)});
-    if (scheduler_.draw_chance(30)) operators_.join(10'000);
     if (validator_count > 4 && scheduler_.draw_chance(40)) operators_.enqueue(3, protocol::Leave{});
+    if (scheduler_.draw_chance(30)) operators_.join(10'000);
   }
 
   void inject(Fault fault, Host& host) {

@@ -146,7 +146,11 @@ void Trader::on_connection_error(const Error& error) { spdlog::debug("connection
 void Trader::check_history() {
   for (const auto& [id, state] : orders_) {
     if (state == OrderState::sent) checker_.fail("P3: order {} of trader {} never ended", format_id(id), host_);
-    if (state == OrderState::dropped && checker_.find_execution(id) != nullptr) {
+    const Checker::Execution* execution = checker_.find_execution(id);
+    // The chain keeps no trace of refusing an unregistered account, so a trader who misses the refusal is told of a
+    // drop.
+    const bool has_left_trace = execution != nullptr && (execution->is_registered || !execution->outcome.refusal);
+    if (state == OrderState::dropped && has_left_trace) {
       checker_.fail("P3: order {} was reported dropped, but executed", format_id(id));
     }
   }

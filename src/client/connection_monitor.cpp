@@ -7,11 +7,14 @@ constexpr Duration backoff_decay_interval = 5s;
 // A timer can fire while replies wait unread, because the client's own thread was held up. This lets it read them.
 constexpr Duration read_grace = 2ms;
 constexpr Duration max_refusal_streak = 1s;
+// A faulty validator can get orders pre-confirmed and still keep every one of them from executing.
+constexpr Duration max_drop_streak = 500ms;
 
 void ConnectionMonitor::on_connected(Duration round_trip, Instant now) {
   round_trip_ = round_trip;
   connect_time_ = now;
   first_refusal_time_.reset();
+  first_drop_time_.reset();
   grace_end_time_.reset();
   on_frame(now);
 }
@@ -28,6 +31,11 @@ void ConnectionMonitor::on_frame(Instant now) {
 void ConnectionMonitor::on_refusal(Instant now) {
   if (!first_refusal_time_) first_refusal_time_ = now;
   last_refusal_time_ = now;
+}
+
+void ConnectionMonitor::on_drop(Instant now) {
+  if (!first_drop_time_) first_drop_time_ = now;
+  last_drop_time_ = now;
 }
 
 void ConnectionMonitor::increase_backoff(Instant now) {
@@ -59,6 +67,9 @@ ConnectionMonitor::Deadline ConnectionMonitor::find_earliest_deadline(const Dema
   }
   if (first_refusal_time_ && last_refusal_time_ - *first_refusal_time_ >= scale(max_refusal_streak)) {
     earliest = std::min(earliest, {last_refusal_time_, MonitorAction::leave_refusing});
+  }
+  if (first_drop_time_ && last_drop_time_ - *first_drop_time_ >= scale(max_drop_streak)) {
+    earliest = std::min(earliest, {last_drop_time_, MonitorAction::leave_dropping});
   }
   return earliest;
 }

@@ -12,7 +12,8 @@ struct Demand {
   bool is_stalled = false;
 };
 
-TUVALO_NAMED_ENUM(MonitorAction, none, send_probe, leave_silent, leave_unconfirmed, leave_stalled, leave_refusing)
+TUVALO_NAMED_ENUM(MonitorAction, none, send_probe, leave_silent, leave_unconfirmed, leave_stalled, leave_refusing,
+                  leave_dropping)
 
 class ConnectionMonitor {
  public:
@@ -22,6 +23,9 @@ class ConnectionMonitor {
   void on_frame(Instant now);
   void on_preconfirmation() { first_refusal_time_.reset(); }
   void on_refusal(Instant now);
+  void on_saved() { first_drop_time_.reset(); }
+  // For an order that was not refused.
+  void on_drop(Instant now);
   void increase_backoff(Instant now);
   void reset_backoff() { backoff_factor_ = 1; }
 
@@ -46,6 +50,8 @@ class ConnectionMonitor {
   std::optional<Instant> probe_time_;
   std::optional<Instant> first_refusal_time_;
   Instant last_refusal_time_;
+  std::optional<Instant> first_drop_time_;
+  Instant last_drop_time_;
   std::optional<Instant> grace_end_time_;
 };
 

@@ -11,6 +11,8 @@ std::string_view describe_cause(MonitorAction action) {
       return "an order got neither pre-confirmation nor refusal";
     case MonitorAction::leave_stalled:
       return "it shows no recent block";
+    case MonitorAction::leave_dropping:
+      return "every order that it takes is dropped";
     case MonitorAction::leave_refusing:
       return "it refuses every order";
     default:

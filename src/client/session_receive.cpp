@@ -153,7 +153,9 @@ void Session::deliver(AccountIndex account, const protocol::ResultHeader& header
   listener.on_update(header, update);
   for (const protocol::OrderOutcome& outcome : update.outcomes) {
     Order* order = orders_.find(outcome.order_id);
-    if (order != nullptr && order->account == account) listener.on_saved(resolve(*order), {header, update, outcome});
+    if (order == nullptr || order->account != account) continue;
+    monitor_.on_saved();
+    listener.on_saved(resolve(*order), {header, update, outcome});
   }
 }
 
@@ -209,6 +211,7 @@ void Session::review_orders() {
       if (order->has_left && stream.may_have_missed(order->expiry_height)) {
         listener.on_unknown(resolve(*order), UnknownCause::history_unavailable);
       } else {
+        if (order->has_left && !order->is_refused) monitor_.on_drop(context_.get_now());
         listener.on_dropped(resolve(*order));
       }
     } else if (unreadable != unreadable_accounts.end() && order->expiry_height <= unreadable->second) {

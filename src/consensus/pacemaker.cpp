@@ -40,7 +40,7 @@ uint64_t Pacemaker::get_wall_time_ms(Instant now) const {
 }
 
 void Pacemaker::discount_stall(Duration stall) {
-  round_entered_at_ = std::max(round_entered_at_, parent_proposed_at_ + block_interval_) + stall;
+  round_entered_at_ = get_slot_start() + stall;
   if (proposal_received_at_) *proposal_received_at_ += stall;
 }
 
@@ -87,10 +87,13 @@ bool Pacemaker::is_block_time_acceptable(const Block& block, const Block& parent
 
 Instant Pacemaker::get_round_deadline(Duration round_trip) const {
   const int backoff_factor = 1 << std::min(timed_out_round_count_, max_backoff_exponent);
-  const Instant start = std::max(round_entered_at_, parent_proposed_at_ + block_interval_);
-  if (!proposal_received_at_) return start + backoff_factor * (proposal_timeout + 2 * round_trip);
+  if (!proposal_received_at_) return get_slot_start() + backoff_factor * (proposal_timeout + 2 * round_trip);
   return *proposal_received_at_ + backoff_factor * (certification_timeout + 3 * round_trip) +
          2 * certification_latency_;
+}
+
+bool Pacemaker::is_overdue(Instant now, Duration round_trip) const {
+  return now > get_slot_start() + proposal_timeout + 2 * round_trip;
 }
 
 bool Pacemaker::may_skip_leader() const { return failed_round_count_ < max_consecutive_skip_count; }

@@ -28,11 +28,14 @@ class Pacemaker {
   bool is_block_time_acceptable(const Block& block, const Block& parent, Instant now, Duration round_trip) const;
 
   Instant get_round_deadline(Duration round_trip) const;
+  // Whether the round has lasted longer than skipping its leader would have.
+  bool is_overdue(Instant now, Duration round_trip) const;
   // False after a long run of failed rounds, so that rounds in which nobody leads do not spin.
   bool may_skip_leader() const;
 
  private:
   uint64_t get_wall_time_ms(Instant now) const;
+  Instant get_slot_start() const { return std::max(round_entered_at_, parent_proposed_at_ + block_interval_); }
 
   Duration block_interval_;
   Duration wall_clock_offset_{};

@@ -130,8 +130,10 @@ void Replica::adopt_qc(QuorumCertificate qc) {
 
 void Replica::adopt_tc(TimeoutCertificate tc) {
   const ValidatorIndex leader = get_committee().get_leader(tc.round);
-  const bool is_failure = tc.round == get_round() && !is_abstaining(tc.round) &&
-                          !detector_.is_suspected_by_quorum(leader) && !rules_.is_timeout_only(tc.round);
+  // A leader that abstains toward some validators only is not skipped in time, and must be penalized by those too.
+  const bool was_skipped = (is_abstaining(tc.round) || detector_.is_suspected_by_quorum(leader)) &&
+                           !pacemaker_.is_overdue(now_, detector_.get_quorum_round_trip());
+  const bool is_failure = tc.round == get_round() && !was_skipped && !rules_.is_timeout_only(tc.round);
   if (is_failure) detector_.on_leader_failed(now_, leader, block_interval_);
   ++(is_failure ? counters_.timed_out_round_count : counters_.skipped_round_count);
   epoch_->highest.tc = std::move(tc);

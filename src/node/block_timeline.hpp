@@ -31,6 +31,7 @@ class BlockTimeline {
   // The age counts from when this validator saw the proposal, so a little clock skew cannot make a live chain look
   // stalled. A block that was replayed or fetched, or whose proposal a partition held up, is dated by its own time.
   void set_newest_readable(protocol::Height height, uint64_t time_ms) {
+    if (std::exchange(readable_height_, height) == height) return;
     const uint64_t wall_age_ms = std::max(clock_.get_wall_time_ms(), time_ms) - time_ms;
     readable_time_ = clock_.get_now() - std::chrono::milliseconds(time_ms == 0 ? 0 : wall_age_ms);
     if (const auto found = entries_.find(height); found != entries_.end()) {
@@ -54,6 +55,7 @@ class BlockTimeline {
   const Clock& clock_;
   Metrics& metrics_;
   std::map<protocol::Height, Entry> entries_;
+  std::optional<protocol::Height> readable_height_;
   Instant readable_time_ = clock_.get_now();
 };
 

@@ -42,6 +42,7 @@ void ValidatorCore::on_tick(Instant due_time) {
 
 void ValidatorCore::update_status() {
   const sync::LedgerStatus ledger = ledger_->get_status();
+  timeline_.set_newest_readable(ledger.readable_height, ledger.readable_time_ms);
   const consensus::Consensus& consensus = consensus_->get_consensus();
   ValidatorStatus status{ChainState::live,
                          ledger.readable_height,
@@ -169,7 +170,6 @@ void ValidatorCore::on_readable(const execution::BlockResultPtr& result,
     ingress.on_result(result, signatures);
   });
   timeline_.finish_stage(header.height, Stage::certificate);
-  timeline_.set_newest_readable(header.height, header.time_ms);
   update_status();
   if (header.epoch > readable_epoch_) {
     readable_epoch_ = header.epoch;

@@ -95,7 +95,6 @@ Result<> ValidatorCore::start() {
   const protocol::Block& block = *recovered.finalized_block;
   committee_ = committees_.at(block.epoch.value + (block.payload.next_epoch ? 1 : 0));
   readable_epoch_ = block.epoch;
-  timeline_.set_newest_readable(block.height, block.time_ms);
   spdlog::info("starting at height {} in epoch {}", block.height, committee_->get_epoch());
   TUVALO_TRY(create_services(recovered));
 

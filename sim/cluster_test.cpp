@@ -1,0 +1,237 @@
+// Directed scenarios on whole validators. The ShippedFault tests each reproduce a fault that another chain released;
+// those of consensus alone are in src/consensus/recovery_test.cpp.
+#include <gmock/gmock.h>
+
+#include "node/peer_transport.hpp"
+#include "sim/byzantine.hpp"
+#include "sim/operators.hpp"
+#include "sim/trader.hpp"
+
+namespace tuvalo::sim {
+namespace {
+
+using protocol::Epoch;
+using protocol::Height;
+
+template <class Group, class Message>
+bool holds_message(const Bytes& frame, uint16_t server_port) {
+  if (server_port == client_port || frame.empty()) return false;
+  const node::PeerMessage message = decode<node::PeerMessage>(frame).value();
+  return std::holds_alternative<Group>(message) && std::holds_alternative<Message>(std::get<Group>(message));
+}
+
+class ClusterTest : public testing::Test {
+ protected:
+  // Returns once two traders trade.
+  void start(const ClusterOptions& options = {}) {
+    cluster.emplace(options).start_all();
+    for (HostId host = 32; host < 34; ++host) traders.emplace_back(*cluster, host);
+    ASSERT_TRUE(wait_until([&] { return traders[0].get_saved_count() > 1 && traders[1].get_saved_count() > 1; }));
+  }
+
+  bool wait_until(const std::function<bool()>& condition) { return cluster->scheduler.run_until(condition, 30s); }
+  void run_for(Duration duration) { cluster->scheduler.run_for(duration); }
+  Epoch get_epoch() const { return cluster->checker.get_epoch_info().epoch; }
+  Host& get_host(HostId host) { return cluster->hosts[host]; }
+
+  bool wait_for_epochs(uint32_t count) {
+    return wait_until([&, epoch = get_epoch() + count] { return get_epoch() >= epoch; });
+  }
+
+  bool wait_until_all_vote() {
+    return wait_until(
+        [&, height = cluster->checker.get_finalized_height() + 3] { return cluster->has_caught_up(height); });
+  }
+
+  // `action` runs once, right after `host` first sends such a message.
+  template <class Group, class Message>
+  void run_after_first(HostId host, std::function<void()> action) {
+    cluster->fabric.edit_conditions(host).filter = [this, action = std::move(action)](HostId, uint16_t server_port,
+                                                                                      net::SharedFrame frame) mutable {
+      if (action && holds_message<Group, Message>(*frame, server_port)) {
+        cluster->scheduler.run_after({}, std::exchange(action, nullptr));
+      }
+      return frame;
+    };
+  }
+
+  void empty_disk(HostId host) { cluster->replace_disk(get_host(host), std::make_unique<storage::MemoryFileSystem>()); }
+
+  void expect_clean_history() {
+    EXPECT_TRUE(wait_until_all_vote());
+    for (Trader& trader : traders) trader.stop_trading();
+    EXPECT_TRUE(wait_until([&] { return traders[0].get_unresolved_count() + traders[1].get_unresolved_count() == 0; }));
+    for (Trader& trader : traders) trader.check_history();
+    EXPECT_EQ(cluster->checker.get_violation(), "");
+  }
+
+  std::optional<Cluster> cluster;
+  std::deque<Trader> traders;
+};
+
+using Epochs = ClusterTest;
+using Byzantine = ClusterTest;
+using ShippedFault = ClusterTest;
+
+TEST_F(Epochs, ValidatorsJoinLeaveAndChangeStake) {
+  start({.stakes_usd = {10'000, 10'000, 10'000, 10'000, 10'000}});
+  Operators operators(*cluster);
+  operators.add_stake(1, 2'000);
+  operators.enqueue(3, protocol::Leave{});
+  Host& newcomer = operators.join(8'000);
+  cluster->start(newcomer);
+  ASSERT_TRUE(wait_for_epochs(4));
+  EXPECT_TRUE(cluster->is_member(newcomer));
+  EXPECT_FALSE(cluster->is_member(get_host(3)));
+  EXPECT_EQ(cluster->checker.get_epoch_info().validators[1].stake, protocol::Stake(12'000'000'000));
+  expect_clean_history();
+}
+
+TEST_F(Epochs, DealerThatCrashesMidDealIsReplaced) {
+  start();
+  for (int repetition = 0; repetition < 4; ++repetition) {
+    bool has_crashed = false;
+    for (Host& host : cluster->hosts) {
+      run_after_first<epochs::Message, epochs::Deal>(host.id, [&] {
+        if (!std::exchange(has_crashed, true)) cluster->cut_power(host);
+      });
+    }
+    ASSERT_TRUE(wait_for_epochs(1));
+    EXPECT_TRUE(has_crashed);
+    for (Host& host : cluster->hosts) set_misbehavior(*cluster, host, {});
+    cluster->start_all();
+    ASSERT_TRUE(wait_until_all_vote());
+  }
+  expect_clean_history();
+}
+
+TEST_F(Epochs, ValidatorDownForSeveralEpochsCatchesUp) {
+  start();
+  cluster->cut_power(get_host(2));
+  ASSERT_TRUE(wait_for_epochs(5));
+  cluster->start(get_host(2));
+  expect_clean_history();
+}
+
+class EachMisbehavior : public ClusterTest, public testing::WithParamInterface<int> {};
+
+TEST_P(EachMisbehavior, BreaksNoPromiseThroughFourEpochs) {
+  start();
+  const auto misbehavior = static_cast<Misbehavior>(GetParam());
+  set_misbehavior(*cluster, get_host(0), {misbehavior});
+  ASSERT_TRUE(wait_for_epochs(4));
+  for (const Trader& trader : traders) EXPECT_GT(trader.get_saved_count(), 4 * trader.get_dropped_count());
+  const bool is_provable = misbehavior == Misbehavior::break_promises || misbehavior == Misbehavior::equivocate ||
+                           misbehavior == Misbehavior::sign_false_results;
+  if (misbehavior == Misbehavior::break_promises) {
+    EXPECT_EQ(cluster->checker.get_slashed_count(), 1U);
+  }
+  EXPECT_LE(cluster->checker.get_slashed_count(), is_provable ? 1U : 0U);
+  expect_clean_history();
+}
+
+INSTANTIATE_TEST_SUITE_P(All, EachMisbehavior, testing::Range(0, static_cast<int>(get_last_value(Misbehavior{})) + 1),
+                         [](const auto& info) { return std::string(get_name(static_cast<Misbehavior>(info.param))); });
+
+TEST_F(Byzantine, TwinsWithHalfTheStakeFork) {
+  Cluster& forked = cluster.emplace(ClusterOptions{});
+  const HostId first_twin = forked.add_host(0).id;
+  const HostId second_twin = forked.add_host(1).id;
+  const std::array<HostId, 3> left{0, 1, 2};
+  const std::array<HostId, 3> right{first_twin, second_twin, 3};
+  for (size_t i = 0; i < left.size(); ++i) {
+    for (size_t j = 0; j < right.size(); ++j) forked.fabric.choose_twin(left[i], left[j], right[j]);
+  }
+  forked.start_all();
+  ASSERT_TRUE(wait_until([&] { return !forked.checker.get_violation().empty(); }));
+  EXPECT_THAT(forked.checker.get_violation(), testing::StartsWith("P1"));
+}
+
+// tendermint/tendermint 3089
+TEST_F(ShippedFault, TornWritesNeverContradictASignature) {
+  start();
+  for (int repetition = 0; repetition < 60; ++repetition) {
+    Host& host = get_host(repetition % 4);
+    cluster->tear_next_write(host);
+    ASSERT_TRUE(wait_until([&] { return !host.validator; }));
+    cluster->start(host);
+    ASSERT_TRUE(wait_until_all_vote());
+  }
+  expect_clean_history();
+}
+
+// Jepsen's analysis of Radix DLT
+TEST_F(ShippedFault, PowerLossEverywhereLosesNoSavedOrder) {
+  start();
+  for (int repetition = 0; repetition < 15; ++repetition) {
+    run_for(cluster->scheduler.draw(0s, 700ms));
+    for (Host& host : cluster->hosts) cluster->cut_power(host);
+    cluster->start_all();
+    ASSERT_TRUE(wait_until_all_vote());
+  }
+  expect_clean_history();
+}
+
+// MystenLabs/sui PR 19774
+TEST_F(ShippedFault, OldCopyOfTheDiskSignsNothingTwice) {
+  start();
+  for (const Duration age : {60ms, 400ms, 6000ms}) {
+    auto backup = get_host(1).disk->copy_disk();
+    run_for(age);
+    cluster->replace_disk(get_host(1), std::move(backup));
+    cluster->start(get_host(1));
+    ASSERT_TRUE(wait_until_all_vote());
+  }
+  expect_clean_history();
+}
+
+// cosmos/cosmos-sdk 16868
+TEST_F(ShippedFault, SnapshotTransferSurvivesTheDeathOfEitherSide) {
+  start({.stakes_usd = std::vector<uint64_t>(7, 10'000)});
+  for (const bool is_receiver_killed : {true, false}) {
+    ASSERT_TRUE(wait_for_epochs(2));
+    empty_disk(6);
+    bool has_killed = false;
+    for (HostId server = 0; server < 6; ++server) {
+      run_after_first<sync::Message, sync::ChunkReply>(server, [&, server] {
+        if (!std::exchange(has_killed, true)) cluster->cut_power(get_host(is_receiver_killed ? 6 : server));
+      });
+    }
+    cluster->start(get_host(6));
+    ASSERT_TRUE(wait_until([&] { return has_killed; }));
+    for (Host& host : cluster->hosts) set_misbehavior(*cluster, host, {});
+    cluster->start(get_host(6));
+    ASSERT_TRUE(wait_until_all_vote());
+    cluster->start_all();
+  }
+  expect_clean_history();
+}
+
+// cometbft GHSA-22qq-3xwm-r5x4
+TEST_F(ShippedFault, LyingSyncPeerDoesNotStopCatchUp) {
+  start();
+  set_misbehavior(*cluster, get_host(0), {Misbehavior::lie_about_progress, Misbehavior::corrupt_sync});
+  for (int repetition = 0; repetition < 3; ++repetition) {
+    ASSERT_TRUE(wait_for_epochs(1));
+    empty_disk(3);
+    cluster->start(get_host(3));
+    ASSERT_TRUE(wait_until_all_vote());
+  }
+  expect_clean_history();
+}
+
+// The stall of Sui's mainnet
+TEST_F(ShippedFault, DifferentPruneAndRestartTimesGiveTheSameRoots) {
+  start({.snapshot_blocks = 7});
+  for (int repetition = 0; repetition < 12; ++repetition) {
+    Host& host = get_host(1 + repetition % 3);
+    cluster->kill(host);
+    run_for(repetition * 300ms);
+    cluster->start(host);
+    ASSERT_TRUE(wait_until_all_vote());
+  }
+  expect_clean_history();
+}
+
+}  // namespace
+}  // namespace tuvalo::sim
