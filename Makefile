@@ -20,7 +20,10 @@ node_modules/.package-lock.json: package-lock.json
 typescript: node_modules/.package-lock.json
 	@npm run --silent build
 
-build-tests: typescript
+build/tools/promtool:
+	@scripts/install-promtool
+
+build-tests: typescript build/tools/promtool
 	@scripts/install-packages build test
 	@$(CONFIGURE) -B build/release -DTUVALO_TESTS=ON
 	@cmake --build build/release -j $(JOBS)

@@ -18,6 +18,8 @@
 
 namespace tuvalo::cli {
 
+inline constexpr int usage_exit_code = 2;
+
 struct Option {
   // "--name" for an option, or a bare word for a positional argument.
   std::string name;
@@ -29,6 +31,12 @@ struct Option {
   // Called once for each value given.
   std::function<Result<>(const std::string&)> store;
 
+  std::string environment_name{};  // The variable that stands in for an absent option.
+
+  Option& read_environment(std::string variable_name) {
+    environment_name = std::move(variable_name);
+    return *this;
+  }
   Option& require() {
     is_required = true;
     return *this;
@@ -110,10 +118,13 @@ class Command {
 
   std::string name;
   std::string description;  // Empty hides the command from the help.
+  std::string footer;       // Ends the command's help.
   std::list<Option> options;
   std::list<Command> subcommands;
-  // An error is printed to standard error, and the exit code is 1. A command without it needs a subcommand.
+  // An error is printed to standard error. A command without it needs a subcommand.
   std::function<Result<>()> run;
+  // The exit code if `run` fails. `run` may change it.
+  int failure_exit_code = 1;
 
  private:
   template <class T>

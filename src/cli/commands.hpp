@@ -12,7 +12,9 @@ struct CreateOptions;
 namespace tuvalo::cli {
 
 void add_demo_command(Command& root);
+void add_terminal_commands(Command& root);
 void add_node_commands(Command& root);
+void add_status_command(Command& root);
 void add_launch_commands(Command& root);
 void add_devnet_commands(Command& root);
 void add_load_commands(Command& root);
@@ -29,11 +31,13 @@ inline constexpr std::array command_groups{
     add_demo_command,       //
     add_devnet_commands,    //
     add_load_commands,      //
+    add_terminal_commands,  //
     add_gateway_command,    //
     add_replay_command,     //
     add_key_commands,       //
     add_history_commands,   //
     add_node_commands,      //
+    add_status_command,     //
     add_launch_commands,    //
     add_staking_commands,   //
     add_evidence_commands,  //

@@ -1,4 +1,5 @@
 // The `tuvalo` program. It exits with 0 on success, 1 if the command failed, and 2 if the command line is wrong.
+// A command with further exit codes lists them in its help.
 #include <spdlog/cfg/env.h>
 
 #include <CLI/CLI.hpp>
@@ -8,9 +9,6 @@
 
 namespace tuvalo::cli {
 namespace {
-
-constexpr int failure_exit_code = 1;
-constexpr int usage_exit_code = 2;
 
 void register_option(CLI::App& app, const Option& option) {
   const auto store_values = [&option](const std::vector<std::string>& values) {
@@ -26,6 +24,7 @@ void register_option(CLI::App& app, const Option& option) {
   }
   CLI::Option* added = app.add_option(option.name, CLI::callback_t(store_values), option.help);
   added->type_name(option.value_name)->default_str(option.default_text)->required(option.is_required);
+  added->envname(option.environment_name);
   if (option.is_repeated) added->expected(1, -1)->allow_extra_args()->take_all();
 }
 
@@ -33,6 +32,7 @@ void register_option(CLI::App& app, const Option& option) {
 void register_command(CLI::App& app, const Command& command, const Command*& selected) {
   app.preparse_callback([&command, &selected](size_t) { selected = &command; });
   app.require_subcommand(0, 1);
+  app.footer(command.footer);
   for (const Option& option : command.options) register_option(app, option);
   for (const Command& subcommand : command.subcommands) {
     CLI::App& child = *app.add_subcommand(subcommand.name, subcommand.description);
@@ -73,7 +73,7 @@ int run_program(int argc, char** argv) {
 
   const Result<> result = run_command(*selected);
   if (!result) std::cerr << "error: " << result.error().message << '\n';
-  return result ? 0 : failure_exit_code;
+  return result ? 0 : selected->failure_exit_code;
 }
 
 }  // namespace

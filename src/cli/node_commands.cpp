@@ -17,6 +17,7 @@ void add_config_command(Command& root, std::string name, std::string description
   command.add_option("--check", is_check_only, "Only check the configuration and the files that it names");
   command.run = [&, read_config, run]() -> Result<> {
     const auto config = TUVALO_TRY(read_config(path));
+    launch::apply_log_level(config.log_level);
     if (!is_check_only) return run(config);
     std::cout << path.string() << " is valid\n";
     return {};

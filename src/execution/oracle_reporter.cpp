@@ -30,4 +30,10 @@ std::optional<Bytes> OracleReporter::poll_report(Instant now, uint64_t wall_time
   return sign_record(chain_id_, std::move(report), key_);
 }
 
+size_t OracleReporter::count_fresh_prices(Instant now) const {
+  return std::ranges::count_if(observations_, [&](const Observation& observation) {
+    return observation.price.value > 0 && now - observation.time <= max_price_age;
+  });
+}
+
 }  // namespace tuvalo::execution

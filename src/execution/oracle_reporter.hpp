@@ -22,6 +22,8 @@ class OracleReporter {
   [[nodiscard]] Result<> set_prices(std::span<const protocol::OraclePrice> prices, Instant now);
   // Returns a record for this validator's lane if one is due. Call it at least every `min_report_interval`.
   std::optional<Bytes> poll_report(Instant now, uint64_t wall_time_ms);
+  // The markets whose price a report at `now` would hold.
+  size_t count_fresh_prices(Instant now) const;
 
  private:
   struct Observation {

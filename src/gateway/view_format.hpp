@@ -1,4 +1,4 @@
-// Formatting that the views share. Private to this library.
+// Formatting that the views share with the terminal.
 #pragma once
 
 #include "exchange/decimal.hpp"

@@ -77,6 +77,7 @@ void bind_validator(TomlSchema& schema, ValidatorConfig& config, ValidatorFiles&
     table.require("address", verifier.address);
     table.require("tls_key", verifier.tls_key);
   });
+  launch::bind_log_level(schema, config.log_level);
   bind_threads(schema, config.threads);
   bind_tuning(schema, config);
 }
@@ -119,6 +120,7 @@ Result<VerifierConfig> read_verifier_config(const Path& path) {
   TUVALO_TRY(launch::read_toml_file(path, [&](TomlSchema& schema) {
     schema.require("listen", config.listen_address);
     schema.require("tls_key_file", tls_key_file);
+    launch::bind_log_level(schema, config.log_level);
     config.thread_count = bind_core_count(schema);
     schema.bind_tables("validators", config.validator_keys,
                        [](TomlSchema& table, net::TlsPublicKey& key) { table.require("tls_key", key); });

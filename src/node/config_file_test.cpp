@@ -47,7 +47,8 @@ auto get_tunable_values(const ValidatorConfig& config) {
                     config.threads.compute, config.threads.has_network_threads, config.lanes.fetch_delay,
                     config.lanes.max_direct_bytes_per_second, config.lanes.max_pool_bytes,
                     config.verification.step_in_delay, config.verification.step_interval,
-                    config.verification.report_interval, config.verification.checks_every_batch);
+                    config.verification.report_interval, config.verification.checks_every_batch, config.log_level.name,
+                    config.update_retention_blocks, config.max_served_bytes_per_second);
 }
 
 TEST_F(ConfigFileTest, CommentedKeysOfTheValidatorExampleShowTheDefaults) {
@@ -63,6 +64,13 @@ TEST_F(ConfigFileTest, ReadsTheVerifierExample) {
   const VerifierConfig config = require_value(read_verifier_config(write_example("verifier.toml", true)));
   EXPECT_EQ(config.thread_count, 8);
   EXPECT_EQ(config.tls_identity.public_key, genesis.validators[0].descriptor.tls_key);
+}
+
+TEST_F(ConfigFileTest, ReadsTheLogLevelInAnyLetterCase) {
+  EXPECT_EQ(read_validator_config(write_example("validator.toml", false, {"log_level=Debug"})).value().log_level.name,
+            "debug");
+  EXPECT_THAT(read_verifier_config(write_example("verifier.toml", false, {"log_level=loud"})).error().message,
+              HasSubstr("not debug, info, warning or error"));
 }
 
 TEST_F(ConfigFileTest, RefusesContradictorySettings) {

@@ -71,7 +71,10 @@ Result<protocol::Deposit> read_deposit(const json::value& value) {
   deposit.amount = protocol::Money(TUVALO_TRY(read_field<int64_t>(object, "amount")));
   const auto target = TUVALO_TRY(read_field<std::string>(object, "target", "account"));
   deposit.target = TUVALO_TRY(parse_target(target));
-  if (deposit.target == protocol::DepositTarget::insurance_fund) return deposit;
+  if (deposit.target == protocol::DepositTarget::insurance_fund) {
+    if (object.contains("account")) return make_error("field \"account\" must be absent for the insurance fund");
+    return deposit;
+  }
   const auto text = TUVALO_TRY(read_field<std::string>(object, "account"));
   const auto account = parse_fixed_hex<sizeof deposit.account>(text);
   if (!account) return make_error("field \"account\": {}", account.error().message);

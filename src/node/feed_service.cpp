@@ -52,4 +52,9 @@ void FeedService::on_block_executed() {
   });
 }
 
+void FeedService::export_metrics() const {
+  context_.metrics.set_value("oracle_fed_markets", "Markets with a fresh price from this operator's feed",
+                             reporter_->count_fresh_prices(context_.clock.get_now()));
+}
+
 }  // namespace tuvalo::node

@@ -24,6 +24,7 @@ class FeedService {
   // Call both only while the validator is live.
   void on_tick(Instant now);
   void on_block_executed();
+  void export_metrics() const;
 
  private:
   ValidatorContext& context_;

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "lanes/context.hpp"
+#include "launch/log_level.hpp"
 #include "node/check_dispatcher.hpp"
 #include "protocol/genesis.hpp"
 #include "sync/ledger.hpp"
@@ -40,6 +41,7 @@ struct ValidatorConfig {
   uint64_t update_retention_blocks = sync::LedgerOptions().update_retention_blocks;
   uint64_t max_served_bytes_per_second = sync::LedgerOptions().max_served_bytes_per_second;
 
+  launch::LogLevel log_level;
   ListenAddresses listen;
   ThreadCounts threads;
   std::vector<VerifierEndpoint> verifiers;

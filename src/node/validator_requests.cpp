@@ -69,6 +69,7 @@ void ValidatorCore::export_metrics() {
   export_consensus_metrics(metrics_, consensus_->get_consensus().get_counters());
   export_ledger_metrics(metrics_, *ledger_);
   lanes_->export_metrics();
+  feeds_->export_metrics();
 }
 
 void ValidatorCore::format_metrics(std::function<void(std::string)> on_done) {

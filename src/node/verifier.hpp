@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "launch/log_level.hpp"
 #include "net/runtime.hpp"
 #include "node/verifier_protocol.hpp"
 
@@ -17,6 +18,7 @@ struct VerifierConfig {
   net::TlsIdentity tls_identity;
   std::vector<net::TlsPublicKey> validator_keys;  // who may connect
   size_t thread_count = 1;
+  launch::LogLevel log_level{};
 };
 
 class Verifier {

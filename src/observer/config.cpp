@@ -13,6 +13,7 @@ constexpr uint64_t min_body_bytes = 1 << 20;
 void bind_config(launch::TomlSchema& schema, ObserverConfig& config) {
   schema.require("data_directory", config.data_directory);
   schema.bind("listen", config.listen);
+  launch::bind_log_level(schema, config.log_level);
   schema.bind("max_body_bytes", config.max_body_bytes);
   schema.bind("body_directory", config.body_directory);
   schema.bind("verify_proofs", config.verifies_proofs);

@@ -1,7 +1,7 @@
 // An observer's configuration file. docs/observer.md explains each setting.
 #pragma once
 
-#include "launch/text_file.hpp"
+#include "launch/log_level.hpp"
 #include "net/address.hpp"
 #include "protocol/genesis.hpp"
 #include "util/time.hpp"
@@ -19,6 +19,7 @@ struct ObserverConfig {
   protocol::Height start_height{1};  // above 1, an empty observer starts from that height's certificate
   size_t thread_count = 4;           // for requests, and again for following the chain
   Duration upstream_timeout = 3s;
+  launch::LogLevel log_level{};
 };
 
 // Also reads the genesis. If the file lists no upstream, they are the genesis validators, in random order.

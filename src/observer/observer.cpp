@@ -16,9 +16,9 @@ using protocol::Height;
 
 constexpr uint64_t min_stall_age_ms = 1000;
 
-prometheus::MetricFamily make_metric(std::string_view name, std::string help, uint64_t value) {
+prometheus::MetricFamily make_metric(std::string_view name, std::string help, double value) {
   prometheus::ClientMetric metric;
-  metric.counter.value = metric.gauge.value = static_cast<double>(value);
+  metric.counter.value = metric.gauge.value = value;
   const auto type = name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
   return {fmt::format("tuvalo_{}", name), std::move(help), type, {metric}};
 }
@@ -118,7 +118,7 @@ net::HttpResponse Observer::get_metrics() const {
   const FollowerCounters& counters = follower_->get_counters();
   const std::vector<prometheus::MetricFamily> families{
       make_metric("finalized_height", "The height of the newest verified block.", tip.finalized_height.value),
-      make_metric("age_ms", "The age of the newest verified block.", tip.age_ms),
+      make_metric("finalized_age_seconds", "The age of the newest verified block.", tip.age_ms / 1000.0),
       make_metric("observer_caught_up", "1 if the observer is level with its upstream.", counters.is_caught_up),
       make_metric("observer_body_bytes", "The size of the stored order bodies.", archive_->get_log().get_size_bytes()),
       make_metric("observer_orders_total", "Orders in verified blocks.", counters.order_count),

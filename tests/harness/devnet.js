@@ -22,6 +22,16 @@ export function runTuvalo(...commandArguments) {
   return runProgram(tuvaloProgram, commandArguments);
 }
 
+/** Resolves to `{exitCode, output, errors}`, whatever the exit code. `environment` adds variables. */
+export function runTuvaloToExit(commandArguments, environment = {}) {
+  return new Promise((resolve) => {
+    const options = { env: { ...process.env, ...environment } };
+    execFile(tuvaloProgram, commandArguments.map(String), options, (error, output, errors) =>
+      resolve({ exitCode: error ? error.code : 0, output, errors }),
+    );
+  });
+}
+
 /** Polls `getValue` until it returns a truthy value, and returns that value. */
 export async function waitUntil(description, getValue, timeoutMs = 120_000) {
   const deadline = Date.now() + timeoutMs;

@@ -1,0 +1,221 @@
+# promtool test rules alerts_test.yml
+# Each test has a healthy and a failing instance, and expects the alert for the failing one alone.
+rule_files: [alerts.yml]
+evaluation_interval: 5s
+
+tests:
+  - interval: 5s
+    input_series:
+      - series: up{job="tuvalo-validator",instance="healthy"}
+        values: 1x120
+      - series: up{job="tuvalo-validator",instance="failing"}
+        values: 1x60 0x60
+    alert_rule_test:
+      - alertname: TuvaloNodeDown
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: critical }
+            exp_annotations:
+              summary: The node does not answer. Read its log.
+
+  - interval: 5s
+    input_series:
+      - series: tuvalo_finalized_age_seconds{job="tuvalo-validator",instance="healthy"}
+        values: 0.05x120
+      - series: tuvalo_finalized_age_seconds{job="tuvalo-validator",instance="failing"}
+        values: 0.05x60 5+5x60
+    alert_rule_test:
+      - alertname: TuvaloNoFinality
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: critical }
+            exp_annotations:
+              summary: No recent final block. Run tuvalo status to tell a halt from a fault of this validator.
+
+  - interval: 5s
+    input_series:
+      - series: tuvalo_is_voting{job="tuvalo-validator",instance="healthy"}
+        values: 1x100 0x5 1x15
+      - series: tuvalo_is_voting{job="tuvalo-validator",instance="failing"}
+        values: 1x60 0x60
+    alert_rule_test:
+      - alertname: TuvaloNotVoting
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: critical }
+            exp_annotations:
+              summary: The validator is not voting, and is jailed if that lasts.
+
+  - interval: 5s
+    input_series:
+      - series: tuvalo_result_mismatches_total{job="tuvalo-validator",instance="healthy"}
+        values: 0x120
+      - series: tuvalo_result_mismatches_total{job="tuvalo-validator",instance="failing"}
+        values: 0x60 1x60
+    alert_rule_test:
+      - alertname: TuvaloResultMismatch
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: critical }
+            exp_annotations:
+              summary: The validator computed another result than the chain. Check its version and memory.
+
+  - interval: 5s
+    input_series:
+      - series: tuvalo_connected_peers{job="tuvalo-validator",instance="healthy"}
+        values: 15x120
+      - series: tuvalo_validators{job="tuvalo-validator",instance="healthy"}
+        values: 21x120
+      - series: tuvalo_connected_peers{job="tuvalo-validator",instance="failing"}
+        values: 20x60 14x60
+      - series: tuvalo_validators{job="tuvalo-validator",instance="failing"}
+        values: 21x120
+    alert_rule_test:
+      - alertname: TuvaloQuorumAtRisk
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: critical }
+            exp_annotations:
+              summary: A quarter or more of the validators are not connected. The chain halts at a third of stake.
+
+  - interval: 5s
+    input_series:
+      - series: tuvalo_connected_peers{job="tuvalo-validator",instance="healthy"}
+        values: 20x100 19x20
+      - series: tuvalo_validators{job="tuvalo-validator",instance="healthy"}
+        values: 21x120
+      - series: tuvalo_connected_peers{job="tuvalo-validator",instance="failing"}
+        values: 20x30 19x90
+      - series: tuvalo_validators{job="tuvalo-validator",instance="failing"}
+        values: 21x120
+    alert_rule_test:
+      - alertname: TuvaloPeerDisconnected
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: warning }
+            exp_annotations:
+              summary: A validator is not connected. tuvalo status names it.
+
+  - interval: 5s
+    input_series:
+      - series: tuvalo_oracle_fed_markets{job="tuvalo-validator",instance="healthy"}
+        values: 119x60 120x60
+      - series: tuvalo_oracle_fed_markets{job="tuvalo-validator",instance="failing"}
+        values: 120x60 119x60
+    alert_rule_test:
+      - alertname: TuvaloOracleFeedIncomplete
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: warning }
+            exp_annotations:
+              summary: The price feed is down or has lost markets. Read the oracle feeder's log.
+
+  - interval: 5s
+    input_series:
+      - series: tuvalo_timed_out_rounds_total{job="tuvalo-validator",instance="healthy"}
+        values: 0+1x120
+      - series: tuvalo_rounds_total{job="tuvalo-validator",instance="healthy"}
+        values: 0+100x120
+      - series: tuvalo_timed_out_rounds_total{job="tuvalo-validator",instance="failing"}
+        values: 0+10x120
+      - series: tuvalo_rounds_total{job="tuvalo-validator",instance="failing"}
+        values: 0+100x120
+    alert_rule_test:
+      - alertname: TuvaloRoundsTimingOut
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: warning }
+            exp_annotations:
+              summary: Over 5% of rounds run to their deadline. Check the network and the disks.
+
+  - interval: 5s
+    input_series:
+      - series: tuvalo_invalid_messages_total{job="tuvalo-validator",instance="healthy"}
+        values: 3x120
+      - series: tuvalo_invalid_messages_total{job="tuvalo-validator",instance="failing"}
+        values: 0x60 1x60
+    alert_rule_test:
+      - alertname: TuvaloInvalidMessages
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: warning }
+            exp_annotations:
+              summary: A peer sent invalid consensus messages. The log has the cause.
+
+  - interval: 5s
+    input_series:
+      - series: tuvalo_refused_orders_total{job="tuvalo-validator",instance="healthy",reason="overloaded"}
+        values: 0x100 500x20
+      - series: tuvalo_refused_orders_total{job="tuvalo-validator",instance="failing",reason="overloaded"}
+        values: 0+500x120
+    alert_rule_test:
+      - alertname: TuvaloOverloaded
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: warning, reason: overloaded }
+            exp_annotations:
+              summary: Orders are refused for overload. Add cores or verifiers.
+
+  - interval: 5s
+    input_series:
+      - series: tuvalo_execution_backlog_blocks{job="tuvalo-validator",instance="healthy"}
+        values: 1x120
+      - series: tuvalo_execution_backlog_blocks{job="tuvalo-validator",instance="failing"}
+        values: 1x60 10x60
+    alert_rule_test:
+      - alertname: TuvaloExecutionBehind
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: warning }
+            exp_annotations:
+              summary: Execution trails finality. Orders are refused from 12 blocks on.
+
+  - interval: 5s
+    input_series:
+      - series: tuvalo_stage_seconds_bucket{job="tuvalo-validator",instance="healthy",stage="log_sync",le="0.02"}
+        values: 0+100x120
+      - series: tuvalo_stage_seconds_bucket{job="tuvalo-validator",instance="healthy",stage="log_sync",le="0.05"}
+        values: 0+100x120
+      - series: tuvalo_stage_seconds_bucket{job="tuvalo-validator",instance="healthy",stage="log_sync",le="+Inf"}
+        values: 0+100x120
+      - series: tuvalo_stage_seconds_bucket{job="tuvalo-validator",instance="failing",stage="log_sync",le="0.02"}
+        values: 0+90x120
+      - series: tuvalo_stage_seconds_bucket{job="tuvalo-validator",instance="failing",stage="log_sync",le="0.05"}
+        values: 0+100x120
+      - series: tuvalo_stage_seconds_bucket{job="tuvalo-validator",instance="failing",stage="log_sync",le="+Inf"}
+        values: 0+100x120
+    alert_rule_test:
+      - alertname: TuvaloSlowDisk
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: warning, stage: log_sync }
+            exp_annotations:
+              summary: Over 1% of disk syncs take more than 20 ms, which delays votes.
+
+  - interval: 5s
+    input_series:
+      - series: tuvalo_connected_verifiers{job="tuvalo-validator",instance="healthy"}
+        values: 0x120
+      - series: tuvalo_connected_verifiers{job="tuvalo-validator",instance="failing"}
+        values: 2x60 1x60
+    alert_rule_test:
+      - alertname: TuvaloVerifierLost
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: warning }
+            exp_annotations:
+              summary: A verifier process has disconnected.
+
+  - interval: 5s
+    input_series:
+      - series: tuvalo_finalized_age_seconds{job="tuvalo-observer",instance="healthy"}
+        values: 0.06x120
+      - series: tuvalo_finalized_age_seconds{job="tuvalo-observer",instance="failing"}
+        values: 0.06x60 5+5x60
+    alert_rule_test:
+      - alertname: TuvaloObserverBehind
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tuvalo-observer, instance: failing, severity: warning }
+            exp_annotations:
+              summary: The observer has no recent block. Check its upstreams.

@@ -1,0 +1,150 @@
+// The commands with which a person trades: order, positions, balance, markets, leverage and withdraw.
+#include <boost/json/serialize.hpp>
+#include <iostream>
+
+#include "cli/commands.hpp"
+#include "cli/session_options.hpp"
+#include "terminal/actions.hpp"
+
+namespace tuvalo::cli {
+namespace {
+
+using terminal::Report;
+using terminal::Session;
+
+constexpr int unknown_outcome_exit_code = 3;
+
+terminal::SessionOptions& add_account_options(Command& command) {
+  auto& options = command.create_state<terminal::SessionOptions>();
+  command.add_option("--key-file", options.key_file, "The account's key file, or a trade-only one")
+      .read_environment("TUVALO_KEY_FILE");
+  command.add_option("--passphrase-file", options.passphrase_file, "Holds the key file's passphrase")
+      .read_environment("TUVALO_PASSPHRASE_FILE");
+  command.add_option("--genesis", options.genesis_file, "The chain's genesis file").read_environment("TUVALO_GENESIS");
+  command.add_option("--chain-id", "HEX", options.chain_id, parse_fixed_hex<32>, "With --validator, replaces --genesis")
+      .read_environment("TUVALO_CHAIN_ID");
+  command.add_option("--validator", "HOST:PORT", options.validator, net::parse_address, "A validator's client address")
+      .read_environment("TUVALO_VALIDATOR");
+  command.add_option("--devnet", options.devnet_directory, "With --trader, replaces the key file and the genesis")
+      .read_environment("TUVALO_DEVNET");
+  command.add_option("--trader", options.trader_index, "A devnet trader's index").read_environment("TUVALO_TRADER");
+  command.add_option("--timeout", options.timeout_s, "Seconds to wait for the login, and again for the outcome");
+  return options;
+}
+
+// Makes `command` connect, call `make_report` and print the report.
+void set_report(Command& command, std::string_view example, std::function<Result<Report>(Session&)> make_report) {
+  auto& is_json = command.create_state<bool>();
+  command.add_option("--json", is_json, "Print one JSON object");
+  command.footer = fmt::format(
+      "Example: tuvalo {}\n\nExit codes: 0 done, 1 failed with no effect, 2 wrong command line, 3 outcome unknown.",
+      example);
+  command.run = [&, &options = add_account_options(command), make_report = std::move(make_report)]() -> Result<> {
+    if (Result<> valid = validate_session_options(options); !valid) {
+      command.failure_exit_code = usage_exit_code;
+      return valid;
+    }
+    const std::unique_ptr<Session> session = TUVALO_TRY(Session::open(options));
+    const Result<Report> report = make_report(*session);
+    if (session->is_outcome_unknown()) command.failure_exit_code = unknown_outcome_exit_code;
+    if (!report) return tl::unexpected(report.error());
+    // The action has taken effect, so a failure to print it must not read as one with no effect.
+    command.failure_exit_code = unknown_outcome_exit_code;
+    if (const client::ClientStatus status = session->get_status(); status.state == client::ClientState::stalled) {
+      fmt::print(stderr, "warning: the chain is stalled at height {}, which is {} ms old\n", status.height,
+                 status.age / 1ms);
+    }
+    std::cout << (is_json ? boost::json::serialize(*report) + "\n" : terminal::format_report(*report));
+    return {};
+  };
+}
+
+std::optional<std::string>& add_market_option(Command& command, std::string help) {
+  auto& name = command.create_state<std::optional<std::string>>();
+  command.add_option("--market", name, std::move(help));
+  return name;
+}
+
+void add_place_command(Command& group) {
+  Command& command = group.add_command("place", "Place an order and wait until it is final");
+  auto& request = command.create_state<terminal::OrderRequest>();
+  command.add_option("side", "buy|sell", request.side, terminal::parse_side, "The direction").require();
+  command.add_option("size", request.size, "In base units, such as 0.01").require();
+  command.add_option("market", request.market, "Such as BTCUSDC").require();
+  command.add_option("--price", request.price, "The limit in USD, or the word market").require();
+  command.add_option("--time-in-force", "TEXT", request.time_in_force, terminal::parse_time_in_force,
+                     "gtc (default), ioc (default of a market order), fok or post-only");
+  command.add_option("--reduce-only", request.reduce_only, "Never increase the position");
+  command.add_option("--stop", request.stop_price, "Wait until the mark rises (buy) or falls (sell) to this price");
+  command.add_option("--take-profit", request.take_profit_price,
+                     "Wait until the mark falls (buy) or rises (sell) to this price");
+  command.add_option(
+      "--max-slippage-bps", request.max_slippage_bps,
+      fmt::format("A market order's limit, from the mark (default {})", protocol::PlaceOrder().max_slippage_bps));
+  command.add_option("--id", request.id, "The order's id, which executes once (default: the time in microseconds)");
+  set_report(command, "order place buy 0.01 BTCUSDC --price 65000",
+             [&request](Session& session) { return place_order(session, request); });
+}
+
+void add_order_commands(Command& root) {
+  Command& group = root.add_command("order", "Place, cancel or list a trader's orders");
+  add_place_command(group);
+
+  Command& cancel = group.add_command("cancel", "Cancel one order");
+  auto& id = cancel.create_state<protocol::ClientOrderId>();
+  cancel.add_option("id", id, "As `order place` and `order list` print it").require();
+  auto& order_market = add_market_option(cancel, "The order's market; needed only if the order is not open yet");
+  set_report(cancel, "order cancel 42", [&](Session& session) { return cancel_order(session, id, order_market); });
+
+  Command& cancel_all = group.add_command("cancel-all", "Cancel every order, stops and take-profits included");
+  auto& cancelled_market = add_market_option(cancel_all, "Only in this market");
+  set_report(cancel_all, "order cancel-all --market BTCUSDC",
+             [&](Session& session) { return cancel_all_orders(session, cancelled_market); });
+
+  Command& list = group.add_command("list", "List the open orders");
+  auto& listed_market = add_market_option(list, "Only in this market");
+  set_report(list, "order list --json", [&](Session& session) -> Result<Report> {
+    const auto market = TUVALO_TRY(find_market_filter(session, listed_market));
+    return terminal::describe_open_orders(TUVALO_TRY(session.read_account()), session.get_markets(), market);
+  });
+}
+
+void add_read_commands(Command& root) {
+  set_report(root.add_command("positions", "Show a trader's positions"), "positions --devnet dev --trader 0",
+             [](Session& session) -> Result<Report> {
+               return terminal::describe_positions(TUVALO_TRY(session.read_account()), session.get_markets());
+             });
+  set_report(root.add_command("balance", "Show a trader's balance and margin, in USD"),
+             "balance --key-file trader.key --genesis genesis.toml", [](Session& session) -> Result<Report> {
+               return terminal::describe_balance(session.get_account_id(), TUVALO_TRY(session.read_account()));
+             });
+  set_report(root.add_command("markets", "List the markets with their oracle prices, ticks and lots"), "markets --json",
+             [](Session& session) { return terminal::describe_markets(session.get_markets()); });
+}
+
+void add_account_commands(Command& root) {
+  Command& leverage = root.add_command("leverage", "Set a trader's leverage in one market");
+  auto& market = leverage.create_state<std::string>();
+  auto& factor = leverage.create_state<uint16_t>();
+  leverage.add_option("market", market, "Such as BTCUSDC").require();
+  leverage.add_option("leverage", factor, "From 1 to the market's maximum").require();
+  set_report(leverage, "leverage BTCUSDC 5", [&](Session& session) { return set_leverage(session, market, factor); });
+
+  Command& withdraw =
+      root.add_command("withdraw", "Withdraw a trader's collateral; `withdrawal prove` makes the proof");
+  auto& action = withdraw.create_state<protocol::Withdraw>();
+  withdraw.add_option("amount", "USD", action.amount, parse_positive_usd, "At least 1").require();
+  withdraw.add_option("--destination", "HEX", action.destination, parse_destination, "The payee's address").require();
+  set_report(withdraw, "withdraw 250.50 --destination ADDRESS",
+             [&](Session& session) { return withdraw_collateral(session, action); });
+}
+
+}  // namespace
+
+void add_terminal_commands(Command& root) {
+  add_order_commands(root);
+  add_read_commands(root);
+  add_account_commands(root);
+}
+
+}  // namespace tuvalo::cli

@@ -1,0 +1,160 @@
+#include "operator_tools/cluster_status.hpp"
+
+#include <boost/json.hpp>
+#include <future>
+
+#include "api/api_client.hpp"
+#include "protocol/limits.hpp"
+#include "util/text_table.hpp"
+
+namespace tuvalo::operator_tools {
+namespace {
+
+namespace json = boost::json;
+
+// `read_reply` throws if a field is missing or has another type.
+template <class T>
+Result<T> fetch_json(const std::string& url, const std::string& target, Duration timeout,
+                     T (*read_reply)(const json::value&)) {
+  const std::optional<std::string> body = TUVALO_TRY(api::ApiClient(url, timeout).fetch_body(target));
+  try {
+    return read_reply(json::parse(*body));
+  } catch (const std::exception&) {
+    return make_error("the reply to {} is not a Tuvalo node's", target);
+  }
+}
+
+template <class T>
+T read_field(const json::value& object, std::string_view name) {
+  return json::value_to<T>(object.at(name));
+}
+
+NodeStatus read_node_status(const json::value& reply) {
+  return {read_field<std::string>(reply, "state"), read_field<uint64_t>(reply, "finalized_height"),
+          read_field<uint64_t>(reply, "age_ms"), read_field<uint64_t>(reply, "epoch"),
+          read_field<bool>(reply, "is_voting")};
+}
+
+ClusterStatus read_chain(const json::value& reply) {
+  ClusterStatus cluster{read_field<std::string>(reply, "name"), read_field<std::string>(reply, "chain_id")};
+  for (const json::value& entry : reply.at("validators").as_array()) {
+    cluster.validators.push_back({read_field<uint64_t>(entry, "index"), read_field<std::string>(entry, "name"),
+                                  read_field<uint64_t>(entry, "stake"),
+                                  read_field<std::string>(entry, "http_address")});
+  }
+  return cluster;
+}
+
+// The share of all stake that the validators for which `is_counted` holds have, from 0 to 1.
+template <class Predicate>
+double compute_stake_share(const ClusterStatus& cluster, Predicate is_counted) {
+  double counted_stake = 0;
+  double total_stake = 0;
+  for (const ValidatorProbe& validator : cluster.validators) {
+    total_stake += static_cast<double>(validator.stake);
+    if (std::invoke(is_counted, validator)) counted_stake += static_cast<double>(validator.stake);
+  }
+  return counted_stake / std::max(total_stake, 1.0);
+}
+
+std::string format_age(uint64_t age_ms) {
+  return age_ms < 10'000 ? fmt::format("{} ms", age_ms) : fmt::format("{} s", age_ms / 1000);
+}
+
+TableRow make_row(const ClusterStatus& cluster, const ValidatorProbe& validator) {
+  const double share = compute_stake_share(cluster, [&](const auto& other) { return &other == &validator; });
+  TableRow row{fmt::to_string(validator.index), validator.name, validator.http_address,
+               fmt::format("{:.1f}%", 100 * share)};
+  if (const Result<NodeStatus>& status = validator.status) {
+    row.insert(row.end(), {status->state, status->is_voting ? "yes" : "no", fmt::to_string(status->finalized_height),
+                           format_age(status->age_ms)});
+  } else {
+    row.insert(row.end(), {"unreachable", "-", "-", "-", status.error().message});
+  }
+  return row;
+}
+
+json::object describe_validator(const ValidatorProbe& validator) {
+  json::object object{{"index", validator.index},
+                      {"name", validator.name},
+                      {"stake", validator.stake},
+                      {"http_address", validator.http_address}};
+  if (const Result<NodeStatus>& status = validator.status) {
+    object.insert({{"state", status->state},
+                   {"is_voting", status->is_voting},
+                   {"finalized_height", status->finalized_height},
+                   {"age_ms", status->age_ms}});
+  } else {
+    object.insert({{"state", "unreachable"}, {"error", status.error().message}});
+  }
+  return object;
+}
+
+}  // namespace
+
+ClusterHealth ClusterStatus::get_health() const {
+  if (std::ranges::all_of(validators, &ValidatorProbe::is_healthy)) return ClusterHealth::healthy;
+  const auto is_live = [](const ValidatorProbe& probe) { return probe.status && probe.status->state == "live"; };
+  const bool has_recent_block = entry_status.state == "live" || std::ranges::any_of(validators, is_live);
+  return has_recent_block ? ClusterHealth::degraded : ClusterHealth::halted;
+}
+
+const NodeStatus& ClusterStatus::get_newest_status() const {
+  const NodeStatus* newest = &entry_status;
+  for (const ValidatorProbe& validator : validators) {
+    if (validator.status && validator.status->finalized_height >= newest->finalized_height) newest = &*validator.status;
+  }
+  return *newest;
+}
+
+Result<ClusterStatus> fetch_cluster_status(const std::string& url, Duration timeout) {
+  Result<ClusterStatus> cluster = fetch_json(url, "/v1/chain", timeout, read_chain);
+  if (!cluster) return make_error("cannot read the validator set from {}: {}", url, cluster.error().message);
+  if (cluster->validators.empty() || cluster->validators.size() > protocol::max_validator_count) {
+    return make_error("{} lists {} validators, expected 1 to {}", url, cluster->validators.size(),
+                      protocol::max_validator_count);
+  }
+  const auto fetch_status = [timeout](const std::string& node_url) {
+    return fetch_json(node_url, "/v1/status", timeout, read_node_status);
+  };
+  std::vector<std::future<Result<NodeStatus>>> replies;
+  for (const ValidatorProbe& validator : cluster->validators) {
+    replies.push_back(std::async(std::launch::async, fetch_status, "http://" + validator.http_address));
+  }
+  cluster->entry_status = TUVALO_TRY(fetch_status(url));
+  for (size_t index = 0; index < replies.size(); ++index) cluster->validators[index].status = replies[index].get();
+  return cluster;
+}
+
+std::string format_status_table(const ClusterStatus& cluster) {
+  const NodeStatus& newest = cluster.get_newest_status();
+  const std::string summary = format_table(
+      "<<", {{"chain", fmt::format("{} ({})", cluster.chain_name, cluster.chain_id)},
+             {"health", std::string(get_name(cluster.get_health()))},
+             {"height",
+              fmt::format("{} in epoch {}, {} old", newest.finalized_height, newest.epoch, format_age(newest.age_ms))},
+             {"voting",
+              fmt::format("{} of {} validators, {:.1f}% of stake; a quorum is more than 66.7%",
+                          std::ranges::count_if(cluster.validators, &ValidatorProbe::is_voting),
+                          cluster.validators.size(), 100 * compute_stake_share(cluster, &ValidatorProbe::is_voting))}});
+  std::vector<TableRow> rows{{"INDEX", "NAME", "ADDRESS", "STAKE", "STATE", "VOTING", "HEIGHT", "AGE"}};
+  for (const ValidatorProbe& validator : cluster.validators) rows.push_back(make_row(cluster, validator));
+  return summary + "\n" + format_table("><<><<>><", rows);
+}
+
+std::string format_status_json(const ClusterStatus& cluster) {
+  const NodeStatus& newest = cluster.get_newest_status();
+  json::array validators;
+  for (const ValidatorProbe& validator : cluster.validators) validators.emplace_back(describe_validator(validator));
+  const json::object object{{"name", cluster.chain_name},
+                            {"chain_id", cluster.chain_id},
+                            {"health", get_name(cluster.get_health())},
+                            {"finalized_height", newest.finalized_height},
+                            {"age_ms", newest.age_ms},
+                            {"epoch", newest.epoch},
+                            {"voting_stake_share", compute_stake_share(cluster, &ValidatorProbe::is_voting)},
+                            {"validators", std::move(validators)}};
+  return json::serialize(object) + "\n";
+}
+
+}  // namespace tuvalo::operator_tools

@@ -1,0 +1,53 @@
+// A summary of every validator's /v1/status, for monitoring. Each line is one node's word: nothing here is verified.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/trading.hpp"
+#include "util/result.hpp"
+#include "util/time.hpp"
+
+namespace tuvalo::operator_tools {
+
+struct NodeStatus {
+  std::string state;
+  uint64_t finalized_height = 0;
+  uint64_t age_ms = 0;
+  uint64_t epoch = 0;
+  bool is_voting = false;
+};
+
+struct ValidatorProbe {
+  uint64_t index = 0;
+  std::string name;
+  uint64_t stake = 0;
+  std::string http_address;
+  Result<NodeStatus> status;
+
+  bool is_voting() const { return status && status->is_voting; }
+  bool is_healthy() const { return is_voting() && status->state == "live"; }
+};
+
+// `halted`: no node that answered has a recent block. `degraded`: one has, but some validator is not live and voting.
+TUVALO_NAMED_ENUM(ClusterHealth, healthy, degraded, halted)
+
+struct ClusterStatus {
+  std::string chain_name;
+  std::string chain_id;
+  NodeStatus entry_status;  // of the node that named the validators
+  std::vector<ValidatorProbe> validators;
+
+  ClusterHealth get_health() const;
+  // The status with the highest finalized height.
+  const NodeStatus& get_newest_status() const;
+};
+
+// Reads the validator set from the validator or observer at `url`, then asks all validators at once.
+[[nodiscard]] Result<ClusterStatus> fetch_cluster_status(const std::string& url, Duration timeout);
+
+std::string format_status_table(const ClusterStatus& cluster);
+std::string format_status_json(const ClusterStatus& cluster);
+
+}  // namespace tuvalo::operator_tools

@@ -1,0 +1,1 @@
+tuvalo_add_library(terminal PUBLIC tuvalo_gateway tuvalo_wallet PRIVATE tuvalo_devnet tuvalo_exchange)

@@ -1,0 +1,22 @@
+// The commands that change an account. Each returns once a final block has applied it.
+#pragma once
+
+#include "terminal/order_request.hpp"
+#include "terminal/report.hpp"
+#include "terminal/session.hpp"
+
+namespace tuvalo::terminal {
+
+// Nothing for an absent `name`.
+[[nodiscard]] Result<std::optional<protocol::MarketId>> find_market_filter(const Session& session,
+                                                                           const std::optional<std::string>& name);
+
+[[nodiscard]] Result<Report> place_order(Session& session, const OrderRequest& request);
+// Without `market_name`, the order must be among the account's open orders.
+[[nodiscard]] Result<Report> cancel_order(Session& session, protocol::ClientOrderId id,
+                                          const std::optional<std::string>& market_name);
+[[nodiscard]] Result<Report> cancel_all_orders(Session& session, const std::optional<std::string>& market_name);
+[[nodiscard]] Result<Report> set_leverage(Session& session, std::string_view market_name, uint16_t leverage);
+[[nodiscard]] Result<Report> withdraw_collateral(Session& session, const protocol::Withdraw& withdrawal);
+
+}  // namespace tuvalo::terminal

@@ -1,0 +1,29 @@
+// Turns what a trader types into an order. A price or size off the market's grid is refused, never rounded.
+#pragma once
+
+#include "gateway/markets.hpp"
+
+namespace tuvalo::terminal {
+
+struct OrderRequest {
+  protocol::Side side = protocol::Side::buy;
+  std::string size;
+  std::string market;
+  std::string price;  // A limit, or the word "market".
+  std::optional<protocol::TimeInForce> time_in_force;
+  bool reduce_only = false;
+  std::optional<std::string> stop_price;
+  std::optional<std::string> take_profit_price;
+  std::optional<uint16_t> max_slippage_bps;
+  std::optional<protocol::ClientOrderId> id;
+};
+
+// These ignore letter case.
+[[nodiscard]] Result<protocol::Side> parse_side(const std::string& text);
+[[nodiscard]] Result<protocol::TimeInForce> parse_time_in_force(const std::string& text);
+[[nodiscard]] Result<const gateway::Market*> find_market(const gateway::Markets& markets, std::string_view name);
+
+[[nodiscard]] Result<protocol::PlaceOrder> make_order(const OrderRequest& request, const gateway::Markets& markets,
+                                                      protocol::ClientOrderId default_id);
+
+}  // namespace tuvalo::terminal

@@ -1,0 +1,130 @@
+// The trading commands, as real processes against a devnet.
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+
+import { Devnet, runTuvalo, runTuvaloToExit, waitUntil } from "./harness/devnet.js";
+
+const destination = `0x${"ab".repeat(20)}`;
+let devnet;
+let market;
+
+/** Runs `commandLine`, split at spaces, as a devnet trader. */
+function runAsTrader(trader, commandLine) {
+  return runTuvaloToExit(commandLine.split(" "), { TUVALO_DEVNET: devnet.directory, TUVALO_TRADER: trader });
+}
+
+function parseReport({ exitCode, output, errors }) {
+  assert.equal(exitCode, 0, errors);
+  return JSON.parse(output);
+}
+
+const readReport = async (trader, commandLine) => parseReport(await runAsTrader(trader, `${commandLine} --json`));
+
+function assertFailure(result, exitCode, pattern) {
+  assert.match(result.errors, pattern);
+  assert.equal(result.exitCode, exitCode);
+  assert.equal(result.output, "");
+}
+
+const formatPrice = (tickOffset) =>
+  (Number(market.oracle_price) + tickOffset * market.tick).toFixed(market.tick.split(".")[1]?.length ?? 0);
+
+before(async () => {
+  devnet = await Devnet.start("--traders", 6, "--markets", 2, "--proof-profile", "none");
+  [market] = (await readReport(0, "markets")).markets;
+  assert.equal(market.market, "BTCUSDC");
+});
+after(() => devnet.stop());
+
+test("two traders trade, and see the fill in their orders, positions and balances", async () => {
+  const price = formatPrice(0);
+  const ask = await readReport(0, `order place sell 0.03 btcusdc --price ${price} --time-in-force post-only`);
+  assert.equal(ask.status, "open");
+
+  const bid = await readReport(1, "order place buy 0.01 BTCUSDC --price market");
+  assert.equal(bid.status, "filled");
+  const [fill] = bid.fills;
+  assert.deepEqual([fill.price, Number(fill.size)], [price, 0.01]);
+  assert.match(fill.stealth_address, /^[0-9a-f]{40,}$/);
+
+  const [order] = (await readReport(0, "order list")).orders;
+  assert.deepEqual([order.id, Number(order.remaining_size), Number(order.filled_size)], [ask.id, 0.02, 0.01]);
+  const [position] = (await readReport(0, "positions")).positions;
+  assert.deepEqual([Number(position.size), Number(position.entry_price)], [-0.01, Number(price)]);
+  assert.equal((await readReport(1, "balance")).balance, (10_000 - fill.fee).toFixed(6));
+  assert.match((await runAsTrader(1, "positions")).output, /^MARKET +SIZE +ENTRY PRICE.*\nBTCUSDC +0\.010* /m);
+
+  const [cancelled] = (await readReport(0, `order cancel ${ask.id}`)).cancelled_orders;
+  assert.equal(Number(cancelled.cancelled_size), 0.02);
+  assertFailure(await runAsTrader(0, `order cancel ${ask.id}`), 1, /is not open/);
+  const unfilled = await readReport(1, "order place buy 0.01 BTCUSDC --price market");
+  assert.deepEqual([unfilled.status, unfilled.cancel_reason], ["cancelled", "immediate_or_cancel"]);
+});
+
+test("cancel-all ends resting and stop orders, and an id executes once", async () => {
+  const restingOrder = `order place buy 0.01 BTCUSDC --price ${formatPrice(-50)} --id 7`;
+  await readReport(2, restingOrder);
+  assertFailure(await runAsTrader(2, restingOrder), 1, /duplicate_client_order_id/);
+  await readReport(2, `order place buy 0.01 BTCUSDC --price market --stop ${formatPrice(50)} --id 8`);
+  assert.equal((await readReport(2, "order list --market BTCUSDC")).orders[1].trigger, "stop");
+  assert.deepEqual((await readReport(2, "order list --market ETHUSDC")).orders, []);
+  const { cancelled_orders } = await readReport(2, "order cancel-all");
+  assert.deepEqual(cancelled_orders.map(({ id }) => id).sort(), ["7", "8"]);
+  assert.match((await runAsTrader(2, "order list")).output, /^orders +none$/m);
+});
+
+test("lower leverage lowers the largest order", async () => {
+  const size = Math.ceil(20_000 / market.oracle_price / market.lot) * market.lot;
+  const order = `order place buy ${size.toFixed(3)} BTCUSDC --price ${formatPrice(-50)}`;
+  await readReport(3, "leverage BTCUSDC 1");
+  assertFailure(await runAsTrader(3, order), 1, /insufficient_margin/);
+  await readReport(3, "leverage BTCUSDC 5");
+  assert.equal((await readReport(3, order)).status, "open");
+  assertFailure(await runAsTrader(3, "leverage BTCUSDC 5000"), 1, /invalid_leverage/);
+});
+
+test("a key file withdraws with a provable id, and a trade-only key only trades", async () => {
+  const [keyFile, tradeKeyFile, proofFile] = ["account.key", "trade.key", "proof"].map((name) =>
+    join(devnet.scratchDirectory, name),
+  );
+  const genesisFile = join(devnet.directory, "genesis.toml");
+  const [validator] = (await devnet.readNodes()).validators;
+  const chainId = (await runTuvalo("genesis", "hash", genesisFile)).trim();
+  const chainOptions = ["--chain-id", chainId, "--validator", validator.client_address];
+  const runWithKey = (file, commandLine, options = chainOptions) =>
+    runTuvaloToExit([...commandLine.split(" "), "--json", "--key-file", file, ...options]);
+  await devnet.runCommand("trader-key", "--trader", 4, "--output", keyFile);
+
+  const { id, amount, height } = parseReport(await runWithKey(keyFile, `withdraw 250.5 --destination ${destination}`));
+  const proofOptions = ["--id", id, "--amount", amount, "--height", height, "--destination", destination];
+  await runTuvalo("withdrawal", "prove", ...proofOptions, "--url", validator.http_url, "--output", proofFile);
+  const { account, balance } = parseReport(await runWithKey(keyFile, "balance", ["--genesis", genesisFile]));
+  assert.equal(balance, "9749.500000");
+
+  const publicKey = await runTuvalo("key", "create-trade-key", "--account", account, "--output", tradeKeyFile);
+  await runTuvalo("key", "authorize", "--key-file", keyFile, "--public-key", publicKey.trim(), ...chainOptions);
+  parseReport(await runWithKey(tradeKeyFile, `order place buy 0.01 BTCUSDC --price ${formatPrice(-50)}`));
+  assertFailure(await runWithKey(tradeKeyFile, `withdraw 1 --destination ${destination}`), 1, /trade_only_key/);
+});
+
+test("bad input is refused with its cause", async () => {
+  assertFailure(await runAsTrader(5, "order place buy 0.01 BTCUSDC"), 2, /--price is required/);
+  assertFailure(await runAsTrader(5, "order place long 0.01 BTCUSDC --price 1"), 2, /not one of buy, sell/);
+  assertFailure(await runAsTrader(5, "balance --key-file key"), 2, /--devnet excludes --key-file/);
+  assertFailure(await runTuvaloToExit(["balance"]), 2, /expected --key-file/);
+  assertFailure(await runAsTrader(6, "balance"), 1, /trader/);
+  assertFailure(await runAsTrader(5, "order place buy 0.01 BTC --price 1"), 1, /no market "BTC"/);
+  assertFailure(await runAsTrader(5, `order place buy 0.01 BTCUSDC --price ${formatPrice(0)}001`), 1, /tick/);
+  assertFailure(await runAsTrader(5, `withdraw 10001 --destination ${destination}`), 1, /insufficient_margin/);
+});
+
+test("during a halt, reads carry a warning and no order is sent", async () => {
+  for (const index of [2, 3]) await devnet.runCommand("down", "--validator", index);
+  const read = await waitUntil("balance warns of the halt", async () => {
+    const result = await runAsTrader(5, "balance --json");
+    return result.errors.includes("warning: the chain is stalled") && result;
+  });
+  assert.equal(parseReport(read).balance, "10000.000000");
+  assertFailure(await runAsTrader(5, "order place buy 0.01 BTCUSDC --price market"), 1, /nothing was sent.*stalled/);
+});
