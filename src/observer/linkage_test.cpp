@@ -40,10 +40,9 @@ double measure_advantage(Samples samples) {
   std::mt19937_64 random(1);
   std::ranges::shuffle(samples, random);
   const size_t true_count = std::ranges::count(samples, true, &Sample::label);
-  std::array<size_t, 2> quotas{};
-  quotas.fill(std::min(true_count, samples.size() - true_count));
-  std::erase_if(samples,
-                [&](const Sample& sample) { return quotas[sample.label] == 0 || (--quotas[sample.label], false); });
+  const size_t quota = std::min(true_count, samples.size() - true_count);
+  std::array<size_t, 2> seen_counts{};
+  std::erase_if(samples, [&](const Sample& sample) { return ++seen_counts[sample.label] > quota; });
   std::ranges::shuffle(samples, random);
   const size_t third = samples.size() / 3;
   EXPECT_GE(third, 80);
@@ -166,6 +165,7 @@ class LinkageTest : public testing::Test {
     }
     const BlockResult& result = chain.run_block();
     std::vector<SettledOutput> outputs;
+    outputs.reserve(result.outputs.size());
     for (const crypto::StealthOutput& output : result.outputs)
       outputs.push_back({encode(output), outputs.size(), result.outputs.size()});
     size_t created_count = 0;

@@ -88,6 +88,7 @@ BENCHMARK(build_statement)
     ->Args({50'000'000, 4, 1})
     ->Iterations(1)
     ->Repetitions(3)
+    ->MeasureProcessCPUTime()
     ->UseRealTime()
     ->Unit(benchmark::kMillisecond);
 

@@ -193,7 +193,7 @@ StorageResult<RangeSet> HeightLog::sync() {
   const auto files = std::exchange(dirty_files_, {});
   const bool is_directory_dirty = std::exchange(is_directory_dirty_, false);
   std::unique_lock lock(mutex_);
-  const RangeSet heights = promised_heights_ = heights_;
+  RangeSet heights = promised_heights_ = heights_;
   const auto replacements = replacements_;
   lock.unlock();
   write_lock.unlock();
