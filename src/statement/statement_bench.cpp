@@ -46,9 +46,11 @@ struct FilledArchive {
   std::unique_ptr<observer::Archive> archive;
 };
 
-const FilledArchive& get_archive(size_t output_count) {
-  static std::map<size_t, FilledArchive> archives;
-  return archives.try_emplace(output_count, output_count).first->second;
+// A static that is constructed after RocksDB's own is destroyed before them.
+template <size_t OutputCount>
+const FilledArchive& get_archive() {
+  static const FilledArchive archive(OutputCount);
+  return archive;
 }
 
 void evict_from_page_cache(const std::filesystem::directory_entry& entry) {
@@ -58,7 +60,7 @@ void evict_from_page_cache(const std::filesystem::directory_entry& entry) {
 }
 
 void build_statement(benchmark::State& state) {
-  const FilledArchive& filled = get_archive(state.range(0));
+  const FilledArchive& filled = state.range(0) == 5'000'000 ? get_archive<5'000'000>() : get_archive<50'000'000>();
   net::SystemRuntime runtime;
   WorkerPool& pool = runtime.create_pool("requests", observer::ObserverConfig().thread_count, net::Priority::normal);
   api::PublicApi api({filled.chain.genesis, filled.archive->get_results(), filled.archive->get_log(),
