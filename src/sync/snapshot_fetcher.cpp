@@ -83,6 +83,7 @@ void SnapshotFetcher::advance() {
     is_committing_ = false;
     const SnapshotOffer offer = std::exchange(download_, nullptr)->get_offer();
     if (!is_committed) return;
+    spdlog::info("downloaded the snapshot of height {}", offer.height);
     ++context_.counters.downloaded_snapshot_count;
     on_stored_(offer);
   });
