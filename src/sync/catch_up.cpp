@@ -26,10 +26,10 @@ constexpr ValidatorIndex no_validator = UINT16_MAX;
 
 void LedgerService::load_local_state() { load_state(get_snapshot_height()); }
 
-void LedgerService::load_state(Height height) {
+void LedgerService::load_state(Height height, Snapshotter::Origin origin) {
   discard_state();
   is_loading_ = true;
-  snapshotter_.load(height, [this](std::shared_ptr<Checkpoint> checkpoint) {
+  snapshotter_.load(height, origin, [this](std::shared_ptr<Checkpoint> checkpoint) {
     is_loading_ = false;
     if (checkpoint == nullptr) return load_local_state();
     on_state_loaded(std::move(checkpoint));
@@ -86,7 +86,7 @@ void LedgerService::choose_state() {
 
 void LedgerService::on_snapshot_stored(const SnapshotOffer& offer) {
   snapshotter_.add_offer(offer);
-  if (offer.height > get_state_height()) load_state(offer.height);
+  if (offer.height > get_state_height()) load_state(offer.height, Snapshotter::Origin::peers);
 }
 
 std::optional<Height> LedgerService::get_state_height() const {

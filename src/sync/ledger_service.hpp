@@ -50,7 +50,7 @@ class LedgerService {
   protocol::Height get_snapshot_height() const;
 
   // In catch_up.cpp.
-  void load_state(protocol::Height height);
+  void load_state(protocol::Height height, Snapshotter::Origin origin = Snapshotter::Origin::local);
   void load_local_state();
   void on_state_loaded(std::shared_ptr<Checkpoint> checkpoint);
   void discard_state();

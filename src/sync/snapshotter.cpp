@@ -29,10 +29,10 @@ Snapshotter::Snapshotter(Context& context) : context_(context) {
   }
 }
 
-void Snapshotter::load(Height height, LoadHandler on_loaded) {
-  const auto load_both_copies = [this, height] {
+void Snapshotter::load(Height height, Origin origin, LoadHandler on_loaded) {
+  const auto load_both_copies = [this, height, origin] {
     state_.reset();
-    std::shared_ptr<Checkpoint> checkpoint = read_checkpoint(height);
+    std::shared_ptr<Checkpoint> checkpoint = read_checkpoint(height, origin);
     if (checkpoint != nullptr) state_ = checkpoint->state;
     return std::pair(std::move(checkpoint), snapshot_bytes_);
   };
@@ -89,7 +89,7 @@ void Snapshotter::remove_snapshots() {
   context_.run_task(context_.runners.snapshot, remove_all, [this](bool /*is_removed*/) { offers_.clear(); });
 }
 
-std::shared_ptr<Checkpoint> Snapshotter::read_checkpoint(Height height) {
+std::shared_ptr<Checkpoint> Snapshotter::read_checkpoint(Height height, Origin origin) {
   if (height == Height(0)) {
     const ChainId chain_id = context_.genesis.compute_chain_id();
     return std::make_shared<Checkpoint>(Checkpoint{make_genesis_block(chain_id), execution::Settler(chain_id),
@@ -118,7 +118,11 @@ std::shared_ptr<Checkpoint> Snapshotter::read_checkpoint(Height height) {
   }
   auto checkpoint = decode<std::shared_ptr<Checkpoint>>({encoding.get(), byte_count.load()});
   if (!checkpoint) {
-    spdlog::error("the snapshot of height {} does not decode: {}", height, checkpoint.error().message);
+    const Error error{fmt::format("the snapshot of height {} was written by an incompatible version: {}", height,
+                                  checkpoint.error().message)};
+    // Downloading it again would change nothing.
+    if (origin == Origin::peers) context_.report_fatal_error(error);
+    spdlog::error("{}", error.message);
     return nullptr;
   }
   snapshot_bytes_ = byte_count;

@@ -15,9 +15,11 @@ class Snapshotter {
   // Reads the stored manifests on the calling thread.
   explicit Snapshotter(Context& context);
 
+  enum class Origin : uint8_t { local, peers };
+
   // Replaces the second copy, and hands the first to `on_loaded`. Height 0 is the genesis. If the snapshot is damaged,
-  // it is no longer offered and `on_loaded` gets null.
-  void load(protocol::Height height, LoadHandler on_loaded);
+  // it is no longer offered and `on_loaded` gets null. One from peers that does not decode stops the node.
+  void load(protocol::Height height, Origin origin, LoadHandler on_loaded);
   // `block` follows the last one loaded or applied, and is stored. With `is_outdated`, no snapshot is taken of it.
   void apply(const ExecutedBlock& block, bool is_outdated);
   size_t get_backlog_block_count() const { return backlog_block_count_; }
@@ -30,7 +32,7 @@ class Snapshotter {
 
  private:
   // These run on the snapshot runner.
-  std::shared_ptr<Checkpoint> read_checkpoint(protocol::Height height);
+  std::shared_ptr<Checkpoint> read_checkpoint(protocol::Height height, Origin origin);
   storage::StorageResult<SnapshotOffer> write_snapshot(const protocol::Hashed<protocol::Block>& block,
                                                        ByteView settler_encoding);
 
