@@ -153,6 +153,9 @@ void ValidatorCore::advance_execution(const sync::LoadedState& state) {
 
 void ValidatorCore::on_state_loaded(const sync::LoadedState& state) {
   spdlog::info("loaded the state of height {}", state.block->height);
+  // With the chain halted, no later block would set the age.
+  if (state.block->height > protocol::Height(0))
+    timeline_.set_newest_readable(state.block->height, state.block->time_ms);
   advance_execution(state);
 }
 

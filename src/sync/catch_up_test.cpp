@@ -250,6 +250,30 @@ TEST_F(CatchUpTest, LyingPeerChangesNothing) {
   }
 }
 
+TEST_F(CatchUpTest, RandomlyCorruptedMessagesOfOnePeerChangeNothing) {
+  cluster.run_to_height(130);
+  crypto::SeededRandom random(1);
+  cluster.filter_message = [&](ValidatorIndex sender, ValidatorIndex, Message& message) -> Duration {
+    if (sender != 0 || random.generate_u64() % 4 == 0) return 1ms;
+    Bytes encoding = encode(message);
+    // Counts and indexes are near the start.
+    const size_t range = random.generate_u64() % 2 == 0 ? std::min<size_t>(24, encoding.size()) : encoding.size();
+    encoding[random.generate_u64() % range] ^= 1 << random.generate_u64() % 8;
+    if (Result<Message> corrupted = decode<Message>(encoding)) message = std::move(*corrupted);
+    return 100us;
+  };
+  for (const size_t index : {3, 0, 2, 0, 1, 0, 3}) {
+    TestValidator& restarted = cluster.validators[index];
+    restarted.kill();
+    restarted.disk = std::make_unique<storage::MemoryFileSystem>();
+    restarted.start();
+    // What validator 0 asks for is corrupted too, so only the others must recover.
+    cluster.run_for(2s);
+    ASSERT_TRUE(
+        cluster.run_until([&] { return index == 0 || (restarted.is_current() && restarted.has_all_history()); }));
+  }
+}
+
 TEST_F(CatchUpTest, RecoversWhileAThirdOfAllMessagesIsLost) {
   cluster.run_to_height(130);
   crypto::SeededRandom random(1);

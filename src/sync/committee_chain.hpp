@@ -16,6 +16,14 @@ class CommitteeChain {
     return {};
   }
 
+  // For a proof that this validator verified before it stored it, so that start-up does not verify every epoch again.
+  [[nodiscard]] Result<> extend_with_stored(const protocol::EpochProof& proof) {
+    if (proof.info.epoch != get_newest().get_epoch() + 1)
+      return make_error("epoch {} is out of order", proof.info.epoch);
+    committees_.push_back(TUVALO_TRY(protocol::Committee::create(get_newest().get_chain_id(), proof.info)));
+    return {};
+  }
+
   // Null for an epoch after the newest one.
   protocol::CommitteePtr find_committee(protocol::Epoch epoch) const {
     const uint32_t index = (epoch - committees_.front()->get_epoch()).value;

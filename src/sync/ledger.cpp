@@ -16,7 +16,13 @@ Result<> recover_committees(Context& context, RecoveredLedger& recovered) {
   while (true) {
     auto proof = context.results->get_epoch_proof(context.committees.get_newest().get_epoch() + 1);
     if (storage::has_error(proof, ErrorKind::fatal)) return tl::unexpected(proof.error());
-    if (!proof || !context.committees.extend(*proof, context.checker)) return {};
+    if (!proof) return {};
+    if (!recovered.epoch_proofs.empty()) {
+      if (!context.committees.extend_with_stored(*proof)) return {};
+    } else if (!context.committees.extend(*proof, context.checker)) {
+      return make_error("data directory {} belongs to a chain with another genesis",
+                        context.options.directory.string());
+    }
     recovered.epoch_proofs.push_back(std::move(*proof));
   }
 }

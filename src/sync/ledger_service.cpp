@@ -161,6 +161,7 @@ void LedgerService::on_executed(const ExecutedBlockPtr& block) {
                          context_.clock.get_now());
   if (!is_caught_up_) certifier_.expedite(result.header.height);
   if (block->source.certificate) certifier_.on_certificate(*block->source.certificate);
+  for (Message& message : certifier_.take_broadcasts()) context_.host.broadcast_message(std::move(message));
   if (result.header.height > reported_executed_height_) {
     reported_executed_height_ = result.header.height;
     context_.host.on_executed(executed_block_, block->result);

@@ -159,6 +159,14 @@ TEST_F(LedgerTest, FullDiskAndFailedSyncAreFatalAndLoseNothing) {
   }
 }
 
+TEST_F(LedgerTest, DataDirectoryOfAnotherChainIsRefused) {
+  cluster.run_to_height(40);
+  validator.kill();
+  chain.genesis.name = "another";
+  EXPECT_THAT([&] { validator.start(); },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("another genesis")));
+}
+
 TEST_F(LedgerTest, BodiesStayUnderTheirCap) {
   constexpr uint64_t max_bytes = 4 << 20;
   validator.kill();

@@ -2,6 +2,19 @@
 
 namespace tuvalo::sync {
 
+// Over 20 s of bodies at 400,000 orders/s.
+constexpr size_t max_queued_bytes = size_t{4} << 30;
+constexpr size_t record_overhead_bytes = 4 << 10;
+
+void LogWriter::append(std::variant<protocol::BatchPtr, protocol::BlockPtr> record) {
+  const auto* batch = std::get_if<protocol::BatchPtr>(&record);
+  queued_bytes_ += record_overhead_bytes + (batch != nullptr ? (*batch)->body.get_byte_count() : 0);
+  records_.push_back(std::move(record));
+  if (queued_bytes_ <= max_queued_bytes) return;
+  context_.report_fatal_error({fmt::format("a write to {} has not finished while {} more bytes arrived",
+                                           context_.options.log.directory.string(), queued_bytes_)});
+}
+
 void LogWriter::sync(Task on_synced) {
   sync_handlers_.push_back(std::move(on_synced));
   flush();
@@ -10,6 +23,7 @@ void LogWriter::sync(Task on_synced) {
 void LogWriter::flush() {
   if (is_writing_ || (records_.empty() && sync_handlers_.empty())) return;
   is_writing_ = true;
+  queued_bytes_ = 0;
   const bool is_synced = !sync_handlers_.empty();
   context_.run_task(
       context_.runners.log,

@@ -10,7 +10,8 @@ class LogWriter {
  public:
   explicit LogWriter(Context& context) : context_(context) {}
 
-  void append(std::variant<protocol::BatchPtr, protocol::BlockPtr> record) { records_.push_back(std::move(record)); }
+  // Stops the node if the disk has fallen so far behind that the records no longer fit in memory.
+  void append(std::variant<protocol::BatchPtr, protocol::BlockPtr> record);
   void sync(Task on_synced);
   // Starts writing the appended records, so that a later sync has little left to do.
   void flush();
@@ -22,6 +23,7 @@ class LogWriter {
 
   Context& context_;
   Records records_;
+  size_t queued_bytes_ = 0;
   std::vector<Task> sync_handlers_;
   bool is_writing_ = false;
 };

@@ -47,6 +47,8 @@ class ResultCertifier {
 
   protocol::Height get_readable_height() const { return readable_height_; }
   std::optional<ResultVote> find_own_vote(protocol::Height height) const;
+  // Takes these ahead of the rest of the output.
+  std::vector<Message> take_broadcasts() { return std::exchange(output_.broadcasts, {}); }
   CertifierOutput take_output() { return std::exchange(output_, {}); }
 
  private:
