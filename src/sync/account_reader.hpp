@@ -1,8 +1,9 @@
-// Reads of one account's history. The state names its latest update, and each stored update names the one before, so
-// every answer follows an unbroken chain of links: a gap in the store gives "unknown", never a wrong answer.
+// Traders' reads of account history. The state names an account's latest update, and an UpdateFinder does the rest.
+// Reads run one per task of the archive runner, so storing a block waits for at most one, however many are queued.
 #pragma once
 
 #include "sync/executor.hpp"
+#include "sync/update_finder.hpp"
 
 namespace tuvalo::sync {
 
@@ -15,6 +16,7 @@ class AccountReader {
   void read_update_heights(std::vector<protocol::AccountId> accounts, protocol::Height height,
                            Ledger::UpdateHeightsHandler on_read);
 
+  void add_readable_result(RecentResults::Entry entry);
   // Every block up to `readable_height` is stored, or is queued on the archive runner. Also call it on each tick.
   void resume_reads(protocol::Height readable_height);
 
@@ -27,6 +29,15 @@ class AccountReader {
     std::function<void(LatestHeights)> resume;
   };
 
+  struct QueuedRead {
+    Instant expires_at;
+    // Its argument is null if the read is refused.
+    std::function<void(UpdateFinder*)> run;
+  };
+
+  template <class Find, class Handler>
+  void queue_read(Find find, Handler on_read);
+  void run_next_read();
   // Passes on the accounts' latest update heights once those are stored, or nothing if there is no state at or above
   // `min_height` or they are not stored in time.
   void read_latest_heights(std::vector<protocol::AccountId> accounts, protocol::Height min_height,
@@ -36,6 +47,9 @@ class AccountReader {
   Executor& executor_;
   protocol::Height readable_height_;
   std::vector<WaitingRead> waiting_reads_;
+  // These belong to the archive runner.
+  RecentResults recent_results_;
+  std::deque<QueuedRead> queued_reads_;
 };
 
 }  // namespace tuvalo::sync

@@ -210,6 +210,7 @@ void LedgerService::on_readable(const ResultCertificate& certificate) {
     if (generation != generation_) return;
     snapshotter_.apply(*block, height + context_.genesis.snapshot_blocks <= get_target_height());
   });
+  account_reader_.add_readable_result({block->result, certificate});
   account_reader_.resume_reads(height);
   if (height > reported_readable_height_) {
     reported_readable_height_ = height;

@@ -15,6 +15,14 @@ class LedgerTest : public testing::Test {
     return cluster.run_until([&] { return std::ranges::all_of(cluster.validators, &TestValidator::is_current); });
   }
 
+  void restart_and_halt() {
+    cluster.is_halted = true;
+    cluster.run_for(2s);
+    validator.kill();
+    validator.start();
+    ASSERT_TRUE(wait_until_all_current());
+  }
+
   void lose_result_votes() {
     cluster.filter_message = [](ValidatorIndex, ValidatorIndex, Message& message) {
       return std::holds_alternative<ResultVote>(message) ? std::nullopt : std::optional<Duration>(1ms);
@@ -186,7 +194,8 @@ TEST_F(LedgerTest, BodiesStayUnderTheirCap) {
 
 TEST_F(LedgerTest, PagesOfUpdatesAreCompleteForBusyAndQuietAccounts) {
   cluster.run_to_height(140);
-  cluster.is_halted = true;
+  // Afterwards the heights up to the snapshot are only in the store, and the rest in memory too.
+  restart_and_halt();
   for (size_t trader_index = 0; trader_index < TestChain::trader_count; ++trader_index) {
     std::vector<Height> heights;
     while (true) {
@@ -200,13 +209,27 @@ TEST_F(LedgerTest, PagesOfUpdatesAreCompleteForBusyAndQuietAccounts) {
   }
 }
 
+TEST_F(LedgerTest, FloodOfReadsIsRefusedAndDoesNotDelayBlocks) {
+  cluster.run_to_height(100);
+  size_t answered_count = 0;
+  size_t refused_count = 0;
+  for (size_t index = 0; index < 30'000; ++index) {
+    validator.ledger->read_updates(chain.get_account_id(0), Height(90), 1,
+                                   [&](const auto& page) { ++(page ? answered_count : refused_count); });
+  }
+  cluster.run_to_height(105);
+  EXPECT_TRUE(validator.has_all_history());
+  ASSERT_TRUE(cluster.run_until([&] { return answered_count + refused_count == 30'000; }));
+  EXPECT_GT(answered_count, 0);
+  EXPECT_GT(refused_count, 0);
+}
+
 TEST_F(LedgerTest, UpdateHeightIsExactOrUnknown) {
   validator.kill();
   validator.options.update_retention_blocks = 80;
   validator.start();
   cluster.run_to_height(250);
-  cluster.is_halted = true;
-  cluster.run_for(2s);
+  restart_and_halt();
   EXPECT_EQ(read_update_height(chain.get_account_id(0), Height(240)), Height(240));
   EXPECT_EQ(read_update_height(chain.get_account_id(4), Height(239)), Height(224));
   EXPECT_EQ(read_update_height(chain.get_account_id(7), Height(250)), Height(128));
