@@ -8,9 +8,16 @@ namespace tuvalo::client {
 constexpr uint64_t result_lag_blocks = 2;
 // The height decides while blocks flow. The time decides after a halt, so that stale orders do not trade.
 constexpr Duration time_expiry_slack = 2s;
+constexpr Duration max_result_lag = 1s;
+constexpr int64_t drift_divisor = 100;
 
 bool HeadTracker::on_result(const protocol::ResultHeader& header, Instant now) {
   if (header.height <= height_) return false;
+  // A result that arrives later after its block's time than usual shows that consensus is ahead of the results. The
+  // usual delay includes the offset between the clocks, and rises slowly so that it follows their drift.
+  const Duration delay = now.time_since_epoch() - std::chrono::milliseconds(header.time_ms);
+  lowest_delay_ = has_head() ? std::min(delay, lowest_delay_ + (now - finalized_at_) / drift_divisor) : delay;
+  result_lag_ = std::min(delay - lowest_delay_, max_result_lag);
   height_ = header.height;
   time_ms_ = header.time_ms;
   finalized_at_ = confirmed_at_ = now;
@@ -24,7 +31,8 @@ void HeadTracker::on_status(protocol::Height height, Duration age, Instant now) 
 }
 
 protocol::Expiry HeadTracker::estimate_expiry(uint64_t expiry_blocks, Duration block_interval, Instant now) const {
-  const auto unseen_blocks = static_cast<uint64_t>((now - confirmed_at_) / block_interval) + result_lag_blocks;
+  const auto unseen_blocks =
+      static_cast<uint64_t>((now - confirmed_at_ + result_lag_) / block_interval) + result_lag_blocks;
   const Duration lifetime = block_interval * static_cast<int64_t>(expiry_blocks) + time_expiry_slack;
   return {height_ + std::min(unseen_blocks + expiry_blocks, protocol::max_expiry_blocks),
           time_ms_ + static_cast<uint64_t>((get_age(now) + lifetime) / 1ms)};

@@ -28,6 +28,8 @@ class HeadTracker {
   uint64_t time_ms_ = 0;
   Instant finalized_at_;
   Instant confirmed_at_;
+  Duration lowest_delay_{};
+  Duration result_lag_{};
 };
 
 }  // namespace tuvalo::client

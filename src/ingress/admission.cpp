@@ -10,6 +10,8 @@ using protocol::AdmissionRefusal;
 
 // The block that carries an order lies this far, at most, past the last result that the ingress has seen.
 constexpr uint64_t result_lag_blocks = 8;
+// The block after the finalized one may be proposed already.
+constexpr uint64_t inclusion_blocks = 2;
 // A connection may hold this many times the remaining budget, so one alone leaves a ninth of the lane to the others
 // (Choudhury and Hahne's dynamic threshold).
 constexpr int64_t fair_share_factor = 8;
@@ -30,11 +32,15 @@ bool is_risk_reducing(const protocol::Action& action) {
 
 std::optional<AdmissionRefusal> Admission::admit(const protocol::Action& action, ConnectionUsage& connection,
                                                  TokenBucket& account_orders, Instant now) {
-  if (action.expiry.height <= last_block_.height || action.expiry.time_ms < last_block_.time_ms) {
+  // An order that would expire before its block is refused rather than pre-confirmed and then dropped.
+  const protocol::Height height = std::max(last_block_.height, budget_.ordered_height);
+  if (action.expiry.height < std::max(last_block_.height + 1, budget_.ordered_height + inclusion_blocks) ||
+      action.expiry.time_ms < last_block_.time_ms) {
     return AdmissionRefusal::expired;
   }
-  if (action.expiry.height > last_block_.height + protocol::max_expiry_blocks + result_lag_blocks) {
-    return AdmissionRefusal::expiry_too_far;
+  if (action.expiry.height > height + protocol::max_expiry_blocks + result_lag_blocks) {
+    // During a halt this validator may be the one that is behind.
+    return is_stalled_ ? AdmissionRefusal::stalled : AdmissionRefusal::expiry_too_far;
   }
 
   // Orders that reduce risk may overdraw a quota by another burst.

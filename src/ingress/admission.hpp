@@ -14,6 +14,8 @@ struct Budget {
   int64_t order_count = 0;
   // In addition, for cancels and reduce-only orders.
   int64_t reserve_count = 0;
+  // The newest height that consensus has finalized. Results trail it when execution is behind.
+  protocol::Height ordered_height;
 };
 
 struct ChainStatus {

@@ -19,8 +19,8 @@ bool BatchPool::insert(const protocol::BatchPtr& batch, Origin origin) {
   const size_t byte_count = batch->body.get_byte_count();
   Entry entry{batch, finalized_height_, origin == Origin::owner, origin == Origin::owner || origin == Origin::verified};
   if (origin == Origin::own || origin == Origin::verified) entry.is_signature_valid = true;
+  Usage& usage = lane_usage_[batch->header.lane];
   if (entry.is_charged) {
-    Usage& usage = lane_usage_[batch->header.lane];
     if (usage.batch_count >= quota_block_count * protocol::max_lane_batch_count ||
         usage.byte_count + byte_count > quota_block_count * protocol::max_lane_bytes) {
       return false;
@@ -31,7 +31,8 @@ bool BatchPool::insert(const protocol::BatchPtr& batch, Origin origin) {
   entries_.emplace(batch->header.hash, std::move(entry));
   use_order_.emplace_back(finalized_height_, batch->header.hash);
   byte_count_ += byte_count;
-  inserted_byte_count_ += byte_count;
+  usage.inserted_byte_count += byte_count;
+  usage.held_sequences.insert(usage.held_sequences.end(), batch->header.sequence);
   return true;
 }
 
@@ -61,6 +62,18 @@ Chain BatchPool::find_chain(const protocol::LaneTip& from, const protocol::LaneT
     chain.batches.push_back(std::move(batch));
   }
   return tip == from ? chain : Chain{Chain::Status::invalid};
+}
+
+uint64_t BatchPool::find_previous_sequence(const protocol::LaneTip& tip) const {
+  const auto usage = lane_usage_.find(tip.lane);
+  if (usage == lane_usage_.end()) return 0;
+  const auto next = usage->second.held_sequences.lower_bound(tip.sequence);
+  return next == usage->second.held_sequences.begin() ? 0 : *std::prev(next);
+}
+
+uint64_t BatchPool::get_inserted_byte_count(protocol::ValidatorIndex lane) const {
+  const auto usage = lane_usage_.find(lane);
+  return usage == lane_usage_.end() ? 0 : usage->second.inserted_byte_count;
 }
 
 void BatchPool::retain(const std::vector<protocol::BatchPtr>& batches) {
@@ -100,6 +113,8 @@ std::vector<Hash> BatchPool::evict(protocol::Height height, size_t max_byte_coun
     if (found == entries_.end() || found->second.last_used_height != used_height) continue;
     refund(found->second);
     byte_count_ -= found->second.batch->body.get_byte_count();
+    auto& sequences = lane_usage_[found->second.batch->header.lane].held_sequences;
+    sequences.erase(sequences.find(found->second.batch->header.sequence));
     entries_.erase(found);
     digests.push_back(digest);
   }

@@ -4,6 +4,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <set>
 
 #include "protocol/batch.hpp"
 
@@ -36,6 +37,9 @@ class BatchPool {
   protocol::BatchPtr find(const protocol::Hash& digest) const;
   Chain find_chain(const protocol::LaneTip& from, const protocol::LaneTip& to) const;
 
+  // The highest sequence below the tip's of which the lane has a batch here, or 0.
+  uint64_t find_previous_sequence(const protocol::LaneTip& tip) const;
+
   // Frees the batches from their lane's quota and restarts their retention period.
   void retain(const std::vector<protocol::BatchPtr>& batches);
   // Checks the batch's signature, at most once.
@@ -48,7 +52,7 @@ class BatchPool {
   std::vector<protocol::Hash> evict(protocol::Height height, size_t max_byte_count);
 
   size_t get_byte_count() const { return byte_count_; }
-  uint64_t get_inserted_byte_count() const { return inserted_byte_count_; }
+  uint64_t get_inserted_byte_count(protocol::ValidatorIndex lane) const;
 
  private:
   struct Entry {
@@ -59,8 +63,10 @@ class BatchPool {
     std::optional<bool> is_signature_valid;
   };
   struct Usage {
-    size_t batch_count = 0;
+    size_t batch_count = 0;  // charged to the quota
     size_t byte_count = 0;
+    uint64_t inserted_byte_count = 0;
+    std::multiset<uint64_t> held_sequences;
   };
 
   void refund(Entry& entry);
@@ -70,7 +76,6 @@ class BatchPool {
   boost::unordered_flat_map<protocol::ValidatorIndex, Usage> lane_usage_;
   protocol::Height finalized_height_;
   size_t byte_count_ = 0;
-  uint64_t inserted_byte_count_ = 0;
 };
 
 }  // namespace tuvalo::lanes

@@ -9,16 +9,16 @@ namespace tuvalo::lanes {
 
 struct LaneOptions {
   // How long a voter waits for a proposed batch before it fetches it. It must exceed the transport's deferral.
-  Duration fetch_delay = 25ms;
-  // A lane is relayed while sending it to every peer would take more than this and it has twice the mean rate.
-  uint64_t max_direct_bytes_per_second = 60'000'000;
+  Duration fetch_delay = 40ms;
+  // Part of a lane is relayed while sending it to every peer would take more than this and more than the mean lane.
+  uint64_t max_direct_bytes_per_second = 20'000'000;
   // Bounds the batches that a validator keeps while its execution is behind.
   size_t max_pool_bytes = size_t{2} << 30;
 };
 
 // What consensus currently expects.
 struct LeaderView {
-  std::vector<ValidatorIndex> upcoming_leaders;  // distinct, live, and yet to propose; the nearest first
+  std::vector<ValidatorIndex> upcoming_leaders;  // the next two that are live and yet to propose
   std::optional<protocol::Round> promise_round;  // the round for which this validator may make promises
   std::vector<ValidatorIndex> suspected;         // ascending
   bool operator==(const LeaderView&) const = default;

@@ -5,7 +5,7 @@
 namespace tuvalo::lanes {
 namespace {
 
-constexpr Duration min_retry_interval = 30ms;
+constexpr Duration min_retry_interval = 50ms;
 constexpr Duration max_retry_interval = 300ms;
 // An expired request counts as progress, so whoever still needs the batch asks again.
 constexpr Duration request_lifetime = 2s;
@@ -23,8 +23,9 @@ constexpr Duration withholding_window = 1s;
 Chain Fetcher::require_chain(const LaneTip& from, const LaneTip& to, ValidatorIndex holder, Duration delay) {
   Chain chain = context_.pool.find_chain(from, to);
   if (chain.status != Chain::Status::incomplete) return chain;
-  // A batch that is still on its way is waited for only while its sender is alive.
-  if (context_.is_suspected(to.lane) || to.lane == context_.own_index) delay = 0ms;
+  // A batch from a suspected validator may still be on its way, but is not waited for as long.
+  if (context_.is_suspected(to.lane)) delay /= 3;
+  if (to.lane == context_.own_index) delay = 0ms;
   const auto [entry, is_new] = requests_.try_emplace(
       chain.missing.digest,
       Request{{chain.missing, from.sequence}, holder, context_.now + delay, context_.now + request_lifetime});
@@ -40,7 +41,10 @@ void Fetcher::send_request(Request& request) {
     if (!std::ranges::all_of(peers, is_suspected)) std::erase_if(peers, is_suspected);
     if (!peers.empty()) recipient = peers[(request_count_ + context_.own_index) % peers.size()];
   }
-  if (recipient != context_.own_index) context_.send(recipient, request.message);
+  // Asking again for batches that are here would add to the congestion that usually causes a fetch.
+  BatchRequest message = request.message;
+  message.after_sequence = std::max(message.after_sequence, context_.pool.find_previous_sequence(message.tip));
+  if (recipient != context_.own_index) context_.send(recipient, message);
   ++request_count_;
   ++request.attempt_count;
   request.due_time = context_.now + std::min<Duration>(min_retry_interval * request.attempt_count, max_retry_interval);
@@ -88,8 +92,7 @@ void Fetcher::on_tick() {
   has_progress_ |=
       std::erase_if(requests_, [this](const auto& entry) { return entry.second.expiry_time <= context_.now; }) > 0;
   for (auto& [digest, request] : requests_) {
-    const bool is_sender_lost = request.attempt_count == 0 && context_.is_suspected(request.message.tip.lane);
-    if (request.due_time <= context_.now || is_sender_lost) send_request(request);
+    if (request.due_time <= context_.now) send_request(request);
   }
 }
 

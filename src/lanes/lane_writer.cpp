@@ -5,11 +5,7 @@
 namespace tuvalo::lanes {
 namespace {
 
-constexpr size_t promising_leader_count = 2;
 constexpr Duration request_retry_interval = 200ms;
-constexpr Duration rate_window = 100ms;
-// A relayed batch older than this has reached every peer, so a new leader need not get a second copy.
-constexpr Duration relay_transit_time = 15ms;
 
 }  // namespace
 
@@ -34,41 +30,38 @@ void LaneWriter::append_submissions() {
     auto batch = std::make_shared<const protocol::Batch>(
         protocol::Batch{protocol::Hashed(header), signature, std::move(submission.body)});
     outstanding_byte_count_ += byte_count;
-    window_byte_count_ += byte_count;
+
     disseminate(outstanding_.emplace_back(Outstanding{submission.token, batch, context_.now}));
     context_.store_batch(batch, Origin::own);
   }
 }
 
 void LaneWriter::disseminate(Outstanding& entry) {
-  std::vector<ValidatorIndex> peers = context_.list_peers(context_.own_index);
-  if (is_relayed_) {
-    // The upcoming leaders are busy with promises, and get their copies directly.
-    std::vector<ValidatorIndex> relays = peers;
-    std::erase_if(relays, [this](ValidatorIndex peer) {
-      return context_.is_suspected(peer) || std::ranges::count(context_.view.upcoming_leaders, peer) > 0;
-    });
-    if (!relays.empty()) {
-      entry.is_relayed = true;
-      context_.send(relays[entry.batch->header.sequence % relays.size()], BatchMessage{entry.batch, true});
-      return;
-    }
+  const std::optional<ValidatorIndex> relay = relay_planner_.choose_relay(entry.batch->body.get_byte_count());
+  std::vector<ValidatorIndex> recipients =
+      relay ? context_.view.upcoming_leaders : context_.list_peers(context_.own_index);
+  if (relay) {
+    entry.direct_recipients = recipients;
+    context_.send(*relay, BatchMessage{entry.batch, recipients});
+    std::erase(recipients, context_.own_index);
   }
-  context_.commands.emplace_back(SendMessage{std::move(peers), BatchMessage{entry.batch}, true});
+  context_.commands.emplace_back(SendMessage{std::move(recipients), BatchMessage{entry.batch}, true});
 }
 
-void LaneWriter::send_relayed_batches(ValidatorIndex leader, uint64_t after_sequence) {
-  for (const Outstanding& entry : outstanding_) {
-    if (entry.is_relayed && entry.batch->header.sequence > after_sequence &&
-        entry.send_time + relay_transit_time > context_.now) {
-      context_.commands.emplace_back(SendMessage{{leader}, BatchMessage{entry.batch}, true});
+// A new leader cannot promise a batch before it has all predecessors, so it gets those that a relay may still hold.
+void LaneWriter::send_relayed_batches(ValidatorIndex leader) {
+  for (Outstanding& entry : outstanding_) {
+    if (!entry.direct_recipients || std::ranges::count(*entry.direct_recipients, leader) > 0 ||
+        entry.send_time + context_.options.fetch_delay / 2 < context_.now) {
+      continue;
     }
+    entry.direct_recipients->push_back(leader);
+    context_.commands.emplace_back(SendMessage{{leader}, BatchMessage{entry.batch}, true});
   }
 }
 
 std::optional<PromiseRequest> LaneWriter::request_promises() {
-  const auto& upcoming = context_.view.upcoming_leaders;
-  const auto leaders = std::span(upcoming).first(std::min(upcoming.size(), promising_leader_count));
+  const auto& leaders = context_.view.upcoming_leaders;
   std::erase_if(leaders_, [&](const auto& entry) { return std::ranges::count(leaders, entry.first) == 0; });
   if (outstanding_.empty()) return std::nullopt;
 
@@ -82,7 +75,7 @@ std::optional<PromiseRequest> LaneWriter::request_promises() {
     if (leader == context_.own_index) {
       own_request = request;
     } else {
-      send_relayed_batches(leader, state.requested_tip.sequence);
+      send_relayed_batches(leader);
       context_.send(leader, request);
     }
     state = {tip, context_.now};
@@ -142,19 +135,6 @@ void LaneWriter::rebuild() {
   outstanding_byte_count_ = 0;
   leaders_.clear();
   append_submissions();
-}
-
-void LaneWriter::on_tick() {
-  const Duration elapsed = context_.now - rate_window_start_;
-  if (elapsed < rate_window) return;
-  const uint64_t validator_count = context_.committee->get_validators().size();
-  const uint64_t all_lanes_byte_count = context_.pool.get_inserted_byte_count() - window_start_pool_byte_count_;
-  const uint64_t direct_bytes_per_second = window_byte_count_ * (validator_count - 1) * 1'000'000 / elapsed.count();
-  is_relayed_ = direct_bytes_per_second > context_.options.max_direct_bytes_per_second &&
-                window_byte_count_ * validator_count > 2 * all_lanes_byte_count;
-  rate_window_start_ = context_.now;
-  window_byte_count_ = 0;
-  window_start_pool_byte_count_ = context_.pool.get_inserted_byte_count();
 }
 
 size_t LaneWriter::get_free_order_count() const {

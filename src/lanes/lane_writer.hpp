@@ -6,13 +6,13 @@
 
 #include <map>
 
-#include "lanes/context.hpp"
+#include "lanes/relay_planner.hpp"
 
 namespace tuvalo::lanes {
 
 class LaneWriter {
  public:
-  explicit LaneWriter(Context& context) : context_(context) {}
+  LaneWriter(Context& context, RelayPlanner& relay_planner) : context_(context), relay_planner_(relay_planner) {}
 
   void submit(BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest);
   // Sends the requests that are due, and returns the one addressed to this validator itself.
@@ -24,12 +24,10 @@ class LaneWriter {
   void on_tips_finalized();
   // Signs the outstanding bodies again, on top of the finalized tip.
   void rebuild();
-  void on_tick();
 
   // How many more envelopes fit among the outstanding batches.
   size_t get_free_order_count() const;
   std::optional<BatchToken> find_token(const LaneTip& tip) const;
-  bool is_relayed() const { return is_relayed_; }
 
  private:
   struct Submission {
@@ -41,7 +39,8 @@ class LaneWriter {
     BatchToken token = 0;
     BatchPtr batch;
     Instant send_time;
-    bool is_relayed = false;
+    // For a relayed batch: the leaders that have got it from this validator.
+    std::optional<std::vector<ValidatorIndex>> direct_recipients;
     bool is_promised = false;
   };
   struct LeaderState {
@@ -51,19 +50,15 @@ class LaneWriter {
 
   void append_submissions();
   void disseminate(Outstanding& entry);
-  void send_relayed_batches(ValidatorIndex leader, uint64_t after_sequence);
+  void send_relayed_batches(ValidatorIndex leader);
   std::optional<size_t> find_outstanding(const LaneTip& tip) const;
 
   Context& context_;
+  RelayPlanner& relay_planner_;
   std::deque<Submission> submissions_;
   std::deque<Outstanding> outstanding_;
   size_t outstanding_byte_count_ = 0;
   std::map<ValidatorIndex, LeaderState> leaders_;
-
-  bool is_relayed_ = false;
-  Instant rate_window_start_;
-  uint64_t window_byte_count_ = 0;
-  uint64_t window_start_pool_byte_count_ = 0;
 };
 
 }  // namespace tuvalo::lanes

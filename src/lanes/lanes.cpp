@@ -46,8 +46,10 @@ void Lanes::on_batch(ValidatorIndex sender, const BatchMessage& message) {
   if (fetcher_.is_requested(digest)) context_.store_batch(batch, Origin::requested);
   const bool is_new = context_.store_batch(batch, is_from_owner ? Origin::owner : Origin::verified);
   fetcher_.on_batch_stored(digest);
-  if (is_new && is_from_owner && message.needs_relay) {
-    context_.commands.emplace_back(SendMessage{context_.list_peers(sender), BatchMessage{batch}});
+  if (is_new && is_from_owner && message.relay_exclusions) {
+    std::vector<ValidatorIndex> peers = context_.list_peers(sender);
+    std::erase_if(peers, [&](ValidatorIndex peer) { return std::ranges::count(*message.relay_exclusions, peer) > 0; });
+    context_.commands.emplace_back(SendMessage{std::move(peers), BatchMessage{batch}, true});
   }
 }
 
@@ -69,7 +71,7 @@ void Lanes::on_promise(ValidatorIndex sender, protocol::SignedPromise promise) {
 void Lanes::on_tick(Instant now) {
   context_.now = now;
   fetcher_.on_tick();
-  writer_.on_tick();
+  relay_planner_.on_tick();
 }
 
 void Lanes::set_committee(protocol::CommitteePtr committee, ValidatorIndex own_index, const crypto::SigningKey& key) {
@@ -131,10 +133,8 @@ void Lanes::check_payload(Instant now, protocol::BlockPtr block, protocol::Block
   for (const LaneTip& tip : block->payload.lane_tips) {
     if (tip.sequence == 0 || (is_advanced(tip) && context_.committee->find_validator(tip.lane) == nullptr)) return;
   }
-  // The other voters are waiting for whatever part of this lane has been deferred.
-  if (is_advanced(get_lane_tip(block->payload.lane_tips, context_.own_index))) {
-    context_.commands.emplace_back(FlushMessages{});
-  }
+  // The other voters are waiting for whatever this validator has deferred.
+  context_.commands.emplace_back(FlushMessages{});
   PayloadCheck check{std::move(block), std::move(parent)};
   if (try_finish(check)) return;
   if (payload_checks_.size() == max_payload_check_count) payload_checks_.pop_front();

@@ -42,7 +42,7 @@ class Lanes {
   std::optional<BatchToken> find_token(const LaneTip& tip) const { return writer_.find_token(tip); }
   size_t get_pool_byte_count() const { return context_.pool.get_byte_count(); }
   uint64_t get_fetch_count() const { return fetcher_.get_request_count(); }
-  bool is_relayed() const { return writer_.is_relayed(); }
+  double get_relayed_share() const { return relay_planner_.get_relayed_share(); }
 
  private:
   struct PayloadCheck {
@@ -59,7 +59,8 @@ class Lanes {
 
   Context context_;
   Fetcher fetcher_{context_};
-  LaneWriter writer_{context_};
+  RelayPlanner relay_planner_{context_};
+  LaneWriter writer_{context_, relay_planner_};
   PromiseKeeper keeper_{context_, fetcher_};
   protocol::Height finalized_height_;
   std::deque<PayloadCheck> payload_checks_;

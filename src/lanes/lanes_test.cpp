@@ -181,9 +181,9 @@ TEST_F(LanesTest, OutstandingBatchesAlwaysFitOneBlock) {
 TEST_F(LanesTest, HotLaneIsRelayed) {
   options.max_direct_bytes_per_second = 1000;
   restart(0);
-  advance(100ms);
+  advance(25ms);
   submit(0, 1, 100);
-  advance(100ms);
+  advance(25ms);
   nodes[0].sent_batch_count = 0;
   submit(0, 2, 100);
   EXPECT_EQ(nodes[0].sent_batch_count, 3);

@@ -15,8 +15,9 @@ using protocol::ValidatorIndex;
 // A batch from its lane's validator, or from a relay.
 struct BatchMessage {
   BatchPtr batch;
-  bool needs_relay = false;  // the receiver forwards it to everyone else
-  TUVALO_FIELDS(batch, needs_relay)
+  // If present, the receiver forwards the batch to every validator but these, which get it from the sender.
+  std::optional<std::vector<ValidatorIndex>> relay_exclusions;
+  TUVALO_FIELDS(batch, relay_exclusions)
 };
 
 // Asks an upcoming leader to include the sender's lane up to `tip`.

@@ -7,10 +7,10 @@ namespace {
 
 // How much work a worker may hold. A verifier's share must also cover the round trip and the send interval.
 constexpr double local_window_seconds = 0.003;
-constexpr double remote_window_seconds = 0.012;
+constexpr double remote_window_seconds = 0.025;
 constexpr size_t min_window_item_count = 12;
 // Bounds the packet rate to a verifier.
-constexpr Duration remote_send_interval = 1500us;
+constexpr Duration remote_send_interval = 2ms;
 constexpr Duration reply_timeout = 250ms;
 constexpr Duration tick_interval = 50ms;
 
@@ -25,7 +25,6 @@ CheckDispatcher::CheckDispatcher(net::Loop& loop, WorkerPool& pool, const Clock&
                                  const net::TlsIdentity& identity, const std::vector<VerifierEndpoint>& verifiers,
                                  uint32_t proof_iteration_count)
     : loop_(loop), pool_(pool), clock_(clock), identity_(identity), proof_iteration_count_(proof_iteration_count) {
-  // Verifiers come first, because they do not compete with the validator for its cores.
   for (const VerifierEndpoint& endpoint : verifiers) {
     workers_.push_back({.endpoint = endpoint, .item_time_us = initial_item_time_us});
   }
@@ -42,32 +41,45 @@ void CheckDispatcher::check_items(std::vector<crypto::VerificationItem> items, C
   dispatch();
 }
 
+size_t CheckDispatcher::Worker::get_free_item_count() const {
+  const double window_seconds = endpoint ? remote_window_seconds : local_window_seconds;
+  const size_t window =
+      std::max(min_window_item_count * thread_count, static_cast<size_t>(get_items_per_second() * window_seconds));
+  return window - std::min(window, pending_item_count);
+}
+
+// Verifiers share the queue by their free room. The local pool takes only what they have no room for, because it
+// competes with the validator for its host.
 void CheckDispatcher::dispatch() {
   const Instant now = clock_.get_now();
-  size_t queued_item_count = 0;
-  for (const Slice& slice : queue_) queued_item_count += slice.end - slice.begin;
+  const std::span verifiers = std::span(workers_).first(workers_.size() - 1);
+  size_t queued_count = 0;
+  for (const Slice& slice : queue_) queued_count += slice.end - slice.begin;
+  size_t remote_free_count = 0;
+  for (const Worker& verifier : verifiers) remote_free_count += verifier.get_free_item_count();
+  const size_t remote_count = std::min(queued_count, remote_free_count);
 
-  size_t reserved_item_count = 0;  // left for verifiers that have room but were sent to a moment ago
-  for (Worker& worker : workers_) {
-    if (worker.thread_count == 0 || queued_item_count <= reserved_item_count) continue;
-    const double window_seconds = worker.endpoint ? remote_window_seconds : local_window_seconds;
-    const size_t window = std::max(min_window_item_count * worker.thread_count,
-                                   static_cast<size_t>(worker.get_items_per_second() * window_seconds));
-    if (worker.pending_item_count >= window) continue;
-    const size_t item_count =
-        std::min({window - worker.pending_item_count, queued_item_count - reserved_item_count, max_request_item_count});
-    if (now < worker.next_send_time) {
-      reserved_item_count += item_count;
-      continue;
-    }
-    send_request(worker, item_count);
-    queued_item_count -= item_count;
+  const size_t local_count = std::min(queued_count - remote_count, workers_.back().get_free_item_count());
+  if (local_count > 0) send_request(workers_.back(), local_count);
+  if (remote_count == 0 || is_dispatch_scheduled_) return;
+  if (now < next_send_time_) {
+    is_dispatch_scheduled_ = true;
+    return loop_.post_after(next_send_time_ - now, [this] {
+      is_dispatch_scheduled_ = false;
+      dispatch();
+    });
   }
-  if (reserved_item_count == 0 || std::exchange(is_dispatch_scheduled_, true)) return;
-  loop_.post_after(remote_send_interval / 2, [this] {
-    is_dispatch_scheduled_ = false;
-    dispatch();
-  });
+
+  next_send_time_ = now + remote_send_interval;
+  size_t unsent_count = remote_count;
+  for (Worker& verifier : verifiers) {
+    const size_t free_count = verifier.get_free_item_count();
+    if (free_count == 0) continue;
+    const size_t share = unsent_count * free_count / remote_free_count;
+    remote_free_count -= free_count;
+    unsent_count -= share;
+    if (share > 0) send_request(verifier, std::min(share, max_request_item_count));
+  }
 }
 
 void CheckDispatcher::send_request(Worker& worker, size_t item_count) {
@@ -84,7 +96,6 @@ void CheckDispatcher::send_request(Worker& worker, size_t item_count) {
   }
   worker.pending_item_count += item_count;
   if (worker.endpoint) {
-    worker.next_send_time = request.send_time + remote_send_interval;
     return worker.connection->send(std::make_shared<const Bytes>(encode(message)));
   }
   verify_on_pool(pool_, clock_, std::move(message), [this, &worker](VerifyReply reply) {

@@ -55,9 +55,9 @@ class CheckDispatcher {
     double item_time_us = 0;
     std::map<uint64_t, Request> requests;
     size_t pending_item_count = 0;
-    Instant next_send_time;
 
     double get_items_per_second() const { return static_cast<double>(thread_count) * 1e6 / item_time_us; }
+    size_t get_free_item_count() const;
   };
 
   void dispatch();
@@ -73,9 +73,10 @@ class CheckDispatcher {
   const Clock& clock_;
   net::TlsIdentity identity_;
   uint32_t proof_iteration_count_;
-  std::vector<Worker> workers_;
+  std::vector<Worker> workers_;  // the local pool is the last
   std::deque<Slice> queue_;
   uint64_t next_request_id_ = 0;
+  Instant next_send_time_;
   bool is_dispatch_scheduled_ = false;
   std::atomic<double> items_per_second_ = 0;
   std::atomic<size_t> connected_verifier_count_ = 0;

@@ -64,8 +64,9 @@ void LaneService::send_budget(size_t lane_count) {
       .free_lane_order_count = identity_.is_member() ? lanes_.get_free_order_count() : 0,
       .lane_count = lane_count,
       .unexecuted_block_count = finalized_height_.value - std::min(finalized_height_.value, executed_height)};
-  ingress_.post(
-      [budget = compute_budget(backlog, submitted_token_)](ingress::Ingress& ingress) { ingress.set_budget(budget); });
+  ingress::Budget budget = compute_budget(backlog, submitted_token_);
+  budget.ordered_height = finalized_height_;
+  ingress_.post([budget](ingress::Ingress& ingress) { ingress.set_budget(budget); });
 }
 
 void LaneService::on_epoch_started(const protocol::CommitteePtr& committee) {
@@ -207,9 +208,9 @@ void LaneService::export_metrics() const {
   metrics.set_value("batch_pool_bytes", "Order bodies held in memory", lanes_.get_pool_byte_count());
   metrics.set_value("batch_fetches_total", "Requests for missing batches", lanes_.get_fetch_count());
   metrics.set_value("lane_free_orders", "Room left in this validator's lane", lanes_.get_free_order_count());
-  metrics.set_value("lane_is_relayed", "1 while peers relay this validator's lane", lanes_.is_relayed() ? 1 : 0);
+  metrics.set_value("lane_relayed_ratio", "Share of this lane's bytes that peers relay", lanes_.get_relayed_share());
   metrics.set_value("undecided_orders", "Orders of all lanes without a verdict", scheduler.get_undecided_order_count());
-  metrics.set_value("verification_backlog_seconds", "Wait of the oldest check that has not started",
+  metrics.set_value("verification_backlog_seconds", "Age of the oldest unfinished check",
                     std::chrono::duration<double>(scheduler.get_backlog(context_.clock.get_now())).count());
   metrics.set_value("verification_capacity", "Estimated orders per second that the committee can verify",
                     verification_.estimate_capacity());

@@ -12,8 +12,8 @@ constexpr size_t max_charged_bytes = size_t{32} << 20;
 // A small frame can cost a signature check, so it is charged like a larger one.
 constexpr size_t frame_overhead_bytes = 16 << 10;
 
-// Peers are flushed in groups, which spreads the packets over the deferral interval.
-constexpr uint64_t flush_group_count = 4;
+// Peers are flushed in groups over the deferral interval, because an urgent frame would wait behind one large burst.
+constexpr uint64_t flush_group_count = 10;
 constexpr Duration maintenance_interval = 250ms;
 // The end with the lower key dials at once. The other dials later, in case it alone knows the current address.
 constexpr Duration second_dialler_delay = 1s;
@@ -142,6 +142,7 @@ void PeerMesh::flush_peer(Peer& peer) {
     byte_count += frame->size();
     peer.connection->send(std::move(frame));
     peer.has_sent = true;
+    peer.flush_tick = tick_count_;
   }
   peer.deferred_frames.clear();
   sent_byte_count_.fetch_add(byte_count, std::memory_order_relaxed);
@@ -153,7 +154,9 @@ void PeerMesh::on_tick() {
   const bool is_maintenance_due = now >= next_maintenance_time_;
   if (is_maintenance_due) next_maintenance_time_ = now + maintenance_interval;
   for (auto& [index, peer] : peers_) {
-    if ((index + tick_count_) % flush_group_count == 0) flush_peer(peer);
+    // A peer that has just had a packet skips its turn.
+    const bool has_turn = (index + tick_count_) % flush_group_count == 0;
+    if (has_turn && tick_count_ - peer.flush_tick >= flush_group_count / 2) flush_peer(peer);
     if (peer.is_paused && *peer.charged_byte_count < max_charged_bytes / 2) {
       peer.is_paused = false;
       peer.connection->resume_reading();

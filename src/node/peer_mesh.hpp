@@ -1,6 +1,6 @@
 // One mutually authenticated connection to every other validator, kept alive and redialled.
 //
-// Packets cost more than bytes, so a deferrable frame waits for the next urgent frame to the same peer, or for at most
+// Packets cost more than bytes, so a deferrable frame waits for the next urgent frame to the same peer, or for about
 // the deferral interval. Frames to one peer stay in order; those sent while it is disconnected are lost.
 #pragma once
 
@@ -72,6 +72,7 @@ class PeerMesh {
     bool is_unconfirmed = false;  // nothing has arrived on the connection yet
     bool is_paused = false;
     bool has_sent = false;
+    uint64_t flush_tick = 0;
     // Advanced by ticks rather than read from the clock, so that a pause of this process is not a peer's silence.
     Duration silence{};
   };

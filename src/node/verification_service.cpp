@@ -6,10 +6,10 @@ namespace tuvalo::node {
 namespace {
 
 // Work is handed out this far ahead. What waits longer can still be dropped when peers' verdicts arrive first.
-constexpr double window_seconds = 0.016;
+constexpr double window_seconds = 0.025;
 constexpr size_t min_window_order_count = 32;
 // A validator is overloaded when its backlog exceeds twice the median by this much.
-constexpr uint32_t overload_margin_ms = 5;
+constexpr uint32_t overload_margin_ms = 10;
 
 }  // namespace
 
@@ -42,13 +42,17 @@ void VerificationService::on_tick(Instant now, consensus::Consensus& consensus) 
 
   std::vector<protocol::ValidatorIndex> unavailable;
   for (const auto& validator : validators) {
-    const bool is_down =
-        validator.index == consensus.get_own_index() ? !consensus.is_voting() : consensus.is_suspected(validator.index);
-    if (is_down || get_backlog_ms(validator.index) > 2 * *median + overload_margin_ms)
-      unavailable.push_back(validator.index);
+    // An overloaded validator keeps its duties, since its peers learn of the overload late. It skips those that they
+    // decide first.
+    const bool is_unavailable = validator.index == consensus.get_own_index()
+                                    ? !consensus.is_voting()
+                                    : consensus.is_suspected(validator.index) ||
+                                          get_backlog_ms(validator.index) > 2 * *median + overload_margin_ms;
+    if (is_unavailable) unavailable.push_back(validator.index);
   }
   verification::Scheduler& scheduler = edit_scheduler();
   scheduler.set_unavailable(std::move(unavailable));
+  scheduler.set_typical_backlog(std::chrono::milliseconds(*median));
   scheduler.set_window(
       std::max(min_window_order_count, static_cast<size_t>(dispatcher_.get_items_per_second() * window_seconds)));
   scheduler.on_tick(now);

@@ -6,7 +6,9 @@ namespace {
 using Ring = std::vector<const protocol::ValidatorInfo*>;
 
 // Alternates large and small stakes, so that every run has about the same length and every validator the same load.
-Ring interleave_by_stake(Ring validators) {
+Ring interleave_by_stake(const std::vector<protocol::ValidatorInfo>& members) {
+  Ring validators;
+  for (const protocol::ValidatorInfo& member : members) validators.push_back(&member);
   std::ranges::stable_sort(validators, {}, &protocol::ValidatorInfo::stake);
   Ring ring;
   for (size_t i = 0; i < validators.size(); ++i) {
@@ -15,37 +17,32 @@ Ring interleave_by_stake(Ring validators) {
   return ring;
 }
 
-Ring build_ring(const protocol::Committee& committee, const std::vector<protocol::ValidatorIndex>& unavailable) {
-  Ring all;
-  Ring available;
-  protocol::Stake available_stake;
-  for (const protocol::ValidatorInfo& validator : committee.get_validators()) {
-    all.push_back(&validator);
-    if (std::ranges::count(unavailable, validator.index) > 0) continue;
-    available.push_back(&validator);
-    available_stake += validator.stake;
-  }
-  return interleave_by_stake(committee.is_reached(protocol::Threshold::quorum, available_stake) ? available : all);
-}
-
 }  // namespace
 
 Ranking::Ranking(const protocol::Committee& committee, protocol::ValidatorIndex own_index,
                  const std::vector<protocol::ValidatorIndex>& unavailable) {
-  const Ring ring = build_ring(committee, unavailable);
-  const size_t size = ring.size();
-  const size_t own_position = std::ranges::find(ring, own_index, &protocol::ValidatorInfo::index) - ring.begin();
+  const Ring ring = interleave_by_stake(committee.get_validators());
+  protocol::Stake available_stake = committee.get_total_stake();
+  for (const protocol::ValidatorIndex index : unavailable) available_stake -= committee.get_stake(index);
+  const bool skips_unavailable = committee.is_reached(protocol::Threshold::quorum, available_stake);
+
+  // Unavailable validators keep their positions, so validators that disagree about one differ only in the runs near it.
   size_t total_checker_count = 0;
-  for (size_t start = 0; start < size; ++start) {
-    size_t checker_count = 0;
-    for (protocol::Stake stake; !committee.is_reached(protocol::Threshold::one_honest, stake); ++checker_count) {
-      stake += ring[(start + checker_count) % size]->stake;
+  for (size_t start = 0; start < ring.size(); ++start) {
+    protocol::Stake stake;
+    size_t step = 0;
+    size_t own_step = ring.size();
+    for (size_t offset = 0; offset < ring.size(); ++offset) {
+      const protocol::ValidatorInfo& validator = *ring[(start + offset) % ring.size()];
+      if (skips_unavailable && std::ranges::count(unavailable, validator.index) > 0) continue;
+      ++(committee.is_reached(protocol::Threshold::one_honest, stake) ? step : total_checker_count);
+      stake += validator.stake;
+      if (validator.index == own_index) own_step = step;
     }
-    const size_t own_rank = own_position == size ? size : (own_position + size - start) % size;
-    steps_.push_back(own_rank < checker_count ? 0 : own_rank - checker_count + 1);
-    total_checker_count += checker_count;
+    steps_.push_back(own_step);
   }
-  mean_share_ = static_cast<double>(total_checker_count) / static_cast<double>(size * size);
+  const size_t available_count = ring.size() - (skips_unavailable ? unavailable.size() : 0);
+  mean_share_ = static_cast<double>(total_checker_count) / static_cast<double>(ring.size() * available_count);
 }
 
 size_t Ranking::get_step(const protocol::Hash& digest) const {

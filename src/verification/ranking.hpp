@@ -8,7 +8,7 @@ namespace tuvalo::verification {
 
 class Ranking {
  public:
-  // `unavailable` validators are left out of the ring, unless the rest would be no quorum.
+  // `unavailable` validators are skipped, unless the rest would be no quorum.
   Ranking(const protocol::Committee& committee, protocol::ValidatorIndex own_index,
           const std::vector<protocol::ValidatorIndex>& unavailable);
 

@@ -54,7 +54,7 @@ void Scheduler::on_batch(Instant now, const protocol::BatchPtr& batch) {
   if (step == 0) {
     duties_.emplace_back(now, digest);
   } else {
-    step_ins_.emplace(now + options_.step_in_delay + options_.step_interval * (step - 1), digest);
+    step_ins_.emplace(now + typical_backlog_ + options_.step_in_delay + options_.step_interval * (step - 1), digest);
   }
 }
 
@@ -113,7 +113,7 @@ void Scheduler::on_batch_checked(Instant now, const protocol::BatchPtr& batch,
                                  std::optional<protocol::Verdict> verdict) {
   const Hash& digest = batch->header.hash;
   started_order_count_ -= batch->body.envelopes.size();
-  std::erase(started_tips_, batch->get_tip());
+  std::erase_if(started_checks_, [&](const StartedCheck& check) { return check.tip.digest == digest; });
   const auto found = entries_.find(digest);
   const bool is_undecided = found != entries_.end() && found->second.batch && !found->second.verdict;
   if (!verdict) {
@@ -132,10 +132,7 @@ bool Scheduler::is_proposed(const protocol::LaneTip& tip) const {
   return tip.sequence <= get_lane_tip(proposed_tips_, tip.lane).sequence;
 }
 
-void Scheduler::on_tips_proposed(const protocol::LaneTips& tips) {
-  proposed_tips_ = tips;
-  has_urgent_report_ |= !outgoing_.reports.empty();
-}
+void Scheduler::on_tips_proposed(const protocol::LaneTips& tips) { proposed_tips_ = tips; }
 
 void Scheduler::forget_batches(const std::vector<Hash>& digests) {
   for (const Hash& digest : digests) {
@@ -171,10 +168,18 @@ std::optional<std::vector<protocol::VerifiedBatch>> Scheduler::require_verdicts(
     } else if (!entry.required_height) {
       entry.required_height = height;
       ++undecided_counts_[height];
+      const size_t step = ranking_.get_step(batch->header.hash);
+      step_ins_.emplace(now + typical_backlog_ + options_.step_interval * step, batch->header.hash);
     }
   }
   if (verified.size() < batches.size()) return std::nullopt;
   return verified;
+}
+
+Duration Scheduler::get_backlog(Instant now) const {
+  Instant oldest = duties_.empty() ? now : duties_.front().first;
+  for (const StartedCheck& check : started_checks_) oldest = std::min(oldest, check.due_time);
+  return now - oldest;
 }
 
 bool Scheduler::is_decided(const Hash& digest) const {
@@ -182,13 +187,13 @@ bool Scheduler::is_decided(const Hash& digest) const {
   return found != entries_.end() && found->second.verdict;
 }
 
-void Scheduler::start_check(const Hash& digest, bool is_step_in) {
+void Scheduler::start_check(const Hash& digest, Instant due_time, bool is_step_in) {
   const auto found = entries_.find(digest);
   if (found == entries_.end()) return;
   Entry& entry = found->second;
   if (!entry.batch || entry.verdict || std::exchange(entry.is_started, true)) return;
   started_order_count_ += entry.batch->body.envelopes.size();
-  started_tips_.push_back(entry.batch->get_tip());
+  started_checks_.push_back({entry.batch->get_tip(), due_time});
   if (is_step_in) stepped_in_order_count_ += entry.batch->body.envelopes.size();
   commands_.emplace_back(CheckBatch{entry.batch});
 }
@@ -198,9 +203,9 @@ void Scheduler::start_checks(Instant now) {
     // Under overload every verdict is late, so lateness is measured from the oldest own duty rather than from now.
     const Instant due_time = duties_.empty() ? now : duties_.front().first - step_in_priority_delay;
     if (!step_ins_.empty() && step_ins_.begin()->first <= due_time) {
-      start_check(step_ins_.extract(step_ins_.begin()).mapped(), true);
+      start_check(step_ins_.extract(step_ins_.begin()).mapped(), now, true);
     } else if (!duties_.empty()) {
-      start_check(duties_.front().second, false);
+      start_check(duties_.front().second, duties_.front().first, false);
       duties_.pop_front();
     } else {
       return;
@@ -212,9 +217,8 @@ void Scheduler::send_reports(Instant now) {
   if (outgoing_.reports.empty()) return;
   const bool is_interval_over = now >= last_report_time_ + options_.report_interval;
   // An urgent message costs a packet to every peer, so it waits for the other checks of the same proposal.
-  const bool is_urgent =
-      has_urgent_report_ &&
-      (is_interval_over || std::ranges::none_of(started_tips_, [this](const auto& tip) { return is_proposed(tip); }));
+  const auto is_awaited = [this](const StartedCheck& check) { return is_proposed(check.tip); };
+  const bool is_urgent = has_urgent_report_ && std::ranges::none_of(started_checks_, is_awaited);
   if (!is_urgent && !is_interval_over) return;
   commands_.emplace_back(BroadcastReports{std::exchange(outgoing_, {}), !is_urgent});
   has_urgent_report_ = false;

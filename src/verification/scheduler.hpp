@@ -46,9 +46,9 @@ struct RetryCollection {};
 using Command = std::variant<CheckBatch, BroadcastReports, RejectEnvelopes, RetryCollection>;
 
 struct SchedulerOptions {
-  // The first validator after a batch's checkers steps in this long after the batch arrived, each later one
-  // `step_interval` after that.
-  Duration step_in_delay = 45ms;
+  // The first validator after a batch's checkers steps in this long after the batch arrived, or `step_interval` after
+  // its block became final, and each later one `step_interval` after that.
+  Duration step_in_delay = 70ms;
   Duration step_interval = 10ms;
   // Reports that no block is waiting for are gathered for this long.
   Duration report_interval = 4ms;
@@ -64,6 +64,8 @@ class Scheduler {
   void set_committee(protocol::CommitteePtr committee, protocol::ValidatorIndex own_index);
   // Validators that are down, behind or overloaded, this one included, whose share the others take over.
   void set_unavailable(std::vector<protocol::ValidatorIndex> unavailable);
+  // Verdicts are not late while every validator has a backlog, so stepping in waits this much longer.
+  void set_typical_backlog(Duration backlog) { typical_backlog_ = std::min<Duration>(backlog, 1s); }
   // How many envelopes may be out in CheckBatch commands at once.
   void set_window(size_t order_count) { window_order_count_ = order_count; }
 
@@ -85,8 +87,8 @@ class Scheduler {
 
   // Envelopes of all lanes without a verdict.
   size_t get_undecided_order_count() const { return undecided_order_count_; }
-  // How long the oldest of this validator's own checks has been waiting to start.
-  Duration get_backlog(Instant now) const { return duties_.empty() ? 0us : now - duties_.front().first; }
+  // The age of this validator's oldest unfinished check.
+  Duration get_backlog(Instant now) const;
   double get_mean_share() const { return options_.checks_every_batch ? 1 : ranking_.get_mean_share(); }
   uint64_t get_checked_order_count() const { return checked_order_count_; }
   uint64_t get_stepped_in_order_count() const { return stepped_in_order_count_; }
@@ -103,6 +105,10 @@ class Scheduler {
     std::optional<protocol::Height> required_height;
     bool is_started = false;
   };
+  struct StartedCheck {
+    protocol::LaneTip tip;
+    Instant due_time;
+  };
   struct EarlyReport {
     Instant time;
     protocol::ValidatorIndex sender = 0;
@@ -115,7 +121,7 @@ class Scheduler {
   void release_requirement(Entry& entry);
   bool is_proposed(const protocol::LaneTip& tip) const;
   void send_reports(Instant now);
-  void start_check(const protocol::Hash& digest, bool is_step_in);
+  void start_check(const protocol::Hash& digest, Instant due_time, bool is_step_in);
   void start_checks(Instant now);
 
   SchedulerOptions options_;
@@ -132,12 +138,13 @@ class Scheduler {
   boost::unordered_flat_map<protocol::ValidatorIndex, size_t> early_report_counts_;
 
   protocol::LaneTips proposed_tips_;
-  std::vector<protocol::LaneTip> started_tips_;
+  std::vector<StartedCheck> started_checks_;
   Message outgoing_;
   bool has_urgent_report_ = false;
   Instant last_report_time_;
   Instant now_;
 
+  Duration typical_backlog_{};
   size_t window_order_count_ = 256;
   size_t started_order_count_ = 0;
   size_t undecided_order_count_ = 0;

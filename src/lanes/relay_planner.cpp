@@ -1,0 +1,66 @@
+#include "lanes/relay_planner.hpp"
+
+namespace tuvalo::lanes {
+namespace {
+
+// Short, because a lane that bursts saturates its link within a block or two.
+constexpr Duration rate_window = 25ms;
+constexpr double smoothing_factor = 0.4;
+// The sender of a relayed batch still sends it to the relay, to two leaders, and at times to a third.
+constexpr double relayed_copy_count = 3.3;
+// Lanes this close to the mean gain too little to pay for the extra hop.
+constexpr double tolerated_excess = 1.15;
+
+}  // namespace
+
+void RelayPlanner::on_tick() {
+  const Duration elapsed = context_.now - window_start_;
+  if (elapsed < rate_window) return;
+  window_start_ = context_.now;
+
+  const auto& validators = context_.committee->get_validators();
+  mean_bytes_per_second_ = 0;
+  for (const protocol::ValidatorInfo& validator : validators) {
+    Lane& lane = lanes_[validator.index];
+    const uint64_t total = context_.pool.get_inserted_byte_count(validator.index);
+    const double rate = (total - std::exchange(lane.counted_byte_count, total)) * 1e6 / elapsed.count();
+    lane.bytes_per_second += smoothing_factor * (rate - lane.bytes_per_second);
+    lane.relay_cost *= 1 - smoothing_factor / 4;
+    mean_bytes_per_second_ += lane.bytes_per_second / validators.size();
+  }
+
+  const double peer_count = validators.size() - 1.0;
+  const double own_rate = lanes_[context_.own_index].bytes_per_second;
+  const double limit = std::max<double>(context_.options.max_direct_bytes_per_second,
+                                        tolerated_excess * mean_bytes_per_second_ * peer_count);
+  const double excess = own_rate * peer_count - limit;
+  const double most_saved = own_rate * (peer_count - relayed_copy_count);
+  relayed_share_ = excess > 0 && most_saved > 0 ? std::min(1.0, excess / most_saved) : 0;
+}
+
+std::optional<ValidatorIndex> RelayPlanner::choose_relay(size_t byte_count) {
+  relay_debt_bytes_ += relayed_share_ * byte_count;
+  if (relayed_share_ == 0 || relay_debt_bytes_ < byte_count / 2.0) return std::nullopt;
+  relay_debt_bytes_ -= byte_count;
+
+  std::optional<ValidatorIndex> relay;
+  double lowest_cost = 0;
+  for (const protocol::ValidatorInfo& validator : context_.committee->get_validators()) {
+    const ValidatorIndex index = validator.index;
+    const Lane& lane = lanes_[index];
+    const double spare_rate = mean_bytes_per_second_ - lane.bytes_per_second;
+    // The upcoming leaders are busy with promises.
+    if (index == context_.own_index || spare_rate <= 0 || context_.is_suspected(index) ||
+        std::ranges::count(context_.view.upcoming_leaders, index) > 0) {
+      continue;
+    }
+    const double cost = lane.relay_cost + byte_count / spare_rate;
+    if (relay && cost >= lowest_cost) continue;
+    relay = index;
+    lowest_cost = cost;
+  }
+  if (relay) lanes_[*relay].relay_cost = lowest_cost;
+  return relay;
+}
+
+}  // namespace tuvalo::lanes

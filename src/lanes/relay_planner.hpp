@@ -1,0 +1,37 @@
+// Evens out the validators' outbound traffic. Sending a batch to every peer costs its sender one copy per peer, so a
+// lane above the mean rate hands just enough of its batches to the lanes below the mean, which forward them.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+
+#include "lanes/context.hpp"
+
+namespace tuvalo::lanes {
+
+class RelayPlanner {
+ public:
+  explicit RelayPlanner(Context& context) : context_(context) {}
+
+  // Measures the lanes' rates.
+  void on_tick();
+  // Returns who forwards this validator's next batch, or nothing if it is sent directly.
+  std::optional<ValidatorIndex> choose_relay(size_t byte_count);
+  // The share of this lane's bytes that is relayed.
+  double get_relayed_share() const { return relayed_share_; }
+
+ private:
+  struct Lane {
+    uint64_t counted_byte_count = 0;
+    double bytes_per_second = 0;
+    double relay_cost = 0;  // bytes handed to it, each divided by its spare rate
+  };
+
+  Context& context_;
+  boost::container::flat_map<ValidatorIndex, Lane> lanes_;
+  Instant window_start_;
+  double mean_bytes_per_second_ = 0;
+  double relayed_share_ = 0;
+  double relay_debt_bytes_ = 0;
+};
+
+}  // namespace tuvalo::lanes
