@@ -127,6 +127,15 @@ TEST_F(ClientTest, IdleClientSendsLittleAndStillKnowsTheHeight) {
   EXPECT_LE(chain.loop.frame_count - frame_count, 20);
 }
 
+TEST_F(ClientTest, KeepsItsHeightCurrentWhileOnlyOtherRepliesFlow) {
+  for (int step = 0; step < 300; ++step) {
+    trader.client->read_markets([](const auto&) {});
+    chain.loop.run_for(10ms);
+    ASSERT_LE(chain.get_height(), trader.client->get_status().height + 21);
+  }
+  EXPECT_THAT(trader.errors, IsEmpty());
+}
+
 TEST_F(ClientTest, DropsThousandsOfLostOrdersOfManyAccounts) {
   std::vector<AccountId> accounts;
   for (size_t index = 1; index <= 600; ++index)

@@ -21,7 +21,7 @@ void ConnectionMonitor::on_connected(Duration round_trip, Instant now) {
 
 void ConnectionMonitor::on_frame(Instant now) {
   frame_time_ = now;
-  probe_time_.reset();
+  is_probe_unanswered_ = false;
   if (backoff_factor_ > 1 && now - backoff_time_ >= backoff_decay_interval + timeouts_.stall * backoff_factor_) {
     backoff_factor_ /= 2;
     backoff_time_ = now;
@@ -43,20 +43,23 @@ void ConnectionMonitor::increase_backoff(Instant now) {
   backoff_time_ = now;
 }
 
-Duration ConnectionMonitor::get_probe_delay(const Demand& demand) const {
-  if (demand.oldest_unanswered_send_time && !demand.is_stalled) return timeouts_.unconfirmed_probe_delay;
-  return demand.has_unresolved_work ? timeouts_.unresolved_probe_delay : timeouts_.idle_probe_delay;
+// Any frame shows that the validator is alive, but only a status or a result keeps the client's height current.
+Instant ConnectionMonitor::get_probe_time(const Demand& demand) const {
+  const Duration delay = demand.has_unresolved_work ? timeouts_.unresolved_probe_delay : timeouts_.idle_probe_delay;
+  const Instant head_probe_time = std::max(demand.head_time, probe_time_) + delay;
+  if (!demand.oldest_unanswered_send_time || demand.is_stalled) return head_probe_time;
+  return std::min(head_probe_time,
+                  std::max(frame_time_, *demand.oldest_unanswered_send_time) + timeouts_.unconfirmed_probe_delay);
 }
 
 ConnectionMonitor::Deadline ConnectionMonitor::find_earliest_deadline(const Demand& demand) const {
   const auto scale = [&](Duration timeout) { return timeout * backoff_factor_ + 2 * round_trip_; };
   const std::optional<Instant>& send_time = demand.oldest_unanswered_send_time;
 
-  Deadline earliest{std::max(frame_time_, send_time.value_or(frame_time_)) + get_probe_delay(demand),
-                    MonitorAction::send_probe};
-  if (probe_time_) {
+  Deadline earliest{get_probe_time(demand), MonitorAction::send_probe};
+  if (is_probe_unanswered_) {
     const Duration timeout = demand.has_unresolved_work ? timeouts_.probe : timeouts_.connect;
-    earliest = {*probe_time_ + scale(timeout), MonitorAction::leave_silent};
+    earliest = {probe_time_ + scale(timeout), MonitorAction::leave_silent};
   }
   if (send_time) {
     earliest = std::min(earliest, {*send_time + scale(timeouts_.confirmation), MonitorAction::leave_unconfirmed});
@@ -85,6 +88,7 @@ MonitorAction ConnectionMonitor::poll(const Demand& demand, Instant now) {
   if (now < deadline) return MonitorAction::none;
   if (action == MonitorAction::send_probe) {
     probe_time_ = now;
+    is_probe_unanswered_ = true;
   } else if (had_grace) {
     increase_backoff(now);
   } else {

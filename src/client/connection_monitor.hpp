@@ -10,6 +10,7 @@ struct Demand {
   std::optional<Instant> oldest_unanswered_send_time;
   bool has_unresolved_work = false;
   bool is_stalled = false;
+  Instant head_time;  // When the validator last showed its newest block.
 };
 
 TUVALO_NAMED_ENUM(MonitorAction, none, send_probe, leave_silent, leave_unconfirmed, leave_stalled, leave_refusing,
@@ -34,11 +35,11 @@ class ConnectionMonitor {
   Instant get_next_deadline(const Demand& demand) const;
 
   Duration get_connect_timeout() const { return timeouts_.connect * backoff_factor_; }
-  Duration get_probe_delay(const Demand& demand) const;
 
  private:
   using Deadline = std::pair<Instant, MonitorAction>;
 
+  Instant get_probe_time(const Demand& demand) const;
   Deadline find_earliest_deadline(const Demand& demand) const;
 
   Timeouts timeouts_;
@@ -47,7 +48,8 @@ class ConnectionMonitor {
   Duration round_trip_{};
   Instant connect_time_;
   Instant frame_time_;
-  std::optional<Instant> probe_time_;
+  Instant probe_time_;
+  bool is_probe_unanswered_ = false;
   std::optional<Instant> first_refusal_time_;
   Instant last_refusal_time_;
   std::optional<Instant> first_drop_time_;

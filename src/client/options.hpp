@@ -11,8 +11,8 @@ namespace tuvalo::client {
 // The last four double with each failover that one of them causes, up to 32 times their value, and shrink while replies
 // come, so an overloaded client does not move for ever. Two measured round trips are added to each.
 struct Timeouts {
-  // How long a connection may be quiet before the client asks for a status: while an order awaits its
-  // pre-confirmation, while one awaits its outcome, and otherwise. The last must stay below 1.5 s.
+  // The client asks for a status after this much silence while an order awaits its pre-confirmation, and after this
+  // long without news of a block while one awaits its outcome, and otherwise. The last must stay below 1.5 s.
   Duration unconfirmed_probe_delay = 15ms;
   Duration unresolved_probe_delay = 150ms;
   Duration idle_probe_delay = 1s;

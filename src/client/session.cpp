@@ -70,7 +70,7 @@ void Session::set_timer(Instant deadline) {
 Demand Session::get_demand() {
   return {orders_.find_oldest_unanswered_send_time(context_.head.get_height()),
           orders_.get_unresolved_count() > 0 || reader_.is_busy() || state_ == ClientState::connecting,
-          state_ == ClientState::stalled};
+          state_ == ClientState::stalled, status_time_};
 }
 
 void Session::poll() {
