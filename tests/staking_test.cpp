@@ -7,6 +7,7 @@
 
 #include "devnet/create.hpp"
 #include "launch/genesis_file.hpp"
+#include "operator_tools/chain_session.hpp"
 #include "storage/secret_store.hpp"
 
 namespace tuvalo::harness {
@@ -96,10 +97,13 @@ TEST(StakingTest, ValidatorsJoinLeaveAndChangeStakeUnderLoad) {
       wait_for_staking(cluster, [](const StakingView& view) { return get_voting_stake(view, 4) == Stake(); });
   EXPECT_EQ(get_voting_stake(after, 1), unit + unit.value / 2);
 
+  cluster.wait_for_progress(0, 60);
+  cluster.run_command("down", {"--validator", "4"});
+
   const json::object report = cluster.finish_load(*load);
   EXPECT_EQ(report.at("unresolved"), 0);
   EXPECT_GT(report.at("fills").as_int64(), 0);
-  std::cout << json::serialize(report) << '\n';
+  std::cout << "max_block_gap_ms " << report.at("max_block_gap_ms") << ", dropped " << report.at("dropped") << '\n';
 
   // Without validator 1, the other genesis validators are a quorum only together with the newcomer.
   cluster.signal_validator(1, SIGKILL);
@@ -127,6 +131,31 @@ TEST(StakingTest, AValidatorRotatesItsConsensusKey) {
   // From here on no block is final, and no key dealt, without the new key's signature.
   cluster.signal_validator(1, SIGKILL);
   cluster.wait_for_progress(3, 80);
+}
+
+TEST(StakingTest, AnEmptyDiskFindsItsPeersAfterEveryGenesisTlsKeyIsRotated) {
+  const Cluster cluster({"--epoch-blocks", "50"});
+  for (const size_t index : {3, 2, 1, 0}) {
+    const std::string validator = std::to_string(index);
+    const Path next_keys = cluster.get_path("next-keys-" + validator);
+    run_tuvalo_to_success({"keygen", "--dir", next_keys, "--only", "tls"});
+    const std::string next_key = to_hex(require_value(launch::read_tls_identity(next_keys / "tls.key")).public_key);
+    run_request(cluster, index, {"stake", "update", "--tls-key", next_key});
+    // The others drop the old key as soon as the epoch is announced.
+    const std::string witness_url = cluster.get_url((index + 1) % 4);
+    auto session = require_value(operator_tools::ChainSession::open(witness_url, {}, default_timeout));
+    require_value(session.wait_until("the new key", [&] {
+      return to_hex(require_value(session.fetch_staking_view()).epoch.validators.at(index).tls_key) == next_key;
+    }));
+    cluster.run_command("down", {"--validator", validator});
+    std::filesystem::rename(next_keys / "tls.key", get_key_directory(cluster, index) / "tls.key");
+    cluster.run_command("start");
+    wait_until_voting(cluster.get_url(index));
+  }
+  cluster.run_command("down", {"--validator", "3"});
+  std::filesystem::remove_all(std::string(cluster.get_validator(3).at("data_dir").as_string()));
+  cluster.run_command("start", {"--validator", "3", "--set", "bootstrap_url=" + cluster.get_url(0)});
+  wait_until_voting(cluster.get_url(3));
 }
 
 TEST(StakingTest, DowntimeJailsAndTheValidatorReturns) {

@@ -20,7 +20,7 @@ void print_authorization(const WithdrawalProof& proof) {
   const WithdrawalAuthorization& authorization = proof.authorization;
   std::cout << fmt::format("id = \"{}\"\namount_usd = \"{}\"\ndestination = \"{}\"\nheight = {}\n",
                            to_hex(authorization.id), exchange::format_money(authorization.amount),
-                           to_hex(authorization.destination), proof.certificate.header.height);
+                           to_hex(authorization.destination), proof.get_publication_header().height);
 }
 
 void add_prove_command(Command& group) {

@@ -199,6 +199,14 @@ TEST(SettlerTest, AWithdrawalIsProvenOfflineByAQuorumOnly) {
   EXPECT_FALSE(verify_withdrawal_proof(genesis_committee, altered));
   proof.certificate = certify(*chain.results.back(), 2);
   EXPECT_FALSE(verify_withdrawal_proof(genesis_committee, proof));
+
+  proof.headers = {proof.certificate.header, chain.run_block().header};
+  proof.certificate = certify(chain.run_block(), 3);
+  EXPECT_TRUE(verify_withdrawal_proof(genesis_committee, proof));
+  altered.certificate = proof.certificate;
+  altered.headers = proof.headers;
+  altered.headers[0].public_hash = compute_hash(altered.public_result);
+  EXPECT_FALSE(verify_withdrawal_proof(genesis_committee, altered));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "launch/genesis_file.hpp"
 #include "launch/key_files.hpp"
+#include "net/http.hpp"
 #include "net/system_runtime.hpp"
 
 namespace tuvalo::node {
@@ -61,6 +62,7 @@ void bind_validator(TomlSchema& schema, ValidatorConfig& config, ValidatorFiles&
   schema.require("chain_id", files.chain_id);
   schema.require("key_directory", files.key_directory);
   schema.bind("next_consensus_key_file", files.next_consensus_key_file);
+  schema.bind("bootstrap_url", config.bootstrap_url);
   schema.require("data_directory", config.data_directory);
   schema.bind("body_directory", config.body_directory);
   schema.bind("max_body_bytes", config.max_body_bytes, int64_t{1} << 20);
@@ -96,6 +98,10 @@ Result<ValidatorConfig> read_validator_config(const Path& path) {
   if (is_inside(files.key_directory, config.data_directory)) {
     return make_error("{}: key_directory is inside data_directory, whose contents the storage key encrypts",
                       path.string());
+  }
+  if (config.bootstrap_url) {
+    const auto url = net::parse_url(*config.bootstrap_url);
+    if (!url) return make_error("{}: bootstrap_url: {}", path.string(), url.error().message);
   }
   if (config.lanes.fetch_delay <= config.deferral_interval) {
     return make_error("{}: lanes.fetch_delay_ms must exceed deferral_interval_ms", path.string());

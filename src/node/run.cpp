@@ -4,13 +4,36 @@
 
 #include <csignal>
 
+#include "api/api_client.hpp"
 #include "net/system_runtime.hpp"
 #include "node/consensus_service.hpp"
 #include "node/validator_http.hpp"
+#include "sync/messages.hpp"
 
 namespace tuvalo::node {
 
 constexpr size_t read_thread_count = 2;
+
+namespace {
+
+constexpr Duration bootstrap_interval = 250ms;
+constexpr Duration bootstrap_timeout = 2s;
+
+// Peers admit only the keys that they know, so a validator cannot ask them for the epoch proofs that name those keys.
+void bootstrap_until_shutdown(Validator& validator, const std::string& url, net::ShutdownSignal& shutdown) {
+  api::ApiClient client(url, bootstrap_timeout);
+  bool has_failed = false;
+  while (!shutdown.wait_for(bootstrap_interval)) {
+    const ValidatorStatus status = validator.get_status();
+    if (status.state == protocol::ChainState::live) continue;
+    auto proofs = client.get_epoch_proofs(status.newest_known_epoch + 1, sync::max_epoch_proof_count);
+    if (!proofs && !has_failed) spdlog::warn("cannot read bootstrap_url {}: {}", url, proofs.error().message);
+    has_failed = !proofs;
+    if (proofs && !proofs->empty()) validator.add_epoch_proofs(std::move(*proofs));
+  }
+}
+
+}  // namespace
 
 Result<> initialize_data_directory(storage::FileSystem& file_system, const storage::Path& data_directory) {
   const storage::Path path = get_safety_path(data_directory);
@@ -42,6 +65,7 @@ Result<> run_validator(const ValidatorConfig& config) {
             .start();
       })
       .map_error(fail);
+  if (config.bootstrap_url) bootstrap_until_shutdown(*validator, *config.bootstrap_url, shutdown);
   shutdown.wait();
   spdlog::info("stopping");
   runtime.stop();

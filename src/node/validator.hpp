@@ -18,6 +18,7 @@ struct ValidatorStatus {
   protocol::Epoch epoch;
   protocol::ValidatorIndex leader = 0;
   bool is_voting = false;
+  protocol::Epoch newest_known_epoch;  // whose committee is proven
 };
 
 // The references must outlive the validator.
@@ -58,6 +59,8 @@ class Validator {
   virtual void count_queued_deposits(std::function<void(size_t)> on_done) = 0;
   // Puts a signed operator request or evidence into the lane, if the current state would accept it.
   virtual void submit_record(Bytes record, Completion on_done) = 0;
+  // Takes untrusted proofs of consecutive epochs, at most sync::max_epoch_proof_count.
+  virtual void add_epoch_proofs(std::vector<protocol::EpochProof> proofs) = 0;
 };
 
 std::unique_ptr<Validator> create_validator(ValidatorConfig config, ValidatorEnvironment environment);

@@ -42,6 +42,10 @@ struct ValidatorConfig {
   uint64_t max_served_bytes_per_second = sync::LedgerOptions().max_served_bytes_per_second;
 
   launch::LogLevel log_level;
+
+  // Any node's public HTTP API. From it a validator that is behind learns who its peers are now.
+  std::optional<std::string> bootstrap_url;
+
   ListenAddresses listen;
   ThreadCounts threads;
   std::vector<VerifierEndpoint> verifiers;

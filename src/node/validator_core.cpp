@@ -49,7 +49,8 @@ void ValidatorCore::update_status() {
                          timeline_.get_age(),
                          committee_->get_epoch(),
                          consensus.get_current_slot().leader,
-                         consensus.is_voting()};
+                         consensus.is_voting(),
+                         committees_.back()->get_epoch()};
   if (status.age > stall_age) status.state = ChainState::stalled;
   // A validator that has left the set hears nothing more, so it must not pass its last height off as a halt.
   if (!ledger.is_caught_up || !consensus.get_own_index()) status.state = ChainState::catching_up;

@@ -28,6 +28,7 @@ class ValidatorCore final : public Validator, private sync::Host {
   void add_deposits(std::vector<protocol::Deposit> deposits, Completion on_done) override;
   void count_queued_deposits(std::function<void(size_t)> on_done) override;
   void submit_record(Bytes record, Completion on_done) override;
+  void add_epoch_proofs(std::vector<protocol::EpochProof> proofs) override;
 
  private:
   Result<sync::RecoveredLedger> open_ledger();

@@ -117,4 +117,9 @@ void ValidatorCore::submit_record(Bytes record, Completion on_done) {
   });
 }
 
+void ValidatorCore::add_epoch_proofs(std::vector<protocol::EpochProof> proofs) {
+  core_.post(
+      [this, proofs = std::move(proofs)] { ledger_->on_message(Identity::no_index, sync::EpochProofReply{proofs}); });
+}
+
 }  // namespace tuvalo::node

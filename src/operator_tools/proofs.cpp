@@ -8,11 +8,11 @@ using namespace protocol;
 
 namespace {
 
-// Omitted batches are looked for in this many blocks after the one that should have carried them.
+// How far to look past a height for the batches that it omitted, or for a certificate that covers it.
 constexpr uint64_t max_searched_block_count = 200;
 
-Result<std::vector<EpochProof>> fetch_epoch_proofs(api::ApiClient& client, Epoch last_epoch) {
-  std::vector<EpochProof> proofs;
+// Makes `proofs` those of the epochs from 1 to `last_epoch`.
+Result<> resize_epoch_proofs(api::ApiClient& client, std::vector<EpochProof>& proofs, Epoch last_epoch) {
   while (proofs.size() < last_epoch.value) {
     const Epoch first(proofs.size() + 1);
     const uint64_t count = std::min<uint64_t>(last_epoch.value - proofs.size(), api::max_range_count);
@@ -20,13 +20,47 @@ Result<std::vector<EpochProof>> fetch_epoch_proofs(api::ApiClient& client, Epoch
     if (page.empty()) return make_error("{} lacks the proof of epoch {}", client.get_url(), first);
     proofs.insert(proofs.end(), page.begin(), page.end());
   }
-  return proofs;
+  proofs.resize(last_epoch.value);
+  return {};
 }
 
 Result<api::PublishedResult> fetch_result(api::ApiClient& client, Height height) {
   auto results = TUVALO_TRY(client.get_results(height, 1, false));
   if (results.empty()) return make_error("{} lacks height {}; try an observer", client.get_url(), height);
   return std::move(results.front());
+}
+
+Result<api::PublishedResult> wait_for_result(ChainSession& session, Height height) {
+  std::vector<api::PublishedResult> results;
+  TUVALO_TRY(session.wait_until(fmt::format("height {}", height), [&]() -> Result<bool> {
+    results = TUVALO_TRY(session.get_client().get_results(height, 1, false));
+    return !results.empty();
+  }));
+  return std::move(results.front());
+}
+
+// A node may hold a height with the signatures of only a third of stake, but later blocks record quorums' certificates.
+Result<WithdrawalProof> certify_withdrawal(ChainSession& session, WithdrawalProof proof, Height publication_height) {
+  const CommitteePtr genesis_committee = TUVALO_TRY(create_genesis_committee(session.get_genesis()));
+  std::vector<ResultHeader> headers;
+  Error failure;
+  for (Height height = publication_height; headers.size() < max_searched_block_count; ++height) {
+    const api::PublishedResult result = TUVALO_TRY(wait_for_result(session, height));
+    for (const auto& certificate : {std::optional(result.certificate), result.block->payload.result_certificate}) {
+      if (!certificate || certificate->header.height < publication_height || certificate->header.height > height)
+        continue;
+      proof.certificate = *certificate;
+      proof.headers = headers;
+      proof.headers.resize((certificate->header.height - publication_height).value);
+      TUVALO_TRY(resize_epoch_proofs(session.get_client(), proof.epoch_proofs, certificate->header.epoch));
+      const Result<> verified = verify_withdrawal_proof(genesis_committee, proof);
+      if (verified) return proof;
+      failure = verified.error();
+    }
+    headers.push_back(result.certificate.header);
+  }
+  return make_error("{} has no valid proof of height {}: {}", session.get_client().get_url(), publication_height,
+                    failure.message);
 }
 
 // Epochs and rounds ascend with the height. The search gallops back from the tip, so it needs no old history.
@@ -71,25 +105,13 @@ Result<std::vector<BatchHeader>> fetch_headers(api::ApiClient& client, Height he
 
 Result<WithdrawalProof> build_withdrawal_proof(ChainSession& session, const WithdrawalAuthorization& authorization,
                                                Height first_height, Height last_height) {
-  api::ApiClient& client = session.get_client();
-  const CommitteePtr genesis_committee = TUVALO_TRY(create_genesis_committee(session.get_genesis()));
   const Height last_publication = get_withdrawal_publication_height(last_height);
   for (Height height = get_withdrawal_publication_height(first_height); height <= last_publication;
        height = height + withdrawal_batch_blocks) {
-    std::vector<api::PublishedResult> results;
-    TUVALO_TRY(session.wait_until(fmt::format("height {}", height), [&]() -> Result<bool> {
-      results = TUVALO_TRY(client.get_results(height, 1, false));
-      return !results.empty();
-    }));
-    WithdrawalProof proof{authorization, results.front().public_result, results.front().certificate};
-    if (std::ranges::count(proof.public_result.withdrawal_hashes, compute_hash(authorization)) == 0) continue;
-    proof.epoch_proofs = TUVALO_TRY(fetch_epoch_proofs(client, proof.certificate.header.epoch));
-    // A height is served once a third of stake has signed it; the rest of the quorum follows.
-    TUVALO_TRY(session.wait_until(fmt::format("a quorum's signatures on height {}", height), [&]() -> Result<bool> {
-      proof.certificate = TUVALO_TRY(fetch_result(client, height)).certificate;
-      return verify_withdrawal_proof(genesis_committee, proof).has_value();
-    }));
-    return proof;
+    const PublicResult published = TUVALO_TRY(wait_for_result(session, height)).public_result;
+    if (std::ranges::count(published.withdrawal_hashes, compute_hash(authorization)) > 0) {
+      return certify_withdrawal(session, {authorization, published}, height);
+    }
   }
   return make_error("no withdrawal with this id, amount and destination is published up to height {}",
                     last_publication);

@@ -11,11 +11,17 @@ Result<> verify_withdrawal_proof(CommitteePtr trusted, const WithdrawalProof& pr
   }
   const ResultCertificate& certificate = proof.certificate;
   TUVALO_TRY(checker.check(*trusted, certificate.get_statement(), certificate.signatures, Threshold::quorum));
-  if (compute_hash(proof.public_result) != certificate.header.public_hash) {
-    return make_error("the public result does not match the certificate of height {}", certificate.header.height);
+  for (size_t i = 0; i < proof.headers.size(); ++i) {
+    const ResultHeader& next = i + 1 < proof.headers.size() ? proof.headers[i + 1] : certificate.header;
+    if (next.previous_root != compute_hash(proof.headers[i]))
+      return make_error("header {} is not the one before height {}", i, next.height);
+  }
+  const ResultHeader& publication = proof.get_publication_header();
+  if (compute_hash(proof.public_result) != publication.public_hash) {
+    return make_error("the public result does not match the header of height {}", publication.height);
   }
   if (std::ranges::count(proof.public_result.withdrawal_hashes, compute_hash(proof.authorization)) == 0) {
-    return make_error("height {} does not authorize this withdrawal", certificate.header.height);
+    return make_error("height {} does not authorize this withdrawal", publication.height);
   }
   return {};
 }

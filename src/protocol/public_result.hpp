@@ -72,9 +72,14 @@ struct PublicResult {
 struct WithdrawalProof {
   WithdrawalAuthorization authorization;
   PublicResult public_result;
+  // From the height of `public_result` up to, but without, the certificate's. Each names the one before, so a later
+  // certificate serves where that height's own was stored with less than a quorum.
+  std::vector<ResultHeader> headers;
   ResultCertificate certificate;
   std::vector<EpochProof> epoch_proofs;  // from epoch 1 to the certificate's epoch
-  TUVALO_FIELDS(authorization, public_result, certificate, epoch_proofs)
+  TUVALO_FIELDS(authorization, public_result, headers, certificate, epoch_proofs)
+
+  const ResultHeader& get_publication_header() const { return headers.empty() ? certificate.header : headers.front(); }
 };
 
 // `trusted` is the genesis committee or any later one; epoch proofs up to its epoch are skipped.
