@@ -32,7 +32,7 @@ class KeyDealerTest : public testing::Test {
     chain.is_dealing = false;
     chain.submit_record(OperatorRequest{0, Height(100), Leave{}}, make_operator_key(4));
     chain.run_blocks(min_epoch_blocks);
-    for (ValidatorIndex index = 0; index < nodes.size(); ++index) {
+    for (size_t index = 0; index < nodes.size(); ++index) {
       nodes[index].disk = {{Epoch(1), TestChain::get_secret(Epoch(1))}};
       start_node(index);
     }
@@ -65,7 +65,7 @@ class KeyDealerTest : public testing::Test {
   void run_for(Duration duration) {
     for (const Instant end = now + duration; now < end; now += 10ms) {
       if (!chain.state.get_next_epoch() && now.time_since_epoch() % 50ms == 0ms) chain.run_block();
-      for (ValidatorIndex index = 0; index < nodes.size(); ++index) {
+      for (size_t index = 0; index < nodes.size(); ++index) {
         KeyDealer* dealer = nodes[index].dealer.get();
         if (dealer == nullptr) continue;
         dealer->on_pending_epoch(chain.state.get_pending_epoch(), now);

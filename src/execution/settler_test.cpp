@@ -28,6 +28,7 @@ Genesis make_short_epoch_genesis() {
 // Leveraged trading over three epochs, with withdrawals and a crash that liquidates.
 std::vector<crypto::TraderKeys> run_random_trading(TestChain& chain) {
   std::vector<crypto::TraderKeys> traders;
+  traders.reserve(8);
   for (int i = 0; i < 8; ++i) traders.push_back(chain.add_trader(i, to_usd(i < 4 ? 100 : 100'000)));
   std::mt19937_64 random(7);
   ClientOrderId next_id = 1;
@@ -173,7 +174,7 @@ TEST(SettlerTest, CheckResultNamesTheAlteredPart) {
 
 TEST(SettlerTest, AWithdrawalIsProvenOfflineByAQuorumOnly) {
   TestChain chain;
-  const auto certify = [&](const BlockResult& result, size_t signer_count) {
+  const auto certify = [&](const BlockResult& result, ValidatorIndex signer_count) {
     ResultCertificate certificate{result.header};
     const Hash message = compute_signing_hash(chain.chain_id, certificate.get_statement());
     for (ValidatorIndex i = 0; i < signer_count; ++i)

@@ -71,7 +71,7 @@ Result<BlockPtr> find_block(api::ApiClient& client, Epoch epoch, Round round) {
   Height high = client.get_tip().finalized_height;
   Height probe = high;
   for (uint64_t step = 1; low <= high; step = std::min(2 * step, high.value)) {
-    const BlockPtr block = TUVALO_TRY(fetch_result(client, probe)).block;
+    BlockPtr block = TUVALO_TRY(fetch_result(client, probe)).block;
     const std::pair found(block->epoch, block->round);
     if (found == target) return block;
     if (found < target) {
