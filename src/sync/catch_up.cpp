@@ -15,6 +15,8 @@ constexpr Duration fetch_delay = 100ms;
 constexpr Duration snapshot_delay = 1s;
 // Far behind, blocks would only compete with the download. If that is slow, they may still be the faster way.
 constexpr Duration replay_pause = 3s;
+// The next snapshot often appears while the last is loading. It is worth another download only from this far ahead.
+constexpr uint64_t repeat_interval_count = 3;
 // A block this far below the target is fetched at once, which also skips its verification.
 constexpr uint64_t fetch_lag_blocks = 8;
 // Peers have evicted the batches of a block this far below their executed height from memory.
@@ -77,7 +79,8 @@ void LedgerService::choose_state() {
   if (offers.empty()) return;
   const Height height = offers.front().height;
   const Height tip_height = queue_.get_tip()->height;
-  const bool is_far_behind = height >= std::max(tip_height, recovered_height_) + context_.genesis.snapshot_blocks;
+  const uint64_t min_gain_blocks = context_.genesis.snapshot_blocks * (has_downloaded_ ? repeat_interval_count : 1);
+  const bool is_far_behind = height >= std::max(tip_height, recovered_height_) + min_gain_blocks;
   // Peers that took a snapshot themselves may hold no certificate for a height that was executed here.
   const bool is_unreadable = unreadable_blocks_.size() >= max_lag_blocks && height > executed_block_->height;
   if (is_far_behind) replay_resumes_at_ = context_.clock.get_now() + replay_pause;
@@ -86,6 +89,7 @@ void LedgerService::choose_state() {
 
 void LedgerService::on_snapshot_stored(const SnapshotOffer& offer) {
   snapshotter_.add_offer(offer);
+  has_downloaded_ = true;
   if (offer.height > get_state_height()) load_state(offer.height, Snapshotter::Origin::peers);
 }
 
@@ -155,6 +159,7 @@ void LedgerService::update_caught_up() {
   const bool is_caught_up = is_close && (is_caught_up_ || has_reached_quorum());
   if (is_caught_up == std::exchange(is_caught_up_, is_caught_up)) return;
   required_height_.reset();
+  has_downloaded_ = false;
   spdlog::info("{} at height {}", is_caught_up ? "caught up" : "catching up", executed_block_->height);
 }
 

@@ -77,6 +77,23 @@ TEST_F(CatchUpTest, EmptyDiskTakesASnapshotAndSignsNothingOld) {
   EXPECT_TRUE(cluster.run_until([&] { return cluster.validators[0].is_current(); }));
 }
 
+TEST_F(CatchUpTest, NextSnapshotDuringADownloadCausesNoSecondDownload) {
+  cluster.run_to_height(3 * TestChain::snapshot_blocks - 2);
+  size_t chunk_count = 0;
+  count_replies<ChunkReply>(chunk_count, 5ms);
+  cluster.is_halted = true;
+  restart_on_empty_disk();
+  ASSERT_TRUE(cluster.run_until([&] { return chunk_count > 0; }));
+  cluster.add_block();
+  cluster.add_block();
+  cluster.filter_message = [](ValidatorIndex, ValidatorIndex, Message& message) -> Duration {
+    return std::holds_alternative<ChunkReply>(message) || std::holds_alternative<BlockReply>(message) ? 50ms : 1ms;
+  };
+  ASSERT_TRUE(wait_until_recovered());
+  EXPECT_EQ(validator.get_counters().downloaded_snapshot_count, 1);
+  EXPECT_GE(validator.get_counters().fetched_block_count, TestChain::snapshot_blocks - 2);
+}
+
 TEST_F(CatchUpTest, OldDiskCatchesUpWhileTheChainIsHalted) {
   cluster.run_to_height(70);
   auto old_disk = validator.disk->copy_disk();

@@ -89,6 +89,7 @@ class LedgerService {
   bool is_loading_ = false;
   bool is_advance_scheduled_ = false;
   bool is_caught_up_ = false;
+  bool has_downloaded_ = false;  // a snapshot, since it was last caught up
   // Counts discarded states, so that a late handler of an earlier one is ignored.
   uint64_t generation_ = 0;
 
