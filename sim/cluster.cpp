@@ -45,6 +45,10 @@ crypto::SigningKey make_consensus_key(ValidatorIndex validator) {
   return crypto::SigningKey::from_seed(crypto::hash_encoded("sim/consensus-key", validator));
 }
 
+crypto::SigningKey make_next_consensus_key(ValidatorIndex validator) {
+  return crypto::SigningKey::from_seed(crypto::hash_encoded("sim/next-consensus-key", validator));
+}
+
 crypto::SigningKey make_operator_key(ValidatorIndex validator) {
   return crypto::SigningKey::from_seed(crypto::hash_encoded("sim/operator-key", validator));
 }
@@ -89,7 +93,7 @@ Process& Cluster::create_process(HostId host, const MachineConditions& condition
 node::ValidatorConfig Cluster::make_config(const Host& host) const {
   const ValidatorIndex index = host.validator_index;
   return {.genesis = genesis,
-          .consensus_keys = {make_consensus_key(index)},
+          .consensus_keys = {make_consensus_key(index), make_next_consensus_key(index)},
           .tls_identity = make_tls_identity(index),
           .storage_key = crypto::SecretKey(crypto::hash_encoded("sim/storage-key", index)),
           .data_directory = data_directory,

@@ -16,6 +16,8 @@ inline constexpr uint16_t client_port = 3;
 inline constexpr protocol::Price oracle_price{1'000'000};
 
 crypto::SigningKey make_consensus_key(protocol::ValidatorIndex validator);
+// Every validator holds this key too, so that its operator can rotate to it at any time.
+crypto::SigningKey make_next_consensus_key(protocol::ValidatorIndex validator);
 crypto::SigningKey make_operator_key(protocol::ValidatorIndex validator);
 protocol::ValidatorDescriptor make_descriptor(protocol::ValidatorIndex validator);
 

@@ -37,6 +37,12 @@ void Operators::add_stake(ValidatorIndex validator, uint64_t amount_usd) {
   enqueue(validator, AddStake{Stake(amount_usd * micro_usd_per_usd)});
 }
 
+void Operators::rotate_consensus_key(ValidatorIndex validator) {
+  ValidatorDescriptor descriptor = make_descriptor(validator);
+  descriptor.consensus_key = make_next_consensus_key(validator).get_public_key();
+  enqueue(validator, UpdateDescriptor{std::move(descriptor)});
+}
+
 void Operators::tick() {
   const Host& host = cluster_.hosts[cluster_.scheduler.draw(cluster_.hosts.size())];
   if (host.validator && !operations_.empty()) {

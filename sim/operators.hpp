@@ -15,6 +15,7 @@ class Operators {
   // after the admission never takes effect, and holds up the operations behind it.
   Host& join(uint64_t stake_usd);
   void add_stake(protocol::ValidatorIndex validator, uint64_t amount_usd);
+  void rotate_consensus_key(protocol::ValidatorIndex validator);
   void enqueue(protocol::ValidatorIndex validator, protocol::Operation operation);
 
  private:

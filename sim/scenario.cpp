@@ -62,6 +62,7 @@ class Scenario {
     if (scheduler_.draw_chance(80)) scheduler_.run_for(1200ms);
     if (scheduler_.draw_chance(15)) keep_down_for_epochs();
     for (uint64_t count = 4 + scheduler_.draw(16); count > 0 && checker_.get_violation().empty(); --count) {
+      if (scheduler_.draw_chance(epoch_change_percent_)) wait_for_epoch_change();
       inject(faults_[scheduler_.draw(faults_.size())], cluster_.hosts[scheduler_.draw(cluster_.hosts.size())]);
       scheduler_.run_for(scheduler_.draw({}, scheduler_.draw_chance(30) ? 30ms : 900ms));
     }
@@ -74,8 +75,21 @@ class Scenario {
     const size_t validator_count = cluster_.hosts.size();
     if (scheduler_.draw_chance(30)) operators_.add_stake(1, 1 + scheduler_.draw(3'000));
     if (scheduler_.draw_chance(30)) operators_.enqueue(2, protocol::Unbond{protocol::Stake(500'000'000)});
-    if (validator_count > 4 && scheduler_.draw_chance(40)) operators_.enqueue(3, protocol::Leave{});
+    if (scheduler_.draw_chance(25)) operators_.rotate_consensus_key(1);
+    const bool has_leaver = validator_count > 4 && scheduler_.draw_chance(40);
+    if (has_leaver) operators_.enqueue(3, protocol::Leave{});
+    may_any_disk_fail_ = validator_count > 4 && byzantine_ == nullptr && !has_leaver &&
+                         cluster_.genesis.parameters.jail_after_blocks > 1000;
     if (scheduler_.draw_chance(30)) operators_.join(10'000);
+  }
+
+  // Returns at a random moment between the choice of the next validator set and its first blocks.
+  void wait_for_epoch_change() {
+    const auto is_pending = [&] {
+      const execution::BlockResultPtr result = checker_.find_result(checker_.get_executed_height());
+      return result && (result->pending_epoch || result->next_epoch);
+    };
+    if (scheduler_.run_until(is_pending, 2500ms)) scheduler_.run_for(scheduler_.draw({}, 200ms));
   }
 
   void inject(Fault fault, Host& host) {
@@ -98,7 +112,7 @@ class Scenario {
         cluster_.tear_next_write(host);
         return start_later(host);
       case Fault::pause:
-        host.conditions.paused_until = scheduler_.get_now() + scheduler_.draw({}, 1500ms);
+        draw_machine(host).paused_until = scheduler_.get_now() + scheduler_.draw({}, 1500ms);
         return;
       case Fault::partition:
         return partition();
@@ -113,7 +127,7 @@ class Scenario {
       case Fault::reset_connections:
         return cluster_.fabric.reset_connections(draw_any_host(), scheduler_.draw({}, 100ms));
       case Fault::skew_clock:
-        host.conditions.clock_skew_ms = static_cast<int64_t>(scheduler_.draw(800)) - 400;
+        draw_machine(host).clock_skew_ms = static_cast<int64_t>(scheduler_.draw(800)) - 400;
         return;
       case Fault::slow_machine:
         (scheduler_.draw_chance(50) ? host.conditions.disk_latency : host.conditions.compute_latency) =
@@ -128,6 +142,10 @@ class Scenario {
       case Fault::heal:
         return heal();
     }
+  }
+
+  MachineConditions& draw_machine(Host& host) {
+    return scheduler_.draw_chance(80) ? host.conditions : traders_[scheduler_.draw(trader_count)].conditions;
   }
 
   void start_later(Host& host) {
@@ -181,6 +199,11 @@ class Scenario {
 
   void damage_disk() {
     if (fragile_ == nullptr) return;
+    if (may_any_disk_fail_ && fragile_->validator && cluster_.has_caught_up(checker_.get_executed_height())) {
+      scheduler_.run_for(500ms);  // for the last one to backfill its history
+      fragile_ = &cluster_.hosts[scheduler_.draw(cluster_.genesis.validators.size())];
+      backup_.reset();
+    }
     Host& host = *fragile_;
     const uint64_t choice = scheduler_.draw(4);
     if (choice == 0 || (choice == 1 && !backup_)) {
@@ -284,9 +307,11 @@ class Scenario {
   Operators operators_;
   std::deque<Trader> traders_;
   std::vector<Fault> faults_;
+  uint64_t epoch_change_percent_ = cluster_.genesis.parameters.epoch_blocks < 100 ? scheduler_.draw(25) : 0;
   Host* byzantine_ = nullptr;
   Host* twin_ = nullptr;
   Host* fragile_ = nullptr;
+  bool may_any_disk_fail_ = false;  // one at a time
   std::unique_ptr<storage::MemoryFileSystem> backup_;
 };
 
