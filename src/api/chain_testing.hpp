@@ -54,6 +54,7 @@ class TestAccount {
   explicit TestAccount(int seed) : keys(crypto::TraderKeys::from_seed(crypto::hash_encoded("test/trader", seed))) {}
 
   const crypto::TraderKeys keys;
+  bool pays_fees = true;
   std::vector<protocol::Note> notes;
   std::map<protocol::Epoch, uint64_t> note_counts;
 };
@@ -151,7 +152,8 @@ class TestChainBuilder {
     const auto channel = crypto::StealthChannel::derive_for_validator(
         chain_id, epoch.value, get_secret(epoch), account.keys.get_account_id(), account.keys.stealth_public_keys);
     protocol::Note note{.price = protocol::Price(1 + random_() % 100'000), .size = protocol::Size(1 + random_() % 100)};
-    note.fee = protocol::Money(1 + random_() % 1000);
+    note.fee = protocol::Money(account.pays_fees ? 1 + random_() % 1000 : 0);
+    note.position_size = note.size + (account.notes.empty() ? protocol::Size(0) : account.notes.back().position_size);
     note.amount = -note.fee;
     note.balance = note.amount + (account.notes.empty() ? protocol::Money(0) : account.notes.back().balance);
     note.client_order_id = account.notes.size() + 1;

@@ -6,6 +6,7 @@
 #include <boost/json.hpp>
 
 #include "exchange/decimal.hpp"
+#include "util/text_table.hpp"
 
 namespace tuvalo::statement {
 namespace {
@@ -63,13 +64,13 @@ std::string format_csv(std::span<const Entry> entries, const protocol::Genesis& 
   return text;
 }
 
-using Row = std::array<std::string, 11>;
-
-Row make_row(const Entry& entry, const protocol::Genesis& genesis) {
+TableRow make_row(const Entry& entry, const protocol::Genesis& genesis) {
   const protocol::Note& note = entry.note;
   const protocol::MarketParameters* market = find_market(note, genesis);
-  Row row{fmt::to_string(entry.height), fmt::format("{:%F %T}", fmt::gmtime(static_cast<time_t>(entry.time_ms / 1000))),
-          std::string(get_name(note.kind))};
+  TableRow row{fmt::to_string(entry.height),
+               fmt::format("{:%F %T}", fmt::gmtime(static_cast<time_t>(entry.time_ms / 1000))),
+               std::string(get_name(note.kind))};
+  row.resize(11);
   if (has_market(note)) row[3] = market != nullptr ? market->name : fmt::format("#{}", note.market);
   if (note.kind == NoteKind::fill) {
     row[2] = get_name(note.fill_type);
@@ -84,25 +85,12 @@ Row make_row(const Entry& entry, const protocol::Genesis& genesis) {
   return row;
 }
 
-std::string format_table(std::span<const Entry> entries, const protocol::Genesis& genesis) {
+std::string format_as_table(std::span<const Entry> entries, const protocol::Genesis& genesis) {
   if (entries.empty()) return "";
-  std::vector<Row> rows{{"HEIGHT", "TIME (UTC)", "KIND", "MARKET", "SIDE", "PRICE", "SIZE", "FEE", "AMOUNT", "BALANCE",
-                         "STEALTH ADDRESS"}};
+  std::vector<TableRow> rows{{"HEIGHT", "TIME (UTC)", "KIND", "MARKET", "SIDE", "PRICE", "SIZE", "FEE", "AMOUNT",
+                              "BALANCE", "STEALTH ADDRESS"}};
   for (const Entry& entry : entries) rows.push_back(make_row(entry, genesis));
-  std::array<size_t, std::tuple_size_v<Row>> widths{};
-  for (const Row& row : rows) {
-    for (size_t column = 0; column < row.size(); ++column)
-      widths[column] = std::max(widths[column], row[column].size());
-  }
-  std::string text;
-  for (const Row& row : rows) {
-    for (size_t column = 0; column + 1 < row.size(); ++column) {
-      const bool is_number = column == 0 || column >= 5;
-      text += fmt::format(fmt::runtime(is_number ? "{:>{}}  " : "{:<{}}  "), row[column], widths[column]);
-    }
-    text += row.back() + "\n";
-  }
-  return text;
+  return format_table("><<<<>>>>><", rows);
 }
 
 }  // namespace
@@ -137,7 +125,7 @@ json::object describe_disclosed_entry(const Entry& entry, const protocol::Genesi
 
 std::string format_entries(std::span<const Entry> entries, const protocol::Genesis& genesis, Format format) {
   if (format == Format::json) return format_json(entries, genesis);
-  return format == Format::csv ? format_csv(entries, genesis) : format_table(entries, genesis);
+  return format == Format::csv ? format_csv(entries, genesis) : format_as_table(entries, genesis);
 }
 
 }  // namespace tuvalo::statement

@@ -56,6 +56,7 @@ class Updater {
     }
     TUVALO_TRY(chain_.verify_certificate(summary_.tip));
     statement_.is_proven_complete = false;
+    for (const Entry& entry : statement_.entries) TUVALO_TRY(advance_position(entry));
     for (Epoch epoch = start_epoch; epoch <= tip.epoch || !scans_.empty();) {
       for (; epoch <= tip.epoch && scans_.size() < max_open_epoch_count; ++epoch) TUVALO_TRY(open_scan(epoch));
       TUVALO_TRY(look_up_windows());
@@ -177,6 +178,7 @@ class Updater {
       EpochScan& scan = scans_.front();
       for (const auto& [index, entry] : std::exchange(scan.found, {})) {
         TUVALO_TRY(check_balance(entry));
+        TUVALO_TRY(advance_position(entry));
         statement_.entries.push_back(entry);
         if (statement_.epoch_info.epoch != entry.epoch) statement_.epoch_info = scan.committee->get_info();
       }
@@ -191,6 +193,17 @@ class Updater {
         statement_.entries.empty() ? protocol::Money(0) : statement_.entries.back().note.balance;
     if (__int128{balance.value} + entry.note.amount.value == entry.note.balance.value) return {};
     return make_error("it omitted a note before height {}: the balance does not add up", entry.height);
+  }
+
+  // A fill can leave the balance as it was, but never the position.
+  Result<> advance_position(const Entry& entry) {
+    const protocol::Note& note = entry.note;
+    if (note.kind != protocol::NoteKind::fill) return {};
+    const bool is_known = positions_.contains(note.market) || statement_.first_epoch == Epoch(1);
+    const __int128 change = note.side == protocol::Side::buy ? note.size.value : -__int128{note.size.value};
+    const protocol::Size previous = std::exchange(positions_[note.market], note.position_size);
+    if (!is_known || previous.value + change == note.position_size.value) return {};
+    return make_error("it omitted a note before height {}: the position does not add up", entry.height);
   }
 
   Result<> prove_completeness(Epoch epoch) {
@@ -238,6 +251,7 @@ class Updater {
   ChainReader chain_;
   api::IndexSummary summary_;
   std::deque<EpochScan> scans_;
+  std::map<protocol::MarketId, protocol::Size> positions_;
 };
 
 Result<> update_from_observer(Statement& statement, const crypto::ViewerKey& key, api::ApiClient& observer,

@@ -1,6 +1,6 @@
 // Rebuilds an account's statement from its viewer key and an untrusted observer. Every entry is proven against a
-// certified root, an omitted note shows as a gap in the note indexes or in the running balance, and the observer
-// sees tag prefixes only. The cost follows the account's own notes, plus a constant per epoch.
+// certified root, an omitted note shows as a gap in the note indexes or in the running balance or position, and the
+// observer sees tag prefixes only. The cost follows the account's own notes, plus a constant per epoch.
 #pragma once
 
 #include "api/api_client.hpp"

@@ -160,6 +160,14 @@ TEST_F(StatementTest, NamesAnObserverThatOmitsAnyNote) {
   EXPECT_THAT(get_error(omit_all, {.proves_completeness = true}), HasSubstr("omitted note 0 of epoch 1"));
 }
 
+TEST_F(StatementTest, NoticesAnOmittedFillThatLeftTheBalanceUnchanged) {
+  account.pays_fees = false;
+  chain.add_block({{&account}, 8, {}, true});
+  chain.add_block({{&account}});
+  observer.poll_upstream();
+  EXPECT_THAT(get_error(omit_output(fetch_statement().entries[18].address)), HasSubstr("position does not add up"));
+}
+
 TEST_F(StatementTest, AForgedProofOfCompletenessFails) {
   const auto alter_buckets = [&](void (*alter)(api::CompleteBuckets&)) {
     return get_error(make_filter<api::CompleteBuckets>("/v1/raw/buckets", alter), {.proves_completeness = true});

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <thread>
 
 #include "protocol/note.hpp"
 #include "storage/storage_testing.hpp"
@@ -73,6 +74,28 @@ TEST(ResultStore, PowerLossKeepsTheSyncedVersionOrALaterOne) {
       disk.lose_power(random());
     }
   }
+}
+
+TEST(ResultStore, PutsSyncsAndGetsRunConcurrently) {
+  const TemporaryDirectory directory;
+  const auto store = require_value(ResultStore::open(get_posix_file_system(), {directory.get_path(), {}, 8}));
+  for (uint64_t height = 0; height < 20; ++height) put_version(*store, height, 0);
+  const auto read_until_stopped = [&](const std::stop_token& stop) {
+    for (std::array<uint8_t, 20> versions{}; !stop.stop_requested();) {
+      for (uint64_t height = 0; height < versions.size(); ++height) {
+        const uint8_t version = require_value(store->get_outputs(Height(height))).public_result[0];
+        ASSERT_GE(version, std::exchange(versions[height], version));
+      }
+    }
+  };
+  const std::jthread reader(read_until_stopped);
+  const std::jthread writer([&](const std::stop_token& stop) {
+    for (uint64_t count = 20; count < 5000 && !stop.stop_requested(); ++count) {
+      put_version(*store, count % 20, count / 20);
+      put_version(*store, count, 0);
+    }
+  });
+  for (int count = 0; count < 5; ++count) require_value(store->sync());
 }
 
 TEST(ResultStore, DamageBecomesAGapThatAPutRepairs) {
