@@ -78,7 +78,8 @@ TEST_F(CatchUpTest, EmptyDiskTakesASnapshotAndSignsNothingOld) {
 }
 
 TEST_F(CatchUpTest, NextSnapshotDuringADownloadCausesNoSecondDownload) {
-  cluster.run_to_height(3 * TestChain::snapshot_blocks - 2);
+  // No epoch adds a snapshot between the fourth and the fifth.
+  cluster.run_to_height(5 * TestChain::snapshot_blocks - 2);
   size_t chunk_count = 0;
   count_replies<ChunkReply>(chunk_count, 5ms);
   cluster.is_halted = true;
