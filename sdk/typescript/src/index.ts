@@ -1,1 +1,26 @@
-export const protocolVersion = 1;
+// The public interface. docs/typescript-sdk.md is its manual.
+export { ChainVerifier } from "./chain-verifier.js";
+export { CodecError, decode, encode } from "./codec.js";
+export { deriveKeys, formatViewerKey, generatePhrase, parseKeyFile, parseViewerKey } from "./crypto/keys.js";
+export type { Signer, TraderKeys, ViewerKey } from "./crypto/keys.js";
+export { SigningKey } from "./crypto/schnorr.js";
+export { formatUnits, microUsd, parseUnits } from "./decimal.js";
+export { TimeoutError, UnknownEpochError, VerificationError } from "./errors.js";
+export type { AnsweredProgress, FinalProgress, OrderHandle, OrderProgress, Outcome } from "./order.js";
+export type { Genesis } from "./schema/chain.js";
+export { Preconfirmation } from "./schema/messages.js";
+export type {
+  AccountSnapshot,
+  AccountUpdate,
+  Decimal,
+  MarketParameters,
+  MarketsSnapshot,
+  RefusalReason,
+  TradingEvent,
+} from "./schema/trading.js";
+export { readStatement } from "./statement.js";
+export type { Statement, StatementEntry, StatementOptions } from "./statement.js";
+export { Trader } from "./trader.js";
+export type { Operation, OrderRequest, TraderEvents, TraderOptions, TraderStatus } from "./trader.js";
+export { openTlsTransport } from "./transport.js";
+export type { OpenTransport, Transport, TransportOptions } from "./transport.js";

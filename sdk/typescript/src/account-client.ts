@@ -1,0 +1,194 @@
+// Runs the trader's protocol for one account: sends signed orders, verifies every answer, closes gaps and proves drops.
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { equalBytes } from "@noble/curves/utils.js";
+
+import { EnvelopeSealer } from "./crypto/envelope.js";
+import { Prover } from "./crypto/proof.js";
+import { DropProver } from "./drop-prover.js";
+import { toError, UnknownEpochError } from "./errors.js";
+import { OrderTracker } from "./order-tracker.js";
+import type { SignedOrder } from "./order-tracker.js";
+import { maxSubmitEnvelopeCount } from "./schema/messages.js";
+import type { MessageOf, Preconfirmation, ProvenUpdates, ValidatorMessage } from "./schema/messages.js";
+import type { AccountUpdate } from "./schema/trading.js";
+import { Session } from "./session.js";
+import type { SessionHandler } from "./session.js";
+import type { SigningPool } from "./signing-pool.js";
+import { SigningQueue } from "./signing-queue.js";
+import type { LinkContext, ValidatorLink } from "./validator-link.js";
+
+const requestTimeoutMs = 1000;
+const retryDelayMs = 50;
+const maxEmptyReplyCount = 10;
+
+export interface AccountListener {
+  onUpdate(update: AccountUpdate): void;
+  onFailure(cause: Error, validator: number | undefined): void;
+  /** More than a third of stake refuses the key. */
+  onUnauthorized(): void;
+  onTick(): void;
+}
+
+export class AccountClient implements SessionHandler {
+  readonly session: Session;
+  readonly queue: SigningQueue;
+  readonly tracker: OrderTracker;
+  private readonly dropProver: DropProver;
+  private readonly refusingValidators = new Set<number>();
+  private sealer: EnvelopeSealer | undefined;
+  private hasDeliveredHeight: boolean;
+  private mayMissUpdates = false;
+  private isFetchingUpdates = false;
+  private isProvingDrop = false;
+
+  constructor(
+    private readonly context: LinkContext,
+    pool: SigningPool,
+    resumeAfter: bigint | undefined,
+    private readonly listener: AccountListener,
+  ) {
+    this.session = new Session(context, this);
+    this.queue = new SigningQueue(context, this.session, pool, (orders) => this.addOrders(orders));
+    this.tracker = new OrderTracker(resumeAfter ?? 0n);
+    this.hasDeliveredHeight = resumeAfter !== undefined;
+    this.dropProver = new DropProver(context, (cause, validator) => listener.onFailure(cause, validator));
+  }
+
+  stop(reason: string): void {
+    this.session.stop();
+    this.dropProver.close();
+    this.queue.discardOrders(reason);
+    this.tracker.abandonOrders(reason);
+  }
+
+  onReady(link: ValidatorLink): void {
+    // A new HPKE session, so that two validators cannot link the client's envelopes.
+    this.sealer = undefined;
+    this.sendOrders(link, this.tracker.restartOrders(this.session.head.height, this.session.activeTimeMs));
+    this.queue.scheduleSigning();
+  }
+
+  onMessage(message: ValidatorMessage): void {
+    try {
+      if (message.kind === "loginReply") this.handleLogin(message);
+      if (message.kind === "preconfirmation") this.handlePreconfirmation(message);
+      if (message.kind === "provenUpdates") this.handleUpdates(message);
+      if (message.kind === "refusals") {
+        for (const { orderId, reason } of message.orders) this.tracker.addAnswer(orderId, { state: "refused", reason });
+      }
+    } catch (error) {
+      if (!(error instanceof UnknownEpochError)) throw error;
+      this.mayMissUpdates = true;
+    }
+  }
+
+  onFailure(cause: Error, validator: number | undefined): void {
+    this.listener.onFailure(cause, validator);
+  }
+
+  onTick(): void {
+    const { link, head } = this.session;
+    if (link !== undefined && !this.isFetchingUpdates && (this.mayMissUpdates || this.tracker.hasGap)) {
+      void this.fetchUpdates(link);
+    }
+    if (!this.isProvingDrop && !this.tracker.hasGap && this.tracker.hasOrderExpiredAt(head.height))
+      void this.proveDrop();
+    this.queue.scheduleSigning();
+    this.listener.onTick();
+  }
+
+  hasUnresolvedOrders(): boolean {
+    return this.tracker.unresolvedCount > 0;
+  }
+
+  getOldestUnconfirmedTimeMs(): number | undefined {
+    return this.tracker.getOldestUnconfirmedTimeMs();
+  }
+
+  private addOrders(orders: SignedOrder[]): void {
+    for (const order of orders) this.tracker.addOrder(order, this.session.activeTimeMs);
+    if (this.session.link !== undefined) this.sendOrders(this.session.link, orders);
+  }
+
+  private sendOrders(link: ValidatorLink, orders: SignedOrder[]): void {
+    const { verifier } = this.context;
+    const epoch = this.session.keyEpoch;
+    if (this.sealer?.epoch !== epoch) {
+      const key = { chainId: verifier.chainId, epoch, publicKey: verifier.getEpochKeys(epoch).envelopeKey };
+      this.sealer = new EnvelopeSealer(key, new Prover(verifier.genesis.proofIterationCount));
+    }
+    const { sealer } = this;
+    for (let start = 0; start < orders.length; start += maxSubmitEnvelopeCount) {
+      const envelopes = orders
+        .slice(start, start + maxSubmitEnvelopeCount)
+        .map(({ action }) => sealer.sealAction(action));
+      link.sendMessage({ kind: "submit", envelopes });
+    }
+  }
+
+  private handleLogin({ results: [result] }: MessageOf<"loginReply">): void {
+    const { validator, head } = this.session;
+    if (validator === undefined || head.height === 0n) throw new Error("no result was certified before the login");
+    if (result?.isAuthorized !== true) {
+      this.refusingValidators.add(validator.index);
+      if (this.context.verifier.getCommittee().exceedsThirds(this.refusingValidators, 1))
+        this.listener.onUnauthorized();
+      throw new Error("the key is not authorized for the account");
+    }
+    this.refusingValidators.clear();
+    if (!this.hasDeliveredHeight) this.tracker.deliveredHeight = head.height;
+    this.hasDeliveredHeight = true;
+    this.mayMissUpdates ||= result.updateHeightBound > this.tracker.deliveredHeight;
+  }
+
+  private handlePreconfirmation(evidence: Preconfirmation): void {
+    const answer = {
+      state: "preconfirmed",
+      leader: this.context.verifier.verifyPreconfirmation(evidence),
+      evidence,
+    } as const;
+    for (const orderId of evidence.orderIds) this.tracker.addAnswer(orderId, answer);
+  }
+
+  private handleUpdates(proven: ProvenUpdates): void {
+    if (!this.hasDeliveredHeight) throw new Error("an update came before the login");
+    this.context.verifier.verifyUpdates(proven);
+    for (const update of proven.updates) {
+      if (!equalBytes(update.account, this.context.signer.accountId)) continue;
+      if (this.tracker.addUpdate(update, proven.certificate.header.timeMs)) this.listener.onUpdate(update);
+    }
+  }
+
+  /** Requests updates until a reply adds none and no gap remains. A validator that cannot close the gap is left. */
+  private async fetchUpdates(link: ValidatorLink): Promise<void> {
+    this.isFetchingUpdates = true;
+    this.mayMissUpdates = false;
+    try {
+      for (let emptyReplyCount = 0; ;) {
+        const after = this.tracker.deliveredHeight;
+        const request = { kind: "updatesRequest", account: this.context.signer.accountId, after } as const;
+        const reply = await link.requestReply(request, "updatesReply", this.session.scaleTimeout(requestTimeoutMs));
+        for (const proven of reply.blocks) this.handleUpdates(proven);
+        if (reply.blocks.length > 0 && this.tracker.deliveredHeight > after) continue;
+        if (!this.tracker.hasGap && reply.failure !== "unavailable") break;
+        if (++emptyReplyCount === maxEmptyReplyCount) throw new Error(`no updates above height ${after} were served`);
+        await sleep(retryDelayMs);
+      }
+    } catch (error) {
+      this.mayMissUpdates = true;
+      link.close(toError(error));
+    }
+    this.isFetchingUpdates = false;
+  }
+
+  private async proveDrop(): Promise<void> {
+    this.isProvingDrop = true;
+    const { height } = this.session.head;
+    const timeoutMs = this.session.scaleTimeout(requestTimeoutMs);
+    const updateHeight = await this.dropProver.proveLatestUpdate(height, this.tracker.deliveredHeight, timeoutMs);
+    if (updateHeight === undefined) await sleep(retryDelayMs);
+    else this.tracker.addDropProof(height, updateHeight);
+    this.isProvingDrop = false;
+  }
+}

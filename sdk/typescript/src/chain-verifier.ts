@@ -1,0 +1,162 @@
+// What a client knows of a chain, all of it derived from the chain id. Every check throws a VerificationError that
+// names its cause. Arguments must come straight from `decode`, which computes their `hash` fields.
+import { bytesToHex, equalBytes, hexToBytes } from "@noble/curves/utils.js";
+
+import { encode } from "./codec.js";
+import { Committee } from "./committee.js";
+import { computeTaggedHash } from "./crypto/hash.js";
+import { verifyMerkleProof } from "./crypto/merkle.js";
+import { VerifyingKey } from "./crypto/schnorr.js";
+import { UnknownEpochError, VerificationError } from "./errors.js";
+import { ResultStatement } from "./schema/chain.js";
+import type { EpochProof, EpochPublicKeys, Genesis, ResultCertificate, ValidatorInfo } from "./schema/chain.js";
+import { DropStatement, LeaderPromise } from "./schema/messages.js";
+import type { Preconfirmation, ProvenUpdates } from "./schema/messages.js";
+
+const maxCachedKeyCount = 256;
+
+export class ChainVerifier {
+  readonly chainId: Uint8Array;
+  private verifiedGenesis: Genesis | undefined;
+  private readonly committees: Committee[] = [];
+  /** By epoch: the height of the result that announced its successor. */
+  private readonly announcementHeights: bigint[] = [];
+  private readonly verifyingKeys = new Map<string, VerifyingKey>();
+  /** A result often comes twice in a row, in a status and with updates. */
+  private lastCertifiedRoot: Uint8Array | undefined;
+
+  /** `chainId` is 64 hexadecimal digits. */
+  constructor(chainId: string) {
+    if (!/^[0-9a-f]{64}$/i.test(chainId)) throw new Error(`chainId must be 64 hexadecimal digits, not "${chainId}"`);
+    this.chainId = hexToBytes(chainId);
+  }
+
+  get genesis(): Genesis {
+    if (this.verifiedGenesis === undefined) throw new VerificationError("the genesis has not been received");
+    return this.verifiedGenesis;
+  }
+
+  /** The newest proven epoch, or -1 without the genesis. */
+  get latestEpoch(): number {
+    return this.committees.length - 1;
+  }
+
+  getCommittee(epoch = this.latestEpoch): Committee {
+    const committee = this.committees[epoch];
+    if (committee === undefined) throw new UnknownEpochError(`epoch ${epoch} has no proof`);
+    return committee;
+  }
+
+  getEpochKeys(epoch: number): EpochPublicKeys {
+    const { keys } = this.getCommittee(epoch);
+    if (keys === undefined) throw new VerificationError(`epoch ${epoch} has no key`);
+    return keys;
+  }
+
+  /** The height of the result that announced `epoch`. The epoch's own blocks are all above it. */
+  getAnnouncementHeight(epoch: number): bigint | undefined {
+    return this.announcementHeights[epoch - 1];
+  }
+
+  addGenesis(genesis: Genesis): void {
+    if (!equalBytes(genesis.hash, this.chainId)) {
+      throw new VerificationError(
+        `the genesis is of chain ${bytesToHex(genesis.hash)}, not ${bytesToHex(this.chainId)}`,
+      );
+    }
+    if (this.verifiedGenesis !== undefined) return;
+    this.verifiedGenesis = genesis;
+    const validators = genesis.validators.map((validator, index) => ({ ...validator, index }));
+    this.committees.push(new Committee(0, validators, undefined));
+  }
+
+  /** Ignores the proof of a known epoch. */
+  addEpochProof({ certificate, info }: EpochProof): void {
+    if (info.epoch <= this.latestEpoch) return;
+    const { epoch, height, nextEpochHash } = certificate.header;
+    if (info.epoch !== this.latestEpoch + 1 || epoch !== this.latestEpoch) {
+      throw new VerificationError(`the proof of epoch ${info.epoch} does not follow epoch ${this.latestEpoch}`);
+    }
+    if (nextEpochHash === undefined || !equalBytes(nextEpochHash, info.hash)) {
+      throw new VerificationError(`the result of height ${height} does not announce this epoch ${info.epoch}`);
+    }
+    this.verifyCertificate(certificate, 2);
+    this.announcementHeights.push(height);
+    this.committees.push(new Committee(info.epoch, info.validators, info.keys));
+  }
+
+  /** Requires signatures from more than `thirdCount` thirds of the stake. */
+  verifyCertificate({ header, signatures }: ResultCertificate, thirdCount: 1 | 2 = 1): void {
+    const committee = this.getCommittee(header.epoch);
+    const description = `the result of height ${header.height}`;
+    // Validators that have left have no stake to lose, so their keys must not certify later heights.
+    const laterEpochHeight = this.getAnnouncementHeight(header.epoch + 2);
+    if (laterEpochHeight !== undefined && header.height >= laterEpochHeight) {
+      throw new VerificationError(`${description} names epoch ${header.epoch}, which had ended`);
+    }
+    if (thirdCount === 1 && this.lastCertifiedRoot && equalBytes(this.lastCertifiedRoot, header.hash)) return;
+    const statement = encode(ResultStatement, { ...header, resultRoot: header.hash });
+    const digest = this.computeDigest("tuvalo/result-vote", statement);
+    const signers = new Set<number>();
+    // Signatures past the threshold add nothing, and each costs two scalar multiplications.
+    for (const { signer, signature } of signatures) {
+      const validator = committee.findValidator(signer);
+      if (validator === undefined || signers.has(signer)) {
+        throw new VerificationError(`${description} has the unknown or repeated signer ${signer}`);
+      }
+      this.verifySignature(validator, digest, signature, description);
+      if (committee.exceedsThirds(signers.add(signer), thirdCount)) {
+        this.lastCertifiedRoot = header.hash;
+        return;
+      }
+    }
+    throw new VerificationError(`${description} is not signed by more than ${thirdCount}/3 of the stake`);
+  }
+
+  verifyUpdates({ certificate, indexes, updates, proof }: ProvenUpdates): void {
+    const leaves = updates.map((update) => update.hash);
+    if (!verifyMerkleProof(certificate.header.updateRoot, indexes, leaves, proof)) {
+      throw new VerificationError(`an update is not under the update root of height ${certificate.header.height}`);
+    }
+    this.verifyCertificate(certificate);
+  }
+
+  /** Returns the index of the leader that promised to include the orders. */
+  verifyPreconfirmation({ promise, signature, header, indexes, orderIds, proof }: Preconfirmation): number {
+    if (!verifyMerkleProof(header.orderRoot, indexes, orderIds, proof)) {
+      throw new VerificationError("a pre-confirmed order is not under its batch's order root");
+    }
+    const isPromised = promise.batches.some(
+      (tip) => tip.lane === header.lane && tip.sequence === header.sequence && equalBytes(tip.digest, header.hash),
+    );
+    if (!isPromised) throw new VerificationError("the promise does not name the pre-confirmed batch");
+    if (promise.epoch < this.latestEpoch - 1) {
+      throw new VerificationError(`the promise is of epoch ${promise.epoch}, but the latest is ${this.latestEpoch}`);
+    }
+    const leader = this.getCommittee(promise.epoch).getLeader(promise.round);
+    const digest = this.computeDigest("tuvalo/promise", encode(LeaderPromise, promise));
+    this.verifySignature(leader, digest, signature, `the promise of round ${promise.round}`);
+    return leader.index;
+  }
+
+  verifyDropStatement(validator: ValidatorInfo, statement: DropStatement, signature: Uint8Array): void {
+    const digest = this.computeDigest("tuvalo/drop", encode(DropStatement, statement));
+    this.verifySignature(validator, digest, signature, `the drop statement of height ${statement.height}`);
+  }
+
+  computeDigest(tag: string, encodedValue: Uint8Array): Uint8Array {
+    return computeTaggedHash(tag, this.chainId, encodedValue);
+  }
+
+  private verifySignature(validator: ValidatorInfo, digest: Uint8Array, signature: Uint8Array, subject: string): void {
+    const cacheKey = bytesToHex(validator.consensusKey);
+    let key = this.verifyingKeys.get(cacheKey);
+    if (key === undefined) {
+      if (this.verifyingKeys.size === maxCachedKeyCount) this.verifyingKeys.clear();
+      this.verifyingKeys.set(cacheKey, (key = new VerifyingKey(validator.consensusKey)));
+    }
+    if (!key.verifySignature(digest, signature)) {
+      throw new VerificationError(`${subject} has no valid signature of validator ${validator.index}`);
+    }
+  }
+}

@@ -1,0 +1,223 @@
+// The canonical encoding of docs/protocol.md, as combinators from which TypeScript infers each message's type.
+// Encoding refuses a value outside its field's range, and decoding refuses every non-canonical input.
+import { computeTaggedHash } from "./crypto/hash.js";
+
+export class CodecError extends Error {
+  override name = "CodecError";
+}
+
+class Reader {
+  offset = 0;
+  readonly view: DataView;
+
+  constructor(readonly bytes: Uint8Array) {
+    this.view = new DataView(bytes.buffer, bytes.byteOffset, bytes.length);
+  }
+
+  /** Consumes `size` bytes and returns their offset. */
+  advance(size: number): number {
+    if (size > this.bytes.length - this.offset) throw new CodecError(`the input ends at byte ${this.bytes.length}`);
+    this.offset += size;
+    return this.offset - size;
+  }
+
+  readBytes(size: number): Uint8Array {
+    return this.bytes.subarray(this.advance(size), this.offset);
+  }
+}
+
+class Writer {
+  size = 0;
+  bytes = new Uint8Array(64);
+
+  writeBytes(bytes: Uint8Array): void {
+    if (this.size + bytes.length > this.bytes.length) {
+      const grown = new Uint8Array(2 * (this.size + bytes.length));
+      grown.set(this.bytes);
+      this.bytes = grown;
+    }
+    this.bytes.set(bytes, this.size);
+    this.size += bytes.length;
+  }
+}
+
+export interface Codec<T> {
+  read(reader: Reader): T;
+  write(writer: Writer, value: T): void;
+}
+export type Infer<C> = C extends Codec<infer T> ? T : never;
+
+export function encode<T>(codec: Codec<T>, value: NoInfer<T>): Uint8Array {
+  const writer = new Writer();
+  codec.write(writer, value);
+  return writer.bytes.slice(0, writer.size);
+}
+
+/** The result's byte arrays are views of `bytes`. With `isPadded`, zeros may follow the value. */
+export function decode<T>(codec: Codec<T>, bytes: Uint8Array, isPadded = false): T {
+  const reader = new Reader(new Uint8Array(bytes.buffer, bytes.byteOffset, bytes.length));
+  const value = codec.read(reader);
+  if (bytes.subarray(reader.offset).some((byte) => !isPadded || byte !== 0)) {
+    throw new CodecError(`${bytes.length - reader.offset} bytes follow the value`);
+  }
+  return value;
+}
+
+const scratch = new Uint8Array(8);
+const scratchView = new DataView(scratch.buffer);
+
+function defineInteger(size: number, read: (view: DataView, offset: number) => number): Codec<number> {
+  const limit = 2 ** (8 * size);
+  const encoded = scratch.subarray(0, size);
+  return {
+    read: (reader) => read(reader.view, reader.advance(size)),
+    write(writer, value) {
+      if (!Number.isInteger(value) || value < 0 || value >= limit) {
+        throw new CodecError(`expected an integer from 0 to ${limit - 1}, not ${value}`);
+      }
+      scratchView.setUint32(0, value, true);
+      writer.writeBytes(encoded);
+    },
+  };
+}
+
+function defineBigInteger(minimum: bigint, read: (view: DataView, offset: number) => bigint): Codec<bigint> {
+  const maximum = minimum + 2n ** 64n - 1n;
+  return {
+    read: (reader) => read(reader.view, reader.advance(8)),
+    write(writer, value) {
+      if (typeof value !== "bigint" || value < minimum || value > maximum) {
+        throw new CodecError(`expected a bigint from ${minimum} to ${maximum}, not the ${typeof value} ${value}`);
+      }
+      scratchView.setBigUint64(0, value, true);
+      writer.writeBytes(scratch);
+    },
+  };
+}
+
+export const u8 = defineInteger(1, (view, offset) => view.getUint8(offset));
+export const u16 = defineInteger(2, (view, offset) => view.getUint16(offset, true));
+export const u32 = defineInteger(4, (view, offset) => view.getUint32(offset, true));
+export const u64 = defineBigInteger(0n, (view, offset) => view.getBigUint64(offset, true));
+export const i64 = defineBigInteger(-(2n ** 63n), (view, offset) => view.getBigInt64(offset, true));
+
+export function enumeration<const T>(...values: T[]): Codec<T> {
+  return {
+    read(reader) {
+      const index = u8.read(reader);
+      const value = values[index];
+      if (value === undefined) throw new CodecError(`expected an index below ${values.length}, not ${index}`);
+      return value;
+    },
+    write(writer, value) {
+      const index = values.indexOf(value);
+      if (index < 0) throw new CodecError(`expected one of ${values.join(", ")}, not ${String(value)}`);
+      u8.write(writer, index);
+    },
+  };
+}
+
+export const bool: Codec<boolean> = enumeration(false, true);
+
+export function fixedBytes(size: number): Codec<Uint8Array> {
+  return {
+    read: (reader) => reader.readBytes(size),
+    write(writer, value) {
+      if (!(value instanceof Uint8Array) || value.length !== size) {
+        throw new CodecError(`expected a Uint8Array of ${size} bytes`);
+      }
+      writer.writeBytes(value);
+    },
+  };
+}
+
+export const bytes16 = fixedBytes(16);
+export const bytes32 = fixedBytes(32);
+export const bytes64 = fixedBytes(64);
+
+export const string: Codec<string> = {
+  read: (reader) => new TextDecoder().decode(reader.readBytes(u32.read(reader))),
+  write(writer, value) {
+    const bytes = new TextEncoder().encode(value);
+    u32.write(writer, bytes.length);
+    writer.writeBytes(bytes);
+  },
+};
+
+export function option<T>(codec: Codec<T>): Codec<T | undefined> {
+  return {
+    read: (reader) => (bool.read(reader) ? codec.read(reader) : undefined),
+    write(writer, value) {
+      bool.write(writer, value !== undefined);
+      if (value !== undefined) codec.write(writer, value);
+    },
+  };
+}
+
+export function list<T>(codec: Codec<T>): Codec<readonly T[]> {
+  return {
+    read(reader) {
+      // The array grows as elements arrive, so a false count allocates nothing.
+      const values: T[] = [];
+      for (let count = u32.read(reader); count > 0; --count) values.push(codec.read(reader));
+      return values;
+    },
+    write(writer, values) {
+      u32.write(writer, values.length);
+      for (const value of values) codec.write(writer, value);
+    },
+  };
+}
+
+type Fields = Record<string, Codec<unknown>>;
+type Struct<F extends Fields> = { readonly [Name in keyof F]: Infer<F[Name]> };
+
+export function struct<F extends Fields>(fields: F): Codec<Struct<F>> {
+  const entries = Object.entries(fields);
+  return {
+    read(reader) {
+      const value: Record<string, unknown> = {};
+      for (const [name, codec] of entries) value[name] = codec.read(reader);
+      return value as Struct<F>;
+    },
+    write(writer, value) {
+      for (const [name, codec] of entries) {
+        try {
+          codec.write(writer, value[name]);
+        } catch (error) {
+          throw error instanceof CodecError ? new CodecError(`${name}: ${error.message}`) : error;
+        }
+      }
+    },
+  };
+}
+
+type Union<A> = { [Kind in keyof A]: { readonly kind: Kind } & Infer<A[Kind]> }[keyof A];
+
+/** A value has its alternative's fields, and the alternative's name as `kind`. */
+export function union<A extends Record<string, Codec<object>>>(alternatives: A): Codec<Union<A>> {
+  const kindCodec = enumeration(...Object.keys(alternatives));
+  const getCodec = (kind: keyof A): Codec<object> => alternatives[kind] as Codec<object>;
+  return {
+    read(reader) {
+      const kind = kindCodec.read(reader);
+      return { kind, ...getCodec(kind).read(reader) } as Union<A>;
+    },
+    write(writer, value) {
+      kindCodec.write(writer, value.kind as string);
+      getCodec(value.kind).write(writer, value);
+    },
+  };
+}
+
+/** A decoded value gains `hash`, the tagged hash of the bytes that it was decoded from. */
+export function hashed<T extends object>(tag: string, codec: Codec<T>): Codec<T & { readonly hash: Uint8Array }> {
+  return {
+    read(reader) {
+      const start = reader.offset;
+      const value = codec.read(reader);
+      return Object.assign(value, { hash: computeTaggedHash(tag, reader.bytes.subarray(start, reader.offset)) });
+    },
+    write: (writer, value) => codec.write(writer, value),
+  };
+}

@@ -1,0 +1,72 @@
+// Commits to an action and seals it to an epoch's key. Sealing the same signed action again keeps its order id.
+import { concatBytes, randomBytes } from "@noble/hashes/utils.js";
+
+import { encode, u32, u64 } from "../codec.js";
+import { computeTaggedHash } from "./hash.js";
+import { HpkeSender } from "./hpke.js";
+import type { Prover } from "./proof.js";
+
+export const actionSize = 100;
+export const saltSize = 16;
+export const envelopeSize = 448;
+const emptyMaskTag = new Uint8Array(16);
+
+export interface CommittedAction {
+  readonly action: Uint8Array;
+  readonly signer: Uint8Array;
+  readonly salt: Uint8Array;
+  /** The order's id. */
+  readonly commitment: Uint8Array;
+}
+
+export interface SignedAction extends CommittedAction {
+  readonly signature: Uint8Array;
+}
+
+export function commitAction(
+  chainId: Uint8Array,
+  signer: Uint8Array,
+  unpaddedAction: Uint8Array,
+  salt: Uint8Array,
+): CommittedAction {
+  const action = new Uint8Array(actionSize);
+  action.set(unpaddedAction);
+  return { action, signer, salt, commitment: computeTaggedHash("tuvalo/commitment", chainId, salt, signer, action) };
+}
+
+export interface EnvelopeKey {
+  readonly chainId: Uint8Array;
+  readonly epoch: number;
+  readonly publicKey: Uint8Array;
+}
+
+export class EnvelopeSealer {
+  readonly epoch: number;
+  private readonly encodedEpoch: Uint8Array;
+  private readonly sender: HpkeSender;
+
+  constructor(
+    key: EnvelopeKey,
+    private readonly prover: Prover,
+    ephemeralSecret: Uint8Array = randomBytes(32),
+  ) {
+    this.epoch = key.epoch;
+    this.encodedEpoch = encode(u32, key.epoch);
+    const info = computeTaggedHash("tuvalo/envelope-session", key.chainId, this.encodedEpoch);
+    this.sender = new HpkeSender(key.publicKey, info, ephemeralSecret);
+  }
+
+  sealAction({ action, signer, signature, salt, commitment }: SignedAction): Uint8Array {
+    const { sequence, ciphertext } = this.sender.sealMessage(commitment, concatBytes(action, signer, signature, salt));
+    const ciphertextDigest = computeTaggedHash("tuvalo/ciphertext", this.encodedEpoch, ciphertext);
+    return concatBytes(
+      this.encodedEpoch,
+      emptyMaskTag,
+      this.sender.encapsulatedKey,
+      encode(u64, sequence),
+      commitment,
+      ciphertext,
+      this.prover.createProof(ciphertextDigest, commitment),
+    );
+  }
+}

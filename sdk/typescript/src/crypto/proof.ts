@@ -1,0 +1,22 @@
+// The prover of the stand-in proof, which has the size and verification cost of a validity proof and proves nothing.
+import { schnorr } from "@noble/curves/secp256k1.js";
+import { bytesToNumberBE, concatBytes } from "@noble/curves/utils.js";
+
+import { computePrf, computeTaggedHash } from "./hash.js";
+
+const { Fp } = schnorr.Point;
+
+export class Prover {
+  private readonly multiplier: bigint;
+
+  constructor(iterationCount: number) {
+    const base = Fp.create(bytesToNumberBE(computeTaggedHash("tuvalo/proof-multiplier")));
+    this.multiplier = Fp.pow(base, BigInt(iterationCount));
+  }
+
+  createProof(ciphertextDigest: Uint8Array, commitment: Uint8Array): Uint8Array {
+    const start = bytesToNumberBE(computeTaggedHash("tuvalo/proof-start", ciphertextDigest, commitment));
+    const end = Fp.toBytes(Fp.mul(start, this.multiplier));
+    return concatBytes(end, ...[1n, 2n, 3n].map((index) => computePrf(end, "proof", index)));
+  }
+}

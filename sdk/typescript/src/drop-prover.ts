@@ -1,0 +1,75 @@
+// Asks the validators for signed statements of an account's latest update, which is how a drop is proven.
+import { equalBytes } from "@noble/curves/utils.js";
+
+import { toError, VerificationError } from "./errors.js";
+import type { ValidatorInfo } from "./schema/chain.js";
+import { ValidatorLink } from "./validator-link.js";
+import type { LinkContext } from "./validator-link.js";
+
+export class DropProver {
+  // Kept for the next drop, until the validator closes an idle one.
+  private readonly links = new Map<number, { link: ValidatorLink; ready: Promise<void> }>();
+
+  constructor(
+    private readonly context: LinkContext,
+    private readonly onForgery: (cause: Error, validator: number) => void,
+  ) {}
+
+  /**
+   * Returns the height of the account's latest update up to `height`, as soon as more than a third of stake has signed
+   * the same one, or nothing if too few validators answer. Every height up to `deliveredHeight` counts as the same.
+   */
+  proveLatestUpdate(height: bigint, deliveredHeight: bigint, timeoutMs: number): Promise<bigint | undefined> {
+    const committee = this.context.verifier.getCommittee();
+    const signersByHeight = new Map<bigint, Set<number>>();
+    return new Promise((resolve) => {
+      const requests = committee.validators.map(async (validator) => {
+        const stated = await this.requestStatement(validator, committee.epoch, height, timeoutMs);
+        if (stated === undefined) return;
+        const updateHeight = stated > deliveredHeight ? stated : deliveredHeight;
+        const signers = (signersByHeight.get(updateHeight) ?? new Set<number>()).add(validator.index);
+        signersByHeight.set(updateHeight, signers);
+        if (committee.exceedsThirds(signers, 1)) resolve(updateHeight);
+      });
+      void Promise.all(requests).then(() => resolve(undefined));
+    });
+  }
+
+  close(): void {
+    for (const { link } of this.links.values()) link.close();
+  }
+
+  private async requestStatement(validator: ValidatorInfo, epoch: number, height: bigint, timeoutMs: number) {
+    const { verifier, signer } = this.context;
+    const { link, ready } = this.getLink(validator, timeoutMs);
+    try {
+      await ready;
+      const requestId = link.allocateRequestId();
+      const request = { kind: "dropRequest", requestId, epoch, height, accounts: [signer.accountId] } as const;
+      const { statement, signature } = await link.requestReply(request, "dropReply", timeoutMs);
+      const [account] = statement.accounts;
+      if (account === undefined) return undefined;
+      if (statement.epoch !== epoch || statement.height !== height || !equalBytes(account, signer.accountId)) {
+        throw new VerificationError(`the drop statement does not match the request for height ${height}`);
+      }
+      verifier.verifyDropStatement(validator, statement, signature);
+      return statement.updateHeights[0];
+    } catch (error) {
+      link.close(toError(error));
+      if (error instanceof VerificationError) this.onForgery(error, validator.index);
+      return undefined;
+    }
+  }
+
+  private getLink(validator: ValidatorInfo, timeoutMs: number) {
+    let entry = this.links.get(validator.index);
+    if (entry === undefined || entry.link.isClosed) {
+      const link = new ValidatorLink(this.context);
+      const ready = link
+        .open(validator.addresses.client, validator.tlsKey, timeoutMs)
+        .then(() => link.logIn(timeoutMs));
+      this.links.set(validator.index, (entry = { link, ready }));
+    }
+    return entry;
+  }
+}

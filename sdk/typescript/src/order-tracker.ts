@@ -1,0 +1,123 @@
+// The signed, unresolved orders of one account, and its delivered height: every update up to it has been handled.
+// It does no I/O, and takes only verified input.
+import { bytesToHex } from "@noble/hashes/utils.js";
+
+import type { SignedAction } from "./crypto/envelope.js";
+import type { AnsweredProgress, Order } from "./order.js";
+import type { AccountUpdate } from "./schema/trading.js";
+
+export interface SignedOrder {
+  readonly order: Order;
+  readonly action: SignedAction;
+  readonly expiryHeight: bigint;
+}
+
+export class OrderTracker {
+  /** The highest update that is proven to exist. Above `deliveredHeight`, it marks a gap. */
+  knownUpdateHeight = 0n;
+  // By order id, in the order of signing.
+  private readonly unresolved = new Map<string, SignedOrder>();
+  private readonly refusedIds = new Set<string>();
+  private readonly unconfirmedSendTimesMs = new Map<string, number>();
+
+  constructor(public deliveredHeight: bigint) {}
+
+  get unresolvedCount(): number {
+    return this.unresolved.size;
+  }
+
+  get hasGap(): boolean {
+    return this.knownUpdateHeight > this.deliveredHeight;
+  }
+
+  getOldestUnconfirmedTimeMs(): number | undefined {
+    return this.unconfirmedSendTimesMs.values().next().value;
+  }
+
+  hasOrderExpiredAt(height: bigint): boolean {
+    for (const { expiryHeight } of this.unresolved.values()) if (expiryHeight <= height) return true;
+    return false;
+  }
+
+  addOrder(signed: SignedOrder, nowMs: number): void {
+    const id = (signed.order.id = bytesToHex(signed.action.commitment));
+    this.unresolved.set(id, signed);
+    this.unconfirmedSendTimesMs.set(id, nowMs);
+  }
+
+  /** Returns the orders to send on a new connection, in their first order, and restarts their confirmation times. */
+  restartOrders(verifiedHeight: bigint, nowMs: number): SignedOrder[] {
+    this.unconfirmedSendTimesMs.clear();
+    const orders: SignedOrder[] = [];
+    for (const [id, signed] of this.unresolved) {
+      if (this.refusedIds.has(id) || signed.expiryHeight <= verifiedHeight) continue;
+      this.unconfirmedSendTimesMs.set(id, nowMs);
+      orders.push(signed);
+    }
+    return orders;
+  }
+
+  addAnswer(orderId: Uint8Array, answer: AnsweredProgress): void {
+    const id = bytesToHex(orderId);
+    const signed = this.unresolved.get(id);
+    if (signed === undefined) return;
+    this.unconfirmedSendTimesMs.delete(id);
+    if (answer.state === "refused") this.refusedIds.add(id);
+    signed.order.setAnswer(answer);
+  }
+
+  /** Returns true if `update` is the account's next one. Otherwise it is old, or reveals a gap. */
+  addUpdate(update: AccountUpdate, timeMs: bigint): boolean {
+    if (update.height <= this.deliveredHeight) return false;
+    if (update.previousHeight > this.deliveredHeight) {
+      this.addKnownUpdate(update.isRegistered ? update.height : update.previousHeight);
+      return false;
+    }
+    let settledCount = 0;
+    const addresses = update.events.map((event) =>
+      "amount" in event ? update.stealthAddresses[settledCount++] : undefined,
+    );
+    for (const { orderId, refusal, firstEventIndex, eventCount } of update.outcomes) {
+      const range = [firstEventIndex, firstEventIndex + eventCount] as const;
+      this.removeOrder(bytesToHex(orderId))?.setFinal({
+        state: "saved",
+        height: update.height,
+        timeMs,
+        refusal: refusal?.reason,
+        events: update.events.slice(...range),
+        stealthAddresses: addresses.slice(...range).filter((address) => address !== undefined),
+      });
+    }
+    this.advanceTo(update.height);
+    return true;
+  }
+
+  /** More than a third of stake says that the account's latest update up to `height` is at `updateHeight`. */
+  addDropProof(height: bigint, updateHeight: bigint): void {
+    if (updateHeight > this.deliveredHeight) this.addKnownUpdate(updateHeight);
+    else if (height > this.deliveredHeight) this.advanceTo(height);
+  }
+
+  abandonOrders(reason: string): void {
+    for (const id of this.unresolved.keys()) this.removeOrder(id)?.setFinal({ state: "unknown", reason });
+  }
+
+  private addKnownUpdate(height: bigint): void {
+    if (height > this.knownUpdateHeight) this.knownUpdateHeight = height;
+  }
+
+  private advanceTo(height: bigint): void {
+    this.deliveredHeight = height;
+    for (const [id, { expiryHeight }] of this.unresolved) {
+      if (expiryHeight <= height) this.removeOrder(id)?.setFinal({ state: "dropped" });
+    }
+  }
+
+  private removeOrder(id: string): Order | undefined {
+    const order = this.unresolved.get(id)?.order;
+    this.unresolved.delete(id);
+    this.refusedIds.delete(id);
+    this.unconfirmedSendTimesMs.delete(id);
+    return order;
+  }
+}

@@ -1,0 +1,102 @@
+// What became of one submitted action.
+import { TimeoutError } from "./errors.js";
+import type { AdmissionRefusal, Preconfirmation } from "./schema/messages.js";
+import type { RefusalReason, TradingEvent } from "./schema/trading.js";
+
+/** What a final block did with an order. */
+export interface Outcome {
+  readonly height: bigint;
+  readonly timeMs: bigint;
+  /** Undefined if the action took effect. */
+  readonly refusal: RefusalReason | undefined;
+  readonly events: readonly TradingEvent[];
+  /** One for each of `events` that has an `amount`. */
+  readonly stealthAddresses: readonly Uint8Array[];
+}
+
+export type FinalProgress =
+  | ({ readonly state: "saved" } & Outcome)
+  /** Proven to have had no effect, for ever. */
+  | { readonly state: "dropped" }
+  /** It was never signed, so it has no effect. */
+  | { readonly state: "not_sent"; readonly reason: string }
+  /** The client stopped before it learned the outcome. The order may have executed. */
+  | { readonly state: "unknown"; readonly reason: string };
+
+export type AnsweredProgress =
+  /** `evidence` is the leader's signed promise to include the order. */
+  | { readonly state: "preconfirmed"; readonly leader: number; readonly evidence: Preconfirmation }
+  /** A refusal is not signed, so the order still ends as saved or dropped. */
+  | { readonly state: "refused"; readonly reason: AdmissionRefusal };
+
+export type OrderProgress = { readonly state: "queued" | "sent" } | AnsweredProgress | FinalProgress;
+
+export interface OrderHandle {
+  /** The commitment in hexadecimal, once the action is signed. */
+  readonly id: string | undefined;
+  readonly progress: OrderProgress;
+  /** Resolves with the first state after `sent`. */
+  waitForPreconfirmation(timeoutMs?: number): Promise<AnsweredProgress | FinalProgress>;
+  /** Both waits reject with a TimeoutError that names the chain's state. The order may still execute after that. */
+  waitUntilFinal(timeoutMs?: number): Promise<FinalProgress>;
+}
+
+const defaultTimeoutMs = 30_000;
+
+export class Order implements OrderHandle {
+  id: string | undefined;
+  private answer: AnsweredProgress | undefined;
+  private final: FinalProgress | undefined;
+  private listeners: (() => void)[] = [];
+
+  constructor(private readonly describeChain: () => string) {}
+
+  get progress(): OrderProgress {
+    return this.final ?? this.answer ?? { state: this.id === undefined ? "queued" : "sent" };
+  }
+
+  waitForPreconfirmation(timeoutMs = defaultTimeoutMs): Promise<AnsweredProgress | FinalProgress> {
+    return this.waitForValue(() => this.answer ?? this.final, timeoutMs);
+  }
+
+  waitUntilFinal(timeoutMs = defaultTimeoutMs): Promise<FinalProgress> {
+    return this.waitForValue(() => this.final, timeoutMs);
+  }
+
+  /** A pre-confirmation stands, whatever a later validator answers. */
+  setAnswer(answer: AnsweredProgress): void {
+    if (this.answer?.state !== "preconfirmed") this.answer = answer;
+    this.notifyListeners();
+  }
+
+  setFinal(final: FinalProgress): void {
+    this.final = final;
+    this.notifyListeners();
+  }
+
+  private notifyListeners(): void {
+    const { listeners } = this;
+    this.listeners = [];
+    for (const listener of listeners) listener();
+  }
+
+  private waitForValue<T>(getValue: () => T | undefined, timeoutMs: number): Promise<T> {
+    return new Promise((resolve, reject) => {
+      const timer = setTimeout(() => {
+        reject(
+          new TimeoutError(`the order is still ${this.progress.state} after ${timeoutMs} ms: ${this.describeChain()}`),
+        );
+      }, timeoutMs);
+      const checkValue = () => {
+        const value = getValue();
+        if (value === undefined) {
+          this.listeners.push(checkValue);
+        } else {
+          clearTimeout(timer);
+          resolve(value);
+        }
+      };
+      checkValue();
+    });
+  }
+}

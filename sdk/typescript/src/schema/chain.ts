@@ -1,0 +1,79 @@
+// The genesis, validator sets and result certificates of docs/protocol.md.
+import { bytes32, bytes64, enumeration, hashed, i64, list, option, string, struct, u16, u32, u64 } from "../codec.js";
+import type { Infer } from "../codec.js";
+import { MarketParameters } from "./trading.js";
+
+const validatorIdentity = {
+  consensusKey: bytes32,
+  tlsKey: bytes32,
+  addresses: struct({ peer: string, sync: string, client: string, http: string }),
+};
+
+const ChainParameters = struct({
+  epochBlocks: u64,
+  minBond: u64,
+  evidenceWindowBlocks: u64,
+  unbondingBlocks: u64,
+  governanceDelayBlocks: u64,
+  jailAfterBlocks: u64,
+  slashBps: u32,
+  feePayoutUnit: i64,
+  oracleReportMaxAgeMs: u32,
+  maxUnfundedAccountCount: u32,
+});
+
+export const Genesis = hashed(
+  "tuvalo/genesis",
+  struct({
+    name: string,
+    proofProfile: enumeration("none", "standard", "groth16"),
+    proofIterationCount: u32,
+    blockIntervalMs: u32,
+    snapshotBlocks: u64,
+    parameters: ChainParameters,
+    insuranceFund: i64,
+    markets: list(MarketParameters),
+    validators: list(struct({ name: string, ...validatorIdentity, operatorKey: bytes32, stake: u64 })),
+  }),
+);
+export type Genesis = Infer<typeof Genesis>;
+
+export const ValidatorInfo = struct({ index: u16, name: string, stake: u64, ...validatorIdentity });
+export type ValidatorInfo = Infer<typeof ValidatorInfo>;
+
+export const EpochPublicKeys = struct({ envelopeKey: bytes32, stealthKey: bytes32 });
+export type EpochPublicKeys = Infer<typeof EpochPublicKeys>;
+
+export const ResultHeader = hashed(
+  "tuvalo/result",
+  struct({
+    epoch: u32,
+    height: u64,
+    blockHash: bytes32,
+    timeMs: u64,
+    previousRoot: bytes32,
+    historyRoot: bytes32,
+    orderCount: u32,
+    verdictHash: bytes32,
+    updateRoot: bytes32,
+    outputCount: u32,
+    outputRoot: bytes32,
+    publicHash: bytes32,
+    nextEpochHash: option(bytes32),
+  }),
+);
+export type ResultHeader = Infer<typeof ResultHeader>;
+
+export const ResultStatement = struct({ epoch: u32, height: u64, blockHash: bytes32, resultRoot: bytes32 });
+export const SignatureSet = list(struct({ signer: u16, signature: bytes64 }));
+
+export const ResultCertificate = struct({ header: ResultHeader, signatures: SignatureSet });
+export type ResultCertificate = Infer<typeof ResultCertificate>;
+
+export const EpochProof = struct({
+  certificate: ResultCertificate,
+  info: hashed("tuvalo/epoch", struct({ epoch: u32, validators: list(ValidatorInfo), keys: option(EpochPublicKeys) })),
+});
+export type EpochProof = Infer<typeof EpochProof>;
+
+export const MerkleMultiProof = struct({ leafCount: u32, siblings: list(bytes32) });

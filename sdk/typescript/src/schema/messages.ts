@@ -1,0 +1,131 @@
+// The frames that a trader and a validator exchange, as docs/protocol.md lists them.
+import {
+  bool,
+  bytes16,
+  bytes32,
+  bytes64,
+  enumeration,
+  fixedBytes,
+  hashed,
+  list,
+  option,
+  string,
+  struct,
+  u16,
+  u32,
+  u64,
+  union,
+} from "../codec.js";
+import type { Codec, Infer } from "../codec.js";
+import { envelopeSize } from "../crypto/envelope.js";
+import { EpochProof, Genesis, MerkleMultiProof, ResultCertificate } from "./chain.js";
+import { AccountSnapshot, AccountUpdate, MarketsSnapshot } from "./trading.js";
+
+export const protocolVersion = 1;
+export const maxSubmitEnvelopeCount = 512;
+
+export const LoginStatement = struct({ channelBinding: bytes32, account: bytes16 });
+
+export const TraderMessage = union({
+  hello: struct({ version: u16, chainId: bytes32, knownEpoch: option(u32), isSubscribed: bool }),
+  loginRequest: struct({ logins: list(struct({ account: bytes16, key: bytes32, signature: bytes64 })) }),
+  submit: struct({ envelopes: list(fixedBytes(envelopeSize)) }),
+  statusRequest: struct({ knownHeight: u64 }),
+  updatesRequest: struct({ account: bytes16, after: u64 }),
+  dropRequest: struct({ requestId: u64, epoch: u32, height: u64, accounts: list(bytes16) }),
+  accountRequest: struct({ requestId: u64, account: bytes16 }),
+  marketsRequest: struct({ requestId: u64 }),
+});
+export type TraderMessage = Infer<typeof TraderMessage>;
+
+export const LeaderPromise = struct({
+  epoch: u32,
+  round: u64,
+  batches: list(struct({ lane: u16, sequence: u64, digest: bytes32 })),
+});
+
+const BatchHeader = hashed(
+  "tuvalo/batch",
+  struct({
+    epoch: u32,
+    lane: u16,
+    sequence: u64,
+    previousDigest: bytes32,
+    orderCount: u32,
+    orderRoot: bytes32,
+    contentHash: bytes32,
+  }),
+);
+
+export const Preconfirmation = struct({
+  promise: LeaderPromise,
+  signature: bytes64,
+  header: BatchHeader,
+  indexes: list(u32),
+  orderIds: list(bytes32),
+  proof: MerkleMultiProof,
+});
+export type Preconfirmation = Infer<typeof Preconfirmation>;
+
+export const ProvenUpdates = struct({
+  certificate: ResultCertificate,
+  indexes: list(u32),
+  updates: list(AccountUpdate),
+  proof: MerkleMultiProof,
+});
+export type ProvenUpdates = Infer<typeof ProvenUpdates>;
+
+export const DropStatement = struct({ epoch: u32, height: u64, accounts: list(bytes16), updateHeights: list(u64) });
+export type DropStatement = Infer<typeof DropStatement>;
+
+export const AdmissionRefusal = enumeration(
+  "overloaded",
+  "stalled",
+  "connection_quota",
+  "account_quota",
+  "not_logged_in",
+  "malformed_action",
+  "expired",
+  "expiry_too_far",
+);
+export type AdmissionRefusal = Infer<typeof AdmissionRefusal>;
+
+const DisconnectReason = enumeration(
+  "malformed_message",
+  "unsupported_version",
+  "wrong_chain",
+  "catching_up",
+  "invalid_login",
+  "limit_exceeded",
+  "invalid_envelope",
+  "unknown_epoch_key",
+  "invalid_proof_or_signature",
+  "batch_abandoned",
+  "idle_timeout",
+);
+const ChainState = enumeration("live", "stalled", "catching_up");
+const ReadFailure = enumeration("not_authorized", "unavailable", "unknown_account");
+
+function defineReadReply<T>(snapshot: Codec<T>) {
+  return struct({
+    requestId: u64,
+    result: union({ success: struct({ snapshot }), failure: struct({ reason: ReadFailure }) }),
+  });
+}
+
+export const ValidatorMessage = union({
+  disconnect: struct({ reason: DisconnectReason, detail: string }),
+  genesisReply: struct({ genesis: Genesis }),
+  epochProofs: struct({ proofs: list(EpochProof) }),
+  status: struct({ state: ChainState, epoch: u32, height: u64, ageMs: u64, certificate: option(ResultCertificate) }),
+  loginReply: struct({ results: list(struct({ account: bytes16, isAuthorized: bool, updateHeightBound: u64 })) }),
+  preconfirmation: Preconfirmation,
+  refusals: struct({ orders: list(struct({ orderId: bytes32, reason: AdmissionRefusal })) }),
+  provenUpdates: ProvenUpdates,
+  updatesReply: struct({ account: bytes16, failure: option(ReadFailure), blocks: list(ProvenUpdates) }),
+  dropReply: struct({ requestId: u64, statement: DropStatement, signature: bytes64 }),
+  accountReply: defineReadReply(AccountSnapshot),
+  marketsReply: defineReadReply(MarketsSnapshot),
+});
+export type ValidatorMessage = Infer<typeof ValidatorMessage>;
+export type MessageOf<Kind extends ValidatorMessage["kind"]> = Extract<ValidatorMessage, { kind: Kind }>;

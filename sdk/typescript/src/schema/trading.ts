@@ -1,0 +1,243 @@
+// Markets, actions and account updates, in the order and with the fields of docs/protocol.md.
+import {
+  bool,
+  bytes16,
+  bytes32,
+  enumeration,
+  hashed,
+  i64,
+  list,
+  option,
+  string,
+  struct,
+  u8,
+  u16,
+  u32,
+  u64,
+  union,
+} from "../codec.js";
+import type { Infer } from "../codec.js";
+
+export const Decimal = struct({ mantissa: i64, scale: u8 });
+export type Decimal = Infer<typeof Decimal>;
+
+export const MarketParameters = struct({
+  name: string,
+  tick: Decimal,
+  lot: Decimal,
+  tickLotValue: i64,
+  tiers: list(struct({ notionalFloor: i64, initialMarginBps: u16, maintenanceMarginBps: u16 })),
+  minNotional: i64,
+  makerFeePpm: u32,
+  takerFeePpm: u32,
+  priceBandBps: u32,
+  oracleMaxAgeMs: u32,
+  impactNotional: i64,
+  maxFundingRatePpm: u32,
+  liquidationSliceNotional: i64,
+  insuranceBudget: i64,
+});
+export type MarketParameters = Infer<typeof MarketParameters>;
+
+export const Side = enumeration("buy", "sell");
+export const FillType = enumeration("maker", "taker", "liquidation", "auto_deleverage");
+const MarginMode = enumeration("cross", "isolated");
+const orderReference = { clientOrderId: u64, market: u16 };
+
+export const PlaceOrder = struct({
+  ...orderReference,
+  side: Side,
+  price: i64,
+  size: i64,
+  timeInForce: enumeration("gtc", "ioc", "fok", "post_only"),
+  reduceOnly: bool,
+  type: enumeration("limit", "market"),
+  maxSlippageBps: u16,
+  trigger: enumeration("none", "stop", "take_profit"),
+  triggerPrice: i64,
+});
+export type PlaceOrder = Infer<typeof PlaceOrder>;
+
+export const TradingAction = union({
+  placeOrder: PlaceOrder,
+  cancelOrder: struct(orderReference),
+  modifyOrder: struct({ ...orderReference, price: i64, size: i64 }),
+  cancelAll: struct({ market: option(u16), scope: enumeration("all", "resting", "triggers") }),
+  setDeadManSwitch: struct({ market: option(u16), timeoutMs: u32 }),
+  setLeverage: struct({ market: u16, leverage: u16 }),
+  setMarginMode: struct({ market: u16, mode: MarginMode }),
+  transferIsolatedMargin: struct({ market: u16, amount: i64 }),
+});
+export type TradingAction = Infer<typeof TradingAction>;
+
+export const AccountOperation = union({
+  trading: struct({ action: TradingAction }),
+  authorizeKey: struct({ key: bytes32, expiryTimeMs: u64 }),
+  revokeKey: struct({ key: bytes32 }),
+  withdraw: struct({ amount: i64, destination: bytes32 }),
+});
+export type AccountOperation = Infer<typeof AccountOperation>;
+
+export const ActionBody = union({
+  account: struct({ account: bytes16, operation: AccountOperation }),
+  register: struct({ spendKey: bytes32, viewerKey: bytes32, possessionProof: bytes16 }),
+});
+export type ActionBody = Infer<typeof ActionBody>;
+
+export const Expiry = struct({ height: u64, timeMs: u64 });
+export type Expiry = Infer<typeof Expiry>;
+
+const TradingRefusal = enumeration(
+  "unknown_account",
+  "unknown_market",
+  "unknown_order",
+  "duplicate_client_order_id",
+  "cancelled_before_arrival",
+  "invalid_price",
+  "invalid_size",
+  "invalid_amount",
+  "invalid_order_type",
+  "invalid_leverage",
+  "invalid_timeout",
+  "overflow",
+  "below_min_notional",
+  "outside_price_band",
+  "stale_oracle",
+  "insufficient_margin",
+  "reduce_only_would_increase",
+  "post_only_would_cross",
+  "fill_or_kill_unfilled",
+  "would_trigger_immediately",
+  "too_many_orders",
+  "position_or_orders_open",
+  "no_isolated_position",
+  "withdrawals_gated",
+);
+const ActionRefusal = enumeration(
+  "expired",
+  "malformed_action",
+  "not_registered",
+  "unauthorized_key",
+  "trade_only_key",
+  "already_registered",
+  "invalid_possession_proof",
+  "deposit_required",
+  "too_many_keys",
+  "unknown_key",
+  "invalid_key_expiry",
+  "below_min_withdrawal",
+  "withdrawal_queue_full",
+);
+const Refusal = union({ trading: struct({ reason: TradingRefusal }), action: struct({ reason: ActionRefusal }) });
+export type RefusalReason = Infer<typeof Refusal>["reason"];
+
+const CancelReason = enumeration(
+  "requested",
+  "cancel_all",
+  "dead_man_switch",
+  "immediate_or_cancel",
+  "self_trade",
+  "reduce_only",
+  "insufficient_margin",
+  "liquidation",
+  "match_limit",
+  "trigger_refused",
+);
+
+export const TradingEvent = union({
+  orderAccepted: struct({ order: PlaceOrder }),
+  orderModified: struct({ ...orderReference, price: i64, remainingSize: i64 }),
+  orderCancelled: struct({
+    ...orderReference,
+    reason: CancelReason,
+    remainingSize: i64,
+    refusal: option(TradingRefusal),
+  }),
+  orderTriggered: struct(orderReference),
+  fill: struct({
+    clientOrderId: option(u64),
+    market: u16,
+    side: Side,
+    type: FillType,
+    price: i64,
+    size: i64,
+    remainingSize: i64,
+    realizedPnl: i64,
+    fee: i64,
+    amount: i64,
+    positionSize: i64,
+    entryNotional: i64,
+  }),
+  liquidation: struct({ isolatedMarket: option(u16), equity: i64, maintenanceMargin: i64 }),
+  funding: struct({ market: u16, amount: i64 }),
+  deposit: struct({ amount: i64 }),
+  withdrawal: struct({ amount: i64 }),
+  writeOff: struct({ amount: i64 }),
+  marginSettings: struct({ market: u16, leverage: u16, mode: MarginMode, isolatedMargin: i64 }),
+});
+export type TradingEvent = Infer<typeof TradingEvent>;
+
+const OrderOutcome = struct({
+  orderId: bytes32,
+  position: u32,
+  refusal: option(Refusal),
+  firstEventIndex: u32,
+  eventCount: u32,
+});
+const positionFields = { market: u16, size: i64, entryNotional: i64 };
+
+export const AccountUpdate = hashed(
+  "tuvalo/account-update",
+  struct({
+    account: bytes16,
+    height: u64,
+    isRegistered: bool,
+    previousHeight: u64,
+    salt: bytes16,
+    outcomes: list(OrderOutcome),
+    events: list(TradingEvent),
+    balance: i64,
+    positions: list(struct(positionFields)),
+    firstNoteIndex: u64,
+    stealthAddresses: list(bytes32),
+    withdrawals: list(struct({ id: bytes16, amount: i64, destination: bytes32 })),
+  }),
+);
+export type AccountUpdate = Infer<typeof AccountUpdate>;
+
+const PositionView = struct({
+  ...positionFields,
+  markPrice: i64,
+  unrealizedPnl: i64,
+  unsettledFunding: i64,
+  initialMargin: i64,
+  maintenanceMargin: i64,
+  liquidationPrice: i64,
+  leverage: u16,
+  mode: MarginMode,
+  isolatedMargin: i64,
+});
+
+export const AccountSnapshot = struct({
+  height: u64,
+  balance: i64,
+  equity: i64,
+  crossEquity: i64,
+  initialMargin: i64,
+  maintenanceMargin: i64,
+  withdrawable: i64,
+  positions: list(PositionView),
+  openOrders: list(struct({ order: PlaceOrder, filledSize: i64 })),
+});
+export type AccountSnapshot = Infer<typeof AccountSnapshot>;
+
+const MarketView = struct({
+  parameters: MarketParameters,
+  oraclePrice: i64,
+  oracleTimeMs: u64,
+  fundingRatePpb: i64,
+  fundingTimeMs: u64,
+});
+
+export const MarketsSnapshot = struct({ height: u64, markets: list(MarketView) });
+export type MarketsSnapshot = Infer<typeof MarketsSnapshot>;

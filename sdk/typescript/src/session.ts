@@ -1,0 +1,209 @@
+// Keeps one logged-in link to a validator that answers and makes progress, and moves to the next when it does not.
+//
+// Reply timeouts count timer ticks instead of wall time. A blocked event loop runs no ticks, so a busy program does not
+// mistake the replies that it has not read for a silent validator.
+import { randomInt } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { ChainHead } from "./chain-head.js";
+import { TimeoutError, toError, UnknownEpochError } from "./errors.js";
+import type { ResultCertificate, ValidatorInfo } from "./schema/chain.js";
+import type { MessageOf, ValidatorMessage } from "./schema/messages.js";
+import { ValidatorLink } from "./validator-link.js";
+import type { LinkContext } from "./validator-link.js";
+
+const tickMs = 10;
+const unconfirmedProbeDelayMs = 15;
+const unresolvedProbeDelayMs = 150;
+const idleProbeDelayMs = 1000;
+const probeTimeoutMs = 60;
+const confirmationTimeoutMs = 200;
+const connectTimeoutMs = 500;
+const progressTimeoutMs = 1000;
+const maxTimeoutFactor = 32;
+const timeoutFactorHalfLifeMs = 30_000;
+const retryDelayMs = 100;
+
+export interface SessionHandler {
+  /** The link is logged in, and the head is verified. */
+  onReady(link: ValidatorLink): void;
+  /** May throw, which closes the link. */
+  onMessage(message: ValidatorMessage): void;
+  onFailure(cause: Error, validator: number | undefined): void;
+  onTick(): void;
+  hasUnresolvedOrders(): boolean;
+  /** The `activeTimeMs` at which the oldest order with neither pre-confirmation nor refusal was sent. */
+  getOldestUnconfirmedTimeMs(): number | undefined;
+}
+
+export class Session {
+  readonly head = new ChainHead();
+  /** Set while it is logged in. */
+  link: ValidatorLink | undefined;
+  validator: ValidatorInfo | undefined;
+  /** Advances only while the event loop runs. */
+  activeTimeMs = 0;
+
+  private isStopped = false;
+  private ticker: NodeJS.Timeout | undefined;
+  private attemptedLink: ValidatorLink | undefined;
+  private statusEpoch = 0;
+  private connectedAtMs = 0;
+  private lastReplyTimeMs = 0;
+  private probeTimeMs: number | undefined;
+  private roundTripMs = 0;
+  // Doubles with each timeout and decays, so an overloaded or distant client does not move for ever.
+  private timeoutFactor = 1;
+
+  constructor(
+    private readonly context: LinkContext,
+    private readonly handler: SessionHandler,
+  ) {}
+
+  /** The epoch to seal to. A validator cannot make the client use a key older than the previous one. */
+  get keyEpoch(): number {
+    const { latestEpoch } = this.context.verifier;
+    return Math.min(Math.max(this.statusEpoch, latestEpoch - 1, 1), latestEpoch);
+  }
+
+  /** False when the head is too old to derive an expiry from, as after a blocked event loop. */
+  get canSign(): boolean {
+    return this.link !== undefined && performance.now() - this.head.shownAtMs < 1.5 * idleProbeDelayMs;
+  }
+
+  /** Runs until `stop`. The seeds are asked first, and again whenever every known validator has failed. */
+  async run(seeds: readonly string[], preferredValidator: number | undefined): Promise<void> {
+    this.ticker = setInterval(() => this.handleTick(), tickMs);
+    const { verifier } = this.context;
+    let previousIndex = preferredValidator === undefined ? undefined : preferredValidator - 1;
+    while (!this.isStopped) {
+      for (const address of seeds) if (await this.followEpochs(address)) break;
+      for (let failureCount = 0; verifier.latestEpoch >= 1;) {
+        const { validators } = verifier.getCommittee();
+        if (failureCount === validators.length) break;
+        const after = previousIndex ?? (validators[randomInt(validators.length)] as ValidatorInfo).index;
+        const validator = (validators.find(({ index }) => index > after) ?? validators[0]) as ValidatorInfo;
+        previousIndex = validator.index;
+        failureCount = (await this.useValidator(validator)) > progressTimeoutMs ? 1 : failureCount + 1;
+      }
+      await sleep(retryDelayMs);
+    }
+  }
+
+  stop(): void {
+    this.isStopped = true;
+    clearInterval(this.ticker);
+    this.attemptedLink?.close();
+    this.link = undefined;
+  }
+
+  scaleTimeout(baseMs: number): number {
+    return Math.round(baseMs * this.timeoutFactor + 2 * this.roundTripMs);
+  }
+
+  private async followEpochs(address: string): Promise<boolean> {
+    if (this.isStopped) return false;
+    const link = (this.attemptedLink = new ValidatorLink(this.context));
+    try {
+      const { epoch } = await link.open(address, undefined, this.scaleTimeout(connectTimeoutMs));
+      if (epoch === 0) throw new Error("the chain has no epoch key yet");
+      return true;
+    } catch (error) {
+      this.reportFailure(toError(error), address, undefined);
+      return false;
+    } finally {
+      link.close();
+    }
+  }
+
+  /** Returns for how many milliseconds the validator served. */
+  private async useValidator(validator: ValidatorInfo): Promise<number> {
+    if (this.isStopped) return 0;
+    const link = (this.attemptedLink = new ValidatorLink(this.context, (message) => this.handleMessage(message)));
+    this.validator = validator;
+    try {
+      await link.open(validator.addresses.client, validator.tlsKey, this.scaleTimeout(connectTimeoutMs));
+      const loginStartMs = this.activeTimeMs;
+      await link.logIn(this.scaleTimeout(connectTimeoutMs));
+      if (link.isClosed || this.head.height === 0n) throw new Error("no result was certified");
+      this.roundTripMs = this.activeTimeMs - loginStartMs;
+      this.connectedAtMs = performance.now();
+      this.probeTimeMs = undefined;
+      this.link = link;
+      this.handler.onReady(link);
+    } catch (error) {
+      link.close(toError(error));
+    }
+    const cause = await link.closed;
+    const servedMs = this.link === undefined ? 0 : performance.now() - this.connectedAtMs;
+    this.link = undefined;
+    this.reportFailure(cause, validator.addresses.client, validator.index);
+    return servedMs;
+  }
+
+  private reportFailure(cause: Error, address: string, validator: number | undefined): void {
+    if (this.isStopped) return;
+    if (cause instanceof TimeoutError) this.timeoutFactor = Math.min(2 * this.timeoutFactor, maxTimeoutFactor);
+    this.handler.onFailure(new Error(`${address}: ${cause.message}`, { cause }), validator);
+  }
+
+  private handleMessage(message: ValidatorMessage): void {
+    this.lastReplyTimeMs = this.activeTimeMs;
+    try {
+      if (message.kind === "status") this.handleStatus(message);
+      if (message.kind === "provenUpdates") this.addCertificate(message.certificate);
+    } catch (error) {
+      if (!(error instanceof UnknownEpochError)) throw error;
+    }
+    this.handler.onMessage(message);
+  }
+
+  private handleStatus(status: MessageOf<"status">): void {
+    this.probeTimeMs = undefined;
+    this.statusEpoch = status.epoch;
+    try {
+      if (status.certificate !== undefined) this.addCertificate(status.certificate);
+    } finally {
+      const nowMs = performance.now();
+      this.head.addStatus(status.height, status.ageMs, nowMs);
+      // The validator may be cut off from a chain that goes on.
+      if (nowMs - Math.max(this.head.verifiedAtMs, this.connectedAtMs) > progressTimeoutMs) {
+        this.link?.close(new Error(`no result above height ${this.head.height} for ${progressTimeoutMs} ms`));
+      }
+    }
+  }
+
+  private addCertificate(certificate: ResultCertificate): void {
+    const receivedAtMs = performance.now();
+    if (certificate.header.height <= this.head.height) return;
+    this.context.verifier.verifyCertificate(certificate);
+    this.head.addVerifiedHeader(certificate.header, receivedAtMs);
+  }
+
+  private handleTick(): void {
+    this.activeTimeMs += tickMs;
+    this.timeoutFactor = Math.max(1, this.timeoutFactor * 0.5 ** (tickMs / timeoutFactorHalfLifeMs));
+    if (this.link !== undefined) this.checkLink(this.link);
+    this.handler.onTick();
+  }
+
+  private checkLink(link: ValidatorLink): void {
+    const checkTimeout = (startMs: number | undefined, baseMs: number, expected: string) => {
+      const timeoutMs = this.scaleTimeout(baseMs);
+      if (startMs === undefined || this.activeTimeMs - startMs <= timeoutMs) return;
+      link.close(new TimeoutError(`no ${expected} within ${timeoutMs} ms`));
+    };
+    const unconfirmedTimeMs = this.handler.getOldestUnconfirmedTimeMs();
+    checkTimeout(this.probeTimeMs, probeTimeoutMs, "status");
+    checkTimeout(unconfirmedTimeMs, confirmationTimeoutMs, "pre-confirmation or refusal");
+    if (this.probeTimeMs !== undefined) return;
+
+    let delayMs = this.handler.hasUnresolvedOrders() ? unresolvedProbeDelayMs : idleProbeDelayMs;
+    if (unconfirmedTimeMs !== undefined) delayMs = unconfirmedProbeDelayMs;
+    const quietMs = this.activeTimeMs - Math.max(this.lastReplyTimeMs, unconfirmedTimeMs ?? 0);
+    const isHeadOld = performance.now() - this.head.shownAtMs > idleProbeDelayMs;
+    if (quietMs < delayMs && !isHeadOld) return;
+    this.probeTimeMs = this.activeTimeMs;
+    link.sendMessage({ kind: "statusRequest", knownHeight: this.head.height });
+  }
+}

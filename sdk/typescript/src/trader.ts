@@ -1,0 +1,261 @@
+// The SDK's interface for one account. Everything that it reports is verified from the chain id, except the two reads.
+import { EventEmitter } from "node:events";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { AccountClient } from "./account-client.js";
+import { defaultExpiryBlocks, maxExpiryBlocks } from "./chain-head.js";
+import { ChainVerifier } from "./chain-verifier.js";
+import { encode } from "./codec.js";
+import type { Signer, TraderKeys } from "./crypto/keys.js";
+import { SigningKey } from "./crypto/schnorr.js";
+import { StealthChannel } from "./crypto/stealth.js";
+import { TimeoutError, toError } from "./errors.js";
+import { Order } from "./order.js";
+import type { OrderHandle } from "./order.js";
+import type { Genesis } from "./schema/chain.js";
+import { ActionBody } from "./schema/trading.js";
+import type {
+  AccountOperation,
+  AccountSnapshot,
+  AccountUpdate,
+  MarketsSnapshot,
+  PlaceOrder,
+  TradingAction,
+} from "./schema/trading.js";
+import { SigningPool } from "./signing-pool.js";
+import { openTlsTransport, parseAddress } from "./transport.js";
+import type { OpenTransport } from "./transport.js";
+import type { LinkContext, ValidatorLink } from "./validator-link.js";
+
+export interface TraderOptions {
+  /** 64 hexadecimal digits. It is all that the client trusts. */
+  readonly chainId: string;
+  /** Client addresses (`host:port`) of any validators. The others are learned from the chain. */
+  readonly seeds: readonly string[];
+  readonly signer: Signer;
+  /** Tried first. By default the choice is random, which spreads clients over the validators. */
+  readonly preferredValidator?: number;
+  /** Updates above this height are delivered. By default, those from the time of connecting. */
+  readonly resumeAfter?: bigint;
+  /** With 0, the default, orders are signed on the event loop. */
+  readonly signingThreadCount?: number;
+  /** How long an action may wait to be signed before it ends as `not_sent`. The default is 10,000. */
+  readonly queueTimeoutMs?: number;
+  /** How long `connect` and each read may take. The default is 10,000. */
+  readonly timeoutMs?: number;
+  /** Replaces the TLS connection, as for a proxy or a test. */
+  readonly openTransport?: OpenTransport;
+}
+
+export interface TraderStatus {
+  readonly state: "connecting" | "live" | "stalled" | "closed";
+  /** The highest verified result, and the time since its block. */
+  readonly height: bigint;
+  readonly ageMs: number;
+  readonly epoch: number;
+  readonly validator: number | undefined;
+  /** Store it and pass it as `resumeAfter` to miss no update across a restart. */
+  readonly deliveredHeight: bigint;
+}
+
+export interface TraderEvents {
+  /** Each of the account's updates, once and in order. */
+  update: [update: AccountUpdate];
+  /** The state changed. */
+  status: [status: TraderStatus];
+  /** A validator failed, timed out or sent a forgery. The client has already left it. */
+  validatorFailure: [cause: Error, validator: number | undefined];
+}
+
+export type Operation = TradingAction | Exclude<AccountOperation, { kind: "trading" }>;
+export type OrderRequest = Pick<PlaceOrder, "clientOrderId" | "market" | "side" | "size"> & Partial<PlaceOrder>;
+
+const defaultTimeoutMs = 10_000;
+const maxPendingOrderCount = 200_000;
+const pollIntervalMs = 5;
+const orderDefaults = {
+  price: 0n,
+  timeInForce: "gtc",
+  reduceOnly: false,
+  type: "limit",
+  maxSlippageBps: 0,
+  trigger: "none",
+  triggerPrice: 0n,
+} as const;
+const marketOrderDefaults = { timeInForce: "ioc", maxSlippageBps: 500 } as const;
+
+export class Trader extends EventEmitter<TraderEvents> {
+  private readonly context: LinkContext;
+  private readonly pool: SigningPool;
+  private readonly client: AccountClient;
+  private closeReason: string | undefined;
+  private lastFailure = "no validator has answered";
+  private reportedState: TraderStatus["state"] = "connecting";
+
+  /** Creates a trader that is not connected, so that listeners can be added first. */
+  constructor(private readonly options: TraderOptions) {
+    super();
+    if (options.seeds.length === 0) throw new Error("seeds must hold at least one validator's address");
+    options.seeds.forEach(parseAddress);
+    const { signer, openTransport = openTlsTransport } = options;
+    this.context = { verifier: new ChainVerifier(options.chainId), signer, openTransport };
+    this.pool = new SigningPool(signer.key);
+    // Listeners run in microtasks, where an exception of theirs cannot pass for a validator's fault.
+    this.client = new AccountClient(this.context, this.pool, options.resumeAfter, {
+      onUpdate: (update) => queueMicrotask(() => this.emit("update", update)),
+      onFailure: (cause, validator) => {
+        this.lastFailure = cause.message;
+        queueMicrotask(() => this.emit("validatorFailure", cause, validator));
+      },
+      onUnauthorized: () => this.close("the key is not authorized for the account"),
+      onTick: () => this.reportState(),
+    });
+  }
+
+  /** Call it once. Resolves when the account is logged in. If it rejects, the trader is closed. */
+  async connect(): Promise<this> {
+    try {
+      await this.pool.startThreads(this.options.signingThreadCount ?? 0);
+      if (this.closeReason === undefined)
+        void this.client.session.run(this.options.seeds, this.options.preferredValidator);
+      return await this.useLink("connecting", () => Promise.resolve(this));
+    } catch (error) {
+      this.close(toError(error).message);
+      throw error;
+    }
+  }
+
+  /** Ends unresolved orders as `unknown`. Resting orders stay in the book. */
+  close(reason = "the trader was closed"): void {
+    this.closeReason ??= reason;
+    this.client.stop(this.closeReason);
+    this.pool.close();
+    this.reportState();
+  }
+
+  get genesis(): Genesis {
+    return this.context.verifier.genesis;
+  }
+
+  getStatus(): TraderStatus {
+    const { head, link, validator } = this.client.session;
+    let state: TraderStatus["state"] = link === undefined ? "connecting" : "live";
+    if (head.isStalled) state = "stalled";
+    if (this.closeReason !== undefined) state = "closed";
+    return {
+      state,
+      height: head.height,
+      ageMs: head.getAgeMs(performance.now()),
+      epoch: this.context.verifier.latestEpoch,
+      validator: link && validator?.index,
+      deliveredHeight: this.client.tracker.deliveredHeight,
+    };
+  }
+
+  /** Returns at once. Actions execute in the order submitted, each at most once, within `expiryBlocks` of signing. */
+  submitOperation(operation: Operation, expiryBlocks = defaultExpiryBlocks): OrderHandle {
+    const isTrading =
+      operation.kind !== "authorizeKey" && operation.kind !== "revokeKey" && operation.kind !== "withdraw";
+    const wrapped = isTrading ? ({ kind: "trading", action: operation } as const) : operation;
+    return this.enqueueAction(
+      { kind: "account", account: this.context.signer.accountId, operation: wrapped },
+      expiryBlocks,
+    );
+  }
+
+  /** The defaults are a `gtc` limit order, or for `type: "market"` an `ioc` within 5% of the mark. */
+  placeOrder(order: OrderRequest, expiryBlocks?: number): OrderHandle {
+    const defaults = order.type === "market" ? { ...orderDefaults, ...marketOrderDefaults } : orderDefaults;
+    return this.submitOperation({ ...defaults, ...order, kind: "placeOrder" }, expiryBlocks);
+  }
+
+  cancelOrder(order: Pick<PlaceOrder, "clientOrderId" | "market">, expiryBlocks?: number): OrderHandle {
+    return this.submitOperation({ ...order, kind: "cancelOrder" }, expiryBlocks);
+  }
+
+  /** Creates the account of `keys`, which must be this trader's signer. */
+  registerAccount({ key, viewerKey }: TraderKeys, expiryBlocks = defaultExpiryBlocks): OrderHandle {
+    const { verifier, signer } = this.context;
+    if (key !== signer.key) throw new Error("registerAccount needs the keys that were passed as signer");
+    const epoch = this.client.session.keyEpoch;
+    const { possessionProof } = new StealthChannel(
+      verifier.chainId,
+      epoch,
+      verifier.getEpochKeys(epoch).stealthKey,
+      viewerKey,
+    );
+    const keys = { spendKey: viewerKey.spendPublicKey, viewerKey: new SigningKey(viewerKey.secret).publicKey };
+    return this.enqueueAction({ kind: "register", ...keys, possessionProof }, expiryBlocks);
+  }
+
+  /** One validator's word: no proof covers it. */
+  readAccount(): Promise<AccountSnapshot> {
+    return this.readSnapshot("account", (link, timeoutMs) => {
+      const request = { requestId: link.allocateRequestId(), account: this.context.signer.accountId };
+      return link.requestReply({ kind: "accountRequest", ...request }, "accountReply", timeoutMs);
+    });
+  }
+
+  /** One validator's word: no proof covers it. A market's id is its index. */
+  readMarkets(): Promise<MarketsSnapshot> {
+    return this.readSnapshot("markets", (link, timeoutMs) =>
+      link.requestReply({ kind: "marketsRequest", requestId: link.allocateRequestId() }, "marketsReply", timeoutMs),
+    );
+  }
+
+  private enqueueAction(body: ActionBody, expiryBlocks: number): OrderHandle {
+    if (this.closeReason !== undefined) throw new Error(this.closeReason);
+    if (!Number.isInteger(expiryBlocks) || expiryBlocks < 1 || expiryBlocks > maxExpiryBlocks) {
+      throw new RangeError(`expiryBlocks must be an integer from 1 to ${maxExpiryBlocks}, not ${expiryBlocks}`);
+    }
+    if (this.client.queue.length + this.client.tracker.unresolvedCount >= maxPendingOrderCount) {
+      throw new RangeError(`${maxPendingOrderCount} orders are unresolved, which is the limit`);
+    }
+    const order = new Order(this.describeStatus);
+    const deadlineMs = performance.now() + (this.options.queueTimeoutMs ?? defaultTimeoutMs);
+    this.client.queue.addOrder({ order, body: encode(ActionBody, body), expiryBlocks, deadlineMs });
+    return order;
+  }
+
+  private async readSnapshot<T>(
+    subject: string,
+    request: (link: ValidatorLink, timeoutMs: number) => Promise<{ result: { snapshot: T } | { reason: string } }>,
+  ): Promise<T> {
+    const result = await this.useLink(`reading the ${subject}`, async (link) => {
+      const reply = await request(link, this.client.session.scaleTimeout(1000));
+      if ("reason" in reply.result && reply.result.reason === "unavailable")
+        throw new Error("the state is unavailable");
+      return reply.result;
+    });
+    if ("reason" in result) throw new Error(`cannot read the ${subject}: ${result.reason}`);
+    return result.snapshot;
+  }
+
+  /** Calls `use` with the current link, and again after each failure, until `timeoutMs` has passed. */
+  private async useLink<T>(activity: string, use: (link: ValidatorLink) => Promise<T>): Promise<T> {
+    const timeoutMs = this.options.timeoutMs ?? defaultTimeoutMs;
+    const deadlineMs = performance.now() + timeoutMs;
+    while (performance.now() < deadlineMs) {
+      if (this.closeReason !== undefined) throw new Error(this.closeReason);
+      const { link } = this.client.session;
+      try {
+        if (link !== undefined) return await use(link);
+      } catch (error) {
+        this.lastFailure = toError(error).message;
+      }
+      await sleep(pollIntervalMs);
+    }
+    throw new TimeoutError(`${activity} took more than ${timeoutMs} ms: ${this.lastFailure}`);
+  }
+
+  private readonly describeStatus = (): string => {
+    const { state, height, ageMs } = this.getStatus();
+    return `the client is ${state} at height ${height}, which is ${ageMs} ms old`;
+  };
+
+  private reportState(): void {
+    const status = this.getStatus();
+    if (status.state !== this.reportedState) queueMicrotask(() => this.emit("status", status));
+    this.reportedState = status.state;
+  }
+}

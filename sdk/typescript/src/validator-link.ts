@@ -1,0 +1,152 @@
+// One connection to one validator: the handshake, the login, epoch proofs, and replies matched to their requests.
+// Any failure, including an exception from `onMessage`, closes the link with that cause.
+import type { ChainVerifier } from "./chain-verifier.js";
+import { decode, encode } from "./codec.js";
+import type { Signer } from "./crypto/keys.js";
+import { TimeoutError, toError } from "./errors.js";
+import { LoginStatement, protocolVersion, TraderMessage, ValidatorMessage } from "./schema/messages.js";
+import type { MessageOf } from "./schema/messages.js";
+import type { OpenTransport, Transport } from "./transport.js";
+
+/** What all the links of one client share. */
+export interface LinkContext {
+  readonly verifier: ChainVerifier;
+  readonly openTransport: OpenTransport;
+  readonly signer: Signer;
+}
+
+interface Waiter {
+  accept(message: ValidatorMessage): boolean;
+  reject(cause: Error): void;
+}
+
+export class ValidatorLink {
+  private readonly abortController = new AbortController();
+  private readonly waiters = new Set<Waiter>();
+  private transport: Transport | undefined;
+  private nextRequestId = 1n;
+  /** Resolves with the cause. */
+  readonly closed: Promise<Error>;
+
+  /** A link with `onMessage` subscribes to the account's updates. */
+  constructor(
+    private readonly context: LinkContext,
+    private readonly onMessage?: (message: ValidatorMessage) => void,
+  ) {
+    const { signal } = this.abortController;
+    this.closed = new Promise((resolve) => signal.addEventListener("abort", () => resolve(signal.reason as Error)));
+  }
+
+  get isClosed(): boolean {
+    return this.abortController.signal.aborted;
+  }
+
+  /** Connects, and follows the validator's epochs. `timeoutMs` applies to each round trip. */
+  async open(address: string, tlsKey: Uint8Array | undefined, timeoutMs: number): Promise<MessageOf<"status">> {
+    const { verifier, openTransport } = this.context;
+    const { signal } = this.abortController;
+    const timer = this.closeAfter(timeoutMs, "TLS handshake");
+    try {
+      const onClose = (cause: Error) => this.close(cause);
+      this.transport = await openTransport({
+        address,
+        tlsKey,
+        signal,
+        onClose,
+        onFrame: (frame) => this.receiveFrame(frame),
+      });
+    } catch (error) {
+      this.close(toError(error));
+      throw signal.reason;
+    } finally {
+      clearTimeout(timer);
+    }
+    const knownEpoch = verifier.latestEpoch < 0 ? undefined : verifier.latestEpoch;
+    const isSubscribed = this.onMessage !== undefined;
+    const hello = {
+      kind: "hello",
+      version: protocolVersion,
+      chainId: verifier.chainId,
+      knownEpoch,
+      isSubscribed,
+    } as const;
+    let status = await this.requestReply(hello, "status", timeoutMs);
+    while (status.epoch > verifier.latestEpoch) {
+      const previousEpoch = verifier.latestEpoch;
+      status = await this.requestReply({ kind: "statusRequest", knownHeight: 0n }, "status", timeoutMs);
+      if (verifier.latestEpoch === previousEpoch) throw new Error(`epoch ${status.epoch} was named without a proof`);
+    }
+    return status;
+  }
+
+  async logIn(timeoutMs: number): Promise<void> {
+    const { verifier, signer } = this.context;
+    if (this.transport === undefined) throw new Error("logIn was called before open");
+    const statement = encode(LoginStatement, {
+      channelBinding: this.transport.channelBinding,
+      account: signer.accountId,
+    });
+    const signature = signer.key.signDigest(verifier.computeDigest("tuvalo/login", statement));
+    const logins = [{ account: signer.accountId, key: signer.key.publicKey, signature }];
+    await this.requestReply({ kind: "loginRequest", logins }, "loginReply", timeoutMs);
+  }
+
+  sendMessage(message: TraderMessage): void {
+    if (!this.isClosed) this.transport?.sendFrame(encode(TraderMessage, message));
+  }
+
+  allocateRequestId(): bigint {
+    return this.nextRequestId++;
+  }
+
+  /** Resolves with the next message of `kind`, with the request's id if it has one. A timeout closes the link. */
+  requestReply<Kind extends ValidatorMessage["kind"]>(
+    request: TraderMessage,
+    kind: Kind,
+    timeoutMs: number,
+  ): Promise<MessageOf<Kind>> {
+    const requestId = "requestId" in request ? request.requestId : undefined;
+    return new Promise<MessageOf<Kind>>((resolve, reject) => {
+      this.abortController.signal.throwIfAborted();
+      const timer = this.closeAfter(timeoutMs, kind);
+      this.waiters.add({
+        accept(message) {
+          if (message.kind !== kind || ("requestId" in message && message.requestId !== requestId)) return false;
+          clearTimeout(timer);
+          resolve(message as MessageOf<Kind>);
+          return true;
+        },
+        reject(cause) {
+          clearTimeout(timer);
+          reject(cause);
+        },
+      });
+      this.sendMessage(request);
+    });
+  }
+
+  close(cause = new Error("the client closed the connection")): void {
+    this.abortController.abort(cause);
+    for (const waiter of this.waiters) waiter.reject(cause);
+    this.waiters.clear();
+  }
+
+  private closeAfter(timeoutMs: number, expected: string): NodeJS.Timeout {
+    return setTimeout(() => this.close(new TimeoutError(`no ${expected} within ${timeoutMs} ms`)), timeoutMs);
+  }
+
+  private receiveFrame(frame: Uint8Array): void {
+    if (this.isClosed) return;
+    try {
+      const message = decode(ValidatorMessage, frame);
+      if (message.kind === "disconnect") throw new Error(`disconnected as ${message.reason}: ${message.detail}`);
+      if (message.kind === "genesisReply") this.context.verifier.addGenesis(message.genesis);
+      if (message.kind === "epochProofs")
+        for (const proof of message.proofs) this.context.verifier.addEpochProof(proof);
+      this.onMessage?.(message);
+      for (const waiter of this.waiters) if (waiter.accept(message)) this.waiters.delete(waiter);
+    } catch (error) {
+      this.close(toError(error));
+    }
+  }
+}

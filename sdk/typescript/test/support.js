@@ -1,0 +1,77 @@
+// Connects SDK traders to a devnet, optionally through a transport that alters what validators send.
+import { existsSync } from "node:fs";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+
+import { decode, encode, openTlsTransport, parseKeyFile, Trader } from "@tuvalo/sdk";
+
+import { ValidatorMessage } from "../dist/schema/messages.js";
+
+export const timeoutMs = 120_000;
+/** The longest expiry, so that an order survives a slow machine. */
+export const expiryBlocks = 40;
+
+export async function writeKeyFile(devnet, traderIndex) {
+  const path = join(devnet.scratchDirectory, `trader-${traderIndex}.key`);
+  if (!existsSync(path)) await devnet.runCommand("trader-key", "--trader", traderIndex, "--output", path);
+  return path;
+}
+
+export async function readKeys(devnet, traderIndex) {
+  return parseKeyFile(await readFile(await writeKeyFile(devnet, traderIndex), "utf8"));
+}
+
+/** The returned trader collects its `updates` and `failures`, and is closed when the test of `context` ends. */
+export async function connectTrader(context, devnet, signer, options = {}) {
+  const nodes = await devnet.readNodes();
+  const seeds = nodes.validators.map((validator) => validator.client_address);
+  const trader = new Trader({
+    chainId: nodes.chain_id,
+    seeds,
+    signer,
+    timeoutMs,
+    queueTimeoutMs: timeoutMs,
+    ...options,
+  });
+  context.after(() => trader.close());
+  Object.assign(trader, { updates: [], failures: [] });
+  trader.on("update", (update) => trader.updates.push(update));
+  trader.on("validatorFailure", (error) => trader.failures.push(error));
+  return trader.connect();
+}
+
+let nextClientOrderId = 1n;
+
+/** Returns a limit order in market 0 at the oracle price, worth about 20 USD. */
+export async function makeOrder(trader, side, overrides = {}) {
+  const [{ parameters, oraclePrice }] = (await trader.readMarkets()).markets;
+  const size = (2n * parameters.minNotional || 20_000_000n) / (oraclePrice * parameters.tickLotValue) + 1n;
+  return { clientOrderId: allocateClientOrderId(), market: 0, side, price: oraclePrice, size, ...overrides };
+}
+
+export function allocateClientOrderId() {
+  return nextClientOrderId++;
+}
+
+/** Calls `submit` again after each proven drop, which a loaded machine can cause, and returns the final progress. */
+export async function submitUntilSaved(submit) {
+  for (;;) {
+    const progress = await submit().waitUntilFinal(timeoutMs);
+    if (progress.state !== "dropped") return progress;
+  }
+}
+
+/**
+ * Returns an `openTransport` that passes each validator message to `alterMessage(message, address)`, which returns the
+ * message to deliver or nothing. Frames for which `isSent(frame)` is false never reach the validator.
+ */
+export function interceptMessages(alterMessage, isSent = () => true) {
+  return async (options) => {
+    const onFrame = (frame) => {
+      const message = alterMessage(decode(ValidatorMessage, frame), options.address);
+      if (message !== undefined) options.onFrame(encode(ValidatorMessage, message));
+    };
+    const transport = await openTlsTransport({ ...options, onFrame });
+    return { ...transport, sendFrame: (frame) => isSent(frame) && transport.sendFrame(frame) };
+  };
+}
