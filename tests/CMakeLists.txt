@@ -1,13 +1,14 @@
 # Tests of real processes, through the command line, HTTP and the SDK.
-file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+add_subdirectory(audit)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *_test.cpp harness/*.cpp)
 add_executable(system_test ${sources})
-add_dependencies(system_test tuvalo)
+add_dependencies(system_test tuvalo-audit tuvalo)
 target_include_directories(system_test PRIVATE .)
 target_compile_definitions(system_test PRIVATE TUVALO_PROGRAM="$<TARGET_FILE:tuvalo>"
                                                TUVALO_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 target_link_libraries(
   system_test
-  PRIVATE tuvalo_client tuvalo_devnet tuvalo_load tuvalo_node tuvalo_operator_tools
+  PRIVATE audit tuvalo_check tuvalo_client tuvalo_devnet tuvalo_load tuvalo_node tuvalo_operator_tools
           tuvalo_statement tuvalo_storage tuvalo_wallet Boost::json GTest::gmock GTest::gtest_main)
 # PROCESSORS keeps ctest from running more clusters at once than the machine can carry.
 gtest_discover_tests(system_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_PREFIX system.

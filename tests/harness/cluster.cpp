@@ -70,8 +70,9 @@ Cluster::~Cluster() {
   }
 }
 
-json::object Cluster::get_validator(size_t index) const {
-  return read_json_file(devnet_.directory / "devnet.json").at("validators").at(index).as_object();
+json::object Cluster::get_node(const devnet::Node& node) const {
+  const json::object listing = read_json_file(devnet_.directory / "devnet.json");
+  return listing.at(fmt::format("{}s", get_name(node.role))).at(node.index).as_object();
 }
 
 int64_t Cluster::get_height(size_t validator_index) const {

@@ -28,8 +28,11 @@ class Cluster {
   const devnet::Devnet& get_devnet() const { return devnet_; }
   // A path for the test's own files.
   Path get_path(const std::string& name) const { return directory_.get_path() / name; }
-  // The validator's entry in devnet.json.
-  json::object get_validator(size_t index) const;
+  // The node's entry in devnet.json.
+  json::object get_node(const devnet::Node& node) const;
+  json::object get_validator(size_t index) const {
+    return get_node({.role = devnet::Role::validator, .index = static_cast<uint32_t>(index)});
+  }
   std::string get_url(size_t validator_index) const { return devnet_.nodes.at(validator_index).http_url; }
   Path get_config_path(size_t validator_index) const {
     return devnet_.get_config_path(devnet_.nodes.at(validator_index));

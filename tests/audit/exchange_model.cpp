@@ -1,0 +1,158 @@
+#include "audit/exchange_model.hpp"
+
+#include <algorithm>
+
+namespace tuvalo::audit {
+namespace {
+
+constexpr uint64_t sample_interval_ms = 5'000;
+constexpr uint64_t funding_interval_ms = 3'600'000;
+constexpr int64_t interest_ppb = 100'000;
+constexpr int64_t max_adjustment_ppb = 500'000;
+
+void add_open_size(const ExchangeModel& model, Account& account, const RestingOrder& order, int64_t size) {
+  if (order.is_reduce_only) return;
+  Position& position = account.positions[order.market];
+  Exposure exposure{model.get_margin(account), position};
+  exposure.add_open_size(model.markets[order.market], order.side, size);
+  account.margin = exposure.margin;
+  position = exposure.position;
+}
+
+// In ticks x lots, how much better than the mark `size` lots trade against `side`.
+Int128 compute_impact(const ExchangeModel& model, const Market& market, Side side, int64_t size) {
+  Int128 impact = 0;
+  for (const auto& [priority, key] : market.books[get_index(side)]) {
+    const RestingOrder& order = model.accounts[key.first].orders.at(key.second);
+    const int64_t taken_size = std::min(size, order.size);
+    impact += Int128{get_sign(side)} * (order.price - market.mark) * taken_size;
+    size -= taken_size;
+    if (size == 0) return std::max<Int128>(impact, 0);
+  }
+  return 0;
+}
+
+int64_t settle_funding_rate(Market& market) {
+  const Int128 premium = std::exchange(market.premium_sum_ppb, 0) / market.premium_count;
+  const Int128 adjustment = std::clamp<Int128>(interest_ppb - premium, -max_adjustment_ppb, max_adjustment_ppb);
+  const Int128 cap = Int128{market.parameters.max_funding_rate_ppm} * 1'000;
+  const Int128 rate = std::clamp((premium + adjustment) / 8, -cap, cap) * std::exchange(market.premium_count, 0) /
+                      (funding_interval_ms / sample_interval_ms);
+  market.funding_index += rate * market.compute_notional(market.mark, 1);
+  return static_cast<int64_t>(rate);
+}
+
+}  // namespace
+
+void ExchangeModel::touch_account(Account& account) {
+  if (!std::exchange(account.is_touched, true)) touched_traders.push_back(account.trader);
+}
+
+void ExchangeModel::emit_event(Account& account, const TradingEvent& event) {
+  touch_account(account);
+  account.events.push_back(event);
+}
+
+void ExchangeModel::add_cash(Account& account, int64_t amount) {
+  account.cash += amount;
+  account.margin.equity += amount;
+}
+
+const Margin& ExchangeModel::get_margin(Account& account) const {
+  if (std::exchange(account.mark_version, mark_version) == mark_version) return account.margin;
+  account.margin = {.equity = account.cash};
+  for (const auto& [market, position] : account.positions) {
+    if (position.size != 0 || position.open_sizes[0] != 0 || position.open_sizes[1] != 0)
+      account.margin.add_share(markets[market].compute_share(position), 1);
+  }
+  return account.margin;
+}
+
+Exposure ExchangeModel::get_exposure(Account& account, MarketId market) const {
+  return {get_margin(account), account.positions[market]};
+}
+
+void ExchangeModel::insert_order(Account& account, RestingOrder order) {
+  order.sequence = next_sequence++;
+  account.orders.emplace(order.id, order);
+  account.reduce_only_count += order.is_reduce_only ? 1 : 0;
+  markets[order.market].books[get_index(order.side)].emplace(order.get_priority(), std::pair(account.trader, order.id));
+  add_open_size(*this, account, order, order.size);
+}
+
+void ExchangeModel::reduce_order(Account& account, uint64_t id, int64_t size) {
+  RestingOrder& order = account.orders.at(id);
+  add_open_size(*this, account, order, -size);
+  order.size -= size;
+  if (order.size > 0) return;
+  markets[order.market].books[get_index(order.side)].erase(order.get_priority());
+  account.reduce_only_count -= order.is_reduce_only ? 1 : 0;
+  account.orders.erase(id);
+}
+
+void ExchangeModel::cancel_order(Account& account, uint64_t id, CancelReason reason) {
+  const RestingOrder& order = account.orders.at(id);
+  emit_event(account, OrderCancelledEvent{id, order.market, reason, order.size});
+  reduce_order(account, id, order.size);
+}
+
+void ExchangeModel::cancel_orders(Account& account, std::optional<MarketId> market, CancelReason reason) {
+  const bool is_reduce_only = reason == CancelReason::reduce_only;
+  if (is_reduce_only && account.reduce_only_count == 0) return;
+  std::vector<uint64_t> ids;
+  for (const auto& [id, order] : account.orders) {
+    if (market.value_or(order.market) == order.market && (order.is_reduce_only || !is_reduce_only)) ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  for (const uint64_t id : ids) cancel_order(account, id, reason);
+}
+
+PlannedFill ExchangeModel::plan_fill(Exposure exposure, FillEvent terms) const {
+  const std::optional<FundingEvent> funding = exposure.apply_fill(markets[terms.market], terms);
+  return {exposure, terms, funding};
+}
+
+PlannedFill ExchangeModel::plan_maker_fill(Exposure exposure, const RestingOrder& order, int64_t size) const {
+  const Market& market = markets[order.market];
+  if (!order.is_reduce_only) exposure.add_open_size(market, order.side, -size);
+  FillEvent terms{order.id, order.market, order.side, FillType::maker, order.price, size, order.size - size};
+  terms.fee = market.compute_fee(order.price, size, market.parameters.maker_fee_ppm);
+  return plan_fill(exposure, terms);
+}
+
+void ExchangeModel::apply_fill(Account& account, const PlannedFill& planned) {
+  const FillEvent& fill = planned.fill;
+  if (fill.type == FillType::maker) reduce_order(account, *fill.client_order_id, fill.size);
+  if (planned.funding) emit_event(account, *planned.funding);
+  emit_event(account, fill);
+  account.cash += fill.amount + (planned.funding ? planned.funding->amount : 0);
+  account.margin = planned.exposure.margin;
+  const int64_t old_size = std::exchange(account.positions[fill.market], planned.exposure.position).size;
+  if (old_size == 0 || Int128{old_size} * fill.position_size > 0) return;
+  cancel_orders(account, fill.market, CancelReason::reduce_only);
+  if (account.margin.maintenance != 0 || account.cash >= 0) return;
+  emit_event(account, WriteOffEvent{-account.cash});
+  add_cash(account, -account.cash);
+}
+
+std::vector<FundingRate> ExchangeModel::update_funding(uint64_t previous_time_ms) {
+  std::vector<FundingRate> rates;
+  if (time_ms / sample_interval_ms == previous_time_ms / sample_interval_ms) return rates;
+  for (MarketId id = 0; id < markets.size(); ++id) {
+    Market& market = markets[id];
+    if (time_ms / funding_interval_ms != previous_time_ms / funding_interval_ms && market.premium_count > 0) {
+      rates.push_back({id, settle_funding_rate(market)});
+      ++mark_version;
+    }
+    if (!market.is_fresh(time_ms)) continue;
+    const auto size = static_cast<int64_t>(
+        divide_ceiling(market.parameters.impact_notional, market.compute_notional(market.mark, 1)));
+    const Int128 impact =
+        compute_impact(*this, market, Side::buy, size) - compute_impact(*this, market, Side::sell, size);
+    market.premium_sum_ppb += impact * ppb_scale / (Int128{size} * market.mark);
+    ++market.premium_count;
+  }
+  return rates;
+}
+
+}  // namespace tuvalo::audit

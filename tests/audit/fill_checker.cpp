@@ -1,0 +1,192 @@
+#include "audit/fill_checker.hpp"
+
+#include <algorithm>
+
+namespace tuvalo::audit {
+namespace {
+
+constexpr Height solvency_scan_blocks = 50;
+// An account below two-thirds of maintenance margin must be traded out within this many blocks.
+constexpr Height max_insolvent_blocks = 200;
+
+template <class T>
+std::optional<std::string> find_difference(std::string_view name, const std::vector<T>& expected,
+                                           const std::vector<T>& actual) {
+  if (expected == actual) return {};
+  const auto [left, right] = std::ranges::mismatch(expected, actual);
+  return fmt::format("expected {} {} to be {}, got {}", name, left - expected.begin(),
+                     left == expected.end() ? "absent" : format_value(*left),
+                     right == actual.end() ? "none" : format_value(*right));
+}
+
+}  // namespace
+
+FillChecker::FillChecker(const Genesis& genesis, InitialAccounts accounts, Height complete_height, Findings& findings)
+    : findings_(findings), complete_height_(complete_height) {
+  for (const MarketParameters& parameters : genesis.markets) model_.markets.push_back({{parameters}});
+  for (TraderIndex trader = 0; trader < accounts.trader_count; ++trader)
+    model_.accounts.push_back({trader, accounts.balance});
+}
+
+Account& FillChecker::get_account(TraderIndex trader) {
+  if (trader >= model_.accounts.size()) throw std::runtime_error(fmt::format("the devnet has no trader {}", trader));
+  return model_.accounts[trader];
+}
+
+void FillChecker::apply_public_result(const PublishedResult& result) {
+  for (const auto& [market, parameters] : result.public_result.market_changes) {
+    if (market == model_.markets.size()) model_.markets.emplace_back();
+    model_.markets.at(market).parameters = parameters;
+    ++model_.mark_version;
+  }
+  for (const auto& [id, price] : result.public_result.oracle_prices) {
+    Market& market = model_.markets.at(id);
+    if (std::exchange(market.mark, price) != price) ++model_.mark_version;
+    market.mark_time_ms = model_.time_ms;
+  }
+}
+
+// Attestations are encrypted, so only the updates show in which block a deposit is credited.
+FillChecker::Objection FillChecker::apply_deposits(std::span<const UpdateRecord* const> updates) {
+  for (const UpdateRecord* record : updates) {
+    for (const TradingEvent& event : record->update.events) {
+      const auto* deposit = std::get_if<DepositEvent>(&event);
+      if (deposit == nullptr) break;
+      if (requested_deposits_.extract({record->trader, deposit->amount}).empty())
+        return fmt::format("trader {} was credited {}, which no history deposited", record->trader, deposit->amount);
+      model_.add_cash(get_account(record->trader), deposit->amount);
+      model_.emit_event(get_account(record->trader), event);
+    }
+  }
+  return {};
+}
+
+void FillChecker::apply_orders(std::span<const ExecutedOrder> orders) {
+  matcher_.begin_block();
+  for (const auto& [position, record] : orders) {
+    Account& account = get_account(record->trader);
+    model_.touch_account(account);
+    OrderOutcome outcome{record->id, position, std::nullopt, static_cast<uint32_t>(account.events.size())};
+    if (model_.time_ms > record->expiry_time_ms) {
+      outcome.refusal = ActionRefusal::expired;
+    } else if (const Matcher::Decision refusal = matcher_.apply_action(account, record->action)) {
+      outcome.refusal = *refusal;
+    }
+    outcome.event_count = account.events.size() - outcome.first_event_index;
+    account.outcomes.push_back(outcome);
+  }
+}
+
+FillChecker::Objection FillChecker::compare_update(Account& account, const AccountUpdate& update,
+                                                   LiquidationChecker& liquidations) {
+  if (Objection difference = find_difference("outcome", account.outcomes, update.outcomes)) return difference;
+  if (std::ranges::mismatch(account.events, update.events).in1 == account.events.end()) {
+    if (Objection objection = liquidations.apply_events(account, update.events)) return objection;
+  }
+  if (Objection difference = find_difference("event", account.events, update.events)) return difference;
+  if (account.cash != update.balance)
+    return fmt::format("expected the balance {}, got {}", account.cash, update.balance);
+
+  boost::container::flat_map<MarketId, PositionUpdate> changes;
+  for (const TradingEvent& event : account.events) {
+    const auto* fill = std::get_if<FillEvent>(&event);
+    if (fill == nullptr) continue;
+    ++fill_counts_.at(static_cast<size_t>(fill->type));
+    changes[fill->market] = {fill->market, fill->position_size, fill->entry_notional};
+  }
+  std::vector<PositionUpdate> positions;
+  for (const auto& [market, position] : changes) positions.push_back(position);
+  account.is_touched = false;
+  return find_difference("position", positions, update.positions);
+}
+
+FillChecker::Objection FillChecker::find_neglected_account() {
+  std::map<TraderIndex, Height> insolvent_since;
+  for (Account& account : model_.accounts) {
+    const Margin& margin = model_.get_margin(account);
+    const auto is_tradable = [&](const auto& entry) {
+      return entry.second.size != 0 && model_.markets[entry.first].is_fresh(model_.time_ms);
+    };
+    if (3 * margin.equity >= 2 * margin.maintenance || std::ranges::none_of(account.positions, is_tradable)) continue;
+    const Height since = insolvent_since_.try_emplace(account.trader, model_.height).first->second;
+    if (model_.height > since + max_insolvent_blocks)
+      return fmt::format("trader {} has been due for auto-deleveraging since height {}", account.trader, since);
+    insolvent_since.emplace(account.trader, since);
+  }
+  insolvent_since_ = std::move(insolvent_since);
+  return {};
+}
+
+FillChecker::Objection FillChecker::recompute_block(const PublishedResult& result,
+                                                    std::span<const ExecutedOrder> orders,
+                                                    std::span<const UpdateRecord* const> updates) {
+  model_.height = result.block.height;
+  const uint64_t previous_time_ms = std::exchange(model_.time_ms, result.block.time_ms);
+  apply_public_result(result);
+  if (Objection objection = apply_deposits(updates)) return objection;
+  apply_orders(orders);
+
+  const std::vector<FundingRate> rates = model_.update_funding(previous_time_ms);
+  funding_rate_count_ += rates.size();
+  if (Objection difference = find_difference("funding rate", rates, result.public_result.funding_rates))
+    return difference;
+
+  LiquidationChecker liquidations(model_);
+  for (const UpdateRecord* record : updates) {
+    if (const Objection objection = compare_update(get_account(record->trader), record->update, liquidations))
+      return fmt::format("for trader {}, {}", record->trader, *objection);
+  }
+  if (Objection objection = liquidations.check_counterparties()) {
+    if (model_.height <= complete_height_) return objection;
+    is_stopped_ = true;
+    return {};
+  }
+  if (Objection objection = liquidations.check_priority()) return objection;
+  const bool is_scan_due = model_.height % solvency_scan_blocks == 0 && model_.height <= complete_height_;
+  return is_scan_due ? find_neglected_account() : Objection();
+}
+
+void FillChecker::end_block() {
+  for (const TraderIndex trader : std::exchange(model_.touched_traders, {})) {
+    Account& account = model_.accounts[trader];
+    if (std::exchange(account.is_touched, false) && !is_stopped_ && model_.height <= complete_height_) {
+      findings_.add_violation(Promise::no_silence, "trader {} never got its update of height {}", trader,
+                              model_.height);
+    }
+    account.outcomes.clear();
+    account.events.clear();
+  }
+}
+
+void FillChecker::check_block(const PublishedResult& result, std::span<const ExecutedOrder> orders,
+                              std::span<const HeightRecords> records) {
+  std::vector<const UpdateRecord*> updates;
+  for (const HeightRecords& history : records) {
+    for (const DepositRecord& deposit : history.deposits) requested_deposits_.emplace(deposit.trader, deposit.amount);
+    for (const UpdateRecord& record : history.updates) {
+      // An account's first update credits the initial balance.
+      if (record.update.previous_height != 0) updates.push_back(&record);
+    }
+  }
+  (is_stopped_ ? skipped_update_count_ : update_count_) += updates.size();
+  if (is_stopped_) return;
+  if (const Objection objection = recompute_block(result, orders, updates)) {
+    findings_.add_violation(Promise::determinism, "wrong result at height {}: {}", model_.height, *objection);
+    is_stopped_ = true;
+  }
+  end_block();
+}
+
+void FillChecker::finish() {
+  if (skipped_update_count_ > 0) {
+    findings_.add_violation(Promise::unverified, "{} updates above height {} were not recomputed",
+                            skipped_update_count_, model_.height);
+  }
+  findings_.add_count("updates_recomputed", update_count_);
+  findings_.add_count("funding_rates_recomputed", funding_rate_count_);
+  findings_.add_count("taker_fills", fill_counts_[static_cast<size_t>(FillType::taker)]);
+  findings_.add_count("liquidation_fills", fill_counts_[static_cast<size_t>(FillType::liquidation)]);
+  findings_.add_count("auto_deleverage_fills", fill_counts_[static_cast<size_t>(FillType::auto_deleverage)]);
+}
+
+}  // namespace tuvalo::audit

@@ -1,0 +1,55 @@
+// What an audit found: violations of the promises, and counts of what it checked. Thread-safe.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <map>
+#include <mutex>
+#include <string>
+#include <vector>
+
+namespace tuvalo::audit {
+
+// P1 to P5 of docs/promises.md. `unverified` is evidence that is missing, which fails an audit too.
+enum class Promise : uint8_t { unverified, finality, determinism, no_silence, safe_halt, privacy };
+
+class Findings {
+ public:
+  // One fault can break a check for every order, so each check keeps only its first few messages.
+  static constexpr uint64_t max_messages_per_check = 3;
+
+  template <class... Args>
+  void add_violation(Promise promise, fmt::format_string<Args...> format, Args&&... arguments) {
+    const std::lock_guard lock(mutex_);
+    ++violation_count_;
+    if (++check_counts_[fmt::string_view(format).data()] > max_messages_per_check) return;
+    const std::string text = fmt::format(format, std::forward<Args>(arguments)...);
+    messages_.push_back(promise == Promise::unverified
+                            ? "not verified: " + text
+                            : fmt::format("P{} violated: {}", static_cast<int>(promise), text));
+  }
+
+  void add_note(const std::string& text) {
+    const std::lock_guard lock(mutex_);
+    messages_.push_back("note: " + text);
+  }
+
+  void add_count(const std::string& name, uint64_t count) {
+    const std::lock_guard lock(mutex_);
+    counts_[name] += count;
+  }
+
+  // These require that no other thread is adding.
+  uint64_t get_violation_count() const { return violation_count_; }
+  const std::vector<std::string>& get_messages() const { return messages_; }
+  const std::map<std::string, uint64_t>& get_counts() const { return counts_; }
+
+ private:
+  std::mutex mutex_;
+  uint64_t violation_count_ = 0;
+  std::map<const char*, uint64_t> check_counts_;  // By format string.
+  std::vector<std::string> messages_;
+  std::map<std::string, uint64_t> counts_;
+};
+
+}  // namespace tuvalo::audit

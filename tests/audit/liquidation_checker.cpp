@@ -1,0 +1,132 @@
+#include "audit/liquidation_checker.hpp"
+
+namespace tuvalo::audit {
+namespace {
+
+constexpr uint32_t liquidation_fee_ppm = 10'000;
+
+bool needs_backstop(const Margin& margin) { return 3 * margin.equity < 2 * margin.maintenance; }
+
+}  // namespace
+
+LiquidationChecker::Objection LiquidationChecker::apply_events(Account& account, std::span<const TradingEvent> events) {
+  slice_ = {};
+  while (account.events.size() < events.size()) {
+    size_t index = account.events.size();
+    // The fill that follows produces the funding event.
+    if (std::holds_alternative<FundingEvent>(events[index]) && index + 1 < events.size()) ++index;
+    if (const Objection objection = apply_event(account, events[index]))
+      return fmt::format("event {} is {}, but {}", index, format_value(events[index]), *objection);
+  }
+  return {};
+}
+
+LiquidationChecker::Objection LiquidationChecker::apply_event(Account& account, const TradingEvent& event) {
+  if (const auto* cancelled = std::get_if<OrderCancelledEvent>(&event)) return apply_cancel(account, *cancelled);
+  if (std::holds_alternative<LiquidationEvent>(event)) {
+    const Margin& margin = model_.get_margin(account);
+    if (margin.equity >= margin.maintenance) return "the account has its maintenance margin";
+    model_.emit_event(account, LiquidationEvent{std::nullopt, static_cast<int64_t>(margin.equity),
+                                                static_cast<int64_t>(margin.maintenance)});
+    return {};
+  }
+  const auto* fill = std::get_if<FillEvent>(&event);
+  if (fill == nullptr || fill->type == FillType::taker) return "no order or liquidation causes it";
+  if (fill->market >= model_.markets.size() || !model_.markets[fill->market].is_fresh(model_.time_ms))
+    return "its market has no fresh mark";
+  if (fill->size <= 0 || fill->price <= 0) return "its size or price is not positive";
+  const bool is_liquidated = fill->type == FillType::liquidation;
+  unmatched_counts_[{fill->market, is_liquidated ? fill->side : get_opposite(fill->side), fill->price, fill->size}] +=
+      is_liquidated ? 1 : -1;
+  return fill->type == FillType::maker ? apply_maker_fill(account, *fill) : apply_forced_fill(account, *fill);
+}
+
+LiquidationChecker::Objection LiquidationChecker::apply_cancel(Account& account, const OrderCancelledEvent& event) {
+  const auto entry = account.orders.find(event.client_order_id);
+  if (entry == account.orders.end()) return "that order is not in the book";
+  const Exposure exposure = model_.get_exposure(account, entry->second.market);
+  if (event.reason == CancelReason::liquidation) {
+    if (exposure.margin.equity >= exposure.margin.maintenance) return "the account has its maintenance margin";
+    model_.cancel_orders(account, std::nullopt, event.reason);
+    return {};
+  }
+  const bool is_unable_to_reduce =
+      entry->second.is_reduce_only && exposure.position.get_closable_size(entry->second.side) == 0;
+  if (event.reason != (is_unable_to_reduce ? CancelReason::reduce_only : CancelReason::insufficient_margin))
+    return "no liquidation cancels for that reason";
+  model_.cancel_order(account, event.client_order_id, event.reason);
+  return {};
+}
+
+LiquidationChecker::Objection LiquidationChecker::apply_maker_fill(Account& account, const FillEvent& fill) {
+  const auto entry = fill.client_order_id ? account.orders.find(*fill.client_order_id) : account.orders.end();
+  if (entry == account.orders.end()) return "that order is not in the book";
+  const RestingOrder order = entry->second;
+  const Exposure exposure = model_.get_exposure(account, order.market);
+  if (fill.size > order.size || (order.is_reduce_only && fill.size > exposure.position.get_closable_size(order.side)))
+    return "the order cannot trade that size";
+  const PlannedFill planned = model_.plan_maker_fill(exposure, order, fill.size);
+  if (!exposure.margin.allows_change(planned.exposure.margin)) return "the maker lacks the margin";
+  Priority& last = last_filled_priorities_.try_emplace({order.market, order.side}, order.get_priority()).first->second;
+  last = std::max(last, order.get_priority());
+  model_.apply_fill(account, planned);
+  return {};
+}
+
+LiquidationChecker::Objection LiquidationChecker::check_liquidation_terms(Account& account, const FillEvent& fill) {
+  const Market& market = model_.markets[fill.market];
+  const Exposure exposure = model_.get_exposure(account, fill.market);
+  if (!account.orders.empty()) return "the account's orders were not cancelled first";
+  const auto has_fee_for = [&](int64_t bankruptcy_price) {
+    const Int128 surplus = get_sign(fill.side) * market.compute_notional(bankruptcy_price - fill.price, fill.size);
+    return fill.fee == std::min<Int128>(market.compute_fee(fill.price, fill.size, liquidation_fee_ppm), surplus);
+  };
+  const bool is_unabsorbed = fill.price == market.mark && fill.fee == 0;
+  const Slice previous = std::exchange(slice_, {fill.market, fill.remaining_size, slice_.bankruptcy_price});
+  if (previous.market == fill.market && previous.remaining_size == fill.size + fill.remaining_size &&
+      (has_fee_for(previous.bankruptcy_price) || is_unabsorbed)) {
+    return {};
+  }
+  if (exposure.margin.equity >= exposure.margin.maintenance) return "the account has its maintenance margin";
+  slice_.bankruptcy_price = market.compute_bankruptcy_price(exposure.position, exposure.margin);
+  if (fill.fee < 0 && !needs_backstop(exposure.margin)) return "the fund pays only below two-thirds of that margin";
+  if (has_fee_for(slice_.bankruptcy_price) || (is_unabsorbed && needs_backstop(exposure.margin))) return {};
+  return fmt::format("its fee does not follow from the bankruptcy price {}", slice_.bankruptcy_price);
+}
+
+LiquidationChecker::Objection LiquidationChecker::apply_forced_fill(Account& account, const FillEvent& fill) {
+  const Exposure exposure = model_.get_exposure(account, fill.market);
+  if (fill.size > exposure.position.get_closable_size(fill.side)) return "it does not only close a position";
+  FillEvent terms{std::nullopt, fill.market, fill.side, fill.type, fill.price, fill.size};
+  if (fill.type == FillType::liquidation) {
+    if (Objection objection = check_liquidation_terms(account, fill)) return objection;
+    terms.remaining_size = fill.remaining_size;
+    terms.fee = fill.fee;
+  }
+  const PlannedFill planned = model_.plan_fill(exposure, terms);
+  const Int128 equity = planned.exposure.margin.equity;
+  if (fill.type == FillType::auto_deleverage && equity < 0 && equity < exposure.margin.equity)
+    return "it takes the account's equity below zero";
+  model_.apply_fill(account, planned);
+  return {};
+}
+
+LiquidationChecker::Objection LiquidationChecker::check_counterparties() const {
+  for (const auto& [trade, count] : unmatched_counts_) {
+    const auto& [market, side, price, size] = trade;
+    if (count != 0) return fmt::format("a liquidation of {} lots at {} in market {} lacks a side", size, price, market);
+  }
+  return {};
+}
+
+LiquidationChecker::Objection LiquidationChecker::check_priority() const {
+  for (const auto& [key, last_priority] : last_filled_priorities_) {
+    const auto& book = model_.markets[key.first].books[get_index(key.second)];
+    if (book.empty() || book.begin()->first >= last_priority) continue;
+    return fmt::format("a liquidation in market {} passed over order {} of trader {}", key.first,
+                       book.begin()->second.second, book.begin()->second.first);
+  }
+  return {};
+}
+
+}  // namespace tuvalo::audit

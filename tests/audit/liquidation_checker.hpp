@@ -1,0 +1,50 @@
+// Checks the events that follow a block's last order: liquidations and auto-deleveraging.
+//
+// The rules leave the exchange some freedom in which account it liquidates in which block, and no update shows how the
+// accounts' events interleave. So the sizes and prices of these trades are taken from the updates. Every amount is
+// recomputed from them, and only properties that hold in any interleaving are checked.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "audit/exchange_model.hpp"
+
+namespace tuvalo::audit {
+
+// One object checks one block. Each function returns the rule that is broken, if any.
+class LiquidationChecker {
+ public:
+  using Objection = std::optional<std::string>;
+
+  explicit LiquidationChecker(ExchangeModel& model) : model_(model) {}
+
+  // Applies those of `events` that follow the account's expected events, and appends their recomputed forms to them.
+  Objection apply_events(Account& account, std::span<const TradingEvent> events);
+  // Every trade has two sides.
+  Objection check_counterparties() const;
+  // No resting order was passed over.
+  Objection check_priority() const;
+
+ private:
+  // The part of a position that is sent to the book at one bankruptcy price.
+  struct Slice {
+    MarketId market = 0;
+    int64_t remaining_size = 0;
+    int64_t bankruptcy_price = 0;
+  };
+
+  Objection apply_event(Account& account, const TradingEvent& event);
+  Objection apply_cancel(Account& account, const OrderCancelledEvent& event);
+  Objection apply_maker_fill(Account& account, const FillEvent& fill);
+  Objection apply_forced_fill(Account& account, const FillEvent& fill);
+  Objection check_liquidation_terms(Account& account, const FillEvent& fill);
+
+  ExchangeModel& model_;
+  Slice slice_;
+  // By market, side of the liquidated account, price and size: its fills minus those of its counterparties.
+  std::map<std::tuple<MarketId, Side, int64_t, int64_t>, int64_t> unmatched_counts_;
+  std::map<std::pair<MarketId, Side>, Priority> last_filled_priorities_;
+};
+
+}  // namespace tuvalo::audit
