@@ -35,7 +35,8 @@ void add_workload_options(Command& command, load::Options& options) {
                      "The least share of orders that trader 0 sends");
   command.add_option("--top-market-percent", options.top_market_percent,
                      "The least share of orders that market 0 takes");
-  command.add_option("--connections", options.connection_count, "Connections; by default one per validator and thread");
+  command.add_option("--connections", options.connection_count,
+                     "Connections; by default one per validator, and at least one per thread");
   command.add_option("--connection-threads", options.connection_thread_count, "By default sized to the rate");
   command.add_option("--signing-threads", options.signing_thread_count, "By default one per core, at most 16");
   command

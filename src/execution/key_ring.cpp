@@ -6,9 +6,22 @@ using namespace protocol;
 
 namespace {
 
+// About six blocks at 400,000 orders a second.
+constexpr size_t max_opened_envelope_count = 128 << 10;
+
 // The epochs whose keys the envelopes of a batch may name. Epoch 0 has no key.
 bool is_key_allowed(Epoch key_epoch, Epoch epoch) {
   return key_epoch.value > 0 && key_epoch <= epoch && epoch.value - key_epoch.value <= 1;
+}
+
+// Calls `visit` with each key of `keys` that an envelope of the batch names and may name.
+void visit_used_keys(const Batch& batch, const KeyRing& keys, const auto& visit) {
+  for (const Epoch epoch : {batch.header.epoch, batch.header.epoch - 1}) {
+    const EpochKeyPtr key = is_key_allowed(epoch, batch.header.epoch) ? keys.find_key(epoch) : nullptr;
+    if (key &&
+        std::ranges::find(batch.body.envelopes, epoch.value, crypto::get_key_epoch) != batch.body.envelopes.end())
+      visit(*key);
+  }
 }
 
 }  // namespace
@@ -26,8 +39,39 @@ EpochKey::OpenerLease EpochKey::borrow_opener() const {
           }};
 }
 
+std::shared_ptr<const OpenedEnvelopes> EpochKey::open_batch(const Batch& batch) const {
+  if (const std::lock_guard lock(mutex_); opened_batches_.contains(batch.header.hash)) {
+    return opened_batches_.at(batch.header.hash);
+  }
+  const auto& envelopes = batch.body.envelopes;
+  auto opened = std::make_shared<OpenedEnvelopes>(envelopes.size());
+  const OpenerLease opener = borrow_opener();
+  for (size_t i = 0; i < envelopes.size(); ++i) {
+    if (crypto::get_key_epoch(envelopes[i]) != epoch_.value) continue;
+    if (const auto action = opener->open(envelopes[i])) (*opened)[i] = *action;
+  }
+
+  const std::lock_guard lock(mutex_);
+  opened_batches_.emplace(batch.header.hash, opened);
+  opening_order_.emplace_back(batch.header.hash, envelopes.size());
+  for (opened_envelope_count_ += envelopes.size(); opened_envelope_count_ > max_opened_envelope_count;
+       opening_order_.pop_front()) {
+    opened_batches_.erase(opening_order_.front().first);
+    opened_envelope_count_ -= opening_order_.front().second;
+  }
+  return opened;
+}
+
+void EpochKey::forget_batch(const Hash& digest) const {
+  const std::lock_guard lock(mutex_);
+  opened_batches_.erase(digest);
+}
+
 void EpochKey::clear_cache() const {
   const std::lock_guard lock(mutex_);
+  opened_batches_.clear();
+  opening_order_.clear();
+  opened_envelope_count_ = 0;
   idle_openers_.clear();
 }
 
@@ -59,19 +103,18 @@ Result<OpenedEnvelopes, MissingKey> open_envelopes(const Batch& batch, const Key
 }
 
 OpenedEnvelopes open_available_envelopes(const Batch& batch, const KeyRing& keys) {
-  const auto& envelopes = batch.body.envelopes;
-  OpenedEnvelopes opened(envelopes.size());
-  for (const Epoch key_epoch : {batch.header.epoch, batch.header.epoch - 1}) {
-    const EpochKeyPtr key = is_key_allowed(key_epoch, batch.header.epoch) ? keys.find_key(key_epoch) : nullptr;
-    if (!key) continue;
-    EpochKey::OpenerLease opener;
-    for (size_t i = 0; i < envelopes.size(); ++i) {
-      if (crypto::get_key_epoch(envelopes[i]) != key_epoch.value) continue;
-      if (!opener) opener = key->borrow_opener();
-      if (const auto action = opener->open(envelopes[i])) opened[i] = *action;
+  OpenedEnvelopes opened(batch.body.envelopes.size());
+  visit_used_keys(batch, keys, [&](const EpochKey& key) {
+    const auto opened_by_key = key.open_batch(batch);
+    for (size_t i = 0; i < opened.size(); ++i) {
+      if ((*opened_by_key)[i]) opened[i] = (*opened_by_key)[i];
     }
-  }
+  });
   return opened;
+}
+
+void prefetch_envelopes(const Batch& batch, const KeyRing& keys) {
+  visit_used_keys(batch, keys, [&](const EpochKey& key) { key.open_batch(batch); });
 }
 
 }  // namespace tuvalo::execution

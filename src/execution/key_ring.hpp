@@ -2,13 +2,19 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <mutex>
 
 #include "protocol/batch.hpp"
 
 namespace tuvalo::execution {
 
-// One epoch's secret with its cached session keys. Thread-safe.
+// One entry per envelope, empty if the envelope is invalid: it names a key of neither the batch's epoch nor the one
+// before, or does not decrypt to its commitment. Signatures and proofs are not checked.
+using OpenedEnvelopes = std::vector<std::optional<crypto::SignedAction>>;
+
+// One epoch's secret with its cached session keys and recently decrypted batches. Thread-safe.
 class EpochKey {
  public:
   // Returns its opener to the EpochKey, which must outlive it.
@@ -21,7 +27,11 @@ class EpochKey {
   const crypto::EpochSecret& get_secret() const { return secret_; }
   // Takes a lock, so borrow once per batch.
   OpenerLease borrow_opener() const;
-  // Frees the cached session keys. They are derived again on demand.
+  // Decrypts the envelopes that name this key, and leaves the other entries empty. Verification and execution both
+  // need them, and execution need not wait for finality to start, so the result is kept until forget_batch().
+  std::shared_ptr<const OpenedEnvelopes> open_batch(const protocol::Batch& batch) const;
+  void forget_batch(const protocol::Hash& digest) const;
+  // Frees the cached session keys and batches. They are derived again on demand.
   void clear_cache() const;
 
  private:
@@ -30,6 +40,11 @@ class EpochKey {
   crypto::EpochSecret secret_;
   mutable std::mutex mutex_;
   mutable std::vector<std::unique_ptr<crypto::EnvelopeOpener>> idle_openers_;
+  mutable boost::unordered_flat_map<protocol::Hash, std::shared_ptr<const OpenedEnvelopes>, FixedBytesHash>
+      opened_batches_;
+  // The digests and envelope counts of the newest batches opened, which bound those that are never forgotten.
+  mutable std::deque<std::pair<protocol::Hash, size_t>> opening_order_;
+  mutable size_t opened_envelope_count_ = 0;
 };
 using EpochKeyPtr = std::shared_ptr<const EpochKey>;
 
@@ -51,10 +66,6 @@ class KeyRing {
   boost::container::flat_map<protocol::Epoch, EpochKeyPtr> keys_;
 };
 
-// One entry per envelope, empty if the envelope is invalid: it names a key of neither the batch's epoch nor the one
-// before, or does not decrypt to its commitment. Signatures and proofs are not checked.
-using OpenedEnvelopes = std::vector<std::optional<crypto::SignedAction>>;
-
 struct MissingKey {
   protocol::Epoch epoch;
 };
@@ -65,5 +76,8 @@ struct MissingKey {
 
 // The same, but envelopes under a key that `keys` lacks are left empty.
 OpenedEnvelopes open_available_envelopes(const protocol::Batch& batch, const KeyRing& keys);
+
+// Makes a later call of either function for this batch cheap.
+void prefetch_envelopes(const protocol::Batch& batch, const KeyRing& keys);
 
 }  // namespace tuvalo::execution

@@ -44,6 +44,7 @@ class BlockOpener {
 
   void open_orders(const VerifiedBatch& entry, std::span<OpenedOrder> orders) const {
     OpenedEnvelopes opened = open_available_envelopes(*entry.batch, keys_);
+    for (const Epoch epoch : key_epochs_) keys_.find_key(epoch)->forget_batch(entry.batch->header.hash);
     for (const uint16_t index : entry.verdict.invalid_indexes) {
       if (index < opened.size()) opened[index].reset();
     }

@@ -151,7 +151,7 @@ bool Lanes::try_finish(const PayloadCheck& check) {
     return batch->is_includable_in(block.epoch) &&
            (!is_tip || context_.pool.check_authenticity(batch->header.hash, *context_.committee));
   });
-  if (is_valid) context_.commands.emplace_back(AcceptPayload{check.block});
+  if (is_valid) context_.commands.emplace_back(AcceptPayload{check.block, chain.batches});
   return true;
 }
 

@@ -69,6 +69,7 @@ struct ReleaseToken {
 // The block's lane tips are valid and every batch of it has been named in a StoreBatch.
 struct AcceptPayload {
   protocol::BlockPtr block;
+  std::vector<BatchPtr> batches;
 };
 // A batch that collect_batches() lacked has arrived.
 struct RetryCollection {};

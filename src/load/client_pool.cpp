@@ -28,13 +28,13 @@ Result<> ClientPool::connect(const devnet::Devnet& devnet, uint32_t trader_count
 
   const size_t validator_count = devnet.genesis.validators.size();
   const size_t requested_count =
-      options_.connection_count > 0 ? options_.connection_count : validator_count * senders_.size();
+      options_.connection_count > 0 ? options_.connection_count : std::max(validator_count, senders_.size());
   connection_count_ = std::min(requested_count, traders_.size());
   // The busiest traders have the lowest indexes. Consecutive ones get different validators and threads, and each shard
   // starts at another validator.
   const size_t first_validator = options_.shard_index * validator_count / options_.shard_count;
   for (size_t connection = 0; connection < connection_count_; ++connection) {
-    const size_t sender_index = (connection % validator_count + connection / validator_count) % senders_.size();
+    const size_t sender_index = connection % senders_.size();
     Sender& sender = *senders_[sender_index];
     std::vector<const Trader*> members;
     for (size_t position = connection; position < traders_.size(); position += connection_count_) {

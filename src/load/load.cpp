@@ -10,7 +10,7 @@
 namespace tuvalo::load {
 namespace {
 
-constexpr uint64_t orders_per_connection_thread = 20'000;  // Per second.
+constexpr uint64_t orders_per_connection_thread = 8'000;  // Per second.
 constexpr size_t max_unresolved_count = 2'000'000;
 // Preparation fails after this long without progress.
 constexpr Duration setup_timeout = 30s;

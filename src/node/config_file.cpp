@@ -32,7 +32,7 @@ void bind_threads(TomlSchema& schema, ThreadCounts& threads) {
   // Verification threads run only on idle cores, so one more than the cores costs nothing and uses a neighbour's slack.
   const size_t core_count = bind_core_count(schema);
   threads = {.verification = core_count + 1,
-             .compute = std::clamp<size_t>(core_count / 2, 1, 8),
+             .compute = std::clamp<size_t>(core_count * 3 / 4, 1, 12),
              .has_network_threads = core_count >= 4};
   schema.bind_table("threads", [&](TomlSchema& table) {
     table.bind("verification", threads.verification, 1, max_thread_count);
@@ -42,7 +42,7 @@ void bind_threads(TomlSchema& schema, ThreadCounts& threads) {
 }
 
 void bind_tuning(TomlSchema& schema, ValidatorConfig& config) {
-  schema.bind("batch_interval_ms", config.batch_interval, 100us);
+  schema.bind("batch_interval_ms", config.batch_interval);
   schema.bind("deferral_interval_ms", config.deferral_interval);
   schema.bind_table("lanes", [&](TomlSchema& table) {
     table.bind("fetch_delay_ms", config.lanes.fetch_delay);

@@ -4,10 +4,22 @@ namespace tuvalo::node {
 
 using protocol::ReadFailure;
 
-Result<> IngressService::start(WorkerPool& login_pool, const crypto::SigningKey& key) {
+namespace {
+
+// A leader answers every batch of every lane, and its packet rate sets the tail of pre-confirmation. This keeps it
+// near 5,000 requests a second (journal/dissemination.md).
+Duration choose_batch_interval(const ValidatorConfig& config, size_t validator_count) {
+  constexpr Duration interval_per_validator = 190us;
+  if (config.batch_interval > 0us) return config.batch_interval;
+  return std::max<Duration>(1ms, interval_per_validator * static_cast<int64_t>(validator_count));
+}
+
+}  // namespace
+
+Result<> IngressService::start(WorkerPool& login_pool, const crypto::SigningKey& key, size_t validator_count) {
   const ValidatorConfig& config = context_.config;
   ingress_ = TUVALO_TRY(ingress::start_ingress(
-      {config.listen.client, config.tls_identity, config.batch_interval},
+      {config.listen.client, config.tls_identity, choose_batch_interval(config, validator_count)},
       {loop_, context_.clock, login_pool, *this, std::make_shared<protocol::Genesis>(config.genesis), key}));
   return {};
 }

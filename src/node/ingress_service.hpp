@@ -14,7 +14,7 @@ class IngressService final : private ingress::Backend {
   IngressService(ValidatorContext& context, net::Loop& loop, BatchHandler on_batch)
       : context_(context), loop_(loop), on_batch_(std::move(on_batch)) {}
 
-  [[nodiscard]] Result<> start(WorkerPool& login_pool, const crypto::SigningKey& key);
+  [[nodiscard]] Result<> start(WorkerPool& login_pool, const crypto::SigningKey& key, size_t validator_count);
 
   // Calls `function` with the ingress, on its loop.
   template <class Function>

@@ -191,7 +191,10 @@ void LaneService::run_commands() {
           batch->finalized_height = finalized_height_;
         }
       },
-      [&](lanes::AcceptPayload& accept) { sync_payload(accept.block); },
+      [&](lanes::AcceptPayload& accept) {
+        sync_payload(accept.block);
+        verification_.prefetch_envelopes(std::move(accept.batches));
+      },
       [&](lanes::RetryCollection& /*retry*/) { context_.ledger.retry_collection(); },
   };
   for (lanes::Command& command : lanes_.take_commands(now)) std::visit(run_command, command);

@@ -50,8 +50,9 @@ struct ValidatorConfig {
   ThreadCounts threads;
   std::vector<VerifierEndpoint> verifiers;
 
-  Duration batch_interval = 2ms;      // at least this long between two batches of the lane
-  Duration deferral_interval = 10ms;  // at most this long before a batch is sent to peers that are not about to lead
+  // At least this long between two batches of the lane. Zero chooses it from the validator count.
+  Duration batch_interval{};
+  Duration deferral_interval = 12ms;  // at most this long before a batch is sent to peers that are not about to lead
   lanes::LaneOptions lanes;
   verification::SchedulerOptions verification;
 };

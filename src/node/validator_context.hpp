@@ -33,6 +33,7 @@ struct ValidatorContext {
   storage::FileSystem& file_system;
   crypto::RandomSource& random;
   net::Loop& core;
+  WorkerPool& compute;
   PeerTransport& transport;
   sync::Ledger& ledger;
   Metrics& metrics;

@@ -61,8 +61,8 @@ Result<> ValidatorCore::create_services(const sync::RecoveredLedger& recovered) 
                           MeshOptions{config_.listen.sync, config_.tls_identity, &protocol::ValidatorAddresses::sync,
                                       bulk_tick_interval, bulk_silence_timeout},
                           on_message);
-  context_.emplace(config_, runtime, clock_, environment_.file_system, environment_.random, core_, *live_transport_,
-                   *ledger_, metrics_, environment_.on_fatal_error);
+  context_.emplace(config_, runtime, clock_, environment_.file_system, environment_.random, core_, compute_,
+                   *live_transport_, *ledger_, metrics_, environment_.on_fatal_error);
   ingress_.emplace(*context_, create_network_loop("ingress"),
                    [this](ingress::BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) {
                      lanes_->submit_batch(token, std::move(body), digest);
@@ -81,7 +81,7 @@ Result<> ValidatorCore::create_services(const sync::RecoveredLedger& recovered) 
 
   TUVALO_TRY(keys_->load_secrets());
   TUVALO_TRY(consensus_->open(committee_, recovered, checker_));
-  TUVALO_TRY(ingress_->start(compute_, key));
+  TUVALO_TRY(ingress_->start(compute_, key, committee_->get_validators().size()));
   TUVALO_TRY(live_transport_->start());
   return bulk_transport_->start();
 }

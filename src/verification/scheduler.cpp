@@ -11,7 +11,8 @@ using protocol::Hash;
 constexpr Duration early_report_lifetime = 2s;
 constexpr size_t max_early_report_count = 16'384;
 // Stepping in uses spare capacity only, until a verdict is this late.
-constexpr Duration step_in_priority_delay = 400ms;
+constexpr Duration step_in_priority_delay = 200ms;
+constexpr size_t step_in_window_divisor = 2;
 constexpr Duration missing_key_retry_delay = 100ms;
 
 bool is_well_formed(const protocol::Verdict& verdict) {
@@ -200,8 +201,11 @@ void Scheduler::start_check(const Hash& digest, Instant due_time, bool is_step_i
 
 void Scheduler::start_checks(Instant now) {
   while (started_order_count_ < window_order_count_) {
+    // Own duties come first. Otherwise stepping in would make them late too, and others would step in for them.
+    const bool has_spare_capacity =
+        duties_.empty() && started_order_count_ < window_order_count_ / step_in_window_divisor;
     // Under overload every verdict is late, so lateness is measured from the oldest own duty rather than from now.
-    const Instant due_time = duties_.empty() ? now : duties_.front().first - step_in_priority_delay;
+    const Instant due_time = has_spare_capacity ? now : now - get_backlog(now) - step_in_priority_delay;
     if (!step_ins_.empty() && step_ins_.begin()->first <= due_time) {
       start_check(step_ins_.extract(step_ins_.begin()).mapped(), now, true);
     } else if (!duties_.empty()) {
