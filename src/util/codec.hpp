@@ -72,7 +72,7 @@ class Encoder {
     } else if constexpr (requires { value.encode_to(*this); }) {
       value.encode_to(*this);
     } else if constexpr (requires { value.get_fields(); }) {
-      std::apply([this](const auto&... fields) { write(fields...); }, value.get_fields());
+      std::apply([&](const auto&... fields) { write(fields...); }, value.get_fields());
     } else if constexpr (is_instance<T, std::optional>) {
       write(value.has_value());
       if (value) write(*value);
@@ -89,7 +89,7 @@ class Encoder {
         for (const auto& element : value) write(element);
       }
     } else {
-      std::apply([this](const auto&... elements) { write(elements...); }, value);
+      std::apply([&](const auto&... elements) { write(elements...); }, value);
     }
   }
 
@@ -154,7 +154,7 @@ class Decoder {
     } else if constexpr (requires { value.decode_from(*this); }) {
       value.decode_from(*this);
     } else if constexpr (requires { value.get_fields(); }) {
-      std::apply([this](auto&... fields) { read(fields...); }, value.get_fields());
+      std::apply([&](auto&... fields) { read(fields...); }, value.get_fields());
     } else if constexpr (is_instance<T, std::optional>) {
       value.reset();
       if (read<bool>()) value = read<typename T::value_type>();
@@ -169,7 +169,7 @@ class Decoder {
     } else if constexpr (Sorted<T>) {
       read_sorted(value);
     } else {
-      std::apply([this](auto&... elements) { read(elements...); }, value);
+      std::apply([&](auto&... elements) { read(elements...); }, value);
     }
   }
 
