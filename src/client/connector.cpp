@@ -3,7 +3,11 @@
 namespace tuvalo::client {
 
 constexpr size_t max_attempt_count = 3;
-constexpr Duration rival_attempt_delay = 25ms;
+constexpr Duration urgent_rival_delay = 25ms;
+constexpr Duration idle_rival_delay = 250ms;
+// When thousands of clients start at once, a short timeout discards their handshakes just before they finish.
+constexpr Duration startup_rival_delay = 3s;
+constexpr Duration startup_connect_timeout = 10s;
 // A connection that lasted this long was no failed attempt.
 constexpr Duration stable_connection_age = 1s;
 constexpr size_t immediate_retry_count = 8;
@@ -27,14 +31,18 @@ std::vector<protocol::ValidatorInfo> Connector::get_ranked_validators() {
 }
 
 Instant Connector::get_next_deadline(bool is_urgent) const {
-  if (primary_ || attempts_.size() >= (is_urgent ? max_attempt_count : 1)) return Instant::max();
+  if (primary_ || attempts_.size() >= max_attempt_count) return Instant::max();
   const auto delayed_count = static_cast<int64_t>(failure_count_ - std::min(failure_count_, immediate_retry_count));
   const Duration retry_delay = std::min(retry_delay_step * delayed_count, max_retry_delay);
-  return attempt_time_ + (attempts_.empty() ? retry_delay : std::max(retry_delay, rival_attempt_delay));
+  if (attempts_.empty()) return attempt_time_ + retry_delay;
+  const Duration normal_delay = context_.head.has_head() ? idle_rival_delay : startup_rival_delay;
+  return attempt_time_ + std::max(retry_delay, is_urgent ? urgent_rival_delay : normal_delay);
 }
 
 void Connector::poll(bool is_urgent, Duration connect_timeout) {
-  if (context_.get_now() >= get_next_deadline(is_urgent)) open_next_attempt(connect_timeout);
+  if (context_.get_now() < get_next_deadline(is_urgent)) return;
+  open_next_attempt(is_urgent || context_.head.has_head() ? connect_timeout
+                                                          : std::max(connect_timeout, startup_connect_timeout));
 }
 
 // Seeds follow the validators, for a client whose validator set is too old to reach anyone.

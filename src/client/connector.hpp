@@ -15,7 +15,7 @@ class Connector {
   // The latest validator set, in this client's order of preference.
   std::vector<protocol::ValidatorInfo> get_ranked_validators();
 
-  // While `is_urgent`, a slow attempt gets a rival, so that a second silent validator costs little time.
+  // A slow attempt gets a rival, almost at once if `is_urgent`, so that a second silent validator costs little time.
   void poll(bool is_urgent, Duration connect_timeout);
   Instant get_next_deadline(bool is_urgent) const;
 

@@ -5,9 +5,6 @@ namespace {
 
 constexpr net::ConnectionLimits connection_limits{protocol::max_validator_frame_bytes, size_t{256} << 20};
 constexpr size_t login_grain = 8;
-constexpr int timeout_step_count = 10;
-// The network gives up this much later than the link, which may be stretching its own timeout.
-constexpr Duration abandoned_attempt_timeout = 10s;
 
 // A validator's text reaches logs and terminals.
 std::string sanitize_text(std::string text) {
@@ -53,28 +50,17 @@ void Link::connect(const Result<net::Address>& address, const std::optional<net:
   if (!address) {
     return loop.post(bind_weakly([cause = address.error().message](Link& link) { link.fail(cause); }));
   }
-  wait_until_ready(timeout, timeout_step_count);
-  loop.get_network().connect({.address = *address,
-                              .server_key = key,
-                              .limits = connection_limits,
-                              .timeout = timeout + abandoned_attempt_timeout},
-                             bind_weakly([is_subscribed](Link& link, Result<net::ConnectionPtr> connection) {
-                               if (!connection) return link.fail(connection.error().message);
-                               link.start(std::move(*connection), is_subscribed);
-                             }));
-}
-
-// The timeout runs in steps, each a turn of the loop at least. So it stretches while the loop is busy with thousands of
-// other handshakes, instead of discarding them all just before they finish.
-void Link::wait_until_ready(Duration timeout, int remaining_step_count) {
-  if (is_ready()) return;
-  if (remaining_step_count == 0) {
-    has_timed_out_ = true;
-    return fail(fmt::format("no status within {} ms", timeout / 1ms));
-  }
-  context_.environment.loop.post_after(timeout / timeout_step_count, bind_weakly([=](Link& link) {
-                                         link.wait_until_ready(timeout, remaining_step_count - 1);
-                                       }));
+  loop.post_after(timeout, bind_weakly([timeout](Link& link) {
+                    if (link.is_ready()) return;
+                    link.has_timed_out_ = true;
+                    link.fail(fmt::format("no status within {} ms", timeout / 1ms));
+                  }));
+  loop.get_network().connect(
+      {.address = *address, .server_key = key, .limits = connection_limits, .timeout = 2 * timeout},
+      bind_weakly([is_subscribed](Link& link, Result<net::ConnectionPtr> connection) {
+        if (!connection) return link.fail(connection.error().message);
+        link.start(std::move(*connection), is_subscribed);
+      }));
 }
 
 void Link::start(net::ConnectionPtr connection, bool is_subscribed) {

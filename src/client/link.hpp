@@ -49,7 +49,6 @@ class Link : public std::enable_shared_from_this<Link> {
  private:
   void connect(const Result<net::Address>& address, const std::optional<net::TlsPublicKey>& key, bool is_subscribed,
                Duration timeout);
-  void wait_until_ready(Duration timeout, int remaining_step_count);
   void start(net::ConnectionPtr connection, bool is_subscribed);
   Result<> handle_frame(ByteView frame);
   void fail(const std::string& cause);

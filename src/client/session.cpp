@@ -4,6 +4,8 @@ namespace tuvalo::client {
 namespace {
 
 constexpr Duration stall_report_interval = 1s;
+// With a connection, a late status usually means that the client's own loop is behind, and probes detect the rest.
+constexpr Duration connected_status_slack = 10s;
 
 std::string_view describe_cause(MonitorAction action) {
   switch (action) {
@@ -81,7 +83,7 @@ void Session::poll() {
   if (Link* primary = connector_.get_primary()) send_remaining_logins(*primary);
   reader_.poll(connector_.get_primary());
   if (context_.get_now() >= recovery_.get_next_deadline()) recovery_.poll(monitor_.get_connect_timeout());
-  const bool is_urgent = orders_.get_unresolved_count() > 0;
+  const bool is_urgent = orders_.get_unresolved_count() > 0 || reader_.is_busy();
   connector_.poll(is_urgent, monitor_.get_connect_timeout());
   report_status();
 
@@ -132,7 +134,8 @@ void Session::report_status() {
   const HeadTracker& head = context_.head;
   if (state_ != ClientState::connecting) {
     // An idle client's head grows old between probes, so its age counts as of the last status, unless that is overdue.
-    const bool is_status_overdue = now - status_time_ > timeouts.idle_probe_delay + timeouts.stall;
+    const Duration slack = connector_.get_primary() != nullptr ? connected_status_slack : Duration::zero();
+    const bool is_status_overdue = now - status_time_ > timeouts.idle_probe_delay + timeouts.stall + slack;
     const bool is_stalled = head.get_age(is_status_overdue ? now : status_time_) > timeouts.stall;
     if (state_ == ClientState::stalled && !is_stalled) monitor_.reset_backoff();
     state_ = is_stalled ? ClientState::stalled : ClientState::live;

@@ -126,6 +126,7 @@ net::HttpServerOptions make_server_options(const Config& config) {
   };
   return {.address = config.listen,
           .thread_count = http_thread_count,
+          .priority = net::Priority::latency_critical,
           .max_connection_count = max_connection_count,
           .max_header_bytes = max_body_bytes,
           .max_body_bytes = max_body_bytes,
