@@ -145,6 +145,7 @@ size_t TlsSession::decrypt(ByteView input, MutableByteView plaintext, std::optio
     }
     const int error = SSL_get_error(ssl_, 0);
     if (error == SSL_ERROR_WANT_READ) continue;
+    has_failed_ = error != SSL_ERROR_ZERO_RETURN;
     end = error == SSL_ERROR_ZERO_RETURN ? CloseCause{CloseReason::closed_by_peer, "the peer closed the connection"}
                                          : CloseCause{CloseReason::transport_error, "TLS: " + take_error_text()};
     break;
@@ -155,15 +156,24 @@ size_t TlsSession::decrypt(ByteView input, MutableByteView plaintext, std::optio
 }
 
 Result<> TlsSession::encrypt(ByteView plaintext, Bytes& output) {
+  if (has_failed_) return make_error("TLS: the session has failed");
+  ERR_clear_error();
+  // A key update cannot start while a handshake message of the peer is half read; the next write tries again.
+  if (key_record_count_ >= max_records_per_key && SSL_is_init_finished(ssl_) == 1 &&
+      SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+    key_record_count_ = 0;
+  }
+  key_record_count_ += 1 + plaintext.size() / SSL3_RT_MAX_PLAIN_LENGTH;
   output_ = &output;
   size_t size = 0;
-  const int status = SSL_write_ex(ssl_, plaintext.data(), plaintext.size(), &size);
+  has_failed_ = SSL_write_ex(ssl_, plaintext.data(), plaintext.size(), &size) != 1;
   output_ = nullptr;
-  if (status != 1) return make_error("TLS: {}", take_error_text());
+  if (has_failed_) return make_error("TLS: {}", take_error_text());
   return {};
 }
 
 void TlsSession::write_close_notify(Bytes& output) {
+  if (has_failed_) return;
   output_ = &output;
   if (SSL_shutdown(ssl_) < 0) ERR_clear_error();
   output_ = nullptr;

@@ -50,6 +50,8 @@ class TlsSession {
   void write_close_notify(Bytes& output);
 
   static constexpr size_t max_record_bytes = size_t{17} << 10;
+  // RFC 8446, section 5.5, allows about 2^24 records under one AES-GCM key, and OpenSSL 3.0 does not count them.
+  static constexpr uint64_t max_records_per_key = uint64_t{1} << 16;
 
  private:
   friend class TlsContext;
@@ -61,6 +63,8 @@ class TlsSession {
   SSL* ssl_;
   std::optional<TlsPublicKey> server_key_;
   bool is_server_key_wrong_ = false;
+  bool has_failed_ = false;  // OpenSSL forbids I/O and SSL_shutdown() after a fatal error.
+  uint64_t key_record_count_ = 0;
   ByteView input_;
   Bytes* output_ = nullptr;
 };
