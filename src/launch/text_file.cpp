@@ -14,18 +14,32 @@ namespace {
 
 using FilePointer = std::unique_ptr<FILE, int (*)(FILE*)>;
 
+Result<> sync_directory(const Path& directory) {
+  const FilePointer file(fopen(directory.c_str(), "re"), fclose);
+  if (file && fsync(fileno(file.get())) == 0) return {};
+  return make_error("cannot sync the directory {}: {}", directory.string(), std::strerror(errno));
+}
+
+// A new directory survives a power loss only once its parent is synced.
+Result<> create_synced_directory(const Path& directory) {
+  std::error_code error;
+  if (std::filesystem::is_directory(directory, error)) return {};
+  TUVALO_TRY(create_synced_directory(directory.parent_path()));
+  std::filesystem::create_directory(directory, error);
+  if (error) return make_error("cannot create the directory {}: {}", directory.string(), error.message());
+  return sync_directory(directory.parent_path());
+}
+
 // Writes a temporary file, then renames it with `rename_flags`, so that a reader never sees a part.
 Result<> write_text_file(const Path& path, std::string_view text, FileAccess access, unsigned rename_flags) {
   const Path directory = std::filesystem::absolute(path).parent_path();
-  std::error_code error;
-  std::filesystem::create_directories(directory, error);
-  if (error) return make_error("cannot create the directory {}: {}", directory.string(), error.message());
+  TUVALO_TRY(create_synced_directory(directory));
 
   std::string temporary_path = path.string() + ".XXXXXX";
   const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
   if (descriptor < 0) return make_error("cannot write {}: {}", path.string(), std::strerror(errno));
   const FilePointer file(fdopen(descriptor, "w"), fclose);
-  if (fchmod(descriptor, access == FileAccess::owner_only ? 0600 : 0644) != 0 ||
+  if (!file || fchmod(descriptor, access == FileAccess::owner_only ? 0600 : 0644) != 0 ||
       fwrite(text.data(), 1, text.size(), file.get()) != text.size() || fflush(file.get()) != 0 ||
       fsync(descriptor) != 0 ||
       renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, path.c_str(), rename_flags) != 0) {
@@ -33,12 +47,7 @@ Result<> write_text_file(const Path& path, std::string_view text, FileAccess acc
     unlink(temporary_path.c_str());
     return make_error("cannot write {}: {}", path.string(), cause);
   }
-
-  const FilePointer directory_file(fopen(directory.c_str(), "re"), fclose);
-  if (!directory_file || fsync(fileno(directory_file.get())) != 0) {
-    return make_error("cannot sync the directory {}: {}", directory.string(), std::strerror(errno));
-  }
-  return {};
+  return sync_directory(directory);
 }
 
 }  // namespace

@@ -16,6 +16,8 @@ StorageResult<> name_path(const Result<>& result, const Path& path) {
 
 // Returns the number of bytes skipped.
 StorageResult<uint64_t> read_records(FileSystem& file_system, const Path& path, const JournalReader& reader) {
+  // A killed process may have left records in the page cache only, and later synced ones build on them.
+  TUVALO_TRY(TUVALO_TRY(file_system.open_file(path, OpenMode::existing))->sync());
   const Bytes contents = TUVALO_TRY(file_system.read_file(path));
   ByteView rest = contents;
   while (rest.size() >= sizeof(uint32_t)) {

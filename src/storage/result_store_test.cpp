@@ -21,6 +21,18 @@ void put_version(ResultStore& store, uint64_t height, uint8_t version) {
   require_value(store.put_outputs(Height(height), Bytes(700 + height % 100, version), {}));
 }
 
+TEST(ResultStore, SyncCoversFileThatKilledProcessCreated) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    MemoryFileSystem disk;
+    put_version(*open_store(disk), 1, 1);
+    const auto store = open_store(disk);
+    put_version(*store, 1, 2);
+    require_value(store->sync());
+    disk.lose_power(seed);
+    EXPECT_TRUE(open_store(disk)->get_outputs(Height(1))) << seed;
+  }
+}
+
 TEST(ResultStore, StoresEveryPart) {
   MemoryFileSystem disk;
   const auto log = require_value(BatchLog::open(disk, {"/log"}, *make_test_block(0))).log;

@@ -25,6 +25,8 @@ SecretStore::SecretStore(FileSystem& file_system, Path directory, const StorageK
 
 StorageResult<LoadedSecrets> SecretStore::load_secrets() const {
   TUVALO_TRY(file_system_.create_directory(directory_));
+  // A killed process may have renamed a secret without syncing the directory.
+  TUVALO_TRY(file_system_.sync_directory(directory_));
   const std::vector<std::string> names = TUVALO_TRY(file_system_.list_directory(directory_));
   LoadedSecrets loaded;
   for (const std::string& name : names) {

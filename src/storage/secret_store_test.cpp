@@ -34,5 +34,19 @@ TEST(SecretStore, KeepsCandidatesEncryptedUntilPruned) {
   EXPECT_EQ(loaded.damaged_count, 1);
 }
 
+TEST(SecretStore, LoadedSecretSurvivesPowerLossAfterInterruptedPut) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    MemoryFileSystem disk;
+    SecretStore store(disk, "/secrets", make_test_key());
+    require_value(store.load_secrets());
+    disk.fail_syncs_after(1);
+    EXPECT_FALSE(store.put_secret(make_secret(1, 0)));
+    disk.fail_syncs_after(std::nullopt);
+    ASSERT_EQ(require_value(store.load_secrets()).secrets.size(), 1);
+    disk.lose_power(seed);
+    EXPECT_EQ(require_value(store.load_secrets()).secrets.size(), 1) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace tuvalo::storage
