@@ -1,0 +1,227 @@
+// The audit passes a real run, and fails when a violation is planted in the run's history or in a node's replies.
+#include <gmock/gmock.h>
+
+#include "audit/audit.hpp"
+#include "audit/privacy.hpp"
+#include "harness/cluster.hpp"
+
+namespace tuvalo::audit {
+namespace {
+
+using testing::Contains;
+using testing::ContainsRegex;
+
+// A history, and what may be changed in the nodes' replies.
+struct Evidence {
+  HeightRecords records;
+  std::function<void(PublishedResult&)> edit_result = [](PublishedResult&) {};  // On the first node only.
+  std::optional<std::string> status;                                            // On the first node only.
+  Height last_served_height = UINT64_MAX;
+  bool has_bodies = true;
+
+  OrderRecord& get_saved_order() {
+    return *std::ranges::find(records.orders, Resolution::finalized, &OrderRecord::resolution);
+  }
+
+  template <class Predicate>
+  AccountUpdate& find_update(const Predicate& predicate) {
+    const auto found = std::ranges::find_if(records.updates, predicate, &UpdateRecord::update);
+    if (found == records.updates.end()) throw std::runtime_error("the run has no such update");
+    return found->update;
+  }
+  AccountUpdate& get_order_update() {
+    return find_update([](const AccountUpdate& update) { return !update.outcomes.empty(); });
+  }
+
+  FillEvent& get_fill(FillType type) {
+    for (UpdateRecord& record : records.updates) {
+      for (TradingEvent& event : record.update.events) {
+        if (auto* fill = std::get_if<FillEvent>(&event); fill != nullptr && fill->type == type) return *fill;
+      }
+    }
+    throw std::runtime_error("the run has no such fill");
+  }
+};
+
+class RecordedRun {
+ public:
+  RecordedRun() : cluster_({"--observers", "0", "--traders", "300", "--epoch-blocks", "50"}) {
+    cluster_.finish_load(*cluster_.start_load({"--profile", "cascade", "--rate", "500", "--duration", "10"}));
+    records_ = HistoryFile(cluster_.get_path("history")).read_records(summary_frame_height);
+    for (size_t index = 0; index < 2; ++index) fetchers_.push_back(make_http_fetcher(cluster_.get_url(index)));
+  }
+
+  Node get_node() const { return {"node-0", fetchers_[0]}; }
+  const HeightRecords& get_records() const { return records_; }
+
+  std::vector<std::string> run_audit(const std::function<void(Evidence&)>& plant) const {
+    Evidence evidence{records_};
+    plant(evidence);
+    AuditOptions options{.history_paths = {write_history(evidence.records)},
+                         .accounts = {300, cluster_.get_devnet().header.initial_balance.value},
+                         .catch_up_timeout = std::chrono::seconds(0)};
+    for (size_t index = 0; index < fetchers_.size(); ++index) {
+      options.nodes.push_back({fmt::format("node-{}", index), [&, index](const std::string& target) {
+                                 return fetch_edited(evidence, index, target);
+                               }});
+    }
+    Findings findings;
+    audit::run_audit(options, findings, std::cerr);
+    return findings.get_violation_count() > 0 ? findings.get_messages() : std::vector<std::string>();
+  }
+
+ private:
+  std::optional<std::string> fetch_edited(const Evidence& evidence, size_t index, const std::string& target) const {
+    if (index == 0 && target == "/v1/status" && evidence.status) return evidence.status;
+    if (target.starts_with("/v1/raw/blocks") && !evidence.has_bodies) return std::nullopt;
+    auto body = fetchers_[index](target);
+    if (!body || !target.starts_with("/v1/raw/results")) return body;
+    auto results = decode_value<std::vector<PublishedResult>>(*body);
+    std::erase_if(results, [&](const auto& result) { return result.block.height > evidence.last_served_height; });
+    if (index == 0) std::ranges::for_each(results, evidence.edit_result);
+    return encode_values(results);
+  }
+
+  std::filesystem::path write_history(const HeightRecords& records) const {
+    std::string frame;
+    const auto append_records = [&](const auto& list) {
+      for (const auto& record : list) write_value(frame, HistoryRecord(record));
+    };
+    std::apply([&](const auto&... lists) { (append_records(lists), ...); },
+               std::tie(records.orders, records.updates, records.results, records.deposits, records.stalls));
+    std::ofstream file(cluster_.get_path("planted"), std::ios::binary);
+    file << history_magic;
+    for (const auto& [height, bytes] :
+         {std::pair(Height{0}, frame), std::pair(summary_frame_height, encode_values(records.run))}) {
+      file << encode_values(
+                  FrameHeader{height, static_cast<uint32_t>(bytes.size()), compute_frame_checksum(height, bytes)})
+           << bytes;
+    }
+    return cluster_.get_path("planted");
+  }
+
+  harness::Cluster cluster_;
+  HeightRecords records_;
+  std::vector<FetchFunction> fetchers_;
+};
+
+void expect_violation(const RecordedRun& run, const std::string& pattern, const std::function<void(Evidence&)>& plant) {
+  EXPECT_THAT(run.run_audit(plant), Contains(ContainsRegex(pattern)));
+}
+
+void expect_finality_violations(const RecordedRun& run) {
+  expect_violation(run, "P1 .*fork: node-0", [](Evidence& evidence) {
+    evidence.edit_result = [](PublishedResult& result) {
+      ++result.block.proposer;
+      result.certificate.header.block_hash = compute_hash(result.block);
+    };
+  });
+  expect_violation(run, "P1 .*without a valid certificate", [](Evidence& evidence) {
+    evidence.edit_result = [](PublishedResult& result) { result.certificate.signatures.resize(1); };
+  });
+  expect_violation(run, "P1 .*no node that answers holds",
+                   [](Evidence& evidence) { evidence.last_served_height = evidence.records.run.last_height - 1; });
+  expect_violation(run, "P1 .*have replaced",
+                   [](Evidence& evidence) { evidence.records.results.back().block_hash[0] ^= 1; });
+  expect_violation(run, "P1 .*did not execute there", [](Evidence& evidence) {
+    OrderRecord order = evidence.get_saved_order();
+    order.id[0] ^= 1;
+    evidence.records.orders.push_back(order);
+  });
+  expect_violation(run, "P1 .*no stealth output", [](Evidence& evidence) {
+    evidence.find_update([](const auto& update) { return !update.stealth_addresses.empty(); })
+        .stealth_addresses[0] = {};
+  });
+}
+
+void expect_determinism_violations(const RecordedRun& run) {
+  expect_violation(run, "P2 .*node-0 has another result", [](Evidence& evidence) {
+    evidence.edit_result = [](PublishedResult& result) { result.certificate.header.update_root[0] ^= 1; };
+  });
+  expect_violation(run, "P2 .*expected the balance", [](Evidence& evidence) { ++evidence.get_order_update().balance; });
+  expect_violation(run, "P2 .*expected outcome",
+                   [](Evidence& evidence) { ++evidence.get_order_update().outcomes[0].position; });
+  expect_violation(run, "P2 .*executed twice", [](Evidence& evidence) {
+    std::vector<OrderOutcome>& outcomes = evidence.get_order_update().outcomes;
+    outcomes.push_back(outcomes.front());
+  });
+  expect_violation(run, "P2 .*outside its expiry window",
+                   [](Evidence& evidence) { evidence.get_saved_order().expiry_height = 1; });
+  expect_violation(run, "P2 .*no history deposited", [](Evidence& evidence) { evidence.records.deposits.pop_back(); });
+  for (const bool has_bodies : {true, false}) {
+    expect_violation(run, "P2 .*expected event", [&](Evidence& evidence) {
+      evidence.has_bodies = has_bodies;
+      ++evidence.get_fill(FillType::taker).price;
+    });
+  }
+  expect_violation(run, "P2 .*bankruptcy price",
+                   [](Evidence& evidence) { ++evidence.get_fill(FillType::liquidation).fee; });
+}
+
+void expect_silence_violations(const RecordedRun& run) {
+  expect_violation(run, "P3 .*neither an outcome nor a drop",
+                   [](Evidence& evidence) { evidence.get_saved_order().resolution = Resolution::unresolved; });
+  expect_violation(run, "P3 .*reported as dropped",
+                   [](Evidence& evidence) { evidence.get_saved_order().resolution = Resolution::dropped; });
+  expect_violation(run, "P3 .*never got its update",
+                   [](Evidence& evidence) { evidence.get_order_update().height = summary_frame_height - 1; });
+}
+
+void expect_halt_violations(const RecordedRun& run) {
+  expect_violation(run, "P4 .*never said stalled",
+                   [](Evidence& evidence) { evidence.records.stalls.push_back({5, 4'000'000, false}); });
+  expect_violation(run, "P4 .*ms old, but it reports 0 ms", [](Evidence& evidence) {
+    evidence.status = R"({"state": "stalled", "finalized_height": 1, "age_ms": 0})";
+  });
+  expect_violation(run, "P4 .*is certified", [&](Evidence& evidence) {
+    evidence.last_served_height = evidence.records.run.last_height;
+    evidence.status =
+        fmt::format(R"({{"state": "live", "finalized_height": {}, "age_ms": 0}})", evidence.last_served_height + 1);
+  });
+
+  const ValidatorSets sets(decode_value<Genesis>(run.get_node().fetch("/v1/raw/genesis").value()));
+  QuorumCertificate votes = run.get_node().read_range<PublishedResult>("results", 2, 1).at(0).block.parent;
+  EXPECT_TRUE(sets.verify_quorum(votes));
+  votes.signatures.resize(2);
+  EXPECT_FALSE(sets.verify_quorum(votes));
+}
+
+void expect_privacy_violations(const RecordedRun& run) {
+  Evidence evidence{run.get_records()};
+  const AccountUpdate update = evidence.get_order_update();
+  const auto expect_leak = [&](const std::string& pattern, const auto& plant) {
+    PublishedResult result = run.get_node().read_range<PublishedResult>("results", update.height, 1).at(0);
+    FullBlock bodies = run.get_node().read_range<FullBlock>("blocks", update.height, 1).at(0);
+    std::erase_if(bodies.batches, [](const VerifiedBatch& batch) { return batch.envelopes.empty(); });
+    plant(result.outputs, bodies.batches.at(0).envelopes);
+    const CertifiedBlock block{result, bodies};
+    Findings findings;
+    check_published_data(block, std::array{HeightRecords{.updates = {{0, update}}}}, findings);
+    OutputRegistry().add_outputs(block.result, findings);
+    EXPECT_THAT(findings.get_messages(), Contains(ContainsRegex(pattern)));
+  };
+  expect_leak("P5 .*an envelope",
+              [&](auto&, auto& envelopes) { std::ranges::copy(update.account, &envelopes[0].ciphertext[3]); });
+  expect_leak("P5 .*an output",
+              [&](auto& outputs, auto&) { std::ranges::copy(update.account, &outputs[0].sealed_note[3]); });
+  expect_leak("P5 .*not padded", [](auto& outputs, auto&) { outputs.resize(2); });
+  expect_leak("P5 .*repeats", [](auto& outputs, auto&) { outputs[1].address = outputs[0].address; });
+  expect_leak("P5 .*same session key", [](auto&, auto& envelopes) {
+    envelopes.push_back(envelopes[0]);
+    envelopes.back().commitment[0] ^= 1;
+  });
+}
+
+TEST(AuditTest, PassesRealRunAndFailsOnEachPlantedViolation) {
+  const RecordedRun run;
+  ASSERT_THAT(run.run_audit([](Evidence&) {}), testing::IsEmpty());
+  ASSERT_THAT(run.run_audit([](Evidence& evidence) { evidence.has_bodies = false; }), testing::IsEmpty());
+  expect_finality_violations(run);
+  expect_determinism_violations(run);
+  expect_silence_violations(run);
+  expect_halt_violations(run);
+  expect_privacy_violations(run);
+}
+
+}  // namespace
+}  // namespace tuvalo::audit
