@@ -25,8 +25,8 @@ const maxEmptyReplyCount = 10;
 export interface AccountListener {
   onUpdate(update: AccountUpdate): void;
   onFailure(cause: Error, validator: number | undefined): void;
-  /** More than a third of stake refuses the key. */
-  onUnauthorized(): void;
+  /** The account's updates can never be read again. */
+  onFatalError(reason: string): void;
   onTick(): void;
 }
 
@@ -36,6 +36,7 @@ export class AccountClient implements SessionHandler {
   readonly tracker: OrderTracker;
   private readonly dropProver: DropProver;
   private readonly refusingValidators = new Set<number>();
+  private readonly validatorsWithoutUpdates = new Set<number>();
   private sealer: EnvelopeSealer | undefined;
   private hasDeliveredHeight: boolean;
   private mayMissUpdates = false;
@@ -132,9 +133,10 @@ export class AccountClient implements SessionHandler {
     if (validator === undefined || head.height === 0n) throw new Error("no result was certified before the login");
     if (result?.isAuthorized !== true) {
       this.refusingValidators.add(validator.index);
+      const reason = "the key is not authorized for the account";
       if (this.context.verifier.getCommittee().exceedsThirds(this.refusingValidators, 1))
-        this.listener.onUnauthorized();
-      throw new Error("the key is not authorized for the account");
+        this.listener.onFatalError(reason);
+      throw new Error(reason);
     }
     this.refusingValidators.clear();
     if (!this.hasDeliveredHeight) this.tracker.deliveredHeight = head.height;
@@ -172,14 +174,23 @@ export class AccountClient implements SessionHandler {
         for (const proven of reply.blocks) this.handleUpdates(proven);
         if (reply.blocks.length > 0 && this.tracker.deliveredHeight > after) continue;
         if (!this.tracker.hasGap && reply.failure !== "unavailable") break;
-        if (++emptyReplyCount === maxEmptyReplyCount) throw new Error(`no updates above height ${after} were served`);
+        if (++emptyReplyCount === maxEmptyReplyCount) this.reportMissingUpdates(after);
         await sleep(retryDelayMs);
       }
+      this.validatorsWithoutUpdates.clear();
     } catch (error) {
       this.mayMissUpdates = true;
       link.close(toError(error));
     }
     this.isFetchingUpdates = false;
+  }
+
+  private reportMissingUpdates(after: bigint): never {
+    const reason = `the updates above height ${after} are not served, and may have been pruned`;
+    if (this.session.validator !== undefined) this.validatorsWithoutUpdates.add(this.session.validator.index);
+    if (this.context.verifier.getCommittee().exceedsThirds(this.validatorsWithoutUpdates, 2))
+      this.listener.onFatalError(reason);
+    throw new Error(reason);
   }
 
   private async proveDrop(): Promise<void> {

@@ -107,7 +107,7 @@ export class Trader extends EventEmitter<TraderEvents> {
         this.lastFailure = cause.message;
         queueMicrotask(() => this.emit("validatorFailure", cause, validator));
       },
-      onUnauthorized: () => this.close("the key is not authorized for the account"),
+      onFatalError: (reason) => this.close(reason),
       onTick: () => this.reportState(),
     });
   }

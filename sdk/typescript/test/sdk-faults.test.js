@@ -1,0 +1,221 @@
+// The SDK against validators that forge, withhold, pause, die and halt.
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+
+import { TimeoutError } from "@tuvalo/sdk";
+
+import { Devnet, waitUntil } from "../../../tests/harness/devnet.js";
+import {
+  allocateClientOrderId,
+  connectTrader,
+  expiryBlocks,
+  interceptMessages,
+  makeOrder,
+  readKeys,
+  submitUntilSaved,
+  timeoutMs,
+} from "./support.js";
+
+const submitMessageIndex = 2;
+let devnet;
+let keys;
+
+before(async () => {
+  devnet = await Devnet.start("--traders", 1, "--markets", 1, "--observers", 0);
+  keys = await readKeys(devnet, 0);
+});
+after(() => devnet.stop());
+
+const flipBit = (bytes) => bytes.with(5, bytes[5] ^ 1);
+const makeIocOrder = (trader) => makeOrder(trader, "buy", { timeInForce: "ioc" });
+const countFailures = (trader, pattern) => trader.failures.filter((error) => pattern.test(error.message)).length;
+
+function getAcceptedIds(trader) {
+  const events = trader.updates.flatMap((update) => update.events);
+  return events.filter((event) => event.kind === "orderAccepted").map((event) => event.order.clientOrderId);
+}
+
+async function signalValidator(index, signal) {
+  process.kill((await devnet.readNodes()).validators[index].pid, signal);
+}
+
+async function waitUntilAllVote() {
+  for (const { http_url: url } of (await devnet.readNodes()).validators) {
+    await waitUntil(`${url} is healthy`, async () => (await fetch(`${url}/v1/health`).catch(() => undefined))?.ok);
+  }
+}
+
+test("an order is pre-confirmed with evidence, and then saved", async (context) => {
+  const trader = await connectTrader(context, devnet, keys);
+  const { handle, evidence } = await waitUntil("an order is pre-confirmed", async () => {
+    const handle = trader.placeOrder(await makeIocOrder(trader), expiryBlocks);
+    const answer = await handle.waitForPreconfirmation(timeoutMs);
+    return answer.state === "preconfirmed" && { handle, evidence: answer.evidence };
+  });
+  assert.deepEqual(
+    evidence.orderIds.map((id) => Buffer.from(id).toString("hex")),
+    [handle.id],
+  );
+  assert.equal((await handle.waitUntilFinal(timeoutMs)).state, "saved");
+});
+
+test("a forged pre-confirmation is never reported", async (context) => {
+  const openTransport = interceptMessages((message) =>
+    message.kind === "preconfirmation" ? { ...message, signature: flipBit(message.signature) } : message,
+  );
+  const trader = await connectTrader(context, devnet, keys, { openTransport });
+  await waitUntil("a forgery was rejected", async () => {
+    const answer = await trader.placeOrder(await makeIocOrder(trader), expiryBlocks).waitForPreconfirmation(timeoutMs);
+    assert.notEqual(answer.state, "preconfirmed");
+    return countFailures(trader, /the promise of round \d+ has no valid signature/) > 0;
+  });
+});
+
+test("a forged outcome is rejected, and another validator gives the true one", async (context) => {
+  let forgerAddress;
+  const refusal = { kind: "trading", reason: "insufficient_margin" };
+  const forgeUpdates = (proven) => ({
+    ...proven,
+    updates: proven.updates.map((update) => ({
+      ...update,
+      outcomes: update.outcomes.map((outcome) => ({ ...outcome, refusal })),
+    })),
+  });
+  const openTransport = interceptMessages((message, address) => {
+    const hasUpdates = message.kind === "provenUpdates" || message.blocks?.length > 0;
+    if (!hasUpdates || address !== (forgerAddress ??= address)) return message;
+    return message.kind === "provenUpdates"
+      ? forgeUpdates(message)
+      : { ...message, blocks: message.blocks.map(forgeUpdates) };
+  });
+  const trader = await connectTrader(context, devnet, keys, { openTransport });
+  const order = await makeIocOrder(trader);
+  const outcome = await submitUntilSaved(() => trader.placeOrder(order, expiryBlocks));
+  assert.deepEqual([outcome.state, outcome.refusal], ["saved", undefined]);
+  assert.ok(countFailures(trader, /not under the update root/) > 0);
+  assert.deepEqual(
+    getAcceptedIds(trader).filter((id) => id === order.clientOrderId),
+    [order.clientOrderId],
+  );
+});
+
+test("an executed order is not reported as dropped when its outcome is withheld and every drop statement is forged", async (context) => {
+  let isForging = false;
+  const openTransport = interceptMessages((message) => {
+    if (!isForging) return message;
+    if (message.kind === "provenUpdates") return undefined;
+    if (message.kind === "updatesReply") return { ...message, blocks: [] };
+    if (message.kind !== "dropReply") return message;
+    return { ...message, statement: { ...message.statement, updateHeights: message.statement.accounts.map(() => 0n) } };
+  });
+  const trader = await connectTrader(context, devnet, keys, { openTransport });
+  const order = await makeIocOrder(trader);
+  isForging = true;
+  const handle = trader.placeOrder(order, expiryBlocks);
+  await waitUntil(
+    "8 forgeries were rejected",
+    () => countFailures(trader, /drop statement .* no valid signature/) >= 8,
+  );
+  assert.ok(["sent", "preconfirmed", "refused"].includes(handle.progress.state));
+  isForging = false;
+  assert.equal((await handle.waitUntilFinal(timeoutMs)).state, "saved");
+});
+
+test("a lost order is dropped, but only on the word of more than a third of stake", async (context) => {
+  const [{ client_address: firstAddress }] = (await devnet.readNodes()).validators;
+  let isOnlyFirstHeard = true;
+  let statementCount = 0;
+  const alterMessage = (message, address) => {
+    if (message.kind !== "dropReply" || !isOnlyFirstHeard) return message;
+    if (address !== firstAddress)
+      return { ...message, statement: { ...message.statement, accounts: [], updateHeights: [] } };
+    statementCount += message.statement.accounts.length;
+    return message;
+  };
+  const openTransport = interceptMessages(alterMessage, (frame) => frame[0] !== submitMessageIndex);
+  const trader = await connectTrader(context, devnet, keys, { openTransport });
+  const handle = trader.placeOrder(await makeIocOrder(trader));
+  await waitUntil("one validator has stated the drop three times", () => statementCount >= 3);
+  assert.equal(handle.progress.state, "sent");
+  isOnlyFirstHeard = false;
+  assert.deepEqual(await handle.waitUntilFinal(timeoutMs), { state: "dropped" });
+});
+
+test("a withheld update is fetched when the next one reveals the gap", async (context) => {
+  let withheldCount = 0;
+  const openTransport = interceptMessages((message) =>
+    message.kind === "provenUpdates" && withheldCount++ === 0 ? undefined : message,
+  );
+  const trader = await connectTrader(context, devnet, keys, { openTransport });
+  const first = trader.placeOrder(await makeIocOrder(trader), expiryBlocks);
+  await waitUntil("the first update was withheld", () => withheldCount > 0 || first.progress.state === "saved");
+  const order = await makeIocOrder(trader);
+  await submitUntilSaved(() => trader.placeOrder(order, expiryBlocks));
+  assert.equal(first.progress.state, "saved");
+  assert.equal(trader.updates.at(-1).previousHeight, trader.updates.at(-2).height);
+});
+
+test("the trader closes when the validators no longer serve its updates", async (context) => {
+  const openTransport = interceptMessages((message) =>
+    message.kind === "updatesReply" ? { ...message, failure: "unavailable", blocks: [] } : message,
+  );
+  const trader = await connectTrader(context, devnet, keys, { openTransport, resumeAfter: 0n });
+  await waitUntil("the trader has closed", () => trader.getStatus().state === "closed");
+  assert.throws(() => trader.cancelOrder({ clientOrderId: 1n, market: 0 }), /updates above height 0 are not served/);
+});
+
+for (const signal of ["SIGSTOP", "SIGKILL"]) {
+  test(`after ${signal} of its validator, the trader moves, and each order executes at most once and in order`, async (context) => {
+    const trader = await connectTrader(context, devnet, keys);
+    const order = await makeIocOrder(trader);
+    const { validator } = await waitUntil(
+      "the trader is connected",
+      () => trader.getStatus().validator !== undefined && trader.getStatus(),
+    );
+    const ids = Array.from({ length: 400 }, allocateClientOrderId);
+    const handles = ids.map((clientOrderId) => trader.placeOrder({ ...order, clientOrderId }, expiryBlocks));
+    await handles[0].waitForPreconfirmation(timeoutMs);
+    await signalValidator(validator, signal);
+    try {
+      const results = await Promise.all(handles.map((handle) => handle.waitUntilFinal(timeoutMs)));
+      assert.deepEqual(
+        results.filter(({ state }) => state !== "saved" && state !== "dropped"),
+        [],
+      );
+      const executedIds = ids.filter(
+        (_, index) => results[index].state === "saved" && results[index].refusal === undefined,
+      );
+      assert.deepEqual(
+        getAcceptedIds(trader).filter((id) => id >= ids[0]),
+        executedIds,
+      );
+      assert.equal((await submitUntilSaved(() => trader.placeOrder(order, expiryBlocks))).state, "saved");
+      assert.notEqual(trader.getStatus().validator, validator);
+    } finally {
+      await (signal === "SIGSTOP" ? signalValidator(validator, "SIGCONT") : devnet.runCommand("start"));
+    }
+    await waitUntilAllVote();
+  });
+}
+
+test("in a halt the trader says stalled and drops nothing, and afterwards the order resolves", async (context) => {
+  const trader = await connectTrader(context, devnet, keys);
+  const order = await makeIocOrder(trader);
+  for (const index of [0, 1]) await signalValidator(index, "SIGSTOP");
+  let handle;
+  try {
+    await waitUntil(
+      "the trader is stalled",
+      () => trader.getStatus().state === "stalled" && trader.getStatus().ageMs > 2000,
+    );
+    handle = trader.placeOrder(order);
+    await assert.rejects(
+      handle.waitUntilFinal(3000),
+      (error) => error instanceof TimeoutError && /stalled at height/.test(error.message),
+    );
+  } finally {
+    for (const index of [0, 1]) await signalValidator(index, "SIGCONT");
+  }
+  assert.ok(["saved", "dropped"].includes((await handle.waitUntilFinal(timeoutMs)).state));
+  await waitUntil("the trader is live", () => trader.getStatus().state === "live");
+});
