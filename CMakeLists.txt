@@ -17,3 +17,5 @@ foreach(list_file IN LISTS library_lists test_lists)
   cmake_path(GET list_file PARENT_PATH directory)
   add_subdirectory(${directory})
 endforeach()
+
+include(cmake/install.cmake)

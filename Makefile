@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING
 export PATH := $(CURDIR)/build/node/node_modules/.bin:$(PATH)
 
-.PHONY: build typescript demo build-tests test simulate lint format clean
+.PHONY: build package package-typescript install typescript demo build-tests test simulate lint format clean
 
 build:
 	@scripts/install-packages build
@@ -15,16 +15,28 @@ demo: build
 
 node_modules/.package-lock.json: package-lock.json
 	@scripts/install-node
-	@npm ci --loglevel error
+	@npm ci --ignore-scripts --loglevel error
 
 typescript: node_modules/.package-lock.json
 	@npm run --silent build
+
+package: build
+	@scripts/install-packages package
+	@scripts/package build/release build/package
+
+package-typescript: typescript
+	@mkdir -p build/package/npm
+	@npm pack --silent --workspace sdk/typescript --pack-destination build/package/npm
+
+PREFIX ?= /usr/local
+install: build
+	cmake --install build/release --prefix $(PREFIX)
 
 build/tools/promtool:
 	@scripts/install-promtool
 
 build-tests: typescript build/tools/promtool
-	@scripts/install-packages build test
+	@scripts/install-packages build test package
 	@$(CONFIGURE) -B build/release -DTUVALO_TESTS=ON
 	@cmake --build build/release -j $(JOBS)
 

@@ -22,3 +22,7 @@ foreach(test_file IN LISTS node_tests)
            WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
   set_tests_properties(node.${name} PROPERTIES TIMEOUT 900 PROCESSORS 6)
 endforeach()
+
+# packaging.test.js builds this example against the installed SDK. The target only gives clang-tidy its flags.
+add_executable(place_order_example EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/examples/cpp/place_order.cpp)
+target_link_libraries(place_order_example PRIVATE tuvalo_sdk)
