@@ -18,3 +18,28 @@ read a clock directly, and a simulator that is slower per seed than one for cons
 
 It also gave a tuning knob for free: services only ever `post()` to each other, so the peer network and the ingress can
 share the consensus thread or have their own (`has_network_threads`) with no other change.
+
+## The simulator
+
+Connections behave like TCP: loss and partitions delay frames, and only a reset loses them. That choice found the first
+bug below, which dropping messages would have hidden. A Byzantine validator is a production one whose outgoing frames are
+rewritten and signed again, so no misbehavior lives in production code.
+
+A seed first cost 0.39 s of processor time, with signatures already replaced by a hash. A third of it was
+`libsecp256k1`: every validator tests the same dummy outputs for being curve points. That pure function is now cached at
+link time. With jemalloc and a shorter search for upcoming leaders, a seed cost about 0.3 s; the three were not timed
+separately, and the machine was busy. Aiming faults at epoch changes later made the runs longer.
+
+| Found | Seeds | Fix |
+|---|---|---|
+| A proposal held up by a partition arrived seconds late, and reads dated the block from its arrival | 1 of the first 800 | The block's own time bounds its age, less 500 ms for clock skew |
+| After loading a snapshot, reads gave the process's age as the block's | 3 of 800 | The age follows the ledger's readable height, however it was reached |
+| The chain halted for good when a newcomer was needed for the quorum | 3 of 800 | See `restart-rule.md` |
+| A trader stayed for ever with a validator that answered promptly but got every order dropped | 2 of 2,000 | The SDK leaves after 500 ms of drops with nothing saved |
+| Twins slowed the chain by half | The same 2 | See `leader-failure.md` |
+
+I took the first two for one bug, and only rerunning the seeds showed the second.
+
+One report was the checker's error. An order of an unregistered account was refused in a block, the trader missed that
+update, and was told that the order was dropped. The chain keeps no trace of such a refusal, and "dropped" promises only
+that the order had no effect. The check now allows exactly that case.

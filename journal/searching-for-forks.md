@@ -1,0 +1,31 @@
+# Making the tests find a fork
+
+**Problem.** A simulator that passes proves little unless it fails on broken rules. Seven known weakenings of the voting
+rules each allow a fork, and the production code must have no switch for them.
+
+**Injection.** Virtual predicates or a template parameter would shape production code for a test. Instead CMake writes a
+mutated copy of `safety_rules.cpp`, and the test links it in place of the library's object file. Configuration fails if a
+mutated expression is gone.
+
+**The adversary.** Twins run honest code, which never proposes on a QC below the one that its timeout certificate
+reports, so they cannot exploit `highest_qc_ignored`. The adversary therefore forges messages. An auditor reports a fork
+as soon as two conflicting finality proofs could be assembled from the signatures sent.
+
+| Search | Weakenings caught within 25-30 s each |
+|---|---|
+| 400 independent random steps: show a certificate, forge a proposal, restart | 4 of 7 |
+| A script per round, with each seed's own probabilities | 0 of 7 |
+| The same, with fake heartbeats, and forging before the round times out | 6 of 7 |
+| Also keeping the next leader uninformed, and timing out early more often | 7 of 7, at seeds 0, 6, 164, 0, 5, 2 and 45 |
+
+The second row was my mistake twice over. The honest nodes suspected the silent Byzantine leader and skipped it, and the
+script waited past the round's deadline before it forged anything.
+
+`no_lock_on_commit_vote` is masked in a running validator, whose timeouts always report its highest QC. It forks only when
+the validators restart right after their commit votes, so the adversary restarts them.
+
+**The model.** The first Promela model let any validator act in any round at any time: 1.8M states and 28 s for three
+rounds, and no result for four in 100 s. `two_chain_with_gap` needs four. Votes and timeouts depend only on earlier rounds,
+so searching them round by round loses no behavior, and lets the state forget old timeouts: 10.5M states and 48 s for four
+rounds. Leaving out commit votes on blocks that are already final, with one process per validator, gave 6.7M states and
+17 s.
