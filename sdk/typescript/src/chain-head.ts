@@ -7,6 +7,8 @@ export const maxExpiryBlocks = 40;
 const unseenBlockMargin = 2;
 const expiryTimeMarginMs = 2000;
 const stallAgeMs = 500;
+const maxResultLagMs = 1000;
+const maxClockDrift = 0.01;
 
 export class ChainHead {
   height = 0n;
@@ -15,6 +17,8 @@ export class ChainHead {
   shownAtMs = -Infinity;
   private timeMs = 0n;
   private shownAgeMs = 0;
+  private lowestDelayMs = Infinity;
+  private resultLagMs = 0;
 
   get isStalled(): boolean {
     return this.shownAgeMs > stallAgeMs;
@@ -26,6 +30,11 @@ export class ChainHead {
 
   addVerifiedHeader(header: ResultHeader, nowMs: number): void {
     if (header.height <= this.height) return;
+    // A result that comes later after its block's time than usual shows that newer blocks exist. The usual delay
+    // includes the offset between the clocks, and rises slowly to follow their drift.
+    const delayMs = nowMs - Number(header.timeMs);
+    this.lowestDelayMs = Math.min(delayMs, this.lowestDelayMs + maxClockDrift * (nowMs - this.verifiedAtMs));
+    this.resultLagMs = Math.min(delayMs - this.lowestDelayMs, maxResultLagMs);
     this.height = header.height;
     this.timeMs = header.timeMs;
     this.verifiedAtMs = this.shownAtMs = nowMs;
@@ -40,7 +49,7 @@ export class ChainHead {
   }
 
   computeExpiry(expiryBlocks: number, blockIntervalMs: number, nowMs: number): Expiry {
-    const unseenCount = Math.floor((nowMs - this.shownAtMs) / blockIntervalMs) + unseenBlockMargin;
+    const unseenCount = Math.floor((nowMs - this.shownAtMs + this.resultLagMs) / blockIntervalMs) + unseenBlockMargin;
     return {
       height: this.height + BigInt(Math.min(unseenCount + expiryBlocks, maxExpiryBlocks)),
       timeMs: this.timeMs + BigInt(this.getAgeMs(nowMs) + expiryBlocks * blockIntervalMs + expiryTimeMarginMs),
