@@ -76,23 +76,25 @@ void AccountReader::resume_reads(Height readable_height) {
 
 void AccountReader::read_latest_heights(std::vector<AccountId> accounts, Height min_height,
                                         std::function<void(LatestHeights)> on_read) {
-  executor_.read_state([=, this, accounts = std::move(accounts)](const execution::State* state) {
-    // Waiting for `min_height` too means that no answer rests on a result that peers have not confirmed.
-    WaitingRead read{.height = min_height, .resume = on_read};
-    if (state != nullptr && state->get_height() >= min_height) {
-      read.latest_heights.emplace();
-      for (const AccountId& account : accounts) {
-        read.latest_heights->push_back(state->get_latest_update_height(account));
-        read.height = std::max(read.height, read.latest_heights->back());
-      }
-    }
-    context_.runners.core.post([this, read = std::move(read)]() mutable {
-      if (!read.latest_heights || read.height <= readable_height_) return read.resume(std::move(read.latest_heights));
-      if (waiting_reads_.size() >= max_waiting_read_count) return read.resume(std::nullopt);
-      read.expires_at = context_.clock.get_now() + read_timeout;
-      waiting_reads_.push_back(std::move(read));
-    });
-  });
+  executor_.read_state(
+      [=, this, accounts = std::move(accounts), on_read = std::move(on_read)](const execution::State* state) {
+        // Waiting for `min_height` too means that no answer rests on a result that peers have not confirmed.
+        WaitingRead read{.height = min_height, .resume = on_read};
+        if (state != nullptr && state->get_height() >= min_height) {
+          read.latest_heights.emplace();
+          for (const AccountId& account : accounts) {
+            read.latest_heights->push_back(state->get_latest_update_height(account));
+            read.height = std::max(read.height, read.latest_heights->back());
+          }
+        }
+        context_.runners.core.post([this, read = std::move(read)]() mutable {
+          if (!read.latest_heights || read.height <= readable_height_)
+            return read.resume(std::move(read.latest_heights));
+          if (waiting_reads_.size() >= max_waiting_read_count) return read.resume(std::nullopt);
+          read.expires_at = context_.clock.get_now() + read_timeout;
+          waiting_reads_.push_back(std::move(read));
+        });
+      });
 }
 
 }  // namespace tuvalo::sync

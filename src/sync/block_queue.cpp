@@ -39,7 +39,7 @@ void BlockQueue::add_ready(ReadyBlock ready) {
   const Height height = ready.block.block->height;
   if (height <= tip_->height || height > tip_->height + window_blocks) return;
   add_finalized(ready.block.block);
-  ready_.try_emplace(height, std::move(ready));
+  if (!ready_.contains(height)) ready_[height] = std::move(ready);
 }
 
 const ReadyBlock* BlockQueue::peek_next() const {

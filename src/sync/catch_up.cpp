@@ -31,24 +31,23 @@ void LedgerService::load_local_state() { load_state(get_snapshot_height()); }
 void LedgerService::load_state(Height height, Snapshotter::Origin origin) {
   discard_state();
   is_loading_ = true;
-  snapshotter_.load(height, origin, [this](std::shared_ptr<Checkpoint> checkpoint) {
+  snapshotter_.load(height, origin, [this](const std::shared_ptr<Checkpoint>& checkpoint) {
     is_loading_ = false;
     if (checkpoint == nullptr) return load_local_state();
-    on_state_loaded(std::move(checkpoint));
+    on_state_loaded(*checkpoint);
   });
 }
 
-void LedgerService::on_state_loaded(std::shared_ptr<Checkpoint> checkpoint) {
-  const LoadedState loaded{checkpoint->block, checkpoint->state.get_next_epoch(),
-                           checkpoint->state.get_pending_epoch()};
+void LedgerService::on_state_loaded(Checkpoint& checkpoint) {
+  const LoadedState loaded{checkpoint.block, checkpoint.state.get_next_epoch(), checkpoint.state.get_pending_epoch()};
   const Height height = loaded.block->height;
   executed_block_ = loaded.block;
-  readable_root_ = {height, checkpoint->settler.get_last_root()};
+  readable_root_ = {height, checkpoint.settler.get_last_root()};
   readable_time_ms_ = loaded.block->time_ms;
   progress_at_ = context_.clock.get_now();
   queue_.reset(loaded.block);
   certifier_.reset(height);
-  executor_.reset(std::move(checkpoint));
+  executor_.reset(&checkpoint);
   if (const std::optional<EpochProof> proof = loaded.block->get_epoch_proof()) add_epoch_proof(*proof);
   if (height > reported_executed_height_) {
     reported_executed_height_ = height;

@@ -7,7 +7,7 @@ namespace tuvalo::sync {
 // One per step, and one waiting. More would only delay reads of the state.
 constexpr size_t max_pipeline_block_count = 4;
 
-void Executor::reset(std::shared_ptr<Checkpoint> checkpoint) {
+void Executor::reset(Checkpoint* checkpoint) {
   if (pipeline_ != nullptr) {
     context_.runners.execution.post([pipeline = std::exchange(pipeline_, nullptr)] { pipeline->state.reset(); });
   }

@@ -31,8 +31,8 @@ class Executor {
   Executor(Context& context, std::function<void(ExecutedBlockPtr)> on_executed, Task on_ready)
       : context_(context), on_executed_(std::move(on_executed)), on_ready_(std::move(on_ready)) {}
 
-  // Discards the state and the blocks in progress. `checkpoint` may be null.
-  void reset(std::shared_ptr<Checkpoint> checkpoint);
+  // Discards the state and the blocks in progress. It moves the state out of `checkpoint`, unless that is null.
+  void reset(Checkpoint* checkpoint);
 
   bool has_state() const { return pipeline_ != nullptr; }
   bool can_submit() const;

@@ -52,7 +52,7 @@ class LedgerService {
   // In catch_up.cpp.
   void load_state(protocol::Height height, Snapshotter::Origin origin = Snapshotter::Origin::local);
   void load_local_state();
-  void on_state_loaded(std::shared_ptr<Checkpoint> checkpoint);
+  void on_state_loaded(Checkpoint& checkpoint);
   void discard_state();
   void choose_state();
   void on_snapshot_stored(const SnapshotOffer& offer);
