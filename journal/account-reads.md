@@ -1,0 +1,44 @@
+# Traders' reads of account history
+
+## Problem
+
+A drop proof needs "the account's latest update at or below height H", and a trader who reconnects needs "my updates above
+H". The state knows only each account's latest update height. Each stored update links to the one before.
+
+## First version: walk the links in the store
+
+There is no index by account. One read of one update decrypts that height's directory and rebuilds its Merkle tree. A request
+could make 2,048 such reads, and each request was a task on the archive thread, which also stores blocks.
+
+For pages, walking backwards costs one read per update and scanning forwards one per height, so the first suits a quiet
+account and the second a busy one. Alternating between them until they meet costs at most twice the better one, and needs no
+index. That part stayed.
+
+I assumed that reads are rare, because drops are. That was wrong under overload, which is when drops come in bulk.
+
+## How it failed
+
+4 validators, no proof cost, 400,000 accounts of which 40,000 sent 25,000 orders/s, on a shared 32-core machine with a load
+average of about 50. After 2 s the machine's other work pushed finality past the orders' expiry. Then:
+
+| | First version | With the fix |
+|---|---|---|
+| Orders sent | 1,100,000 in 44 s | 660,000 in 26 s |
+| Finalized | 27% | 99.98% |
+| Unresolved at the end | 145,594 | 0 |
+| Processor time of the archive thread | 40 to 44 s, with the set-up's 400,000 registrations | 1 s |
+
+Drop proofs filled the archive thread, blocks were not stored, execution paused at its backlog limit, and more orders expired.
+The two runs had different competing load (load average 50 and 41), so the second was tested less hard. A later run at a load
+average of 70 dropped 180,256 orders and still left none unresolved.
+
+## Fix
+
+- The last 256 results, up to a million orders, stay in memory. Following a link there is a binary search.
+- Reads run one per task, so storing a block waits for at most one. Before, it waited for every queued read.
+- A read that has waited for 1 s is refused, and one request makes at most 512 reads of the store.
+
+I made the three changes together and did not measure each alone. The first removes the cost; the other two bound what is left.
+
+An index by account on disk would add a write per touched account per block, to serve reads of more than 13 s ago, which are
+rare. I did not build it.

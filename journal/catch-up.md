@@ -1,0 +1,49 @@
+# Catching up
+
+## Problem
+
+A validator with an empty disk must vote again within 15 s while the chain moves on, with 400,000 accounts and 1.1M resting
+orders. Peers may lie, be slow or die, and serving must not slow them.
+
+## Choices
+
+**Store a result only once it is readable.** Storing at execution would let a validator with a wrong result write wrong
+history and wrong snapshots, and would need a way to undo both. Waiting for a third of stake costs nothing on the trader's
+path. An unreadable block stays in the batch log, which was synced before the vote, so a restart executes and signs it again.
+The second copy of the state is fed from the same point.
+
+**One scheduler for blocks, chunks and history.** It keeps a latency estimate per peer, allows four requests per peer, and
+repeats a slow request at another peer instead of waiting for its timeout.
+
+**Batches travel in reverse.** A block can exceed a frame. Sent newest first, each batch is authenticated on arrival by the
+certified lane tip or by its successor, so a lying peer cannot fill memory before it is noticed.
+
+**No announcements of what is pruned.** One rule covers pruned bodies, a missing epoch key and peers that will not serve: after
+1 s without the next block, take a later snapshot if there is one.
+
+**Results are not synced before they are signed.** That would put a second disk sync on every trade's path to finality. The
+signed roots are synced once a second instead. A second root then needs a nondeterministic fault and a crash in that second.
+
+## What the tests found
+
+The first four came from real ledgers on a virtual clock, the rest from processes.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| After a restart of most validators, one said "caught up" 10 blocks below a finalized height | Peers reported what they had stored, and the last second is not durable | Peers report what they know to be final. The first quorum's value is a fixed goal, because execution always trails finality |
+| With a third of messages lost, a validator stayed at one height for good | A download paused replay, and never finished before its snapshot was replaced | Replay pauses for at most 3 s. A later reply marks a peer's earlier requests as lost. Timeouts follow the peer's latency |
+| It then advanced only in steps of 32 blocks | Far behind, it did not look at the live batches that it already held, so as not to start useless fetches | It looks without fetching. Only this last change made the test pass |
+| Bodies reached 4.54 MB under a cap of 4.19 MB | The log was pruned to the cap once a second | It is pruned to leave room for twice the last second's growth |
+| Repairing a disk with every file damaged took 107 s | Damage was noticed only when a height was read, one height per pass | A scrubber reads 64 heights a second. The same test takes 14 s, most of it load |
+| Two downloads in two of three runs: 10.0 and 10.8 s to vote, against 6.3 s with one | The next snapshot appeared while the last was loading, and was exactly one interval ahead | A second download needs three intervals |
+| A validator of another version downloaded one snapshot in a loop | A snapshot that did not decode counted as damaged | It stops with a message |
+
+## Where the time goes
+
+One snapshot of 143 MB, on a shared 32-core machine. Downloading from three peers took 0.7 s when the machine was quiet and 1.5
+to 1.7 s when it was not. Decoding took 2.2 s of processor time, mostly cache misses as 1.1M orders find their accounts, and
+the second copy 0.3 s.
+
+I had expected the download's syncs and the copy to dominate, and planned to decode straight from memory, and twice in
+parallel. That would save under a second of 15, so I did neither. What decides the total under load is the replay of the blocks
+since the snapshot.
