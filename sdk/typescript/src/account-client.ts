@@ -19,6 +19,7 @@ import { SigningQueue } from "./signing-queue.js";
 import type { LinkContext, ValidatorLink } from "./validator-link.js";
 
 const requestTimeoutMs = 1000;
+const refusalTimeoutMs = 500;
 const retryDelayMs = 50;
 const maxEmptyReplyCount = 10;
 
@@ -38,6 +39,8 @@ export class AccountClient implements SessionHandler {
   private readonly refusingValidators = new Set<number>();
   private readonly validatorsWithoutUpdates = new Set<number>();
   private sealer: EnvelopeSealer | undefined;
+  /** Of the first refusal since the last pre-confirmation. */
+  private firstRefusalTimeMs: number | undefined;
   private hasDeliveredHeight: boolean;
   private mayMissUpdates = false;
   private isFetchingUpdates = false;
@@ -46,7 +49,7 @@ export class AccountClient implements SessionHandler {
   constructor(
     private readonly context: LinkContext,
     pool: SigningPool,
-    resumeAfter: bigint | undefined,
+    private readonly resumeAfter: bigint | undefined,
     private readonly listener: AccountListener,
   ) {
     this.session = new Session(context, this);
@@ -64,8 +67,7 @@ export class AccountClient implements SessionHandler {
   }
 
   onReady(link: ValidatorLink): void {
-    // A new HPKE session, so that two validators cannot link the client's envelopes.
-    this.sealer = undefined;
+    this.firstRefusalTimeMs = undefined;
     this.sendOrders(link, this.tracker.restartOrders(this.session.head.height, this.session.activeTimeMs));
     this.queue.scheduleSigning();
   }
@@ -75,9 +77,7 @@ export class AccountClient implements SessionHandler {
       if (message.kind === "loginReply") this.handleLogin(message);
       if (message.kind === "preconfirmation") this.handlePreconfirmation(message);
       if (message.kind === "provenUpdates") this.handleUpdates(message);
-      if (message.kind === "refusals") {
-        for (const { orderId, reason } of message.orders) this.tracker.addAnswer(orderId, { state: "refused", reason });
-      }
+      if (message.kind === "refusals") this.handleRefusals(message);
     } catch (error) {
       if (!(error instanceof UnknownEpochError)) throw error;
       this.mayMissUpdates = true;
@@ -139,6 +139,8 @@ export class AccountClient implements SessionHandler {
       throw new Error(reason);
     }
     this.refusingValidators.clear();
+    // An order that executed at or below the delivered height would be taken for dropped.
+    if (head.height < (this.resumeAfter ?? 0n)) throw new Error(`height ${head.height} is below resumeAfter`);
     if (!this.hasDeliveredHeight) this.tracker.deliveredHeight = head.height;
     this.hasDeliveredHeight = true;
     this.mayMissUpdates ||= result.updateHeightBound > this.tracker.deliveredHeight;
@@ -150,7 +152,18 @@ export class AccountClient implements SessionHandler {
       leader: this.context.verifier.verifyPreconfirmation(evidence),
       evidence,
     } as const;
-    for (const orderId of evidence.orderIds) this.tracker.addAnswer(orderId, answer);
+    for (const orderId of evidence.orderIds) {
+      if (this.tracker.addAnswer(orderId, answer)) this.firstRefusalTimeMs = undefined;
+    }
+  }
+
+  /** Refusals are not signed, so a validator that gives nothing else is left. */
+  private handleRefusals({ orders }: MessageOf<"refusals">): void {
+    for (const { orderId, reason } of orders) this.tracker.addAnswer(orderId, { state: "refused", reason });
+    this.firstRefusalTimeMs ??= this.session.activeTimeMs;
+    if (this.session.activeTimeMs - this.firstRefusalTimeMs > refusalTimeoutMs) {
+      throw new Error(`every order was refused for ${refusalTimeoutMs} ms`);
+    }
   }
 
   private handleUpdates(proven: ProvenUpdates): void {

@@ -57,13 +57,15 @@ export class OrderTracker {
     return orders;
   }
 
-  addAnswer(orderId: Uint8Array, answer: AnsweredProgress): void {
+  /** Returns false if the order is not unresolved. */
+  addAnswer(orderId: Uint8Array, answer: AnsweredProgress): boolean {
     const id = bytesToHex(orderId);
     const signed = this.unresolved.get(id);
-    if (signed === undefined) return;
+    if (signed === undefined) return false;
     this.unconfirmedSendTimesMs.delete(id);
     if (answer.state === "refused") this.refusedIds.add(id);
     signed.order.setAnswer(answer);
+    return true;
   }
 
   /** Returns true if `update` is the account's next one. Otherwise it is old, or reveals a gap. */

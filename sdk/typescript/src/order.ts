@@ -18,7 +18,7 @@ export type FinalProgress =
   | ({ readonly state: "saved" } & Outcome)
   /** Proven to have had no effect, for ever. */
   | { readonly state: "dropped" }
-  /** It was never signed, so it has no effect. */
+  /** It never left the process, so it has no effect. */
   | { readonly state: "not_sent"; readonly reason: string }
   /** The client stopped before it learned the outcome. The order may have executed. */
   | { readonly state: "unknown"; readonly reason: string };

@@ -1,5 +1,5 @@
 // Signs digests on worker threads, or on the calling thread if there are none.
-import { once } from "node:events";
+import { once, setMaxListeners } from "node:events";
 import { Worker } from "node:worker_threads";
 
 import type { SigningKey } from "./crypto/schnorr.js";
@@ -13,6 +13,7 @@ export class SigningPool {
   private workers: Worker[] = [];
   private idleWorkers: Worker[] = [];
   private isSigningInline = false;
+  private readonly abortController = new AbortController();
 
   constructor(private readonly key: SigningKey) {}
 
@@ -27,6 +28,8 @@ export class SigningPool {
 
   /** Resolves once every thread has built its tables, so the first orders do not expire while they wait for that. */
   async startThreads(threadCount: number): Promise<void> {
+    this.abortController.signal.throwIfAborted();
+    setMaxListeners(threadCount, this.abortController.signal);
     const script = new URL("signing-worker.js", import.meta.url);
     this.workers = Array.from(
       { length: threadCount },
@@ -47,12 +50,15 @@ export class SigningPool {
       return digests.map((digest) => this.key.signDigest(digest));
     }
     worker.postMessage(digests);
-    const [signatures] = (await once(worker, "message")) as [Uint8Array[]];
+    const { signal } = this.abortController;
+    const [signatures] = (await once(worker, "message", { signal })) as [Uint8Array[]];
     this.idleWorkers.push(worker);
     return signatures;
   }
 
+  /** Calls that wait for a thread reject. */
   close(): void {
+    this.abortController.abort();
     for (const worker of this.workers) void worker.terminate();
   }
 }

@@ -66,7 +66,7 @@ export class SigningQueue {
 
   private discardSlice(slice: QueuedOrder[], reason: string): void {
     this.signingSlices.delete(slice);
-    for (const { order } of slice) order.setFinal({ state: "not_sent", reason });
+    for (const { order } of slice.splice(0)) order.setFinal({ state: "not_sent", reason });
   }
 
   private startSlice(slice: QueuedOrder[]): void {
