@@ -33,3 +33,6 @@ failed round in 100 s with a 10-20 ms stall injected every 20 ms among 7 validat
    twins said so to one validator and proposed unavailable batches to the others. That validator never suspected it, so
    there was no quorum of suspicions, each of its turns cost 200 ms, and the chain made about 10 blocks/s. A round that
    outlasts the proposal timeout now counts against its leader, whatever the leader said.
+4. The tolerance on block time first doubled in both directions with each timed-out round. Reading the code again showed
+   that faulty leaders could fail five rounds on purpose and then date a block 32 s ahead, which would expire every order
+   until the clocks caught up. It now grows only toward the past; the leader with the slowest clock keeps the chain live.

@@ -171,7 +171,7 @@ class ByzantineScheduler {
 
   Swarm swarm_;
   CommitteePtr committee_;
-  size_t byzantine_count_;
+  ValidatorIndex byzantine_count_;
   std::vector<Proposal> proposals_;
   std::map<Round, std::map<ValidatorIndex, SignedTimeout>> timeouts_;
   // Each seed has its own mix, because each weakness needs a different one.

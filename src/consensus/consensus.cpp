@@ -55,9 +55,9 @@ void Consensus::on_block_executed(Instant now, Height height) {
   replica_->advance();
 }
 
-void Consensus::add_committee(Instant now, CommitteePtr committee) {
+void Consensus::add_committee(Instant now, const CommitteePtr& committee) {
   replica_->set_time(now);
-  replica_->add_committee(std::move(committee));
+  replica_->add_committee(committee);
   replica_->advance();
 }
 

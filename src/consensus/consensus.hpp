@@ -58,7 +58,7 @@ class Consensus {
   void on_block_executed(Instant now, Height height);
   // Makes a later epoch's committee known; pass each one that an epoch proof yields. The epoch starts here once a peer
   // proves that the previous one has ended, because an epoch proof alone does not show that.
-  void add_committee(Instant now, CommitteePtr committee);
+  void add_committee(Instant now, const CommitteePtr& committee);
   // While false, peers skip this validator's rounds. Initially true.
   void set_ready_to_lead(bool is_ready);
   // An opaque value that heartbeats carry to peers.

@@ -16,7 +16,9 @@ constexpr Duration schedule_tolerance = 25ms;
 constexpr Duration max_catch_up_per_block = 15ms;
 constexpr Duration clock_resolution_margin = 2ms;
 
-// It doubles with each timed-out round, so that clock skew delays the chain but does not halt it.
+// Toward the past it doubles with each timed-out round, so that clock skew delays the chain but does not halt it.
+// Toward the future it is fixed, or faulty leaders could fail rounds on purpose and then expire every order with one
+// block.
 constexpr uint64_t block_time_tolerance_ms = 1000;
 constexpr uint64_t max_tolerance_exponent = 16;
 
@@ -79,9 +81,9 @@ uint64_t Pacemaker::choose_block_time_ms(const Block& parent, Instant now) const
 bool Pacemaker::is_block_time_acceptable(const Block& block, const Block& parent, Instant now,
                                          Duration round_trip) const {
   const uint64_t expected_ms = std::max(get_wall_time_ms(now), parent.time_ms + 1);
-  const uint64_t tolerance_ms = block_time_tolerance_ms << std::min(timed_out_round_count_, max_tolerance_exponent);
   // Above the clock, the allowance is not measured from the parent, or each block could add it again.
-  if (block.time_ms > expected_ms) return block.time_ms - get_wall_time_ms(now) <= tolerance_ms;
+  if (block.time_ms > expected_ms) return block.time_ms - get_wall_time_ms(now) <= block_time_tolerance_ms;
+  const uint64_t tolerance_ms = block_time_tolerance_ms << std::min(timed_out_round_count_, max_tolerance_exponent);
   return expected_ms - block.time_ms <= tolerance_ms + to_milliseconds(round_trip);
 }
 

@@ -75,6 +75,17 @@ TEST(BlockRate, ChainSurvivesClocksThatDifferByMinutes) {
   EXPECT_TRUE(swarm.wait_for_blocks(5, 120s));
 }
 
+TEST(BlockRate, FailedRoundsDoNotAdmitABlockFromTheFuture) {
+  Swarm swarm(make_options(4));
+  swarm.nodes[2].clock_skew_ms = 5'000;
+  swarm.filter = [](size_t from, size_t, const Message& message) {
+    return from != 2 && std::holds_alternative<Proposal>(message) ? std::nullopt : std::optional(Duration());
+  };
+  swarm.start_all();
+  swarm.run_for(30s);
+  EXPECT_EQ(swarm.get_height(0), Height());
+}
+
 TEST(BlockRate, SchedulingDelaysTimeOutNoRound) {
   Swarm swarm(make_options(7));
   swarm.start_and_settle();

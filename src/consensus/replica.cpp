@@ -193,10 +193,10 @@ void Replica::learn_committee(const Block& block) {
   if (Result<CommitteePtr> next = protocol::verify_epoch_proof(committee, *proof, checker_)) add_committee(*next);
 }
 
-void Replica::add_committee(CommitteePtr committee) {
+void Replica::add_committee(const CommitteePtr& committee) {
   const Epoch epoch = committee->get_epoch();
   if (epoch <= get_epoch()) return;
-  later_committees_.try_emplace(epoch, std::move(committee));
+  later_committees_.try_emplace(epoch, committee);
   if (later_committees_.size() > max_later_committee_count) later_committees_.erase(later_committees_.begin());
 }
 

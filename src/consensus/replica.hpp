@@ -83,7 +83,7 @@ class Replica {
   void advance_finality();
   void finalize(const ProvenBlock& proven);
   void learn_committee(const Block& block);
-  void add_committee(CommitteePtr committee);
+  void add_committee(const CommitteePtr& committee);
   void enter_epoch(CommitteePtr committee);
   void count_if_invalid(const Result<>& result);
 

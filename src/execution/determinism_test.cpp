@@ -1,0 +1,43 @@
+#include <gtest/gtest.h>
+
+#include "execution/chain_testing.hpp"
+
+namespace tuvalo::execution {
+namespace {
+
+// Aptos halted on 18 October 2023 because a failure path was not deterministic. Builds by g++ and by clang must both
+// reach this root, through refusals of every stage. A change of the rules or the encoding changes it on purpose.
+TEST(Determinism, ResultRootIsPinnedAcrossCompilers) {
+  TestChain chain;
+  std::vector<crypto::TraderKeys> traders;
+  for (uint64_t index = 0; index < 3; ++index) traders.push_back(chain.add_trader(index, to_usd(500)));
+  traders.push_back(make_trader(3));
+  chain.run_blocks(20);
+
+  std::set<std::string_view> refusals;
+  for (uint64_t number = 1; number <= 600; ++number) {
+    const Hash bits = crypto::hash_encoded("test/determinism", number);
+    const PlaceOrder order{.client_order_id = number - bits[0] % 8 / 7,
+                           .market = static_cast<MarketId>(bits[1] % 16 / 15),
+                           .side = bits[2] % 2 == 0 ? Side::buy : Side::sell,
+                           .price = test_price + (bits[3] % 16 == 0 ? 500'000 : bits[3] % 9 - 4),
+                           .size = Size(bits[4] % 40),
+                           .time_in_force = static_cast<TimeInForce>(bits[5] % 4),
+                           .reduce_only = bits[6] % 8 == 0};
+    const std::array<AccountOperation, 4> operations{TradingAction(order), TradingAction(order),
+                                                     TradingAction(CancelOrder{number - bits[7] % 20}),
+                                                     Withdraw{to_usd(bits[7] % 4 * 300)}};
+    chain.submit(traders[bits[8] % traders.size()], operations[bits[9] % operations.size()]);
+    if (number % 20 != 0) continue;
+    for (const AccountUpdate& update : chain.run_block().updates.get_updates()) {
+      for (const OrderOutcome& outcome : update.outcomes) {
+        if (outcome.refusal) refusals.insert(get_name(*outcome.refusal));
+      }
+    }
+  }
+  EXPECT_GE(refusals.size(), 10U);
+  EXPECT_EQ(to_hex(chain.settler.get_last_root()), "4902b621df637416a70b72e2fdec7074942f6eb4a1fbab0e5e3e3a6f96603bf3");
+}
+
+}  // namespace
+}  // namespace tuvalo::execution
