@@ -54,6 +54,8 @@ class Client {
 
   virtual ClientStatus get_status() const = 0;
   virtual size_t get_unresolved_count() const = 0;
+  // True from a login or a gap until the updates that the account missed have been delivered.
+  virtual bool is_fetching_updates(const protocol::AccountId& account) const = 0;
   // Every update of the account up to this height has been delivered: the value for AccountOptions::resume_after.
   virtual std::optional<protocol::Height> get_delivered_height(const protocol::AccountId& account) const = 0;
 };

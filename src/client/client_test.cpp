@@ -41,6 +41,24 @@ TEST_F(ClientTest, PreconfirmsThenSavesEachOrderOnceInOrder) {
   EXPECT_THAT(trader.errors, IsEmpty());
 }
 
+TEST_F(ClientTest, KeepsTheOrderWhenSignaturesFinishOutOfOrderAndLate) {
+  // Each task takes 1.5 ms of one thread, and every second one finishes after its successor.
+  struct SlowPool final : WorkerPool {
+    explicit SlowPool(TaskRunner& task_runner) : runner(task_runner) {}
+    size_t get_thread_count() const override { return 2; }
+    void post(Task task) override { runner.post_after(1500us * (task_count++ ^ 1), std::move(task)); }
+    void run_parallel(size_t count, size_t /*grain*/, const std::function<void(size_t, size_t)>& body) override {
+      body(0, count);
+    }
+    TaskRunner& runner;
+    int task_count = 0;
+  } pool(chain.loop);
+  TestClient burst(chain, 2, &pool);
+  burst.submit(burst.add_account({make_test_key(1)}), 12'000);
+  ASSERT_TRUE(burst.wait_until_resolved());
+  EXPECT_EQ(burst.saved, burst.submitted);
+}
+
 TEST_F(ClientTest, StoredPromiseVerifiesLater) {
   measure_preconfirmation();
   const auto stored = decode<protocol::Preconfirmation>(encode(trader.last_preconfirmed->message)).value();

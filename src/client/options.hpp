@@ -61,7 +61,7 @@ struct AccountOptions {
 
 struct SubmitOptions {
   uint64_t tag = 0;
-  // 1 to protocol::max_expiry_blocks, counted from the estimate of the current height.
+  // 1 to protocol::max_expiry_blocks, counted from the estimate of the height at which the order leaves.
   uint64_t expiry_blocks = protocol::default_expiry_blocks;
 };
 

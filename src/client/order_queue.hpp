@@ -43,6 +43,7 @@ class OrderQueue {
 
   OrderNumber get_begin() const { return begin_; }
   OrderNumber get_end() const { return begin_ + orders_.size(); }
+  size_t get_unsent_count() const { return get_end() - first_unsent_; }
   size_t get_unresolved_count() const { return numbers_.size(); }
 
   // The next order to send on the current connection. Null if there is none, or if it is not signed yet.

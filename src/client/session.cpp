@@ -162,6 +162,11 @@ std::optional<protocol::Height> Session::get_delivered_height(const protocol::Ac
   return context_.accounts[*index].stream->get_delivered_height();
 }
 
+bool Session::is_fetching_updates(const protocol::AccountId& account) const {
+  const std::optional<AccountIndex> index = context_.find_account_index(account);
+  return index && context_.accounts[*index].stream && context_.accounts[*index].stream->has_gap();
+}
+
 void Session::read_account(const protocol::AccountId& account,
                            std::function<void(Result<protocol::AccountSnapshot>)> on_read) {
   reader_.read_account(account, std::move(on_read));

@@ -28,6 +28,7 @@ class Session final : public Client,
   void read_markets(std::function<void(Result<protocol::MarketsSnapshot>)> on_read) override;
   ClientStatus get_status() const override;
   size_t get_unresolved_count() const override { return orders_.get_unresolved_count(); }
+  bool is_fetching_updates(const protocol::AccountId& account) const override;
   std::optional<protocol::Height> get_delivered_height(const protocol::AccountId& account) const override;
 
  private:

@@ -7,6 +7,8 @@ using protocol::AccountId;
 
 // About 0.6 ms of signing, after which the loop sends those orders and reads its sockets.
 constexpr size_t signing_chunk_size = 32;
+// About twice what one order takes on an idle core.
+constexpr Duration assumed_signing_time = 50us;
 constexpr size_t max_queued_bytes = 4 << 20;
 constexpr Duration full_queue_retry_delay = 1ms;
 // Orders wait behind a LoginRequest, so accounts without orders log in a few at a time while orders flow.
@@ -96,8 +98,10 @@ SubmitResult Session::submit_body(const AccountId& account, protocol::ActionBody
   if (options.expiry_blocks == 0 || options.expiry_blocks > protocol::max_expiry_blocks) {
     return tl::unexpected(SubmitError::invalid_expiry);
   }
-  const std::optional<protocol::Expiry> expiry = get_expiry(options.expiry_blocks);
-  if (!expiry) return tl::unexpected(SubmitError::not_ready);
+  if (state_ == ClientState::connecting) return tl::unexpected(SubmitError::not_ready);
+  // Otherwise the end of a large burst would expire while it waits to be signed.
+  const Duration wait = assumed_signing_time * static_cast<int64_t>(orders_.get_unsent_count());
+  const std::optional<protocol::Expiry> expiry = get_expiry(options.expiry_blocks + wait / block_interval_);
   const crypto::SignedAction action{.action = protocol::encode_action({*expiry, body}),
                                     .signer = context_.accounts[*index].key.get_public_key(),
                                     .salt = context_.environment.random.generate_bytes<sizeof(crypto::Salt)>()};

@@ -100,8 +100,19 @@ void AccountService::on_login(const protocol::AccountId& /*account*/, bool is_au
     return spdlog::warn("the key is not authorized for its account");
   }
   unauthorized_since_.reset();
-  if (!store_.get_delivered_height()) return load_account();
-  if (!std::exchange(is_ready_, true)) environment_.on_ready();
+  has_logged_in_ = true;
+  if (!store_.get_delivered_height()) load_account();
+  check_readiness();
+}
+
+// Until the updates of the time that it was down are in, the gateway would show filled orders as open.
+void AccountService::check_readiness() {
+  if (is_ready_ || !has_logged_in_ || has_failed_ || is_loading_account_ || !store_.get_delivered_height() ||
+      client_->is_fetching_updates(account_)) {
+    return;
+  }
+  is_ready_ = true;
+  environment_.on_ready();
 }
 
 void AccountService::on_updates_missed(const protocol::AccountId& /*account*/, protocol::Height height) {
@@ -120,7 +131,7 @@ void AccountService::load_account() {
     }
     apply(AccountLoaded{*snapshot, *client_->get_delivered_height(account_), get_time_us()});
     flush_journal();
-    if (!std::exchange(is_ready_, true)) environment_.on_ready();
+    check_readiness();
   });
 }
 
@@ -130,6 +141,7 @@ void AccountService::tick() {
   while (!waiters_.empty() && waiters_.begin()->second.deadline <= now)
     complete(waiters_.begin()->first, make_timeout_error());
   complete_order_waiters();
+  check_readiness();
   if (!is_ready_ && unauthorized_since_ && now - *unauthorized_since_ > authorization_timeout) {
     fail({"the key in key_file is revoked, expired or was never authorized"});
   }

@@ -74,6 +74,7 @@ class AccountService final : private client::Listener {
   void add_account();
   void refresh_markets();
   void load_account();
+  void check_readiness();
   void tick();
   void complete(uint64_t tag, const ApiResult<Progress>& progress);
   void complete_order_waiters();
@@ -96,6 +97,7 @@ class AccountService final : private client::Listener {
   MarketsPtr markets_;
 
   bool is_account_added_ = false;
+  bool has_logged_in_ = false;
   bool is_ready_ = false;
   bool has_failed_ = false;
   bool is_loading_account_ = false;

@@ -81,7 +81,7 @@ class Dispatcher {
     if (access == Access::signature) TUVALO_TRY(check_signature(request, credentials_));
     Parameters parameters = TUVALO_TRY(Parameters::parse_request(request));
     if (access == Access::signature) TUVALO_TRY(check_timestamp(parameters, clock_.get_wall_time_ms()));
-    if (!is_ready_) return make_api_error(ErrorCode::unavailable, "The gateway has not reached a validator yet.");
+    if (!is_ready_) return make_api_error(ErrorCode::unavailable, "The gateway is connecting and catching up.");
 
     loop_.post([this, &handler = route->second.handler, parameters = std::move(parameters), responder] {
       const Reply reply = [responder](const ApiResult<json::value>& result) {

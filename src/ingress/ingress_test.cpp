@@ -264,6 +264,40 @@ TEST_F(IngressTest, AbsorbsItsShareOfAMicroburstFromOneTrader) {
   EXPECT_EQ(validator.ingress->get_statistics().preconfirmed_count, 20'000);
 }
 
+TEST_F(IngressTest, MutatedFramesHarmNoOtherConnection) {
+  trader.log_in();
+  for (size_t index = 1; index <= 2000; ++index) {
+    RawTrader sender(chain, index);
+    sender.log_in();
+    const std::array<TraderMessage, 7> messages{LoginRequest{{sender.make_login()}},
+                                                Submit{{sender.sealer.seal(sender.sign())}},
+                                                StatusRequest{},
+                                                UpdatesRequest{sender.account},
+                                                DropRequest{1, chain.get_epoch(), Height(1), {sender.account}},
+                                                AccountRequest{1, sender.account},
+                                                MarketsRequest{}};
+    Bytes frame = encode(messages.at(index % messages.size()));
+    frame[sender.random.generate_u64() % frame.size()] = sender.random.generate_u64();
+    sender.connection->send(frame);
+    chain.loop.run_for(2ms);
+  }
+  trader.submit(trader.sign());
+  EXPECT_THAT(trader.collect<ProvenUpdates>(100ms), SizeIs(1));
+  EXPECT_EQ(validator.ingress->get_statistics().connection_count, 1);
+  EXPECT_EQ(validator.ingress->get_statistics().login_count, 1);
+}
+
+TEST_F(IngressTest, PausesAConnectionThatFloodsItWithRequests) {
+  RawTrader other(chain, 1);
+  trader.log_in();
+  other.log_in();
+  for (int i = 0; i < 100'000; ++i) trader.send(StatusRequest{Height(UINT64_MAX)});
+  other.submit(other.sign());
+  EXPECT_THAT(other.collect<Preconfirmation>(), SizeIs(1));
+  EXPECT_LT(trader.received.size(), 50'000);
+  EXPECT_THAT(trader.collect<Status>(2s), SizeIs(100'001));
+}
+
 TEST(IngressQuotas, ApplyToAConnectionAndToAnAccountAcrossConnections) {
   TestChain chain(4, {.connection_order_quota = {10, 20}, .account_order_quota = {10, 30}});
   RawTrader first(chain, 0);

@@ -63,7 +63,7 @@ async function reportMissedFills() {
   const taker = await devnet.startGateway(1);
   assert.equal((await placeOrder(taker, "while-maker-is-down", "RESULT")).status, "FILLED");
   maker = await devnet.startGateway(0);
-  await waitUntil("the last fill is reported", async () => (await getOrder(maker, "resting")).executedQty === "0.401");
+  assert.equal((await getOrder(maker, "resting")).executedQty, "0.401");
   assert.equal((await maker.call("GET", "/fapi/v1/userTrades")).length, 2 * ORDER_COUNT + 1);
   assert.equal(await getPositionLots(maker), -401);
 }

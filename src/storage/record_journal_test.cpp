@@ -1,0 +1,74 @@
+#include "storage/record_journal.hpp"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "storage/storage_testing.hpp"
+
+namespace tuvalo::storage {
+namespace {
+
+// The state is the concatenation of the records.
+JournalReader make_reader(std::string& state) {
+  const auto append = [&state](ByteView bytes) -> Result<> {
+    state += to_text(bytes);
+    return {};
+  };
+  return {append, append};
+}
+
+struct RecordJournalTest : testing::Test {
+  TemporaryDirectory directory;
+  std::string state;
+
+  StorageResult<RecordJournal> open() {
+    state.clear();
+    return RecordJournal::open(get_posix_file_system(), directory.get_path(), make_reader(state));
+  }
+
+  void write(std::initializer_list<std::string_view> records) {
+    RecordJournal journal = require_value(open());
+    for (const std::string_view record : records) journal.append(to_bytes(record));
+    ASSERT_TRUE(journal.flush());
+  }
+};
+
+TEST_F(RecordJournalTest, ReadsFlushedRecordsOfEveryRunInOrder) {
+  write({"a", "b"});
+  write({"c"});
+  const RecordJournal journal = require_value(open());
+  EXPECT_EQ(state, "abc");
+  EXPECT_FALSE(open()) << "the directory is locked";
+}
+
+TEST_F(RecordJournalTest, SkipsATornRecordAndKeepsLaterRuns) {
+  write({"a", "b"});
+  const Path path = directory.get_path() / "000000000001.records";
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
+  write({"c"});
+  EXPECT_GT(require_value(open()).get_skipped_byte_count(), 0);
+  EXPECT_EQ(state, "ac");
+}
+
+TEST_F(RecordJournalTest, CompactionLosesNothingWhetherOrNotItFinishes) {
+  for (const bool finishes : {false, true}) {
+    RecordJournal journal = require_value(open());
+    journal.append(to_bytes("a"));
+    std::string copy;
+    const auto task =
+        require_value(journal.start_compaction(make_reader(copy), [&] { return Bytes(copy.begin(), copy.end()); }));
+    journal.append(to_bytes("b"));
+    ASSERT_TRUE(journal.flush());
+    ASSERT_TRUE(!finishes || task());
+  }
+  EXPECT_FALSE(std::filesystem::exists(directory.get_path() / "000000000001.records"));
+  ASSERT_TRUE(open());
+  EXPECT_EQ(state, "abab");
+
+  std::ofstream(directory.get_path() / "000000000003.checkpoint", std::ios::app) << 'x';
+  EXPECT_NE(open().error().message.find("000000000003.checkpoint is damaged"), std::string::npos);
+}
+
+}  // namespace
+}  // namespace tuvalo::storage
