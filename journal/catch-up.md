@@ -38,6 +38,10 @@ The first four came from real ledgers on a virtual clock, the rest from processe
 | Two downloads in two of three runs: 10.0 and 10.8 s to vote, against 6.3 s with one | The next snapshot appeared while the last was loading, and was exactly one interval ahead | A second download needs three intervals |
 | A validator of another version downloaded one snapshot in a loop | A snapshot that did not decode counted as damaged | It stops with a message |
 
+Reading the code for how it treats old validator sets found one more. A fetched block was checked against the set of the epoch
+that it named, so a third of a set that had long since unbonded could certify a child of today's block. A block must now
+belong to the epoch that follows from its parent.
+
 ## Where the time goes
 
 One snapshot of 143 MB, on a shared 32-core machine. Downloading from three peers took 0.7 s when the machine was quiet and 1.5

@@ -16,8 +16,9 @@ FullBlock assemble_block(const BlockHead& head, std::span<const BatchPtr> revers
 
 }  // namespace
 
-void BlockFetcher::request_blocks(std::vector<uint64_t> heights, Instant now, Outbox& outbox) {
+void BlockFetcher::request_blocks(std::vector<uint64_t> heights, Epoch min_epoch, Instant now, Outbox& outbox) {
   needed_heights_ = std::move(heights);
+  min_epoch_ = min_epoch;
   const auto has_block = [&](ValidatorIndex peer, uint64_t height) {
     return peers_.find_status(peer)->stored_height.value >= height;
   };
@@ -78,7 +79,7 @@ RequestOutcome BlockFetcher::check_head(const BlockHead& head, Height height) {
   // The proof of that epoch may still be on its way.
   if (committee == nullptr) return RequestOutcome::unavailable;
   const bool is_valid =
-      certificate.header.height == height && head.block->height == height &&
+      certificate.header.epoch >= min_epoch_ && certificate.header.height == height && head.block->height == height &&
       head.block->epoch == certificate.header.epoch && certificate.header.block_hash == head.block->hash &&
       head.has_certified_verdicts() &&
       checker_.check(*committee, certificate.get_statement(), certificate.signatures, Threshold::one_honest);

@@ -21,7 +21,8 @@ class BlockFetcher {
       : committees_(committees), peers_(peers), checker_(checker) {}
 
   // `heights` are those still needed, ascending. Call it whenever they change, after each reply and on each tick.
-  void request_blocks(std::vector<uint64_t> heights, Instant now, Outbox& outbox);
+  // A block of an epoch before `min_epoch` is refused, because that set's keys may no longer have stake behind them.
+  void request_blocks(std::vector<uint64_t> heights, protocol::Epoch min_epoch, Instant now, Outbox& outbox);
   std::optional<FetchedBlock> on_reply(protocol::ValidatorIndex peer, BlockReply reply, Instant now, Outbox& outbox);
   void penalize(protocol::ValidatorIndex peer, Instant now) { scheduler_.penalize(peer, now); }
 
@@ -40,6 +41,7 @@ class BlockFetcher {
   protocol::SignatureChecker& checker_;
   RequestScheduler scheduler_{{.max_requests_per_peer = 4, .hedge_delay = 300ms}};
   std::vector<uint64_t> needed_heights_;
+  protocol::Epoch min_epoch_;
   std::map<std::pair<protocol::ValidatorIndex, uint64_t>, PartialBlock> partial_blocks_;
 };
 

@@ -39,6 +39,8 @@ class BlockQueue {
 
   // The last block taken.
   const protocol::BlockPtr& get_tip() const { return tip_; }
+  // That of the block after the tip.
+  protocol::Epoch get_next_epoch() const { return tip_->epoch + (tip_->payload.next_epoch ? 1 : 0); }
   protocol::Height get_finalized_height() const { return std::max(finalized_height_, tip_->height); }
   // Null if unknown. Includes the tip.
   protocol::BlockPtr find_finalized(protocol::Height height) const;

@@ -125,7 +125,7 @@ void LedgerService::acquire_blocks() {
     }
   }
   Outbox outbox;
-  block_fetcher_.request_blocks(std::move(fetched_heights), now, outbox);
+  block_fetcher_.request_blocks(std::move(fetched_heights), queue_.get_next_epoch(), now, outbox);
   context_.send_messages(std::move(outbox));
 
   // After a power loss on many validators, a block can be final and yet certified nowhere.

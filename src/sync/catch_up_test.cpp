@@ -268,6 +268,32 @@ TEST_F(CatchUpTest, LyingPeerChangesNothing) {
   }
 }
 
+TEST_F(CatchUpTest, BlockCertifiedByAnEarlierEpochsSetIsRefused) {
+  cluster.run_to_height(130);
+  validator.kill();
+  cluster.run_to_height(135);
+  size_t forged_count = 0;
+  cluster.filter_message = [&](ValidatorIndex sender, ValidatorIndex, Message& message) -> Duration {
+    auto* reply = std::get_if<BlockReply>(&message);
+    if (sender != 0 || reply == nullptr || !reply->head) return 2ms;
+    ++forged_count;
+    Block block = *reply->head->block;
+    ResultHeader header = reply->head->certificate.header;
+    header.epoch = block.epoch = Epoch(1);
+    reply->head->block = std::make_shared<Hashed<Block>>(block);
+    header.block_hash = reply->head->block->hash;
+    ResultCertificate& certificate = reply->head->certificate = {Hashed(header)};
+    const Hash signed_hash = compute_signing_hash(cluster.chain.chain_id, certificate.get_statement());
+    for (ValidatorIndex signer = 0; signer < 2; ++signer) {
+      certificate.signatures.push_back({signer, cluster.chain.validator_keys[signer].sign(signed_hash)});
+    }
+    return 100us;
+  };
+  validator.start();
+  EXPECT_TRUE(wait_until_recovered());
+  EXPECT_GT(forged_count, 0);
+}
+
 TEST_F(CatchUpTest, RandomlyCorruptedMessagesOfOnePeerChangeNothing) {
   cluster.run_to_height(130);
   crypto::SeededRandom random(1);
