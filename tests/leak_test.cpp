@@ -201,16 +201,17 @@ class LeakTest : public testing::Test {
       for (const auto& [name, value] : response.headers) replies += fmt::format("{}: {}\n", name, value);
       replies += response.body + "\n";
     };
-    for (const char* path : {"/", "/metrics", "/v1/status", "/v1/health", "/v1/chain", "/v1/markets", "/v1/staking",
-                             "/v1/deposits", "/v1/oracle", "/v1/records", "/v1/raw/genesis", "/v1/raw/staking",
-                             "/v1/raw/markets", "/v1/raw/index", "/v1/raw/epochs?from=1&count=99"}) {
+    for (const char* path :
+         {"/", "/v1/explorer/blocks", "/v1/explorer/prices", "/metrics", "/v1/status", "/v1/health", "/v1/chain",
+          "/v1/markets", "/v1/staking", "/v1/deposits", "/v1/oracle", "/v1/records", "/v1/raw/genesis",
+          "/v1/raw/staking", "/v1/raw/markets", "/v1/raw/index", "/v1/raw/epochs?from=1&count=99"}) {
       fetch("GET", path);
       fetch("POST", path, {1, 2, 3});
     }
     for (int64_t height = 0; height <= last_height; ++height) {
       for (const char* format :
-           {"/v1/blocks/{}", "/v1/blocks/{}/outputs", "/v1/raw/results?from={}", "/v1/raw/blocks?from={}",
-            "/v1/raw/history?height={}", "/v1/raw/buckets?from={}&bit_count=0&prefix=0"}) {
+           {"/v1/explorer/sample?height={}", "/v1/blocks/{}", "/v1/blocks/{}/outputs", "/v1/raw/results?from={}",
+            "/v1/raw/blocks?from={}", "/v1/raw/history?height={}", "/v1/raw/buckets?from={}&bit_count=0&prefix=0"}) {
         fetch("GET", fmt::format(fmt::runtime(format), height));
       }
     }

@@ -1,4 +1,4 @@
-// Internal to this library: the binary endpoints that take the parameters `from` and `count`.
+// The binary endpoints that take the parameters `from` and `count`.
 #pragma once
 
 #include "api/public_api.hpp"

@@ -4,12 +4,13 @@
 
 #include "cli/commands.hpp"
 #include "gateway/gateway.hpp"
+#include "pages/pages.hpp"
 
 namespace tuvalo::cli {
 namespace {
 
 Result<> serve_gateway(const gateway::Config& config) {
-  gateway::Options options;
+  gateway::Options options{.find_page = pages::find_trading_file};
   options.on_ready = [&](const net::Address& address, const gateway::Credentials& credentials) {
     std::cout << "the API key and secret are in " << (config.data_directory / "credentials.toml").string() << '\n';
     // The address holds the secret, so it stays out of log files.

@@ -80,6 +80,7 @@ void AccountService::refresh_markets() {
     if (markets) markets = Markets::create(snapshot->markets, markets->get());
     if (!markets) return on_connection_error(markets.error());
     markets_ = std::move(*markets);
+    price_history_.add_prices(*markets_);
     if (!std::exchange(is_account_added_, true)) add_account();
   });
 }

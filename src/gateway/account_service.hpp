@@ -6,6 +6,7 @@
 
 #include "client/client.hpp"
 #include "gateway/config.hpp"
+#include "gateway/price_history.hpp"
 #include "gateway/user_stream.hpp"
 #include "storage/record_journal.hpp"
 
@@ -37,6 +38,7 @@ class AccountService final : private client::Listener {
 
   const OrderStore& get_store() const { return store_; }
   const MarketsPtr& get_markets() const { return markets_; }
+  const PriceHistory& get_price_history() const { return price_history_; }
   client::ClientStatus get_status() const { return client_->get_status(); }
   uint64_t get_time_ms() const { return environment_.clock.get_wall_time_ms(); }
 
@@ -95,6 +97,7 @@ class AccountService final : private client::Listener {
   std::optional<storage::RecordJournal> journal_;
   OrderStore store_;
   MarketsPtr markets_;
+  PriceHistory price_history_;
 
   bool is_account_added_ = false;
   bool has_logged_in_ = false;

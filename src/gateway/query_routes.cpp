@@ -137,6 +137,12 @@ ApiResult<json::value> get_premium_index(Services& services, const Parameters& p
   });
 }
 
+ApiResult<json::value> list_price_history(Services& services, const Parameters& parameters) {
+  const Market& market = *TUVALO_TRY(services.account.get_markets()->require_symbol(parameters));
+  const uint64_t start_time_ms = TUVALO_TRY(parameters.get_integer("startTime", UINT64_MAX, 0));
+  return services.account.get_price_history().describe_prices(market, start_time_ms);
+}
+
 ApiResult<json::value> get_leverage_brackets(Services& services, const Parameters& parameters) {
   json::value brackets =
       TUVALO_TRY(describe_markets(*services.account.get_markets(), parameters, describe_leverage_brackets));
@@ -184,6 +190,7 @@ void add_query_routes(Routes& routes) {
       {"GET /fapi/v1/allOrders", {Access::signature, make_query_handler(list_all_orders)}},
       {"GET /fapi/v1/userTrades", {Access::signature, make_query_handler(list_trades)}},
       {"GET /tuvalo/v1/status", {Access::open, make_query_handler(get_chain_status)}},
+      {"GET /tuvalo/v1/prices", {Access::open, make_query_handler(list_price_history)}},
       {"GET /tuvalo/v1/orders", {Access::signature, make_query_handler(list_recent_orders)}},
   });
   const Handler refuse = make_constant_handler(

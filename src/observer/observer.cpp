@@ -7,6 +7,8 @@
 #include <boost/json/object.hpp>
 
 #include "net/system_runtime.hpp"
+#include "observer/explorer_api.hpp"
+#include "pages/pages.hpp"
 
 namespace tuvalo::observer {
 namespace {
@@ -63,9 +65,10 @@ Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, net::Ru
   WorkerPool& request_pool = runtime.create_pool("requests", thread_count, net::Priority::normal);
   WorkerPool& follower_pool = runtime.create_pool("following", thread_count, net::Priority::normal);
   self.follower_.emplace(self.config_, committee, std::move(upstreams), *self.archive_, follower_pool);
-  self.public_api_.emplace(api::PublicApiSources{self.config_.genesis, self.archive_->get_results(),
-                                                 self.archive_->get_log(), [&self] { return self.get_tip(); },
-                                                 request_pool});
+  const api::PublicApiSources sources{self.config_.genesis, self.archive_->get_results(), self.archive_->get_log(),
+                                      [&self] { return self.get_tip(); }, request_pool};
+  self.public_api_.emplace(sources);
+  add_explorer_routes(*self.public_api_, sources);
   add_index_routes(*self.public_api_, *self.archive_, request_pool);
 
   net::HttpServerOptions options{self.config_.listen};
@@ -89,6 +92,9 @@ void Observer::handle_request(net::HttpRequest request, std::shared_ptr<net::Htt
     return responder->reply(get_status(request.path == "/v1/health"));
   }
   if (request.method == "GET" && request.path == "/metrics") return responder->reply(get_metrics());
+  if (auto file = pages::find_explorer_file(request.path); file && request.method == "GET") {
+    return responder->reply(public_api_->add_tip_headers(std::move(*file)));
+  }
   public_api_->handle_request(std::move(request), std::move(responder));
 }
 

@@ -139,8 +139,8 @@ Report describe_open_orders(const AccountSnapshot& snapshot, const Markets& mark
 Report describe_finality(const client::OrderProgress& progress) {
   return {
       {"height", progress.outcome->height.value},
-      {"preconfirmed_ms", progress.preconfirmed ? json::value(progress.preconfirmation_latency / 1ms) : json::value()},
-      {"saved_ms", progress.final_latency / 1ms}};
+      {"preconfirmed_us", progress.preconfirmed ? json::value(progress.preconfirmation_latency / 1us) : json::value()},
+      {"saved_us", progress.final_latency / 1us}};
 }
 
 Report describe_placed_order(const PlaceOrder& order, const client::OrderProgress& progress, const Markets& markets) {

@@ -1,0 +1,41 @@
+// The status indicator, and the banner that makes a halt plain to see. It also polls in a hidden tab, for the title.
+import { createElement, createSpan, getElement, setContent } from "./dom.js";
+import { formatDecimal, formatDuration } from "./format.js";
+import { fetchJson } from "./polling.js";
+
+/** @typedef {{state: string, finalized_height: number, age_ms: number, epoch?: number}} ChainStatus */
+
+const pollIntervalMs = 400;
+const pageTitle = document.title;
+
+/**
+ * Returns a severity, a label and an explanation.
+ * @type {(status: ChainStatus | undefined, serverName: string) => [string, string, string]}
+ */
+function describeStatus(status, serverName) {
+  if (!status) return ["bad", "Disconnected", `The ${serverName} does not answer. Everything below is out of date.`];
+  if (status.state === "live") return ["good", "Live", ""];
+  const lastBlock = `block ${formatDecimal(status.finalized_height)}, ${formatDuration(status.age_ms)} ago`;
+  if (status.state !== "stalled") return ["warning", "Catching up", `The ${serverName} is at ${lastBlock}.`];
+  const explanation =
+    `Nothing has been finalized since ${lastBlock}. No order executes until blocks resume, and saved orders are safe. ` +
+    `If other nodes are live, this ${serverName} has lost its connections.`;
+  return ["bad", "Chain halted", explanation];
+}
+
+/**
+ * Calls `onStatus` after each request, with nothing if it failed.
+ * @type {(target: string, serverName: string, onStatus: (status?: ChainStatus) => void) => Promise<void>}
+ */
+export async function watchChainStatus(target, serverName, onStatus) {
+  /** @type {ChainStatus | undefined} */
+  const status = await fetchJson(target, {}, 2000).catch(() => undefined);
+  setTimeout(watchChainStatus, pollIntervalMs, target, serverName, onStatus);
+  const [severity, label, explanation] = describeStatus(status, serverName);
+  document.title = explanation ? `${label} · ${pageTitle}` : pageTitle;
+  document.body.dataset.severity = severity;
+  setContent("chain-state", createSpan(`badge ${severity}`, label));
+  getElement("banner").hidden = !explanation;
+  setContent("banner", createElement("strong", { role: "alert" }, label), explanation);
+  onStatus(status);
+}

@@ -1,0 +1,86 @@
+// The gateway's API. The page holds the gateway's credentials, never a key of the account.
+import { fetchJson } from "../common/polling.js";
+
+/**
+ * @typedef {{apiKey: string, apiSecret: string}} Credentials
+ * @typedef {{symbol: string, baseAsset: string, tick: string, lot: string}} Market
+ * @typedef {{symbol: string, markPrice: string, lastFundingRate: string, nextFundingTime: number}} Quote
+ * @typedef {{symbol: string, positionAmt: string, entryPrice: string, markPrice: string, notional: string,
+ *   unrealizedProfit: string, liquidationPrice: string, leverage: string, marginType: string}} Position
+ * @typedef {{totalWalletBalance: string, totalUnrealizedProfit: string, totalMarginBalance: string,
+ *   totalInitialMargin: string, totalMaintMargin: string, availableBalance: string, positions: Position[]}} Account
+ * @typedef {{clientOrderId: string, symbol: string, side: string, type: string, status: string, price: string,
+ *   stopPrice: string, origQty: string, executedQty: string, avgPrice: string, reduceOnly: boolean, time: number,
+ *   stage: string, reason: ?string, submitTimeUs: ?number, preconfirmedTimeUs: ?number, savedTimeUs: ?number,
+ *   height: ?number}} Order
+ */
+
+const storageKey = "credentials";
+// Longer than the gateway's own limit for a reply, so that its explanation arrives first.
+const slowRequestTimeoutMs = 35_000;
+
+/** Keeps the credentials for this tab alone. @param {Credentials} credentials */
+export function storeCredentials(credentials) {
+  sessionStorage.setItem(storageKey, JSON.stringify(credentials));
+}
+
+/** Moves credentials out of the address's fragment. @returns {Credentials | null} */
+export function readCredentials() {
+  const fragment = new URLSearchParams(location.hash.slice(1));
+  const [apiKey, apiSecret] = [fragment.get("api_key"), fragment.get("api_secret")];
+  if (apiKey && apiSecret) storeCredentials({ apiKey, apiSecret });
+  history.replaceState(null, "", location.pathname);
+  return JSON.parse(sessionStorage.getItem(storageKey) ?? "null");
+}
+
+export class Gateway {
+  #credentials;
+
+  /** @param {Credentials} credentials */
+  constructor(credentials) {
+    this.#credentials = credentials;
+  }
+
+  /** @type {(method: string, path: string, parameters?: Record<string, string>) => Promise<any>} */
+  async sendRequest(method, path, parameters = {}) {
+    const encode = (/** @type {string} */ text) => new TextEncoder().encode(text);
+    const query = String(new URLSearchParams({ ...parameters, timestamp: String(Date.now()) }));
+    const algorithm = { name: "HMAC", hash: "SHA-256" };
+    const key = await crypto.subtle.importKey("raw", encode(this.#credentials.apiSecret), algorithm, false, ["sign"]);
+    const digest = new Uint8Array(await crypto.subtle.sign(algorithm, key, encode(query)));
+    const signature = Array.from(digest, (byte) => byte.toString(16).padStart(2, "0")).join("");
+    const options = { method, headers: { "X-MBX-APIKEY": this.#credentials.apiKey } };
+    return fetchJson(`${path}?${query}&signature=${signature}`, options, slowRequestTimeoutMs);
+  }
+
+  /** Resting orders, and orders that wait for a trigger, in one form. @returns {Promise<Order[]>} */
+  async fetchOpenOrders() {
+    /** @type {[Order[], Record<string, unknown>[]]} */
+    const [resting, waiting] = await Promise.all([
+      this.sendRequest("GET", "fapi/v1/openOrders"),
+      this.sendRequest("GET", "fapi/v1/openAlgoOrders"),
+    ]);
+    const convertWaitingOrder = (/** @type {Record<string, unknown>} */ order) =>
+      /** @type {Order} */ ({
+        ...order,
+        clientOrderId: order.clientAlgoId,
+        type: order.orderType,
+        stopPrice: order.triggerPrice,
+        origQty: order.quantity,
+        time: order.createTime,
+      });
+    return [...resting, ...waiting.map(convertWaitingOrder)].sort((left, right) => right.time - left.time);
+  }
+}
+
+/** By symbol, in the order of listing. @returns {Promise<Map<string, Market>>} */
+export async function fetchMarkets() {
+  /** @type {{symbols: {symbol: string, baseAsset: string, filters: Record<string, string>[]}[]}} */
+  const { symbols } = await fetchJson("fapi/v1/exchangeInfo");
+  return new Map(
+    symbols.map(({ symbol, baseAsset, filters }) => {
+      const { tickSize, stepSize } = Object.assign({}, ...filters);
+      return [symbol, { symbol, baseAsset, tick: tickSize, lot: stepSize }];
+    }),
+  );
+}

@@ -1,0 +1,158 @@
+// The order ticket. It sends what was typed: the gateway refuses a value off the market's grid, and nothing rounds it.
+import { createFacts, createSpan, getElement, getInput, onSubmit, setContent } from "../common/dom.js";
+import { formatDecimal, formatMoney, formatName } from "../common/format.js";
+import { ReplyError } from "../common/polling.js";
+import { createStatus } from "./tables.js";
+
+/** @import { Gateway, Market, Position } from "./gateway.js" */
+
+const unknownOutcomeCode = -1007;
+
+const getSideInputs = () => /** @type {HTMLInputElement[]} */ ([...document.getElementsByName("side")]);
+const getSide = () => getSideInputs().find((input) => input.checked)?.value ?? "BUY";
+/** @param {string} id */
+const getValue = (id) => getInput(id).value.trim();
+
+/** A disabled field is neither validated nor sent. @type {(id: string, isUsed: boolean) => void} */
+function setFieldUsed(id, isUsed) {
+  getInput(id).disabled = !isUsed;
+  getInput(id).closest("label")?.toggleAttribute("hidden", !isUsed);
+}
+
+export class Ticket {
+  #gateway;
+  #onAccountChange;
+  /** @type {Market | undefined} */
+  #market;
+  #markPrice = "";
+  #isChainLive = false;
+  #isSending = false;
+
+  /**
+   * @param {Gateway} gateway
+   * @param {() => void} onAccountChange
+   */
+  constructor(gateway, onAccountChange) {
+    this.#gateway = gateway;
+    this.#onAccountChange = onAccountChange;
+    getElement("ticket").addEventListener("input", () => this.#render());
+    onSubmit("ticket", () => this.#placeOrder());
+    onSubmit("leverage-form", () => this.#setLeverage());
+  }
+
+  /** Clears the values that were typed for another market. @type {(market: Market, markPrice: string) => void} */
+  setMarket(market, markPrice) {
+    if (market.symbol !== this.#market?.symbol) {
+      for (const id of ["size", "trigger-price", "leverage"]) getInput(id).value = "";
+      getInput("price").value = Number(markPrice) > 0 ? markPrice : "";
+      getInput("size").placeholder = `Multiples of ${market.lot}`;
+      getInput("reduce-only").checked = false;
+    }
+    this.#market = market;
+    this.#markPrice = markPrice;
+    this.#render();
+  }
+
+  /** @param {boolean} isLive */
+  setChainLive(isLive) {
+    this.#isChainLive = isLive;
+    this.#render();
+  }
+
+  /** Fills in the order that closes `position`, for the trader to send. @param {Position} position */
+  prepareClose({ positionAmt }) {
+    const side = Number(positionAmt) > 0 ? "SELL" : "BUY";
+    for (const input of getSideInputs()) input.checked = input.value === side;
+    getInput("order-type").value = "MARKET";
+    getInput("size").value = positionAmt.replace("-", "");
+    getInput("reduce-only").checked = true;
+    this.#render();
+    getInput("size").focus();
+  }
+
+  /** @type {(symbol: string, id: string) => Promise<void>} */
+  async cancelOrder(symbol, id) {
+    await this.#sendAction("DELETE", "order", { symbol, origClientOrderId: id }, (order) => [
+      createStatus(order),
+      ` ${id}`,
+    ]);
+  }
+
+  #render() {
+    const type = getValue("order-type");
+    const isMarketOrder = type.endsWith("MARKET");
+    setFieldUsed("price", !isMarketOrder);
+    setFieldUsed("time-in-force", !isMarketOrder);
+    setFieldUsed("slippage", isMarketOrder);
+    setFieldUsed("trigger-price", type !== "LIMIT" && type !== "MARKET");
+
+    const baseAsset = this.#market?.baseAsset ?? "";
+    const price = type === "MARKET" ? this.#markPrice : getValue(isMarketOrder ? "trigger-price" : "price");
+    const value = Number(price) * Number(getValue("size"));
+    setContent("size-label", `Size, ${baseAsset}`);
+    setContent("estimate", createFacts([["Order value, USD", value > 0 ? formatMoney(value) : "–"]]));
+    const label = `${formatName(getSide())} ${formatDecimal(getValue("size"))} ${baseAsset}`;
+    setContent("submit-order", this.#isChainLive ? label : "Trading is unavailable");
+    getInput("submit-order").disabled = !this.#isChainLive || !this.#market || this.#isSending;
+  }
+
+  async #placeOrder() {
+    /** @type {Record<string, string>} */
+    const parameters = { symbol: this.#market?.symbol ?? "", side: getSide(), newOrderRespType: "RESULT" };
+    parameters.reduceOnly = String(getInput("reduce-only").checked);
+    const fieldIds = {
+      type: "order-type",
+      quantity: "size",
+      price: "price",
+      timeInForce: "time-in-force",
+      maxSlippageBps: "slippage",
+      stopPrice: "trigger-price",
+    };
+    for (const [name, id] of Object.entries(fieldIds)) {
+      if (!getInput(id).disabled) parameters[name] = getValue(id);
+    }
+    const id = (parameters.newClientOrderId = getValue("client-order-id") || `web-${crypto.randomUUID().slice(-12)}`);
+
+    this.#isSending = true;
+    this.#render();
+    const outcome = await this.#sendAction("POST", "order", parameters, (order) => [createStatus(order), ` ${id}`]);
+    // The gateway refuses an id that may have executed, so keeping it makes a retry safe.
+    if (outcome === "unknown") getInput("client-order-id").value = id;
+    // An empty size keeps a second click from repeating the order.
+    if (outcome === "done") getInput("size").value = getInput("client-order-id").value = "";
+    this.#isSending = false;
+    this.#render();
+  }
+
+  async #setLeverage() {
+    const [symbol, leverage] = [this.#market?.symbol ?? "", getValue("leverage")];
+    await this.#sendAction("POST", "leverage", { symbol, leverage }, () => [`${symbol} has ${leverage}× leverage.`]);
+    getInput("leverage").value = "";
+  }
+
+  /**
+   * @param {string} method
+   * @param {string} name The endpoint, under /fapi/v1/.
+   * @param {Record<string, string>} parameters
+   * @param {(reply: any) => (Node | string)[]} describeReply
+   * @returns {Promise<"done" | "refused" | "unknown">}
+   */
+  async #sendAction(method, name, parameters, describeReply) {
+    setContent("ticket-message", createSpan("muted", "Sending…"));
+    try {
+      const reply = await this.#gateway.sendRequest(method, `fapi/v1/${name}`, parameters);
+      setContent("ticket-message", ...describeReply(reply));
+      return "done";
+    } catch (error) {
+      if (error instanceof ReplyError && error.code !== unknownOutcomeCode) {
+        setContent("ticket-message", createSpan("bad", error.message));
+        return "refused";
+      }
+      const advice = "The outcome is unknown, and the action may still execute. Check Recent orders.";
+      setContent("ticket-message", createSpan("warning", advice));
+      return "unknown";
+    } finally {
+      this.#onAccountChange();
+    }
+  }
+}
