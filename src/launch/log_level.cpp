@@ -9,7 +9,7 @@ namespace tuvalo::launch {
 namespace {
 
 Result<std::string> parse_level_name(const std::string& text) {
-  const std::string name = boost::to_lower_copy(text);
+  std::string name = boost::to_lower_copy(text);
   if (name == "debug" || name == "info" || name == "warning" || name == "error") return name;
   return make_error("\"{}\" is not debug, info, warning or error", text);
 }
