@@ -38,7 +38,7 @@ struct Page {
   template <class Rows, class Describe>
   json::array select(const Rows& rows, const Describe& describe) const {
     json::array selected;
-    const auto collect = [&](auto row, auto end) {
+    const auto collect = [&](auto row, const auto& end) {
       for (; row != end && selected.size() < row_count; ++row) {
         if (std::optional<json::object> object = describe(*row)) selected.push_back(std::move(*object));
       }

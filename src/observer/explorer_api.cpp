@@ -125,7 +125,7 @@ class PriceTracker {
 }  // namespace
 
 void add_explorer_routes(api::PublicApi& public_api, const PublicApiSources& sources) {
-  const auto add_route = [&](const std::string& name, auto describe) {
+  const auto add_route = [&](const std::string& name, const auto& describe) {
     public_api.add_route("GET", "/v1/explorer/" + name,
                          [&public_api, sources, describe](const net::HttpRequest& request) -> api::HttpResult {
                            return public_api.make_json_response(TUVALO_TRY(describe(sources, request)));
