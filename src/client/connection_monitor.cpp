@@ -66,7 +66,8 @@ ConnectionMonitor::Deadline ConnectionMonitor::find_earliest_deadline(const Dema
   }
   // From one connection, a validator that is cut off looks the same as a halted chain.
   if (demand.is_stalled) {
-    earliest = std::min(earliest, {connect_time_ + scale(timeouts_.stall), MonitorAction::leave_stalled});
+    earliest = std::min(
+        earliest, {std::max(connect_time_, demand.stall_time) + scale(timeouts_.stall), MonitorAction::leave_stalled});
   }
   if (first_refusal_time_ && last_refusal_time_ - *first_refusal_time_ >= scale(max_refusal_streak)) {
     earliest = std::min(earliest, {last_refusal_time_, MonitorAction::leave_refusing});

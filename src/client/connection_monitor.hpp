@@ -10,7 +10,8 @@ struct Demand {
   std::optional<Instant> oldest_unanswered_send_time;
   bool has_unresolved_work = false;
   bool is_stalled = false;
-  Instant head_time;  // When the validator last showed its newest block.
+  Instant head_time;   // When the validator last showed its newest block.
+  Instant stall_time;  // When `is_stalled` last became true. A brief stall is no reason to move.
 };
 
 TUVALO_NAMED_ENUM(MonitorAction, none, send_probe, leave_silent, leave_unconfirmed, leave_stalled, leave_refusing,

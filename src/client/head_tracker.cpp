@@ -16,11 +16,11 @@ bool HeadTracker::on_result(const protocol::ResultHeader& header, Instant now) {
   // A result that arrives later after its block's time than usual shows that consensus is ahead of the results. The
   // usual delay includes the offset between the clocks, and rises slowly so that it follows their drift.
   const Duration delay = now.time_since_epoch() - std::chrono::milliseconds(header.time_ms);
-  lowest_delay_ = has_head() ? std::min(delay, lowest_delay_ + (now - finalized_at_) / drift_divisor) : delay;
+  lowest_delay_ = has_head() ? std::min(delay, lowest_delay_ + (now - advanced_at_) / drift_divisor) : delay;
   result_lag_ = std::min(delay - lowest_delay_, max_result_lag);
   height_ = header.height;
   time_ms_ = header.time_ms;
-  finalized_at_ = confirmed_at_ = now;
+  finalized_at_ = advanced_at_ = confirmed_at_ = now;
   return true;
 }
 

@@ -18,6 +18,10 @@ class HeadTracker {
   bool has_head() const { return height_.value > 0; }
   protocol::Height get_height() const { return height_; }
   Duration get_age(Instant now) const { return has_head() ? now - finalized_at_ : Duration::zero(); }
+  // An overloaded chain's results are old but keep coming. Leaving a validator for that would add to the overload.
+  bool is_stalled(Instant now, Duration timeout) const {
+    return get_age(now) > timeout && (now - advanced_at_ > timeout / 2 || get_age(now) > 4 * timeout);
+  }
   // The last time at which a validator showed that no higher block exists.
   Instant get_confirmation_time() const { return confirmed_at_; }
   // Never more than max_expiry_blocks above the verified height, so no block can skip the order as too early.
@@ -27,6 +31,7 @@ class HeadTracker {
   protocol::Height height_;
   uint64_t time_ms_ = 0;
   Instant finalized_at_;
+  Instant advanced_at_;
   Instant confirmed_at_;
   Duration lowest_delay_{};
   Duration result_lag_{};

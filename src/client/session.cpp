@@ -72,7 +72,7 @@ void Session::set_timer(Instant deadline) {
 Demand Session::get_demand() {
   return {orders_.find_oldest_unanswered_send_time(context_.head.get_height()),
           orders_.get_unresolved_count() > 0 || reader_.is_busy() || state_ == ClientState::connecting,
-          state_ == ClientState::stalled, status_time_};
+          state_ == ClientState::stalled, status_time_, stall_time_};
 }
 
 void Session::poll() {
@@ -136,8 +136,9 @@ void Session::report_status() {
     // An idle client's head grows old between probes, so its age counts as of the last status, unless that is overdue.
     const Duration slack = connector_.get_primary() != nullptr ? connected_status_slack : Duration::zero();
     const bool is_status_overdue = now - status_time_ > timeouts.idle_probe_delay + timeouts.stall + slack;
-    const bool is_stalled = head.get_age(is_status_overdue ? now : status_time_) > timeouts.stall;
+    const bool is_stalled = head.is_stalled(is_status_overdue ? now : status_time_, timeouts.stall);
     if (state_ == ClientState::stalled && !is_stalled) monitor_.reset_backoff();
+    if (state_ != ClientState::stalled) stall_time_ = now;
     state_ = is_stalled ? ClientState::stalled : ClientState::live;
   }
 

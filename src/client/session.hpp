@@ -80,6 +80,7 @@ class Session final : public Client,
   Instant timer_deadline_ = Instant::max();
   ClientState state_ = ClientState::connecting;
   Instant status_time_;
+  Instant stall_time_;
   ClientStatus reported_status_;
   Instant report_time_;
 

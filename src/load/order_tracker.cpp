@@ -68,6 +68,13 @@ void OrderTracker::on_preconfirmed(const client::OrderRef& order, const client::
   ++statistics_.preconfirmed_count;
 }
 
+void OrderTracker::on_connection_error(const Error& error) {
+  // Without its numbers, the message names one of a few causes.
+  std::string cause = error.message;
+  std::erase_if(cause, [](unsigned char character) { return std::isdigit(character) != 0; });
+  ++statistics_.failover_counts[cause];
+}
+
 void OrderTracker::on_refused(const client::OrderRef& order, protocol::AdmissionRefusal reason) {
   get_order(order.tag).refusal = reason;
 }

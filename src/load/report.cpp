@@ -135,6 +135,7 @@ void Statistics::merge(const Statistics& other) {
   fill_count += other.fill_count;
   liquidation_count += other.liquidation_count;
   for (const auto& [reason, count] : other.refusal_counts) refusal_counts[reason] += count;
+  for (const auto& [cause, count] : other.failover_counts) failover_counts[cause] += count;
   send_lag.merge(other.send_lag);
   first_outcome_time = std::min(first_outcome_time, other.first_outcome_time);
   last_outcome_time = std::max(last_outcome_time, other.last_outcome_time);
@@ -171,6 +172,7 @@ std::string format_report(const Report& report) {
       .add("send_lag_ms", format_quantiles(statistics.send_lag, statistics.send_lag.get_count()))
       .add("generator_cpu_ms", format_ms(report.cpu_time))
       .add("refusals", json::serialize(json::value_from(statistics.refusal_counts)))
+      .add("failovers", json::serialize(json::value_from(statistics.failover_counts)))
       .add("timeline", format_timeline(statistics.intervals));
   if (report.shard_indexes.size() < report.shard_count) {
     object.add(merge_data_key, json::serialize(std::string_view(to_hex(encode(report)))));

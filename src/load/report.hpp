@@ -30,13 +30,14 @@ struct Statistics {
   uint64_t fill_count = 0;
   uint64_t liquidation_count = 0;
   std::map<std::string, uint64_t> refusal_counts;
+  std::map<std::string, uint64_t> failover_counts;  // by cause
   // From the intended to the actual send time: the generator's own share of every latency.
   Histogram send_lag;
   // Both count from the start of the run.
   Duration first_outcome_time = Duration::max();
   Duration last_outcome_time{};
   TUVALO_FIELDS(intervals, preconfirmed_count, preconfirmed_finalized_count, fill_count, liquidation_count,
-                refusal_counts, send_lag, first_outcome_time, last_outcome_time)
+                refusal_counts, failover_counts, send_lag, first_outcome_time, last_outcome_time)
 
   // `intended_time` counts from the start of the run.
   Interval& get_interval(Duration intended_time);

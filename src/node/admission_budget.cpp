@@ -7,8 +7,8 @@ namespace {
 
 // The backlog, in seconds of verification, at which orders and then cancels are refused. The first absorbs a
 // microburst; the second lets the chain recover from overload within a second.
-constexpr double order_limit_seconds = 0.4;
-constexpr double cancel_limit_seconds = 0.55;
+constexpr double order_limit_seconds = 0.3;
+constexpr double cancel_limit_seconds = 0.4;
 constexpr uint64_t order_limit_block_count = 12;
 constexpr uint64_t cancel_limit_block_count = 16;
 constexpr int64_t lane_reserve_count = protocol::max_lane_bytes / crypto::envelope_size / 8;

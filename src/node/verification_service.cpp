@@ -9,8 +9,8 @@ namespace {
 constexpr double window_seconds = 0.025;
 constexpr size_t min_window_order_count = 32;
 constexpr size_t prefetch_task_batch_count = 128;
-// A validator is overloaded when its backlog exceeds twice the median by this much.
-constexpr uint32_t overload_margin_ms = 10;
+// A validator is overloaded when its backlog exceeds the median by a quarter and this much.
+constexpr uint32_t overload_margin_ms = 20;
 
 }  // namespace
 
@@ -48,7 +48,7 @@ void VerificationService::on_tick(Instant now, consensus::Consensus& consensus) 
     const bool is_unavailable = validator.index == consensus.get_own_index()
                                     ? !consensus.is_voting()
                                     : consensus.is_suspected(validator.index) ||
-                                          get_backlog_ms(validator.index) > 2 * *median + overload_margin_ms;
+                                          get_backlog_ms(validator.index) > *median + *median / 4 + overload_margin_ms;
     if (is_unavailable) unavailable.push_back(validator.index);
   }
   verification::Scheduler& scheduler = edit_scheduler();

@@ -11,7 +11,7 @@ using protocol::Hash;
 constexpr Duration early_report_lifetime = 2s;
 constexpr size_t max_early_report_count = 16'384;
 // Stepping in uses spare capacity only, until a verdict is this late.
-constexpr Duration step_in_priority_delay = 200ms;
+constexpr Duration step_in_priority_delay = 150ms;
 constexpr size_t step_in_window_divisor = 2;
 constexpr Duration missing_key_retry_delay = 100ms;
 
@@ -204,8 +204,7 @@ void Scheduler::start_checks(Instant now) {
     // Own duties come first. Otherwise stepping in would make them late too, and others would step in for them.
     const bool has_spare_capacity =
         duties_.empty() && started_order_count_ < window_order_count_ / step_in_window_divisor;
-    // Under overload every verdict is late, so lateness is measured from the oldest own duty rather than from now.
-    const Instant due_time = has_spare_capacity ? now : now - get_backlog(now) - step_in_priority_delay;
+    const Instant due_time = has_spare_capacity ? now : now - step_in_priority_delay;
     if (!step_ins_.empty() && step_ins_.begin()->first <= due_time) {
       start_check(step_ins_.extract(step_ins_.begin()).mapped(), now, true);
     } else if (!duties_.empty()) {
