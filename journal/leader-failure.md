@@ -17,7 +17,10 @@ failed round in 100 s with a 10-20 ms stall injected every 20 ms among 7 validat
 - *Round trips from ordinary heartbeats* would include up to 20 ms of the transport's deferral, and the deadline adds two
   round trips. One undeferred probe every 100 ms measures them instead.
 - *Pacing by the monotonic clock alone* drifts by each proposal's queueing delay, and 19.5 blocks/s allows only 1.3 ms of
-  that. *By the wall clock alone*, skew becomes gaps. The wall clock corrects the monotonic estimate by at most 15 ms.
+  that. *By the wall clock alone*, skew becomes gaps. The first version let the wall clock correct the monotonic
+  estimate when the two agreed within 25 ms. On separate hosts it gave 18.6-18.9 blocks/s with no fault, probably because
+  their clocks differ by about that much. Each validator now keeps a monotonic schedule that follows the earliest
+  arrivals, and makes up at most 15 ms per block.
 - A validator's own stall is subtracted from its peers' silence. Otherwise one stall of a shared machine makes everyone
   suspect everyone.
 

@@ -11,10 +11,9 @@ constexpr Duration max_certification_latency = 500ms;
 constexpr uint64_t max_backoff_exponent = 3;
 constexpr uint64_t max_consecutive_skip_count = 64;
 
-// A leader up to this late stamps its block with the scheduled time, and later leaders make up the delay.
-constexpr Duration schedule_tolerance = 25ms;
+// Later leaders make up for a delay of up to this much.
+constexpr Duration max_schedule_lag = 50ms;
 constexpr Duration max_catch_up_per_block = 15ms;
-constexpr Duration clock_resolution_margin = 2ms;
 
 // Toward the past it doubles with each timed-out round, so that clock skew delays the chain but does not halt it.
 // Toward the future it is fixed, or faulty leaders could fail rounds on purpose and then expire every order with one
@@ -23,8 +22,6 @@ constexpr uint64_t block_time_tolerance_ms = 1000;
 constexpr uint64_t max_tolerance_exponent = 16;
 
 uint64_t to_milliseconds(Duration duration) { return static_cast<uint64_t>(duration / 1ms); }
-
-uint64_t get_distance(uint64_t left, uint64_t right) { return std::max(left, right) - std::min(left, right); }
 
 }  // namespace
 
@@ -56,26 +53,21 @@ void Pacemaker::enter_round(Instant now, RoundEnd previous_round_end) {
 
 void Pacemaker::on_block_certified(Instant now, std::optional<Instant> proposed_at) {
   parent_proposed_at_ = proposed_at.value_or(now);
+  // Counting from each arrival would add every proposal's delay to the interval, and counting on the wall clock would
+  // depend on skew. So each validator keeps its own schedule, which follows the earliest arrivals.
+  parent_scheduled_at_ =
+      std::clamp(parent_scheduled_at_ + block_interval_, parent_proposed_at_ - max_schedule_lag, parent_proposed_at_);
   const Duration latency = std::min(now - parent_proposed_at_, max_certification_latency);
   certification_latency_ = std::max(latency, certification_latency_ * 3 / 4);
 }
 
-// The monotonic clock alone would drift by the queueing delay of every proposal, and the wall clock alone would turn
-// skew into gaps. So the wall clock corrects the monotonic estimate, within narrow bounds.
-Instant Pacemaker::get_proposal_time(const Block& parent) const {
-  const Instant estimate = parent_proposed_at_ + block_interval_;
-  const uint64_t distance_ms = get_distance(parent.time_ms, get_wall_time_ms(parent_proposed_at_));
-  if (distance_ms > to_milliseconds(schedule_tolerance)) return estimate;
-  const Instant scheduled(std::chrono::milliseconds(parent.time_ms) + block_interval_ - wall_clock_offset_);
-  return std::clamp(scheduled, estimate - std::min(max_catch_up_per_block, block_interval_ / 2),
-                    estimate + clock_resolution_margin);
+Instant Pacemaker::get_proposal_time() const {
+  const Duration catch_up = std::min(max_catch_up_per_block, block_interval_ / 2);
+  return std::max(parent_scheduled_at_, parent_proposed_at_ - catch_up) + block_interval_;
 }
 
 uint64_t Pacemaker::choose_block_time_ms(const Block& parent, Instant now) const {
-  const uint64_t wall_time_ms = get_wall_time_ms(now);
-  const uint64_t scheduled_ms = parent.time_ms + to_milliseconds(block_interval_);
-  const bool is_on_schedule = get_distance(wall_time_ms, scheduled_ms) <= to_milliseconds(schedule_tolerance);
-  return std::max(is_on_schedule ? scheduled_ms : wall_time_ms, parent.time_ms + 1);
+  return std::max(get_wall_time_ms(now), parent.time_ms + 1);
 }
 
 bool Pacemaker::is_block_time_acceptable(const Block& block, const Block& parent, Instant now,

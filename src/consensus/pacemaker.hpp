@@ -23,7 +23,7 @@ class Pacemaker {
   void on_block_certified(Instant now, std::optional<Instant> proposed_at);
 
   // When the leader proposes a child of the newest certified block.
-  Instant get_proposal_time(const Block& parent) const;
+  Instant get_proposal_time() const;
   uint64_t choose_block_time_ms(const Block& parent, Instant now) const;
   bool is_block_time_acceptable(const Block& block, const Block& parent, Instant now, Duration round_trip) const;
 
@@ -41,6 +41,7 @@ class Pacemaker {
   Duration wall_clock_offset_{};
   Instant round_entered_at_;
   Instant parent_proposed_at_;
+  Instant parent_scheduled_at_ = parent_proposed_at_;
   std::optional<Instant> proposal_received_at_;
   Duration certification_latency_{};  // a decaying maximum
   uint64_t failed_round_count_ = 0;   // since the last certified one

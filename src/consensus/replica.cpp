@@ -253,7 +253,7 @@ Instant Replica::get_next_deadline() const {
   };
   consider(pacemaker_.get_round_deadline(detector_.get_quorum_round_trip()));
   consider(epoch_->round.next_proposal_request);
-  if (const BlockPtr parent = find_proposal_parent()) consider(pacemaker_.get_proposal_time(*parent));
+  if (find_proposal_parent()) consider(pacemaker_.get_proposal_time());
   return deadline;
 }
 

@@ -226,7 +226,7 @@ BlockPtr Replica::find_proposal_parent() const {
 
 void Replica::try_propose() {
   const BlockPtr parent = find_proposal_parent();
-  if (!parent || now_ < pacemaker_.get_proposal_time(*parent)) return;
+  if (!parent || now_ < pacemaker_.get_proposal_time()) return;
   epoch_->round.has_proposed = true;
   payload_request_ = BlockRef{get_epoch(), get_round(), parent->hash};
   if (is_epoch_tail_parent(*parent, get_epoch())) {

@@ -13,6 +13,7 @@ constexpr size_t max_early_report_count = 16'384;
 // Stepping in uses spare capacity only, until a verdict is this late.
 constexpr Duration step_in_priority_delay = 150ms;
 constexpr size_t step_in_window_divisor = 2;
+constexpr Duration max_check_time = 100ms;
 constexpr Duration missing_key_retry_delay = 100ms;
 
 bool is_well_formed(const protocol::Verdict& verdict) {
@@ -55,7 +56,7 @@ void Scheduler::on_batch(Instant now, const protocol::BatchPtr& batch) {
   if (step == 0) {
     duties_.emplace_back(now, digest);
   } else {
-    step_ins_.emplace(now + typical_backlog_ + options_.step_in_delay + options_.step_interval * (step - 1), digest);
+    step_ins_.emplace(now + options_.step_in_delay + get_step_delay(step) - options_.step_interval, digest);
   }
 }
 
@@ -129,6 +130,12 @@ void Scheduler::on_batch_checked(Instant now, const protocol::BatchPtr& batch,
   if (is_undecided) decide(found->second, std::move(*verdict));
 }
 
+// A step lasts as long as a check takes to come back. Otherwise several validators would step in for one batch.
+Duration Scheduler::get_step_delay(size_t step) const {
+  const Duration check_time = std::min(typical_backlog_, max_check_time);
+  return typical_backlog_ * 5 / 4 + options_.step_interval * step + check_time * (std::max<size_t>(step, 1) - 1);
+}
+
 bool Scheduler::is_proposed(const protocol::LaneTip& tip) const {
   return tip.sequence <= get_lane_tip(proposed_tips_, tip.lane).sequence;
 }
@@ -170,7 +177,7 @@ std::optional<std::vector<protocol::VerifiedBatch>> Scheduler::require_verdicts(
       entry.required_height = height;
       ++undecided_counts_[height];
       const size_t step = ranking_.get_step(batch->header.hash);
-      step_ins_.emplace(now + typical_backlog_ + options_.step_interval * step, batch->header.hash);
+      step_ins_.emplace(now + get_step_delay(step), batch->header.hash);
     }
   }
   if (verified.size() < batches.size()) return std::nullopt;

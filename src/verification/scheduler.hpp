@@ -119,6 +119,7 @@ class Scheduler {
   void decide(Entry& entry, protocol::Verdict verdict);
   void announce_decision(Entry& entry);
   void release_requirement(Entry& entry);
+  Duration get_step_delay(size_t step) const;
   bool is_proposed(const protocol::LaneTip& tip) const;
   void send_reports(Instant now);
   void start_check(const protocol::Hash& digest, Instant due_time, bool is_step_in);
