@@ -37,6 +37,7 @@ Result<> ChainVerifier::add_genesis(std::shared_ptr<const protocol::Genesis> gen
   if (genesis_) return {};
   genesis_ = std::move(genesis);
   committees_.push_back(std::move(committee));
+  proof_heights_.emplace_back();
   return {};
 }
 
@@ -47,7 +48,9 @@ Result<> ChainVerifier::add_epoch_proof(const protocol::EpochProof& proof) {
   protocol::SignatureChecker checker;
   protocol::CommitteePtr committee = TUVALO_TRY(protocol::verify_epoch_proof(*latest, proof, checker));
   const std::lock_guard lock(mutex_);
-  if (committees_.back() == latest) committees_.push_back(std::move(committee));
+  if (committees_.back() != latest) return {};
+  committees_.push_back(std::move(committee));
+  proof_heights_.push_back(proof.certificate.header.height);
   return {};
 }
 
@@ -66,9 +69,19 @@ Result<> ChainVerifier::check_once(const Hash& fingerprint, const std::function<
   return {};
 }
 
+// The proof of epoch e + 2 is a result of epoch e + 1, so every true result of epoch e lies below it. Without this
+// bound, validators who left long ago, and have no stake to lose, could certify a result of today.
+Result<> ChainVerifier::check_epoch_bound(const protocol::ResultHeader& header) const {
+  const std::lock_guard lock(mutex_);
+  const size_t later_epoch = size_t{header.epoch.value} + 2;
+  if (later_epoch >= proof_heights_.size() || header.height < proof_heights_[later_epoch]) return {};
+  return make_error("a result of height {} names epoch {}, which had ended by then", header.height, header.epoch);
+}
+
 // The result root is the fingerprint: once it is certified, it does not matter who else signed it.
 Result<> ChainVerifier::verify_certificate(const protocol::ResultCertificate& certificate) {
   return check_once(certificate.header.hash, [&]() -> Result<> {
+    TUVALO_TRY(check_epoch_bound(certificate.header));
     const protocol::CommitteePtr committee = find_committee(certificate.header.epoch);
     if (!committee) return make_error("a result names epoch {}, which is unknown", certificate.header.epoch);
     const auto checked = protocol::SignatureChecker().check(*committee, certificate.get_statement(),

@@ -34,6 +34,7 @@ class ChainVerifier {
   [[nodiscard]] Result<protocol::ValidatorIndex> verify_preconfirmation(const protocol::Preconfirmation& message);
 
  private:
+  Result<> check_epoch_bound(const protocol::ResultHeader& header) const;
   // Runs `check` without the lock, unless `fingerprint` passed it recently.
   Result<> check_once(const protocol::Hash& fingerprint, const std::function<Result<>()>& check);
 
@@ -43,6 +44,7 @@ class ChainVerifier {
   mutable std::mutex mutex_;
   std::shared_ptr<const protocol::Genesis> genesis_;
   std::vector<protocol::CommitteePtr> committees_;  // By epoch.
+  std::vector<protocol::Height> proof_heights_;  // By epoch: of the result that announced it.
   Fingerprints recent_;
   Fingerprints older_;
 };

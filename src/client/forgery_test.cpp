@@ -67,6 +67,19 @@ TEST_F(ForgeryTest, ResultSignedByAThirdOfStakeOrLess) {
   });
 }
 
+TEST_F(ForgeryTest, ResultSignedByTheValidatorsOfAnEpochLongPast) {
+  for (int i = 0; i < 2; ++i) {
+    chain.is_epoch_ending = true;
+    chain.loop.run_for(3s);
+  }
+  expect_rejection<ProvenUpdates>("had ended by then", [&](ProvenUpdates& message) {
+    protocol::ResultHeader header = message.certificate.header;
+    header.epoch = protocol::Epoch(1);
+    message.certificate.header = protocol::Hashed(header);
+    message.certificate.signatures = chain.sign_by_first(message.certificate.get_statement(), chain.keys.size());
+  });
+}
+
 TEST_F(ForgeryTest, ResultWithRepeatedSigner) {
   expect_rejection<ProvenUpdates>("ascending", [](ProvenUpdates& message) {
     message.certificate.signatures[2] = message.certificate.signatures[1];
