@@ -51,3 +51,26 @@ the second copy 0.3 s.
 I had expected the download's syncs and the copy to dominate, and planned to decode straight from memory, and twice in
 parallel. That would save under a second of 15, so I did neither. What decides the total under load is the replay of the blocks
 since the snapshot.
+
+With 4 validators, no proof cost, 400,000 accounts and 1.1M resting orders, an empty-disk validator voted again after 5.0, 3.6
+and 4.6 s at an offered 50,000 orders/s, of which the busy machine finalized 41,500. Two of those replays ran at about 700,000
+and 500,000 orders/s, going by the log's timestamps. At 150,000 orders/s the oldest snapshot would leave about 2.3M orders to
+replay, which gives an estimate of 10 s. I could not offer that rate on this machine.
+
+Whether serving raises the others' p99 by more than a fifth is not settled. All validators shared one disk with each other and
+the cores with unrelated builds. In the quietest run, at 20,000 orders/s, the p99 of each second was 5 to 10 ms before any
+fault and 3 to 12 ms during two of three rejoins. Just before the other, blocks stopped for 0.7 s and orders were refused. That
+followed the deletion of the killed validator's data from the shared disk, which is my guess at the cause.
+
+## History does not slow it
+
+Two chains of 2 validators and 100 accounts were filled by deposits, then left idle. Six rejoins each, alternating:
+
+| Stealth outputs | Height | Snapshot | Median time to vote | Resident memory of the returning validator |
+|---|---|---|---|---|
+| 5M | 3,400 | 0.09 MB | 0.34 s | 33 MB |
+| 50M | 32,000 | 0.67 MB | 0.34 s | 37 MB |
+
+The first run at 5M took 8 s, because it still had 171 blocks full of deposits to replay on a saturated machine. The snapshot
+grows with the height, by about 20 bytes a block, and not with outputs. I attribute that to the evidence window, which ends at
+72,000 blocks. An output takes 165 bytes on disk, padding included.
