@@ -83,11 +83,7 @@ ResultStore::~ResultStore() = default;
 StorageResult<std::unique_ptr<ResultStore>> ResultStore::open(FileSystem& file_system,
                                                               const ResultStoreOptions& options) {
   TUVALO_ASSERT(options.heights_per_file > 0);
-  for (const char* name : part_names) {
-    TUVALO_TRY(file_system.create_directory(options.directory / name));
-    // A killed process may have created a file without syncing the directory, and this one will append to that file.
-    TUVALO_TRY(file_system.sync_directory(options.directory / name));
-  }
+  for (const char* name : part_names) TUVALO_TRY(file_system.create_directory(options.directory / name));
   StorageResult<Manifest> manifest = read_manifest(file_system, options.directory / "manifest");
   if (!manifest && manifest.error().kind != ErrorKind::fatal) manifest = rebuild_manifest(file_system, options);
   TUVALO_TRY(file_system.sync_directory(options.directory));
