@@ -7,7 +7,7 @@ namespace tuvalo::check {
 
 Result<> run_check(const Options& options, std::ostream& output) {
   const devnet::Devnet devnet = TUVALO_TRY(devnet::open_devnet(options.devnet_directory));
-  CheckInputs inputs{.genesis = devnet.genesis, .header = devnet.header};
+  CheckInputs inputs{.genesis = devnet.genesis, .header = devnet.header, .is_strict = options.is_strict};
   for (const devnet::Node& node : devnet.nodes) {
     if (!node.http_url.empty()) inputs.nodes.push_back(make_http_reader(node.get_name(), node.http_url));
   }

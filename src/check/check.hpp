@@ -12,6 +12,7 @@ namespace tuvalo::check {
 struct Options {
   std::filesystem::path devnet_directory;
   std::vector<std::filesystem::path> history_paths;  // Of every shard and every run on this chain, in any order.
+  bool is_strict = false;                            // Fail unless every update is recomputed.
 };
 
 // Writes progress and a summary to `output`. The error for a violation starts with the promise, as in "P1 violated:".

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "check/history_checker.hpp"
+#include "check/registration_order.hpp"
 #include "check/violation.hpp"
 #include "protocol/limits.hpp"
 
@@ -39,6 +40,8 @@ class ClusterCheck {
     TUVALO_TRY(follow_chain());
     TUVALO_TRY(run_on_each_node([this](Node& node) { return compare_node(node); }));
     const HistorySummary summary = TUVALO_TRY(check_histories());
+    if (inputs_.is_strict && !summary.fills.stop_cause.empty())
+      return make_error("P2 cannot be verified: fills were not recomputed {}", summary.fills.stop_cause);
     print_summary(summary);
     return {};
   }
@@ -142,8 +145,9 @@ class ClusterCheck {
   }
 
   Result<HistorySummary> check_histories() {
+    std::vector<uint32_t> traders = TUVALO_TRY(find_registration_order(inputs_.histories, inputs_.header.trader_count));
     HistoryChecker checker(chain_, std::move(inputs_.histories),
-                           TUVALO_TRY(FillChecker::create(inputs_.genesis, inputs_.header)));
+                           TUVALO_TRY(FillChecker::create(inputs_.genesis, inputs_.header, std::move(traders))));
     size_t result_source = 0;
     size_t body_source = 0;
     protocol::LaneTips parent_tips;
@@ -198,10 +202,12 @@ class ClusterCheck {
                              summary.fills.stop_cause);
     }
     output_ << fmt::format(
-        "check passed: {} certified blocks agree on {} of {} nodes; {} orders, {} of them finalized; {} of {} account "
+        "check passed{}: {} certified blocks agree on {} of {} nodes; {} orders, {} of them finalized; {} of {} "
+        "account "
         "updates and {} fills recomputed\n",
-        chain_.get_height(), compared_node_count, nodes_.size(), summary.order_count, summary.finalized_count,
-        summary.fills.update_count, summary.update_count, summary.fills.fill_count);
+        summary.fills.stop_cause.empty() ? "" : " in part", chain_.get_height(), compared_node_count, nodes_.size(),
+        summary.order_count, summary.finalized_count, summary.fills.update_count, summary.update_count,
+        summary.fills.fill_count);
   }
 
   CheckInputs inputs_;

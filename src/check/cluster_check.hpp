@@ -12,6 +12,7 @@ namespace tuvalo::check {
 struct CheckInputs {
   protocol::Genesis genesis;
   trace::TraceHeader header;
+  bool is_strict = false;
   NodeReaders nodes;
   std::vector<load::HistoryReader> histories;
   // How long nodes may take to reach the highest height that a client verified, as after a restart.

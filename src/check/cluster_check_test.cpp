@@ -177,6 +177,8 @@ TEST_F(Check, SaysWhenOrdersOfAnotherRunPreventRecomputation) {
   later_run.orders.clear();
   later_run.add_block({make_order(1, Side::buy, 1005, 1)});
   EXPECT_THAT(later_run.run_check(), HasSubstr("warning: fills were not recomputed from height 6 on, because block 4"));
+  later_run.is_strict = true;
+  EXPECT_THAT(later_run.run_check(), StartsWith("P2 cannot be verified"));
 }
 
 }  // namespace

@@ -50,7 +50,7 @@ TestCluster::TestCluster() : header_{2, Money(1'000'000'000), {{Price(1000), 100
   first_epoch_ = {Epoch(1), require_value(create_genesis_committee(genesis_))->get_validators(),
                   crypto::EpochSecret().derive_public_keys()};
   exchange_ = require_value(ExchangeReplay::create(genesis_));
-  require_value(exchange_->add_traders(header_.trader_count, header_.initial_balance));
+  require_value(exchange_->add_traders({0, 1}, header_.initial_balance));
   add_empty_blocks(2);
 }
 
@@ -164,7 +164,7 @@ std::string TestCluster::run_check(const std::vector<TestNode>& other_nodes) con
   require_value(
       writer->finish({genesis_.compute_chain_id(), last_seen_height, last_seen_height.value * block_interval_ms}));
 
-  CheckInputs inputs{.genesis = genesis_, .header = header_, .catch_up_timeout = 0s};
+  CheckInputs inputs{.genesis = genesis_, .header = header_, .is_strict = is_strict, .catch_up_timeout = 0s};
   inputs.histories.push_back(require_value(load::HistoryReader::open(path)));
   inputs.nodes.push_back(std::make_unique<TestNodeReader>("node-0", node));
   for (const TestNode& other : other_nodes) {

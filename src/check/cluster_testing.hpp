@@ -36,6 +36,7 @@ class TestCluster {
   std::vector<load::UpdateRecord> updates;
   std::vector<load::HistoryRecord> other_records;
   protocol::Height last_seen_height;
+  bool is_strict = false;
 
  private:
   protocol::SignatureSet sign_hash(const protocol::Hash& message, size_t signer_count) const;

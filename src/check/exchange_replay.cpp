@@ -36,10 +36,12 @@ Result<ExchangeReplay> ExchangeReplay::create(const protocol::Genesis& genesis) 
   return replay;
 }
 
-Result<> ExchangeReplay::add_traders(uint32_t trader_count, protocol::Money balance) {
-  update_heights_.resize(trader_count);
-  for (uint32_t trader = 0; trader < trader_count; ++trader) {
-    const exchange::AccountIndex account = exchange_.add_account();
+Result<> ExchangeReplay::add_traders(std::vector<uint32_t> traders, protocol::Money balance) {
+  traders_ = std::move(traders);
+  accounts_.resize(traders_.size());
+  update_heights_.resize(traders_.size());
+  for (const uint32_t trader : traders_) {
+    const exchange::AccountIndex account = accounts_[trader] = exchange_.add_account();
     if (balance.value != 0 && !exchange_.deposit(account, balance))
       return make_error("the initial balance {} is invalid", balance);
   }
@@ -67,7 +69,7 @@ Result<> ExchangeReplay::apply_public_result(const protocol::PublicResult& resul
 
 void ExchangeReplay::collect_events(ExpectedUpdates& updates) {
   for (const auto& [account, event] : exchange_.get_events().subspan(collected_event_count_)) {
-    updates[account].events.push_back(event);
+    updates[traders_[account]].events.push_back(event);
     fill_count_ += load::is_counted_fill(event);
     ++collected_event_count_;
   }
@@ -81,7 +83,7 @@ Result<ExpectedUpdates> ExchangeReplay::apply_block(const protocol::Block& block
   collected_event_count_ = 0;
   TUVALO_TRY(apply_public_result(result));
   for (const load::DepositRecord& deposit : deposits) {
-    if (!exchange_.deposit(deposit.trader, deposit.amount))
+    if (!exchange_.deposit(accounts_.at(deposit.trader), deposit.amount))
       return make_error("the deposit of {} is invalid", deposit.amount);
   }
   collect_events(updates);
@@ -92,7 +94,7 @@ Result<ExpectedUpdates> ExchangeReplay::apply_block(const protocol::Block& block
         .order_id = order->id, .position = position, .first_event_index = static_cast<uint32_t>(update.events.size())};
     if (block.time_ms > order->expiry.time_ms) {
       outcome.refusal = protocol::ActionRefusal::expired;
-    } else if (const auto applied = exchange_.apply(order->trader, order->action); !applied) {
+    } else if (const auto applied = exchange_.apply(accounts_.at(order->trader), order->action); !applied) {
       outcome.refusal = applied.error();
     }
     collect_events(updates);
@@ -103,7 +105,7 @@ Result<ExpectedUpdates> ExchangeReplay::apply_block(const protocol::Block& block
   collect_events(updates);
 
   for (auto& [trader, update] : updates) {
-    update.balance = exchange_.get_balance(trader);
+    update.balance = exchange_.get_balance(accounts_[trader]);
     update.previous_height = std::exchange(update_heights_.at(trader), block.height);
   }
   return updates;

@@ -22,8 +22,8 @@ class ExchangeReplay {
   // The exchange of `genesis`, with no account.
   [[nodiscard]] static Result<ExchangeReplay> create(const protocol::Genesis& genesis);
 
-  // Trader i gets account i.
-  [[nodiscard]] Result<> add_traders(uint32_t trader_count, protocol::Money balance);
+  // `traders` is a permutation in order of registration, which breaks ties in liquidation and deleveraging.
+  [[nodiscard]] Result<> add_traders(std::vector<uint32_t> traders, protocol::Money balance);
 
   // Fills in the outcomes, events and balance of each update, and its previous height if an earlier call returned one.
   // `orders` are ascending by position, and every trader must have been added.
@@ -38,6 +38,8 @@ class ExchangeReplay {
   void collect_events(ExpectedUpdates& updates);
 
   exchange::Exchange exchange_;
+  std::vector<uint32_t> traders_;                 // By account.
+  std::vector<exchange::AccountIndex> accounts_;  // By trader.
   std::vector<protocol::Height> update_heights_;  // By trader.
   size_t collected_event_count_ = 0;
   uint64_t fill_count_ = 0;

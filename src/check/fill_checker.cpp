@@ -4,8 +4,9 @@
 
 namespace tuvalo::check {
 
-Result<FillChecker> FillChecker::create(const protocol::Genesis& genesis, const trace::TraceHeader& header) {
-  return FillChecker(TUVALO_TRY(ExchangeReplay::create(genesis)), header);
+Result<FillChecker> FillChecker::create(const protocol::Genesis& genesis, const trace::TraceHeader& header,
+                                        std::vector<uint32_t> registration_order) {
+  return FillChecker(TUVALO_TRY(ExchangeReplay::create(genesis)), header, std::move(registration_order));
 }
 
 void FillChecker::add_deposit_request(const load::DepositRecord& request) {
@@ -66,7 +67,7 @@ Result<> FillChecker::check_block(const api::PublishedResult& result, std::span<
   if (!summary_.stop_cause.empty()) return {};
   if (!has_trading_started_ && !(updates.empty() && orders.empty())) {
     has_trading_started_ = true;
-    TUVALO_TRY(replay_.add_traders(header_.trader_count, header_.initial_balance));
+    TUVALO_TRY(replay_.add_traders(registration_order_, header_.initial_balance));
   }
   const Result<> compared = compare_updates(result, orders, updates);
   if (compared) return {};
@@ -74,7 +75,8 @@ Result<> FillChecker::check_block(const api::PublishedResult& result, std::span<
     return make_violation(Promise::determinism, "wrong result at height {}: {}", result.block->height,
                           compared.error().message);
   }
-  summary_.stop_cause = fmt::format("from height {} on, because {}", result.block->height, missing_input_);
+  summary_.stop_cause =
+      fmt::format("from height {} on, because {} ({})", result.block->height, missing_input_, compared.error().message);
   return {};
 }
 

@@ -23,8 +23,9 @@ struct FillSummary {
 
 class FillChecker {
  public:
-  // `header` gives the traders that the devnet registered in index order, and funded, before any other order.
-  [[nodiscard]] static Result<FillChecker> create(const protocol::Genesis& genesis, const trace::TraceHeader& header);
+  // `header` gives the traders that the devnet registered, in `registration_order`, and funded before any other order.
+  [[nodiscard]] static Result<FillChecker> create(const protocol::Genesis& genesis, const trace::TraceHeader& header,
+                                                  std::vector<uint32_t> registration_order);
 
   uint32_t get_trader_count() const { return header_.trader_count; }
   const FillSummary& get_summary() const { return summary_; }
@@ -40,8 +41,8 @@ class FillChecker {
                                      std::span<const ReceivedUpdate> updates);
 
  private:
-  FillChecker(ExchangeReplay replay, trace::TraceHeader header)
-      : replay_(std::move(replay)), header_(std::move(header)) {}
+  FillChecker(ExchangeReplay replay, trace::TraceHeader header, std::vector<uint32_t> registration_order)
+      : replay_(std::move(replay)), header_(std::move(header)), registration_order_(std::move(registration_order)) {}
 
   Result<std::vector<load::DepositRecord>> match_deposits(std::span<const ReceivedUpdate> updates);
   Result<> compare_updates(const api::PublishedResult& result, std::span<const ExecutedOrder> orders,
@@ -49,6 +50,7 @@ class FillChecker {
 
   ExchangeReplay replay_;
   trace::TraceHeader header_;
+  std::vector<uint32_t> registration_order_;
   FillSummary summary_;
   bool has_trading_started_ = false;
   uint64_t setup_envelope_count_ = 0;

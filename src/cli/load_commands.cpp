@@ -85,6 +85,7 @@ void add_check_command(Command& root) {
   command.add_option("--devnet", options.devnet_directory, "The devnet's directory").require();
   command.add_option("--history", options.history_paths, "The history of each load run and shard on this chain")
       .require();
+  command.add_option("--strict", options.is_strict, "Fail if the histories do not suffice to recompute every fill");
   command.run = [&] { return check::run_check(options, std::cout); };
 }
 
@@ -96,7 +97,7 @@ Result<> run_bench(const devnet::CreateOptions& devnet_options, load::Options lo
     load_options.trace_path = devnet_options.trace_path;
     load_options.history_path = load_options.history_path.value_or(devnet.directory / "history");
     report = TUVALO_TRY(load::run_load(load_options, std::cout, std::cerr));
-    return check::run_check({devnet.directory, {*load_options.history_path}}, std::cerr);
+    return check::run_check({devnet.directory, {*load_options.history_path}, /*is_strict=*/true}, std::cerr);
   });
   if (report) std::cout << load::format_report(*report) << '\n';
   return result;

@@ -139,6 +139,7 @@ class HistoryReader {
   // Fails if the file is not a complete history.
   [[nodiscard]] static Result<HistoryReader> open(const std::filesystem::path& path);
 
+  const std::filesystem::path& get_path() const { return path_; }
   const RunSummary& get_summary() const { return summary_; }
   // Passes on every record that concerns a height up to `height`, and perhaps some later ones, each record once.
   [[nodiscard]] Result<> read_until(protocol::Height height, const std::function<void(HistoryRecord&&)>& on_record);

@@ -114,7 +114,7 @@ std::unique_ptr<Process> Cluster::start_load(const Arguments& options) const {
 json::object Cluster::finish_load(Process& load) const {
   const ProcessResult result = load.wait_for_exit();
   if (result.exit_code != 0) throw std::runtime_error("tuvalo load failed: " + result.errors);
-  run_tuvalo_to_success({"check", "--devnet", devnet_.directory, "--history", get_path("history")});
+  run_tuvalo_to_success({"check", "--strict", "--devnet", devnet_.directory, "--history", get_path("history")});
   return read_json_file(get_path("report.json"));
 }
 
