@@ -6,6 +6,7 @@
 #include <fstream>
 #include <random>
 
+#include "api/api_client.hpp"
 #include "harness/cluster.hpp"
 
 namespace tuvalo::harness {
@@ -66,8 +67,17 @@ class FaultInjector {
               << std::flush;
   }
 
+  // The node is live, votes if it is a validator, and holds every height.
   static bool has_recovered(const devnet::Node& node) {
-    return fetch_json(node.http_url, "/v1/health") && fetch_json(node.http_url, "/v1/blocks/1");
+    const std::optional<json::object> health = fetch_json(node.http_url, "/v1/health");
+    if (!health) return false;
+    api::ApiClient client(node.http_url);
+    for (uint64_t height = 1; height <= health->at("finalized_height").to_number<uint64_t>();) {
+      const auto results = client.get_results(protocol::Height(height), api::max_range_count, /*has_outputs=*/false);
+      if (!results || results->empty()) return false;
+      height += results->size();
+    }
+    return true;
   }
   static bool wait_for_recovery(const devnet::Node& node) {
     return wait_until(default_timeout, [&] { return has_recovered(node); });

@@ -1,0 +1,50 @@
+# A checker that shares no code with the node
+
+## Problem
+
+`tuvalo check` replays orders through the production exchange and decodes with the production codec. A mistake in either
+is on both sides of its comparison. It also had two weaknesses of its own:
+
+- The exchange breaks ties in liquidation by account index, and `check` assumed that trader i had account i. A
+  registration that is refused under load lands in a later block. `check` now orders traders by the height that their first
+  update links to. I fixed this from reading the code, and did not see it cause a false alarm.
+- Any surplus envelope in a pruned block, such as a copy resent after a failover, counted as an order of another run. From
+  then on a wrong fill was only a warning, with exit code 0. `--strict` makes it a failure, and `bench` and the system tests
+  use it. Without the flag the last line says "in part": a chain that other clients trade on is not in violation.
+
+## Could it be written from the documents?
+
+Not entirely. The trader's protocol and the hashes were enough as written. These were missing, so I took them from the
+source and added them to the documents: the history file; the encodings of blocks, public results and bodies, and four hash
+tags; the order of refusals; the rounding of a partial close; the order of a cancel-all's events. `execution.md` had
+liquidations before triggers, and the code and `trading-rules.md` the reverse.
+
+I had read the exchange's source when I wrote the auditor's rules. They are a second implementation with other data
+structures (one B-tree per side, tiered margin as a sum over tiers), but not a clean-room one: a misreading of the rules
+that is in the source may be in both.
+
+## Liquidations: three options
+
+1. **Recompute them in full.** Which account gets its turn in which block depends on a review index, three work budgets
+   and account indexes. No document promises any of that. A copy would test nothing, and break with each tuning.
+2. **Recover the order from the updates.** Updates name no counterparty, on purpose. Cascade accounts are alike, so equal
+   fills make the interleaving ambiguous, and a search could give false alarms. Not built.
+3. **Check what holds in any interleaving.** Chosen. An account's equity depends only on its own events and the marks, so
+   each liquidation's threshold, bankruptcy price and fee can be recomputed per account. Price-time priority becomes "after
+   the block, no surviving order is better than one that traded". Conservation becomes "equal multisets of (market, price,
+   size) on both sides". It needs no account index.
+
+The price is that the ranking for deleveraging and the insurance fund are not checked. `exchange/property_test.cpp` has those.
+
+## Evidence that it works
+
+- 25 planted violations, in the history or in a node's replies, each give the expected message.
+- A devnet's markets have no fees and one tier, and a short run crosses no funding hour, so a real run leaves those rules
+  untested. 40 seeds of 500 random blocks against the exchange cover them, and agree.
+- Its first run on a real cascade (50,000 orders, 2,113 liquidation fills, 1,108 deleveraging fills) agreed. The one
+  failure was my own: a reference into a vector that the same expression grew.
+
+## Speed
+
+Histories are read by one thread each, blocks are fetched and verified by 16, and one thread recomputes, each on its own
+chunk of 64 heights. Signatures are verified once per height, from a rotating node; other nodes are compared by hash.
