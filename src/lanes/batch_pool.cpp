@@ -17,7 +17,7 @@ bool BatchPool::insert(const protocol::BatchPtr& batch, Origin origin) {
     return false;
   }
   const size_t byte_count = batch->body.get_byte_count();
-  Entry entry{batch, finalized_height_, origin == Origin::owner, origin == Origin::owner || origin == Origin::verified};
+  Entry entry{batch, finalized_height_, origin == Origin::owner, origin != Origin::own && origin != Origin::requested};
   if (origin == Origin::own || origin == Origin::verified) entry.is_signature_valid = true;
   Usage& usage = lane_usage_[batch->header.lane];
   if (entry.is_charged) {
@@ -76,6 +76,11 @@ uint64_t BatchPool::get_inserted_byte_count(protocol::ValidatorIndex lane) const
   return usage == lane_usage_.end() ? 0 : usage->second.inserted_byte_count;
 }
 
+uint64_t BatchPool::get_evicted_sequence(protocol::ValidatorIndex lane) const {
+  const auto usage = lane_usage_.find(lane);
+  return usage == lane_usage_.end() ? 0 : usage->second.evicted_sequence;
+}
+
 void BatchPool::retain(const std::vector<protocol::BatchPtr>& batches) {
   for (const protocol::BatchPtr& batch : batches) {
     Entry& entry = entries_.at(batch->header.hash);
@@ -113,8 +118,10 @@ std::vector<Hash> BatchPool::evict(protocol::Height height, size_t max_byte_coun
     if (found == entries_.end() || found->second.last_used_height != used_height) continue;
     refund(found->second);
     byte_count_ -= found->second.batch->body.get_byte_count();
-    auto& sequences = lane_usage_[found->second.batch->header.lane].held_sequences;
-    sequences.erase(sequences.find(found->second.batch->header.sequence));
+    const protocol::BatchHeader& header = found->second.batch->header;
+    Usage& usage = lane_usage_[header.lane];
+    usage.held_sequences.erase(usage.held_sequences.find(header.sequence));
+    usage.evicted_sequence = std::max(usage.evicted_sequence, header.sequence);
     entries_.erase(found);
     digests.push_back(digest);
   }

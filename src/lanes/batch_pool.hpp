@@ -14,7 +14,8 @@ enum class Origin : uint8_t {
   own,        // signed by this validator
   owner,      // from the lane's validator over an authenticated connection
   verified,   // from anyone, with a signature that has been checked
-  requested,  // named by a digest that this validator asked for, or read from its own log
+  announced,  // fetched because its lane's validator asked for a promise
+  requested,  // fetched for a block, or read from this validator's own log
 };
 
 // The batches between two tips of one lane.
@@ -39,6 +40,9 @@ class BatchPool {
 
   // The highest sequence below the tip's of which the lane has a batch here, or 0.
   uint64_t find_previous_sequence(const protocol::LaneTip& tip) const;
+
+  // The highest sequence of the lane's evicted batches, or 0.
+  uint64_t get_evicted_sequence(protocol::ValidatorIndex lane) const;
 
   // Frees the batches from their lane's quota and restarts their retention period.
   void retain(const std::vector<protocol::BatchPtr>& batches);
@@ -66,6 +70,7 @@ class BatchPool {
     size_t batch_count = 0;  // charged to the quota
     size_t byte_count = 0;
     uint64_t inserted_byte_count = 0;
+    uint64_t evicted_sequence = 0;
     std::multiset<uint64_t> held_sequences;
   };
 

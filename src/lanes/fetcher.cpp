@@ -9,6 +9,8 @@ constexpr Duration min_retry_interval = 50ms;
 constexpr Duration max_retry_interval = 300ms;
 // An expired request counts as progress, so whoever still needs the batch asks again.
 constexpr Duration request_lifetime = 2s;
+// A lane's validator can ask for promises on any number of batches that do not exist.
+constexpr size_t max_announced_request_count = 16;
 
 constexpr size_t max_reply_bytes = protocol::max_peer_frame_bytes / 4;
 constexpr Duration serve_window = 100ms;
@@ -20,22 +22,40 @@ constexpr Duration withholding_window = 1s;
 
 }  // namespace
 
-Chain Fetcher::require_chain(const LaneTip& from, const LaneTip& to, ValidatorIndex holder, Duration delay) {
+Chain Fetcher::require_chain(const LaneTip& from, const LaneTip& to, ValidatorIndex holder, Origin origin) {
   Chain chain = context_.pool.find_chain(from, to);
   if (chain.status != Chain::Status::incomplete) return chain;
+  if (const auto found = requests_.find(chain.missing.digest); found != requests_.end()) {
+    if (origin == Origin::requested && std::exchange(found->second.origin, origin) != origin) {
+      found->second.message = {chain.missing, from.sequence};
+    }
+    return chain;
+  }
+  if (origin == Origin::announced && count_announced_requests(to.lane) >= max_announced_request_count) return chain;
+  Duration delay = context_.options.fetch_delay;
   // A batch from a suspected validator may still be on its way, but is not waited for as long.
   if (context_.is_suspected(to.lane)) delay /= 3;
   if (to.lane == context_.own_index) delay = 0ms;
-  const auto [entry, is_new] = requests_.try_emplace(
-      chain.missing.digest,
-      Request{{chain.missing, from.sequence}, holder, context_.now + delay, context_.now + request_lifetime});
-  if (is_new && delay == 0ms) send_request(entry->second);
+  Request& request = requests_[chain.missing.digest];
+  request = {{chain.missing, from.sequence}, holder, origin, context_.now + delay, context_.now + request_lifetime};
+  if (delay == 0ms) send_request(request);
   return chain;
+}
+
+bool Fetcher::is_required_by_block(const protocol::Hash& digest) const {
+  const auto found = requests_.find(digest);
+  return found != requests_.end() && found->second.origin == Origin::requested;
+}
+
+size_t Fetcher::count_announced_requests(ValidatorIndex lane) const {
+  return std::ranges::count_if(requests_, [lane](const auto& entry) {
+    return entry.second.origin == Origin::announced && entry.second.message.tip.lane == lane;
+  });
 }
 
 void Fetcher::send_request(Request& request) {
   ValidatorIndex recipient = request.holder;
-  if (request.attempt_count > 0 || recipient == context_.own_index || context_.is_suspected(recipient)) {
+  if (!request.recipients.empty() || recipient == context_.own_index || context_.is_suspected(recipient)) {
     std::vector<ValidatorIndex> peers = context_.list_peers(context_.own_index);
     const auto is_suspected = [this](ValidatorIndex peer) { return context_.is_suspected(peer); };
     if (!std::ranges::all_of(peers, is_suspected)) std::erase_if(peers, is_suspected);
@@ -46,8 +66,9 @@ void Fetcher::send_request(Request& request) {
   message.after_sequence = std::max(message.after_sequence, context_.pool.find_previous_sequence(message.tip));
   if (recipient != context_.own_index) context_.send(recipient, message);
   ++request_count_;
-  ++request.attempt_count;
-  request.due_time = context_.now + std::min<Duration>(min_retry_interval * request.attempt_count, max_retry_interval);
+  request.recipients.push_back(recipient);
+  request.due_time =
+      context_.now + std::min<Duration>(min_retry_interval * std::ssize(request.recipients), max_retry_interval);
 }
 
 void Fetcher::on_batch_stored(const protocol::Hash& digest) { has_progress_ |= requests_.erase(digest) > 0; }
@@ -69,16 +90,21 @@ void Fetcher::on_request(ValidatorIndex sender, const BatchRequest& request) {
   if (!reply.batches.empty()) context_.send(sender, std::move(reply));
 }
 
-void Fetcher::on_reply(const BatchReply& reply) {
+void Fetcher::on_reply(ValidatorIndex sender, const BatchReply& reply) {
   if (reply.batches.empty()) return;
   const auto found = requests_.find(reply.batches.front()->header.hash);
-  if (found == requests_.end()) return;
+  // A digest does not cover the signature, so a peer that answered first with a bad one would cost the block its vote.
+  if (found == requests_.end() || std::ranges::count(found->second.recipients, sender) == 0) return;
   const BatchRequest request = found->second.message;
+  const Origin origin = found->second.origin;
 
   protocol::Hash expected_digest = request.tip.digest;
   for (const BatchPtr& batch : reply.batches) {
     if (batch->header.hash != expected_digest || batch->header.sequence <= request.after_sequence) break;
-    context_.store_batch(batch, Origin::requested);
+    // It would be charged to the other lane's quota.
+    if (origin == Origin::announced && batch->header.lane != request.tip.lane) break;
+    context_.store_batch(batch, is_required_by_block(batch->header.hash) ? Origin::requested : origin);
+    if (batch->header.lane == sender) context_.store_batch(batch, Origin::owner);
     on_batch_stored(batch->header.hash);
     expected_digest = batch->header.previous_digest;
   }

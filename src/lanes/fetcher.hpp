@@ -11,14 +11,14 @@ class Fetcher {
  public:
   explicit Fetcher(Context& context) : context_(context) {}
 
-  // Returns the chain between two tips. If it is incomplete, asks `holder` for the rest after `delay`, then the other
-  // validators in turn.
-  Chain require_chain(const LaneTip& from, const LaneTip& to, ValidatorIndex holder, Duration delay);
-  bool is_requested(const protocol::Hash& digest) const { return requests_.contains(digest); }
+  // Returns the chain between two tips. If it is incomplete, asks `holder` for the rest after the fetch delay, then the
+  // other validators in turn. `origin` is `requested` for a block's batches and `announced` for a promise's.
+  Chain require_chain(const LaneTip& from, const LaneTip& to, ValidatorIndex holder, Origin origin);
+  bool is_required_by_block(const protocol::Hash& digest) const;
 
   void on_batch_stored(const protocol::Hash& digest);
   void on_request(ValidatorIndex sender, const BatchRequest& request);
-  void on_reply(const BatchReply& reply);
+  void on_reply(ValidatorIndex sender, const BatchReply& reply);
   void on_tick();
 
   // Whether a required batch has arrived since the last call.
@@ -31,11 +31,13 @@ class Fetcher {
   struct Request {
     BatchRequest message;
     ValidatorIndex holder = 0;
+    Origin origin = Origin::requested;
     Instant due_time;
     Instant expiry_time;
-    size_t attempt_count = 0;
+    std::vector<ValidatorIndex> recipients;  // one per attempt
   };
 
+  size_t count_announced_requests(ValidatorIndex lane) const;
   void send_request(Request& request);
 
   Context& context_;

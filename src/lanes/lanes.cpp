@@ -32,18 +32,28 @@ void Lanes::on_message(Instant now, ValidatorIndex sender, Message message) {
                  },
                  [&](protocol::SignedPromise& promise) { on_promise(sender, std::move(promise)); },
                  [&](const BatchRequest& request) { fetcher_.on_request(sender, request); },
-                 [&](const BatchReply& reply) { fetcher_.on_reply(reply); },
+                 [&](const BatchReply& reply) { fetcher_.on_reply(sender, reply); },
              },
              message);
+}
+
+// Old batches keep their valid signatures, so a peer could otherwise fill an honest lane's quota with them.
+bool Lanes::is_replayed(const protocol::BatchHeader& header) const {
+  return header.sequence <= std::min(context_.pool.get_evicted_sequence(header.lane),
+                                     get_lane_tip(context_.finalized_tips, header.lane).sequence);
 }
 
 void Lanes::on_batch(ValidatorIndex sender, const BatchMessage& message) {
   const BatchPtr& batch = message.batch;
   const protocol::Hash& digest = batch->header.hash;
   const bool is_from_owner = batch->header.lane == sender;
-  if (!is_from_owner && (context_.pool.find(digest) || !batch->has_valid_signature(*context_.committee))) return;
+  const bool is_required = fetcher_.is_required_by_block(digest);
+  if (!is_from_owner && (context_.pool.find(digest) || (!is_required && is_replayed(batch->header)) ||
+                         !batch->has_valid_signature(*context_.committee))) {
+    return;
+  }
 
-  if (fetcher_.is_requested(digest)) context_.store_batch(batch, Origin::requested);
+  if (is_required) context_.store_batch(batch, Origin::requested);
   const bool is_new = context_.store_batch(batch, is_from_owner ? Origin::owner : Origin::verified);
   fetcher_.on_batch_stored(digest);
   if (is_new && is_from_owner && message.relay_exclusions) {
@@ -119,7 +129,7 @@ Chain Lanes::require_batches(const LaneTips& parent_tips, const protocol::Block&
   Chain all;
   for (const LaneTip& tip : block.payload.lane_tips) {
     const Chain chain =
-        fetcher_.require_chain(get_lane_tip(parent_tips, tip.lane), tip, block.proposer, context_.options.fetch_delay);
+        fetcher_.require_chain(get_lane_tip(parent_tips, tip.lane), tip, block.proposer, Origin::requested);
     context_.pool.retain(chain.batches);
     all.status = std::max(all.status, chain.status);
     all.batches.insert(all.batches.end(), chain.batches.begin(), chain.batches.end());

@@ -50,6 +50,7 @@ class Lanes {
     protocol::BlockPtr parent;
   };
 
+  bool is_replayed(const protocol::BatchHeader& header) const;
   void on_batch(ValidatorIndex sender, const BatchMessage& message);
   void on_promise(ValidatorIndex sender, protocol::SignedPromise promise);
   // The union of the chains of all lanes that the block advances.

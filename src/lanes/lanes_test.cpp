@@ -92,6 +92,19 @@ class LanesTest : public testing::Test {
     return std::ranges::count(nodes[voter].accepted_blocks, block) == 1;
   }
 
+  BatchPtr sign_batch(ValidatorIndex lane, const LaneTip& previous, protocol::BatchBody body = {}) const {
+    const protocol::BatchHeader header{protocol::Epoch(1), lane, previous.sequence + 1, previous.digest,
+                                       body.compute_digest()};
+    const auto signature =
+        validators.keys[lane].sign(compute_signing_hash(validators.committee->get_chain_id(), header));
+    return std::make_shared<protocol::Batch>(protocol::Batch{protocol::Hashed(header), signature, std::move(body)});
+  }
+
+  void inject_message(ValidatorIndex sender, ValidatorIndex recipient, Message message) {
+    nodes[recipient].lanes->on_message(now, sender, std::move(message));
+    run_until_idle();
+  }
+
   void finalize(const BlockPtr& block) {
     for (Node& node : nodes) node.lanes->on_block_finalized(*block);
     run_until_idle();
@@ -166,6 +179,50 @@ TEST_F(LanesTest, VoterRejectsABatchThatItsLaneDidNotSign) {
   nodes[1].lanes->recover_batch(forged);
   EXPECT_FALSE(is_accepted_by(5, make_block(1, genesis, {forged->get_tip()}), genesis));
   EXPECT_EQ(nodes[5].stored_batch_count, 1);
+}
+
+TEST_F(LanesTest, UnsolicitedReplyWithABadSignatureDoesNotCostTheVote) {
+  const BatchPtr batch = sign_batch(0, {});
+  inject_message(0, 1, BatchMessage{batch});
+  const BlockPtr block = make_block(1, genesis, {batch->get_tip()});
+  nodes[5].lanes->check_payload(now, block, genesis);
+  inject_message(0, 5,
+                 BatchReply{{std::make_shared<protocol::Batch>(protocol::Batch{batch->header, {}, batch->body})}});
+  advance(options.fetch_delay);
+  EXPECT_EQ(nodes[5].accepted_blocks, std::vector{block});
+}
+
+TEST_F(LanesTest, ReplayOfEvictedBatchesIsIgnored) {
+  const BatchPtr batch = sign_batch(0, {});
+  inject_message(0, 5, BatchMessage{batch});
+  finalize(make_block(1, genesis, {batch->get_tip()}));
+  ASSERT_EQ(nodes[5].lanes->on_block_executed(protocol::Height(100)).size(), 1);
+  inject_message(6, 5, BatchMessage{batch});
+  EXPECT_EQ(nodes[5].stored_batch_count, 1);
+  inject_message(6, 5, BatchMessage{sign_batch(0, batch->get_tip())});
+  EXPECT_EQ(nodes[5].stored_batch_count, 2);
+}
+
+TEST_F(LanesTest, PromiseRequestsDoNotLiftALanesQuota) {
+  const size_t quota_batch_count = 3 * protocol::max_lane_batch_count;
+  for (uint32_t index = 0; index < quota_batch_count + 10; ++index) {
+    const BatchPtr rival = sign_batch(0, {0, 0, crypto::hash_encoded("test", index)});
+    inject_message(0, 1, PromiseRequest{rival->get_tip()});
+    inject_message(0, 1, BatchMessage{rival});
+  }
+  EXPECT_EQ(nodes[1].stored_batch_count, quota_batch_count);
+
+  // A block's batches are fetched even when their lane is over its quota.
+  submit(0, 1);
+  EXPECT_TRUE(is_accepted_by(1, propose(2, genesis), genesis));
+}
+
+TEST_F(LanesTest, PromiseRequestsForAbsentBatchesCauseFewFetches) {
+  for (uint32_t index = 0; index < 1000; ++index) {
+    inject_message(0, 1, PromiseRequest{{0, 1, crypto::hash_encoded("test", index)}});
+  }
+  advance(options.fetch_delay);
+  EXPECT_EQ(nodes[1].lanes->get_fetch_count(), 16);
 }
 
 TEST_F(LanesTest, OutstandingBatchesAlwaysFitOneBlock) {

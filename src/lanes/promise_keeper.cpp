@@ -16,7 +16,7 @@ void PromiseKeeper::on_epoch_started() {
 
 std::vector<BatchPtr> PromiseKeeper::find_includable_batches(const LaneTip& from, const LaneTip& to) {
   if (to.sequence <= from.sequence || context_.committee->find_validator(to.lane) == nullptr) return {};
-  Chain chain = fetcher_.require_chain(from, to, to.lane, context_.options.fetch_delay);
+  Chain chain = fetcher_.require_chain(from, to, to.lane, Origin::announced);
   const auto is_includable = [this](const BatchPtr& batch) {
     return batch->is_includable_in(context_.committee->get_epoch());
   };
