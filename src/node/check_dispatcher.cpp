@@ -16,6 +16,9 @@ constexpr Duration tick_interval = 50ms;
 
 constexpr double initial_item_time_us = 200;
 constexpr double min_item_time_us = 5;
+// A check that spans a pause of the process would otherwise leave an estimate so low that no order is admitted to
+// correct it.
+constexpr double max_item_time_us = 50'000;
 // The time per item is averaged over about this many items.
 constexpr double smoothing_item_count = 2000;
 
@@ -111,7 +114,8 @@ void CheckDispatcher::on_reply(Worker& worker, const VerifyReply& reply) {
   const Request request = std::move(worker.requests.extract(found).mapped());
   worker.pending_item_count -= request.item_count;
   const auto item_count = static_cast<double>(request.item_count);
-  const double item_time_us = std::max(min_item_time_us, static_cast<double>(reply.busy_us) / item_count);
+  const double item_time_us =
+      std::clamp(static_cast<double>(reply.busy_us) / item_count, min_item_time_us, max_item_time_us);
   worker.item_time_us += (item_time_us - worker.item_time_us) * item_count / (item_count + smoothing_item_count);
 
   auto flag = reply.valid_flags.begin();

@@ -1,0 +1,59 @@
+#include "node/admission_budget.hpp"
+
+#include <gtest/gtest.h>
+
+#include "protocol/limits.hpp"
+
+namespace tuvalo::node {
+namespace {
+
+constexpr size_t lane_order_count = protocol::max_lane_bytes / crypto::envelope_size;
+
+// Orders are refused at a backlog of 3,000, and cancels at 4,000.
+class AdmissionBudgetTest : public testing::Test {
+ protected:
+  std::pair<int64_t, int64_t> compute_order_and_total_counts() const {
+    const ingress::Budget budget = compute_budget(backlog, {});
+    return {budget.order_count, budget.order_count + budget.reserve_count};
+  }
+
+  using Counts = std::pair<int64_t, int64_t>;
+  Backlog backlog{.capacity_per_second = 10'000, .free_lane_order_count = lane_order_count, .lane_count = 10};
+};
+
+TEST_F(AdmissionBudgetTest, VerificationBacklogRefusesOrdersBeforeCancels) {
+  backlog.own_pending_order_count = 1000;
+  backlog.undecided_order_count = 1000;
+  EXPECT_EQ(compute_order_and_total_counts(), Counts(2000, 3000));
+  backlog.undecided_order_count = 3500;
+  EXPECT_EQ(compute_order_and_total_counts(), Counts(0, 500));
+  backlog.undecided_order_count = 9000;
+  EXPECT_EQ(compute_order_and_total_counts(), Counts(0, 0));
+}
+
+TEST_F(AdmissionBudgetTest, QuietLaneKeepsHalfOfAnEqualShare) {
+  backlog.undecided_order_count = 1'000'000;
+  backlog.own_pending_order_count = 50;
+  EXPECT_EQ(compute_order_and_total_counts(), Counts(100, 150));
+}
+
+TEST_F(AdmissionBudgetTest, ExecutionBacklogRefusesOrdersBeforeCancels) {
+  backlog.unexecuted_block_count = 11;
+  EXPECT_EQ(compute_order_and_total_counts(), Counts(3000, 4000));
+  backlog.unexecuted_block_count = 12;
+  EXPECT_EQ(compute_order_and_total_counts(), Counts(0, 4000));
+  backlog.unexecuted_block_count = 16;
+  EXPECT_EQ(compute_order_and_total_counts(), Counts(0, 0));
+}
+
+TEST_F(AdmissionBudgetTest, LastEighthOfTheLaneIsForCancels) {
+  backlog.capacity_per_second = 1e6;
+  backlog.free_lane_order_count = lane_order_count / 8 + 7;
+  EXPECT_EQ(compute_order_and_total_counts(), Counts(7, lane_order_count / 8 + 7));
+  backlog.free_lane_order_count = 20;
+  EXPECT_LE(compute_order_and_total_counts().first, 0);
+  EXPECT_EQ(compute_order_and_total_counts().second, 20);
+}
+
+}  // namespace
+}  // namespace tuvalo::node
