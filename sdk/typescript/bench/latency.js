@@ -1,5 +1,6 @@
 // Measures the SDK on a new devnet, for single orders and for bursts, and prints one JSON line for each measurement.
 // Usage: node sdk/typescript/bench/latency.js [--threads 0,4] [--burst 10000] [--repeats 3] [--validators 4]
+import { monitorEventLoopDelay } from "node:perf_hooks";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 
@@ -36,7 +37,10 @@ function computePercentiles(values) {
 async function printMeasurement(label, startOrders) {
   const startMs = performance.now();
   const startUsage = process.cpuUsage();
+  const loopDelay = monitorEventLoopDelay();
+  loopDelay.enable();
   const samples = await Promise.all(await startOrders(startMs));
+  loopDelay.disable();
   const { user, system } = process.cpuUsage(startUsage);
   const executedCount = samples.filter(({ finalityMs }) => finalityMs < Infinity).length;
   const report = {
@@ -46,6 +50,7 @@ async function printMeasurement(label, startOrders) {
     executed_per_second: Math.round((1000 * executedCount) / (performance.now() - startMs)),
     preconfirmation_ms: computePercentiles(samples.map((sample) => sample.preconfirmationMs)),
     finality_ms: computePercentiles(samples.map((sample) => sample.finalityMs)),
+    max_event_loop_delay_ms: Math.round(loopDelay.max / 1e6),
     cpu_us_per_order: Math.round((user + system) / samples.length),
   };
   console.log(JSON.stringify(report));

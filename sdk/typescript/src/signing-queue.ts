@@ -1,5 +1,6 @@
 // Holds submitted actions until they can be sent, and then signs them in order. An action gets its expiry when it is
-// signed, so the end of a long burst is as fresh as its start.
+// signed, so the end of a long burst is as fresh as its start. Each turn of the event loop handles one slice, so
+// replies are read and the chain's head stays current during a burst.
 import { concatBytes, randomBytes } from "@noble/hashes/utils.js";
 
 import { encode } from "./codec.js";
@@ -19,10 +20,19 @@ export interface QueuedOrder {
   readonly deadlineMs: number;
 }
 
+interface Slice {
+  readonly queued: QueuedOrder[];
+  signed?: SignedOrder[];
+}
+
+function markNotSent(orders: QueuedOrder[], reason: string): void {
+  for (const { order } of orders) order.setFinal({ state: "not_sent", reason });
+}
+
 export class SigningQueue {
   private readonly queued: QueuedOrder[] = [];
-  private readonly signingSlices = new Set<QueuedOrder[]>();
-  private lastDelivery = Promise.resolve();
+  /** Threads finish in any order, but slices leave in this one. */
+  private readonly slices: Slice[] = [];
   private isScheduled = false;
 
   constructor(
@@ -42,40 +52,42 @@ export class SigningQueue {
   }
 
   scheduleSigning(): void {
-    if (this.isScheduled || this.queued.length === 0) return;
+    if (this.isScheduled || this.queued.length + this.slices.length === 0) return;
     this.isScheduled = true;
     setImmediate(() => {
       this.isScheduled = false;
       this.discardOverdueOrders();
-      while (this.queued.length > 0 && this.session.canSign && this.pool.hasCapacity) {
-        this.startSlice(this.queued.splice(0, this.pool.sliceSize));
-      }
+      this.advanceSlices();
     });
   }
 
   discardOrders(reason: string): void {
-    for (const slice of [...this.signingSlices, this.queued.splice(0)]) this.discardSlice(slice, reason);
+    for (const { queued } of this.slices.splice(0)) markNotSent(queued.splice(0), reason);
+    markNotSent(this.queued.splice(0), reason);
   }
 
   private discardOverdueOrders(): void {
     const nowMs = performance.now();
     const firstTimelyIndex = this.queued.findIndex(({ deadlineMs }) => deadlineMs > nowMs);
     const overdue = this.queued.splice(0, firstTimelyIndex < 0 ? Infinity : firstTimelyIndex);
-    this.discardSlice(overdue, "the order could not be signed and sent within queueTimeoutMs");
+    markNotSent(overdue, "the order could not be signed and sent within queueTimeoutMs");
   }
 
-  private discardSlice(slice: QueuedOrder[], reason: string): void {
-    this.signingSlices.delete(slice);
-    for (const { order } of slice.splice(0)) order.setFinal({ state: "not_sent", reason });
-  }
-
-  private startSlice(slice: QueuedOrder[]): void {
-    this.signingSlices.add(slice);
-    // Threads finish in any order, but orders must be sent in the order submitted.
-    this.lastDelivery = Promise.all([this.signSlice(slice), this.lastDelivery]).then(([orders]) => {
-      if (this.signingSlices.delete(slice)) this.onSigned(orders);
+  private advanceSlices(): void {
+    const signed = this.slices[0]?.signed;
+    if (signed !== undefined) {
+      this.slices.shift();
+      this.onSigned(signed);
+      this.scheduleSigning();
+    }
+    if (this.queued.length === 0 || !this.session.canSign || this.slices.length === this.pool.maxSliceCount) return;
+    const slice: Slice = { queued: this.queued.splice(0, this.pool.sliceSize) };
+    this.slices.push(slice);
+    void this.signSlice(slice.queued).then((orders) => {
+      slice.signed = orders;
       this.scheduleSigning();
     });
+    this.scheduleSigning();
   }
 
   private async signSlice(slice: QueuedOrder[]): Promise<SignedOrder[]> {
@@ -100,7 +112,7 @@ export class SigningQueue {
         action: { ...entry.action, signature: signatures[index] as Uint8Array },
       }));
     } catch (error) {
-      this.discardSlice(slice, `signing failed: ${toError(error).message}`);
+      markNotSent(slice, `signing failed: ${toError(error).message}`);
       return [];
     }
   }

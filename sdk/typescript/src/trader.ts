@@ -37,7 +37,7 @@ export interface TraderOptions {
   readonly preferredValidator?: number;
   /** Updates above this height are delivered. By default, those from the time of connecting. */
   readonly resumeAfter?: bigint;
-  /** With 0, the default, orders are signed on the event loop. */
+  /** At most 4. With 0, the default, orders are signed on the event loop. */
   readonly signingThreadCount?: number;
   /** How long an action may wait to be signed before it ends as `not_sent`. The default is 10,000. */
   readonly queueTimeoutMs?: number;
@@ -99,7 +99,7 @@ export class Trader extends EventEmitter<TraderEvents> {
     options.seeds.forEach(parseAddress);
     const { signer, openTransport = openTlsTransport } = options;
     this.context = { verifier: new ChainVerifier(options.chainId), signer, openTransport };
-    this.pool = new SigningPool(signer.key);
+    this.pool = new SigningPool(signer.key, options.signingThreadCount ?? 0);
     // Listeners run in microtasks, where an exception of theirs cannot pass for a validator's fault.
     this.client = new AccountClient(this.context, this.pool, options.resumeAfter, {
       onUpdate: (update) => queueMicrotask(() => this.emit("update", update)),
@@ -115,7 +115,7 @@ export class Trader extends EventEmitter<TraderEvents> {
   /** Call it once. Resolves when the account is logged in. If it rejects, the trader is closed. */
   async connect(): Promise<this> {
     try {
-      await this.pool.startThreads(this.options.signingThreadCount ?? 0);
+      await this.pool.startThreads();
       if (this.closeReason === undefined)
         void this.client.session.run(this.options.seeds, this.options.preferredValidator);
       return await this.useLink("connecting", () => Promise.resolve(this));

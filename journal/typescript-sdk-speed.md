@@ -1,0 +1,65 @@
+# The TypeScript SDK's speed
+
+`sdk/typescript/bench/latency.js` runs 4 validators with the `standard` proof on loopback, and one trader on Node.js 20. It
+sends 300 single orders 13 ms apart, then bursts of 10,000 `ioc` orders submitted at once. Times run from the intended send
+time until the reply is verified. The host was a 32-core EPYC shared with compilers, at a load average of 45 to 130 unless
+stated, so every figure is noisy and probably pessimistic.
+
+## The worst gap was the burst
+
+The first version called noble's `schnorr.sign` and `schnorr.verify`. A single order was fine, but a burst took 35 to 46 s.
+
+| One call, best of five rounds, in two runs | noble | With cached work |
+|---|---|---|
+| Sign | 2,257; 2,601 µs | 228; 483 µs |
+| Verify | 1,541; 1,988 µs | 683 µs with a 4-bit window; 1,060 µs with a 6-bit one |
+| Seal and prove | 40; 28 µs | unchanged |
+
+noble's `sign` derives the public key and verifies its own result, so it does four scalar multiplications where one is
+needed. Composing BIP-340 from its curve arithmetic leaves that one, through the same constant-time routine. It gives up
+the check against a hardware fault during signing, which libsecp256k1 does not make either.
+
+Larger tables did not pay. Generator windows of 8, 10 and 12 bits signed in 228, 257 and 286 µs, and took 40, 109 and
+334 ms to build. Node's native AES-GCM took 7 µs against noble's 9, so noble stayed. The gain of the verification tables
+was not measured apart from that of signing.
+
+Three alternating rounds:
+
+| Version | Burst, executed orders/s | One order's pre-confirmation, p50 ms |
+|---|---|---|
+| noble's functions | 264; 283; 214 | 9.1; 9.6; 12.0 |
+| Cached keys and tables | 1,740; 1,903; 1,454 | 4.1; 3.3; 5.7 |
+| Plus 4 signing threads, slices of 32 | 5,398; 5,726; 2,247 | 3.5; 5.0; 5.1 |
+| Plus slices of 128 | 6,236; 7,136; 5,451 | 3.7; 3.4; 5.0 |
+
+A profile with threads showed the event loop's time going to sealing, to verifying one pre-confirmation per slice, and to
+posting messages. That is why larger slices help.
+
+## More threads lost orders
+
+With 8 threads one burst lost 1,024 orders, and with 16 as few as 528 of 10,000 executed. Each was reported as refused or
+dropped, but that is no use to a trader.
+
+| Guess | Result with 16 threads, executed of 10,000 in six bursts |
+|---|---|
+| As it was | 528 to 1,936 |
+| Wrong: the socket, read in paused mode, falls behind. Switched to flowing mode, and later back | 1,168 to 3,472 |
+| Right: the event loop sealed every thread's slice in one turn of 330 to 650 ms, past the 400 ms expiry. Limited to 512 orders in progress | 8,304 to 10,000 |
+
+The event loop is the limit from about 4 threads on, so the SDK now refuses more, and handles one slice per turn. With 4
+threads at a load average near 100, that last change cut the longest turn from 92-209 ms to 88-167 ms, and did not change
+the losses: up to 8% of a burst expired either way.
+
+## Final figures
+
+| | Pre-confirmation p50 / p99 ms | Finality p50 / p99 ms | Orders/s |
+|---|---|---|---|
+| One order | 3.2 / 9.4 | 33 / 58 | |
+| Burst, no threads, worst of three | 2,445 / 4,569 | 2,457 / 4,595 | 2,176 (best 2,380) |
+| Burst, 4 threads, worst of three | 1,210 / 2,040 | 1,394 / 2,113 | 4,731 (best 6,016) |
+
+All 60,000 orders of those bursts executed, at about 500 µs of CPU each. With threads, finality trails pre-confirmation by
+about 200 ms, against 25 ms without. The cause was not found.
+
+What remains is BigInt arithmetic. WebAssembly or a native libsecp256k1 would be the next step, at the price of a binary in
+the package. A program that needs more should use the gateway or the C++ SDK.
