@@ -22,6 +22,7 @@ Result<protocol::CommitteePtr> ChainReader::get_committee(protocol::Epoch epoch)
     if (proofs.empty()) return make_error("it omitted the proof of epoch {}", last_epoch + 1);
     for (const protocol::EpochProof& proof : proofs) {
       committees_.push_back(TUVALO_TRY(protocol::verify_epoch_proof(*committees_.back(), proof, checker_)));
+      proof_heights_[proof.info.epoch] = proof.certificate.header.height;
     }
   }
   return committees_[(epoch - trusted_epoch).value];
@@ -29,6 +30,12 @@ Result<protocol::CommitteePtr> ChainReader::get_committee(protocol::Epoch epoch)
 
 Result<> ChainReader::verify_certificate(const protocol::ResultCertificate& certificate) {
   const protocol::CommitteePtr committee = TUVALO_TRY(get_committee(certificate.header.epoch));
+  // The proof of epoch e + 2 is a result of epoch e + 1, so every true result of epoch e lies below it.
+  const auto bound = proof_heights_.find(certificate.header.epoch + 2);
+  if (bound != proof_heights_.end() && certificate.header.height >= bound->second) {
+    return make_error("the result of height {} names epoch {}, which had ended by then", certificate.header.height,
+                      certificate.header.epoch);
+  }
   const Result<> checked =
       checker_.check(*committee, certificate.get_statement(), certificate.signatures, protocol::Threshold::one_honest);
   if (checked) return {};

@@ -1,6 +1,8 @@
 // Internal to this library: follows the chain of validator sets that a node serves, and checks certificates against it.
 #pragma once
 
+#include <map>
+
 #include "api/api_client.hpp"
 #include "protocol/signature_checker.hpp"
 
@@ -16,11 +18,13 @@ class ChainReader {
 
   // Fetches and verifies the epoch proofs that lead to `epoch`, which must not precede the trusted one.
   [[nodiscard]] Result<protocol::CommitteePtr> get_committee(protocol::Epoch epoch);
+  // Also refuses a result of an epoch that is known to have ended before its height.
   [[nodiscard]] Result<> verify_certificate(const protocol::ResultCertificate& certificate);
 
  private:
   api::ApiClient& node_;
   std::vector<protocol::CommitteePtr> committees_;
+  std::map<protocol::Epoch, protocol::Height> proof_heights_;  // of the header in each fetched epoch's proof
   protocol::SignatureChecker checker_;
 };
 

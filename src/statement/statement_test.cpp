@@ -178,6 +178,16 @@ TEST_F(StatementTest, AForgedProofOfCompletenessFails) {
   EXPECT_THAT(alter_buckets([](auto& reply) { reply.buckets.clear(); }), HasSubstr("omitted height"));
 }
 
+TEST_F(StatementTest, ValidatorsOfALongPastEpochCannotProveCompleteness) {
+  const auto forge_certificate = make_filter<api::CompleteBuckets>("/v1/raw/buckets", [&](api::CompleteBuckets& reply) {
+    protocol::ResultHeader header = reply.buckets.back().header;
+    header.epoch = Epoch(0);
+    reply.buckets.back().header = protocol::Hashed(header);
+    reply.last_signatures = chain.sign_result({reply.buckets.back().header}, 4);
+  });
+  EXPECT_THAT(get_error(forge_certificate, {.proves_completeness = true}), HasSubstr("which had ended by then"));
+}
+
 TEST_F(StatementTest, SendsPrefixesOnlyAndNoticesAnInflatedOutputCount) {
   Statement statement;
   require_value(update(statement, [](const net::HttpRequest& request, auto&) {
