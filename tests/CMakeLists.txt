@@ -8,8 +8,9 @@ target_compile_definitions(system_test PRIVATE TUVALO_PROGRAM="$<TARGET_FILE:tuv
                                                TUVALO_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 target_link_libraries(
   system_test
-  PRIVATE audit tuvalo_api tuvalo_exchange tuvalo_client tuvalo_devnet tuvalo_load tuvalo_node tuvalo_operator_tools
-          tuvalo_statement tuvalo_storage tuvalo_wallet Boost::json GTest::gmock GTest::gtest_main)
+  PRIVATE audit tuvalo_api tuvalo_exchange tuvalo_client tuvalo_devnet tuvalo_gateway tuvalo_load tuvalo_node
+          tuvalo_operator_tools tuvalo_statement tuvalo_storage tuvalo_wallet Boost::json GTest::gmock
+          GTest::gtest_main)
 # PROCESSORS keeps ctest from running more clusters at once than the machine can carry.
 gtest_discover_tests(system_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_PREFIX system.
                      WORKING_DIRECTORY ${PROJECT_SOURCE_DIR} PROPERTIES TIMEOUT 900 PROCESSORS 6)

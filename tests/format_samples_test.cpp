@@ -1,0 +1,184 @@
+// tests/samples holds version 1 of each format that src/storage/samples and src/wallet/samples do not cover. Every
+// release must open them, so a change that fails this test needs a new format version. Before the first release only,
+// TUVALO_UPDATE_SAMPLES=1 writes the samples again.
+#include <gmock/gmock.h>
+
+#include "api/chain_testing.hpp"
+#include "consensus/safety_record.hpp"
+#include "execution/chain_testing.hpp"
+#include "gateway/order_store.hpp"
+#include "harness/process.hpp"
+#include "launch/genesis_file.hpp"
+#include "launch/key_files.hpp"
+#include "statement/disclosure.hpp"
+#include "statement/statement_file.hpp"
+#include "storage/record_journal.hpp"
+#include "sync/executor.hpp"
+#include "sync/signed_results.hpp"
+
+namespace tuvalo {
+namespace {
+
+using protocol::Epoch;
+using protocol::Height;
+using protocol::Round;
+using storage::Path;
+using storage::require_value;
+
+class FormatSamplesTest : public testing::Test {
+ protected:
+  // Returns a private copy of the sample file or directory `name`, which `write_sample` creates when updating.
+  Path copy_sample(const std::string& name, const std::function<void(const Path&)>& write_sample) const {
+    const Path sample_path = Path(TUVALO_SOURCE_DIRECTORY) / "tests/samples" / name;
+    if (std::getenv("TUVALO_UPDATE_SAMPLES") != nullptr) {
+      std::filesystem::remove_all(sample_path);
+      write_sample(sample_path);
+    }
+    Path copy_path = directory.get_path() / name;
+    std::filesystem::copy(sample_path, copy_path, std::filesystem::copy_options::recursive);
+    std::filesystem::permissions(copy_path, std::filesystem::perms::owner_all);
+    return copy_path;
+  }
+
+  Path copy_text_sample(const std::string& name, const std::string& text) const {
+    return copy_sample(name, [&](const Path& path) { require_value(launch::create_text_file(path, text)); });
+  }
+
+  Bytes read_sample(const std::string& name, const std::function<Bytes()>& make_bytes) const {
+    const auto write_bytes = [&](const Path& path) { require_value(files.replace_file(path, make_bytes())); };
+    return require_value(files.read_file(copy_sample(name, write_bytes)));
+  }
+
+  storage::FileSystem& files = storage::get_posix_file_system();
+  storage::TemporaryDirectory directory;
+};
+
+// Two accounts with a position each, and one resting order.
+Bytes make_snapshot() {
+  using namespace protocol;
+  execution::TestChain chain;
+  const std::array traders{chain.add_trader(0), chain.add_trader(1)};
+  chain.run_blocks(20);
+  chain.submit(traders[0], TradingAction(PlaceOrder{1, 0, Side::sell, execution::test_price, Size(5)}));
+  chain.submit(traders[1], TradingAction(PlaceOrder{1, 0, Side::buy, execution::test_price, Size(2)}));
+  chain.run_block();
+  return encode(chain.last_block, chain.settler, chain.state);
+}
+
+TEST_F(FormatSamplesTest, SnapshotOpens) {
+  const Bytes bytes = read_sample("snapshot", make_snapshot);
+  const auto checkpoint = require_value(decode<std::shared_ptr<sync::Checkpoint>>(bytes));
+  EXPECT_EQ(checkpoint->state.get_height(), checkpoint->block->height);
+  EXPECT_EQ(checkpoint->settler.get_height(), checkpoint->block->height);
+  const auto seller = checkpoint->state.get_account_view(execution::make_trader(0).get_account_id()).value();
+  EXPECT_EQ(seller.positions.at(0).size, protocol::Size(-2));
+  EXPECT_EQ(seller.open_orders.size(), 1);
+}
+
+TEST_F(FormatSamplesTest, SafetyRecordOpens) {
+  const protocol::QuorumCertificate qc{{}, {{3, {4}}}};
+  consensus::SafetyRecord expected{{Round(7), Round(5)}, Round(31)};
+  expected.voting.lock.qc = qc;
+  expected.voting.lock.tc.emplace();
+  expected.finalized = {storage::make_test_block(1), {{storage::make_test_block(2)}, qc}};
+  const Bytes bytes = read_sample("safety-record", [&] { return encode_safety_record(expected); });
+  EXPECT_EQ(encode(require_value(consensus::decode_safety_record(bytes))), encode(expected));
+}
+
+TEST_F(FormatSamplesTest, SignedResultsOpen) {
+  const Bytes bytes = read_sample("signed-results", [] {
+    sync::SignedResults results;
+    results.try_record(Height(9), {1});
+    return encode(results);
+  });
+  auto results = require_value(decode<sync::SignedResults>(bytes));
+  EXPECT_FALSE(results.try_record(Height(9), {2}));
+  EXPECT_TRUE(results.try_record(Height(9), {1}));
+}
+
+// A checkpoint in which order 1 is open and has one fill, then a record that sends order 2.
+void write_gateway_journal(const Path& path) {
+  using namespace protocol;
+  const auto make_sent_record = [](uint8_t id) {
+    const PlaceOrder order{id, 0, Side::buy, Price(1000), Size(10)};
+    return gateway::ActionSent{{id}, {encode_action({{}, AccountAction{{}, order}})}, fmt::format("order-{}", id)};
+  };
+  const AccountUpdate update{
+      .height = Height(101),
+      .outcomes = {{OrderId{1}}},
+      .events = {OrderAcceptedEvent{{1, 0, Side::buy, Price(1000), Size(10)}},
+                 FillEvent{.client_order_id = 1, .price = Price(1000), .size = Size(4), .remaining_size = Size(6)}},
+      .stealth_addresses = {{7}}};
+  gateway::OrderStore store;
+  store.apply(gateway::GatewayStarted{.next_order_id = 1});
+  store.apply(gateway::AccountLoaded{{Height(100)}, Height(100)});
+  store.apply(make_sent_record(1));
+  store.apply(gateway::UpdateSaved{update, 1, 1, {100}});
+
+  auto journal = require_value(storage::RecordJournal::open(storage::get_posix_file_system(), path, {}));
+  require_value(require_value(journal.start_compaction({}, [&] { return encode(store); }))());
+  journal.append(encode(gateway::Record(make_sent_record(2))));
+  require_value(journal.flush());
+  std::filesystem::remove(path / "lock");
+}
+
+TEST_F(FormatSamplesTest, GatewayJournalOpens) {
+  gateway::OrderStore store;
+  const storage::JournalReader reader{[&](ByteView bytes) -> Result<> {
+                                        store = TUVALO_TRY(decode<gateway::OrderStore>(bytes));
+                                        return {};
+                                      },
+                                      [&](ByteView bytes) -> Result<> {
+                                        store.apply(TUVALO_TRY(decode<gateway::Record>(bytes)));
+                                        return {};
+                                      }};
+  require_value(storage::RecordJournal::open(files, copy_sample("gateway-journal", write_gateway_journal), reader));
+  ASSERT_EQ(store.get_orders().size(), 2);
+  EXPECT_EQ(store.find_order_by_name("order-1")->filled_size, protocol::Size(4));
+  EXPECT_EQ(store.get_trades().at(0).stealth_address, crypto::StealthAddress{7});
+  EXPECT_EQ(store.get_pending_actions().at(0).placed_order_id, 2);
+}
+
+TEST_F(FormatSamplesTest, SavedStatementOpens) {
+  const crypto::ViewerKey key = execution::make_trader(0).viewer_key;
+  const statement::Entry entry{Epoch(1), 0, Height(5), 6, 7, {8}, {.price = protocol::Price(9)}};
+  const statement::Statement expected{execution::make_test_genesis(), Epoch(1), {Epoch(2)}, Height(70), true, {entry}};
+  const Path path = copy_sample(
+      "statement", [&](const Path& path) { require_value(statement::save_statement(files, path, key, expected)); });
+  EXPECT_EQ(encode(require_value(statement::load_statement(files, path, key)).value()), encode(expected));
+}
+
+TEST_F(FormatSamplesTest, DisclosureOpens) {
+  const statement::Disclosure expected{{1}, {Height(2), 3, {}, "audit 7"}, {4}};
+  const Path path = copy_text_sample("disclosure.toml", format_disclosure(expected));
+  const statement::Disclosure disclosure = require_value(statement::read_disclosure_file(path));
+  EXPECT_EQ(encode(disclosure.chain_id, disclosure.claim, disclosure.signature),
+            encode(expected.chain_id, expected.claim, expected.signature));
+}
+
+TEST_F(FormatSamplesTest, OperatorKeyOpens) {
+  const Path path = copy_sample("consensus-key", [](const Path& path) {
+    crypto::SeededRandom random(1);
+    require_value(launch::create_key_file(path, launch::KeyKind::consensus, random));
+  });
+  EXPECT_EQ(to_hex(require_value(launch::read_signing_key(path, launch::KeyKind::consensus)).get_public_key()),
+            "debaded01f338c502995fb53d922ab7378af2caf7466e90e3d85dba56ace0911");
+}
+
+TEST_F(FormatSamplesTest, GenesisAndWithdrawalProofOpen) {
+  api::TestChainBuilder chain;
+  const protocol::WithdrawalAuthorization authorization{{1}, protocol::Money(25'000'000), {2}};
+  const protocol::EpochProof epoch_proof = chain.produce_block({.ends_epoch = true}).epoch_proof.value();
+  api::PublishedResult result = chain.produce_block({.withdrawal_hashes = {compute_hash(authorization)}}).result;
+  result.certificate.signatures = chain.sign_result(result.certificate, 3);
+  const protocol::WithdrawalProof proof{authorization, result.public_result, {}, result.certificate, {epoch_proof}};
+
+  const Path genesis_path = copy_text_sample("genesis.toml", launch::format_genesis(chain.genesis));
+  const Path proof_path =
+      copy_text_sample("withdrawal-proof", fmt::format("tuvalo-withdrawal-proof-1\n{}", to_text(encode(proof))));
+  EXPECT_THAT(harness::run_tuvalo_to_success({"withdrawal", "verify", proof_path, "--genesis", genesis_path}),
+              testing::HasSubstr("amount_usd = \"25"));
+}
+
+}  // namespace
+}  // namespace tuvalo
