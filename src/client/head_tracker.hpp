@@ -22,8 +22,6 @@ class HeadTracker {
   bool is_stalled(Instant now, Duration timeout) const {
     return get_age(now) > timeout && (now - advanced_at_ > timeout / 2 || get_age(now) > 4 * timeout);
   }
-  // The last time at which a validator showed that no higher block exists.
-  Instant get_confirmation_time() const { return confirmed_at_; }
   // Never more than max_expiry_blocks above the verified height, so no block can skip the order as too early.
   protocol::Expiry estimate_expiry(uint64_t expiry_blocks, Duration block_interval, Instant now) const;
 

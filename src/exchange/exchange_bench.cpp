@@ -142,7 +142,7 @@ void measure_cascade(benchmark::State& state) {
     venue.crash();
     double worst_seconds = 0;
     int block_count = 0;
-    for (size_t handled = 0; handled < CascadeVenue::victim_count; ++block_count) {
+    for (size_t handled = 0; handled < CascadeVenue::liquidation_count; ++block_count) {
       worst_seconds = std::max(worst_seconds, measure_seconds([&] { venue.exchange.end_block(); }));
       handled += select_events<protocol::LiquidationEvent>(venue.exchange.get_events()).size();
       venue.exchange.begin_block(++venue.height, venue.time_ms += 50);

@@ -9,7 +9,7 @@ namespace tuvalo::node {
 using protocol::ChainState;
 
 constexpr Duration tick_interval = 4ms;
-// With no certified block for this long, reads say `stalled` and new orders are refused.
+// With no certified block for this long, reads and refusals say `stalled`.
 constexpr Duration stall_age = 1500ms;
 
 void ValidatorCore::on_peer_message(protocol::ValidatorIndex sender, PeerMessage message) {

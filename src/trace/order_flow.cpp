@@ -24,10 +24,10 @@ constexpr int64_t max_quote_offset_ppm = 3'000;
 constexpr int64_t crash_ppm = 100'000;
 
 // With 2.5% maintenance margin, a crash of 10% puts a long above 8.2x under water and one above 10x below zero.
-constexpr uint64_t victim_per_1000 = 275;
-constexpr int64_t min_victim_leverage_percent = 840;
-constexpr int64_t max_victim_leverage_percent = 1'100;
-constexpr uint64_t setup_orders_per_victim = 4;
+constexpr uint64_t overleveraged_per_1000 = 275;
+constexpr int64_t min_setup_leverage_percent = 840;
+constexpr int64_t max_setup_leverage_percent = 1'100;
+constexpr uint64_t setup_orders_per_pair = 4;
 
 int64_t offset_price(Price price, int64_t offset_ppm) { return price.value + price.value * offset_ppm / 1'000'000; }
 
@@ -41,14 +41,15 @@ OrderFlow::OrderFlow(const WorkloadOptions& options, const TraceHeader& header)
       quotes_(std::clamp<uint32_t>(options.trader_count / 4, 1, max_maker_count)),
       retail_orders_(options.trader_count),
       initial_balance_(header.initial_balance.value),
-      victim_count_(static_cast<uint32_t>((options.trader_count * victim_per_1000 + 500) / 1'000)),
+      overleveraged_count_(static_cast<uint32_t>((options.trader_count * overleveraged_per_1000 + 500) / 1'000)),
       // A quote lives for about a third of a second.
       quotes_per_maker_(std::clamp<uint64_t>(
           std::ranges::max(options.rate_schedule, {}, &RateStep::actions_per_second).actions_per_second / 6 /
               quotes_.size(),
           4, 400)),
       // The bids can absorb about a fifth of a cascade, so the rest is auto-deleveraged at any number of traders.
-      quote_notional_(4 * initial_balance_ * victim_count_ / static_cast<int64_t>(quotes_per_maker_ * quotes_.size())),
+      quote_notional_(4 * initial_balance_ * overleveraged_count_ /
+                      static_cast<int64_t>(quotes_per_maker_ * quotes_.size())),
       retail_notional_(std::min(quote_notional_ / 8, initial_balance_ / 10)),
       takers_per_10000_(normal_takers_per_10000) {
   uint64_t total_weight = 0;
@@ -161,20 +162,20 @@ protocol::TradingAction OrderFlow::draw_taker_order(uint32_t trader) {
 }
 
 uint64_t OrderFlow::get_setup_order_count() const {
-  const uint32_t pair_count = std::min(victim_count_, (options_.trader_count - get_maker_count()) / 2);
-  return options_.profile == Profile::cascade ? setup_orders_per_victim * pair_count : 0;
+  const uint32_t pair_count = std::min(overleveraged_count_, (options_.trader_count - get_maker_count()) / 2);
+  return options_.profile == Profile::cascade ? setup_orders_per_pair * pair_count : 0;
 }
 
 TraderAction OrderFlow::draw_setup_order(uint64_t index) {
   const bool is_buy = index % 2 == 0;
-  if (index % setup_orders_per_victim == 0) {
-    setup_notional_ = initial_balance_ * draw_between(min_victim_leverage_percent, max_victim_leverage_percent) / 100;
+  if (index % setup_orders_per_pair == 0) {
+    setup_notional_ = initial_balance_ * draw_between(min_setup_leverage_percent, max_setup_leverage_percent) / 100;
   }
   if (is_buy) {
     const MarketId market = draw_market();
     setup_order_ = {0, market, Side::buy, markets_[market].initial_price, get_size(market, setup_notional_ / 2)};
   }
-  const auto trader = static_cast<uint32_t>(get_maker_count() + index / setup_orders_per_victim * 2 + (is_buy ? 0 : 1));
+  const auto trader = static_cast<uint32_t>(get_maker_count() + index / setup_orders_per_pair * 2 + (is_buy ? 0 : 1));
   setup_order_.client_order_id = ++last_ids_[trader];
   setup_order_.side = is_buy ? Side::buy : Side::sell;
   return {trader, setup_order_};

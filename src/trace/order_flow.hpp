@@ -65,7 +65,7 @@ class OrderFlow {
   std::vector<std::deque<Quote>> quotes_;  // Per maker, oldest first.
   std::vector<Quote> retail_orders_;
   int64_t initial_balance_;
-  uint32_t victim_count_;
+  uint32_t overleveraged_count_;
   size_t quotes_per_maker_;
   int64_t quote_notional_;
   int64_t retail_notional_;
