@@ -4,6 +4,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <functional>
 #include <set>
 
 #include "protocol/batch.hpp"
@@ -53,7 +54,9 @@ class BatchPool {
 
   void set_finalized_height(protocol::Height height) { finalized_height_ = height; }
   // Evicts the batches last used before `height`, and older ones first down to `max_byte_count`. Returns their digests.
-  std::vector<protocol::Hash> evict(protocol::Height height, size_t max_byte_count);
+  // A batch that passes `is_kept` starts a new retention period instead.
+  std::vector<protocol::Hash> evict(protocol::Height height, size_t max_byte_count,
+                                    const std::function<bool(const protocol::LaneTip&)>& is_kept);
 
   size_t get_byte_count() const { return byte_count_; }
   uint64_t get_inserted_byte_count(protocol::ValidatorIndex lane) const;

@@ -116,7 +116,9 @@ void Lanes::on_block_finalized(const protocol::Block& block) {
 
 std::vector<protocol::Hash> Lanes::on_block_executed(protocol::Height height) {
   const protocol::Height first_kept(height.value - std::min(height.value, retained_block_count));
-  return context_.pool.evict(first_kept, context_.options.max_pool_bytes);
+  // After a partition no peer may hold this lane's outstanding batches, and without them the lane could never advance.
+  const auto is_outstanding = [this](const LaneTip& tip) { return writer_.find_token(tip).has_value(); };
+  return context_.pool.evict(first_kept, context_.options.max_pool_bytes, is_outstanding);
 }
 
 LaneTips Lanes::build_tips(Instant now, protocol::Round round, const LaneTips& parent_tips,

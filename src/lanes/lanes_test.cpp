@@ -225,6 +225,25 @@ TEST_F(LanesTest, PromiseRequestsForAbsentBatchesCauseFewFetches) {
   EXPECT_EQ(nodes[1].lanes->get_fetch_count(), 16);
 }
 
+TEST_F(LanesTest, LaneResumesAfterItsBatchesWereLostForManyBlocks) {
+  is_lost = [](auto sender, auto) { return sender == 0; };
+  submit(0, 1);
+  BlockPtr parent = genesis;
+  for (int count = 0; count < 50; ++count) {
+    finalize(parent = make_block(3, parent, {}));
+    for (Node& node : nodes) node.lanes->on_block_executed(parent->height);
+  }
+  is_lost = [](auto, auto) { return false; };
+  advance(200ms);
+  advance(options.fetch_delay);
+  EXPECT_EQ(nodes[0].promises.size(), 1);
+  const BlockPtr block = propose(1, parent);
+  EXPECT_TRUE(is_accepted_by(5, block, parent));
+  finalize(block);
+  EXPECT_EQ(nodes[0].released_tokens, std::vector<BatchToken>{1});
+  EXPECT_EQ(nodes[0].lanes->on_block_executed(block->height + 50).size(), 1);
+}
+
 TEST_F(LanesTest, OutstandingBatchesAlwaysFitOneBlock) {
   for (BatchToken token = 1; token <= protocol::max_lane_batch_count + 1; ++token) submit(0, token);
   EXPECT_EQ(nodes[0].lanes->get_free_order_count(), 0);

@@ -121,7 +121,8 @@ void CheckDispatcher::on_reply(Worker& worker, const VerifyReply& reply) {
   auto flag = reply.valid_flags.begin();
   for (const auto& [job, begin, end] : request.slices) {
     for (size_t i = begin; i < end; ++i) job->valid_flags[i] = *flag++;
-    if ((job->remaining_item_count -= end - begin) == 0) job->on_done(job->valid_flags);
+    job->remaining_item_count -= end - begin;
+    if (job->remaining_item_count == 0) job->on_done(job->valid_flags);
   }
   dispatch();
 }
