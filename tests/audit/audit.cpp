@@ -64,6 +64,7 @@ class Auditor {
                               chain.size());
     } else {
       std::vector<HeightRecords> remaining;
+      remaining.reserve(histories_.size());
       for (HistoryFile& history : histories_) remaining.push_back(history.read_records(summary_frame_height));
       orders_.finish(remaining, chain);
     }
@@ -74,6 +75,7 @@ class Auditor {
  private:
   std::ranges::min_max_result<Height> get_last_heights() const {
     std::vector<Height> heights;
+    heights.reserve(histories_.size());
     for (const HistoryFile& history : histories_) heights.push_back(history.get_summary().last_height);
     return std::ranges::minmax(heights);
   }

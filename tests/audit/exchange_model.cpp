@@ -138,10 +138,10 @@ void ExchangeModel::apply_fill(Account& account, const PlannedFill& planned) {
 std::vector<FundingRate> ExchangeModel::update_funding(uint64_t previous_time_ms) {
   std::vector<FundingRate> rates;
   if (time_ms / sample_interval_ms == previous_time_ms / sample_interval_ms) return rates;
-  for (MarketId id = 0; id < markets.size(); ++id) {
+  for (size_t id = 0; id < markets.size(); ++id) {
     Market& market = markets[id];
     if (time_ms / funding_interval_ms != previous_time_ms / funding_interval_ms && market.premium_count > 0) {
-      rates.push_back({id, settle_funding_rate(market)});
+      rates.push_back({static_cast<MarketId>(id), settle_funding_rate(market)});
       ++mark_version;
     }
     if (!market.is_fresh(time_ms)) continue;

@@ -155,7 +155,7 @@ TEST(FaultTest, RandomFaultsUnderCascadeLoadBreakNoPromise) {
   const Cluster cluster({"--stakes", read_setting("STAKES", "3,3,2,2,1"), "--verifiers", "1", "--traders", "1000",
                          "--markets", "8", "--epoch-blocks", "80", "--snapshot-blocks", "50", "--set",
                          "max_body_bytes=33554432", "--set", "observer:max_body_bytes=33554432"});
-  const std::string start_time_ms = std::to_string((std::chrono::system_clock::now() + 8s).time_since_epoch() / 1ms);
+  const std::string start_time_ms = std::to_string((std::chrono::system_clock::now() + 15s).time_since_epoch() / 1ms);
   Arguments audit{"tuvalo-audit", "--devnet", cluster.get_devnet().directory};
   std::vector<std::unique_ptr<Process>> loads;
   for (size_t shard = 0; shard < shard_count; ++shard) {
