@@ -149,6 +149,23 @@ class FaultInjector {
   std::optional<size_t> recovering_index_;
 };
 
+// Traders move away from a validator whose lane has stopped, so the audit alone would not show it.
+void expect_every_lane_to_advance(const Cluster& cluster) {
+  api::ApiClient client(cluster.get_url(0));
+  const auto read_sequence = [&](protocol::ValidatorIndex lane) -> uint64_t {
+    const auto results = require_value(client.get_results(protocol::Height(cluster.get_height(0)), 1));
+    return results.empty() ? 0 : protocol::get_lane_tip(results[0].block->payload.lane_tips, lane).sequence;
+  };
+  for (size_t lane = 0; lane < cluster.get_devnet().genesis.validators.size(); ++lane) {
+    uint64_t first_sequence = 0;
+    const auto has_advanced = [&] {
+      if (first_sequence == 0) first_sequence = read_sequence(lane);
+      return first_sequence > 0 && read_sequence(lane) > first_sequence;
+    };
+    EXPECT_TRUE(wait_until(default_timeout, has_advanced)) << "lane " << lane;
+  }
+}
+
 TEST(FaultTest, RandomFaultsUnderCascadeLoadBreakNoPromise) {
   const std::string seed = read_setting("SEED", "1");
   const std::string seconds = read_setting("SECONDS", "60");
@@ -192,6 +209,7 @@ TEST(FaultTest, RandomFaultsUnderCascadeLoadBreakNoPromise) {
   const auto end_time = std::chrono::steady_clock::now() + 1s * std::stoi(seconds);
   while (std::chrono::steady_clock::now() < end_time) injector.run_round();
   injector.expect_recovery();
+  expect_every_lane_to_advance(cluster);
   for (const auto& load : loads) {
     const ProcessResult result = load->wait_for_exit();
     ASSERT_EQ(result.exit_code, 0) << result.errors;

@@ -51,9 +51,9 @@ class RandomChain {
     exchange_.begin_block(result_.block.height, result_.block.time_ms);
     move_prices();
     std::deque<OrderRecord> records;
-    std::vector<ExecutedOrder> orders;
-    for (uint32_t position = 0; position < 50; ++position)
-      orders.push_back({position, &records.emplace_back(apply_random_order(position))});
+    std::vector<ExecutedOrder> orders(50);
+    for (uint32_t position = 0; position < orders.size(); ++position)
+      orders[position] = {position, &records.emplace_back(apply_random_order(position))};
     exchange_.end_block();
     collect_events();
     for (MarketId market = 0; market < market_count; ++market) {
