@@ -1,0 +1,20 @@
+# Overload: refuse early, and keep clients where they are
+
+**Problem.** The first version collapsed past its capacity. On one machine it finalized 11-19% of 10,000 orders/s, where
+the current one finalizes 53-68%, and it pre-confirmed orders that it then dropped.
+
+1. **Orders expired on their way to a block.** The SDK counted expiry from the newest *result*, which trails consensus by
+   10 blocks or more under load, and the ingress judged expiry by the same stale height. The SDK now measures that lag from
+   block times, against the lowest delay it has seen, so it needs no synchronized clock. The ingress refuses an order that
+   would expire within two blocks of the finalized height. Drops in those runs went from about 110,000 to 0-5.
+2. **Clients moved and sent everything again.** Validators admitted 134,000 orders/s while 75,000 were finalized. I first
+   blamed the load generator, which did have one connection thread where it needed several, but the duplicates stayed.
+   Counting failovers by cause showed it: 367 of 427 were "no recent block". A result 500 ms old looked like a halt, though
+   results kept coming. A chain now counts as stalled only if it has also stopped advancing, and a client moves only after
+   a continuous stall. Failovers at twice the capacity: 427, then 1, then 0.
+3. **The backlog limit** went from 0.4 to 0.3 s of verification, so that it acts before the limit of 12 unexecuted
+   blocks, which is all or nothing. It changed together with the last part of 2.
+
+**Considered.** Dropping duplicates at the ingress by order id would need an index of every lane's orders, and would let a
+faulty ingress kill an order by sending a corrupt copy first. Not resending pre-confirmed orders would break the order among
+a trader's actions when a promise is void.
