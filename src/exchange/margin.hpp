@@ -50,8 +50,7 @@ inline void add_cash(Account& account, Wide amount) {
 inline void add_open_size(const Market& market, Position& position, Side side, int64_t lots, Margins& cross) {
   const int64_t old_exposure = position.get_exposure();
   position.open_size[side] += lots;
-  cross.initial += market.compute_initial_margin(position.get_exposure(), position.leverage) -
-                   market.compute_initial_margin(old_exposure, position.leverage);
+  cross.initial += market.compute_initial_margin_change(old_exposure, position.get_exposure(), position.leverage);
 }
 
 // What may leave a group with `margins` and positions worth `notional`.

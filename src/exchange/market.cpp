@@ -83,6 +83,16 @@ void Market::derive_values() {
                 previous.deduction + multiply(floor, tier.maintenance_margin_bps - previous.maintenance_bps)};
     tiers.push_back(previous);
   }
+
+  const int64_t first_tier_end = tiers.size() > 1 ? tiers[1].notional_floor : INT64_MAX;
+  max_small_lots = std::min(first_tier_end - 1, INT64_MAX / bps_scale) / std::max<int64_t>(lot_value, 1);
+  initial_bps_per_lot = lot_value * tiers.front().initial_bps;
+}
+
+Wide Market::compute_tiered_initial_margin(int64_t lots, uint16_t leverage) const {
+  const Wide notional = multiply(lots, lot_value);
+  const Wide tier_margin = divide_up(notional * find_tier(notional).initial_bps, bps_scale);
+  return leverage == 0 ? tier_margin : std::max(tier_margin, divide_up(notional, leverage));
 }
 
 }  // namespace tuvalo::exchange

@@ -32,6 +32,9 @@ struct Market {
   int64_t lot_value = 0;  // Of one lot at the mark.
   int64_t max_price = 0;
   BySide<int64_t> band_limit;  // The highest buy and the lowest sell.
+  // Up to this many lots are in the first tier, and their notional x bps fits in 64 bits.
+  int64_t max_small_lots = 0;
+  uint64_t initial_bps_per_lot = 0;  // `lot_value` x the first tier's `initial_bps`.
   std::vector<Tier> tiers;
 
   protocol::MarketStatus status;
@@ -72,15 +75,31 @@ struct Market {
 
   // `leverage` 0 stands for the highest that the tier allows.
   Wide compute_initial_margin(int64_t lots, uint16_t leverage) const {
-    const Wide notional = multiply(lots, lot_value);
-    const Wide tier_margin = divide_up(notional * find_tier(notional).initial_bps, bps_scale);
-    return leverage == 0 ? tier_margin : std::max(tier_margin, divide_up(notional, leverage));
+    if (lots > max_small_lots) [[unlikely]] return compute_tiered_initial_margin(lots, leverage);
+    return compute_small_initial_margin(lots, leverage);
+  }
+
+  Wide compute_initial_margin_change(int64_t old_lots, int64_t new_lots, uint16_t leverage) const {
+    if (std::max(old_lots, new_lots) > max_small_lots) [[unlikely]] {
+      return compute_tiered_initial_margin(new_lots, leverage) - compute_tiered_initial_margin(old_lots, leverage);
+    }
+    return compute_small_initial_margin(new_lots, leverage) - compute_small_initial_margin(old_lots, leverage);
   }
 
   Wide compute_maintenance_margin(int64_t lots) const {
     const Wide notional = multiply(lots, lot_value);
     const Tier& tier = find_tier(notional);
     return divide_up(notional * tier.maintenance_bps - tier.deduction, bps_scale);
+  }
+
+  // The definition, for any number of lots.
+  Wide compute_tiered_initial_margin(int64_t lots, uint16_t leverage) const;
+
+  // The same value in 64-bit arithmetic. Requires `lots` <= `max_small_lots`.
+  int64_t compute_small_initial_margin(uint64_t lots, uint16_t leverage) const {
+    const uint64_t tier_margin = (lots * initial_bps_per_lot + bps_scale - 1) / bps_scale;
+    if (leverage == 0) return static_cast<int64_t>(tier_margin);
+    return static_cast<int64_t>(std::max(tier_margin, (lots * lot_value + leverage - 1) / leverage));
   }
 };
 

@@ -68,9 +68,8 @@ TradingResult check_margin(const State& state, const Entry& entry, int64_t repla
 
   const Wide loss = get_sign(taker.side) * (notional - multiply(taker.remaining_size, market.lot_value));
   const Margins& cross = get_cross_margins(state, account);
-  const Wide required = cross.initial + market.compute_initial_margin(exposure, position.leverage) -
-                        market.compute_initial_margin(old_exposure, position.leverage) + std::max<Wide>(loss, 0) +
-                        compute_fee(notional, market.parameters.taker_fee_ppm);
+  const Wide required = cross.initial + market.compute_initial_margin_change(old_exposure, exposure, position.leverage) +
+                        std::max<Wide>(loss, 0) + compute_fee(notional, market.parameters.taker_fee_ppm);
   return cross.equity >= required ? TradingResult() : refuse(TradingRefusal::insufficient_margin);
 }
 
