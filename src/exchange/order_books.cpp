@@ -6,23 +6,68 @@ OrderKeyHash::OrderKeyHash() : seed_(FixedBytesHash{}(FixedBytes<32>{})) {}
 
 void OrderBooks::prefetch_neighbors(const Order& order) const {
   prefetch_line(&pages_[order.page].occupied);
-  prefetch_line(&pages_[order.page].levels[get_slot(order)]);
+  prefetch_line(&pages_[order.page].levels[get_level_slot(get_key(order))]);
   for (const OrderIndex index :
        {order.previous_in_level, order.next_in_level, order.previous_in_position, order.next_in_position}) {
     prefetch_line(index == no_index ? &order : &orders_[index]);
   }
 }
 
-void OrderBooks::insert(const Order& order, OrderIndex& position_list) {
-  const OrderIndex index = orders_.add(order);
-  const auto [entry, is_new] = books_[order.market][order.side].try_emplace(get_page_key(order));
-  if (is_new) entry->second = pages_.add({});
-  Page& page = pages_[entry->second];
-  page.occupied |= 1U << get_slot(order);
-  Level& level = page.levels[get_slot(order)];
+inline uint32_t OrderBooks::find_or_add_page(BookSide& book, int64_t key) {
+  const int64_t directory_key = get_directory_key(key);
+  CachedDirectory& cached = book.get_cache_entry(directory_key);
+  if (cached.key != directory_key) [[unlikely]] {
+    const auto [entry, is_new] = book.directories.try_emplace(directory_key);
+    if (is_new) entry->second = directories_.allocate();
+    cached = {directory_key, entry->second};
+  }
+  Directory& directory = directories_[cached.index];
+  const size_t slot = get_page_slot(key);
+  if ((directory.occupied >> slot & 1) == 0) {
+    directory.occupied |= uint64_t{1} << slot;
+    directory.pages[slot] = pages_.allocate();
+    pages_[directory.pages[slot]].directory = cached.index;
+  }
+  return directory.pages[slot];
+}
 
+inline void OrderBooks::release_level(BookSide& book, int64_t key, uint32_t page_index) {
+  Page& page = pages_[page_index];
+  const Directory* best_directory = &directories_[page.directory];
+  int64_t directory_key = get_directory_key(key);
+  page.occupied ^= 1U << get_level_slot(key);
+  if (page.occupied == 0) {
+    pages_.release(page_index);
+    if ((directories_[page.directory].occupied ^= uint64_t{1} << get_page_slot(key)) == 0) [[unlikely]] {
+      directories_.release(page.directory);
+      book.directories.erase(directory_key);
+      book.get_cache_entry(directory_key) = {};
+      if (book.directories.empty()) {
+        book.best_key = no_key;
+        return;
+      }
+      directory_key = book.directories.rbegin()->first;
+      best_directory = &directories_[book.directories.rbegin()->second];
+    }
+  }
+  if (key != book.best_key) return;
+  book.best_page = best_directory->pages[get_highest_slot(best_directory->occupied)];
+  book.best_key = make_key(directory_key, best_directory->occupied, pages_[book.best_page].occupied);
+}
+
+void OrderBooks::insert(const Order& order, OrderIndex& position_list) {
+  BookSide& book = books_[order.market][order.side];
+  const int64_t key = get_key(order);
+  const uint32_t page_index = find_or_add_page(book, key);
+  book.best_page = key > book.best_key ? page_index : book.best_page;
+  book.best_key = std::max(book.best_key, key);
+  Page& page = pages_[page_index];
+  page.occupied |= 1U << get_level_slot(key);
+  Level& level = page.levels[get_level_slot(key)];
+
+  const OrderIndex index = orders_.add(order);
   Order& stored = orders_[index];
-  stored.page = entry->second;
+  stored.page = page_index;
   stored.previous_in_level = level.last;
   stored.next_in_level = no_index;
   (level.last == no_index ? level.first : orders_[level.last].next_in_level) = index;
@@ -39,16 +84,12 @@ void OrderBooks::insert(const Order& order, OrderIndex& position_list) {
 
 void OrderBooks::remove(OrderIndex index, OrderIndex& position_list) {
   const Order& order = orders_[index];
-  Page& page = pages_[order.page];
-  Level& level = page.levels[get_slot(order)];
+  const int64_t key = get_key(order);
+  Level& level = pages_[order.page].levels[get_level_slot(key)];
   level.total_size -= order.size;
   (level.first == index ? level.first : orders_[order.previous_in_level].next_in_level) = order.next_in_level;
   (level.last == index ? level.last : orders_[order.next_in_level].previous_in_level) = order.previous_in_level;
-  if (level.first == no_index) page.occupied ^= 1U << get_slot(order);
-  if (page.occupied == 0) {
-    books_[order.market][order.side].erase(get_page_key(order));
-    pages_.release(order.page);
-  }
+  if (level.first == no_index) release_level(books_[order.market][order.side], key, order.page);
 
   (position_list == index ? position_list : orders_[order.previous_in_position].next_in_position) =
       order.next_in_position;
@@ -64,7 +105,7 @@ void OrderBooks::reduce(OrderIndex index, int64_t size, int64_t filled_size) {
   Order& order = orders_[index];
   order.size -= size;
   order.filled_size = std::min(order.filled_size, INT64_MAX - filled_size) + filled_size;
-  pages_[order.page].levels[get_slot(order)].total_size -= size;
+  pages_[order.page].levels[get_level_slot(get_key(order))].total_size -= size;
 }
 
 }  // namespace tuvalo::exchange

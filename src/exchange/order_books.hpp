@@ -1,6 +1,7 @@
 // The resting orders of every market in price-time priority. It knows nothing of margin.
-// Price levels are grouped in pages of adjacent prices. Finding, shrinking and removing an order take constant time,
-// and the B-tree that orders the pages changes only when a page comes or goes.
+// Price levels are the leaves of a two-level radix tree with bitmaps: 16 levels in a page, 64 pages in a directory.
+// Adding, finding, shrinking and removing an order take constant time, and the B-tree that orders the directories
+// changes only when a directory is created or released.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -29,7 +30,11 @@ struct BySide {
 
 inline constexpr std::array both_sides{Side::buy, Side::sell};
 
-constexpr int64_t get_sign(Side side) { return side == Side::buy ? 1 : -1; }
+constexpr int64_t get_sign(Side side) { 
+  static_assert(static_cast<int>(Side::buy) == 0 && static_cast<int>(Side::sell) == 1);
+  // Arithmetic, because a branch on the side of an order is unpredictable.
+  return 1 - 2 * static_cast<int64_t>(side);
+}
 
 struct alignas(64) Order {
   ClientOrderId client_order_id = 0;
@@ -89,14 +94,16 @@ class OrderBooks {
     return entry == shard.end() ? no_index : entry->second;
   }
 
+  // Whether a taker limited at `limit_price` can trade with an order of `side`.
+  bool has_match(MarketId market, Side side, int64_t limit_price) const {
+    return books_[market][side].best_key >= get_sign(side) * limit_price;
+  }
+
   // Returns the first order of `side` that a taker limited at `limit_price` can trade with, or `no_index`.
   OrderIndex find_match(MarketId market, Side side, int64_t limit_price) const {
-    const Pages& pages = books_[market][side];
-    if (pages.empty()) return no_index;
-    const auto [page_key, page_index] = *pages.rbegin();
-    const int slot = std::bit_width(pages_[page_index].occupied) - 1;
-    return page_key * levels_per_page + slot < get_sign(side) * limit_price ? no_index
-                                                                            : pages_[page_index].levels[slot].first;
+    const BookSide& book = books_[market][side];
+    return has_match(market, side, limit_price) ? pages_[book.best_page].levels[get_level_slot(book.best_key)].first
+                                                : no_index;
   }
 
   // Prefetches what remove() writes.
@@ -116,12 +123,15 @@ class OrderBooks {
 
   // Calls `visit(price, level)`, best price first, while it returns true.
   void visit_levels(MarketId market, Side side, auto&& visit) const {
-    const Pages& pages = books_[market][side];
-    for (auto entry = pages.rbegin(); entry != pages.rend(); ++entry) {
-      const Page& page = pages_[entry->second];
-      for (uint32_t occupied = page.occupied; occupied != 0; occupied ^= std::bit_floor(occupied)) {
-        const int slot = std::bit_width(occupied) - 1;
-        if (!visit(get_sign(side) * (entry->first * levels_per_page + slot), page.levels[slot])) return;
+    const auto& directories = books_[market][side].directories;
+    for (auto entry = directories.rbegin(); entry != directories.rend(); ++entry) {
+      const Directory& directory = directories_[entry->second];
+      for (uint64_t pages = directory.occupied; pages != 0; pages ^= std::bit_floor(pages)) {
+        const Page& page = pages_[directory.pages[get_highest_slot(pages)]];
+        for (uint64_t levels = page.occupied; levels != 0; levels ^= std::bit_floor(levels)) {
+          const int64_t key = make_key(entry->first, pages, levels);
+          if (!visit(get_sign(side) * key, page.levels[get_level_slot(key)])) return;
+        }
       }
     }
   }
@@ -137,23 +147,57 @@ class OrderBooks {
 
  private:
   static constexpr int page_bits = 4;
-  static constexpr int levels_per_page = 1 << page_bits;
+  static constexpr int directory_bits = 6;
+  static constexpr int64_t no_key = INT64_MIN;
 
+  // A released page or directory is empty, so it is reused without being initialized again.
   struct Page {
     uint32_t occupied = 0;  // A bit for each level that has an order.
-    std::array<Level, levels_per_page> levels;
+    uint32_t directory = no_index;
+    std::array<Level, 1 << page_bits> levels;
   };
-  // A level's key is sign x price, so the best page of either side is last, where a B-tree moves the fewest entries.
-  using Pages = absl::btree_map<int64_t, uint32_t>;
-  static int64_t get_page_key(const Order& order) { return (get_sign(order.side) * order.price) >> page_bits; }
-  static size_t get_slot(const Order& order) { return (get_sign(order.side) * order.price) & (levels_per_page - 1); }
+
+  struct Directory {
+    uint64_t occupied = 0;  // A bit for each valid element of `pages`.
+    std::array<uint32_t, 1 << directory_bits> pages{};
+  };
+
+  struct CachedDirectory {
+    int64_t key = no_key;
+    uint32_t index = no_index;
+  };
+
+  struct BookSide {
+    int64_t best_key = no_key;
+    uint32_t best_page = no_index;
+    absl::btree_map<int64_t, uint32_t> directories;
+    std::array<CachedDirectory, 8> cache;  // Direct-mapped, in front of `directories`.
+
+    CachedDirectory& get_cache_entry(int64_t directory_key) { return cache[directory_key & (cache.size() - 1)]; }
+  };
+
+  // A level's key is sign x price, so the best level of either side has the highest key.
+  static int64_t get_key(const Order& order) { return get_sign(order.side) * order.price; }
+  static size_t get_level_slot(int64_t key) { return key & ((1 << page_bits) - 1); }
+  static size_t get_page_slot(int64_t key) { return (key >> page_bits) & ((1 << directory_bits) - 1); }
+  static int64_t get_directory_key(int64_t key) { return key >> (page_bits + directory_bits); }
+  static int get_highest_slot(uint64_t bits) { return 63 - std::countl_zero(bits); }
+  // The key of the highest of `level_bitmap` in the highest of `page_bitmap`.
+  static int64_t make_key(int64_t directory_key, uint64_t page_bitmap, uint64_t level_bitmap) {
+    return (((directory_key << directory_bits) + get_highest_slot(page_bitmap)) << page_bits) +
+           get_highest_slot(level_bitmap);
+  }
+
+  uint32_t find_or_add_page(BookSide& book, int64_t key);
+  void release_level(BookSide& book, int64_t key, uint32_t page_index);
 
   // Sharded so that a rehash moves a small share of the orders.
   static constexpr size_t shard_count = 64;
 
   Pool<Order> orders_;
   Pool<Page> pages_;
-  std::vector<BySide<Pages>> books_;
+  Pool<Directory> directories_;
+  std::vector<BySide<BookSide>> books_;
   std::array<boost::unordered_flat_map<OrderKey, OrderIndex, OrderKeyHash>, shard_count> shards_;
 };
 

@@ -44,7 +44,7 @@ Entry make_entry(State& state, AccountIndex index, const PlaceOrder& order) {
           {index, order.client_order_id, order.side, price, order.size.value, order.reduce_only, std::nullopt,
            std::max(state.match_steps_left, guaranteed_match_steps_per_order)},
           is_immediate ? TimeInForce::ioc : order.time_in_force,
-          state.books.find_match(order.market, get_opposite(order.side), price) != no_index};
+          state.books.has_match(order.market, get_opposite(order.side), price)};
 }
 
 // `replaced_size` is the open size that a modify gives back.

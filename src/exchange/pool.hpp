@@ -31,16 +31,20 @@ class Pool {
 
   uint32_t get_count() const { return end_ - static_cast<uint32_t>(free_indexes_.size()); }
 
-  // Reuses the most recently released index, whose memory is the most likely to be cached. Without releases the
-  // indexes count up from 0.
-  uint32_t add(const T& value) {
-    uint32_t index = end_;
-    if (free_indexes_.empty()) {
-      if (end_++ % chunk_size == 0) chunks_.emplace_back(chunk_size);
-    } else {
-      index = free_indexes_.back();
-      free_indexes_.pop_back();
+  // Reuses the most recently released index, whose memory is the most likely to be cached, and leaves its value as it
+  // was. Without releases the indexes count up from 0 and the values are default-constructed.
+  uint32_t allocate() {
+    if (free_indexes_.empty()) [[unlikely]] {
+      if (end_ % chunk_size == 0) chunks_.emplace_back(chunk_size);
+      return end_++;
     }
+    const uint32_t index = free_indexes_.back();
+    free_indexes_.pop_back();
+    return index;
+  }
+
+  uint32_t add(const T& value) {
+    const uint32_t index = allocate();
     (*this)[index] = value;
     return index;
   }
