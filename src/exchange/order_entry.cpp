@@ -194,9 +194,8 @@ TradingResult apply_action(State& state, AccountIndex account, const PlaceOrder&
   TUVALO_TRY(check_order_fields(state.markets[action.market], action));
   Account& owner = state.accounts[account];
   const OrderKey key{account, action.client_order_id};
-  const UsedIds::Lookup lookup = owner.used_ids.find(action.client_order_id);
   // An order can stay open after its id was forgotten.
-  if (lookup.is_used || state.books.find_order(key) != no_index || find_trigger_order(state, key) != nullptr) {
+  if (owner.used_ids.contains(action.client_order_id) || state.books.find_order(key) != no_index || find_trigger_order(state, key) != nullptr) {
     return refuse(TradingRefusal::duplicate_client_order_id);
   }
   if (owner.blocked_id_count > 0 && state.blocked_ids.contains(key)) {
@@ -204,7 +203,7 @@ TradingResult apply_action(State& state, AccountIndex account, const PlaceOrder&
   }
   TUVALO_TRY(action.trigger == TriggerType::none ? place_plain_order(state, account, action)
                                                  : place_trigger_order(state, account, action));
-  owner.used_ids.insert(action.client_order_id, lookup);
+  owner.used_ids.insert(action.client_order_id);
   return {};
 }
 
@@ -244,7 +243,7 @@ TradingResult apply_action(State& state, AccountIndex account, const protocol::C
     return {};
   }
   // The order may still be on its way through another validator.
-  if (!state.accounts[account].used_ids.find(action.client_order_id).is_used) block_id(state, key);
+  if (!state.accounts[account].used_ids.contains(action.client_order_id)) block_id(state, key);
   return refuse(TradingRefusal::unknown_order);
 }
 

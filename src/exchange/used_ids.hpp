@@ -1,8 +1,10 @@
 // The client order ids that one account has used, in bounded memory, as runs of consecutive ids.
 // It remembers at least the `remembered_id_runs` most recently extended runs and never reports an unused id as used:
 // every id of an account that counts up, and the last 1,024 of an account that draws them at random.
+// Scattered ids are buffered and merged into the runs in batches. No answer and no encoding depends on when.
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "exchange/pool.hpp"
@@ -12,20 +14,30 @@ namespace tuvalo::exchange {
 
 class UsedIds {
  public:
-  // Where an id belongs. It is valid until the next insert().
-  struct Lookup {
-    size_t next_run = 0;
-    bool is_used = false;
-  };
+  UsedIds() = default;
+  UsedIds(const UsedIds& other);
+  UsedIds(UsedIds&& other) noexcept = default;
+  UsedIds& operator=(const UsedIds& other) { return *this = UsedIds(other); }
+  UsedIds& operator=(UsedIds&& other) noexcept = default;
+  ~UsedIds() = default;
 
-  Lookup find(protocol::ClientOrderId id) const;
-  // Requires `lookup` to be the result of find(`id`), and unused.
-  void insert(protocol::ClientOrderId id, Lookup lookup);
+  bool contains(protocol::ClientOrderId id) const {
+    if (runs_.empty()) return false;
+    const Run& run = runs_[find_run(id)];
+    return id - run.first <= run.last - run.first || (buffer_ && is_buffered(id));
+  }
+  // Requires that `id` is unused.
+  void insert(protocol::ClientOrderId id);
 
-  // Prefetches the highest runs, which are all that ascending ids read and all there are in most accounts.
-  void prefetch() const { prefetch_objects(std::span(runs_).last(std::min(runs_.size(), max_prefetched_runs))); }
+  // Prefetches the highest run, which is all that ascending ids read, and the used lines of the buffer.
+  void prefetch() const {
+    if (!runs_.empty()) prefetch_line(&runs_.back());
+    if (!buffer_) return;
+    prefetch_line(&buffer_->filter);
+    prefetch_line(&buffer_->ids[buffered_count_]);
+  }
 
-  void encode_to(Encoder& encoder) const { encoder.write(insert_count_, runs_); }
+  void encode_to(Encoder& encoder) const;
   void decode_from(Decoder& decoder);
 
  private:
@@ -36,11 +48,49 @@ class UsedIds {
     TUVALO_FIELDS(first, last, last_insert)
   };
 
-  static constexpr size_t max_prefetched_runs = 64;
+  // With the filter it fills ten cache lines.
+  static constexpr size_t buffer_capacity = 72;
 
+  struct alignas(64) Buffer {
+    std::array<uint64_t, 8> filter{};                            // A Bloom filter of `ids`.
+    std::array<protocol::ClientOrderId, buffer_capacity> ids{};  // In order of insertion.
+  };
+
+  struct FilterBits {
+    size_t word = 0;
+    uint64_t mask = 0;
+  };
+
+  // Not keyed: ids chosen to collide cost one scan of the buffer each.
+  static FilterBits get_filter_bits(protocol::ClientOrderId id) {
+    const uint64_t hash = id * 0x9e37'79b9'7f4a'7c15;
+    return {hash >> 61, uint64_t{1} << (hash >> 55 & 63) | uint64_t{1} << (hash >> 49 & 63)};
+  }
+
+  bool is_buffered(protocol::ClientOrderId id) const {
+    const auto [word, mask] = get_filter_bits(id);
+    const auto ids = std::span(buffer_->ids).first(buffered_count_);
+    return (buffer_->filter[word] & mask) == mask && std::ranges::find(ids, id) != ids.end();
+  }
+
+  // Returns the index of the last run that starts at or before `id`, or 0. Requires at least one run.
+  size_t find_run(protocol::ClientOrderId id) const {
+    if (runs_.size() == 1 || id >= runs_.back().first) return runs_.size() - 1;
+    // Branch-free, because random ids mispredict every branch.
+    size_t index = 0;
+    for (size_t count = runs_.size(); count > 1; count -= count / 2) {
+      index += static_cast<size_t>(runs_[index + count / 2].first <= id) * (count / 2);
+    }
+    return index;
+  }
+
+  void insert_into_runs(protocol::ClientOrderId id);
+  std::vector<Run> compute_merged_runs() const;
   void forget_older_runs();
 
-  std::vector<Run> runs_;  // Ascending, neither overlapping nor adjacent.
+  std::vector<Run> runs_;  // Ascending, neither overlapping nor adjacent. Not empty while ids are buffered.
+  std::unique_ptr<Buffer> buffer_;  // Null while no id is buffered.
+  size_t buffered_count_ = 0;  // Below `buffer_capacity`.
   uint64_t insert_count_ = 0;
 };
 

@@ -15,11 +15,11 @@ TEST(UsedIds, MergesIdsThatArriveOutOfOrder) {
   std::ranges::shuffle(order, std::mt19937_64(1));
   UsedIds ids;
   for (const uint64_t id : order) {
-    ASSERT_FALSE(ids.find(id).is_used);
-    ids.insert(id, ids.find(id));
+    ASSERT_FALSE(ids.contains(id));
+    ids.insert(id);
   }
-  for (const uint64_t id : order) ASSERT_TRUE(ids.find(id).is_used);
-  EXPECT_FALSE(ids.find(1'000).is_used);
+  for (const uint64_t id : order) ASSERT_TRUE(ids.contains(id));
+  EXPECT_FALSE(ids.contains(1'000));
   EXPECT_LT(encode(ids).size(), 64);
 }
 
@@ -29,9 +29,9 @@ TEST(UsedIds, RemembersTheLatestRandomIdsInBoundedMemory) {
   UsedIds ids;
   for (size_t count = 1; count <= 20'000; ++count) {
     const uint64_t id = history.emplace_back(random());
-    ASSERT_FALSE(ids.find(id).is_used);
-    ids.insert(id, ids.find(id));
-    ASSERT_TRUE(ids.find(history[count - std::min(count, remembered_id_runs)]).is_used);
+    ASSERT_FALSE(ids.contains(id));
+    ids.insert(id);
+    ASSERT_TRUE(ids.contains(history[count - std::min(count, remembered_id_runs)]));
   }
   EXPECT_LT(encode(ids).size(), 50'000);
   EXPECT_EQ(encode(decode<UsedIds>(encode(ids)).value()), encode(ids));
