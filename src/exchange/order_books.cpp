@@ -13,14 +13,36 @@ void OrderBooks::prefetch_neighbors(const Order& order) const {
   }
 }
 
+void OrderBooks::release_directory(BookSide& book, int64_t directory_key, uint32_t index) {
+  book.directories.erase(directory_key);
+  directories_.release(index);
+}
+
+void OrderBooks::load_directory(BookSide& book, int64_t directory_key) {
+  CachedDirectory& cached = book.get_cache_entry(directory_key);
+  if (cached.key != no_key && directories_[cached.index].occupied == 0) {
+    release_directory(book, cached.key, cached.index);
+  }
+  const auto [entry, is_new] = book.directories.try_emplace(directory_key);
+  if (is_new) entry->second = directories_.allocate();
+  cached = {directory_key, entry->second};
+}
+
+inline void OrderBooks::update_best_level(BookSide& book) {
+  for (const auto& [directory_key, index] : book.directories) {
+    const Directory& directory = directories_[index];
+    if (directory.occupied == 0) continue;
+    book.best_page = directory.pages[get_highest_slot(directory.occupied)];
+    book.best_key = make_key(directory_key, directory.occupied, pages_[book.best_page].occupied);
+    return;
+  }
+  book.best_key = no_key;
+}
+
 inline uint32_t OrderBooks::find_or_add_page(BookSide& book, int64_t key) {
   const int64_t directory_key = get_directory_key(key);
   CachedDirectory& cached = book.get_cache_entry(directory_key);
-  if (cached.key != directory_key) [[unlikely]] {
-    const auto [entry, is_new] = book.directories.try_emplace(directory_key);
-    if (is_new) entry->second = directories_.allocate();
-    cached = {directory_key, entry->second};
-  }
+  if (cached.key != directory_key) [[unlikely]] load_directory(book, directory_key);
   Directory& directory = directories_[cached.index];
   const size_t slot = get_page_slot(key);
   if ((directory.occupied >> slot & 1) == 0) {
@@ -33,26 +55,17 @@ inline uint32_t OrderBooks::find_or_add_page(BookSide& book, int64_t key) {
 
 inline void OrderBooks::release_level(BookSide& book, int64_t key, uint32_t page_index) {
   Page& page = pages_[page_index];
-  const Directory* best_directory = &directories_[page.directory];
-  int64_t directory_key = get_directory_key(key);
   page.occupied ^= 1U << get_level_slot(key);
   if (page.occupied == 0) {
     pages_.release(page_index);
-    if ((directories_[page.directory].occupied ^= uint64_t{1} << get_page_slot(key)) == 0) [[unlikely]] {
-      directories_.release(page.directory);
-      book.directories.erase(directory_key);
-      book.get_cache_entry(directory_key) = {};
-      if (book.directories.empty()) {
-        book.best_key = no_key;
-        return;
-      }
-      directory_key = book.directories.rbegin()->first;
-      best_directory = &directories_[book.directories.rbegin()->second];
+    Directory& directory = directories_[page.directory];
+    directory.occupied ^= uint64_t{1} << get_page_slot(key);
+    const int64_t directory_key = get_directory_key(key);
+    if (book.get_cache_entry(directory_key).key != directory_key && directory.occupied == 0) {
+      release_directory(book, directory_key, page.directory);
     }
   }
-  if (key != book.best_key) return;
-  book.best_page = best_directory->pages[get_highest_slot(best_directory->occupied)];
-  book.best_key = make_key(directory_key, best_directory->occupied, pages_[book.best_page].occupied);
+  if (key == book.best_key) update_best_level(book);
 }
 
 void OrderBooks::insert(const Order& order, OrderIndex& position_list) {

@@ -123,13 +123,12 @@ class OrderBooks {
 
   // Calls `visit(price, level)`, best price first, while it returns true.
   void visit_levels(MarketId market, Side side, auto&& visit) const {
-    const auto& directories = books_[market][side].directories;
-    for (auto entry = directories.rbegin(); entry != directories.rend(); ++entry) {
-      const Directory& directory = directories_[entry->second];
+    for (const auto& [directory_key, index] : books_[market][side].directories) {
+      const Directory& directory = directories_[index];
       for (uint64_t pages = directory.occupied; pages != 0; pages ^= std::bit_floor(pages)) {
         const Page& page = pages_[directory.pages[get_highest_slot(pages)]];
         for (uint64_t levels = page.occupied; levels != 0; levels ^= std::bit_floor(levels)) {
-          const int64_t key = make_key(entry->first, pages, levels);
+          const int64_t key = make_key(directory_key, pages, levels);
           if (!visit(get_sign(side) * key, page.levels[get_level_slot(key)])) return;
         }
       }
@@ -170,8 +169,10 @@ class OrderBooks {
   struct BookSide {
     int64_t best_key = no_key;
     uint32_t best_page = no_index;
-    absl::btree_map<int64_t, uint32_t> directories;
-    std::array<CachedDirectory, 8> cache;  // Direct-mapped, in front of `directories`.
+    absl::btree_map<int64_t, uint32_t, std::greater<>> directories;
+    // Direct-mapped, in front of `directories`. Only a cached directory may be empty: it is kept until it is evicted,
+    // because a thin book would otherwise create and release one for most orders.
+    std::array<CachedDirectory, 8> cache;
 
     CachedDirectory& get_cache_entry(int64_t directory_key) { return cache[directory_key & (cache.size() - 1)]; }
   };
@@ -188,6 +189,9 @@ class OrderBooks {
            get_highest_slot(level_bitmap);
   }
 
+  void load_directory(BookSide& book, int64_t directory_key);
+  void release_directory(BookSide& book, int64_t directory_key, uint32_t index);
+  void update_best_level(BookSide& book);
   uint32_t find_or_add_page(BookSide& book, int64_t key);
   void release_level(BookSide& book, int64_t key, uint32_t page_index);
 
