@@ -50,13 +50,13 @@ TriggerIndex::key_type get_trigger_key(const TriggerOrder& trigger) {
 
 }  // namespace
 
-void add_resting_order(State& state, Account& account, Position& position, const Order& order) {
+[[gnu::flatten]] void add_resting_order(State& state, Account& account, Position& position, const Order& order) {
   state.books.insert(order, position.get_order_list(order.reduce_only));
   ++account.resting_order_count;
   if (!order.reduce_only) add_open_size(state.markets[order.market], position, order.side, order.size, account.cross);
 }
 
-void remove_resting_order(State& state, OrderIndex index) {
+[[gnu::flatten]] void remove_resting_order(State& state, OrderIndex index) {
   const Order& order = state.books[index];
   Account& account = state.accounts[order.account];
   Position& position = *account.positions.find(order.market);
@@ -74,7 +74,7 @@ void shrink_resting_order(State& state, OrderIndex index, int64_t lots) {
   state.books.reduce(index, lots, 0);
 }
 
-void cancel_resting_order(State& state, OrderIndex index, CancelReason reason) {
+[[gnu::flatten]] void cancel_resting_order(State& state, OrderIndex index, CancelReason reason) {
   const Order& order = state.books[index];
   state.emit(order.account,
              protocol::OrderCancelledEvent{order.client_order_id, order.market, reason, Size(order.size)});

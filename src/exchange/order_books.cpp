@@ -13,12 +13,12 @@ void OrderBooks::prefetch_neighbors(const Order& order) const {
   }
 }
 
-void OrderBooks::release_directory(BookSide& book, int64_t directory_key, uint32_t index) {
+[[gnu::noinline]] void OrderBooks::release_directory(BookSide& book, int64_t directory_key, uint32_t index) {
   book.directories.erase(directory_key);
   directories_.release(index);
 }
 
-void OrderBooks::load_directory(BookSide& book, int64_t directory_key) {
+[[gnu::noinline]] void OrderBooks::load_directory(BookSide& book, int64_t directory_key) {
   CachedDirectory& cached = book.get_cache_entry(directory_key);
   if (cached.key != no_key && directories_[cached.index].occupied == 0) {
     release_directory(book, cached.key, cached.index);
@@ -68,7 +68,7 @@ inline void OrderBooks::release_level(BookSide& book, int64_t key, uint32_t page
   if (key == book.best_key) update_best_level(book);
 }
 
-void OrderBooks::insert(const Order& order, OrderIndex& position_list) {
+[[gnu::flatten]] void OrderBooks::insert(const Order& order, OrderIndex& position_list) {
   BookSide& book = books_[order.market][order.side];
   const int64_t key = get_key(order);
   const uint32_t page_index = find_or_add_page(book, key);
@@ -95,7 +95,7 @@ void OrderBooks::insert(const Order& order, OrderIndex& position_list) {
   shards_[order.account % shard_count].emplace(OrderKey{order.account, order.client_order_id}, index);
 }
 
-void OrderBooks::remove(OrderIndex index, OrderIndex& position_list) {
+[[gnu::flatten]] void OrderBooks::remove(OrderIndex index, OrderIndex& position_list) {
   const Order& order = orders_[index];
   const int64_t key = get_key(order);
   Level& level = pages_[order.page].levels[get_level_slot(key)];

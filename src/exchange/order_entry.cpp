@@ -47,7 +47,7 @@ Entry make_entry(State& state, AccountIndex index, const PlaceOrder& order) {
           state.books.has_match(order.market, get_opposite(order.side), price)};
 }
 
-// `replaced_size` is the open size that a modify gives back.
+// `replaced_size` is the open size that a modify gives back. Requires the order's notional to be within `max_notional`.
 TradingResult check_margin(const State& state, const Entry& entry, int64_t replaced_size) {
   const auto& [market, account, position, taker, time_in_force, is_crossing] = entry;
   const int64_t closable = position.get_closable_lots(taker.side);
@@ -57,7 +57,7 @@ TradingResult check_margin(const State& state, const Entry& entry, int64_t repla
   const int64_t open_size = position.open_size[taker.side] - replaced_size + taker.remaining_size;
   if (open_size <= closable) return {};
 
-  const Wide notional = market.get_notional(taker.limit_price, taker.remaining_size);
+  const int64_t notional = taker.limit_price * market.parameters.tick_lot_value * taker.remaining_size;
   if (notional < market.parameters.min_notional.value) return refuse(TradingRefusal::below_min_notional);
   const int64_t old_exposure = position.get_exposure();
   const Side other_side = get_opposite(taker.side);
@@ -66,10 +66,11 @@ TradingResult check_margin(const State& state, const Entry& entry, int64_t repla
   if (exposure > max_size || multiply(exposure, market.lot_value) > max_notional)
     return refuse(TradingRefusal::overflow);
 
-  const Wide loss = get_sign(taker.side) * (notional - multiply(taker.remaining_size, market.lot_value));
+  const int64_t loss_per_lot = get_sign(taker.side) * (taker.limit_price * market.parameters.tick_lot_value - market.lot_value);
+  const Wide loss = multiply(std::max<int64_t>(loss_per_lot, 0), taker.remaining_size);
   const Margins& cross = get_cross_margins(state, account);
   const Wide required = cross.initial + market.compute_initial_margin_change(old_exposure, exposure, position.leverage) +
-                        std::max<Wide>(loss, 0) + compute_fee(notional, market.parameters.taker_fee_ppm);
+                        loss + compute_fee(notional, market.parameters.taker_fee_ppm);
   return cross.equity >= required ? TradingResult() : refuse(TradingRefusal::insufficient_margin);
 }
 
@@ -109,7 +110,11 @@ void execute_entry(State& state, Entry& entry, int64_t filled_size) {
                                                             Size(taker.remaining_size)});
   };
   if (entry.is_crossing) {
-    if (const auto reason = match(state, entry.market, taker)) return cancel_remainder(*reason);
+    // A copy, so that the entry of an order that only rests never needs an address.
+    Taker matched = taker;
+    const std::optional<CancelReason> reason = match(state, entry.market, matched);
+    taker.remaining_size = matched.remaining_size;
+    if (reason) return cancel_remainder(*reason);
     if (taker.remaining_size == 0) return;
   }
   if (!can_rest(entry.time_in_force)) return cancel_remainder(CancelReason::immediate_or_cancel);
@@ -119,7 +124,7 @@ void execute_entry(State& state, Entry& entry, int64_t filled_size) {
                      entry.market.id, taker.side, entry.time_in_force == TimeInForce::post_only, taker.reduce_only});
 }
 
-TradingResult place_trigger_order(State& state, AccountIndex account, const PlaceOrder& order) {
+[[gnu::noinline]] TradingResult place_trigger_order(State& state, AccountIndex account, const PlaceOrder& order) {
   const Market& market = state.markets[order.market];
   if (state.accounts[account].trigger_count >= max_triggers_per_account || state.triggers.size() >= max_triggers) {
     return refuse(TradingRefusal::too_many_orders);
@@ -152,7 +157,7 @@ const PlaceOrder* find_trigger_order(const State& state, const OrderKey& key) {
   return entry == state.triggers.end() ? nullptr : &entry->second.order;
 }
 
-void block_id(State& state, const OrderKey& key) {
+[[gnu::noinline]] void block_id(State& state, const OrderKey& key) {
   Account& account = state.accounts[key.account];
   if (account.blocked_id_count >= max_blocked_ids_per_account || !state.blocked_ids.insert(key).second) return;
   ++account.blocked_id_count;
@@ -190,7 +195,8 @@ TradingResult check_order_fields(const Market& market, const PlaceOrder& order) 
   return order.trigger_price.value == 0 ? TradingResult() : refuse(TradingRefusal::invalid_order_type);
 }
 
-TradingResult apply_action(State& state, AccountIndex account, const PlaceOrder& action) {
+// Flattening keeps the entry and each check's result in registers (journal/exchange-speed.md).
+[[gnu::flatten]] TradingResult apply_action(State& state, AccountIndex account, const PlaceOrder& action) {
   TUVALO_TRY(check_order_fields(state.markets[action.market], action));
   Account& owner = state.accounts[account];
   const OrderKey key{account, action.client_order_id};
@@ -207,7 +213,7 @@ TradingResult apply_action(State& state, AccountIndex account, const PlaceOrder&
   return {};
 }
 
-TradingResult apply_action(State& state, AccountIndex account, const protocol::ModifyOrder& action) {
+[[gnu::flatten]] TradingResult apply_action(State& state, AccountIndex account, const protocol::ModifyOrder& action) {
   const OrderIndex index = state.books.find_order({account, action.client_order_id});
   if (index == no_index || state.books[index].market != action.market) return refuse(TradingRefusal::unknown_order);
   const Order old_order = state.books[index];
@@ -230,7 +236,7 @@ TradingResult apply_action(State& state, AccountIndex account, const protocol::M
   return {};
 }
 
-TradingResult apply_action(State& state, AccountIndex account, const protocol::CancelOrder& action) {
+[[gnu::flatten]] TradingResult apply_action(State& state, AccountIndex account, const protocol::CancelOrder& action) {
   const OrderKey key{account, action.client_order_id};
   if (const OrderIndex index = state.books.find_order(key); index != no_index) {
     if (state.books[index].market != action.market) return refuse(TradingRefusal::unknown_order);

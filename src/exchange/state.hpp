@@ -80,7 +80,7 @@ struct State {
 
   template <class Event>
   void emit(AccountIndex account, const Event& event) {
-    events.push_back({account, event});
+    events.emplace_back(account, event);
   }
 
   // Emits `event` with `amount`, split into several events if it exceeds `max_money`.
