@@ -9,27 +9,45 @@ namespace {
 constexpr size_t max_prefetched_positions = 6;
 
 struct Target {
-  const Account* account = nullptr;
-  OrderKey key;
-  MarketId market = 0;
-  OrderIndex order = no_index;
+  const Account* account;
+  ClientOrderId client_order_id;
+  AccountIndex account_index;
+  MarketId market;
 };
 
-using Targets = boost::container::static_vector<Target, prefetch_batch_size>;
+// Placements fill `targets` from the front, and cancels and modifies from the back.
+struct Batch {
+  std::array<Target, prefetch_batch_size> targets;
+  size_t placement_end = 0;
+  size_t removal_begin = prefetch_batch_size;
 
-void collect_targets(const State& state, std::span<const PendingAction> actions, Targets& placements,
-                     Targets& removals) {
+  std::span<const Target> get_placements() const { return std::span(targets).first(placement_end); }
+  std::span<const Target> get_removals() const { return std::span(targets).subspan(removal_begin); }
+};
+
+void collect_targets(const State& state, std::span<const PendingAction> actions, Batch& batch) {
   for (const auto& [account, action] : actions.first(std::min(actions.size(), prefetch_batch_size))) {
     if (account >= state.accounts.get_count()) continue;
     const Account* owner = &state.accounts[account];
     prefetch_objects(std::span(owner, 1));
-    if (const auto* place = std::get_if<protocol::PlaceOrder>(action)) {
-      placements.push_back({owner, {account, place->client_order_id}, place->market});
-    } else if (const auto* cancel = std::get_if<protocol::CancelOrder>(action)) {
-      removals.push_back({owner, {account, cancel->client_order_id}, cancel->market});
-    } else if (const auto* modify = std::get_if<protocol::ModifyOrder>(action)) {
-      removals.push_back({owner, {account, modify->client_order_id}, modify->market});
+    Target target{owner, 0, account, 0};
+    const auto read_target = [&](const auto* order_action) {
+      if (order_action == nullptr) return false;
+      target.client_order_id = order_action->client_order_id;
+      target.market = order_action->market;
+      return true;
+    };
+    if (!read_target(std::get_if<protocol::PlaceOrder>(action)) &&
+        !read_target(std::get_if<protocol::CancelOrder>(action)) &&
+        !read_target(std::get_if<protocol::ModifyOrder>(action))) {
+      continue;
     }
+    // The kind of an action is unpredictable, so the target is written to both ends and only one of them advances.
+    const auto is_placement = static_cast<size_t>(std::holds_alternative<protocol::PlaceOrder>(*action));
+    batch.targets[batch.placement_end] = target;
+    batch.targets[batch.removal_begin - 1] = target;
+    batch.placement_end += is_placement;
+    batch.removal_begin -= 1 - is_placement;
   }
 }
 
@@ -45,25 +63,23 @@ void prefetch_positions(const Account& account, MarketId market) {
 }
 
 void prefetch_actions(const State& state, std::span<const PendingAction> actions) {
-  Targets placements;
-  Targets removals;
-  collect_targets(state, actions, placements, removals);
-
-  for (Targets* targets : {&removals, &placements}) {
-    for (Target& target : *targets) target.order = state.books.find_order(target.key);
-  }
-  for (const Target& target : removals) {
+  Batch batch;
+  collect_targets(state, actions, batch);
+  boost::container::static_vector<const Order*, prefetch_batch_size> orders;
+  for (const Target& target : batch.get_removals()) {
+    const OrderIndex index = state.books.find_order({target.account_index, target.client_order_id});
     prefetch_positions(*target.account, target.market);
-    if (target.order != no_index) prefetch_line(&state.books[target.order]);
+    if (index == no_index) continue;
+    orders.push_back(&state.books[index]);
+    prefetch_line(orders.back());
   }
-  for (const Target& target : placements) {
+  for (const Target& target : batch.get_placements()) {
+    state.books.find_order({target.account_index, target.client_order_id});
     prefetch_positions(*target.account, target.market);
     target.account->used_ids.prefetch();
   }
-  for (const Target& target : removals) {
-    if (target.order != no_index) state.books.prefetch_neighbors(state.books[target.order]);
-  }
-  for (const Target& target : placements) {
+  for (const Order* order : orders) state.books.prefetch_neighbors(*order);
+  for (const Target& target : batch.get_placements()) {
     const Position* position = target.account->positions.find(target.market);
     if (position != nullptr && position->plain_orders != no_index) prefetch_line(&state.books[position->plain_orders]);
   }
