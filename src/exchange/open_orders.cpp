@@ -1,7 +1,5 @@
 #include "exchange/open_orders.hpp"
 
-#include "exchange/margin.hpp"
-
 namespace tuvalo::exchange {
 namespace {
 
@@ -50,21 +48,6 @@ TriggerIndex::key_type get_trigger_key(const TriggerOrder& trigger) {
 
 }  // namespace
 
-[[gnu::flatten]] void add_resting_order(State& state, Account& account, Position& position, const Order& order) {
-  state.books.insert(order, position.get_order_list(order.reduce_only));
-  ++account.resting_order_count;
-  if (!order.reduce_only) add_open_size(state.markets[order.market], position, order.side, order.size, account.cross);
-}
-
-[[gnu::flatten]] void remove_resting_order(State& state, OrderIndex index) {
-  const Order& order = state.books[index];
-  Account& account = state.accounts[order.account];
-  Position& position = *account.positions.find(order.market);
-  if (!order.reduce_only) add_open_size(state.markets[order.market], position, order.side, -order.size, account.cross);
-  --account.resting_order_count;
-  state.books.remove(index, position.get_order_list(order.reduce_only));
-}
-
 void shrink_resting_order(State& state, OrderIndex index, int64_t lots) {
   const Order& order = state.books[index];
   Account& account = state.accounts[order.account];
@@ -72,13 +55,6 @@ void shrink_resting_order(State& state, OrderIndex index, int64_t lots) {
     add_open_size(state.markets[order.market], *account.positions.find(order.market), order.side, -lots, account.cross);
   }
   state.books.reduce(index, lots, 0);
-}
-
-[[gnu::flatten]] void cancel_resting_order(State& state, OrderIndex index, CancelReason reason) {
-  const Order& order = state.books[index];
-  state.emit(order.account,
-             protocol::OrderCancelledEvent{order.client_order_id, order.market, reason, Size(order.size)});
-  remove_resting_order(state, index);
 }
 
 Side get_trigger_direction(const protocol::PlaceOrder& order) {

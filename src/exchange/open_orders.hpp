@@ -1,16 +1,35 @@
 // Adds and removes resting and trigger orders, keeping the books, the indexes and the reserved margin in step.
 #pragma once
 
-#include "exchange/state.hpp"
+#include "exchange/margin.hpp"
 
 namespace tuvalo::exchange {
 
-void add_resting_order(State& state, Account& account, Position& position, const Order& order);
+inline void add_resting_order(State& state, Account& account, Position& position, const Order& order) {
+  state.books.insert(order, position.get_order_list(order.reduce_only));
+  ++account.resting_order_count;
+  if (!order.reduce_only) add_open_size(state.markets[order.market], position, order.side, order.size, account.cross);
+}
+
 // Removes the order without an event and releases its margin.
-void remove_resting_order(State& state, OrderIndex index);
+inline void remove_resting_order(State& state, OrderIndex index) {
+  const Order& order = state.books[index];
+  Account& account = state.accounts[order.account];
+  Position& position = *account.positions.find(order.market);
+  if (!order.reduce_only) add_open_size(state.markets[order.market], position, order.side, -order.size, account.cross);
+  --account.resting_order_count;
+  state.books.remove(index, position.get_order_list(order.reduce_only));
+}
+
+inline void cancel_resting_order(State& state, OrderIndex index, CancelReason reason) {
+  const Order& order = state.books[index];
+  state.emit(order.account,
+             protocol::OrderCancelledEvent{order.client_order_id, order.market, reason, Size(order.size)});
+  remove_resting_order(state, index);
+}
+
 // Lowers the remaining size by `lots`, less than all of it, and releases their margin.
 void shrink_resting_order(State& state, OrderIndex index, int64_t lots);
-void cancel_resting_order(State& state, OrderIndex index, CancelReason reason);
 
 // The direction of the mark that fires `order`: `Side::buy` for upward.
 Side get_trigger_direction(const protocol::PlaceOrder& order);

@@ -38,13 +38,17 @@ Entry make_entry(State& state, AccountIndex index, const PlaceOrder& order) {
   Account& account = state.accounts[index];
   const int64_t price = compute_limit_price(market, order);
   const bool is_immediate = order.type == OrderType::market && order.time_in_force != TimeInForce::fok;
-  return {market,
-          account,
-          account.positions.find_or_add(order.market),
-          {index, order.client_order_id, order.side, price, order.size.value, order.reduce_only, std::nullopt,
-           std::max(state.match_steps_left, guaranteed_match_steps_per_order)},
-          is_immediate ? TimeInForce::ioc : order.time_in_force,
-          state.books.has_match(order.market, get_opposite(order.side), price)};
+  // Initialized field by field, because GCC clears a partly initialized aggregate with a slow string instruction.
+  Taker taker;
+  taker.account = index;
+  taker.client_order_id = order.client_order_id;
+  taker.side = order.side;
+  taker.limit_price = price;
+  taker.remaining_size = order.size.value;
+  taker.reduce_only = order.reduce_only;
+  taker.steps_left = std::max(state.match_steps_left, guaranteed_match_steps_per_order);
+  return {market, account, account.positions.find_or_add(order.market), taker,
+          is_immediate ? TimeInForce::ioc : order.time_in_force, state.books.is_crossing(order.market, order.side, price)};
 }
 
 // `replaced_size` is the open size that a modify gives back. Requires the order's notional to be within `max_notional`.
@@ -60,9 +64,9 @@ TradingResult check_margin(const State& state, const Entry& entry, int64_t repla
   const int64_t notional = taker.limit_price * market.parameters.tick_lot_value * taker.remaining_size;
   if (notional < market.parameters.min_notional.value) return refuse(TradingRefusal::below_min_notional);
   const int64_t old_exposure = position.get_exposure();
-  const Side other_side = get_opposite(taker.side);
-  const int64_t exposure = std::max(get_sign(taker.side) * position.size + open_size,
-                                    get_sign(other_side) * position.size + position.open_size[other_side]);
+  const int64_t signed_size = get_sign(taker.side) * position.size;
+  const int64_t other_open_size = position.open_size[Side::buy] + position.open_size[Side::sell] - position.open_size[taker.side];
+  const int64_t exposure = std::max(signed_size + open_size, other_open_size - signed_size);
   if (exposure > max_size || multiply(exposure, market.lot_value) > max_notional)
     return refuse(TradingRefusal::overflow);
 

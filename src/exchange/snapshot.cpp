@@ -124,7 +124,7 @@ class StateDecoder {
            market.get_notional(order.price, order.size) <= max_notional && market.get_mark() > 0 &&
            state_.books.get_order_count() < max_resting_orders &&
            state_.books.find_order({order.account, order.client_order_id}) == no_index &&
-           !state_.books.has_match(market.id, get_opposite(order.side), order.price);
+           !state_.books.is_crossing(market.id, order.side, order.price);
   }
 
   void decode_book_side(const Market& market, Side side) {
