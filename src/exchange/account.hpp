@@ -95,7 +95,7 @@ class Positions {
   boost::container::small_vector<MarketId, 8> markets_;  // The same keys, packed so that a search reads few lines.
 };
 
-struct Account {
+struct alignas(64) Account {
   // A cache, valid while `valuation_epoch` is the exchange's. It makes a margin check independent of the number of
   // positions.
   Margins cross;

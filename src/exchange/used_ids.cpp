@@ -52,14 +52,14 @@ void UsedIds::insert_into_runs(protocol::ClientOrderId id) {
   }
 }
 
-std::vector<UsedIds::Run> UsedIds::compute_merged_runs() const {
+UsedIds::Runs UsedIds::compute_merged_runs() const {
   boost::container::static_vector<Run, buffer_capacity> added;
   for (const protocol::ClientOrderId id : std::span(buffer_->ids).first(buffered_count_)) {
     added.push_back({id, id, insert_count_ - buffered_count_ + added.size() + 1});
   }
   std::ranges::sort(added, {}, &Run::first);
 
-  std::vector<Run> merged;
+  Runs merged;
   merged.reserve(runs_.size() + added.size());
   const auto append_run = [&](const Run& run) {
     if (merged.empty() || merged.back().last + 1 != run.first) return merged.push_back(run);
@@ -78,17 +78,23 @@ void UsedIds::forget_older_runs() {
   std::array<uint64_t, max_run_count> inserts{};
   std::ranges::transform(runs_, inserts.begin(), &Run::last_insert);
   std::ranges::nth_element(inserts, inserts.begin() + remembered_id_runs - 1);
-  std::erase_if(runs_, [&](const Run& run) { return run.last_insert <= inserts[remembered_id_runs - 1]; });
+  const auto is_older = [&](const Run& run) { return run.last_insert <= inserts[remembered_id_runs - 1]; };
+  runs_.erase(std::remove_if(runs_.begin(), runs_.end(), is_older), runs_.end());
 }
 
 void UsedIds::encode_to(Encoder& encoder) const {
-  if (buffer_) return encoder.write(insert_count_, compute_merged_runs());
-  encoder.write(insert_count_, runs_);
+  const auto write_runs = [&](const Runs& runs) {
+    encoder.write(insert_count_, static_cast<uint32_t>(runs.size()));
+    for (const Run& run : runs) encoder.write(run);
+  };
+  buffer_ ? write_runs(compute_merged_runs()) : write_runs(runs_);
 }
 
 void UsedIds::decode_from(Decoder& decoder) {
   *this = {};
-  decoder.read(insert_count_, runs_);
+  std::vector<Run> runs;
+  decoder.read(insert_count_, runs);
+  runs_.assign(runs.begin(), runs.end());
   if (runs_.size() >= max_run_count) decoder.fail("an account has too many id runs");
   for (size_t index = 0; index < runs_.size(); ++index) {
     const Run& run = runs_[index];

@@ -4,8 +4,8 @@
 // Scattered ids are buffered and merged into the runs in batches. No answer and no encoding depends on when.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <memory>
-#include <vector>
 
 #include "exchange/pool.hpp"
 #include "protocol/trading.hpp"
@@ -48,6 +48,9 @@ class UsedIds {
     TUVALO_FIELDS(first, last, last_insert)
   };
 
+  // An account that counts up has one run, which then needs no allocation and no cache miss of its own.
+  using Runs = boost::container::small_vector<Run, 1>;
+
   // With the filter it fills ten cache lines.
   static constexpr size_t buffer_capacity = 72;
 
@@ -85,10 +88,10 @@ class UsedIds {
   }
 
   void insert_into_runs(protocol::ClientOrderId id);
-  std::vector<Run> compute_merged_runs() const;
+  Runs compute_merged_runs() const;
   void forget_older_runs();
 
-  std::vector<Run> runs_;  // Ascending, neither overlapping nor adjacent. Not empty while ids are buffered.
+  Runs runs_;  // Ascending, neither overlapping nor adjacent. Not empty while ids are buffered.
   std::unique_ptr<Buffer> buffer_;  // Null while no id is buffered.
   size_t buffered_count_ = 0;  // Below `buffer_capacity`.
   uint64_t insert_count_ = 0;
