@@ -1,6 +1,7 @@
 #include "exchange/matching.hpp"
 
 #include <boost/container/static_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "exchange/open_orders.hpp"
 #include "exchange/prefetch.hpp"

@@ -7,10 +7,9 @@
 #include <absl/container/btree_map.h>
 
 #include <bit>
-#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "exchange/exchange.hpp"
-#include "exchange/pool.hpp"
+#include "exchange/order_table.hpp"
 
 namespace tuvalo::exchange {
 
@@ -89,10 +88,18 @@ class OrderBooks {
 
   // Returns `no_index` if there is none.
   OrderIndex find_order(const OrderKey& key) const {
-    const auto& shard = shards_[key.account % shard_count];
-    const auto entry = shard.find(key);
-    return entry == shard.end() ? no_index : entry->second;
+    const size_t hash = compute_hash(key);
+    return shards_[get_shard(hash)].find(static_cast<uint32_t>(hash), [&](OrderIndex index) {
+      return orders_[index].client_order_id == key.client_order_id && orders_[index].account == key.account;
+    });
   }
+
+  // For prefetching: the first reads nothing, and the second reads only what the first loaded.
+  void prefetch_slot(size_t hash) const { shards_[get_shard(hash)].prefetch(static_cast<uint32_t>(hash)); }
+  OrderIndex find_probable_order(size_t hash) const {
+    return shards_[get_shard(hash)].find(static_cast<uint32_t>(hash), [](OrderIndex /*index*/) { return true; });
+  }
+  size_t compute_hash(const OrderKey& key) const { return key_hash_(key); }
 
   // Whether a taker on `taker_side`, limited at `limit_price`, can trade.
   bool is_crossing(MarketId market, Side taker_side, int64_t limit_price) const {
@@ -197,12 +204,14 @@ class OrderBooks {
 
   // Sharded so that a rehash moves a small share of the orders.
   static constexpr size_t shard_count = 64;
+  static size_t get_shard(size_t hash) { return (hash >> 32) % shard_count; }
 
   Pool<Order> orders_;
   Pool<Page> pages_;
   Pool<Directory> directories_;
   std::vector<BySide<BookSide>> books_;
-  std::array<boost::unordered_flat_map<OrderKey, OrderIndex, OrderKeyHash>, shard_count> shards_;
+  OrderKeyHash key_hash_;
+  std::array<OrderTable, shard_count> shards_;
 };
 
 // These are inline so that a new order goes from registers to its slot without a copy on the stack.
@@ -260,7 +269,8 @@ inline void OrderBooks::insert(const Order& order, OrderIndex& position_list) {
   if (position_list != no_index) orders_[position_list].previous_in_position = index;
   position_list = index;
 
-  shards_[order.account % shard_count].emplace(OrderKey{order.account, order.client_order_id}, index);
+  const size_t hash = compute_hash({order.account, order.client_order_id});
+  shards_[get_shard(hash)].insert(static_cast<uint32_t>(hash), index);
 }
 
 inline void OrderBooks::remove(OrderIndex index, OrderIndex& position_list) {
@@ -278,7 +288,8 @@ inline void OrderBooks::remove(OrderIndex index, OrderIndex& position_list) {
     orders_[order.next_in_position].previous_in_position = order.previous_in_position;
   }
 
-  shards_[order.account % shard_count].erase(OrderKey{order.account, order.client_order_id});
+  const size_t hash = compute_hash({order.account, order.client_order_id});
+  shards_[get_shard(hash)].erase(static_cast<uint32_t>(hash), index);
   orders_.release(index);
 }
 

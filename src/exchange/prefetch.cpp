@@ -10,8 +10,7 @@ constexpr size_t max_prefetched_positions = 6;
 
 struct Target {
   const Account* account;
-  ClientOrderId client_order_id;
-  AccountIndex account_index;
+  size_t key_hash;
   MarketId market;
 };
 
@@ -30,11 +29,12 @@ void collect_targets(const State& state, std::span<const PendingAction> actions,
     if (account >= state.accounts.get_count()) continue;
     const Account* owner = &state.accounts[account];
     prefetch_objects(std::span(owner, 1));
-    Target target{owner, 0, account, 0};
+    ClientOrderId client_order_id = 0;
+    MarketId market = 0;
     const auto read_target = [&](const auto* order_action) {
       if (order_action == nullptr) return false;
-      target.client_order_id = order_action->client_order_id;
-      target.market = order_action->market;
+      client_order_id = order_action->client_order_id;
+      market = order_action->market;
       return true;
     };
     if (!read_target(std::get_if<protocol::PlaceOrder>(action)) &&
@@ -42,6 +42,8 @@ void collect_targets(const State& state, std::span<const PendingAction> actions,
         !read_target(std::get_if<protocol::ModifyOrder>(action))) {
       continue;
     }
+    const Target target{owner, state.books.compute_hash({account, client_order_id}), market};
+    state.books.prefetch_slot(target.key_hash);
     // The kind of an action is unpredictable, so the target is written to both ends and only one of them advances.
     const auto is_placement = static_cast<size_t>(std::holds_alternative<protocol::PlaceOrder>(*action));
     batch.targets[batch.placement_end] = target;
@@ -67,14 +69,13 @@ void prefetch_actions(const State& state, std::span<const PendingAction> actions
   collect_targets(state, actions, batch);
   boost::container::static_vector<const Order*, prefetch_batch_size> orders;
   for (const Target& target : batch.get_removals()) {
-    const OrderIndex index = state.books.find_order({target.account_index, target.client_order_id});
+    const OrderIndex index = state.books.find_probable_order(target.key_hash);
     prefetch_positions(*target.account, target.market);
     if (index == no_index) continue;
     orders.push_back(&state.books[index]);
     prefetch_line(orders.back());
   }
   for (const Target& target : batch.get_placements()) {
-    state.books.find_order({target.account_index, target.client_order_id});
     prefetch_positions(*target.account, target.market);
     target.account->used_ids.prefetch();
   }
