@@ -75,7 +75,8 @@ struct Market {
 
   // `leverage` 0 stands for the highest that the tier allows.
   Wide compute_initial_margin(int64_t lots, uint16_t leverage) const {
-    if (lots > max_small_lots) [[unlikely]] return compute_tiered_initial_margin(lots, leverage);
+    if (lots > max_small_lots) [[unlikely]]
+      return compute_tiered_initial_margin(lots, leverage);
     return compute_small_initial_margin(lots, leverage);
   }
 

@@ -29,7 +29,7 @@ struct BySide {
 
 inline constexpr std::array both_sides{Side::buy, Side::sell};
 
-constexpr int64_t get_sign(Side side) { 
+constexpr int64_t get_sign(Side side) {
   static_assert(static_cast<int>(Side::buy) == 0 && static_cast<int>(Side::sell) == 1);
   // Arithmetic, because a branch on the side of an order is unpredictable.
   return 1 - 2 * static_cast<int64_t>(side);
@@ -219,7 +219,8 @@ class OrderBooks {
 inline uint32_t OrderBooks::find_or_add_page(BookSide& book, int64_t key) {
   const int64_t directory_key = get_directory_key(key);
   CachedDirectory& cached = book.get_cache_entry(directory_key);
-  if (cached.key != directory_key) [[unlikely]] load_directory(book, directory_key);
+  if (cached.key != directory_key) [[unlikely]]
+    load_directory(book, directory_key);
   Directory& directory = directories_[cached.index];
   const size_t slot = get_page_slot(key);
   if ((directory.occupied >> slot & 1) == 0) {

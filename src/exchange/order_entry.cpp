@@ -47,8 +47,12 @@ Entry make_entry(State& state, AccountIndex index, const PlaceOrder& order) {
   taker.remaining_size = order.size.value;
   taker.reduce_only = order.reduce_only;
   taker.steps_left = std::max(state.match_steps_left, guaranteed_match_steps_per_order);
-  return {market, account, account.positions.find_or_add(order.market), taker,
-          is_immediate ? TimeInForce::ioc : order.time_in_force, state.books.is_crossing(order.market, order.side, price)};
+  return {market,
+          account,
+          account.positions.find_or_add(order.market),
+          taker,
+          is_immediate ? TimeInForce::ioc : order.time_in_force,
+          state.books.is_crossing(order.market, order.side, price)};
 }
 
 // `replaced_size` is the open size that a modify gives back. Requires the order's notional to be within `max_notional`.
@@ -65,16 +69,19 @@ TradingResult check_margin(const State& state, const Entry& entry, int64_t repla
   if (notional < market.parameters.min_notional.value) return refuse(TradingRefusal::below_min_notional);
   const int64_t old_exposure = position.get_exposure();
   const int64_t signed_size = get_sign(taker.side) * position.size;
-  const int64_t other_open_size = position.open_size[Side::buy] + position.open_size[Side::sell] - position.open_size[taker.side];
+  const int64_t other_open_size =
+      position.open_size[Side::buy] + position.open_size[Side::sell] - position.open_size[taker.side];
   const int64_t exposure = std::max(signed_size + open_size, other_open_size - signed_size);
   if (exposure > max_size || multiply(exposure, market.lot_value) > max_notional)
     return refuse(TradingRefusal::overflow);
 
-  const int64_t loss_per_lot = get_sign(taker.side) * (taker.limit_price * market.parameters.tick_lot_value - market.lot_value);
+  const int64_t loss_per_lot =
+      get_sign(taker.side) * (taker.limit_price * market.parameters.tick_lot_value - market.lot_value);
   const Wide loss = multiply(std::max<int64_t>(loss_per_lot, 0), taker.remaining_size);
   const Margins& cross = get_cross_margins(state, account);
-  const Wide required = cross.initial + market.compute_initial_margin_change(old_exposure, exposure, position.leverage) +
-                        loss + compute_fee(notional, market.parameters.taker_fee_ppm);
+  const Wide required = cross.initial +
+                        market.compute_initial_margin_change(old_exposure, exposure, position.leverage) + loss +
+                        compute_fee(notional, market.parameters.taker_fee_ppm);
   return cross.equity >= required ? TradingResult() : refuse(TradingRefusal::insufficient_margin);
 }
 
@@ -205,7 +212,8 @@ TradingResult check_order_fields(const Market& market, const PlaceOrder& order) 
   Account& owner = state.accounts[account];
   const OrderKey key{account, action.client_order_id};
   // An order can stay open after its id was forgotten.
-  if (owner.used_ids.contains(action.client_order_id) || state.books.find_order(key) != no_index || find_trigger_order(state, key) != nullptr) {
+  if (owner.used_ids.contains(action.client_order_id) || state.books.find_order(key) != no_index ||
+      find_trigger_order(state, key) != nullptr) {
     return refuse(TradingRefusal::duplicate_client_order_id);
   }
   if (owner.blocked_id_count > 0 && state.blocked_ids.contains(key)) {

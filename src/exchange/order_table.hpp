@@ -23,7 +23,8 @@ class OrderTable {
 
   // Requires that `index` is not stored.
   void insert(uint32_t hash, uint32_t index) {
-    if (++count_ > mask_ / 2) [[unlikely]] double_capacity();
+    if (++count_ > mask_ / 2) [[unlikely]]
+      double_capacity();
     store_entry({hash, index});
   }
 
@@ -33,7 +34,8 @@ class OrderTable {
     while (slots_[hole].index != index) hole = get_next_slot(hole);
     // A later entry moves back if its probe sequence passes the hole, so no tombstones accumulate.
     for (uint32_t slot = get_next_slot(hole); slots_[slot].index != no_index; slot = get_next_slot(slot)) {
-      if (((slot - slots_[slot].hash) & mask_) >= ((slot - hole) & mask_)) slots_[std::exchange(hole, slot)] = slots_[slot];
+      if (((slot - slots_[slot].hash) & mask_) >= ((slot - hole) & mask_))
+        slots_[std::exchange(hole, slot)] = slots_[slot];
     }
     slots_[hole] = {};
     --count_;

@@ -91,9 +91,9 @@ class UsedIds {
   Runs compute_merged_runs() const;
   void forget_older_runs();
 
-  Runs runs_;  // Ascending, neither overlapping nor adjacent. Not empty while ids are buffered.
+  Runs runs_;                       // Ascending, neither overlapping nor adjacent. Not empty while ids are buffered.
   std::unique_ptr<Buffer> buffer_;  // Null while no id is buffered.
-  size_t buffered_count_ = 0;  // Below `buffer_capacity`.
+  size_t buffered_count_ = 0;       // Below `buffer_capacity`.
   uint64_t insert_count_ = 0;
 };
 

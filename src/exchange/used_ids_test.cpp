@@ -37,5 +37,24 @@ TEST(UsedIds, RemembersTheLatestRandomIdsInBoundedMemory) {
   EXPECT_EQ(encode(decode<UsedIds>(encode(ids)).value()), encode(ids));
 }
 
+// Decoding empties the buffer, so `unbuffered` merges every id by itself.
+TEST(UsedIds, BatchedMergesEqualSingleMerges) {
+  for (const uint64_t id_range : {3'000U, 12'000U, 1'000'000U}) {
+    std::mt19937_64 random(id_range);
+    UsedIds ids;
+    UsedIds unbuffered;
+    for (int step = 0; step < 5'000; ++step) {
+      const uint64_t id = random() % id_range - id_range / 2;
+      ASSERT_EQ(ids.contains(id), unbuffered.contains(id));
+      if (ids.contains(id)) continue;
+      ids.insert(id);
+      unbuffered.insert(id);
+      const Bytes expected = encode(unbuffered);
+      ASSERT_EQ(encode(UsedIds(ids)), expected);
+      unbuffered = decode<UsedIds>(expected).value();
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tuvalo::exchange
