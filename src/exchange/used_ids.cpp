@@ -27,9 +27,11 @@ void UsedIds::insert(protocol::ClientOrderId id) {
     if (!buffer_) buffer_ = std::make_unique<Buffer>();
     const auto [word, mask] = get_filter_bits(id);
     buffer_->filter[word] |= mask;
+    // A counter that restarted at a higher value needs the buffer no longer.
+    const bool is_counting = buffered_count_ == 1 && buffer_->ids[0] + 1 == id && id > runs_.back().last;
     buffer_->ids[buffered_count_++] = id;
     // An id adds at most one run, so the limit can be reached only by the last id of a batch.
-    if (buffered_count_ < buffer_capacity && runs_.size() + buffered_count_ < max_run_count) return;
+    if (!is_counting && buffered_count_ < buffer_capacity && runs_.size() + buffered_count_ < max_run_count) return;
     runs_ = compute_merged_runs();
     buffer_.reset();
     buffered_count_ = 0;
