@@ -77,6 +77,10 @@ Height Checker::get_finalized_height() const { return blocks_.empty() ? Height()
 
 Height Checker::get_executed_height() const { return results_.empty() ? Height() : results_.rbegin()->first; }
 
+protocol::LaneTips Checker::get_finalized_tips() const {
+  return blocks_.empty() ? protocol::LaneTips() : blocks_.rbegin()->second.block->payload.lane_tips;
+}
+
 protocol::BlockPtr Checker::find_block(protocol::Epoch epoch, protocol::Round round) const {
   const auto found = blocks_by_round_.find({epoch, round});
   return found != blocks_by_round_.end() ? found->second : nullptr;

@@ -43,6 +43,7 @@ class Checker {
 
   protocol::Height get_finalized_height() const;
   protocol::Height get_executed_height() const;
+  protocol::LaneTips get_finalized_tips() const;
   protocol::BlockPtr find_block(protocol::Epoch epoch, protocol::Round round) const;
   execution::BlockResultPtr find_result(protocol::Height height) const;
   const Execution* find_execution(const protocol::OrderId& order_id) const;

@@ -187,6 +187,15 @@ bool Cluster::has_caught_up(protocol::Height height) const {
   });
 }
 
+bool Cluster::have_lanes_advanced(const protocol::LaneTips& earlier_tips) const {
+  const protocol::LaneTips tips = checker.get_finalized_tips();
+  return std::ranges::all_of(hosts, [&](const Host& host) {
+    if (!host.validator || !is_member(host) || checker.is_faulty(host.validator_index)) return true;
+    return get_lane_tip(tips, host.validator_index).sequence >
+           get_lane_tip(earlier_tips, host.validator_index).sequence;
+  });
+}
+
 void Cluster::log_status() const {
   for (const Host& host : hosts) {
     if (!host.validator) continue;

@@ -68,6 +68,8 @@ class Cluster {
   bool is_member(const Host& host) const;
   // Whether every running honest member is live, votes, and has `height`.
   bool has_caught_up(protocol::Height height) const;
+  // Whether the lane of every honest member has a final batch after `earlier_tips`.
+  bool have_lanes_advanced(const protocol::LaneTips& earlier_tips) const;
   void log_status() const;
 
   Scheduler scheduler;

@@ -274,6 +274,9 @@ class Scenario {
     const Height height = checker_.get_finalized_height() + 5;
     expect_within_timeout("blocks resume", [&] { return checker_.get_executed_height() >= height; });
     expect_within_timeout("every honest member votes", [&] { return cluster_.has_caught_up(height); });
+    // Traders would hide a dead lane by moving to another validator.
+    const protocol::LaneTips tips = checker_.get_finalized_tips();
+    expect_within_timeout("every honest lane advances", [&] { return cluster_.have_lanes_advanced(tips); });
     for (Trader& trader : traders_) {
       const size_t saved_count = trader.get_saved_count();
       expect_within_timeout("each trader saves an order", [&] { return trader.get_saved_count() > saved_count; });
