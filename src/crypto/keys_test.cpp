@@ -33,7 +33,7 @@ TEST(Mnemonic, RestoresEveryLengthDespiteFormatting) {
   for (size_t size = 16; size <= 32; size += 4) {
     const std::string phrase = encode_phrase(ByteView(random.generate_bytes<32>()).first(size));
     const std::string edited =
-        "\xef\xbb\xbf " + boost::replace_all_copy(boost::to_upper_copy(phrase), " ", "\r\n\t") + "\n\n";
+        "\xef\xbb\xbf " + boost::replace_all_copy(boost::to_upper_copy(phrase), " ", "\r\n\t\xc2\xa0") + "\n\n";
     EXPECT_EQ(derive_wallet_seed(edited).value(), derive_wallet_seed(phrase).value());
   }
   EXPECT_EQ(std::ranges::count(generate_phrase(random), ' '), 23);

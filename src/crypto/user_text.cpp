@@ -1,5 +1,6 @@
 #include "crypto/user_text.hpp"
 
+#include <boost/algorithm/string/replace.hpp>
 #include <cctype>
 
 namespace tuvalo::crypto {
@@ -9,7 +10,8 @@ std::vector<std::string> split_lowercase_words(std::string_view text) {
   if (text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
   std::vector<std::string> words;
   bool is_inside_word = false;
-  for (const unsigned char character : text) {
+  // Text copied from a web page or a PDF often separates words with no-break spaces.
+  for (const unsigned char character : boost::replace_all_copy(std::string(text), "\xc2\xa0", " ")) {
     const bool is_space = std::isspace(character) != 0;
     if (!is_space && !is_inside_word) words.emplace_back();
     if (!is_space) words.back() += static_cast<char>(std::tolower(character));
