@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING
 export PATH := $(CURDIR)/build/node/node_modules/.bin:$(PATH)
 
-.PHONY: build package package-typescript install typescript demo build-tests test simulate lint format clean
+.PHONY: build package package-typescript install typescript demo build-tests test test-sanitize test-thread fuzz simulate lint format clean
 
 build:
 	@scripts/install-packages build
@@ -42,6 +42,30 @@ build-tests: typescript build/tools/promtool
 
 test: build-tests
 	ctest --test-dir build/release -j $(JOBS) --output-on-failure
+
+# docs/testing.md explains these three. The first two share one build.
+CONFIGURE_CLANG = $(CONFIGURE) -DCMAKE_CXX_COMPILER=clang++-19 -DTUVALO_TESTS=ON
+CONFIGURE_SANITIZE = $(CONFIGURE_CLANG) -B build/sanitize -DTUVALO_SANITIZE=address,undefined,fuzzer-no-link
+export UBSAN_OPTIONS ?= print_stacktrace=1
+
+test-sanitize:
+	@scripts/install-packages build test
+	@$(CONFIGURE_SANITIZE)
+	@cmake --build build/sanitize -j $(JOBS) --target unit_tests
+	ctest --test-dir build/sanitize -j $(JOBS) --output-on-failure -L unit
+
+fuzz:
+	@scripts/install-packages build test
+	@$(CONFIGURE_SANITIZE)
+	@cmake --build build/sanitize -j $(JOBS) --target fuzz
+	JOBS=$(JOBS) scripts/fuzz build/sanitize $(FUZZ_TARGETS)
+
+THREAD_TESTS ?= system.(BadInputTest|CrashTest)
+test-thread:
+	@scripts/install-packages build test
+	@$(CONFIGURE_CLANG) -B build/thread -DTUVALO_SANITIZE=thread
+	@cmake --build build/thread -j $(JOBS) --target system_test
+	ctest --test-dir build/thread -j $(JOBS) --output-on-failure -R '$(THREAD_TESTS)'
 
 # docs/simulator.md explains the variables.
 SEED ?= 0

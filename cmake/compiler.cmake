@@ -13,8 +13,10 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-fram
 add_link_options(-fuse-ld=mold)
 
 if(TUVALO_SANITIZE)
-  add_compile_options(-fsanitize=${TUVALO_SANITIZE} -fno-sanitize-recover=all)
+  add_compile_options(-O1 -fsanitize=${TUVALO_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${TUVALO_SANITIZE})
-  # Asio uses fences that its locks make redundant, and GCC warns about each.
-  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
+endif()
+if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
+  # Both are false here: `this` in the codec's generic lambdas, and a call inside libstdc++ 12's stable_sort.
+  add_compile_options(-Wno-unused-lambda-capture -Wno-deprecated-declarations)
 endif()

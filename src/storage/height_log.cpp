@@ -47,7 +47,8 @@ StorageResult<std::optional<uint32_t>> HeightLog::read_heights_per_file(FileSyst
     const Path path = directory / format_numbered_name(first_height, file_suffix);
     const FilePtr file = TUVALO_TRY(file_system.open_file(path, OpenMode::existing));
     StorageResult<FileHeader> header = read_header(*file, path);
-    if (!has_error(header, ErrorKind::damaged)) return TUVALO_TRY(header).height_count;
+    if (has_error(header, ErrorKind::damaged)) continue;
+    if (const uint64_t count = TUVALO_TRY(header).height_count; is_valid_height_count(count)) return count;
   }
   return std::nullopt;
 }
@@ -146,6 +147,10 @@ StorageResult<HeightLog::Extent> HeightLog::read_extent(uint64_t height) {
   const auto replacement = replacements_.find(height);
   const IndexEntry entry =
       replacement != replacements_.end() ? replacement->second : TUVALO_TRY(read_entry(*opened, height));
+  if (const uint64_t size = TUVALO_TRY(opened->get_size()); entry.size > size || entry.offset > size - entry.size) {
+    return make_storage_error(ErrorKind::damaged, "{} is damaged: the record of height {} ends after the file",
+                              get_path(height).string(), height);
+  }
   return Extent{opened, entry.offset, static_cast<uint32_t>(entry.size), entry.record_checksum};
 }
 

@@ -15,6 +15,10 @@ namespace tuvalo::storage {
 
 class HeightLog {
  public:
+  static bool is_valid_height_count(uint64_t heights_per_file) {
+    return heights_per_file > 0 && heights_per_file <= 1 << 16;
+  }
+
   HeightLog(FileSystem& file_system, Path directory, uint32_t heights_per_file, RangeSet heights);
 
   // The heights that have a valid index entry. It reads every index, so it is only for a lost manifest.

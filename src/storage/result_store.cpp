@@ -24,7 +24,10 @@ struct Manifest {
 
 StorageResult<Manifest> read_manifest(FileSystem& file_system, const Path& path) {
   const Bytes payload = TUVALO_TRY(read_framed_file(file_system, FrameType::result_manifest, path));
-  return decode_stored<Manifest>(payload, path);
+  Manifest manifest = TUVALO_TRY(decode_stored<Manifest>(payload, path));
+  if (HeightLog::is_valid_height_count(manifest.heights_per_file)) return manifest;
+  return make_storage_error(ErrorKind::damaged, "{} is damaged: heights_per_file is {}", path.string(),
+                            manifest.heights_per_file);
 }
 
 StorageResult<Manifest> rebuild_manifest(FileSystem& file_system, const ResultStoreOptions& options) {
@@ -82,7 +85,7 @@ ResultStore::~ResultStore() = default;
 
 StorageResult<std::unique_ptr<ResultStore>> ResultStore::open(FileSystem& file_system,
                                                               const ResultStoreOptions& options) {
-  TUVALO_ASSERT(options.heights_per_file > 0);
+  TUVALO_ASSERT(HeightLog::is_valid_height_count(options.heights_per_file));
   for (const char* name : part_names) TUVALO_TRY(file_system.create_directory(options.directory / name));
   StorageResult<Manifest> manifest = read_manifest(file_system, options.directory / "manifest");
   if (!manifest && manifest.error().kind != ErrorKind::fatal) manifest = rebuild_manifest(file_system, options);
