@@ -1,0 +1,135 @@
+// Execution of correctly signed but arbitrary actions and records, and the decoder of snapshots.
+#include "execution/chain_testing.hpp"
+#include "fuzz/decoder_target.hpp"
+
+namespace tuvalo::fuzz {
+namespace {
+
+using namespace execution;
+
+constexpr uint64_t trader_count = 3;
+constexpr uint64_t operator_count = 5;  // The last is not a validator at genesis.
+
+class ChainDriver {
+ public:
+  explicit ChainDriver(ByteView input) : choices_(input) {
+    for (uint64_t index = 0; index < trader_count; ++index) traders_.push_back(chain.add_trader(index, to_usd(2000)));
+    for (uint64_t index = 0; index < operator_count; ++index) {
+      chain.deposit(get_operator_id(index), to_usd(50'000), DepositTarget::operator_balance);
+    }
+    chain.run_block();
+    while (!choices_.is_input_consumed()) run_step();
+    chain.run_blocks(2);
+  }
+
+  TestChain chain{make_genesis()};
+
+ private:
+  static Genesis make_genesis() {
+    Genesis genesis = make_test_genesis();
+    genesis.parameters.epoch_blocks = min_epoch_blocks;
+    genesis.parameters.governance_delay_blocks = 1;
+    return genesis;
+  }
+
+  static AccountId get_operator_id(uint64_t index) {
+    return crypto::derive_account_id(make_operator_key(index).get_public_key());
+  }
+
+  template <class T>
+  T mutate(T value) {
+    mutate_value(value, choices_, choices_.draw(4));
+    return value;
+  }
+
+  void run_step() {
+    const uint64_t kind = choices_.draw(16);
+    if (kind < 7) return submit_action();
+    if (kind < 9) return submit_operation();
+    if (kind < 10) return submit_validator_records();
+    if (kind < 11) return chain.attest_by_all({mutate(make_deposit())});
+    chain.run_blocks(kind < 15 ? 1 : 8);
+  }
+
+  Deposit make_deposit() {
+    const AccountId account = traders_[choices_.draw(trader_count)].get_account_id();
+    return {chain.next_deposit_id++, DepositTarget::account, account, to_usd(100)};
+  }
+
+  void submit_action() {
+    const crypto::TraderKeys& trader = traders_[choices_.draw(trader_count)];
+    AccountOperation operation = PlaceOrder{.client_order_id = next_order_id_++,
+                                            .side = choices_.draw_chance(50) ? Side::buy : Side::sell,
+                                            .price = test_price,
+                                            .size = Size(1 + static_cast<int64_t>(choices_.draw(100)))};
+    Action action{chain.get_expiry(), AccountAction{trader.get_account_id(), mutate(operation)}};
+    if (choices_.draw_chance(10)) action = mutate(action);
+    chain.submit(chain.sign(trader.account_key, action));
+  }
+
+  void submit_request(uint64_t index, const Operation& operation) {
+    const StakingView view = chain.state.get_staking_view();
+    const auto found = view.operators.find(get_operator_id(index));
+    const OperatorRequest request{found == view.operators.end() ? 0 : found->second.nonce, view.height + 100,
+                                  operation};
+    const Bytes record = sign_record(chain.chain_id, request, make_operator_key(index));
+    if (const auto opened = open_record(chain.chain_id, record)) std::ignore = chain.state.check_public_record(*opened);
+    chain.submit_record(record);
+  }
+
+  void submit_operation() {
+    const uint64_t index = choices_.draw(operator_count);
+    const Genesis genesis = make_genesis();
+    const std::array<Operation, 7> operations{Join{make_descriptor(index), to_stake(10'000)},
+                                              AddStake{to_stake(100)},
+                                              Unbond{to_stake(100)},
+                                              UpdateDescriptor{make_descriptor(index)},
+                                              CastVote{AdmitValidator{make_operator_key(4).get_public_key()}},
+                                              CastVote{SetMarket{genesis.markets[0]}},
+                                              CastVote{genesis.parameters}};
+    const Operation operation = mutate(operations.at(choices_.draw(operations.size())));
+    if (!std::holds_alternative<CastVote>(operation)) return submit_request(index, operation);
+    for (uint64_t voter = 0; voter < operator_count; ++voter) submit_request(voter, operation);
+  }
+
+  // From one validator, or from enough of them to set the oracle price.
+  void submit_validator_records() {
+    Record record = OracleReport{chain.time_ms, chain.prices};
+    if (chain.state.get_pending_epoch() && choices_.draw_chance(50)) record = chain.make_announcement();
+    record = mutate(record);
+    for (uint64_t index = choices_.draw(4); index < 4; ++index) chain.submit_record(record, make_consensus_key(index));
+  }
+
+  Choices choices_;
+  std::vector<crypto::TraderKeys> traders_;
+  ClientOrderId next_order_id_ = 1;
+};
+
+using Snapshot = std::pair<State, Settler>;
+
+Bytes make_snapshot(ByteView input) {
+  const ChainDriver driver(input);
+  return encode(driver.chain.state, driver.chain.settler);
+}
+
+// Every reachable state must load from its snapshot. Decoding also checks that money and stake are conserved.
+void run_execution(ByteView input) {
+  const Bytes snapshot = make_snapshot(input);
+  const Result<Snapshot> decoded = decode<Snapshot>(snapshot);
+  if (!decoded) fmt::print(stderr, "{}\n", decoded.error().message);
+  TUVALO_ASSERT(decoded && encode(*decoded) == snapshot);
+}
+
+std::vector<Bytes> make_snapshot_seeds() {
+  std::vector<Bytes> seeds = make_random_seeds(12, 300);
+  for (Bytes& seed : seeds) seed = make_snapshot(seed);
+  return seeds;
+}
+
+const Registration registrations[] = {
+    {"execution", {run_execution, [] { return make_random_seeds(40, 300); }, 200}},
+    {"snapshot", {decode_canonical<Snapshot>, make_snapshot_seeds, 5000}},
+};
+
+}  // namespace
+}  // namespace tuvalo::fuzz

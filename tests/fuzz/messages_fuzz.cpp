@@ -1,0 +1,100 @@
+// The decoders of everything that arrives on a TLS connection, apart from peers' messages.
+#include "fuzz/decoder_target.hpp"
+#include "net/framing.hpp"
+#include "node/verifier_protocol.hpp"
+#include "protocol/action.hpp"
+#include "protocol/client_messages.hpp"
+#include "protocol/note.hpp"
+
+namespace tuvalo::fuzz {
+namespace {
+
+using namespace protocol;
+
+// The first byte sets the size of the segments in which the rest arrives. That size must not change the frames.
+void run_frames(ByteView input) {
+  if (input.empty()) return;
+  const auto read_frames = [stream = input.subspan(1)](size_t segment_size) {
+    std::vector<Bytes> frames;
+    net::FrameReader reader;
+    for (size_t offset = 0; offset < stream.size(); offset += segment_size) {
+      for (ByteView segment = stream.subspan(offset, std::min(segment_size, stream.size() - offset));;) {
+        const auto frame = reader.read_frame(segment, 1024);
+        if (!frame) return frames;
+        if (!*frame) break;
+        TUVALO_ASSERT((*frame)->size() <= 1024);
+        frames.emplace_back((*frame)->begin(), (*frame)->end());
+      }
+    }
+    return frames;
+  };
+  TUVALO_ASSERT(read_frames(input[0] + 1) == read_frames(input.size()));
+}
+
+std::vector<Bytes> make_frame_seeds() {
+  net::FrameWriter writer;
+  for (const size_t size : {0, 5, 300}) writer.push_frame(Bytes(size, 7));
+  writer.push_close_cause("the cause");
+  Bytes seed(1 + writer.get_size());
+  writer.pop_bytes(std::span(seed).subspan(1));
+  return {seed};
+}
+
+template <class Array>
+Array copy_prefix(ByteView input) {
+  Array bytes{};
+  std::copy_n(input.begin(), std::min(input.size(), bytes.size()), bytes.begin());
+  return bytes;
+}
+
+void run_plaintext(ByteView input) {
+  const auto action_bytes = copy_prefix<crypto::ActionBytes>(input);
+  if (const std::optional<Action> action = decode_action(action_bytes)) {
+    TUVALO_ASSERT(encode_action(*action) == action_bytes && action->expiry == decode_expiry(action_bytes));
+  }
+  const auto note_bytes = copy_prefix<crypto::NoteBytes>(input);
+  if (const Result<Note> note = decode_note(note_bytes, Hash{})) TUVALO_ASSERT(encode_note(*note, {}) == note_bytes);
+  std::ignore = decode_note(note_bytes, std::nullopt);
+}
+
+std::vector<Bytes> make_plaintext_seeds() {
+  std::vector<Bytes> seeds = make_value_seeds<Action>();
+  for (const NoteKind kind : {NoteKind::fill, NoteKind::funding, NoteKind::deposit, NoteKind::withdrawal}) {
+    seeds.push_back(encode(encode_note({.kind = kind, .amount = Money(5)}, {})));
+  }
+  return seeds;
+}
+
+const crypto::EpochSecret epoch_secret(Hash{1});
+const crypto::SignedAction sealed_action{.action = {1, 2, 3}};
+
+// Only the action that was sealed may open.
+void run_envelope(ByteView input) {
+  auto envelope = copy_prefix<crypto::Envelope>(input);
+  crypto::EnvelopeOpener opener({}, 1, epoch_secret, 4);
+  TUVALO_ASSERT(opener.open(envelope).value_or(sealed_action) == sealed_action);
+  opener.mask(envelope);
+  TUVALO_ASSERT(opener.open(envelope).value_or(sealed_action) == sealed_action);
+  std::ignore = crypto::verify_envelope_proof(envelope, 0);
+}
+
+std::vector<Bytes> make_envelope_seeds() {
+  crypto::SeededRandom random(1);
+  auto sealer = crypto::EnvelopeSealer::create({}, 1, epoch_secret.derive_public_keys(), 0, random).value();
+  return {encode(sealer.seal(sealed_action)), encode(sealer.seal(sealed_action))};
+}
+
+using VerifierMessage = std::variant<node::VerifierGreeting, node::VerifyRequest, node::VerifyReply>;
+
+const Registration registrations[] = {
+    {"frames", {run_frames, make_frame_seeds}},
+    {"plaintext", {run_plaintext, make_plaintext_seeds}},
+    {"envelope", {run_envelope, make_envelope_seeds, 5000}},
+    {"trader_message", make_decoder_target<TraderMessage>()},
+    {"validator_message", make_decoder_target<ValidatorMessage>()},
+    {"verifier_message", make_decoder_target<VerifierMessage>()},
+    {"record", make_decoder_target<SignedRecord>()},
+};
+
+}  // namespace
+}  // namespace tuvalo::fuzz
