@@ -89,11 +89,13 @@ TEST_P(FloodTest, OnTraderPort) {
     RawConnection raw(devnet.genesis.validators[index].descriptor);
     raw.send_message(protocol::Hello{.chain_id = devnet.genesis.compute_chain_id()});
     raw.receive_message<protocol::Status>();
+    if (!reads_replies) raw.run_on_connection(&net::Connection::pause_reading);
     const auto send_burst = [&](net::Connection& connection) {
-      if (!reads_replies) connection.pause_reading();
       if (connection.get_queued_bytes() > 0) return;
       for (size_t count = 0; count < burst_size; ++count) connection.send(request);
       if (index == 0) request_count += burst_size;
+      // After a failed write a connection queues nothing, and reports the close only once it reads.
+      if (connection.get_queued_bytes() == 0) connection.resume_reading();
     };
     for (; !stop.stop_requested() && raw.run_on_connection(send_burst); std::this_thread::sleep_for(1ms)) {
       raw.discard_messages();

@@ -110,8 +110,10 @@ std::vector<Bytes> make_feed_request_seeds() {
 
 void run_gateway_request(ByteView input) {
   static const gateway::MarketsPtr markets = gateway::Markets::create_from_genesis(get_workspace().genesis).value();
-  const auto parameters = gateway::Parameters::parse_request(
-      {.method = "POST", .headers = {{"Content-Type", "application/x-www-form-urlencoded"}}, .body{to_text(input)}});
+  const auto parameters =
+      gateway::Parameters::parse_request({.method = "POST",
+                                          .headers = {{"Content-Type", "application/x-www-form-urlencoded"}},
+                                          .body = std::string(to_text(input))});
   if (!parameters) return;
   std::ignore = gateway::parse_order_request(*parameters, *markets);
   for (const auto& element : parameters->get_array("batchOrders", 5).value_or(boost::json::array())) {
