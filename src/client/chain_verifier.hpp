@@ -44,7 +44,7 @@ class ChainVerifier {
   mutable std::mutex mutex_;
   std::shared_ptr<const protocol::Genesis> genesis_;
   std::vector<protocol::CommitteePtr> committees_;  // By epoch.
-  std::vector<protocol::Height> proof_heights_;  // By epoch: of the result that announced it.
+  std::vector<protocol::Height> proof_heights_;     // By epoch: of the result that announced it.
   Fingerprints recent_;
   Fingerprints older_;
 };

@@ -136,6 +136,36 @@ BENCHMARK(log_in_accounts)
     ->Iterations(1)
     ->Unit(benchmark::kMillisecond);
 
+// The floor under the gateway's added time: the same client threads against a server that replies at once.
+void send_to_empty_server(benchmark::State& state) {
+  const auto server = require(net::start_http_server(
+      {.address = {"127.0.0.1", 0}, .thread_count = 2, .priority = net::Priority::latency_critical},
+      [](const net::HttpRequest&, const std::shared_ptr<net::HttpResponder>& responder) { responder->reply({}); }));
+  std::vector<double> round_trips_ms(state.range(0));
+  for ([[maybe_unused]] auto iteration : state) {
+    const auto start = SteadyClock::now() + 500ms;
+    std::vector<std::jthread> connections;
+    for (int64_t first_index = 0; first_index < state.range(2); ++first_index) {
+      connections.emplace_back([&, first_index] {
+        net::HttpClient client("http://" + to_string(server->get_address()));
+        require(client.get("/"));
+        for (int64_t index = first_index; index < state.range(0); index += state.range(2)) {
+          std::this_thread::sleep_until(get_due_time(start, index, state.range(1)));
+          const auto send_time = SteadyClock::now();
+          require(client.get("/"));
+          round_trips_ms[index] = Milliseconds(SteadyClock::now() - send_time).count();
+        }
+      });
+    }
+  }
+  report_percentiles(state, "round_trip", round_trips_ms);
+}
+BENCHMARK(send_to_empty_server)
+    ->ArgNames({"orders", "rate", "connections"})
+    ->Args({50'000, 5'000, 256})
+    ->Iterations(1)
+    ->Unit(benchmark::kMillisecond);
+
 struct GatewaySample {
   double preconfirmed_ms = 0;
   double added_ms = 0;  // The request's time outside the SDK.
