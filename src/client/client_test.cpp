@@ -328,12 +328,12 @@ TEST_F(ClientTest, ReadsMoveWithTheClientAndFailWithoutAValidator) {
   std::optional<Result<protocol::AccountSnapshot>> snapshot;
   std::optional<Result<protocol::MarketsSnapshot>> markets;
   chain.loop.silent_ports.insert(TestChain::get_port(0));
-  trader.client->read_account(account, [&](auto result) { snapshot = result; });
+  trader.client->read_account(account, [&](const auto& result) { snapshot = result; });
   ASSERT_TRUE(chain.loop.run_until([&] { return snapshot.has_value(); }));
   EXPECT_EQ(snapshot->value().view.balance, protocol::Money(7));
 
   for (auto& validator : chain.validators) validator.ingress.reset();
-  trader.client->read_markets([&](auto result) { markets = result; });
+  trader.client->read_markets([&](const auto& result) { markets = result; });
   ASSERT_TRUE(chain.loop.run_until([&] { return markets.has_value(); }));
   EXPECT_THAT(markets->error().message, HasSubstr("no validator answered"));
 }

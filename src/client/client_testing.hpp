@@ -80,7 +80,7 @@ struct TestClient final : Listener {
 
 // Passes each `Message` that validators 0 to `validator_count` - 1 send to `change`, which returns false to discard it.
 template <class Message>
-void intercept_messages(TestChain& chain, size_t validator_count, std::function<bool(Message&)> change) {
+void intercept_messages(TestChain& chain, size_t validator_count, const std::function<bool(Message&)>& change) {
   chain.loop.filter_server_frame = [=](uint16_t port, Bytes& frame) {
     auto message = decode<protocol::ValidatorMessage>(frame).value();
     if (port >= TestChain::get_port(validator_count) || !std::holds_alternative<Message>(message)) return true;

@@ -16,7 +16,7 @@ std::string sanitize_text(std::string text) {
 }  // namespace
 
 template <class Callback>
-auto Link::bind_weakly(Callback callback) {
+auto Link::bind_weakly(const Callback& callback) {
   return [weak = weak_from_this(), weak_owner = context_.owner, callback](auto&&... values) {
     const auto owner = weak_owner.lock();
     const LinkPtr link = weak.lock();

@@ -54,7 +54,7 @@ class Link : public std::enable_shared_from_this<Link> {
   void fail(const std::string& cause);
   // Wraps `callback(Link&, values...)` so that it runs only while the link and its client exist.
   template <class Callback>
-  auto bind_weakly(Callback callback);
+  auto bind_weakly(const Callback& callback);
 
   Context& context_;
   LinkListener& listener_;

@@ -91,8 +91,8 @@ class ThreadedTrader final : public Trader, public Listener {
     }
     client_ =
         TUVALO_TRY(start_client(options.client, {loop_, runtime_.get_clock(), crypto::get_system_random(), *this}));
-    account_id_ =
-        TUVALO_TRY(call<Result<protocol::AccountId>>([&](auto done) { done(client_->add_account(options.account)); }));
+    account_id_ = TUVALO_TRY(
+        call<Result<protocol::AccountId>>([&](const auto& done) { done(client_->add_account(options.account)); }));
 
     std::unique_lock lock(shared_->mutex);
     const bool is_connected = shared_->changed.wait_for(lock, options.connect_timeout, [&] {
@@ -110,7 +110,7 @@ class ThreadedTrader final : public Trader, public Listener {
   const protocol::AccountId& get_account_id() const override { return account_id_; }
 
   ClientStatus get_status() override {
-    return call<ClientStatus>([&](auto done) { done(client_->get_status()); });
+    return call<ClientStatus>([&](const auto& done) { done(client_->get_status()); });
   }
 
   OrderHandle submit(const protocol::AccountOperation& operation, uint64_t expiry_blocks) override {
@@ -123,11 +123,11 @@ class ThreadedTrader final : public Trader, public Listener {
   }
 
   Result<protocol::AccountSnapshot> read_account() override {
-    return call<Result<protocol::AccountSnapshot>>([&](auto done) { client_->read_account(account_id_, done); });
+    return call<Result<protocol::AccountSnapshot>>([&](const auto& done) { client_->read_account(account_id_, done); });
   }
 
   Result<protocol::MarketsSnapshot> read_markets() override {
-    return call<Result<protocol::MarketsSnapshot>>([&](auto done) { client_->read_markets(done); });
+    return call<Result<protocol::MarketsSnapshot>>([&](const auto& done) { client_->read_markets(done); });
   }
 
  private:

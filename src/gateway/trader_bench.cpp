@@ -106,6 +106,7 @@ void log_in_accounts(benchmark::State& state) {
   } counter;
   counter.missing_count = state.range(0);
   std::vector<crypto::SigningKey> keys;
+  keys.reserve(state.range(0));
   for (int64_t index = 0; index < state.range(0); ++index) {
     keys.push_back(crypto::SigningKey::from_seed(crypto::hash_encoded("bench/login", index)));
   }
@@ -145,6 +146,7 @@ void send_to_empty_server(benchmark::State& state) {
   for ([[maybe_unused]] auto iteration : state) {
     const auto start = SteadyClock::now() + 500ms;
     std::vector<std::jthread> connections;
+    connections.reserve(state.range(2));
     for (int64_t first_index = 0; first_index < state.range(2); ++first_index) {
       connections.emplace_back([&, first_index] {
         net::HttpClient client("http://" + to_string(server->get_address()));
@@ -210,6 +212,7 @@ void send_with_gateway(benchmark::State& state) {
   for ([[maybe_unused]] auto iteration : state) {
     const auto start = SteadyClock::now() + 500ms;
     std::vector<std::future<std::vector<GatewaySample>>> connections;
+    connections.reserve(state.range(2));
     for (int64_t index = 0; index < state.range(2); ++index) {
       connections.push_back(std::async(std::launch::async, send_requests, std::cref(state), index, start));
     }

@@ -1,8 +1,12 @@
 // What ccxt cannot send: bad input, other origins and the ACK response type.
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
-import { GatewayDevnet } from "./gateway_devnet.js";
+import { runTuvalo, tuvaloProgram, waitUntil } from "../harness/devnet.js";
+import { Gateway, GatewayDevnet } from "./gateway_devnet.js";
 
 const ORDER = { symbol: "BTCUSDC", side: "BUY", type: "LIMIT", quantity: "0.01", price: "99000" };
 let devnet, gateway;
@@ -82,6 +86,50 @@ async function answerAtEachStage() {
   assert.deepEqual(await gateway.call("GET", "/tuvalo/v1/orders", { limit: 1 }), [saved]);
 }
 
+async function tradeUntilRevoked(context) {
+  const directory = devnet.devnet.scratchDirectory;
+  const [tradeKeyFile, configFile] = [join(directory, "trade.key"), join(directory, "gateway.toml")];
+  const { chain_id: chainId } = await devnet.devnet.readNodes();
+  const seed = devnet.validators[0].client_address;
+  const showKey = async (file) => (await runTuvalo("key", "show", "--key-file", file)).match(/[0-9a-f]{32,}/g);
+  const [account] = await showKey(gateway.key_file);
+  await runTuvalo("key", "create-trade-key", "--account", account, "--output", tradeKeyFile);
+  const publicKey = (await showKey(tradeKeyFile)).find((text) => text.length === 64);
+  const keyOptions = [
+    "--key-file",
+    gateway.key_file,
+    "--chain-id",
+    chainId,
+    "--validator",
+    seed,
+    "--public-key",
+    publicKey,
+  ];
+  const config = `chain_id = "${chainId}"\nseed = "${seed}"\nkey_file = "trade.key"\ndata_directory = "data"\n`;
+  await writeFile(configFile, `${config}listen = "127.0.0.1:0"\n`);
+  await assert.rejects(runTuvalo("gateway", "--config", configFile), /never authorized/);
+
+  await runTuvalo("key", "authorize", ...keyOptions);
+  const child = spawn(tuvaloProgram, ["gateway", "--config", configFile]);
+  context.after(() => child.kill());
+  let output = "";
+  for (const stream of [child.stdout, child.stderr]) stream.on("data", (chunk) => (output += chunk));
+  const [, address] = await waitUntil("the gateway listens", () => output.match(/listens on (\S+)/));
+  const [apiKey, apiSecret] = (await readFile(join(directory, "data/credentials.toml"), "utf8")).match(/[0-9a-f]{64}/g);
+  const bot = new Gateway({ url: `http://${address}`, api_key: apiKey, api_secret: apiSecret });
+  const placeWithBot = () => bot.call("POST", "/fapi/v1/order", { ...ORDER, newOrderRespType: "RESULT" });
+  const { orderId } = await placeWithBot();
+  const findOrder = async () => (await gateway.call("GET", "/fapi/v1/order", { orderId })).clientOrderId;
+  assert.equal(await waitUntil("the account's other gateway shows the order", findOrder), `external_${orderId}`);
+  assert.equal(
+    (await bot.call("GET", "/fapi/v1/openOrders")).length,
+    (await gateway.call("GET", "/fapi/v1/openOrders")).length,
+  );
+
+  await runTuvalo("key", "revoke", ...keyOptions);
+  assert.equal((await placeWithBot()).code, -2015);
+}
+
 async function reportHalt() {
   devnet.signalValidators("SIGSTOP", 2);
   const unknown = await placeOrder({ newOrderRespType: "RESULT", newClientOrderId: "halted" });
@@ -108,5 +156,6 @@ describe("raw HTTP", () => {
   it("refuses other host names, other origins and missing credentials", refuseOtherOrigins);
   it("takes parameters split over query and body, in any letter case, and JSON numbers", acceptSplitParameters);
   it("answers ACK at the pre-confirmation and RESULT at finality", answerAtEachStage);
+  it("starts from a chain id and a trade-only key, and trades until the key is revoked", tradeUntilRevoked);
   it("Hyperliquid API: reports an order cut off after submission as unknown, then gives one outcome", reportHalt);
 });
