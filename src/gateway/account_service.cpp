@@ -130,7 +130,11 @@ void AccountService::load_account() {
     if (!snapshot || snapshot->height < store_.get_update_height()) {
       return environment_.loop.post_after(snapshot ? 0ms : 1000ms, [this] { load_account(); });
     }
-    apply(AccountLoaded{*snapshot, *client_->get_delivered_height(account_), get_time_us()});
+    AccountLoaded record{*snapshot, *client_->get_delivered_height(account_), get_time_us()};
+    for (const protocol::OpenOrderView& open : snapshot->view.open_orders) {
+      record.tick_lot_values.push_back(markets_->get_market(open.order.market).parameters.tick_lot_value);
+    }
+    apply(std::move(record));
     flush_journal();
     check_readiness();
   });

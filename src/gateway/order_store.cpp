@@ -164,7 +164,8 @@ void OrderStore::apply_record(const AccountLoaded& record) {
   for (const PositionView& position : view.positions) {
     if (position.mode == MarginMode::isolated) isolated_markets_.insert(position.market);
   }
-  for (const auto& [terms, filled_size] : view.open_orders) {
+  for (size_t index = 0; index < view.open_orders.size(); ++index) {
+    const auto& [terms, filled_size] = view.open_orders[index];
     const ClientOrderId id = terms.client_order_id;
     const auto found = orders_.find(id);
     const std::string name = found != orders_.end() ? found->second.name : make_external_name(id);
@@ -174,6 +175,10 @@ void OrderStore::apply_record(const AccountLoaded& record) {
     order.is_triggered = order.terms.trigger != terms.trigger;
     order.terms.price = terms.price;
     order.terms.size = terms.size + filled_size;
+    // The prices of fills that the gateway never saw are unknown. A resting order fills at its limit.
+    const auto unseen_size = static_cast<uint64_t>(filled_size.value) - static_cast<uint64_t>(order.filled_size.value);
+    order.filled_notional +=
+        Money(static_cast<int64_t>(unseen_size * terms.price.value * record.tick_lot_values.at(index)));
     order.filled_size = filled_size;
     order.snapshot_height = height;
   }

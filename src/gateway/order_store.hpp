@@ -93,7 +93,8 @@ struct AccountLoaded {
   protocol::AccountSnapshot snapshot;
   protocol::Height delivered_height;
   uint64_t time_us = 0;
-  TUVALO_FIELDS(snapshot, delivered_height, time_us)
+  std::vector<int64_t> tick_lot_values;  // One per open order.
+  TUVALO_FIELDS(snapshot, delivered_height, time_us, tick_lot_values)
 };
 // The first record of every run.
 struct GatewayStarted {

@@ -96,12 +96,13 @@ TEST_F(OrderStoreTest, ASnapshotReplacesMissedUpdatesWithoutCountingAFillTwice) 
   open(2);
   PlaceOrder remaining = make_terms(2);
   remaining.size = Size(6);
-  store.apply(AccountLoaded{{height + 1, {.open_orders = {{remaining, Size(4)}}}}, height});
+  store.apply(AccountLoaded{{height + 1, {.open_orders = {{remaining, Size(4)}}}}, height, 0, {100}});
   save({make_fill(2, 1000, 4, 6)});
   EXPECT_EQ(get_field(1, "stage"), "unknown");
   EXPECT_EQ(get_field(2, "executedQty"), "0.004");
   save({make_fill(2, 1000, 6, 0)});
   EXPECT_EQ(get_field(2, "executedQty"), "0.010");
+  EXPECT_EQ(get_field(2, "avgPrice"), "100.00000");
 }
 
 TEST_F(OrderStoreTest, ACheckpointRestoresNamesAndPendingActionsInOrder) {

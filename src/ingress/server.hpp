@@ -44,8 +44,8 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
 
   // Wraps `callback(Session&, values...)` so that any thread may call it. It runs on the loop if the session is open.
   template <class Callback>
-  auto bind_to_session(SessionId id, const Callback& callback) {
-    return [&loop = environment_.loop, weak = weak_from_this(), id, callback](auto... values) {
+  auto bind_to_session(SessionId id, Callback callback) {
+    return [&loop = environment_.loop, weak = weak_from_this(), id, callback = std::move(callback)](auto... values) {
       loop.post([weak, id, callback, ... values = std::move(values)]() mutable {
         const auto server = weak.lock();
         if (Session* session = server ? server->sessions_.find(id) : nullptr) callback(*session, std::move(values)...);
@@ -91,7 +91,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   std::optional<protocol::ReadFailure> check_read(Session& session, const protocol::AccountId* account);
   void send_drop_reply(Session& session, uint64_t request_id, protocol::DropStatement statement);
   template <class Callback>
-  auto start_read(Session& session, const Callback& callback);
+  auto start_read(Session& session, Callback callback);
 
   Options options_;
   Environment environment_;

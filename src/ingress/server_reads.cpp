@@ -46,10 +46,10 @@ protocol::ProvenUpdates to_proven_updates(CertifiedUpdate certified) {
 
 // Returns the handler for one call to the backend, and counts the read until then.
 template <class Callback>
-auto Server::start_read(Session& session, const Callback& callback) {
+auto Server::start_read(Session& session, Callback callback) {
   ++session.pending_read_count;
   ++*pending_read_count_;
-  auto on_loop = bind_to_session(session.id, [callback](Session& reader, auto&& value) {
+  auto on_loop = bind_to_session(session.id, [callback = std::move(callback)](Session& reader, auto&& value) {
     --reader.pending_read_count;
     callback(reader, std::forward<decltype(value)>(value));
   });
