@@ -52,10 +52,13 @@ std::optional<ProcessStatus> find_process(const ProcessId& process) {
 
 // Runs between fork and exec, so it makes only async-signal-safe calls.
 [[noreturn]] void execute_child(char* const* argv, int log_descriptor, Lifetime lifetime) {
-  // Not setsid(): Linux schedules each session as a group, and one node's background threads would then delay
-  // another node's consensus thread.
-  setpgid(0, 0);
-  if (lifetime == Lifetime::ends_with_caller) prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (lifetime == Lifetime::ends_with_caller) {
+    // Linux schedules each session as a group. In one session, a node's verification cannot delay another's consensus.
+    setpgid(0, 0);
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+  } else {
+    setsid();
+  }
   dup2(log_descriptor, STDOUT_FILENO);
   dup2(log_descriptor, STDERR_FILENO);
   dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
