@@ -29,3 +29,8 @@ rounds, and no result for four in 100 s. `two_chain_with_gap` needs four. Votes 
 so searching them round by round loses no behavior, and lets the state forget old timeouts: 10.5M states and 48 s for four
 rounds. Leaving out commit votes on blocks that are already final, with one process per validator, gave 6.7M states and
 17 s.
+
+**A false alarm.** One of 20,831 seeds of the consensus swarm reported a vote sent before its record was synced. A probe
+showed that the swarm's disk had reported the sync before it made the write: the two were separate events, and a pause
+that replaced a longer pause let the second overtake the first. The sync event now follows from the write event. The check
+is unchanged.
