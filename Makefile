@@ -60,12 +60,13 @@ fuzz:
 	@cmake --build build/sanitize -j $(JOBS) --target fuzz
 	JOBS=$(JOBS) scripts/fuzz build/sanitize $(FUZZ_TARGETS)
 
-THREAD_TESTS ?= system.(BadInputTest|CrashTest)
+THREAD_TESTS ?= ^system
 test-thread:
 	@scripts/install-packages build test
 	@$(CONFIGURE_CLANG) -B build/thread -DTUVALO_SANITIZE=thread
 	@cmake --build build/thread -j $(JOBS) --target system_test
-	ctest --test-dir build/thread -j $(JOBS) --output-on-failure -R '$(THREAD_TESTS)'
+	TSAN_OPTIONS=suppressions=$(CURDIR)/tests/thread_sanitizer.supp \
+	  ctest --test-dir build/thread -j $(JOBS) --output-on-failure -R '$(THREAD_TESTS)' -E FloodTest
 
 # docs/simulator.md explains the variables.
 SEED ?= 0

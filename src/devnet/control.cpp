@@ -49,14 +49,6 @@ Result<> write_state(const Devnet& devnet, const Node& node, NodeState state) {
                                    launch::format_toml([&](auto& schema) { bind_state(schema, state); }));
 }
 
-// Makes concurrent commands on one directory take turns.
-Result<std::shared_ptr<FILE>> lock_devnet(const Devnet& devnet) {
-  FILE* directory = fopen(devnet.directory.c_str(), "re");
-  if (directory == nullptr) return make_error("cannot open {}: {}", devnet.directory.string(), std::strerror(errno));
-  flock(fileno(directory), LOCK_EX);
-  return std::shared_ptr<FILE>(directory, fclose);
-}
-
 Result<std::vector<Node>> select_nodes(const Devnet& devnet, const NodeSelection& selection) {
   std::vector<Node> nodes = devnet.nodes;
   if (selection.host) {
@@ -175,6 +167,13 @@ Result<> wait_until_live(const Devnet& devnet) {
 }
 
 }  // namespace
+
+Result<std::shared_ptr<FILE>> lock_devnet(const Devnet& devnet) {
+  FILE* directory = fopen(devnet.directory.c_str(), "re");
+  if (directory == nullptr) return make_error("cannot open {}: {}", devnet.directory.string(), std::strerror(errno));
+  flock(fileno(directory), LOCK_EX);
+  return std::shared_ptr<FILE>(directory, fclose);
+}
 
 Result<> start_nodes(const Devnet& devnet, const StartOptions& options) {
   const std::vector<Node> nodes = TUVALO_TRY(select_nodes(devnet, options.selection));

@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <thread>
 
+#include "devnet/control.hpp"
 #include "launch/key_files.hpp"
 #include "launch/toml_schema.hpp"
 #include "net/http.hpp"
@@ -215,7 +216,9 @@ class HttpFeeder final : public Feeder {
       lock.unlock();
       if (prices == saved_prices) continue;
       const std::string text = launch::format_toml([&](auto& schema) { bind_prices(schema, prices); });
-      if (launch::replace_text_file(get_price_path(devnet_), text)) saved_prices = prices;
+      // Without the lock, this write could recreate the directory of a devnet that is being deleted.
+      const auto devnet_lock = lock_devnet(devnet_);
+      if (devnet_lock && launch::replace_text_file(get_price_path(devnet_), text)) saved_prices = prices;
     }
   }
 

@@ -19,7 +19,10 @@ Result<> run_with_devnet(CreateOptions options, std::ostream& progress,
   };
 
   const net::ShutdownWatcher watcher([&] {
-    if (stop_nodes(devnet)) remove_if_temporary(devnet.directory);
+    const Result<> stopped = stop_nodes(devnet);
+    // Held until the process exits, because its other threads still run.
+    const auto lock = lock_devnet(devnet);
+    if (stopped) remove_if_temporary(devnet.directory);
     constexpr int interrupted_exit_code = 130;
     std::_Exit(interrupted_exit_code);
   });
