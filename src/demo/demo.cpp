@@ -36,7 +36,14 @@ Result<protocol::Height> place_order(client::Trader& trader, const protocol::Pla
   output << fmt::format("   {} {} {} at {}\n", get_name(order.side), exchange::format_size(order.size, market),
                         market.name, exchange::format_price(order.price, market));
   constexpr uint64_t expiry_blocks = 32;
-  const client::OrderProgress progress = TUVALO_TRY(trader.submit(order, expiry_blocks).wait_until_final(timeout));
+  constexpr int max_attempt_count = 5;
+  client::OrderProgress progress;
+  // A busy machine can delay an order past its expiry. The drop is proven, so sending it again is safe.
+  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
+    progress = TUVALO_TRY(trader.submit(order, expiry_blocks).wait_until_final(timeout));
+    if (progress.state != client::OrderState::dropped) break;
+    output << "     expired before a block included it, and was dropped with no effect\n";
+  }
   if (!progress.outcome) return make_error("the order ended as {}", get_name(progress.state));
   const client::Outcome& outcome = *progress.outcome;
   if (outcome.refusal) return make_error("the order was refused: {}", get_name(*outcome.refusal));
