@@ -18,3 +18,7 @@ the current one finalizes 53-68%, and it pre-confirmed orders that it then dropp
 **Considered.** Dropping duplicates at the ingress by order id would need an index of every lane's orders, and would let a
 faulty ingress kill an order by sending a corrupt copy first. Not resending pre-confirmed orders would break the order among
 a trader's actions when a promise is void.
+
+**A cascade looked like overload.** At 150,000 orders/s, the second after 11,000 liquidations had 111,000 refusals,
+although verification had room: settling them (a key exchange per account, and several stealth outputs each) is my
+explanation for execution falling 12 blocks behind. The limits are now 22 blocks for orders, 25 for cancels and 30 for votes.

@@ -75,7 +75,7 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: Execution trails finality. Orders are refused from 12 blocks on.
+          summary: Execution trails finality. Orders are refused from 22 blocks on.
 
       - alert: TuvaloSlowDisk
         expr: histogram_quantile(0.99, rate(tuvalo_stage_seconds_bucket{stage=~"log_sync|safety_sync"}[2m])) > 0.02

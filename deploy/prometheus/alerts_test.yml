@@ -168,7 +168,7 @@ tests:
         exp_alerts:
           - exp_labels: { job: tuvalo-validator, instance: failing, severity: warning }
             exp_annotations:
-              summary: Execution trails finality. Orders are refused from 12 blocks on.
+              summary: Execution trails finality. Orders are refused from 22 blocks on.
 
   - interval: 5s
     input_series:

@@ -8,7 +8,7 @@ namespace tuvalo::client {
 constexpr uint64_t result_lag_blocks = 2;
 // The height decides while blocks flow. The time decides after a halt, so that stale orders do not trade.
 constexpr Duration time_expiry_slack = 2s;
-constexpr Duration max_result_lag = 1s;
+constexpr Duration max_result_lag = 1400ms;
 constexpr int64_t drift_divisor = 100;
 
 bool HeadTracker::on_result(const protocol::ResultHeader& header, Instant now) {

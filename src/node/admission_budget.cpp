@@ -9,8 +9,9 @@ namespace {
 // microburst; the second lets the chain recover from overload within a second.
 constexpr double order_limit_seconds = 0.3;
 constexpr double cancel_limit_seconds = 0.4;
-constexpr uint64_t order_limit_block_count = 12;
-constexpr uint64_t cancel_limit_block_count = 16;
+// Settling a cascade of 11,000 liquidations puts execution over 12 blocks behind for a moment.
+constexpr uint64_t order_limit_block_count = 22;
+constexpr uint64_t cancel_limit_block_count = 25;
 constexpr int64_t lane_reserve_count = protocol::max_lane_bytes / crypto::envelope_size / 8;
 
 int64_t compute_headroom(const Backlog& backlog, double limit_seconds, uint64_t limit_block_count) {

@@ -38,11 +38,11 @@ TEST_F(AdmissionBudgetTest, QuietLaneKeepsHalfOfAnEqualShare) {
 }
 
 TEST_F(AdmissionBudgetTest, ExecutionBacklogRefusesOrdersBeforeCancels) {
-  backlog.unexecuted_block_count = 11;
+  backlog.unexecuted_block_count = 21;
   EXPECT_EQ(compute_order_and_total_counts(), Counts(3000, 4000));
-  backlog.unexecuted_block_count = 12;
+  backlog.unexecuted_block_count = 22;
   EXPECT_EQ(compute_order_and_total_counts(), Counts(0, 4000));
-  backlog.unexecuted_block_count = 16;
+  backlog.unexecuted_block_count = 25;
   EXPECT_EQ(compute_order_and_total_counts(), Counts(0, 0));
 }
 
