@@ -24,27 +24,8 @@ bool DepositTracker::add_attestation(const Committee& committee, ValidatorIndex 
     for (const ValidatorIndex attester : entry->second) --open_counts_[attester];
     entry = attesters_.erase(entry);
   }
-  mark_credited(deposit.id);
+  credited_ids_.insert(deposit.id);
   return true;
-}
-
-bool DepositTracker::is_credited(uint64_t id) const {
-  const auto after = credited_ranges_.upper_bound(id);
-  return after != credited_ranges_.begin() && std::prev(after)->second >= id;
-}
-
-void DepositTracker::mark_credited(uint64_t id) {
-  uint64_t last_id = id;
-  auto after = credited_ranges_.upper_bound(id);
-  if (after != credited_ranges_.end() && after->first == id + 1) {
-    last_id = after->second;
-    after = credited_ranges_.erase(after);
-  }
-  if (after != credited_ranges_.begin() && std::prev(after)->second + 1 == id) {
-    std::prev(after)->second = last_id;
-  } else {
-    credited_ranges_.emplace_hint(after, id, last_id);
-  }
 }
 
 void DepositTracker::remove_non_members(const Committee& committee) {

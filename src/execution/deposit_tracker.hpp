@@ -5,6 +5,7 @@
 #include <map>
 
 #include "protocol/records.hpp"
+#include "util/range_set.hpp"
 
 namespace tuvalo::execution {
 
@@ -16,15 +17,13 @@ class DepositTracker {
   // Returns true if this attestation completes the quorum.
   bool add_attestation(const protocol::Committee& committee, protocol::ValidatorIndex validator,
                        const protocol::Deposit& deposit);
-  bool is_credited(uint64_t id) const;
+  bool is_credited(uint64_t id) const { return credited_ids_.contains(id); }
   void remove_non_members(const protocol::Committee& committee);
 
-  TUVALO_FIELDS(credited_ranges_, attesters_, open_counts_)
+  TUVALO_FIELDS(credited_ids_, attesters_, open_counts_)
 
  private:
-  void mark_credited(uint64_t id);
-
-  std::map<uint64_t, uint64_t> credited_ranges_;  // first id to last id; consecutive ids take one entry
+  RangeSet credited_ids_;
   std::map<protocol::Deposit, std::vector<protocol::ValidatorIndex>> attesters_;
   std::map<protocol::ValidatorIndex, uint32_t> open_counts_;
 };

@@ -190,7 +190,7 @@ Follower::Attempt<size_t> Follower::fetch_next_heights() {
 }
 
 Follower::Attempt<> Follower::repair_archive() {
-  const storage::RangeSet epochs = archive_.get_results().get_heights(storage::ResultPart::epoch_proof);
+  const RangeSet epochs = archive_.get_results().get_heights(storage::ResultPart::epoch_proof);
   if (epochs.find_next_absent(1) <= archive_.get_progress().last_block->epoch.value) TUVALO_TRY(fetch_epoch_proofs());
   if (const std::optional<Height> height = archive_.find_damaged_height()) {
     const uint64_t stored_count = (archive_.get_progress().last_block->height + 1 - *height).value;

@@ -9,7 +9,7 @@
 #include <shared_mutex>
 
 #include "storage/file_system.hpp"
-#include "storage/range_set.hpp"
+#include "util/range_set.hpp"
 
 namespace tuvalo::storage {
 

@@ -8,8 +8,8 @@
 #include "crypto/merkle.hpp"
 #include "crypto/stealth.hpp"
 #include "storage/batch_log.hpp"
-#include "storage/range_set.hpp"
 #include "storage/storage_key.hpp"
+#include "util/range_set.hpp"
 
 namespace tuvalo::storage {
 

@@ -47,7 +47,7 @@ class Archive {
   protocol::Height stored_height_;
   protocol::BlockPtr stored_block_;  // the newest, once one above the recovered height is stored
   size_t backlog_block_count_ = 0;
-  storage::RangeSet replayable_heights_;
+  RangeSet replayable_heights_;
   bool is_replaying_ = false;
   Instant maintain_at_{};
   size_t maintenance_task_count_ = 0;

@@ -177,7 +177,7 @@ std::vector<HeightRange> find_history_gaps(const storage::ResultStore& store, He
   std::vector<HeightRange> gaps;
   for (const ResultPart part : {ResultPart::block, ResultPart::certificate, ResultPart::outputs, ResultPart::updates}) {
     Height next = part == ResultPart::updates ? std::max(first_update_height, Height(1)) : Height(1);
-    const storage::RangeSet heights = store.get_heights(part);
+    const RangeSet heights = store.get_heights(part);
     for (const auto& [first, last] : heights.get_ranges()) {
       if (first > last_height.value) break;
       if (first > next.value) gaps.push_back({next, Height(first - 1)});

@@ -38,9 +38,8 @@ struct LedgerEnvironment {
 
 struct LedgerStatus {
   protocol::Height executed_height;
-  uint64_t executed_time_ms = 0;  // that block's time
   protocol::Height readable_height;
-  uint64_t readable_time_ms = 0;
+  uint64_t readable_time_ms = 0;      // that block's time
   protocol::Height finalized_height;  // the highest that is known to be final
   // False from the start until a quorum is known not to be ahead, while far behind, and after a result mismatch.
   // Reads are answered with `catching_up` while it is false.

@@ -114,8 +114,7 @@ void LedgerService::schedule_advance() {
 }
 
 LedgerStatus LedgerService::get_status() const {
-  return {executed_block_->height, executed_block_->time_ms, readable_root_.height,
-          readable_time_ms_,       get_target_height(),      is_caught_up_};
+  return {executed_block_->height, readable_root_.height, readable_time_ms_, get_target_height(), is_caught_up_};
 }
 
 void LedgerService::advance() {

@@ -1,11 +1,11 @@
-#include "storage/range_set.hpp"
+#include "util/range_set.hpp"
 
 #include <gtest/gtest.h>
 
 #include <random>
 #include <set>
 
-namespace tuvalo::storage {
+namespace tuvalo {
 namespace {
 
 TEST(RangeSet, MatchesAPlainSet) {
@@ -35,4 +35,4 @@ TEST(RangeSet, MatchesAPlainSet) {
 }
 
 }  // namespace
-}  // namespace tuvalo::storage
+}  // namespace tuvalo

@@ -1,6 +1,6 @@
-#include "storage/range_set.hpp"
+#include "util/range_set.hpp"
 
-namespace tuvalo::storage {
+namespace tuvalo {
 
 void RangeSet::insert(uint64_t value) {
   if (contains(value)) return;
@@ -47,4 +47,4 @@ uint64_t RangeSet::find_next_absent(uint64_t value) const {
   return contains(value) ? std::prev(ranges_.upper_bound(value))->second + 1 : value;
 }
 
-}  // namespace tuvalo::storage
+}  // namespace tuvalo

@@ -5,7 +5,7 @@
 
 #include "util/codec.hpp"
 
-namespace tuvalo::storage {
+namespace tuvalo {
 
 class RangeSet {
  public:
@@ -29,4 +29,4 @@ class RangeSet {
   std::map<uint64_t, uint64_t> ranges_;
 };
 
-}  // namespace tuvalo::storage
+}  // namespace tuvalo
