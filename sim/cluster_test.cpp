@@ -71,6 +71,7 @@ class ClusterTest : public testing::Test {
 
 using Epochs = ClusterTest;
 using Byzantine = ClusterTest;
+using Partition = ClusterTest;
 using ShippedFault = ClusterTest;
 
 TEST_F(Epochs, ValidatorsJoinLeaveAndChangeStake) {
@@ -110,6 +111,23 @@ TEST_F(Epochs, ValidatorDownForSeveralEpochsCatchesUp) {
   cluster->cut_power(get_host(2));
   ASSERT_TRUE(wait_for_epochs(5));
   cluster->start(get_host(2));
+  expect_clean_history();
+}
+
+// The epoch is long, because a lane signs its batches again once they are two epochs old.
+TEST_F(Partition, LaneOfAnIsolatedValidatorResumes) {
+  start({.epoch_blocks = 10'000});
+  for (const Duration duration : {2s, 3s, 5s, 8s}) {
+    for (const HostId peer : {0, 1, 3}) {
+      cluster->fabric.cut_link(2, peer);
+      cluster->fabric.cut_link(peer, 2);
+    }
+    run_for(duration);
+    cluster->fabric.heal_links();
+    ASSERT_TRUE(wait_until_all_vote());
+    const protocol::LaneTips tips = cluster->checker.get_finalized_tips();
+    ASSERT_TRUE(wait_until([&] { return cluster->have_lanes_advanced(tips); })) << duration / 1s;
+  }
   expect_clean_history();
 }
 
