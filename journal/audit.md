@@ -48,3 +48,25 @@ The price is that the ranking for deleveraging and the insurance fund are not ch
 
 Histories are read by one thread each, blocks are fetched and verified by 16, and one thread recomputes, each on its own
 chunk of 64 heights. Signatures are verified once per height, from a rotating node; other nodes are compared by hash.
+
+The recomputing thread is the limit. I fed it a generated 15-minute cascade from memory (64.8 million orders, 40,000 accounts,
+120 markets, bodies pruned), with updates from the exchange. It took 164 s of processor time on a busy shared machine: 37 s to
+follow orders and 126 s to recompute. All 11.9 million updates agreed, with 83,789 liquidation and 25,974 deleveraging
+fills and one funding hour. That leaves out reading files and nodes. The cost per order doubled over the run, probably because
+accounts come to hold more markets and each price change revalues them.
+
+## What the fault runs found
+
+14 runs of 60 to 340 s, with 4 to 7 validators at 1,500 to 6,000 orders/s, on a machine with a load average of 30 to 170:
+45 minutes and 7.4 million orders. Three crossed a funding hour. None broke a promise, and no node exited by itself.
+
+- 2,775 pre-confirmed orders were dropped, explicitly. For 2,767 the promised round never had a final block, and 8 expired
+  before it. No final block broke its leader's promise.
+- Pre-confirmed orders had been dropped in overload, before admission judged an expiry by the ordered height. I tried to
+  reproduce that twice, at 30,000 and 40,000 orders/s on a machine that finalized about 8,000. All 875,017 pre-confirmed
+  orders executed; the rest were refused, or dropped without a pre-confirmation.
+- In one run a live validator lacked 7 heights at the audit. The test then waited only for height 1. It now waits for every
+  height on every node, and the 8 later runs passed. I did not establish the cause; backfill may just not have finished.
+- The test missed a real fault, which reading the code found: a validator that had been cut off could lose its lane until
+  its next restart. Traders move to another validator, so no promise broke. The test now requires every lane to advance
+  after the last fault. I did not confirm that this catches that fault, which a later restart hides.
