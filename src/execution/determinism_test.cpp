@@ -10,6 +10,7 @@ namespace {
 TEST(Determinism, ResultRootIsPinnedAcrossCompilers) {
   TestChain chain;
   std::vector<crypto::TraderKeys> traders;
+  traders.reserve(4);
   for (uint64_t index = 0; index < 3; ++index) traders.push_back(chain.add_trader(index, to_usd(500)));
   traders.push_back(make_trader(3));
   chain.run_blocks(20);
