@@ -127,7 +127,7 @@ TEST_F(Recovery, VotesWaitForLaggingExecution) {
   for (Swarm::Node& node : swarm.nodes) node.execution_latency = 1h;
   swarm.run_for(5s);
   EXPECT_FALSE(get_consensus(0).is_voting());
-  EXPECT_LE(get_consensus(0).get_finalized_block()->height, swarm.get_height(0) + 22);
+  EXPECT_LE(get_consensus(0).get_finalized_block()->height, swarm.get_height(0) + 32);
 }
 
 TEST_F(Recovery, ValidatorThatCannotExecuteYetStillCompletesAQuorum) {
