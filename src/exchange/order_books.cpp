@@ -19,24 +19,48 @@ void OrderBooks::release_directory(BookSide& book, int64_t directory_key, uint32
 }
 
 void OrderBooks::load_directory(BookSide& book, int64_t directory_key) {
-  CachedDirectory& cached = book.get_cache_entry(directory_key);
-  if (cached.key != no_key && directories_[cached.index].occupied == 0) {
+  const size_t slot = get_cache_slot(directory_key);
+  CachedDirectory& cached = book.cache[slot];
+  if (cached.key == no_key) {
+    ++book.cached_count;
+  } else if (directories_[cached.index].occupied == 0) {
     release_directory(book, cached.key, cached.index);
   }
   const auto [entry, is_new] = book.directories.try_emplace(directory_key);
   if (is_new) entry->second = directories_.allocate();
   cached = {directory_key, entry->second};
+  // The caller is about to add an order.
+  book.occupied_cache_slots |= uint64_t{1} << slot;
+}
+
+// Requires that no order is better than `book.best_key`.
+inline OrderBooks::CachedDirectory OrderBooks::find_best_directory(const BookSide& book) const {
+  const int64_t previous_key = get_directory_key(book.best_key);
+  const bool is_all_cached = book.cached_count == book.directories.size();
+  if (book.occupied_cache_slots != 0) {
+    // The nearest occupied slot at or below that of `previous_key`, wrapping around.
+    const int distance =
+        std::countl_zero(std::rotr(book.occupied_cache_slots, static_cast<int>(get_cache_slot(previous_key) + 1)));
+    const CachedDirectory& cached = book.cache[get_cache_slot(previous_key - distance)];
+    if (cached.key == previous_key - distance && (is_all_cached || distance == 0)) return cached;
+  } else if (is_all_cached) {
+    return {};
+  }
+  for (auto entry = book.directories.lower_bound(previous_key); entry != book.directories.end(); ++entry) {
+    if (directories_[entry->second].occupied != 0) return {entry->first, entry->second};
+  }
+  return {};
 }
 
 void OrderBooks::update_best_level(BookSide& book) {
-  for (const auto& [directory_key, index] : book.directories) {
-    const Directory& directory = directories_[index];
-    if (directory.occupied == 0) continue;
-    book.best_page = directory.pages[get_highest_slot(directory.occupied)];
-    book.best_key = make_key(directory_key, directory.occupied, pages_[book.best_page].occupied);
+  const CachedDirectory best = find_best_directory(book);
+  if (best.key == no_key) {
+    book.best_key = no_key;
     return;
   }
-  book.best_key = no_key;
+  const Directory& directory = directories_[best.index];
+  book.best_page = directory.pages[get_highest_slot(directory.occupied)];
+  book.best_key = make_key(best.key, directory.occupied, pages_[book.best_page].occupied);
 }
 
 void OrderBooks::reduce(OrderIndex index, int64_t size, int64_t filled_size) {

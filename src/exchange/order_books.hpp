@@ -176,12 +176,12 @@ class OrderBooks {
   struct BookSide {
     int64_t best_key = no_key;
     uint32_t best_page = no_index;
+    uint32_t cached_count = 0;
+    uint64_t occupied_cache_slots = 0;  // A bit for each cached directory that has an order.
     absl::btree_map<int64_t, uint32_t, std::greater<>> directories;
     // Direct-mapped, in front of `directories`. Only a cached directory may be empty: it is kept until it is evicted,
     // because a thin book would otherwise create and release one for most orders.
-    std::array<CachedDirectory, 8> cache;
-
-    CachedDirectory& get_cache_entry(int64_t directory_key) { return cache[directory_key & (cache.size() - 1)]; }
+    std::array<CachedDirectory, 64> cache;
   };
 
   // A level's key is sign x price, so the best level of either side has the highest key.
@@ -189,6 +189,7 @@ class OrderBooks {
   static size_t get_level_slot(int64_t key) { return key & ((1 << page_bits) - 1); }
   static size_t get_page_slot(int64_t key) { return (key >> page_bits) & ((1 << directory_bits) - 1); }
   static int64_t get_directory_key(int64_t key) { return key >> (page_bits + directory_bits); }
+  static size_t get_cache_slot(int64_t directory_key) { return directory_key & 63; }
   static int get_highest_slot(uint64_t bits) { return 63 - std::countl_zero(bits); }
   // The key of the highest of `level_bitmap` in the highest of `page_bitmap`.
   static int64_t make_key(int64_t directory_key, uint64_t page_bitmap, uint64_t level_bitmap) {
@@ -198,6 +199,7 @@ class OrderBooks {
 
   void load_directory(BookSide& book, int64_t directory_key);
   void release_directory(BookSide& book, int64_t directory_key, uint32_t index);
+  CachedDirectory find_best_directory(const BookSide& book) const;
   void update_best_level(BookSide& book);
   uint32_t find_or_add_page(BookSide& book, int64_t key);
   void release_level(BookSide& book, int64_t key, uint32_t page_index);
@@ -218,13 +220,14 @@ class OrderBooks {
 
 inline uint32_t OrderBooks::find_or_add_page(BookSide& book, int64_t key) {
   const int64_t directory_key = get_directory_key(key);
-  CachedDirectory& cached = book.get_cache_entry(directory_key);
+  CachedDirectory& cached = book.cache[get_cache_slot(directory_key)];
   if (cached.key != directory_key) [[unlikely]]
     load_directory(book, directory_key);
   Directory& directory = directories_[cached.index];
   const size_t slot = get_page_slot(key);
   if ((directory.occupied >> slot & 1) == 0) {
     directory.occupied |= uint64_t{1} << slot;
+    book.occupied_cache_slots |= uint64_t{1} << get_cache_slot(directory_key);
     directory.pages[slot] = pages_.allocate();
     pages_[directory.pages[slot]].directory = cached.index;
   }
@@ -239,7 +242,10 @@ inline void OrderBooks::release_level(BookSide& book, int64_t key, uint32_t page
     Directory& directory = directories_[page.directory];
     directory.occupied ^= uint64_t{1} << get_page_slot(key);
     const int64_t directory_key = get_directory_key(key);
-    if (book.get_cache_entry(directory_key).key != directory_key && directory.occupied == 0) {
+    const size_t slot = get_cache_slot(directory_key);
+    if (book.cache[slot].key == directory_key) {
+      book.occupied_cache_slots &= ~(static_cast<uint64_t>(directory.occupied == 0) << slot);
+    } else if (directory.occupied == 0) {
       release_directory(book, directory_key, page.directory);
     }
   }
