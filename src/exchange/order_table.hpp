@@ -1,6 +1,6 @@
 // A hash table from the 32-bit hash of an order's key to the order's index, with linear probing.
 // Keys are compared in the orders themselves, so a slot takes 8 bytes, a lookup reads one cache line of the table, and
-// that line can be prefetched. It is at most half full.
+// that line can be prefetched. It is at most a quarter full.
 #pragma once
 
 #include <utility>
@@ -23,7 +23,7 @@ class OrderTable {
 
   // Requires that `index` is not stored.
   void insert(uint32_t hash, uint32_t index) {
-    if (++count_ > mask_ / 2) [[unlikely]]
+    if (++count_ > mask_ / 4) [[unlikely]]
       double_capacity();
     store_entry({hash, index});
   }
