@@ -58,7 +58,8 @@ class ComparedBook {
 
 TEST(OrderBooks, KeepsPriorityAtAnyDensityOfPrices) {
   for (const Side side : both_sides) {
-    for (const int64_t price_range : {int64_t{40}, int64_t{3'000}, int64_t{40'000}, int64_t{70'000}, int64_t{300'000}, max_lot_value}) {
+    for (const int64_t price_range :
+         {int64_t{40}, int64_t{3'000}, int64_t{40'000}, int64_t{70'000}, int64_t{300'000}, max_lot_value}) {
       std::mt19937_64 random(price_range);
       ComparedBook book(side);
       for (int step = 0; step < 8'000 && !HasFatalFailure(); ++step) {
