@@ -33,7 +33,7 @@ void verify_on_pool(WorkerPool& pool, const Clock& clock, VerifyRequest request,
         job->valid_flags[i] = crypto::verify_item(job->request.items[i], job->request.proof_iteration_count) ? 1 : 0;
       }
       job->busy_us += (clock.get_now() - start_time).count();
-      if ((job->remaining_item_count -= end - begin) > 0) return;
+      if (job->remaining_item_count.fetch_sub(end - begin) > end - begin) return;
       job->on_done({job->request.request_id, std::move(job->valid_flags), job->busy_us});
     });
   }
