@@ -45,6 +45,77 @@ reference's fill count on `normal`.
 | liquibook `SimpleOrderBook<5>`, set up like the corpus's own adapter | 3.4M (3.1-3.8) | 4.1M (3.7-4.2) |
 | liquibook's bare `OrderBook`: no depth, no id lookup, no reports | 13.4M (12.3-19.4) | 16.4M (15.7-22.8) |
 
-The goal was twice liquibook, and it is missed: about 1.1x. The profile is now flat. The level tree is about a quarter, the
+The goal was twice liquibook, and this first pass missed it: about 1.1x. The profile looked flat. The level tree is about a quarter, the
 used ids a sixth, and the rest is spread over prefetching, the order table, margin and events. One core still has several
 times the 400,000 orders/s that the chain needs, so I stopped there.
+
+## Second pass: count instructions
+
+A flat profile does not mean that there is no headroom. callgrind counted 1,562 instructions and 8.7 simulated branch
+mispredictions per corpus event. An event needs one or two hash probes, a 64-byte order, six links, two margin products and
+one 104-byte event record. I estimate that floor at 300 instructions and one misprediction (the kind of the action), which is
+15-20M events/s here. liquibook's bare book, at 13-16M, agrees. The machine exposes no cycle counters.
+
+Each row adds one change to the row above. Rates are millions of events/s: medians of 15 alternating runs, each a new process,
+at a load average of 14 to 40. Single runs lay up to 35% below and 50% above their median, so a step under 5% is noise. The
+instruction counts, per event of `normal`, do not depend on load. State hashes and fill counts are equal in every row.
+
+| Change | Instructions | `normal` | `flash-crash` |
+|---|---|---|---|
+| Start | 1,562 | 3.9 | 4.0 |
+| First-tier initial margin in 64 bits | 1,434 | 4.2 | 4.2 |
+| Radix tree of price levels, cached best level | 1,258 | 4.7 | 4.4 |
+| Scattered ids buffered behind a Bloom filter and merged 72 at a time | 1,168 | 6.0 | 5.4 |
+| Empty directories stay while in an 8-entry cache | 1,113 | 6.6 | 5.2 |
+| Order entry flattened, events constructed in place | 1,000 | 6.9 | 5.5 |
+| Prefetch batch split by kind with fewer branches | 1,000 | 6.7 | 5.4 |
+| Adding and removing an order inlined | 974 | 7.0 | 5.4 |
+| First id run inline, accounts aligned to cache lines | 969 | 7.1 | 5.5 |
+| Order table of 8-byte slots that can be prefetched | 888 | 7.3 | 5.9 |
+| Id buffer released when a counter restarts | 889 | 7.3 | 5.9 |
+| 64 cached directories, the best found with a bitmap | 880 | 7.2 | 7.4 |
+| Order table at most a quarter full, not half | 878 | 7.3 | 7.8 |
+| The corpus's own liquibook adapter, `-O3`, glibc malloc, in the same rounds | | 3.3 | 3.6 |
+| The same with jemalloc | | 3.4 | 4.1 |
+
+That is 2.2x liquibook on both traces. With jemalloc under liquibook too it is 2.1x and **1.9x**. liquibook's reports went to
+a ring buffer on the same thread, and its fill counts were the reference's.
+
+Start against end on an otherwise idle virtual machine of the same kind, three alternating rounds. Its host still had other
+tenants. Each corpus figure is the median of five runs.
+
+| | Start | End |
+|---|---|---|
+| `normal`, M events/s | 2.8, 2.6, 4.3 | 6.4, 7.8, 8.1 |
+| `flash-crash`, M events/s | 3.3, 4.3, 4.4 | 6.8, 7.6, 7.8 |
+| Cascade, M events/s | 1.57, 1.54, 2.07 | 2.16, 2.28, 2.72 |
+| Cascade's worst block, ms | 22, 20, 19 | 23, 16, 18 |
+| 40,000 accounts, ns per action | 864, 874, 683 | 582, 791, 515 |
+| 400,000 accounts, ns per action | 1,086, 1,165, 740 | 872, 883, 718 |
+| The same, process peak in MiB | 625 | 748 |
+| Sweep of 40,000 orders, ms | 25, 26, 20 | 27, 24, 22 |
+
+Three earlier rounds gave the start 3.8-4.2M on `normal`, so the fair gain there is about 1.9x, not 2.8x.
+
+### What failed
+
+- **I tuned on one trace.** With 8 cached directories `normal` was nearly twice as fast, and `flash-crash` only 1.45x. Its
+  thin book spans about 40 directories, so most orders evicted one. Keeping empty directories had even made it slower.
+- **Id buffers cost memory.** One jump in an account's ids allocated 640 bytes that stayed for 72 orders, and the
+  400,000-account peak rose to 841 MiB. Releasing the buffer when a counter resumes gave 715; the emptier order table adds 33.
+- **A half-full order table** coincided with a regression at 40,000 accounts, from 588-700 to 789-875 ns per action, where the
+  table is 42% full. It was gone after the last two rows. I did not separate the cause from noise.
+- **A stall that was not one.** perf put 16% of placing an order on the load that returns its result, which cannot be
+  forwarded from a narrower store. Building the result in a register changed nothing (669-705 against 583-698 ns), so the
+  samples were presumably earlier cache misses. Not kept.
+- **No prefetching at all** was no faster even on the corpus's 2,000 accounts (6.6M against 6.9M), so there is no size threshold.
+- The split of the prefetch batch, the inlining and the inline id run each gain nothing measurable on the corpus.
+
+### Costs and what is left
+
+An order alone in its range of 1,024 prices now holds a directory as well as a page: 528 bytes instead of 264. A third radix
+level would have removed the directory cache, but would have added to that worst case again.
+
+The engine is still at about three times the estimated floor in instructions. What remains is spread over the entry checks,
+the prefetch pass (15% of the time), recomputing the key's hash at each use, and pool indexing. Sweeps and liquidations did
+not gain: their time goes to fills and cache misses, which this pass did not touch.
