@@ -1,7 +1,7 @@
 # Our use of libraries and system calls, against their contracts
 
 A reading of `src/net`, `src/crypto`, `src/storage`, `src/launch/text_file.cpp` and `src/observer/tag_index.cpp`, call by
-call. None of these faults had shown in a run.
+call, against the contracts as I know them; I did not reopen the manuals. None of these faults had shown in a run.
 
 ## Mismatches, all fixed
 
