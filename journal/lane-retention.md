@@ -33,3 +33,10 @@ stayed dead for the 30 s that the test waits.
 
 A faulty validator can still fill its own quota with batches that every validator must store and a third must verify, and
 can ask every peer to relay the same batch. Both cost capacity, not safety.
+
+## An honest leader broke its promise
+
+Two of about 100,000 whole-node seeds (1008251 and 1041205) showed it, and it would have been slashed. In the first, a
+leader that had been paused made a promise while its finalized height was still 30 blocks old, then caught up before its
+round. Retention is counted in heights, so the jump evicted the promised batches, and its block left them out. Batches under
+an open promise are now never evicted, and both seeds pass. The 7,587 seeds run before had not reached the case.

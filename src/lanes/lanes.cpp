@@ -117,8 +117,9 @@ void Lanes::on_block_finalized(const protocol::Block& block) {
 std::vector<protocol::Hash> Lanes::on_block_executed(protocol::Height height) {
   const protocol::Height first_kept(height.value - std::min(height.value, retained_block_count));
   // After a partition no peer may hold this lane's outstanding batches, and without them the lane could never advance.
-  const auto is_outstanding = [this](const LaneTip& tip) { return writer_.find_token(tip).has_value(); };
-  return context_.pool.evict(first_kept, context_.options.max_pool_bytes, is_outstanding);
+  // A promise made while catching up is older in heights than in time, and must outlast the jump in height.
+  const auto is_kept = [this](const LaneTip& tip) { return writer_.find_token(tip) || keeper_.is_promised(tip); };
+  return context_.pool.evict(first_kept, context_.options.max_pool_bytes, is_kept);
 }
 
 LaneTips Lanes::build_tips(Instant now, protocol::Round round, const LaneTips& parent_tips,

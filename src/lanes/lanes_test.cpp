@@ -136,6 +136,14 @@ TEST_F(LanesTest, SecondLeaderPromisesWhenTheFirstIsDead) {
   EXPECT_EQ(nodes[0].promises[0].promise->promise.round, Round(2));
 }
 
+TEST_F(LanesTest, PromiseOutlastsAJumpInHeight) {
+  submit(0, 1);
+  ASSERT_EQ(nodes[0].promises.size(), 1);
+  nodes[1].lanes->on_block_finalized({.height = protocol::Height(100)});
+  nodes[1].lanes->on_block_executed(protocol::Height(100));
+  EXPECT_EQ(propose(1, genesis)->payload.lane_tips, nodes[0].promises[0].promise->promise.batches);
+}
+
 TEST_F(LanesTest, LeaderMakesNoPromiseAfterItsProposal) {
   is_lost = [](auto, auto recipient) { return recipient == 2; };
   propose(1, genesis);

@@ -14,6 +14,13 @@ void PromiseKeeper::on_epoch_started() {
   has_work_ = true;
 }
 
+bool PromiseKeeper::is_promised(const LaneTip& tip) const {
+  return tip.sequence > protocol::get_lane_tip(context_.finalized_tips, tip.lane).sequence &&
+         std::ranges::any_of(promised_tips_, [&](const auto& entry) {
+           return tip.sequence <= protocol::get_lane_tip(entry.second, tip.lane).sequence;
+         });
+}
+
 std::vector<BatchPtr> PromiseKeeper::find_includable_batches(const LaneTip& from, const LaneTip& to) {
   if (to.sequence <= from.sequence || context_.committee->find_validator(to.lane) == nullptr) return {};
   Chain chain = fetcher_.require_chain(from, to, to.lane, Origin::announced);

@@ -22,6 +22,8 @@ class PromiseKeeper {
   std::shared_ptr<const protocol::SignedPromise> make_promise();
   LaneTips build_tips(protocol::Round round, const LaneTips& parent_tips, const AvailabilityTest& is_available);
   void on_epoch_started();
+  // Whether an open promise may need this batch.
+  bool is_promised(const LaneTip& tip) const;
 
  private:
   struct Request {
