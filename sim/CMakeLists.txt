@@ -19,6 +19,10 @@ if(NOT TUVALO_SANITIZE)
 endif()
 target_link_libraries(simulate PRIVATE simulator swarm CLI11::CLI11)
 add_test(NAME sim.cluster_seeds COMMAND simulate --count 100 --jobs 2)
+# See journal/recovered-batches.md.
+foreach(seed 1009333 1041302 1067715 1063565)
+  add_test(NAME sim.recovered_batches_outlive_replay.${seed} COMMAND simulate --seed ${seed} --count 1)
+endforeach()
 add_test(NAME sim.seed_is_reproducible
          COMMAND bash -c "for seed in 1 2 5; do diff <($0 --seed $seed) <($0 --seed $seed) || exit 1; done"
                  $<TARGET_FILE:simulate>)

@@ -22,6 +22,9 @@ LaneService::LaneService(ValidatorContext& context, IngressService& ingress, con
       verification_(context, committee, std::bind_front(&LaneService::on_rejection, this)),
       finalized_height_(recovered.finalized_block->height) {
   for (const protocol::BatchPtr& batch : recovered.batches) lanes_.recover_batch(batch);
+  for (const protocol::BlockPtr& block : recovered.blocks) {
+    highest_recovered_height_ = std::max(highest_recovered_height_, block->height);
+  }
 }
 
 void LaneService::submit_batch(ingress::BatchToken token, protocol::BatchBody body,
@@ -117,7 +120,7 @@ void LaneService::on_block_finalized(const protocol::Block& block) {
   finalized_height_ = std::max(finalized_height_, block.height);
   lanes_.on_block_finalized(block);
   // The pool's byte limit must also hold while execution stands still, as during a snapshot download.
-  verification_.edit_scheduler().forget_batches(lanes_.on_block_executed(context_.ledger.get_status().executed_height));
+  evict_batches(context_.ledger.get_status().executed_height);
   drain_.request();
 }
 
@@ -137,8 +140,15 @@ std::optional<protocol::FullBlock> LaneService::collect_block(const protocol::La
   return protocol::FullBlock{block, std::move(*verified)};
 }
 
-void LaneService::on_block_executed(protocol::Height height) {
+// The pool ages recovered batches from the start height, which can be far below the blocks that name them. After a
+// power loss on all validators no peer has another copy, so only the byte limit applies until those blocks execute.
+void LaneService::evict_batches(protocol::Height executed_height) {
+  const protocol::Height height = executed_height < highest_recovered_height_ ? protocol::Height(0) : executed_height;
   verification_.edit_scheduler().forget_batches(lanes_.on_block_executed(height));
+}
+
+void LaneService::on_block_executed(protocol::Height height) {
+  evict_batches(height);
   // The ingress keeps a batch until here because its verdict can come after finality.
   std::vector<ingress::BatchToken> tokens;
   for (; !own_batches_.empty() && own_batches_.front().finalized_height.value_or(height + 1) <= height;

@@ -41,6 +41,7 @@ class LaneService {
     std::optional<protocol::Height> finalized_height;  // an upper bound
   };
 
+  void evict_batches(protocol::Height executed_height);
   void run_commands();
   void sync_payload(const protocol::BlockPtr& block);
   void on_rejection(const verification::RejectEnvelopes& rejection);
@@ -59,6 +60,7 @@ class LaneService {
   ingress::BatchToken submitted_token_;
   ingress::BatchToken executed_token_;
   protocol::Height finalized_height_;
+  protocol::Height highest_recovered_height_;  // of the blocks in the log at startup
   Instant payload_request_time_;
 };
 
