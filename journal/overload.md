@@ -22,3 +22,6 @@ a trader's actions when a promise is void.
 **A cascade looked like overload.** At 150,000 orders/s, the second after 11,000 liquidations had 111,000 refusals,
 although verification had room: settling them (a key exchange per account, and several stealth outputs each) is my
 explanation for execution falling 12 blocks behind. The limits are now 22 blocks for orders, 25 for cancels and 30 for votes.
+That was not enough. A longer run showed results 1.8 s late at the crash, and with the new limits a run with fewer verifiers
+still lost about 300,000 orders there. The cost has to fall: a fixed-base table for stealth addresses (23.5 µs each now), and
+deriving accounts' channels before they are needed, are the next things to try.
