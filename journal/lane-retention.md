@@ -29,6 +29,20 @@ every honest lane to advance. That alone did not find the fault: with the fix re
 directed scenario does find it: with long epochs, one validator of four that was cut off for 2 s voted again, but its lane
 stayed dead for the 30 s that the test waits.
 
+## The lane of a suspected validator
+
+The new check later failed on `cluster` seeds 1036608 and 1084002. One honest validator voted, but its lane did not advance
+for 20 s. Its outstanding batches had been lost in a network fault, its peers had to fetch them, and two faults in the
+fetcher sustained each other:
+
+| Fault | Effect | Fix |
+|---|---|---|
+| A fetch never asked a suspected validator, even the only holder | No other leader could include the lane while its validator was penalized | A suspected holder gets every third attempt |
+| A fetch for a promise kept its backoff of up to 300 ms when a proposal needed the same batch | The validator's own proposal timed out, which doubled its penalty, up to 32 s | A proposal restarts the attempts, beginning with its proposer |
+
+Either fix alone passes both seeds. Both are kept, since each fault has a test in `lanes_test.cpp` that failed before its fix.
+With both, seeds 0 to 299 pass.
+
 ## What remains
 
 A faulty validator can still fill its own quota with batches that every validator must store and a third must verify, and

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration min_retry_interval = 50ms;
 constexpr Duration max_retry_interval = 300ms;
+// A suspected validator may be the only holder of a batch, so it gets one attempt in this many, but not the first.
+constexpr int suspected_holder_attempt_period = 3;
 // An expired request counts as progress, so whoever still needs the batch asks again.
 constexpr Duration request_lifetime = 2s;
 // A lane's validator can ask for promises on any number of batches that do not exist.
@@ -25,17 +27,22 @@ constexpr Duration withholding_window = 1s;
 Chain Fetcher::require_chain(const LaneTip& from, const LaneTip& to, ValidatorIndex holder, Origin origin) {
   Chain chain = context_.pool.find_chain(from, to);
   if (chain.status != Chain::Status::incomplete) return chain;
-  if (const auto found = requests_.find(chain.missing.digest); found != requests_.end()) {
-    if (origin == Origin::requested && std::exchange(found->second.origin, origin) != origin) {
-      found->second.message = {chain.missing, from.sequence};
-    }
-    return chain;
-  }
-  if (origin == Origin::announced && count_announced_requests(to.lane) >= max_announced_request_count) return chain;
   Duration delay = context_.options.fetch_delay;
   // A batch from a suspected validator may still be on its way, but is not waited for as long.
   if (context_.is_suspected(to.lane)) delay /= 3;
   if (to.lane == context_.own_index) delay = 0ms;
+  if (const auto found = requests_.find(chain.missing.digest); found != requests_.end()) {
+    Request& request = found->second;
+    if (origin == Origin::requested && std::exchange(request.origin, origin) != origin) {
+      // The backoff of a fetch for a promise can exceed the round timeout, so it restarts with the block's proposer.
+      request.message = {chain.missing, from.sequence};
+      request.holder = holder;
+      request.attempt_count = 0;
+      request.due_time = std::min(request.due_time, context_.now + delay);
+    }
+    return chain;
+  }
+  if (origin == Origin::announced && count_announced_requests(to.lane) >= max_announced_request_count) return chain;
   Request& request = requests_[chain.missing.digest];
   request = {{chain.missing, from.sequence}, holder, origin, context_.now + delay, context_.now + request_lifetime};
   if (delay == 0ms) send_request(request);
@@ -55,7 +62,10 @@ size_t Fetcher::count_announced_requests(ValidatorIndex lane) const {
 
 void Fetcher::send_request(Request& request) {
   ValidatorIndex recipient = request.holder;
-  if (!request.recipients.empty() || recipient == context_.own_index || context_.is_suspected(recipient)) {
+  const int attempt_number = ++request.attempt_count;
+  const bool is_holder_due =
+      context_.is_suspected(recipient) ? attempt_number % suspected_holder_attempt_period == 0 : attempt_number == 1;
+  if (!is_holder_due || recipient == context_.own_index) {
     std::vector<ValidatorIndex> peers = context_.list_peers(context_.own_index);
     const auto is_suspected = [this](ValidatorIndex peer) { return context_.is_suspected(peer); };
     if (!std::ranges::all_of(peers, is_suspected)) std::erase_if(peers, is_suspected);
@@ -67,8 +77,7 @@ void Fetcher::send_request(Request& request) {
   if (recipient != context_.own_index) context_.send(recipient, message);
   ++request_count_;
   request.recipients.push_back(recipient);
-  request.due_time =
-      context_.now + std::min<Duration>(min_retry_interval * std::ssize(request.recipients), max_retry_interval);
+  request.due_time = context_.now + std::min<Duration>(min_retry_interval * attempt_number, max_retry_interval);
 }
 
 void Fetcher::on_batch_stored(const protocol::Hash& digest) { has_progress_ |= requests_.erase(digest) > 0; }

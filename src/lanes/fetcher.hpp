@@ -35,6 +35,7 @@ class Fetcher {
     Instant due_time;
     Instant expiry_time;
     std::vector<ValidatorIndex> recipients;  // one per attempt
+    int attempt_count = 0;                   // since `holder` was set
   };
 
   size_t count_announced_requests(ValidatorIndex lane) const;

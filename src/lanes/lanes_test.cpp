@@ -252,6 +252,26 @@ TEST_F(LanesTest, LaneResumesAfterItsBatchesWereLostForManyBlocks) {
   EXPECT_EQ(nodes[0].lanes->on_block_executed(block->height + 50).size(), 1);
 }
 
+TEST_F(LanesTest, LeaderFetchesFromASuspectedValidatorThatIsTheOnlyHolder) {
+  nodes[1].lanes->set_leader_view({{1, 2}, Round(1), {0}});
+  is_lost = [](auto sender, auto) { return sender == 0; };
+  submit(0, 1);
+  is_lost = [](auto sender, auto recipient) { return sender == 0 && recipient != 1; };
+  for (int count = 0; count < 10; ++count) advance(50ms);
+  ASSERT_EQ(nodes[0].promises.size(), 1);
+  EXPECT_EQ(propose(1, genesis)->payload.lane_tips, nodes[0].promises[0].promise->promise.batches);
+}
+
+TEST_F(LanesTest, ProposalResetsTheBackoffOfAPendingFetch) {
+  is_lost = [](auto sender, auto) { return sender == 0; };
+  submit(0, 1);
+  const BatchPtr batch = sign_batch(0, {}, {std::vector<crypto::Envelope>(1, {1})});
+  inject_message(0, 1, PromiseRequest{batch->get_tip()});
+  for (int count = 0; count < 16; ++count) advance(50ms);
+  is_lost = [](auto, auto) { return false; };
+  EXPECT_TRUE(is_accepted_by(1, make_block(0, genesis, {batch->get_tip()}), genesis));
+}
+
 TEST_F(LanesTest, OutstandingBatchesAlwaysFitOneBlock) {
   for (BatchToken token = 1; token <= protocol::max_lane_batch_count + 1; ++token) submit(0, token);
   EXPECT_EQ(nodes[0].lanes->get_free_order_count(), 0);
