@@ -32,6 +32,18 @@ void Consensus::on_message(Instant now, ValidatorIndex sender, const Message& me
   replica_->on_message(sender, message);
 }
 
+void Consensus::on_peer_activity(Instant now, ValidatorIndex peer) {
+  replica_->set_time(now);
+  if (peer != get_own_index()) replica_->detector_.on_message(now, peer);
+}
+
+void Consensus::on_connection_lost(Instant now, ValidatorIndex peer) {
+  replica_->set_time(now);
+  replica_->detector_.on_connection_lost(peer);
+  replica_->send_heartbeats();
+  replica_->advance();
+}
+
 void Consensus::on_safety_record_synced(Instant now) {
   replica_->set_time(now);
   replica_->on_safety_record_synced();

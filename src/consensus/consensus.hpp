@@ -52,6 +52,10 @@ class Consensus {
   // Call at get_next_deadline(), and at least every 5 ms.
   void on_tick(Instant now, uint64_t wall_time_ms);
   void on_message(Instant now, ValidatorIndex sender, const Message& message);
+  // A message for another module has arrived from `peer`, which is therefore not silent. Yields no commands.
+  void on_peer_activity(Instant now, ValidatorIndex peer);
+  // The connection to `peer` was closed or reset. It counts as silent until its next message.
+  void on_connection_lost(Instant now, ValidatorIndex peer);
   void on_safety_record_synced(Instant now);
   void on_payload_built(Instant now, protocol::Payload payload);
   void on_payload_available(Instant now, const Hash& block_hash);

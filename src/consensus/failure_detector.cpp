@@ -48,6 +48,10 @@ void FailureDetector::on_message(Instant now, ValidatorIndex sender) {
   peer.is_silent = false;
 }
 
+void FailureDetector::on_connection_lost(ValidatorIndex peer) {
+  if (const auto found = peers_.find(peer); found != peers_.end()) found->second.is_silent = true;
+}
+
 void FailureDetector::on_heartbeat(Instant now, ValidatorIndex sender, const Heartbeat& heartbeat,
                                    Height own_finalized_height) {
   if (heartbeat.suspects.size() > protocol::max_validator_count) return;

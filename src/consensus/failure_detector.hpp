@@ -19,6 +19,7 @@ class FailureDetector {
   void discount_stall(Duration stall);
 
   void on_message(Instant now, ValidatorIndex sender);
+  void on_connection_lost(ValidatorIndex peer);
   void on_heartbeat(Instant now, ValidatorIndex sender, const Heartbeat& heartbeat, Height own_finalized_height);
   void on_leader_failed(Instant now, ValidatorIndex leader, Duration block_interval);
   void on_leader_succeeded(ValidatorIndex leader);

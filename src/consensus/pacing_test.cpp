@@ -142,6 +142,18 @@ TEST(LeaderFailure, DeathAtAnyMomentCostsAtMostOneSlot) {
   }
 }
 
+TEST(LeaderFailure, ClosedConnectionsSkipTheLeaderWithoutATimeout) {
+  for (Duration offset = 0ms; offset <= 60ms; offset += 3ms) {
+    Swarm swarm(make_options(7, offset.count()));
+    swarm.start_and_settle();
+    wait_for_turn(swarm, 3);
+    swarm.run_for(offset);
+    swarm.crash(3);
+    swarm.close_connections(3);
+    EXPECT_LE(measure_blocks(swarm, 0, 2s).max_gap_ms, 62) << offset.count() << " us";
+  }
+}
+
 TEST(LeaderFailure, DeathDuringTheBroadcastCostsAtMostOneSlot) {
   for (size_t reached_count = 1; reached_count < 7; ++reached_count) {
     Swarm swarm(make_options(7, reached_count));

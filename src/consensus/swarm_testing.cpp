@@ -70,6 +70,13 @@ void Swarm::crash(size_t node_index) {
   ++nodes[node_index].incarnation;
 }
 
+void Swarm::close_connections(size_t node_index) {
+  for (size_t to = 0; to < nodes.size(); ++to) {
+    schedule(to, options_.max_delay,
+             [this, peer = nodes[node_index].index](Node& node) { node.consensus->on_connection_lost(now_, peer); });
+  }
+}
+
 void Swarm::schedule(size_t node_index, Duration delay, std::function<void(Node&)> action) {
   events_.push_back({now_ + delay, ++event_count_, node_index, nodes[node_index].incarnation, std::move(action)});
   std::push_heap(events_.begin(), events_.end());
@@ -144,19 +151,23 @@ void Swarm::run_commands(size_t node_index) {
   }
 }
 
-void Swarm::send(size_t from, size_t to, Message message, Duration deferral) {
+void Swarm::send(size_t from, size_t to, Message message) {
   const std::optional<Duration> extra_delay = filter ? filter(from, to, message) : Duration();
   if (!extra_delay) return;
-  const Duration delay = deferral + *extra_delay + draw(options_.min_delay, options_.max_delay);
+  const Duration delay = *extra_delay + draw(options_.min_delay, options_.max_delay);
   deliver(nodes[from].index, to, std::move(message), delay);
 }
 
 void Swarm::run(size_t node_index, SendMessage command) {
-  const Duration deferral = command.is_deferrable ? draw({}, max_deferral) : Duration();
-  for (size_t to = keys_.keys.size(); to < nodes.size(); ++to) {
-    if (nodes[to].index == command.peer) send(node_index, to, command.message, deferral);
+  // A deferred message is still in its sender's memory, so a crash loses it.
+  if (std::exchange(command.is_deferrable, false)) {
+    return schedule(node_index, draw({}, max_deferral),
+                    [this, node_index, command](Node&) { run(node_index, command); });
   }
-  send(node_index, command.peer, std::move(command.message), deferral);
+  for (size_t to = keys_.keys.size(); to < nodes.size(); ++to) {
+    if (nodes[to].index == command.peer) send(node_index, to, command.message);
+  }
+  send(node_index, command.peer, std::move(command.message));
 }
 
 void Swarm::run(size_t node_index, const BroadcastMessage& command) {
@@ -165,7 +176,7 @@ void Swarm::run(size_t node_index, const BroadcastMessage& command) {
   if (node.is_honest) check_synced(node, command.message);
   if (on_broadcast) on_broadcast(node_index, command.message);
   for (size_t to = 0; to < nodes.size(); ++to) {
-    if (nodes[to].index != node.index) send(node_index, to, command.message, {});
+    if (nodes[to].index != node.index) send(node_index, to, command.message);
   }
 }
 

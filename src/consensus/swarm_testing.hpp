@@ -51,6 +51,8 @@ class Swarm {
   void start(size_t node_index);
   void start_all();
   void crash(size_t node_index);
+  // Tells every other node, after the messages in transit, that its connection to this one is lost.
+  void close_connections(size_t node_index);
   // Starts every node and waits until all take their turns as leaders.
   void start_and_settle();
   void run_for(Duration duration);
@@ -101,7 +103,7 @@ class Swarm {
   void run(size_t node_index, const EquivocationFound& command);
   void run(size_t node_index, const LaterEpochSeen& command);
   void run(size_t node_index, const ForkDetected& command);
-  void send(size_t from, size_t to, Message message, Duration deferral);
+  void send(size_t from, size_t to, Message message);
   void check_synced(const Node& node, const Message& message);
   void execute(size_t node_index, const BlockPtr& block);
   protocol::ResultCertificate announce_next_epoch(const Block& parent, Epoch epoch);

@@ -49,6 +49,11 @@ void ConsensusService::on_message(protocol::ValidatorIndex sender, const consens
   run_commands();
 }
 
+void ConsensusService::on_connection_lost(protocol::ValidatorIndex peer) {
+  consensus_->on_connection_lost(context_.clock.get_now(), peer);
+  run_commands();
+}
+
 void ConsensusService::on_payload_synced(const protocol::BlockPtr& block) {
   consensus_->on_payload_available(context_.clock.get_now(), block->hash);
   run_commands();

@@ -27,6 +27,7 @@ class ConsensusService {
 
   void on_tick();
   void on_message(protocol::ValidatorIndex sender, const consensus::Message& message);
+  void on_connection_lost(protocol::ValidatorIndex peer);
   void on_payload_synced(const protocol::BlockPtr& block);
   void on_block_executed(protocol::Height height, const std::optional<protocol::EpochInfo>& next_epoch);
   void on_certified(const protocol::ResultCertificate& certificate) { newest_certificate_ = certificate; }

@@ -86,6 +86,7 @@ void PeerMesh::start_reading(Peer& peer, const net::ConnectionPtr& connection) {
                        if (peer.connection.get() != identity) return;
                        spdlog::debug("lost the connection to validator {}: {}", peer.index, cause.message);
                        set_connection(peer, nullptr);
+                       if (!peer.candidate) options_.on_connection_lost(peer.index);
                      }});
 }
 

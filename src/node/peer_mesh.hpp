@@ -20,6 +20,8 @@ struct MeshOptions {
   Duration deferral_interval = 10ms;
   // A connection that is silent for this long is replaced, because TCP's own back-off outlasts a healed partition.
   Duration silence_timeout = 1500ms;
+  // Called on the mesh's loop when the connection to `peer` is closed or reset, after its last frame.
+  std::function<void(protocol::ValidatorIndex peer)> on_connection_lost = [](protocol::ValidatorIndex) {};
 };
 
 // Counts a received frame against its sender's quota until it is destroyed. It may be destroyed on any thread.
