@@ -126,6 +126,8 @@ void LaneService::on_block_finalized(const protocol::Block& block) {
 
 std::optional<protocol::FullBlock> LaneService::collect_block(const protocol::LaneTips& parent_tips,
                                                               const protocol::BlockPtr& block, bool may_fetch) {
+  // The ledger asks for every unexecuted block on every event, so a backlog must not cost a walk of all its batches.
+  if (verification_.get_scheduler().is_awaiting_verdicts(block->height)) return std::nullopt;
   const auto is_decided = [this](const protocol::Hash& digest) {
     return verification_.get_scheduler().is_decided(digest);
   };

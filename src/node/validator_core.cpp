@@ -130,13 +130,17 @@ void ValidatorCore::submit_evidence(const protocol::Evidence& evidence) {
 }
 
 void ValidatorCore::send_message(protocol::ValidatorIndex peer, sync::Message message) {
-  PeerTransport& transport = sync::is_bulk(message) ? *bulk_transport_ : *live_transport_;
-  transport.send({peer}, std::move(message));
+  const bool is_deferrable = sync::is_deferrable(message);
+  get_transport(message).send({peer}, std::move(message), is_deferrable);
 }
 
 void ValidatorCore::broadcast_message(sync::Message message) {
-  PeerTransport& transport = sync::is_bulk(message) ? *bulk_transport_ : *live_transport_;
-  transport.broadcast(std::move(message));
+  const bool is_deferrable = sync::is_deferrable(message);
+  get_transport(message).broadcast(std::move(message), is_deferrable);
+}
+
+PeerTransport& ValidatorCore::get_transport(const sync::Message& message) {
+  return sync::is_bulk(message) && !sync::is_deferrable(message) ? *bulk_transport_ : *live_transport_;
 }
 
 std::optional<protocol::FullBlock> ValidatorCore::collect_block(const protocol::LaneTips& parent_tips,

@@ -58,6 +58,7 @@ class ValidatorCore final : public Validator, private sync::Host {
   void announce_epochs();
   void on_keys(const execution::KeyRing& keys);
   void submit_evidence(const protocol::Evidence& evidence);
+  PeerTransport& get_transport(const sync::Message& message);
   void update_peers();
   void update_status();
 

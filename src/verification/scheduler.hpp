@@ -81,6 +81,8 @@ class Scheduler {
   // Returns the batches with their verdicts, or nothing while one is undecided (see RetryCollection).
   std::optional<std::vector<protocol::VerifiedBatch>> require_verdicts(Instant now, protocol::Height height,
                                                                        const std::vector<protocol::BatchPtr>& batches);
+  // Whether require_verdicts() has been called for this height, and would still return nothing.
+  bool is_awaiting_verdicts(protocol::Height height) const { return undecided_counts_.contains(height); }
   bool is_decided(const protocol::Hash& digest) const;
 
   std::vector<Command> take_commands(Instant now);
