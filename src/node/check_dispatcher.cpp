@@ -51,8 +51,17 @@ size_t CheckDispatcher::Worker::get_free_item_count() const {
   return window - std::min(window, pending_item_count);
 }
 
+// One request per job. If one request filled the window, every thread would wait for the slowest to finish it.
+void CheckDispatcher::dispatch_locally(size_t item_count) {
+  while (item_count > 0) {
+    const size_t request_item_count = std::min(item_count, queue_.front().end - queue_.front().begin);
+    send_request(workers_.back(), request_item_count);
+    item_count -= request_item_count;
+  }
+}
+
 // Verifiers share the queue by their free room. The local pool takes only what they have no room for, because it
-// competes with the validator for its host.
+// competes with the validator for its host. With no verifier it takes everything.
 void CheckDispatcher::dispatch() {
   const Instant now = clock_.get_now();
   const std::span verifiers = std::span(workers_).first(workers_.size() - 1);
@@ -62,8 +71,8 @@ void CheckDispatcher::dispatch() {
   for (const Worker& verifier : verifiers) remote_free_count += verifier.get_free_item_count();
   const size_t remote_count = std::min(queued_count, remote_free_count);
 
-  const size_t local_count = std::min(queued_count - remote_count, workers_.back().get_free_item_count());
-  if (local_count > 0) send_request(workers_.back(), local_count);
+  const size_t local_free_count = connected_verifier_count_ > 0 ? workers_.back().get_free_item_count() : queued_count;
+  dispatch_locally(std::min(queued_count - remote_count, local_free_count));
   if (remote_count == 0 || is_dispatch_scheduled_) return;
   if (now < next_send_time_) {
     is_dispatch_scheduled_ = true;

@@ -61,6 +61,7 @@ class CheckDispatcher {
   };
 
   void dispatch();
+  void dispatch_locally(size_t item_count);
   void send_request(Worker& worker, size_t item_count);
   void on_reply(Worker& worker, const VerifyReply& reply);
   void connect(Worker& worker);

@@ -23,7 +23,8 @@ struct ListenAddresses {
 struct ThreadCounts {
   size_t verification = 1;
   size_t compute = 1;  // decrypts and settles, together with the execution thread
-  // False puts the peer network and the ingress on the consensus thread, which saves wake-ups where cores are scarce.
+  // False puts the peer network, the ingress and the dispatch of checks on the consensus thread, which saves wake-ups
+  // where cores are scarce.
   bool has_network_threads = true;
 };
 

@@ -20,7 +20,8 @@ VerificationService::VerificationService(ValidatorContext& context, const protoc
       on_rejection_(std::move(on_rejection)),
       scheduler_(context.config.verification, find_identity(*committee, context.config.consensus_keys).index,
                  committee),
-      loop_(context.runtime.create_loop("dispatch", net::Priority::normal)),
+      loop_(context.config.threads.has_network_threads ? context.runtime.create_loop("dispatch", net::Priority::normal)
+                                                       : context.core),
       dispatcher_(
           loop_,
           context.runtime.create_pool("verification", context.config.threads.verification, net::Priority::background),
