@@ -75,8 +75,9 @@ void VerificationService::run_commands() {
     std::visit(Overloaded{
                    [&](verification::CheckBatch& check) { batches.push_back(std::move(check.batch)); },
                    [&](verification::BroadcastReports& reports) {
-                     context_.transport.broadcast(std::move(reports.message), reports.is_deferrable);
+                     context_.transport.broadcast(std::move(reports.message), true);
                    },
+                   [&](verification::FlushReports& /*flush*/) { context_.transport.flush_deferred(); },
                    [&](verification::RejectEnvelopes& rejection) { on_rejection_(rejection); },
                    [&](verification::RetryCollection& /*retry*/) { context_.ledger.retry_collection(); },
                },

@@ -14,6 +14,7 @@ constexpr size_t max_early_report_count = 16'384;
 constexpr Duration step_in_priority_delay = 150ms;
 constexpr size_t step_in_window_divisor = 2;
 constexpr Duration max_check_time = 100ms;
+constexpr Duration flush_interval_per_validator = 200us;
 constexpr Duration missing_key_retry_delay = 100ms;
 
 bool is_well_formed(const protocol::Verdict& verdict) {
@@ -125,7 +126,7 @@ void Scheduler::on_batch_checked(Instant now, const protocol::BatchPtr& batch,
     return;
   }
   checked_order_count_ += batch->body.envelopes.size();
-  has_urgent_report_ |= is_proposed(batch->get_tip());
+  has_urgent_report_ |= is_undecided && is_proposed(batch->get_tip());
   outgoing_.reports.push_back({digest, *verdict});
   if (is_undecided) decide(found->second, std::move(*verdict));
 }
@@ -136,11 +137,21 @@ Duration Scheduler::get_step_delay(size_t step) const {
   return typical_backlog_ * 5 / 4 + options_.step_interval * step + check_time * (std::max<size_t>(step, 1) - 1);
 }
 
+void Scheduler::schedule_step_in(Instant now, const Hash& digest) {
+  step_ins_.emplace(now + get_step_delay(ranking_.get_step(digest)), digest);
+}
+
 bool Scheduler::is_proposed(const protocol::LaneTip& tip) const {
   return tip.sequence <= get_lane_tip(proposed_tips_, tip.lane).sequence;
 }
 
 void Scheduler::on_tips_proposed(const protocol::LaneTips& tips) { proposed_tips_ = tips; }
+
+void Scheduler::on_payload_accepted(Instant now, const std::vector<protocol::BatchPtr>& batches) {
+  for (const protocol::BatchPtr& batch : batches) {
+    if (!is_decided(batch->header.hash)) schedule_step_in(now, batch->header.hash);
+  }
+}
 
 void Scheduler::forget_batches(const std::vector<Hash>& digests) {
   for (const Hash& digest : digests) {
@@ -176,8 +187,7 @@ std::optional<std::vector<protocol::VerifiedBatch>> Scheduler::require_verdicts(
     } else if (!entry.required_height) {
       entry.required_height = height;
       ++undecided_counts_[height];
-      const size_t step = ranking_.get_step(batch->header.hash);
-      step_ins_.emplace(now + get_step_delay(step), batch->header.hash);
+      schedule_step_in(now, batch->header.hash);
     }
   }
   if (verified.size() < batches.size()) return std::nullopt;
@@ -201,7 +211,7 @@ void Scheduler::start_check(const Hash& digest, Instant due_time, bool is_step_i
   Entry& entry = found->second;
   if (!entry.batch || entry.verdict || std::exchange(entry.is_started, true)) return;
   started_order_count_ += entry.batch->body.envelopes.size();
-  started_checks_.push_back({entry.batch->get_tip(), due_time});
+  started_checks_.push_back({entry.batch->get_tip(), due_time, is_step_in});
   if (is_step_in) stepped_in_order_count_ += entry.batch->body.envelopes.size();
   commands_.emplace_back(CheckBatch{entry.batch});
 }
@@ -223,16 +233,23 @@ void Scheduler::start_checks(Instant now) {
   }
 }
 
+bool Scheduler::has_proposed_duty() const {
+  return std::ranges::any_of(started_checks_,
+                             [this](const StartedCheck& check) { return !check.is_step_in && is_proposed(check.tip); });
+}
+
+// A flush costs a packet to every peer, so it waits for the other duties of the same proposal and is rate-limited.
 void Scheduler::send_reports(Instant now) {
-  if (outgoing_.reports.empty()) return;
-  const bool is_interval_over = now >= last_report_time_ + options_.report_interval;
-  // An urgent message costs a packet to every peer, so it waits for the other checks of the same proposal.
-  const auto is_awaited = [this](const StartedCheck& check) { return is_proposed(check.tip); };
-  const bool is_urgent = has_urgent_report_ && std::ranges::none_of(started_checks_, is_awaited);
-  if (!is_urgent && !is_interval_over) return;
-  commands_.emplace_back(BroadcastReports{std::exchange(outgoing_, {}), !is_urgent});
-  has_urgent_report_ = false;
-  last_report_time_ = now;
+  const bool is_urgent = has_urgent_report_ && !has_proposed_duty();
+  if (!outgoing_.reports.empty() && (is_urgent || now >= last_report_time_ + options_.report_interval)) {
+    commands_.emplace_back(BroadcastReports{std::exchange(outgoing_, {})});
+    last_report_time_ = now;
+  }
+  if (is_urgent && now >= last_flush_time_ + flush_interval_per_validator * std::ssize(committee_->get_validators())) {
+    commands_.emplace_back(FlushReports{});
+    has_urgent_report_ = false;
+    last_flush_time_ = now;
+  }
 }
 
 std::vector<Command> Scheduler::take_commands(Instant now) {

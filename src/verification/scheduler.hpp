@@ -32,10 +32,12 @@ struct Message {
 struct CheckBatch {
   protocol::BatchPtr batch;
 };
+// It may wait for the next packet to each peer.
 struct BroadcastReports {
   Message message;
-  bool is_deferrable = false;  // it may wait for the next packet to each peer
 };
+// A proposed block is waiting for reports that may still be deferred.
+struct FlushReports {};
 // A batch of this validator's own lane has invalid envelopes.
 struct RejectEnvelopes {
   protocol::BatchPtr batch;
@@ -43,11 +45,11 @@ struct RejectEnvelopes {
 };
 // Every verdict that require_verdicts() lacked for one block is decided.
 struct RetryCollection {};
-using Command = std::variant<CheckBatch, BroadcastReports, RejectEnvelopes, RetryCollection>;
+using Command = std::variant<CheckBatch, BroadcastReports, FlushReports, RejectEnvelopes, RetryCollection>;
 
 struct SchedulerOptions {
   // The first validator after a batch's checkers steps in this long after the batch arrived, or `step_interval` after
-  // its block became final, and each later one `step_interval` after that.
+  // all batches of its block did, and each later one `step_interval` after that.
   Duration step_in_delay = 70ms;
   Duration step_interval = 10ms;
   // Reports that no block is waiting for are gathered for this long.
@@ -75,6 +77,9 @@ class Scheduler {
   void on_batch_checked(Instant now, const protocol::BatchPtr& batch, std::optional<protocol::Verdict> verdict);
   // A proposal carries the lanes up to `tips`, so verdicts on those batches are no longer held back.
   void on_tips_proposed(const protocol::LaneTips& tips);
+  // These are all batches of a proposed block. Its result will wait for the slowest of their checkers, so the next in
+  // rank step in soon.
+  void on_payload_accepted(Instant now, const std::vector<protocol::BatchPtr>& batches);
   void forget_batches(const std::vector<protocol::Hash>& digests);
   void on_tick(Instant now);
 
@@ -110,6 +115,7 @@ class Scheduler {
   struct StartedCheck {
     protocol::LaneTip tip;
     Instant due_time;
+    bool is_step_in = false;
   };
   struct EarlyReport {
     Instant time;
@@ -122,6 +128,8 @@ class Scheduler {
   void announce_decision(Entry& entry);
   void release_requirement(Entry& entry);
   Duration get_step_delay(size_t step) const;
+  void schedule_step_in(Instant now, const protocol::Hash& digest);
+  bool has_proposed_duty() const;
   bool is_proposed(const protocol::LaneTip& tip) const;
   void send_reports(Instant now);
   void start_check(const protocol::Hash& digest, Instant due_time, bool is_step_in);
@@ -145,6 +153,7 @@ class Scheduler {
   Message outgoing_;
   bool has_urgent_report_ = false;
   Instant last_report_time_;
+  Instant last_flush_time_;
   Instant now_;
 
   Duration typical_backlog_{};
