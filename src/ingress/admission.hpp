@@ -16,6 +16,8 @@ struct Budget {
   int64_t reserve_count = 0;
   // The newest height that consensus has finalized. Results trail it when execution is behind.
   protocol::Height ordered_height;
+  // Multiplies the batch interval.
+  double batch_interval_factor = 1;
 };
 
 struct ChainStatus {

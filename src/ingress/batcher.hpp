@@ -44,6 +44,9 @@ class Batcher {
  public:
   explicit Batcher(Duration batch_interval) : batch_interval_(batch_interval) {}
 
+  // Applies from the next seal() on.
+  void set_interval(Duration batch_interval) { batch_interval_ = batch_interval; }
+
   // Requires !is_full().
   void add(const crypto::Envelope& envelope, SessionId session);
   bool is_full() const;

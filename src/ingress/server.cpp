@@ -81,6 +81,11 @@ void Server::set_keys(const execution::KeyRing& keys) {
   }
 }
 
+void Server::set_budget(const Budget& budget) {
+  admission_.set_budget(budget);
+  batcher_.set_interval(std::chrono::round<Duration>(options_.batch_interval * budget.batch_interval_factor));
+}
+
 void Server::set_status(const ChainStatus& status) {
   status_ = status;
   status_time_ = get_now();

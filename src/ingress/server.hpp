@@ -25,7 +25,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void enter_epoch(const protocol::EpochProof& proof) override;
   void set_keys(const execution::KeyRing& keys) override;
   void set_status(const ChainStatus& status) override;
-  void set_budget(const Budget& budget) override { admission_.set_budget(budget); }
+  void set_budget(const Budget& budget) override;
   void on_promise(BatchToken token, const protocol::BatchHeader& header,
                   const protocol::SignedPromise& promise) override;
   void on_verdict(BatchToken token, const protocol::Verdict& verdict) override;

@@ -13,6 +13,10 @@ constexpr double cancel_limit_seconds = 0.4;
 constexpr uint64_t order_limit_block_count = 22;
 constexpr uint64_t cancel_limit_block_count = 25;
 constexpr int64_t lane_reserve_count = protocol::max_lane_bytes / crypto::envelope_size / 8;
+// Every batch costs all validators packets and signatures. While checks wait for the same cores, fewer and larger
+// batches leave them more time (journal/overload.md).
+constexpr Duration check_delay_per_batch_interval = 8ms;
+constexpr double max_batch_interval_factor = 4;
 
 int64_t compute_headroom(const Backlog& backlog, double limit_seconds, uint64_t limit_block_count) {
   if (backlog.unexecuted_block_count >= limit_block_count) return 0;
@@ -31,7 +35,11 @@ ingress::Budget compute_budget(const Backlog& backlog, ingress::BatchToken count
   // The last eighth of the lane's own room is for cancels too.
   const int64_t order_count = std::min(compute_headroom(backlog, order_limit_seconds, order_limit_block_count),
                                        static_cast<int64_t>(backlog.free_lane_order_count) - lane_reserve_count);
-  return {counted_through, order_count, total_count - order_count};
+  const double factor = std::chrono::duration<double>(backlog.local_check_delay) / check_delay_per_batch_interval;
+  return {.counted_through = counted_through,
+          .order_count = order_count,
+          .reserve_count = total_count - order_count,
+          .batch_interval_factor = std::clamp(factor, 1.0, max_batch_interval_factor)};
 }
 
 }  // namespace tuvalo::node

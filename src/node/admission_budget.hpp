@@ -13,6 +13,9 @@ struct Backlog {
   size_t free_lane_order_count = 0;
   size_t lane_count = 1;
   uint64_t unexecuted_block_count = 0;
+  // How long checks wait on most validators. Zero if this one has verifiers, since its own cores are then not the
+  // limit.
+  Duration local_check_delay{};
 };
 
 ingress::Budget compute_budget(const Backlog& backlog, ingress::BatchToken counted_through);

@@ -31,6 +31,17 @@ TEST_F(AdmissionBudgetTest, VerificationBacklogRefusesOrdersBeforeCancels) {
   EXPECT_EQ(compute_order_and_total_counts(), Counts(0, 0));
 }
 
+TEST_F(AdmissionBudgetTest, BatchIntervalGrowsWithTheLocalCheckDelay) {
+  const auto get_factor = [this](Duration delay) {
+    backlog.local_check_delay = delay;
+    return compute_budget(backlog, {}).batch_interval_factor;
+  };
+  EXPECT_EQ(get_factor(0ms), 1);
+  EXPECT_EQ(get_factor(8ms), 1);
+  EXPECT_EQ(get_factor(20ms), 2.5);
+  EXPECT_EQ(get_factor(1s), 4);
+}
+
 TEST_F(AdmissionBudgetTest, QuietLaneKeepsHalfOfAnEqualShare) {
   backlog.undecided_order_count = 1'000'000;
   backlog.own_pending_order_count = 50;

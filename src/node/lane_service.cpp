@@ -66,7 +66,10 @@ void LaneService::send_budget(size_t lane_count) {
       .own_pending_order_count = own_batches_.empty() ? 0 : (submitted_token_ - executed_token_).value,
       .free_lane_order_count = identity_.is_member() ? lanes_.get_free_order_count() : 0,
       .lane_count = lane_count,
-      .unexecuted_block_count = finalized_height_.value - std::min(finalized_height_.value, executed_height)};
+      .unexecuted_block_count = finalized_height_.value - std::min(finalized_height_.value, executed_height),
+      .local_check_delay = verification_.get_dispatcher().get_connected_verifier_count() == 0
+                               ? verification_.get_scheduler().get_typical_backlog()
+                               : Duration()};
   ingress::Budget budget = compute_budget(backlog, submitted_token_);
   budget.ordered_height = finalized_height_;
   ingress_.post([budget](ingress::Ingress& ingress) { ingress.set_budget(budget); });

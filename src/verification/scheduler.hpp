@@ -96,6 +96,7 @@ class Scheduler {
   size_t get_undecided_order_count() const { return undecided_order_count_; }
   // The age of this validator's oldest unfinished check.
   Duration get_backlog(Instant now) const;
+  Duration get_typical_backlog() const { return typical_backlog_; }
   double get_mean_share() const { return options_.checks_every_batch ? 1 : ranking_.get_mean_share(); }
   uint64_t get_checked_order_count() const { return checked_order_count_; }
   uint64_t get_stepped_in_order_count() const { return stepped_in_order_count_; }

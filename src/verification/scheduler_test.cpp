@@ -92,6 +92,40 @@ TEST_F(SchedulerTest, ChecksForItselfWhenReportsAreLate) {
   EXPECT_EQ(get_verdict(), Verdict{{0}});
 }
 
+TEST_F(SchedulerTest, StepsInBeforeFinalityOnceThePayloadIsAccepted) {
+  const Duration delay =
+      SchedulerOptions().step_interval * Ranking(*validators.committee, 0, {}).get_step(batch->header.hash);
+  scheduler.on_batch(now, batch);
+  scheduler.on_payload_accepted(now, {batch});
+  EXPECT_EQ(count_commands<CheckBatch>(scheduler.take_commands(now + delay - 1us)), 0);
+  EXPECT_EQ(count_commands<CheckBatch>(scheduler.take_commands(now + delay)), 1);
+}
+
+TEST_F(SchedulerTest, AwaitsAHeightUntilItsLastVerdict) {
+  EXPECT_FALSE(scheduler.is_awaiting_verdicts(protocol::Height(1)));
+  EXPECT_EQ(get_verdict(), std::nullopt);
+  EXPECT_TRUE(scheduler.is_awaiting_verdicts(protocol::Height(1)));
+  report(1, 8, {});
+  EXPECT_FALSE(scheduler.is_awaiting_verdicts(protocol::Height(1)));
+}
+
+TEST_F(SchedulerTest, FlushesReportsOnProposedBatchesAtALimitedRate) {
+  const std::vector batches{make_batch(100), make_batch(101), make_batch(102)};
+  for (const auto& added : batches) scheduler.on_batch(now, added);
+  scheduler.on_tips_proposed({batches[1]->get_tip()});
+  now += 1s;
+  ASSERT_EQ(count_commands<CheckBatch>(scheduler.take_commands(now)), 3);
+  for (const auto& checked : {batches[0], batches[1]}) scheduler.on_batch_checked(now, checked, Verdict{});
+  EXPECT_EQ(count_commands<FlushReports>(scheduler.take_commands(now)), 1);
+
+  scheduler.on_tips_proposed({batches[2]->get_tip()});
+  scheduler.on_batch_checked(now, batches[2], Verdict{});
+  const std::vector<Command> commands = scheduler.take_commands(now + 1ms);
+  EXPECT_EQ(count_commands<BroadcastReports>(commands), 1);
+  EXPECT_EQ(count_commands<FlushReports>(commands), 0);
+  EXPECT_EQ(count_commands<FlushReports>(scheduler.take_commands(now + 5ms)), 1);
+}
+
 TEST_F(SchedulerTest, AbstainsAndRetriesWithoutTheEpochKey) {
   scheduler.on_batch(now, batch);
   EXPECT_EQ(count_commands<CheckBatch>(scheduler.take_commands(now + 1s)), 1);
