@@ -5,12 +5,14 @@
 #include <mutex>
 
 #include "load/history.hpp"
+#include "load/report.hpp"
 
 namespace tuvalo::load {
 
 struct BlockMeasurement {
   uint64_t block_count = 0;
   Duration max_gap{};
+  std::vector<BlockInterval> intervals;
 };
 
 // Thread-safe.
@@ -37,6 +39,8 @@ class BlockMonitor {
   protocol::Height start_height_;
   Instant last_block_time_;
   Duration max_gap_{};
+  std::optional<Instant> start_time_;
+  std::vector<BlockInterval> intervals_;
   bool is_stall_reported_ = false;
   std::vector<StallRecord> stalls_;
 };

@@ -106,6 +106,7 @@ class LoadRun {
                   .cpu_time = cpu_time,
                   .block_count = blocks.block_count,
                   .max_block_gap = blocks.max_gap,
+                  .block_intervals = blocks.intervals,
                   .statistics = clients_.finish()};
     finish_history();
     return report;

@@ -12,7 +12,7 @@ namespace {
 namespace json = boost::json;
 
 // The suffix is the format version of the encoded Report.
-constexpr std::string_view merge_data_key = "merge_data_1";
+constexpr std::string_view merge_data_key = "merge_data_2";
 
 // Boost.JSON writes every double with an exponent, which is hard to read, so objects are formatted here.
 class ObjectWriter {
@@ -58,23 +58,34 @@ std::optional<Duration> compute_worst_window_p99(const std::vector<Interval>& in
   return worst;
 }
 
-std::string format_timeline(const std::vector<Interval>& intervals) {
+std::string format_timeline(const std::vector<Interval>& intervals, const std::vector<BlockInterval>& block_intervals) {
   std::vector<uint64_t> sent_counts;
   std::vector<uint64_t> finalized_counts;
   std::vector<std::string> preconfirmation;
+  std::vector<std::string> max_preconfirmation;
   std::vector<std::string> finality;
   for (const Interval& interval : intervals) {
     sent_counts.push_back(interval.sent_count);
     finalized_counts.push_back(interval.finality.get_count());
     preconfirmation.push_back(format_ms(interval.preconfirmation.compute_quantile(990, interval.sent_count)));
+    max_preconfirmation.push_back(format_ms(interval.preconfirmation.compute_quantile(1000, interval.sent_count)));
     finality.push_back(format_ms(interval.finality.compute_quantile(990, interval.sent_count)));
+  }
+  std::vector<uint64_t> block_counts;
+  std::vector<std::string> block_gaps;
+  for (const BlockInterval& interval : block_intervals) {
+    block_counts.push_back(interval.block_count);
+    block_gaps.push_back(format_ms(interval.max_gap));
   }
   const auto format_array = [](const auto& values) { return fmt::format("[{}]", fmt::join(values, ",")); };
   return ObjectWriter()
       .add("sent", format_array(sent_counts))
       .add("finalized", format_array(finalized_counts))
       .add("preconfirmation_p99_ms", format_array(preconfirmation))
+      .add("preconfirmation_max_ms", format_array(max_preconfirmation))
       .add("finality_p99_ms", format_array(finality))
+      .add("blocks", format_array(block_counts))
+      .add("max_block_gap_ms", format_array(block_gaps))
       .finish();
 }
 
@@ -102,6 +113,12 @@ void merge_shard(Report& merged, const Report& shard) {
   // Every shard watches the same chain, so take the worst view of it.
   merged.block_count = std::min(merged.block_count, shard.block_count);
   merged.max_block_gap = std::max(merged.max_block_gap, shard.max_block_gap);
+  merged.block_intervals.resize(std::min(merged.block_intervals.size(), shard.block_intervals.size()));
+  for (size_t index = 0; index < merged.block_intervals.size(); ++index) {
+    BlockInterval& interval = merged.block_intervals[index];
+    interval.block_count = std::min(interval.block_count, shard.block_intervals[index].block_count);
+    interval.max_gap = std::max(interval.max_gap, shard.block_intervals[index].max_gap);
+  }
   merged.statistics.merge(shard.statistics);
 }
 
@@ -173,7 +190,7 @@ std::string format_report(const Report& report) {
       .add("generator_cpu_ms", format_ms(report.cpu_time))
       .add("refusals", json::serialize(json::value_from(statistics.refusal_counts)))
       .add("failovers", json::serialize(json::value_from(statistics.failover_counts)))
-      .add("timeline", format_timeline(statistics.intervals));
+      .add("timeline", format_timeline(statistics.intervals, report.block_intervals));
   if (report.shard_indexes.size() < report.shard_count) {
     object.add(merge_data_key, json::serialize(std::string_view(to_hex(encode(report)))));
   }

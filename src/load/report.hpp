@@ -23,6 +23,13 @@ struct Interval {
   void merge(const Interval& other);
 };
 
+// The blocks that clients first saw in one second of the run.
+struct BlockInterval {
+  uint64_t block_count = 0;
+  Duration max_gap{};  // The longest wait for one of them.
+  TUVALO_FIELDS(block_count, max_gap)
+};
+
 struct Statistics {
   std::vector<Interval> intervals;
   uint64_t preconfirmed_count = 0;
@@ -56,9 +63,10 @@ struct Report {
   Duration cpu_time{};  // Of the generator.
   uint64_t block_count = 0;
   Duration max_block_gap{};
+  std::vector<BlockInterval> block_intervals;
   Statistics statistics;
   TUVALO_FIELDS(run_id, proof_profile, validator_count, shard_count, shard_indexes, connection_count, duration,
-                cpu_time, block_count, max_block_gap, statistics)
+                cpu_time, block_count, max_block_gap, block_intervals, statistics)
 };
 
 // One line of JSON, without a line end. A report that lacks shards also carries the data that merging needs.

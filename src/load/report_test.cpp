@@ -5,6 +5,8 @@
 #include <boost/json.hpp>
 #include <random>
 
+#include "load/block_monitor.hpp"
+
 namespace tuvalo::load {
 namespace {
 
@@ -59,6 +61,20 @@ TEST(Report, WorstWindowShowsSpikeThatWholeRunHides) {
   const auto json = parse_report(report);
   EXPECT_LT(json.at("preconfirmation_ms").at("p99").as_double(), 2.1);
   EXPECT_EQ(json.at("worst_window_preconfirmation_p99_ms"), 50.0);
+}
+
+TEST(Report, TimelineCountsEachBlockGapInTheSecondInWhichItEnds) {
+  const Instant start(1h);
+  BlockMonitor monitor;
+  monitor.record_height(protocol::Height(10), start - 1s);
+  monitor.start_measurement(start);
+  monitor.record_height(protocol::Height(11), start + 300ms);
+  monitor.record_height(protocol::Height(13), start + 900ms);
+  monitor.record_height(protocol::Height(14), start + 2100ms);
+  const Report report{.shard_indexes = {0}, .block_intervals = monitor.get_measurement(start + 3s).intervals};
+  const auto timeline = parse_report(report).at("timeline");
+  EXPECT_EQ(timeline.at("blocks"), boost::json::parse("[3,0,1]"));
+  EXPECT_EQ(timeline.at("max_block_gap_ms"), boost::json::parse("[600.0,0.0,1200.0]"));
 }
 
 TEST(Report, LateOutcomesLowerTheRate) {
