@@ -6,7 +6,7 @@ them. Each was then reproduced by a test in `lanes_test.cpp` that failed before 
 
 | Fault | What the test showed | Fix |
 |---|---|---|
-| Eviction took a validator's own unfinalized batches after 20 blocks. If no peer had got them, nobody could serve them | No promise and no block for that lane after the network healed | Outstanding batches are never evicted. They fit one block, so this adds at most 16 MiB |
+| Eviction took a validator's own unfinalized batches after 20 blocks. If no peer had got them, nobody could serve them | No promise and no block for that lane after the network healed | At first, outstanding batches were never evicted. Now they are read from the log ([recovered-batches.md](recovered-batches.md)) |
 | A digest does not cover the signature, and any peer could answer a pending fetch | One reply with a bad signature made a voter reject an honest block | Only a peer that was asked may answer. A copy from the lane's own validator is authentic without its signature |
 | Old batches keep valid signatures, so any peer could send them as a relay | An evicted batch was stored again and charged to its honest lane | A relayed batch at or below the lane's evicted and finalized sequences is ignored, unless a block needs it |
 | A batch named in a promise request counted as requested, which is free of the quota | 1,546 batches stored against a quota of 1,536 | Only a block's batches are free of the quota |

@@ -66,7 +66,8 @@ Cluster::Cluster(const ClusterOptions& options)
       genesis(make_genesis(options)),
       fabric(scheduler, options.max_network_delay),
       checker(scheduler, genesis),
-      has_network_threads_(options.has_network_threads) {
+      has_network_threads_(options.has_network_threads),
+      max_pool_bytes_(options.max_pool_bytes) {
   set_log_source(&scheduler);
   for (size_t index = 0; index < genesis.validators.size(); ++index) add_host(index);
   check_statuses();
@@ -99,7 +100,8 @@ node::ValidatorConfig Cluster::make_config(const Host& host) const {
           .data_directory = data_directory,
           .max_body_bytes = 1 << 20,
           .listen = {make_address(index, peer_port), make_address(index, sync_port), make_address(index, client_port)},
-          .threads = {.has_network_threads = has_network_threads_}};
+          .threads = {.has_network_threads = has_network_threads_},
+          .lanes = {.max_pool_bytes = max_pool_bytes_}};
 }
 
 void Cluster::start(Host& host) {

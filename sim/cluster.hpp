@@ -29,6 +29,7 @@ struct ClusterOptions {
   uint64_t jail_after_blocks = 12'000;
   Duration max_network_delay = 1500us;
   bool has_network_threads = true;
+  size_t max_pool_bytes = lanes::LaneOptions().max_pool_bytes;
 };
 
 struct Host {
@@ -84,6 +85,7 @@ class Cluster {
   void check_statuses();
 
   bool has_network_threads_;
+  size_t max_pool_bytes_;
   std::vector<protocol::Deposit> deposits_;
   std::vector<std::unique_ptr<Process>> processes_;
 };

@@ -72,6 +72,7 @@ class ClusterTest : public testing::Test {
 using Epochs = ClusterTest;
 using Byzantine = ClusterTest;
 using Partition = ClusterTest;
+using Retention = ClusterTest;
 using ShippedFault = ClusterTest;
 
 TEST_F(Epochs, ValidatorsJoinLeaveAndChangeStake) {
@@ -127,6 +128,23 @@ TEST_F(Partition, LaneOfAnIsolatedValidatorResumes) {
     ASSERT_TRUE(wait_until_all_vote());
     const protocol::LaneTips tips = cluster->checker.get_finalized_tips();
     ASSERT_TRUE(wait_until([&] { return cluster->have_lanes_advanced(tips); })) << duration / 1s;
+  }
+  expect_clean_history();
+}
+
+// No validator has executed the last blocks, so none can serve them with a certificate.
+TEST_F(Retention, FullPoolsDoNotHaltTheChainWhileExecutionIsBehind) {
+  start({.epoch_blocks = 10'000, .max_pool_bytes = 0});
+  for (const bool is_power_cut : {false, true}) {
+    for (Host& host : cluster->hosts) host.conditions.compute_latency = 400ms;
+    ASSERT_TRUE(wait_until(
+        [&] { return cluster->checker.get_finalized_height() > cluster->checker.get_executed_height() + 25; }));
+    for (Host& host : cluster->hosts) {
+      host.conditions.compute_latency = {};
+      if (is_power_cut) cluster->cut_power(host);
+    }
+    cluster->start_all();
+    ASSERT_TRUE(wait_until_all_vote()) << is_power_cut;
   }
   expect_clean_history();
 }

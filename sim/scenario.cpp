@@ -31,6 +31,7 @@ ClusterOptions draw_options(uint64_t seed) {
   options.jail_after_blocks = random() % 4 == 0 ? 200 : 12'000;
   options.max_network_delay = std::array<Duration, 4>{300us, 1500us, 1500us, 15ms}[random() % 4];
   options.has_network_threads = random() % 2 == 0;
+  if (random() % 3 == 0) options.max_pool_bytes = 0;
   return options;
 }
 

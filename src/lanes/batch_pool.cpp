@@ -8,7 +8,7 @@ using protocol::Hash;
 
 // An honest lane has at most one block's worth outstanding. The slack covers a receiver that lags behind the sender.
 constexpr size_t quota_block_count = 3;
-// Batches of the newest blocks and of open promises outlive the byte limit.
+// Batches in use outlive the byte limit by this many heights, so a block larger than the limit can be collected.
 constexpr uint64_t protected_block_count = 8;
 
 bool BatchPool::insert(const protocol::BatchPtr& batch, Origin origin) {

@@ -1,5 +1,5 @@
-// The batches that a validator holds in memory, by digest. A lane's unsolicited batches are bounded until a block or a
-// promise uses them, so one validator cannot fill another's memory.
+// The batches that a validator holds in memory, by digest: a cache of its log. A lane's unsolicited batches are bounded
+// until a block or a promise uses them, so one validator cannot fill another's memory.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -16,7 +16,7 @@ enum class Origin : uint8_t {
   owner,      // from the lane's validator over an authenticated connection
   verified,   // from anyone, with a signature that has been checked
   announced,  // fetched because its lane's validator asked for a promise
-  requested,  // fetched for a block, or read from this validator's own log
+  requested,  // fetched for a block
 };
 
 // The batches between two tips of one lane.

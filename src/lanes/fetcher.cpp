@@ -18,9 +18,12 @@ constexpr size_t max_reply_bytes = protocol::max_peer_frame_bytes / 4;
 constexpr Duration serve_window = 100ms;
 constexpr size_t max_served_bytes_per_window = protocol::max_lane_bytes;
 constexpr size_t batch_overhead_bytes = 256;
+constexpr size_t max_load_count_per_peer = max_served_bytes_per_window / max_reply_bytes;
 
 constexpr size_t withholding_fetch_count = 4;
 constexpr Duration withholding_window = 1s;
+
+size_t get_served_byte_count(const BatchPtr& batch) { return batch->body.get_byte_count() + batch_overhead_bytes; }
 
 }  // namespace
 
@@ -39,12 +42,14 @@ Chain Fetcher::require_chain(const LaneTip& from, const LaneTip& to, ValidatorIn
       request.holder = holder;
       request.attempt_count = 0;
       request.due_time = std::min(request.due_time, context_.now + delay);
+      load_batches(request);
     }
     return chain;
   }
   if (origin == Origin::announced && count_announced_requests(to.lane) >= max_announced_request_count) return chain;
   Request& request = requests_[chain.missing.digest];
   request = {{chain.missing, from.sequence}, holder, origin, context_.now + delay, context_.now + request_lifetime};
+  load_batches(request);
   if (delay == 0ms) send_request(request);
   return chain;
 }
@@ -60,6 +65,16 @@ size_t Fetcher::count_announced_requests(ValidatorIndex lane) const {
   });
 }
 
+// Asking again for batches that are here would add to the congestion that usually causes a fetch.
+BatchRequest Fetcher::narrow_request(BatchRequest request) const {
+  request.after_sequence = std::max(request.after_sequence, context_.pool.find_previous_sequence(request.tip));
+  return request;
+}
+
+void Fetcher::load_batches(const Request& request) {
+  context_.commands.emplace_back(LoadBatches{narrow_request(request.message), max_reply_bytes});
+}
+
 void Fetcher::send_request(Request& request) {
   ValidatorIndex recipient = request.holder;
   const int attempt_number = ++request.attempt_count;
@@ -71,10 +86,7 @@ void Fetcher::send_request(Request& request) {
     if (!std::ranges::all_of(peers, is_suspected)) std::erase_if(peers, is_suspected);
     if (!peers.empty()) recipient = peers[(request_count_ + context_.own_index) % peers.size()];
   }
-  // Asking again for batches that are here would add to the congestion that usually causes a fetch.
-  BatchRequest message = request.message;
-  message.after_sequence = std::max(message.after_sequence, context_.pool.find_previous_sequence(message.tip));
-  if (recipient != context_.own_index) context_.send(recipient, message);
+  if (recipient != context_.own_index) context_.send(recipient, narrow_request(request.message));
   ++request_count_;
   request.recipients.push_back(recipient);
   request.due_time = context_.now + std::min<Duration>(min_retry_interval * attempt_number, max_retry_interval);
@@ -87,16 +99,36 @@ void Fetcher::on_request(ValidatorIndex sender, const BatchRequest& request) {
     served_byte_counts_.clear();
     serve_window_end_ = context_.now + serve_window;
   }
-  size_t& served_byte_count = served_byte_counts_[sender];
-  const size_t limit = std::min(served_byte_count + max_reply_bytes, max_served_bytes_per_window);
-  BatchReply reply;
+  const size_t served_byte_count = served_byte_counts_[sender];
+  if (served_byte_count >= max_served_bytes_per_window) return;
+  const size_t max_byte_count = std::min(max_reply_bytes, max_served_bytes_per_window - served_byte_count);
   BatchPtr batch = context_.pool.find(request.tip.digest);
-  while (batch && batch->header.sequence > request.after_sequence && served_byte_count < limit) {
-    served_byte_count += batch->body.get_byte_count() + batch_overhead_bytes;
-    reply.batches.push_back(batch);
-    batch = context_.pool.find(batch->header.previous_digest);
+  if (!batch && load_counts_[sender] < max_load_count_per_peer) {
+    ++load_counts_[sender];
+    context_.commands.emplace_back(LoadBatches{request, max_byte_count, sender});
   }
-  if (!reply.batches.empty()) context_.send(sender, std::move(reply));
+  BatchReply reply;
+  for (size_t byte_count = 0; batch && batch->header.sequence > request.after_sequence && byte_count < max_byte_count;
+       batch = context_.pool.find(batch->header.previous_digest)) {
+    byte_count += get_served_byte_count(batch);
+    reply.batches.push_back(batch);
+  }
+  send_reply(sender, std::move(reply));
+}
+
+void Fetcher::send_reply(ValidatorIndex peer, BatchReply reply) {
+  for (const BatchPtr& batch : reply.batches) served_byte_counts_[peer] += get_served_byte_count(batch);
+  if (!reply.batches.empty()) context_.send(peer, std::move(reply));
+}
+
+void Fetcher::on_batches_loaded(std::optional<ValidatorIndex> peer, BatchReply reply) {
+  if (peer) {
+    --load_counts_[*peer];
+    return send_reply(*peer, std::move(reply));
+  }
+  if (reply.batches.empty()) return;
+  const auto found = requests_.find(reply.batches.front()->header.hash);
+  if (found != requests_.end()) store_batches(found->second, std::nullopt, reply);
 }
 
 void Fetcher::on_reply(ValidatorIndex sender, const BatchReply& reply) {
@@ -104,9 +136,16 @@ void Fetcher::on_reply(ValidatorIndex sender, const BatchReply& reply) {
   const auto found = requests_.find(reply.batches.front()->header.hash);
   // A digest does not cover the signature, so a peer that answered first with a bad one would cost the block its vote.
   if (found == requests_.end() || std::ranges::count(found->second.recipients, sender) == 0) return;
-  const BatchRequest request = found->second.message;
-  const Origin origin = found->second.origin;
+  std::deque<Instant>& times = fetch_times_[found->second.message.tip.lane];
+  times.push_back(context_.now);
+  if (times.size() > withholding_fetch_count) times.pop_front();
+  store_batches(found->second, sender, reply);
+}
 
+void Fetcher::store_batches(const Request& answered, std::optional<ValidatorIndex> sender, const BatchReply& reply) {
+  // Copies, because storing the first batch erases `answered`.
+  const BatchRequest request = answered.message;
+  const Origin origin = answered.origin;
   protocol::Hash expected_digest = request.tip.digest;
   for (const BatchPtr& batch : reply.batches) {
     if (batch->header.hash != expected_digest || batch->header.sequence <= request.after_sequence) break;
@@ -117,10 +156,6 @@ void Fetcher::on_reply(ValidatorIndex sender, const BatchReply& reply) {
     on_batch_stored(batch->header.hash);
     expected_digest = batch->header.previous_digest;
   }
-
-  std::deque<Instant>& times = fetch_times_[request.tip.lane];
-  times.push_back(context_.now);
-  if (times.size() > withholding_fetch_count) times.pop_front();
 }
 
 void Fetcher::on_tick() {

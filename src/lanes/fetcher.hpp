@@ -1,4 +1,5 @@
-// Fetches missing batches by digest, and serves other validators' requests within a rate limit.
+// Fetches missing batches by digest, and serves other validators' requests within a rate limit. Either way, a batch
+// that the pool lacks is looked up in this validator's log, so eviction never makes a batch unavailable.
 #pragma once
 
 #include <map>
@@ -11,14 +12,16 @@ class Fetcher {
  public:
   explicit Fetcher(Context& context) : context_(context) {}
 
-  // Returns the chain between two tips. If it is incomplete, asks `holder` for the rest after the fetch delay, then the
-  // other validators in turn. `origin` is `requested` for a block's batches and `announced` for a promise's.
+  // Returns the chain between two tips. If it is incomplete, reads the rest from the log, asks `holder` for it after
+  // the fetch delay, then the other validators in turn. `origin` is `requested` for a block's batches and `announced`
+  // for a promise's.
   Chain require_chain(const LaneTip& from, const LaneTip& to, ValidatorIndex holder, Origin origin);
   bool is_required_by_block(const protocol::Hash& digest) const;
 
   void on_batch_stored(const protocol::Hash& digest);
   void on_request(ValidatorIndex sender, const BatchRequest& request);
   void on_reply(ValidatorIndex sender, const BatchReply& reply);
+  void on_batches_loaded(std::optional<ValidatorIndex> peer, BatchReply reply);
   void on_tick();
 
   // Whether a required batch has arrived since the last call.
@@ -39,12 +42,19 @@ class Fetcher {
   };
 
   size_t count_announced_requests(ValidatorIndex lane) const;
+  // Leaves out the older batches that are in the pool.
+  BatchRequest narrow_request(BatchRequest request) const;
+  void load_batches(const Request& request);
   void send_request(Request& request);
+  // `sender` is absent for batches from the log.
+  void store_batches(const Request& answered, std::optional<ValidatorIndex> sender, const BatchReply& reply);
+  void send_reply(ValidatorIndex peer, BatchReply reply);
 
   Context& context_;
   std::map<protocol::Hash, Request> requests_;
   std::map<ValidatorIndex, std::deque<Instant>> fetch_times_;
   std::map<ValidatorIndex, size_t> served_byte_counts_;
+  std::map<ValidatorIndex, size_t> load_counts_;  // in progress, by peer
   Instant serve_window_end_;
   bool has_progress_ = false;
   uint64_t request_count_ = 0;

@@ -37,6 +37,11 @@ void Lanes::on_message(Instant now, ValidatorIndex sender, Message message) {
              message);
 }
 
+void Lanes::on_batches_loaded(Instant now, std::optional<ValidatorIndex> peer, BatchReply reply) {
+  context_.now = now;
+  fetcher_.on_batches_loaded(peer, std::move(reply));
+}
+
 // Old batches keep their valid signatures, so a peer could otherwise fill an honest lane's quota with them.
 bool Lanes::is_replayed(const protocol::BatchHeader& header) const {
   return header.sequence <= std::min(context_.pool.get_evicted_sequence(header.lane),
@@ -116,9 +121,8 @@ void Lanes::on_block_finalized(const protocol::Block& block) {
 
 std::vector<protocol::Hash> Lanes::on_block_executed(protocol::Height height) {
   const protocol::Height first_kept(height.value - std::min(height.value, retained_block_count));
-  // After a partition no peer may hold this lane's outstanding batches, and without them the lane could never advance.
-  // A promise made while catching up is older in heights than in time, and must outlast the jump in height.
-  const auto is_kept = [this](const LaneTip& tip) { return writer_.find_token(tip) || keeper_.is_promised(tip); };
+  // Any other batch can be read from the log, but a proposal cannot wait for the disk and must keep its promises.
+  const auto is_kept = [this](const LaneTip& tip) { return keeper_.is_promised(tip); };
   return context_.pool.evict(first_kept, context_.options.max_pool_bytes, is_kept);
 }
 

@@ -12,10 +12,9 @@ class Lanes {
   Lanes(const LaneOptions& options, ValidatorIndex own_index, const crypto::SigningKey& key,
         protocol::CommitteePtr committee, const protocol::Block& finalized_block);
 
-  // Adds a batch from the log without a StoreBatch command.
-  void recover_batch(const BatchPtr& batch) { context_.pool.insert(batch, Origin::requested); }
   void submit_batch(Instant now, BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest);
   void on_message(Instant now, ValidatorIndex sender, Message message);
+  void on_batches_loaded(Instant now, std::optional<ValidatorIndex> peer, BatchReply reply);
   void on_tick(Instant now);
 
   void set_committee(protocol::CommitteePtr committee, ValidatorIndex own_index, const crypto::SigningKey& key);

@@ -20,6 +20,7 @@ class LanesTest : public testing::Test {
     std::vector<DeliverPromise> promises;
     std::vector<BatchToken> released_tokens;
     std::vector<BlockPtr> accepted_blocks;
+    std::map<protocol::Hash, BatchPtr> log;
     size_t stored_batch_count = 0;
     size_t sent_batch_count = 0;
   };
@@ -49,6 +50,12 @@ class LanesTest : public testing::Test {
     }
   }
 
+  void load_batches(Node& node, const LoadBatches& load) const {
+    BatchReply reply;
+    if (node.log.contains(load.request.tip.digest)) reply.batches.push_back(node.log.at(load.request.tip.digest));
+    node.lanes->on_batches_loaded(now, load.peer, std::move(reply));
+  }
+
   void run_until_idle() {
     for (bool is_idle = false; !std::exchange(is_idle, true);) {
       for (size_t index = 0; index < nodes.size(); ++index) {
@@ -56,7 +63,11 @@ class LanesTest : public testing::Test {
         for (const Command& command : node.lanes->take_commands(now)) {
           is_idle = false;
           std::visit(Overloaded{[&](const SendMessage& send) { deliver(index, send); },
-                                [&](const StoreBatch&) { ++node.stored_batch_count; },
+                                [&](const StoreBatch& store) {
+                                  ++node.stored_batch_count;
+                                  node.log.emplace(store.batch->header.hash, store.batch);
+                                },
+                                [&](const LoadBatches& load) { load_batches(node, load); },
                                 [&](const DeliverPromise& promise) { node.promises.push_back(promise); },
                                 [&](const ReleaseToken& release) { node.released_tokens.push_back(release.token); },
                                 [&](const AcceptPayload& accept) { node.accepted_blocks.push_back(accept.block); },
@@ -184,7 +195,7 @@ TEST_F(LanesTest, VoterRejectsABatchThatItsLaneDidNotSign) {
   protocol::BatchBody body{{crypto::Envelope{}}};
   const protocol::BatchHeader header{protocol::Epoch(1), 0, 1, {}, body.compute_digest()};
   const auto forged = std::make_shared<protocol::Batch>(protocol::Batch{protocol::Hashed(header), {}, body});
-  nodes[1].lanes->recover_batch(forged);
+  nodes[1].log.emplace(forged->header.hash, forged);
   EXPECT_FALSE(is_accepted_by(5, make_block(1, genesis, {forged->get_tip()}), genesis));
   EXPECT_EQ(nodes[5].stored_batch_count, 1);
 }
@@ -209,6 +220,38 @@ TEST_F(LanesTest, ReplayOfEvictedBatchesIsIgnored) {
   EXPECT_EQ(nodes[5].stored_batch_count, 1);
   inject_message(6, 5, BatchMessage{sign_batch(0, batch->get_tip())});
   EXPECT_EQ(nodes[5].stored_batch_count, 2);
+}
+
+TEST_F(LanesTest, BatchesEvictedByTheByteLimitAreReadFromTheLog) {
+  options.max_pool_bytes = 0;
+  restart(1);
+  is_lost = [](auto, auto recipient) { return recipient != 1; };
+  submit(0, 1);
+  submit(0, 2);
+  const BlockPtr block = propose(1, genesis);
+  const auto evict_all = [&](uint64_t height) {
+    nodes[1].lanes->on_block_finalized({.height = protocol::Height(height), .payload = block->payload});
+    nodes[1].lanes->on_block_finalized({.height = protocol::Height(height + 10), .payload = block->payload});
+    return nodes[1].lanes->on_block_executed(protocol::Height(0)).size();
+  };
+  ASSERT_EQ(evict_all(1), 2);
+  EXPECT_FALSE(nodes[1].lanes->collect_batches(now, {}, *block));
+  run_until_idle();
+  EXPECT_FALSE(nodes[1].lanes->collect_batches(now, {}, *block));
+  run_until_idle();
+  EXPECT_EQ(nodes[1].lanes->collect_batches(now, {}, *block).value().size(), 2);
+  EXPECT_EQ(nodes[1].lanes->get_fetch_count(), 0);
+
+  ASSERT_EQ(evict_all(20), 2);
+  is_lost = [](auto sender, auto recipient) { return sender != 1 && recipient != 1; };
+  nodes[5].lanes->check_payload(now, block, genesis);
+  for (int count = 0; count < 2; ++count) advance(options.fetch_delay);
+  EXPECT_EQ(nodes[5].accepted_blocks, std::vector{block});
+}
+
+TEST_F(LanesTest, FloodOfRequestsCausesFewReadsOfTheLog) {
+  for (int count = 0; count < 1000; ++count) nodes[1].lanes->on_message(now, 0, BatchRequest{{2, 1}});
+  EXPECT_EQ(nodes[1].lanes->take_commands(now).size(), 8);
 }
 
 TEST_F(LanesTest, PromiseRequestsDoNotLiftALanesQuota) {
@@ -241,6 +284,7 @@ TEST_F(LanesTest, LaneResumesAfterItsBatchesWereLostForManyBlocks) {
     finalize(parent = make_block(3, parent, {}));
     for (Node& node : nodes) node.lanes->on_block_executed(parent->height);
   }
+  EXPECT_EQ(nodes[0].lanes->get_pool_byte_count(), 0);
   is_lost = [](auto, auto) { return false; };
   advance(200ms);
   advance(options.fetch_delay);
@@ -249,7 +293,6 @@ TEST_F(LanesTest, LaneResumesAfterItsBatchesWereLostForManyBlocks) {
   EXPECT_TRUE(is_accepted_by(5, block, parent));
   finalize(block);
   EXPECT_EQ(nodes[0].released_tokens, std::vector<BatchToken>{1});
-  EXPECT_EQ(nodes[0].lanes->on_block_executed(block->height + 50).size(), 1);
 }
 
 TEST_F(LanesTest, LeaderFetchesFromASuspectedValidatorThatIsTheOnlyHolder) {

@@ -55,6 +55,13 @@ struct FlushMessages {};
 struct StoreBatch {
   BatchPtr batch;
 };
+// The pool lacks `request.tip`. Read the requested batches from the log, and pass them, even if there are none, to
+// on_batches_loaded().
+struct LoadBatches {
+  BatchRequest request;
+  size_t max_byte_count = 0;
+  std::optional<ValidatorIndex> peer;  // that asked for them, unless this validator needs them itself
+};
 // The first promise for a batch of this validator's lane.
 struct DeliverPromise {
   BatchToken token = 0;
@@ -74,7 +81,7 @@ struct AcceptPayload {
 // A batch that collect_batches() lacked has arrived.
 struct RetryCollection {};
 
-using Command =
-    std::variant<SendMessage, FlushMessages, StoreBatch, DeliverPromise, ReleaseToken, AcceptPayload, RetryCollection>;
+using Command = std::variant<SendMessage, FlushMessages, StoreBatch, LoadBatches, DeliverPromise, ReleaseToken,
+                             AcceptPayload, RetryCollection>;
 
 }  // namespace tuvalo::lanes

@@ -20,12 +20,7 @@ LaneService::LaneService(ValidatorContext& context, IngressService& ingress, con
       identity_(find_identity(*committee, context.config.consensus_keys)),
       lanes_(context.config.lanes, identity_.index, identity_.key, committee, *recovered.finalized_block),
       verification_(context, committee, std::bind_front(&LaneService::on_rejection, this)),
-      finalized_height_(recovered.finalized_block->height) {
-  for (const protocol::BatchPtr& batch : recovered.batches) lanes_.recover_batch(batch);
-  for (const protocol::BlockPtr& block : recovered.blocks) {
-    highest_recovered_height_ = std::max(highest_recovered_height_, block->height);
-  }
-}
+      finalized_height_(recovered.finalized_block->height) {}
 
 void LaneService::submit_batch(ingress::BatchToken token, protocol::BatchBody body,
                                const protocol::BodyDigest& digest) {
@@ -145,11 +140,17 @@ std::optional<protocol::FullBlock> LaneService::collect_block(const protocol::La
   return protocol::FullBlock{block, std::move(*verified)};
 }
 
-// The pool ages recovered batches from the start height, which can be far below the blocks that name them. After a
-// power loss on all validators no peer has another copy, so only the byte limit applies until those blocks execute.
 void LaneService::evict_batches(protocol::Height executed_height) {
-  const protocol::Height height = executed_height < highest_recovered_height_ ? protocol::Height(0) : executed_height;
-  verification_.edit_scheduler().forget_batches(lanes_.on_block_executed(height));
+  verification_.edit_scheduler().forget_batches(lanes_.on_block_executed(executed_height));
+}
+
+void LaneService::load_batches(const lanes::LoadBatches& load) {
+  auto on_read = [this, peer = load.peer](std::vector<protocol::BatchPtr> batches) {
+    lanes_.on_batches_loaded(context_.clock.get_now(), peer, {std::move(batches)});
+    drain_.request();
+  };
+  context_.ledger.read_pending_batches(load.request.tip.digest, load.request.after_sequence, load.max_byte_count,
+                                       std::move(on_read));
 }
 
 void LaneService::on_block_executed(protocol::Height height) {
@@ -194,6 +195,7 @@ void LaneService::run_commands() {
         verification_.edit_scheduler().on_batch(now, store.batch);
         context_.ledger.append_batch(std::move(store.batch));
       },
+      [&](lanes::LoadBatches& load) { load_batches(load); },
       [&](lanes::DeliverPromise& promise) {
         const OwnBatch* batch = find_own_batch(promise.token);
         if (batch == nullptr) return;

@@ -42,6 +42,7 @@ class LaneService {
   };
 
   void evict_batches(protocol::Height executed_height);
+  void load_batches(const lanes::LoadBatches& load);
   void run_commands();
   void sync_payload(const protocol::BlockPtr& block);
   void on_rejection(const verification::RejectEnvelopes& rejection);
@@ -60,7 +61,6 @@ class LaneService {
   ingress::BatchToken submitted_token_;
   ingress::BatchToken executed_token_;
   protocol::Height finalized_height_;
-  protocol::Height highest_recovered_height_;  // of the blocks in the log at startup
   Instant payload_request_time_;
 };
 

@@ -176,9 +176,6 @@ class BatchLog::State::Recovery {
     }
     // A killed process may have left records in the page cache only.
     for (const uint64_t segment : used_segments_) TUVALO_TRY(TUVALO_TRY(open_segment(segment))->sync());
-    std::ranges::sort(recovered_.batches, {}, [](const protocol::BatchPtr& batch) {
-      return std::tie(batch->header.lane, batch->header.sequence, batch->header.hash);
-    });
     std::ranges::sort(recovered_.blocks, {}, [](const protocol::BlockPtr& block) {
       return std::tie(block->epoch, block->round, block->hash);
     });
@@ -217,30 +214,29 @@ class BatchLog::State::Recovery {
   StorageResult<> add_record(const StorageResult<LogRecord>& record) {
     if (has_error(record, ErrorKind::fatal)) return tl::unexpected(record.error());
     if (record && record->type == RecordType::batch) {
-      // Decoding a body hashes all of it, so the header decides first.
       const protocol::Hashed header(Decoder(record->payload).read<protocol::BatchHeader>());
-      add_value(*record, header.hash, BatchPosition{header.lane, header.sequence}, recovered_.batches);
+      add_pending(record->location, header.hash, BatchPosition{header.lane, header.sequence});
     } else if (record && record->type == RecordType::block) {
-      const protocol::Hashed block(Decoder(record->payload).read<protocol::Block>());
-      add_value(*record, block.hash, BlockPosition(block.epoch, block.round), recovered_.blocks);
+      const Result<protocol::BlockPtr> block = decode<protocol::BlockPtr>(record->payload);
+      if (!block) {
+        ++recovered_.lost_record_count;
+      } else if (add_pending(record->location, (*block)->hash, BlockPosition((*block)->epoch, (*block)->round))) {
+        recovered_.blocks.push_back(*block);
+      }
     } else if (!has_error(record, ErrorKind::missing)) {
       ++recovered_.lost_record_count;
     }
     return {};
   }
 
-  template <class Pointer>
-  void add_value(const LogRecord& record, const Hash& hash, const Position& position, std::vector<Pointer>& values) {
-    if (is_released(position, finalized_)) return state_.mark_needed(record.location.segment, finalized_.height);
-    if (state_.pending.contains(hash)) return;
-    Result<Pointer> value = decode<Pointer>(record.payload);
-    if (!value) {
-      ++recovered_.lost_record_count;
-      return;
+  // Returns false for a record that is released or already pending.
+  bool add_pending(const LogLocation& location, const Hash& hash, const Position& position) {
+    if (is_released(position, finalized_)) {
+      state_.mark_needed(location.segment, finalized_.height);
+      return false;
     }
-    values.push_back(std::move(*value));
-    state_.pending.emplace(hash, PendingRecord{position, record.location});
-    used_segments_.insert(record.location.segment);
+    used_segments_.insert(location.segment);
+    return state_.pending.emplace(hash, PendingRecord{position, location}).second;
   }
 
   State& state_;
@@ -279,6 +275,13 @@ StorageResult<> BatchLog::sync() {
   const std::lock_guard lock(state_->sync_mutex);
   if (state_->sync_result) state_->sync_result = state_->sync();
   return state_->sync_result;
+}
+
+std::optional<LogLocation> BatchLog::find_pending_batch(const Hash& digest) const {
+  const std::lock_guard lock(state_->index_mutex);
+  const auto found = state_->pending.find(digest);
+  if (found == state_->pending.end() || !std::holds_alternative<BatchPosition>(found->second.position)) return {};
+  return found->second.location;
 }
 
 StorageResult<Bytes> BatchLog::read_encoded_batch(const LogLocation& location) const {

@@ -1,6 +1,6 @@
 // Append-only segments of batches and proposed blocks. Each body is written once, on arrival, and stays at its location
-// until it is pruned. A record is pending until release() names a finalized block at or after it; a restart returns the
-// pending records, and reads one segment to find them.
+// until it is pruned. A record is pending until release() names a finalized block at or after it; pending records
+// survive a restart, which reads one segment to find them.
 //
 // Every function is thread-safe. Only sync() and prune() wait for the disk, and neither blocks appends or reads.
 #pragma once
@@ -39,6 +39,7 @@ class BatchLog {
   // Makes every earlier append durable.
   [[nodiscard]] StorageResult<> sync();
 
+  std::optional<LogLocation> find_pending_batch(const protocol::Hash& digest) const;
   // ErrorKind::missing if the batch was pruned.
   [[nodiscard]] StorageResult<protocol::BatchPtr> read_batch(const LogLocation& location) const;
   // For passing a batch on, without the cost of hashing its body.
@@ -62,9 +63,8 @@ class BatchLog {
 struct RecoveredLog {
   std::unique_ptr<BatchLog> log;
   // All durable, and later than the finalized block. Rivals are included, and damage may leave gaps.
-  std::vector<protocol::BatchPtr> batches;  // by lane, then sequence
-  std::vector<protocol::BlockPtr> blocks;   // by epoch, then round
-  size_t lost_record_count = 0;             // torn or damaged records that were skipped
+  std::vector<protocol::BlockPtr> blocks;  // by epoch, then round
+  size_t lost_record_count = 0;            // torn or damaged records that were skipped
 };
 
 }  // namespace tuvalo::storage

@@ -20,10 +20,17 @@ RecoveredLog open_log(FileSystem& disk, uint64_t finalized_height) {
   return require_value(BatchLog::open(disk, options, *make_test_block(finalized_height)));
 }
 
-std::vector<uint64_t> get_sequences(const RecoveredLog& recovered) {
+bool has_pending_batch(const BatchLog& log, const protocol::BatchPtr& batch) {
+  const std::optional<LogLocation> location = log.find_pending_batch(batch->header.hash);
+  return location && encode(require_value(log.read_batch(*location))) == encode(batch);
+}
+
+// Those of lane 0 that append_height() wrote.
+std::vector<uint64_t> get_pending_sequences(const RecoveredLog& recovered, uint64_t last_sequence) {
   std::vector<uint64_t> sequences;
-  sequences.reserve(recovered.batches.size());
-  for (const protocol::BatchPtr& batch : recovered.batches) sequences.push_back(batch->header.sequence);
+  for (uint64_t sequence = 1; sequence <= last_sequence; ++sequence) {
+    if (has_pending_batch(*recovered.log, make_test_batch(0, sequence))) sequences.push_back(sequence);
+  }
   return sequences;
 }
 
@@ -42,7 +49,9 @@ TEST(BatchLog, RecoversWhatFollowsTheFinalizedBlockAndWritesBodiesOnce) {
   disk.lose_power(1);
 
   const RecoveredLog recovered = open_log(disk, 27);
-  EXPECT_THAT(get_sequences(recovered), ElementsAre(28, 29, 29, 30));
+  EXPECT_THAT(get_pending_sequences(recovered, 30), ElementsAre(28, 29, 30));
+  EXPECT_TRUE(has_pending_batch(*recovered.log, make_test_batch(0, 29, 3)));
+  EXPECT_FALSE(recovered.log->find_pending_batch(make_test_block(28)->hash));
   ASSERT_EQ(recovered.blocks.size(), 3);
   EXPECT_EQ(recovered.blocks[0]->hash, make_test_block(28)->hash);
   const uint64_t size_bytes = recovered.log->get_size_bytes();
@@ -59,9 +68,8 @@ TEST(BatchLog, PowerLossKeepsEverySyncedPendingRecord) {
     uint64_t synced = 0;
     for (int restart = 0; restart < 10; ++restart) {
       const RecoveredLog recovered = open_log(disk, finalized);
-      const std::vector<uint64_t> sequences = get_sequences(recovered);
       for (uint64_t height = finalized + 1; height <= synced; ++height) {
-        ASSERT_EQ(std::ranges::count(sequences, height), 1) << "seed " << seed;
+        ASSERT_TRUE(has_pending_batch(*recovered.log, make_test_batch(0, height))) << "seed " << seed;
       }
       for (uint64_t height = synced + 1; random() % 40 != 0; ++height) {
         append_height(*recovered.log, height);
@@ -91,8 +99,10 @@ TEST(BatchLog, StaysUnderItsCapAndRecoveryReadsDoNotGrow) {
   }
   EXPECT_TRUE(log->read_batch(stalled_location));
   const uint64_t read_byte_count = disk.get_read_byte_count();
-  EXPECT_THAT(get_sequences(open_log(disk, 1000)), ElementsAre(1));
+  const RecoveredLog recovered = open_log(disk, 1000);
   EXPECT_LT(disk.get_read_byte_count() - read_byte_count, 2 * options.segment_bytes);
+  EXPECT_TRUE(has_pending_batch(*recovered.log, make_test_batch(5, 1)));
+  EXPECT_THAT(get_pending_sequences(recovered, 1000), ElementsAre());
 }
 
 TEST(BatchLog, NeverPrunesAboveTheGivenHeightAcrossRestarts) {
@@ -118,7 +128,7 @@ TEST(BatchLog, SkipsADamagedRecordAndStoresItAgain) {
   flip_bit(disk, get_segment_path(options.directory, location.segment), location.offset + 100);
   EXPECT_TRUE(has_error(log->read_batch(location), ErrorKind::damaged));
   const RecoveredLog recovered = open_log(disk, 0);
-  EXPECT_THAT(get_sequences(recovered), ElementsAre(1, 3));
+  EXPECT_THAT(get_pending_sequences(recovered, 3), ElementsAre(1, 3));
   EXPECT_EQ(recovered.lost_record_count, 1);
   EXPECT_TRUE(recovered.log->read_batch(append_height(*recovered.log, 2)));
 }
@@ -130,10 +140,7 @@ TEST(BatchLog, AnyFlippedBitLosesAtMostOneSegment) {
   for (uint64_t seed = 0; seed < 300; ++seed) {
     const auto disk = original.copy_disk();
     disk->flip_random_bit(seed);
-    const RecoveredLog recovered = open_log(*disk, 0);
-    EXPECT_GE(recovered.batches.size(), 13);
-    for (const auto& batch : recovered.batches)
-      ASSERT_EQ(encode(batch), encode(make_test_batch(0, batch->header.sequence)));
+    EXPECT_GE(get_pending_sequences(open_log(*disk, 0), 20).size(), 13);
   }
 }
 
@@ -153,7 +160,7 @@ TEST(BatchLog, FullDiskAndFailedSyncAreFatalAndLoseNothingSynced) {
   EXPECT_TRUE(has_error(log->sync(), ErrorKind::fatal));
   disk.lose_power(1);
   disk.set_capacity_bytes(UINT64_MAX);
-  EXPECT_THAT(get_sequences(open_log(disk, 0)), testing::Contains(1));
+  EXPECT_THAT(get_pending_sequences(open_log(disk, 0), 3), testing::Contains(1));
 }
 
 TEST(BatchLog, TwoThreadsAgreeOnLocations) {

@@ -69,10 +69,12 @@ StorageResult<> check_samples(FileSystem& disk, const SampleValues& values) {
                    values.record));
   const RecoveredLog recovered = TUVALO_TRY(BatchLog::open(disk, {"/bodies"}, {}));
   const LoadedSecrets secrets = TUVALO_TRY(SecretStore(disk, "/secrets", make_test_key()).load_secrets());
-  if (recovered.blocks.empty() || recovered.batches.empty() || secrets.secrets.empty())
+  const protocol::BatchPtr& batch = values.block.batches[0].batch;
+  const std::optional<LogLocation> location = recovered.log->find_pending_batch(batch->header.hash);
+  if (recovered.blocks.empty() || !location || secrets.secrets.empty())
     return make_storage_error(ErrorKind::damaged, "lost records");
-  EXPECT_EQ(encode(recovered.blocks, recovered.batches),
-            encode(std::vector{values.block.block}, std::vector{values.block.batches[0].batch}));
+  EXPECT_EQ(encode(recovered.blocks), encode(std::vector{values.block.block}));
+  TUVALO_TRY(check(recovered.log->read_batch(*location), batch));
   EXPECT_THAT(secrets.secrets, testing::ElementsAre(values.secret));
   const auto results = TUVALO_TRY(ResultStore::open(disk, {"/results", make_test_key()}));
   TUVALO_TRY(check(results->get_full_block(Height(1), *recovered.log), values.block));

@@ -26,7 +26,6 @@ void TestValidator::start() {
       {*this, *this, *this, *this, *this, *this}, cluster_, *disk, storage::make_test_key(), checker_, *this};
   RecoveredLedger recovered = require_value(Ledger::open(cluster_.chain.genesis, options, environment));
   ledger = std::move(recovered.ledger);
-  for (const BatchPtr& batch : recovered.batches) held_batches_.insert(batch->header.hash);
   newest_epoch = recovered.committees.back()->get_epoch();
   certified_height = {};
   sent_vote_count = 0;
@@ -94,7 +93,8 @@ std::optional<FullBlock> TestValidator::collect_block(const LaneTips& parent_tip
   FullBlock full_block = cluster_.chain.get_block(block->height);
   EXPECT_TRUE(check_batches(full_block, parent_tips));
   for (const VerifiedBatch& entry : full_block.batches) {
-    if (!held_batches_.contains(entry.batch->header.hash)) return std::nullopt;
+    const Hash& digest = entry.batch->header.hash;
+    if (!held_batches_.contains(digest) && !ledger->get_batch_log().find_pending_batch(digest)) return std::nullopt;
   }
   if (block->height == wrong_verdict_height) full_block.batches[0].verdict.invalid_indexes = {0};
   return full_block;

@@ -55,6 +55,21 @@ storage::StorageResult<storage::SafetyFile> open_signed_results(Context& context
   return storage::SafetyFile::create(context.file_system, path, encode(SignedResults()));
 }
 
+std::vector<BatchPtr> read_pending_chain(Context& context, Hash digest, uint64_t after_sequence,
+                                         size_t max_byte_count) {
+  std::vector<BatchPtr> batches;
+  for (size_t byte_count = 0; byte_count < max_byte_count;) {
+    const std::optional<storage::LogLocation> location = context.log->find_pending_batch(digest);
+    const std::optional<BatchPtr> batch =
+        location ? context.check_read(context.log->read_batch(*location)) : std::nullopt;
+    if (!batch || (*batch)->header.sequence <= after_sequence) break;
+    byte_count += location->size;
+    digest = (*batch)->header.previous_digest;
+    batches.push_back(*batch);
+  }
+  return batches;
+}
+
 }  // namespace
 
 Result<RecoveredLedger> Ledger::open(const Genesis& genesis, LedgerOptions options,
@@ -87,7 +102,6 @@ Result<RecoveredLedger> Ledger::open(const Genesis& genesis, LedgerOptions optio
   if (log.lost_record_count > 0) spdlog::warn("the batch log has {} torn or damaged records", log.lost_record_count);
   context.log = std::move(log.log);
   recovered.blocks = std::move(log.blocks);
-  recovered.batches = std::move(log.batches);
 
   storage::SafetyFile signed_results_file = TUVALO_TRY(open_signed_results(context));
   recovered.ledger.reset(
@@ -108,6 +122,17 @@ void Ledger::request_epoch_proofs(ValidatorIndex peer) { service_->request_epoch
 void Ledger::append_batch(BatchPtr batch) { service_->get_log_writer().append(std::move(batch)); }
 void Ledger::append_block(BlockPtr block) { service_->append_block(std::move(block)); }
 void Ledger::sync_log(Task on_synced) { service_->get_log_writer().sync(std::move(on_synced)); }
+
+void Ledger::read_pending_batches(const Hash& digest, uint64_t after_sequence, size_t max_byte_count,
+                                  BatchesHandler on_read) {
+  Context& context = service_->get_context();
+  // Most missing batches are still in transit, and are not worth waking another thread for.
+  if (!context.log->find_pending_batch(digest)) return context.runners.core.post([on_read] { on_read({}); });
+  context.run_task(
+      context.runners.archive,
+      [=, &context] { return read_pending_chain(context, digest, after_sequence, max_byte_count); },
+      std::move(on_read));
+}
 
 void Ledger::read_state(std::function<void(const execution::State*)> read) {
   service_->get_executor().read_state(std::move(read));

@@ -67,6 +67,7 @@ class LedgerService;
 
 class Ledger {
  public:
+  using BatchesHandler = std::function<void(std::vector<protocol::BatchPtr>)>;
   using UpdatesHandler = std::function<void(std::optional<std::vector<CertifiedUpdate>>)>;
   using UpdateHeightsHandler = std::function<void(std::vector<std::optional<protocol::Height>>)>;
 
@@ -90,6 +91,10 @@ class Ledger {
   void append_block(protocol::BlockPtr block);
   // Calls `on_synced` once every earlier append is durable. Requests that overlap share one sync.
   void sync_log(Task on_synced);
+  // Reads the batch with `digest`, then its predecessors above `after_sequence`, until `max_byte_count` is reached.
+  // Only the batches that no stored block covers are found; BlockRequest serves the others.
+  void read_pending_batches(const protocol::Hash& digest, uint64_t after_sequence, size_t max_byte_count,
+                            BatchesHandler on_read);
 
   // Runs `read` on the EXECUTION runner, between blocks. Its argument is null while no state is loaded.
   void read_state(std::function<void(const execution::State*)> read);
@@ -121,7 +126,6 @@ struct RecoveredLedger {
   protocol::BlockPtr finalized_block;
   // Later than `finalized_block`, and durable. Rivals are included, and damage may leave gaps.
   std::vector<protocol::BlockPtr> blocks;
-  std::vector<protocol::BatchPtr> batches;
 };
 
 }  // namespace tuvalo::sync
