@@ -92,6 +92,19 @@ void measure_create_output(benchmark::State& state) {
   repeat_operation(state, [&](uint64_t index) { return channel.create_output(index, {}); });
 }
 
+void measure_derive_32_channels(benchmark::State& state) {
+  const TraderKeys keys = TraderKeys::from_seed(chain_id);
+  const std::vector<StealthRecipient> recipients(32, {keys.get_account_id(), keys.stealth_public_keys});
+  repeat_operation(
+      state, [&](uint64_t) { return StealthChannel::derive_for_validator(chain_id, 1, epoch_secret, recipients); });
+}
+
+void measure_create_64_outputs(benchmark::State& state) {
+  const StealthChannel channel = make_channel(TraderKeys::from_seed(chain_id));
+  const std::vector<StealthChannel::OutputRequest> requests(64, {&channel});
+  repeat_operation(state, [&](uint64_t) { return StealthChannel::create_outputs(requests); });
+}
+
 void measure_create_dummy_output(benchmark::State& state) {
   repeat_operation(state, [](uint64_t index) { return create_dummy_output(epoch_secret, 1, index); });
 }
@@ -115,6 +128,8 @@ BENCHMARK(measure_open)
     ->Apply(report_minimum);
 BENCHMARK(measure_derive_channel)->Apply(report_minimum);
 BENCHMARK(measure_create_output)->Apply(report_minimum);
+BENCHMARK(measure_derive_32_channels)->Apply(report_minimum);
+BENCHMARK(measure_create_64_outputs)->Apply(report_minimum);
 BENCHMARK(measure_create_dummy_output)->Apply(report_minimum);
 BENCHMARK(measure_seal_mebibyte)->Apply(report_minimum);
 

@@ -55,6 +55,13 @@ PublicKey get_x_coordinate(const secp256k1_pubkey& point) {
   return x;
 }
 
+secp256k1_pubkey add_points(const secp256k1_pubkey& left, const secp256k1_pubkey& right) {
+  const std::array terms{&left, &right};
+  secp256k1_pubkey sum;
+  TUVALO_ASSERT(secp256k1_ec_pubkey_combine(get_curve_context(), &sum, terms.data(), terms.size()) == 1);
+  return sum;
+}
+
 std::optional<SecretKey> compute_shared_point(const SecretKey& secret, const PublicKey& public_key) {
   const auto point = parse_point(public_key);
   if (!point) return {};

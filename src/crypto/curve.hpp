@@ -16,6 +16,8 @@ SecretKey derive_scalar(const Hash& seed);
 // The point with this x coordinate and even y.
 std::optional<secp256k1_pubkey> parse_point(const PublicKey& public_key);
 PublicKey get_x_coordinate(const secp256k1_pubkey& point);
+// The sum must not be infinity.
+secp256k1_pubkey add_points(const secp256k1_pubkey& left, const secp256k1_pubkey& right);
 
 // The x coordinate of `secret` x `public_key`, in constant time. It does not depend on the sign of either.
 std::optional<SecretKey> compute_shared_point(const SecretKey& secret, const PublicKey& public_key);

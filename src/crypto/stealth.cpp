@@ -1,6 +1,6 @@
 #include "crypto/stealth.hpp"
 
-#include "crypto/curve.hpp"
+#include "crypto/curve_backend.hpp"
 #include "crypto/sodium.hpp"
 
 namespace tuvalo::crypto {
@@ -30,32 +30,49 @@ PossessionProof compute_possession_proof(const SecretKey& shared_point, const Ha
 
 }  // namespace
 
-std::optional<StealthChannel> StealthChannel::derive(const Hash& chain_id, uint32_t epoch,
-                                                     const std::optional<SecretKey>& shared_point,
-                                                     const AccountId& account_id, const PublicKey& spend_key) {
-  const auto spend_point = parse_point(spend_key);
-  if (!shared_point || !spend_point) return {};
-  Hasher hasher("tuvalo/stealth-channel");
-  hasher.update(shared_point->bytes).update(chain_id).update(std::bit_cast<FixedBytes<4>>(epoch));
-  StealthChannel channel;
-  channel.secret_.bytes = hasher.update(account_id).update(spend_key).finish();
-  channel.spend_point_ = std::bit_cast<FixedBytes<64>>(*spend_point);
-  return channel;
+std::vector<std::optional<StealthChannel>> StealthChannel::derive_channels(
+    const Hash& chain_id, uint32_t epoch, const SecretKey& own_secret, std::span<const StealthRecipient> recipients) {
+  std::vector<PublicKey> viewer_keys, spend_keys;
+  for (const StealthRecipient& recipient : recipients) {
+    viewer_keys.push_back(recipient.keys.viewer_key);
+    spend_keys.push_back(recipient.keys.spend_key);
+  }
+  const CurveBackend& backend = choose_backend(recipients.size());
+  const auto shared_points = backend.compute_shared_points(own_secret, viewer_keys);
+  const auto spend_points = backend.parse_points(spend_keys);
+
+  std::vector<std::optional<StealthChannel>> channels(recipients.size());
+  for (size_t i = 0; i < recipients.size(); ++i) {
+    if (!shared_points[i] || !spend_points[i]) continue;
+    Hasher hasher("tuvalo/stealth-channel");
+    hasher.update(shared_points[i]->bytes).update(chain_id).update(std::bit_cast<FixedBytes<4>>(epoch));
+    StealthChannel channel;
+    channel.secret_.bytes = hasher.update(recipients[i].account_id).update(spend_keys[i]).finish();
+    channel.spend_point_ = std::bit_cast<FixedBytes<64>>(*spend_points[i]);
+    channels[i] = channel;
+  }
+  return channels;
+}
+
+std::vector<std::optional<StealthChannel>> StealthChannel::derive_for_validator(
+    const Hash& chain_id, uint32_t epoch, const EpochSecret& secret, std::span<const StealthRecipient> recipients) {
+  return derive_channels(chain_id, epoch, secret.derive_stealth_key(), recipients);
 }
 
 std::optional<StealthChannel> StealthChannel::derive_for_validator(const Hash& chain_id, uint32_t epoch,
                                                                    const EpochSecret& secret,
                                                                    const AccountId& account_id,
                                                                    const StealthPublicKeys& keys) {
-  const auto shared_point = compute_shared_point(secret.derive_stealth_key(), keys.viewer_key);
-  return derive(chain_id, epoch, shared_point, account_id, keys.spend_key);
+  return derive_for_validator(chain_id, epoch, secret, std::array{StealthRecipient{account_id, keys}}).front();
 }
 
 std::optional<StealthChannel> StealthChannel::derive_for_viewer(const Hash& chain_id, uint32_t epoch,
                                                                 const EpochPublicKeys& epoch_keys,
                                                                 const ViewerKey& viewer_key) {
-  const auto shared_point = compute_shared_point(viewer_key.secret, epoch_keys.stealth_key);
-  return derive(chain_id, epoch, shared_point, viewer_key.account_id, viewer_key.spend_key);
+  // The key exchange is symmetric, so the epoch's key replaces the viewer's.
+  const StealthRecipient recipient{viewer_key.account_id,
+                                   {.spend_key = viewer_key.spend_key, .viewer_key = epoch_keys.stealth_key}};
+  return derive_channels(chain_id, epoch, viewer_key.secret, {&recipient, 1}).front();
 }
 
 StealthTag StealthChannel::derive_tag(uint64_t index) const {
@@ -64,27 +81,39 @@ StealthTag StealthChannel::derive_tag(uint64_t index) const {
 
 NoteKey StealthChannel::derive_note_key(uint64_t index) const { return compute_prf(secret_.bytes, "note", index); }
 
+std::vector<StealthAddress> StealthChannel::derive_addresses(std::span<const OutputRequest> requests) {
+  std::vector<secp256k1_pubkey> spend_points(requests.size());
+  std::vector<SecretKey> tweaks(requests.size());
+  for (size_t i = 0; i < requests.size(); ++i) {
+    spend_points[i] = std::bit_cast<secp256k1_pubkey>(requests[i].channel->spend_point_);
+    tweaks[i] = derive_tweak(requests[i].channel->secret_, requests[i].index);
+  }
+  // A sum is infinity only if the tweak is -b, and the tweak is a hash of B.
+  return choose_backend(requests.size()).add_generator_multiples(spend_points, tweaks);
+}
+
 StealthAddress StealthChannel::derive_address(uint64_t index) const {
-  // The sum is infinity only if the tweak is -b, and the tweak is a hash of B.
-  const auto spend_point = std::bit_cast<secp256k1_pubkey>(spend_point_);
-  secp256k1_pubkey tweak_point;
-  TUVALO_ASSERT(
-      secp256k1_ec_pubkey_create(get_curve_context(), &tweak_point, derive_tweak(secret_, index).bytes.data()) == 1);
-  const std::array<const secp256k1_pubkey*, 2> terms{&spend_point, &tweak_point};
-  secp256k1_pubkey address;
-  TUVALO_ASSERT(secp256k1_ec_pubkey_combine(get_curve_context(), &address, terms.data(), terms.size()) == 1);
-  return get_x_coordinate(address);
+  return derive_addresses(std::array{OutputRequest{this, index}}).front();
+}
+
+std::vector<StealthOutput> StealthChannel::create_outputs(std::span<const OutputRequest> requests) {
+  initialize_sodium();
+  const std::vector<StealthAddress> addresses = derive_addresses(requests);
+  std::vector<StealthOutput> outputs(requests.size());
+  for (size_t i = 0; i < requests.size(); ++i) {
+    const auto& [channel, index, note] = requests[i];
+    outputs[i] = {.tag = channel->derive_tag(index), .address = addresses[i]};
+    const auto context = make_note_context(outputs[i]);
+    const SecretKey key(channel->derive_note_key(index));
+    crypto_aead_chacha20poly1305_ietf_encrypt(outputs[i].sealed_note.data(), nullptr, note.data(), note.size(),
+                                              context.data(), context.size(), nullptr, note_nonce.data(),
+                                              key.bytes.data());
+  }
+  return outputs;
 }
 
 StealthOutput StealthChannel::create_output(uint64_t index, const NoteBytes& note) const {
-  initialize_sodium();
-  StealthOutput output{.tag = derive_tag(index), .address = derive_address(index)};
-  const auto context = make_note_context(output);
-  const SecretKey key(derive_note_key(index));
-  crypto_aead_chacha20poly1305_ietf_encrypt(output.sealed_note.data(), nullptr, note.data(), note.size(),
-                                            context.data(), context.size(), nullptr, note_nonce.data(),
-                                            key.bytes.data());
-  return output;
+  return create_outputs(std::array{OutputRequest{this, index, note}}).front();
 }
 
 SigningKey StealthChannel::derive_one_time_key(uint64_t index, const SigningKey& spend_key) const {

@@ -26,6 +26,11 @@ struct StealthOutput {
   auto operator<=>(const StealthOutput&) const = default;
 };
 
+struct StealthRecipient {
+  AccountId account_id{};
+  StealthPublicKeys keys;
+};
+
 // The outputs of one account in one epoch. Deriving it costs a key exchange (about 50 µs), so keep it for the epoch.
 class StealthChannel {
  public:
@@ -34,6 +39,10 @@ class StealthChannel {
                                                                           const EpochSecret& secret,
                                                                           const AccountId& account_id,
                                                                           const StealthPublicKeys& keys);
+  // The same for many accounts. With AVX-512 IFMA, 32 or more take a tenth of the time each.
+  static std::vector<std::optional<StealthChannel>> derive_for_validator(const Hash& chain_id, uint32_t epoch,
+                                                                         const EpochSecret& secret,
+                                                                         std::span<const StealthRecipient> recipients);
   // The viewer's side. Returns nothing if a key is invalid.
   [[nodiscard]] static std::optional<StealthChannel> derive_for_viewer(const Hash& chain_id, uint32_t epoch,
                                                                        const EpochPublicKeys& epoch_keys,
@@ -46,14 +55,24 @@ class StealthChannel {
   StealthAddress derive_address(uint64_t index) const;
   StealthOutput create_output(uint64_t index, const NoteBytes& note) const;
 
+  struct OutputRequest {
+    const StealthChannel* channel = nullptr;
+    uint64_t index = 0;
+    NoteBytes note{};
+  };
+  // create_output() for each request. With AVX-512 IFMA, 64 or more take a tenth of the time each.
+  static std::vector<StealthOutput> create_outputs(std::span<const OutputRequest> requests);
+
   // The key whose public key is derive_address(index), given the account's `spend_key`.
   SigningKey derive_one_time_key(uint64_t index, const SigningKey& spend_key) const;
 
  private:
   StealthChannel() = default;
-  static std::optional<StealthChannel> derive(const Hash& chain_id, uint32_t epoch,
-                                              const std::optional<SecretKey>& shared_point, const AccountId& account_id,
-                                              const PublicKey& spend_key);
+  // Agrees on a secret between `own_secret` and the `viewer_key` of each recipient.
+  static std::vector<std::optional<StealthChannel>> derive_channels(const Hash& chain_id, uint32_t epoch,
+                                                                    const SecretKey& own_secret,
+                                                                    std::span<const StealthRecipient> recipients);
+  static std::vector<StealthAddress> derive_addresses(std::span<const OutputRequest> requests);
 
   SecretKey secret_;
   FixedBytes<64> spend_point_{};  // B, parsed.

@@ -15,6 +15,28 @@ StealthChannel make_channel(const TraderKeys& keys, uint32_t epoch = 1) {
       .value();
 }
 
+TEST(Stealth, BatchesEqualSingleDerivations) {
+  std::vector<TraderKeys> traders;
+  std::vector<StealthRecipient> recipients;
+  for (uint8_t trader = 0; trader < 19; ++trader) {
+    traders.push_back(TraderKeys::from_seed(Hash{trader}));
+    recipients.push_back({traders.back().get_account_id(), traders.back().stealth_public_keys});
+  }
+  recipients[3].keys.spend_key = {};
+  recipients[12].keys.viewer_key = {};
+  const auto channels = StealthChannel::derive_for_validator(chain_id, 1, secret, recipients);
+
+  std::vector<StealthChannel::OutputRequest> requests;
+  std::vector<StealthOutput> expected;
+  for (uint8_t trader = 0; trader < 19; ++trader) {
+    ASSERT_EQ(channels[trader].has_value(), trader != 3 && trader != 12);
+    if (!channels[trader]) continue;
+    requests.push_back({&*channels[trader], trader, {trader}});
+    expected.push_back(make_channel(traders[trader]).create_output(trader, {trader}));
+  }
+  EXPECT_EQ(StealthChannel::create_outputs(requests), expected);
+}
+
 // Several traders, so that spend keys of both y parities occur.
 TEST(Stealth, ViewerFindsAndReadsOutputAndOwnerSignsForIt) {
   for (uint8_t trader = 0; trader < 16; ++trader) {

@@ -1,5 +1,6 @@
-// Times the three steps of execution on the generated workload: 40,000 accounts, 120 markets, 400,000 orders/s, which
-// is 20,000 orders per block. Sealing is not timed. The argument is the number of threads that open and settle.
+// Times the three steps of execution on generated workloads of 40,000 accounts and 120 markets. Envelopes are decrypted
+// beforehand, as a validator does before finality. The argument is the number of threads that open and settle.
+// With TUVALO_PRINT_BLOCKS set, it prints one row per block.
 #include <benchmark/benchmark.h>
 
 #include "execution/chain_testing.hpp"
@@ -11,12 +12,25 @@ namespace {
 
 constexpr uint64_t block_interval_us = 50'000;
 constexpr size_t batch_envelope_count = 80;
-constexpr int warm_up_block_count = 20;
 constexpr int timed_block_count = 40;
+
+struct Scenario {
+  trace::WorkloadOptions options;
+  int warm_up_block_count = 20;
+  bool has_cold_settler = false;  // as after a restart or an epoch change
+};
+
+const Scenario normal_150k{{.rate_schedule = {{0, 150'000}}}, 100};
+const Scenario normal_400k{{.rate_schedule = {{0, 400'000}}}};
+// Prices fall 5 s into the workload, and the next oracle reports come within the first 20 timed blocks.
+const Scenario cascade_150k{
+    {.profile = trace::Profile::cascade, .duration_us = 12'500'000, .rate_schedule = {{0, 150'000}}}, 112};
+const Scenario cold_cascade_150k{cascade_150k.options, cascade_150k.warm_up_block_count, true};
 
 class Workload {
  public:
-  Workload() : source_(trace::make_workload({.rate_schedule = {{0, 400'000}}}).value()), chain(make_genesis()) {
+  explicit Workload(const Scenario& scenario)
+      : source_(trace::make_workload(scenario.options).value()), chain(make_genesis()) {
     const trace::TraceHeader& header = source_->get_header();
     for (size_t market = 0; market < header.markets.size(); ++market)
       chain.prices[market] = header.markets[market].initial_price;
@@ -30,12 +44,14 @@ class Workload {
       chain.attest_by_all(std::exchange(deposits, {}));
       chain.run_block();
     }
-    for (int block = 0; block < warm_up_block_count; ++block) {
+    for (int block = 0; block < scenario.warm_up_block_count; ++block) {
       submit_block();
       chain.run_block();
+      chain.blocks.clear();
+      chain.results.clear();
     }
     state = chain.state;
-    settler = chain.settler;
+    settler = scenario.has_cold_settler ? decode<Settler>(encode(chain.settler)).value() : chain.settler;
     for (int block = 0; block < timed_block_count; ++block) {
       submit_block();
       chain.run_block();
@@ -70,12 +86,13 @@ class Workload {
     }
   }
 
-  static FullBlock split_batches(FullBlock block) {
+  FullBlock split_batches(FullBlock block) {
     const BatchPtr whole = block.batches.front().batch;
     block.batches.erase(block.batches.begin());
     for (std::span rest(whole->body.envelopes); !rest.empty();) {
       const auto part = rest.first(std::min(batch_envelope_count, rest.size()));
-      block.batches.push_back({std::make_shared<Batch>(Batch{whole->header, {}, {{part.begin(), part.end()}}})});
+      const BatchHeader header{.epoch = whole->header.epoch, .sequence = batch_count_++};
+      block.batches.push_back({std::make_shared<Batch>(Batch{Hashed(header), {}, {{part.begin(), part.end()}}})});
       rest = rest.subspan(part.size());
     }
     return block;
@@ -84,6 +101,7 @@ class Workload {
   std::unique_ptr<trace::TraceSource> source_;
   std::vector<crypto::TraderKeys> traders_;
   uint64_t end_us_ = 0;
+  uint64_t batch_count_ = 0;
 
  public:
   TestChain chain;
@@ -93,44 +111,50 @@ class Workload {
   std::vector<FullBlock> blocks;
 };
 
-void execute_blocks(benchmark::State& bench) {
-  static const Workload workload;
+void execute_blocks(benchmark::State& bench, const Scenario* scenario) {
+  static std::map<const Scenario*, Workload> workloads;
+  const Workload& workload = workloads.try_emplace(scenario, *scenario).first->second;
   net::SystemRuntime runtime;
   InlinePool inline_pool;
   WorkerPool& pool =
       bench.range(0) > 1 ? runtime.create_pool("compute", bench.range(0) - 1, net::Priority::normal) : inline_pool;
   State state = workload.state;
   Settler settler = workload.settler;
-  std::map<std::string, double> totals;
   auto block = workload.blocks.begin();
   for ([[maybe_unused]] const auto iteration : bench) {
+    for (const VerifiedBatch& entry : block->batches) prefetch_envelopes(*entry.batch, workload.chain.keys);
+    std::map<std::string, double> row;
     auto start = std::chrono::steady_clock::now();
     const auto record_time = [&](const char* step) {
       const auto previous = std::exchange(start, std::chrono::steady_clock::now());
-      totals[step] += std::chrono::duration<double, std::nano>(start - previous).count();
+      row["total_ms"] += row[step] = std::chrono::duration<double, std::milli>(start - previous).count();
     };
     const OpenedBlockPtr opened = open_block(*block++, state.get_cursor(), workload.chain.keys, pool).value();
-    record_time("open_ns");
+    record_time("open_ms");
     const Effects effects = state.apply(opened);
-    record_time("apply_ns");
+    record_time("apply_ms");
     const BlockResultPtr result = settler.settle(effects, pool);
-    record_time("settle_ns");
-    totals["outputs"] += result->header.output_count;
-    totals["updates"] += static_cast<double>(result->updates.get_updates().size());
-    totals["orders"] += result->header.order_count;
+    record_time("settle_ms");
+    bench.SetIterationTime(row["total_ms"] / 1'000);
+    row["outputs"] = result->header.output_count;
+    row["updates"] = static_cast<double>(result->updates.get_updates().size());
+    for (const auto& [name, value] : row) bench.counters[name].value += value / timed_block_count;
+    bench.counters["max_total_ms"].value = std::max(bench.counters["max_total_ms"].value, row["total_ms"]);
+    if (std::getenv("TUVALO_PRINT_BLOCKS") != nullptr) {
+      for (const auto& [name, value] : row) fmt::print("{}={:<8.1f}", name, value);
+      fmt::print("root={}\n", to_hex(result->header.hash).substr(0, 8));
+    }
   }
   runtime.stop();
-  for (const auto& [name, total] : totals) {
-    if (name != "orders") bench.counters[name + "/order"] = total / totals["orders"];
-  }
 }
-BENCHMARK(execute_blocks)
-    ->Arg(1)
-    ->Arg(4)
-    ->Iterations(timed_block_count)
-    ->Repetitions(3)
-    ->UseRealTime()
-    ->Unit(benchmark::kMillisecond);
+
+void configure_benchmark(benchmark::internal::Benchmark* bench) {
+  bench->Arg(1)->Arg(4)->Iterations(timed_block_count)->Repetitions(3)->UseManualTime()->Unit(benchmark::kMillisecond);
+}
+BENCHMARK_CAPTURE(execute_blocks, normal_150k, &normal_150k)->Apply(configure_benchmark);
+BENCHMARK_CAPTURE(execute_blocks, normal_400k, &normal_400k)->Apply(configure_benchmark);
+BENCHMARK_CAPTURE(execute_blocks, cascade_150k, &cascade_150k)->Apply(configure_benchmark);
+BENCHMARK_CAPTURE(execute_blocks, cold_cascade_150k, &cold_cascade_150k)->Apply(configure_benchmark);
 
 }  // namespace
 }  // namespace tuvalo::execution

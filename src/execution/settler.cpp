@@ -16,8 +16,15 @@ using Channels = std::vector<std::optional<crypto::StealthChannel>>;
 
 // Task sizes of roughly 100 to 400 µs.
 constexpr size_t task_account_count = 64;
-constexpr size_t task_output_count = 16;
-constexpr size_t task_channel_count = 4;
+constexpr size_t task_output_count = 64;
+constexpr size_t task_channel_count = 32;
+
+// Unlike WorkerPool::run_parallel(), never passes more than `grain` indexes, which bounds a range's memory.
+void run_ranges(WorkerPool& pool, size_t count, size_t grain, const auto& body) {
+  pool.run_parallel(count, grain, [&](size_t begin, size_t end) {
+    for (; begin < end; begin += grain) body(begin, std::min(end, begin + grain));
+  });
+}
 
 // The indexes of `items`, grouped by account slot and otherwise in order.
 class SlotGroups {
@@ -71,10 +78,8 @@ class BlockSettlement {
     run_each(pool, updates_.size(), task_account_count, [&](size_t index) { build_update(index); });
 
     result.outputs.resize(get_padded_count(notes_.size(), "output-count"));
-    run_each(pool, result.outputs.size(), task_output_count, [&](size_t index) {
-      result.outputs[index] = index < notes_.size() ? create_output(notes_[index])
-                                                    : crypto::create_dummy_output(secret_, height_.value, index);
-    });
+    run_ranges(pool, result.outputs.size(), task_output_count,
+               [&](size_t begin, size_t end) { create_outputs(begin, end, result.outputs); });
     std::ranges::sort(result.outputs);
 
     std::vector<Hash> leaves(get_padded_count(updates_.size(), "update-count"));
@@ -168,14 +173,25 @@ class BlockSettlement {
     }
   }
 
-  crypto::StealthOutput create_output(const PendingNote& pending) {
-    AccountUpdate& update = updates_[pending.update_index];
-    const crypto::StealthChannel& channel = *channels_[*effects_.accounts[slots_[pending.update_index]].index];
-    const uint64_t note_index = update.first_note_index + pending.offset;
-    const auto output =
-        channel.create_output(note_index, encode_note(pending.note, derive_note_mask(channel, note_index)));
-    update.stealth_addresses[pending.offset] = output.address;
-    return output;
+  // Real outputs come first, in the order of `notes_`, and then the dummies.
+  void create_outputs(size_t begin, size_t end, std::span<crypto::StealthOutput> outputs) {
+    const size_t real_end = std::clamp(notes_.size(), begin, end);
+    std::vector<crypto::StealthChannel::OutputRequest> requests;
+    requests.reserve(real_end - begin);
+    for (size_t index = begin; index < real_end; ++index) {
+      const PendingNote& pending = notes_[index];
+      const TouchedAccount& account = effects_.accounts[slots_[pending.update_index]];
+      const crypto::StealthChannel& channel = *channels_[*account.index];
+      const uint64_t note_index = account.first_note_index + pending.offset;
+      requests.push_back({&channel, note_index, encode_note(pending.note, derive_note_mask(channel, note_index))});
+    }
+    std::ranges::copy(crypto::StealthChannel::create_outputs(requests), &outputs[begin]);
+    for (size_t index = begin; index < real_end; ++index) {
+      updates_[notes_[index].update_index].stealth_addresses[notes_[index].offset] = outputs[index].address;
+    }
+    for (size_t index = real_end; index < end; ++index) {
+      outputs[index] = crypto::create_dummy_output(secret_, height_.value, index);
+    }
   }
 
   const Effects& effects_;
@@ -242,12 +258,14 @@ void Settler::derive_channels(const Effects& effects, WorkerPool& pool) {
     if (*account.index >= channels_.size()) channels_.resize(*account.index + 1);
     if (!channels_[*account.index]) missing.push_back(&account);
   }
-  pool.run_parallel(missing.size(), task_channel_count, [&](size_t begin, size_t end) {
-    for (const TouchedAccount* account : std::span(missing).subspan(begin, end - begin)) {
-      auto& channel = channels_[*account->index];
-      channel = crypto::StealthChannel::derive_for_validator(chain_id_, key.get_epoch().value, key.get_secret(),
-                                                             account->id, account->stealth_keys);
-      TUVALO_ASSERT(channel);  // Registration checked the keys.
+  run_ranges(pool, missing.size(), task_channel_count, [&](size_t begin, size_t end) {
+    std::vector<crypto::StealthRecipient> recipients;
+    for (size_t i = begin; i < end; ++i) recipients.push_back({missing[i]->id, missing[i]->stealth_keys});
+    const Channels derived =
+        crypto::StealthChannel::derive_for_validator(chain_id_, key.get_epoch().value, key.get_secret(), recipients);
+    for (size_t i = begin; i < end; ++i) {
+      TUVALO_ASSERT(derived[i - begin]);  // Registration checked the keys.
+      channels_[*missing[i]->index] = derived[i - begin];
     }
   });
 }

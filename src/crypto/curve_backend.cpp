@@ -1,0 +1,50 @@
+#include "crypto/curve_backend.hpp"
+
+#include "util/assert.hpp"
+
+namespace tuvalo::crypto {
+namespace {
+
+// Eight lanes take about as long as one or two calls of the library.
+constexpr size_t min_vector_input_count = 2;
+
+class LibraryBackend final : public CurveBackend {
+ public:
+  std::vector<std::optional<secp256k1_pubkey>> parse_points(std::span<const PublicKey> keys) const override {
+    std::vector<std::optional<secp256k1_pubkey>> points(keys.size());
+    std::ranges::transform(keys, points.begin(), parse_point);
+    return points;
+  }
+
+  std::vector<std::optional<SecretKey>> compute_shared_points(const SecretKey& secret,
+                                                              std::span<const PublicKey> keys) const override {
+    std::vector<std::optional<SecretKey>> shared_points(keys.size());
+    for (size_t i = 0; i < keys.size(); ++i) shared_points[i] = compute_shared_point(secret, keys[i]);
+    return shared_points;
+  }
+
+  std::vector<PublicKey> add_generator_multiples(std::span<const secp256k1_pubkey> points,
+                                                 std::span<const SecretKey> scalars) const override {
+    std::vector<PublicKey> sums(points.size());
+    for (size_t i = 0; i < points.size(); ++i) {
+      secp256k1_pubkey multiple;
+      TUVALO_ASSERT(secp256k1_ec_pubkey_create(get_curve_context(), &multiple, scalars[i].bytes.data()) == 1);
+      sums[i] = get_x_coordinate(add_points(points[i], multiple));
+    }
+    return sums;
+  }
+};
+
+}  // namespace
+
+const CurveBackend& get_library_backend() {
+  static const LibraryBackend backend;
+  return backend;
+}
+
+const CurveBackend& choose_backend(size_t input_count) {
+  const CurveBackend* vector_backend = input_count >= min_vector_input_count ? find_vector_backend() : nullptr;
+  return vector_backend != nullptr ? *vector_backend : get_library_backend();
+}
+
+}  // namespace tuvalo::crypto

@@ -1,0 +1,30 @@
+// Internal to this library: secp256k1 operations on many inputs at once. All backends return the same values for the
+// same inputs, and take a time that depends on no secret. Every function is thread-safe.
+#pragma once
+
+#include "crypto/curve.hpp"
+
+namespace tuvalo::crypto {
+
+// Each function returns one value per input, in order.
+class CurveBackend {
+ public:
+  virtual ~CurveBackend() = default;
+
+  // As parse_point() and compute_shared_point(). `secret` must be a valid secret key.
+  virtual std::vector<std::optional<secp256k1_pubkey>> parse_points(std::span<const PublicKey> keys) const = 0;
+  virtual std::vector<std::optional<SecretKey>> compute_shared_points(const SecretKey& secret,
+                                                                      std::span<const PublicKey> keys) const = 0;
+  // The x coordinates of points[i] + scalars[i] * G. Each scalar must be a valid secret key, and no sum infinity.
+  virtual std::vector<PublicKey> add_generator_multiples(std::span<const secp256k1_pubkey> points,
+                                                         std::span<const SecretKey> scalars) const = 0;
+};
+
+// Calls libsecp256k1 once per input.
+const CurveBackend& get_library_backend();
+// Computes eight inputs at once. Null unless the processor has AVX-512 IFMA.
+const CurveBackend* find_vector_backend();
+// The faster of the two for `input_count` inputs.
+const CurveBackend& choose_backend(size_t input_count);
+
+}  // namespace tuvalo::crypto

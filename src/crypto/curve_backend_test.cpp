@@ -1,0 +1,118 @@
+// The vector backend must return what libsecp256k1 returns.
+#include "crypto/curve_backend.hpp"
+
+#include <gtest/gtest.h>
+
+#include "crypto/random.hpp"
+
+namespace tuvalo::crypto {
+namespace {
+
+constexpr std::string_view prime_hex = "fffffffffffffffffffffffffffffffffffffffffffffffffffffffefffffc2f";
+constexpr std::string_view order_hex = "fffffffffffffffffffffffffffffffebaaedce6af48a03bbfd25e8cd0364141";
+
+Hash parse_integer(std::string_view hex) { return parse_fixed_hex<32>(hex).value(); }
+
+// `base` with its last byte changed by `offset`.
+Hash offset_integer(Hash base, int offset) {
+  base.back() += offset;
+  return base;
+}
+
+secp256k1_pubkey multiply_generator(const SecretKey& scalar) {
+  secp256k1_pubkey point;
+  EXPECT_EQ(secp256k1_ec_pubkey_create(get_curve_context(), &point, scalar.bytes.data()), 1);
+  return point;
+}
+
+class CurveBackendTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (vector_ == nullptr) GTEST_SKIP() << "the processor lacks AVX-512 IFMA";
+  }
+
+  // Every digit in the lowest window, every single bit, repeated bytes, values near the group order, and random ones.
+  std::vector<SecretKey> make_scalars() {
+    std::vector<SecretKey> scalars;
+    for (int value = 1; value <= 64; ++value) {
+      scalars.emplace_back(offset_integer({}, value));
+      scalars.emplace_back(offset_integer(parse_integer(order_hex), -value));
+    }
+    for (int bit = 0; bit < 256; ++bit) scalars.emplace_back().bytes[bit / 8] = 1 << bit % 8;
+    for (int byte = 1; byte < 255; ++byte) scalars.emplace_back().bytes.fill(byte);
+    for (int i = 0; i < 1'000; ++i) scalars.push_back(derive_scalar(random_.generate_bytes<32>()));
+    return scalars;
+  }
+
+  // Values near zero and on both sides of the prime, and random ones. About half of those below it are on the curve.
+  std::vector<PublicKey> make_keys(size_t random_count) {
+    std::vector<PublicKey> keys(1);
+    keys.front().fill(0xff);
+    for (int value = 0; value < 16; ++value) {
+      keys.push_back(offset_integer({}, value));
+      keys.push_back(offset_integer(parse_integer(prime_hex), value - 8));
+    }
+    for (size_t i = 0; i < random_count; ++i) keys.push_back(random_.generate_bytes<32>());
+    return keys;
+  }
+
+  const CurveBackend& library_ = get_library_backend();
+  const CurveBackend* vector_ = find_vector_backend();
+  SeededRandom random_{1};
+};
+
+TEST_F(CurveBackendTest, ParsesTheSamePoints) {
+  const std::vector<PublicKey> keys = make_keys(1'000);
+  const auto expected = library_.parse_points(keys);
+  const auto actual = vector_->parse_points(keys);
+  for (size_t i = 0; i < keys.size(); ++i) {
+    ASSERT_EQ(actual[i].has_value(), expected[i].has_value()) << to_hex(keys[i]);
+    ASSERT_TRUE(!actual[i] || secp256k1_ec_pubkey_cmp(get_curve_context(), &*actual[i], &*expected[i]) == 0);
+  }
+}
+
+TEST_F(CurveBackendTest, ComputesTheSameSharedPoints) {
+  for (const SecretKey& secret : make_scalars()) {
+    const std::array keys{random_.generate_bytes<32>(), get_x_coordinate(multiply_generator(secret))};
+    ASSERT_EQ(vector_->compute_shared_points(secret, keys), library_.compute_shared_points(secret, keys))
+        << to_hex(secret.bytes);
+  }
+}
+
+TEST_F(CurveBackendTest, InvalidKeysDoNotAffectOtherSharedPoints) {
+  const std::vector<PublicKey> keys = make_keys(200);
+  const SecretKey secret = derive_scalar(random_.generate_bytes<32>());
+  EXPECT_EQ(vector_->compute_shared_points(secret, keys), library_.compute_shared_points(secret, keys));
+}
+
+TEST_F(CurveBackendTest, AddsTheSameGeneratorMultiples) {
+  const std::vector<SecretKey> scalars = make_scalars();
+  std::vector<secp256k1_pubkey> random_points, equal_points;
+  for (const SecretKey& scalar : scalars) {
+    random_points.push_back(multiply_generator(derive_scalar(random_.generate_bytes<32>())));
+    equal_points.push_back(multiply_generator(scalar));
+  }
+  for (const auto& points : {random_points, equal_points}) {
+    EXPECT_EQ(vector_->add_generator_multiples(points, scalars), library_.add_generator_multiples(points, scalars));
+  }
+}
+
+TEST_F(CurveBackendTest, AdditionPassesThroughInfinity) {
+  // The point is -G, and the scalar's lowest digit is 1.
+  const std::array points{multiply_generator(SecretKey(offset_integer(parse_integer(order_hex), -1)))};
+  const std::array scalars{SecretKey(offset_integer({}, 33))};
+  EXPECT_EQ(vector_->add_generator_multiples(points, scalars), library_.add_generator_multiples(points, scalars));
+}
+
+TEST_F(CurveBackendTest, AcceptsAnyInputCount) {
+  std::vector<secp256k1_pubkey> points;
+  std::vector<SecretKey> scalars;
+  while (points.size() <= 25) {
+    EXPECT_EQ(vector_->add_generator_multiples(points, scalars), library_.add_generator_multiples(points, scalars));
+    points.push_back(multiply_generator(derive_scalar(random_.generate_bytes<32>())));
+    scalars.push_back(derive_scalar(random_.generate_bytes<32>()));
+  }
+}
+
+}  // namespace
+}  // namespace tuvalo::crypto

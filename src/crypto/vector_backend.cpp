@@ -1,0 +1,179 @@
+// Spreads a CurveBackend's inputs over groups of eight lanes. Lanes past the last input compute values that nobody
+// reads.
+#include "crypto/curve_backend.hpp"
+
+#ifdef __x86_64__
+
+#include "crypto/vector_point.hpp"
+#include "util/assert.hpp"
+
+namespace tuvalo::crypto {
+namespace {
+
+using namespace vector;
+
+using UncompressedPoint = FixedBytes<65>;
+constexpr size_t x_offset = 1;
+constexpr size_t y_offset = 33;
+
+size_t get_group_count(size_t input_count) { return (input_count + lane_count - 1) / lane_count; }
+
+bool has_lane(LaneMask mask, size_t index) { return (mask >> index % lane_count & 1) != 0; }
+
+template <class Value>
+void wipe_values(std::vector<Value>& values) {
+  wipe_bytes({reinterpret_cast<uint8_t*>(values.data()), values.size() * sizeof(Value)});
+}
+
+// `get_bytes` returns the 32 big-endian bytes of an input.
+template <class Input>
+std::vector<Element> load_elements(std::span<const Input> inputs, const auto& get_bytes) {
+  std::vector<Element> groups(get_group_count(inputs.size()));
+  for (size_t i = 0; i < inputs.size(); ++i) {
+    set_lane(groups[i / lane_count], i % lane_count, std::invoke(get_bytes, inputs[i]).data());
+  }
+  return groups;
+}
+
+void set_point_lane(AffinePoint& group, size_t lane, const secp256k1_pubkey& point) {
+  UncompressedPoint bytes;
+  size_t size = bytes.size();
+  secp256k1_ec_pubkey_serialize(get_curve_context(), bytes.data(), &size, &point, SECP256K1_EC_UNCOMPRESSED);
+  set_lane(group.x, lane, &bytes[x_offset]);
+  set_lane(group.y, lane, &bytes[y_offset]);
+}
+
+secp256k1_pubkey get_point_lane(const AffinePoint& group, size_t lane) {
+  UncompressedPoint bytes{SECP256K1_TAG_PUBKEY_UNCOMPRESSED};
+  get_lane(group.x, lane, &bytes[x_offset]);
+  get_lane(group.y, lane, &bytes[y_offset]);
+  secp256k1_pubkey point;
+  TUVALO_ASSERT(secp256k1_ec_pubkey_parse(get_curve_context(), &point, bytes.data(), bytes.size()) == 1);
+  return point;
+}
+
+GeneratorTable compute_generator_table() {
+  FixedBytes<32> one{};
+  one.back() = 1;
+  secp256k1_pubkey base;
+  TUVALO_ASSERT(secp256k1_ec_pubkey_create(get_curve_context(), &base, one.data()) == 1);
+  GeneratorTable table;
+  for (GeneratorWindow& window : table) {
+    secp256k1_pubkey multiple = base;
+    for (size_t i = 0; i < max_digit; ++i) {
+      if (i > 0) multiple = crypto::add_points(multiple, base);
+      set_point_lane(window[i / lane_count], i % lane_count, multiple);
+    }
+    base = crypto::add_points(multiple, multiple);
+  }
+  return table;
+}
+
+struct NormalizedPoint {
+  AffinePoint point;
+  LaneMask is_infinity;
+};
+
+// Takes one inversion for all groups (Montgomery's trick). A z of zero is replaced by one, so that it cannot affect
+// the other groups.
+TUVALO_VECTOR std::vector<NormalizedPoint> normalize_points(std::vector<Point>& points) {
+  std::vector<NormalizedPoint> results(points.size());
+  Element product = make_element(1);
+  for (size_t group = 0; group < points.size(); ++group) {
+    Element& z = points[group].z;
+    results[group].is_infinity = compare_limbs(normalize_element(z), make_element(0));
+    z = select_element(results[group].is_infinity, make_element(1), z);
+    results[group].point.x = product;
+    product = product * z;
+  }
+  Element inverse = invert_element(product);
+  for (size_t group = points.size(); group-- > 0;) {
+    const Element z_inverse = inverse * results[group].point.x;
+    inverse = inverse * points[group].z;
+    results[group].point = {normalize_element(points[group].x * z_inverse),
+                            normalize_element(points[group].y * z_inverse)};
+  }
+  // Projective coordinates tell something of the scalar.
+  wipe_values(points);
+  return results;
+}
+
+class VectorBackend final : public CurveBackend {
+ public:
+  TUVALO_VECTOR std::vector<std::optional<secp256k1_pubkey>> parse_points(
+      std::span<const PublicKey> keys) const override {
+    const std::vector<LiftedPoint> lifted = lift_elements(load_elements(keys, std::identity()));
+    std::vector<std::optional<secp256k1_pubkey>> points(keys.size());
+    for (size_t i = 0; i < keys.size(); ++i) {
+      const LiftedPoint& group = lifted[i / lane_count];
+      if (has_lane(group.is_valid, i)) points[i] = get_point_lane(group.point, i % lane_count);
+    }
+    return points;
+  }
+
+  TUVALO_VECTOR std::vector<std::optional<SecretKey>> compute_shared_points(
+      const SecretKey& secret, std::span<const PublicKey> keys) const override {
+    const std::vector<LiftedPoint> lifted = lift_elements(load_elements(keys, std::identity()));
+    std::vector<Scalar> scalar(1);
+    for (size_t lane = 0; lane < lane_count; ++lane) set_lane(scalar.front(), lane, secret.bytes.data());
+    std::vector<Point> products(lifted.size());
+    for (size_t group = 0; group < lifted.size(); ++group) {
+      products[group] = multiply_point(lifted[group].point, scalar.front());
+    }
+    wipe_values(scalar);
+
+    std::vector<NormalizedPoint> normalized = normalize_points(products);
+    std::vector<std::optional<SecretKey>> shared_points(keys.size());
+    for (size_t i = 0; i < keys.size(); ++i) {
+      if (!has_lane(lifted[i / lane_count].is_valid, i)) continue;
+      get_lane(normalized[i / lane_count].point.x, i % lane_count, shared_points[i].emplace().bytes.data());
+    }
+    wipe_values(normalized);
+    return shared_points;
+  }
+
+  TUVALO_VECTOR std::vector<PublicKey> add_generator_multiples(std::span<const secp256k1_pubkey> points,
+                                                               std::span<const SecretKey> scalars) const override {
+    std::vector<Scalar> scalar_groups = load_elements(scalars, &SecretKey::bytes);
+    std::vector<AffinePoint> point_groups(scalar_groups.size());
+    for (size_t i = 0; i < points.size(); ++i) set_point_lane(point_groups[i / lane_count], i % lane_count, points[i]);
+    std::vector<Point> sums(point_groups.size());
+    for (size_t group = 0; group < sums.size(); ++group) {
+      sums[group] = add_generator_multiple(make_point(point_groups[group]), scalar_groups[group], generator_table_);
+    }
+    wipe_values(scalar_groups);
+
+    const std::vector<NormalizedPoint> normalized = normalize_points(sums);
+    std::vector<PublicKey> x_coordinates(points.size());
+    for (size_t i = 0; i < points.size(); ++i) {
+      TUVALO_ASSERT(!has_lane(normalized[i / lane_count].is_infinity, i));
+      get_lane(normalized[i / lane_count].point.x, i % lane_count, x_coordinates[i].data());
+    }
+    return x_coordinates;
+  }
+
+ private:
+  TUVALO_VECTOR static std::vector<LiftedPoint> lift_elements(const std::vector<Element>& x_groups) {
+    std::vector<LiftedPoint> lifted(x_groups.size());
+    for (size_t group = 0; group < x_groups.size(); ++group) lifted[group] = lift_x(x_groups[group]);
+    return lifted;
+  }
+
+  GeneratorTable generator_table_ = compute_generator_table();
+};
+
+}  // namespace
+
+const CurveBackend* find_vector_backend() {
+  if (!__builtin_cpu_supports("avx512ifma") || !__builtin_cpu_supports("avx512dq")) return nullptr;
+  static const VectorBackend backend;
+  return &backend;
+}
+
+}  // namespace tuvalo::crypto
+
+#else
+
+const tuvalo::crypto::CurveBackend* tuvalo::crypto::find_vector_backend() { return nullptr; }
+
+#endif

@@ -1,0 +1,160 @@
+// Internal to this library: the group law of secp256k1, y^2 = x^3 + 7, and scalar multiplication, on eight points at
+// once. The formulas are the complete ones of Renes, Costello and Batina (2016), so doubling, opposite points and
+// infinity are no special cases. No branch or address depends on a point or a scalar.
+#pragma once
+
+#include "crypto/vector_field.hpp"
+
+namespace tuvalo::crypto::vector {
+
+inline constexpr uint64_t curve_b = 7;
+
+// A scalar is a sum of signed digits, from -16 to 16, times powers of 32.
+inline constexpr size_t window_bits = 5;
+inline constexpr size_t window_count = 52;
+inline constexpr size_t max_digit = 16;
+
+// Any 256-bit integer, as set_lane() stores it.
+using Scalar = Element;
+
+struct AffinePoint {
+  Element x, y;
+};
+
+// The point (x / z, y / z), or infinity if z is zero.
+struct Point {
+  Element x, y, z;
+};
+
+// The multiples 1 to 16 of one power of 32 times the generator. Lanes hold different multiples: 1 to 8, and 9 to 16.
+using GeneratorWindow = std::array<AffinePoint, max_digit / lane_count>;
+using GeneratorTable = std::array<GeneratorWindow, window_count>;
+
+TUVALO_VECTOR_INLINE Point make_infinity() { return {make_element(0), make_element(1), make_element(0)}; }
+TUVALO_VECTOR_INLINE Point make_point(const AffinePoint& point) { return {point.x, point.y, make_element(1)}; }
+
+TUVALO_VECTOR_INLINE Point select_point(LaneMask mask, const Point& if_set, const Point& if_clear) {
+  return {select_element(mask, if_set.x, if_clear.x), select_element(mask, if_set.y, if_clear.y),
+          select_element(mask, if_set.z, if_clear.z)};
+}
+
+TUVALO_VECTOR_INLINE Element negate_lanes(LaneMask mask, const Element& value) {
+  return select_element(mask, reduce_sum(-value), value);
+}
+
+// `value` must be normalized.
+TUVALO_VECTOR_INLINE LaneMask find_odd_lanes(const Element& value) {
+  return compare_lanes(value.limbs[0] & 1, broadcast_word(1));
+}
+
+// The arguments are the products of two points' coordinates: xx is x1 x2, xy is x1 y2 + x2 y1, and so on.
+TUVALO_VECTOR_INLINE Point finish_addition(const Element& xx, const Element& yy, const Element& zz, const Element& xy,
+                                           const Element& yz, const Element& xz) {
+  const Element sum = reduce_sum(yy + 3 * curve_b * zz);
+  const Element difference = reduce_sum(yy + 3 * curve_b * -zz);
+  const Element triple_xx = reduce_sum(3 * xx);
+  const Element scaled_xz = reduce_sum(3 * curve_b * xz);
+  return {add_products(xy, difference, reduce_sum(-yz), scaled_xz), add_products(sum, difference, triple_xx, scaled_xz),
+          add_products(yz, sum, triple_xx, xy)};
+}
+
+TUVALO_VECTOR inline Point add_points(const Point& a, const Point& b) {
+  return finish_addition(a.x * b.x, a.y * b.y, a.z * b.z, add_products(a.x, b.y, b.x, a.y),
+                         add_products(a.y, b.z, b.y, a.z), add_products(a.x, b.z, b.x, a.z));
+}
+
+TUVALO_VECTOR inline Point add_points(const Point& a, const AffinePoint& b) {
+  return finish_addition(a.x * b.x, a.y * b.y, a.z, add_products(a.x, b.y, b.x, a.y), reduce_sum(a.y + b.y * a.z),
+                         reduce_sum(a.x + b.x * a.z));
+}
+
+TUVALO_VECTOR inline Point double_point(const Point& point) {
+  const Element yy = point.y * point.y;
+  const Element zz = point.z * point.z;
+  const Element xy = point.x * point.y;
+  const Element yz = point.y * point.z;
+  const Element sum = reduce_sum(yy + 3 * curve_b * zz);
+  const Element difference = reduce_sum(yy + 9 * curve_b * -zz);
+  const Element scaled_yy = reduce_sum(8 * yy);
+  return {reduce_sum(2 * xy) * difference, add_products(sum, difference, scaled_yy, reduce_sum(3 * curve_b * zz)),
+          scaled_yy * yz};
+}
+
+struct LiftedPoint {
+  AffinePoint point;  // y is normalized and even
+  LaneMask is_valid;
+};
+
+// A lane is valid if `x` is below p and the x coordinate of a curve point.
+TUVALO_VECTOR inline LiftedPoint lift_x(const Element& x) {
+  const Element square = normalize_element(reduce_sum(x * x * x + make_element(curve_b)));
+  const Element y = normalize_element(compute_square_root(square));
+  const LaneMask is_valid = compare_limbs(normalize_element(x), x) & compare_limbs(normalize_element(y * y), square);
+  return {{x, normalize_element(negate_lanes(find_odd_lanes(y), y))}, is_valid};
+}
+
+struct alignas(64) Digit {
+  Lanes magnitude;
+  LaneMask is_negative;
+};
+
+// Booth recoding: a digit depends only on its window's five bits and the bit below them.
+TUVALO_VECTOR_INLINE Digit get_digit(const Scalar& scalar, size_t window) {
+  Lanes bits = scalar.limbs[0] << 1;
+  if (window > 0) {
+    const size_t limb = (window * window_bits - 1) / limb_bits;
+    const size_t shift = (window * window_bits - 1) % limb_bits;
+    bits = scalar.limbs[limb] >> shift;
+    if (limb + 1 < limb_count) bits |= scalar.limbs[limb + 1] << (limb_bits - shift);
+  }
+  const Lanes rounded = ((bits & (4 * max_digit - 1)) + 1) >> 1;
+  const LaneMask is_negative = compare_lanes(bits & (2 * max_digit), broadcast_word(2 * max_digit));
+  return {select_lanes(is_negative, 2 * max_digit - rounded, rounded), is_negative};
+}
+
+// Picks each lane from the 16 of `low` and `high` with a permutation of registers, so `indexes` may be secret.
+TUVALO_VECTOR_INLINE Element permute_elements(const Element& low, const Element& high, Lanes indexes) {
+  Element result;
+#pragma GCC unroll 5
+  for (size_t i = 0; i < limb_count; ++i) {
+    result.limbs[i] = Lanes(_mm512_permutex2var_epi64(__m512i(low.limbs[i]), __m512i(indexes), __m512i(high.limbs[i])));
+  }
+  return result;
+}
+
+// point + scalar * G
+TUVALO_VECTOR inline Point add_generator_multiple(const Point& point, const Scalar& scalar,
+                                                  const GeneratorTable& table) {
+  Point sum = point;
+  for (size_t window = 0; window < window_count; ++window) {
+    const Digit digit = get_digit(scalar, window);
+    const auto& [low, high] = table[window];
+    const AffinePoint term{permute_elements(low.x, high.x, digit.magnitude - 1),
+                           negate_lanes(digit.is_negative, permute_elements(low.y, high.y, digit.magnitude - 1))};
+    sum = select_point(compare_lanes(digit.magnitude, Lanes{}), sum, add_points(sum, term));
+  }
+  return sum;
+}
+
+// scalar * point
+TUVALO_VECTOR inline Point multiply_point(const AffinePoint& point, const Scalar& scalar) {
+  std::array<Point, max_digit + 1> multiples{make_infinity(), make_point(point)};
+  for (size_t factor = 2; factor <= max_digit; ++factor) {
+    multiples[factor] =
+        factor % 2 == 0 ? double_point(multiples[factor / 2]) : add_points(multiples[factor - 1], point);
+  }
+  Point sum = make_infinity();
+  for (size_t window = window_count; window-- > 0;) {
+    const Digit digit = get_digit(scalar, window);
+    Point term = multiples[0];
+    for (size_t factor = 1; factor <= max_digit; ++factor) {
+      term = select_point(compare_lanes(digit.magnitude, broadcast_word(factor)), multiples[factor], term);
+    }
+    term.y = negate_lanes(digit.is_negative, term.y);
+    sum = add_points(sum, term);
+    for (size_t bit = 0; window > 0 && bit < window_bits; ++bit) sum = double_point(sum);
+  }
+  return sum;
+}
+
+}  // namespace tuvalo::crypto::vector
