@@ -89,6 +89,8 @@ std::optional<Round> Consensus::get_promise_round() const { return replica_->get
 
 bool Consensus::is_suspected(ValidatorIndex peer) const { return replica_->detector_.is_suspected(peer); }
 
+bool Consensus::is_silent(ValidatorIndex peer) const { return replica_->detector_.is_silent(peer); }
+
 uint32_t Consensus::get_node_value(ValidatorIndex peer) const { return replica_->detector_.get_node_value(peer); }
 
 const CommitteePtr& Consensus::get_committee() const { return replica_->epoch_->committee; }

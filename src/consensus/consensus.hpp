@@ -77,6 +77,8 @@ class Consensus {
   std::optional<Round> get_promise_round() const;
   // Whether `peer` is silent, lagging or distant, or recently failed to lead.
   bool is_suspected(ValidatorIndex peer) const;
+  // Whether `peer` is disconnected, or has sent nothing for longer than its heartbeats allow.
+  bool is_silent(ValidatorIndex peer) const;
   // Zero before the peer's first heartbeat.
   uint32_t get_node_value(ValidatorIndex peer) const;
 

@@ -5,12 +5,13 @@
 namespace tuvalo::consensus {
 namespace {
 
-constexpr Duration leader_heartbeat_interval = 10ms;
+constexpr Duration leader_heartbeat_interval = 8ms;
 constexpr Duration idle_heartbeat_interval = 50ms;
 constexpr Duration urgent_heartbeat_interval = 2ms;
 constexpr Duration probe_interval = 100ms;
 // Each covers a heartbeat interval, the transport's deferral and a scheduling delay.
-constexpr Duration leader_silence_timeout = 48ms;
+constexpr Duration min_leader_silence_timeout = 34ms;
+constexpr Duration max_leader_silence_timeout = 48ms;
 constexpr Duration idle_silence_timeout = 150ms;
 constexpr Duration non_member_lifetime = 5s;
 
@@ -27,6 +28,9 @@ Duration FailureDetector::Peer::get_round_trip() const {
   return round_trips.empty() ? Duration() : std::ranges::min(round_trips);
 }
 
+FailureDetector::FailureDetector(Instant now)
+    : started_at_(now), leader_silence_timeout_(min_leader_silence_timeout, max_leader_silence_timeout) {}
+
 void FailureDetector::set_committee(Instant now, CommitteePtr committee, std::optional<ValidatorIndex> own_index) {
   committee_ = std::move(committee);
   own_index_ = own_index;
@@ -38,12 +42,18 @@ void FailureDetector::set_committee(Instant now, CommitteePtr committee, std::op
 
 void FailureDetector::discount_stall(Duration stall) {
   for (auto& [index, peer] : peers_) {
-    if (!peer.is_silent) peer.last_heard_at += stall;
+    if (peer.is_silent) continue;
+    peer.last_heard_at += stall;
+    if (peer.upcoming_since) *peer.upcoming_since += stall;
   }
 }
 
 void FailureDetector::on_message(Instant now, ValidatorIndex sender) {
   Peer& peer = peers_[sender];
+  if (peer.upcoming_since) {
+    const Duration silence = now - std::max(peer.last_heard_at, *peer.upcoming_since);
+    leader_silence_timeout_.add_sample(now, silence, quorum_round_trip_);
+  }
   peer.last_heard_at = now;
   peer.is_silent = false;
 }
@@ -95,18 +105,21 @@ void FailureDetector::on_leader_succeeded(ValidatorIndex leader) {
   if (const auto found = peers_.find(leader); found != peers_.end()) found->second.failure_count = 0;
 }
 
-void FailureDetector::update_silence(Instant now, Peer& peer, bool is_upcoming_leader) const {
+void FailureDetector::update_silence(Instant now, Peer& peer, bool is_upcoming_leader) {
   if (!is_upcoming_leader) peer.upcoming_since.reset();
   if (is_upcoming_leader && !peer.upcoming_since) peer.upcoming_since = now;
-  Instant deadline = peer.last_heard_at + idle_silence_timeout;
+  Instant deadline = peer.last_heard_at + idle_silence_timeout + quorum_round_trip_;
   if (peer.upcoming_since) {
-    deadline = std::min(deadline, std::max(peer.last_heard_at, *peer.upcoming_since) + leader_silence_timeout);
+    deadline = std::min(deadline, std::max(peer.last_heard_at, *peer.upcoming_since) +
+                                      leader_silence_timeout_.get_timeout(quorum_round_trip_));
   }
-  if (now > deadline + quorum_round_trip_) peer.is_silent = true;
+  if (now >= deadline) peer.is_silent = true;
+  if (!peer.is_silent) next_silence_deadline_ = std::min(next_silence_deadline_, deadline);
 }
 
 void FailureDetector::update(Instant now, std::span<const ValidatorIndex> upcoming_leaders) {
   suspects_.clear();
+  next_silence_deadline_ = Instant::max();
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     auto& [index, peer] = *entry;
     const bool is_member = committee_->find_validator(index) != nullptr;
@@ -169,6 +182,11 @@ void FailureDetector::send_heartbeats(Instant now, Heartbeat heartbeat, bool is_
 const FailureDetector::Peer* FailureDetector::find_peer(ValidatorIndex index) const {
   const auto found = peers_.find(index);
   return found != peers_.end() ? &found->second : nullptr;
+}
+
+bool FailureDetector::is_silent(ValidatorIndex peer) const {
+  const Peer* state = find_peer(peer);
+  return state != nullptr && state->is_silent;
 }
 
 bool FailureDetector::is_suspected(ValidatorIndex peer) const {

@@ -5,6 +5,7 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/static_vector.hpp>
 
+#include "consensus/adaptive_timeout.hpp"
 #include "consensus/commands.hpp"
 #include "util/time.hpp"
 
@@ -12,7 +13,7 @@ namespace tuvalo::consensus {
 
 class FailureDetector {
  public:
-  explicit FailureDetector(Instant now) : started_at_(now) {}
+  explicit FailureDetector(Instant now);
 
   void set_committee(Instant now, CommitteePtr committee, std::optional<ValidatorIndex> own_index);
   // Time in which this process did not run is not a peer's silence.
@@ -29,6 +30,10 @@ class FailureDetector {
   // Sends `heartbeat`, completed with the suspects and a probe, if one is due or says something urgent.
   void send_heartbeats(Instant now, Heartbeat heartbeat, bool is_upcoming_leader, std::vector<Command>& commands);
 
+  // As of the last update(), the earliest time at which a peer becomes silent.
+  Instant get_next_silence_deadline() const { return next_silence_deadline_; }
+
+  bool is_silent(ValidatorIndex peer) const;
   bool is_suspected(ValidatorIndex peer) const;
   bool is_suspected_by_quorum(ValidatorIndex validator) const;
   // Whether `peer` has said that it will not propose in `round` of the current epoch.
@@ -63,9 +68,11 @@ class FailureDetector {
   const Peer* find_peer(ValidatorIndex index) const;
   void add_round_trip(Instant now, Peer& peer, const RoundTripProbe& probe);
   void update_quorum_round_trip();
-  void update_silence(Instant now, Peer& peer, bool is_upcoming_leader) const;
+  void update_silence(Instant now, Peer& peer, bool is_upcoming_leader);
 
   Instant started_at_;
+  AdaptiveTimeout leader_silence_timeout_;
+  Instant next_silence_deadline_ = Instant::max();
   CommitteePtr committee_;
   std::optional<ValidatorIndex> own_index_;
   boost::container::flat_map<ValidatorIndex, Peer> peers_;

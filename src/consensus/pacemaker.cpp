@@ -3,8 +3,10 @@
 namespace tuvalo::consensus {
 namespace {
 
-// Above the scheduling delays of a shared host, and low enough that a leader's death leaves a gap under 120 ms.
-constexpr Duration proposal_timeout = 48ms;
+// The lower bound is above the scheduling delays of a shared host. With the upper one, a leader's death still leaves a
+// gap under 120 ms.
+constexpr Duration min_proposal_timeout = 28ms;
+constexpr Duration max_proposal_timeout = 48ms;
 // From a proposal to its certificate. It covers fetching batches and syncing them.
 constexpr Duration certification_timeout = 150ms;
 constexpr Duration max_certification_latency = 500ms;
@@ -26,7 +28,10 @@ uint64_t to_milliseconds(Duration duration) { return static_cast<uint64_t>(durat
 }  // namespace
 
 Pacemaker::Pacemaker(Duration block_interval, Instant now, uint64_t wall_time_ms)
-    : block_interval_(block_interval), round_entered_at_(now), parent_proposed_at_(now - block_interval) {
+    : block_interval_(block_interval),
+      proposal_timeout_(min_proposal_timeout, max_proposal_timeout),
+      round_entered_at_(now),
+      parent_proposed_at_(now - block_interval) {
   set_wall_time(now, wall_time_ms);
 }
 
@@ -38,8 +43,8 @@ uint64_t Pacemaker::get_wall_time_ms(Instant now) const {
   return to_milliseconds(now.time_since_epoch() + wall_clock_offset_);
 }
 
-void Pacemaker::discount_stall(Duration stall) {
-  round_entered_at_ = get_slot_start() + stall;
+void Pacemaker::discount_stall(Instant now, Duration stall) {
+  if (get_slot_start() < now) round_entered_at_ = std::min(get_slot_start() + stall, now);
   if (proposal_received_at_) *proposal_received_at_ += stall;
 }
 
@@ -49,6 +54,11 @@ void Pacemaker::enter_round(Instant now, RoundEnd previous_round_end) {
   failed_round_count_ = previous_round_end == RoundEnd::certified ? 0 : failed_round_count_ + 1;
   if (previous_round_end == RoundEnd::certified) timed_out_round_count_ = 0;
   if (previous_round_end == RoundEnd::timed_out) ++timed_out_round_count_;
+}
+
+void Pacemaker::on_proposal(Instant now, Duration round_trip) {
+  proposal_received_at_ = now;
+  proposal_timeout_.add_sample(now, now - get_slot_start(), 2 * round_trip);
 }
 
 void Pacemaker::on_block_certified(Instant now, std::optional<Instant> proposed_at) {
@@ -81,13 +91,13 @@ bool Pacemaker::is_block_time_acceptable(const Block& block, const Block& parent
 
 Instant Pacemaker::get_round_deadline(Duration round_trip) const {
   const int backoff_factor = 1 << std::min(timed_out_round_count_, max_backoff_exponent);
-  if (!proposal_received_at_) return get_slot_start() + backoff_factor * (proposal_timeout + 2 * round_trip);
+  if (!proposal_received_at_) return get_slot_start() + backoff_factor * proposal_timeout_.get_timeout(2 * round_trip);
   return *proposal_received_at_ + backoff_factor * (certification_timeout + 3 * round_trip) +
          2 * certification_latency_;
 }
 
 bool Pacemaker::is_overdue(Instant now, Duration round_trip) const {
-  return now > get_slot_start() + proposal_timeout + 2 * round_trip;
+  return now > get_slot_start() + proposal_timeout_.get_timeout(2 * round_trip);
 }
 
 bool Pacemaker::may_skip_leader() const { return failed_round_count_ < max_consecutive_skip_count; }

@@ -2,6 +2,7 @@
 // reset on progress. Nothing here affects safety.
 #pragma once
 
+#include "consensus/adaptive_timeout.hpp"
 #include "consensus/certificates.hpp"
 #include "util/time.hpp"
 
@@ -14,11 +15,11 @@ class Pacemaker {
   Pacemaker(Duration block_interval, Instant now, uint64_t wall_time_ms);
 
   void set_wall_time(Instant now, uint64_t wall_time_ms);
-  // Extends the round by time in which this process did not run, and so could not have received a proposal.
-  void discount_stall(Duration stall);
+  // This process did not run for `stall` before `now`. Extends the round by the part in which a proposal was due.
+  void discount_stall(Instant now, Duration stall);
 
   void enter_round(Instant now, RoundEnd previous_round_end);
-  void on_proposal(Instant now) { proposal_received_at_ = now; }
+  void on_proposal(Instant now, Duration round_trip);
   // The newest certified block was proposed at about `proposed_at`.
   void on_block_certified(Instant now, std::optional<Instant> proposed_at);
 
@@ -38,6 +39,7 @@ class Pacemaker {
   Instant get_slot_start() const { return std::max(round_entered_at_, parent_proposed_at_ + block_interval_); }
 
   Duration block_interval_;
+  AdaptiveTimeout proposal_timeout_;
   Duration wall_clock_offset_{};
   Instant round_entered_at_;
   Instant parent_proposed_at_;

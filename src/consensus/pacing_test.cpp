@@ -101,6 +101,28 @@ TEST(BlockRate, SchedulingDelaysTimeOutNoRound) {
   EXPECT_GE(timing.blocks_per_second, 19.5);
 }
 
+TEST(BlockRate, TimeoutsFollowLongerSchedulingDelaysAndReturn) {
+  Swarm swarm(make_options(7));
+  swarm.start_and_settle();
+  const auto pause_leaders = [&](Duration duration) {
+    const uint64_t failed_before = count_failed_rounds(swarm, 0);
+    for (const Instant end = swarm.get_now() + duration; swarm.get_now() < end;
+         swarm.run_for(swarm.draw(100ms, 200ms))) {
+      const ValidatorIndex leader = swarm.nodes[0].consensus->get_current_slot().leader;
+      swarm.nodes[leader].paused_until = swarm.get_now() + swarm.draw(20ms, 34ms);
+    }
+    return count_failed_rounds(swarm, 0) - failed_before;
+  };
+  pause_leaders(10s);
+  EXPECT_EQ(pause_leaders(30s), 0);
+
+  swarm.run_for(50s);
+  wait_for_turn(swarm, 3);
+  swarm.run_for(40ms);
+  swarm.crash(3);
+  EXPECT_LE(measure_blocks(swarm, 0, 1s).max_gap_ms, 90);
+}
+
 TEST(BlockRate, UniformlySlowNetworkStaysLive) {
   for (const Duration delay : {30ms, 200ms, 2000ms}) {
     SwarmOptions options = make_options(4);
@@ -138,7 +160,7 @@ TEST(LeaderFailure, DeathAtAnyMomentCostsAtMostOneSlot) {
     wait_for_turn(swarm, 3);
     swarm.run_for(offset);
     swarm.crash(3);
-    EXPECT_LE(measure_blocks(swarm, 0, 2s).max_gap_ms, offset == 0ms ? 75 : 120) << offset.count() << " us";
+    EXPECT_LE(measure_blocks(swarm, 0, 2s).max_gap_ms, offset == 0ms ? 60 : 90) << offset.count() << " us";
   }
 }
 

@@ -58,7 +58,7 @@ Replica::Replica(StartState state, std::optional<SafetyRecord> record, Signature
 void Replica::set_time(Instant now) {
   if (now - now_ > stall_threshold) {
     const Duration stall = now - now_ - tick_interval;
-    pacemaker_.discount_stall(stall);
+    pacemaker_.discount_stall(now, stall);
     detector_.discount_stall(stall);
   }
   now_ = now;
@@ -252,6 +252,7 @@ Instant Replica::get_next_deadline() const {
     if (instant > now_) deadline = std::min(deadline, instant);
   };
   consider(pacemaker_.get_round_deadline(detector_.get_quorum_round_trip()));
+  consider(detector_.get_next_silence_deadline());
   consider(epoch_->round.next_proposal_request);
   if (find_proposal_parent()) consider(pacemaker_.get_proposal_time());
   return deadline;

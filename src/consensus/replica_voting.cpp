@@ -37,7 +37,7 @@ Result<> Replica::handle(ValidatorIndex /*sender*/, const Proposal& proposal) {
   TUVALO_TRY(learn_certificates(block.parent, proposal.tc));
   const Duration transit = std::min(detector_.get_round_trip(leader), detector_.get_quorum_round_trip()) / 2;
   epoch_->proposals.emplace(block.round, ReceivedProposal{proposal, now_ - transit});
-  if (block.round == get_round()) pacemaker_.on_proposal(now_);
+  if (block.round == get_round()) pacemaker_.on_proposal(now_, detector_.get_quorum_round_trip());
   if (block.hash == epoch_->highest.qc.statement.block_hash) tree_.insert(proposal.block);
   return {};
 }
