@@ -21,6 +21,7 @@ struct LeaderView {
   std::vector<ValidatorIndex> upcoming_leaders;  // the next two that are live and yet to propose
   std::optional<protocol::Round> promise_round;  // the round for which this validator may make promises
   std::vector<ValidatorIndex> suspected;         // ascending
+  std::vector<ValidatorIndex> silent;            // ascending
   bool operator==(const LeaderView&) const = default;
 };
 
@@ -36,6 +37,7 @@ struct Context {
   std::vector<Command> commands;
 
   bool is_suspected(ValidatorIndex index) const { return std::ranges::binary_search(view.suspected, index); }
+  bool is_silent(ValidatorIndex index) const { return std::ranges::binary_search(view.silent, index); }
 
   void send(ValidatorIndex recipient, Message message) {
     commands.emplace_back(SendMessage{{recipient}, std::move(message)});

@@ -33,7 +33,7 @@ Chain Fetcher::require_chain(const LaneTip& from, const LaneTip& to, ValidatorIn
   Duration delay = context_.options.fetch_delay;
   // A batch from a suspected validator may still be on its way, but is not waited for as long.
   if (context_.is_suspected(to.lane)) delay /= 3;
-  if (to.lane == context_.own_index) delay = 0ms;
+  if (to.lane == context_.own_index || context_.is_silent(to.lane)) delay = 0ms;
   if (const auto found = requests_.find(chain.missing.digest); found != requests_.end()) {
     Request& request = found->second;
     if (origin == Origin::requested && std::exchange(request.origin, origin) != origin) {
@@ -162,7 +162,8 @@ void Fetcher::on_tick() {
   has_progress_ |=
       std::erase_if(requests_, [this](const auto& entry) { return entry.second.expiry_time <= context_.now; }) > 0;
   for (auto& [digest, request] : requests_) {
-    if (request.due_time <= context_.now) send_request(request);
+    const bool is_wait_useless = request.attempt_count == 0 && context_.is_silent(request.message.tip.lane);
+    if (request.due_time <= context_.now || is_wait_useless) send_request(request);
   }
 }
 

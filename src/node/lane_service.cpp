@@ -84,6 +84,7 @@ void LaneService::update_leader_view(const consensus::Consensus& consensus) {
   for (const protocol::ValidatorInfo& validator : consensus.get_committee()->get_validators()) {
     if (validator.index != identity_.index && consensus.is_suspected(validator.index))
       view.suspected.push_back(validator.index);
+    if (consensus.is_silent(validator.index)) view.silent.push_back(validator.index);
   }
   lanes_.set_leader_view(std::move(view));
   drain_.request();
