@@ -12,6 +12,8 @@
 
 namespace tuvalo::consensus {
 
+constexpr Duration max_tick_interval = 5ms;
+
 // The safety record of a validator that has never signed. It is written once, when the data directory is created.
 Bytes make_genesis_safety_record();
 
@@ -49,7 +51,7 @@ class Consensus {
                                                                  Instant now, uint64_t wall_time_ms);
   ~Consensus();
 
-  // Call at get_next_deadline(), and at least every 5 ms.
+  // Call at get_next_deadline(), and at least every max_tick_interval.
   void on_tick(Instant now, uint64_t wall_time_ms);
   void on_message(Instant now, ValidatorIndex sender, const Message& message);
   // A message for another module has arrived from `peer`, which is therefore not silent. Yields no commands.

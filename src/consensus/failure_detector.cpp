@@ -6,9 +6,12 @@ namespace tuvalo::consensus {
 namespace {
 
 constexpr Duration leader_heartbeat_interval = 8ms;
-constexpr Duration idle_heartbeat_interval = 50ms;
+// A validator that votes in every round sends its heartbeats and probes in the packets of its votes.
+constexpr Duration shared_heartbeat_interval = 20ms;
+constexpr Duration idle_heartbeat_interval = 65ms;
 constexpr Duration urgent_heartbeat_interval = 2ms;
-constexpr Duration probe_interval = 100ms;
+constexpr Duration min_probe_interval = 80ms;
+constexpr Duration max_probe_interval = 130ms;
 // Each covers a heartbeat interval, the transport's deferral and a scheduling delay.
 constexpr Duration min_leader_silence_timeout = 34ms;
 constexpr Duration max_leader_silence_timeout = 48ms;
@@ -155,12 +158,27 @@ void FailureDetector::update_quorum_round_trip() {
 
 void FailureDetector::send_heartbeats(Instant now, Heartbeat heartbeat, bool is_upcoming_leader,
                                       std::vector<Command>& commands) {
-  const bool has_probe = now - probe_sent_at_ >= probe_interval;
   const bool is_urgent =
       suspects_ != sent_heartbeat_.suspects || heartbeat.first_leader_round.value_or(Round(UINT64_MAX)) !=
                                                    sent_heartbeat_.first_leader_round.value_or(Round(UINT64_MAX));
-  const Duration regular_interval = is_upcoming_leader ? leader_heartbeat_interval : idle_heartbeat_interval;
-  if (now - heartbeat_sent_at_ < (is_urgent ? urgent_heartbeat_interval : regular_interval)) return;
+  const bool is_due =
+      now - heartbeat_sent_at_ >= (is_urgent ? urgent_heartbeat_interval : idle_heartbeat_interval) ||
+      (is_upcoming_leader && now - std::max(heartbeat_sent_at_, broadcast_at_) >= leader_heartbeat_interval);
+  if (!is_due) return;
+  const bool has_probe = now - probe_sent_at_ >= max_probe_interval;
+  send_to_peers(now, std::move(heartbeat), has_probe, !has_probe && !is_urgent, commands);
+}
+
+void FailureDetector::on_broadcast(Instant now, Heartbeat heartbeat, std::vector<Command>& commands) {
+  broadcast_at_ = now;
+  const bool has_probe = now - probe_sent_at_ >= min_probe_interval;
+  if (has_probe || now - heartbeat_sent_at_ >= shared_heartbeat_interval) {
+    send_to_peers(now, std::move(heartbeat), has_probe, false, commands);
+  }
+}
+
+void FailureDetector::send_to_peers(Instant now, Heartbeat heartbeat, bool has_probe, bool is_deferrable,
+                                    std::vector<Command>& commands) {
   heartbeat.suspects = suspects_;
   sent_heartbeat_ = heartbeat;
   heartbeat_sent_at_ = now;
@@ -175,7 +193,7 @@ void FailureDetector::send_heartbeats(Instant now, Heartbeat heartbeat, bool is_
         heartbeat.probe->echo_us = to_microseconds(now) + static_cast<uint64_t>(peer.probe_clock_offset->count());
       }
     }
-    commands.emplace_back(SendMessage{index, heartbeat, !has_probe && !is_urgent});
+    commands.emplace_back(SendMessage{index, heartbeat, is_deferrable});
   }
 }
 

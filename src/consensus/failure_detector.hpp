@@ -29,6 +29,8 @@ class FailureDetector {
   void update(Instant now, std::span<const ValidatorIndex> upcoming_leaders);
   // Sends `heartbeat`, completed with the suspects and a probe, if one is due or says something urgent.
   void send_heartbeats(Instant now, Heartbeat heartbeat, bool is_upcoming_leader, std::vector<Command>& commands);
+  // This validator has just broadcast a message, which shows that it is alive and whose packets a heartbeat can share.
+  void on_broadcast(Instant now, Heartbeat heartbeat, std::vector<Command>& commands);
 
   // As of the last update(), the earliest time at which a peer becomes silent.
   Instant get_next_silence_deadline() const { return next_silence_deadline_; }
@@ -66,6 +68,8 @@ class FailureDetector {
   };
 
   const Peer* find_peer(ValidatorIndex index) const;
+  void send_to_peers(Instant now, Heartbeat heartbeat, bool has_probe, bool is_deferrable,
+                     std::vector<Command>& commands);
   void add_round_trip(Instant now, Peer& peer, const RoundTripProbe& probe);
   void update_quorum_round_trip();
   void update_silence(Instant now, Peer& peer, bool is_upcoming_leader);
@@ -80,6 +84,7 @@ class FailureDetector {
   Duration quorum_round_trip_{};
   Heartbeat sent_heartbeat_;
   Instant heartbeat_sent_at_;
+  Instant broadcast_at_;
   Instant probe_sent_at_;
 };
 

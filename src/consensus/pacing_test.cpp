@@ -1,6 +1,8 @@
 // Block rate and the cost of a failed leader, on the swarm's virtual clock.
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "consensus/swarm_testing.hpp"
 
 namespace tuvalo::consensus {
@@ -56,6 +58,26 @@ TEST_P(Pacing, MakesTwentyBlocksPerSecond) {
 }
 
 INSTANTIATE_TEST_SUITE_P(ValidatorCounts, Pacing, testing::Values(1, 2, 4, 21));
+
+TEST(Heartbeats, ShareThePacketsOfVotesUnlessTheSenderLeadsSoon) {
+  Swarm swarm(make_options(21));
+  swarm.start_and_settle();
+  std::set<Instant> packet_times;
+  size_t probe_count = 0;
+  swarm.filter = [&](size_t from, size_t to, const Message& message) {
+    if (from == 1 && to == 2) {
+      packet_times.insert(swarm.get_now());
+      const auto* heartbeat = std::get_if<Heartbeat>(&message);
+      probe_count += heartbeat != nullptr && heartbeat->probe ? 1 : 0;
+    }
+    return Duration();
+  };
+  constexpr size_t round_count = 84;
+  swarm.run_for(round_count * 50ms);
+  // A vote and a commit vote in each round, and four heartbeats in each of about three rounds of 21.
+  EXPECT_LE(packet_times.size(), round_count * 28 / 10);
+  EXPECT_GE(probe_count, round_count / 3);
+}
 
 TEST(BlockRate, HoldsWithSkewedClocks) {
   for (const int64_t skew_step_ms : {3, 20, 100}) {

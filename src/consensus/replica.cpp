@@ -7,7 +7,6 @@
 namespace tuvalo::consensus {
 namespace {
 
-constexpr Duration tick_interval = 5ms;
 // A longer interval between events means that this process was not running.
 constexpr Duration stall_threshold = 12ms;
 constexpr uint64_t max_execution_lag_blocks = 30;
@@ -57,7 +56,7 @@ Replica::Replica(StartState state, std::optional<SafetyRecord> record, Signature
 
 void Replica::set_time(Instant now) {
   if (now - now_ > stall_threshold) {
-    const Duration stall = now - now_ - tick_interval;
+    const Duration stall = now - now_ - max_tick_interval;
     pacemaker_.discount_stall(now, stall);
     detector_.discount_stall(stall);
   }
@@ -121,6 +120,7 @@ bool Replica::release_synced_messages() {
   const Message message = std::move(found->message);
   held_messages_.erase(found);
   commands_.emplace_back(BroadcastMessage{message});
+  detector_.on_broadcast(now_, make_heartbeat(), commands_);
   if (epoch_->own_index) dispatch(*epoch_->own_index, message);
   return true;
 }
@@ -247,7 +247,7 @@ bool Replica::is_voting() const {
 }
 
 Instant Replica::get_next_deadline() const {
-  Instant deadline = now_ + tick_interval;
+  Instant deadline = now_ + max_tick_interval;
   const auto consider = [&](Instant instant) {
     if (instant > now_) deadline = std::min(deadline, instant);
   };

@@ -117,6 +117,7 @@ class Replica {
   bool try_spend_response_budget(ValidatorIndex peer);
   void try_finish_restart();
   void send_heartbeats();
+  Heartbeat make_heartbeat() const;
   void send_requests();
   std::optional<Round> get_first_leader_round() const;
   bool is_abstaining(Round round) const;

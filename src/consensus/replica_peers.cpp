@@ -9,7 +9,8 @@ namespace tuvalo::consensus {
 namespace {
 
 // A validator sends frequent heartbeats, and makes promises, somewhat before its peers expect it to.
-constexpr size_t watched_leader_count = 3;
+constexpr size_t watched_leader_count = 2;
+constexpr size_t heartbeating_leader_count = watched_leader_count + 1;
 constexpr size_t promising_leader_count = 5;
 constexpr uint64_t max_leader_search_rounds = 64;
 
@@ -163,18 +164,20 @@ void Replica::send_requests() {
 }
 
 void Replica::send_heartbeats() {
-  const std::vector<LeaderSlot> slots = get_upcoming_leaders(promising_leader_count);
+  const std::vector<LeaderSlot> slots = get_upcoming_leaders(heartbeating_leader_count);
   // The current leader stays watched after its proposal, because voters may need batches that only it holds.
   std::vector<ValidatorIndex> leaders{get_committee().get_leader(get_round())};
   for (const LeaderSlot& slot : slots) leaders.push_back(slot.leader);
   detector_.update(now_, std::span(leaders).first(std::min(leaders.size(), watched_leader_count + 1)));
   const bool is_upcoming_leader = std::ranges::find(leaders, epoch_->own_index) != leaders.end();
-  detector_.send_heartbeats(now_,
-                            {.progress = get_progress(),
-                             .executed_height = executed_height_,
-                             .first_leader_round = get_first_leader_round(),
-                             .node_value = node_value_},
-                            is_upcoming_leader, commands_);
+  detector_.send_heartbeats(now_, make_heartbeat(), is_upcoming_leader, commands_);
+}
+
+Heartbeat Replica::make_heartbeat() const {
+  return {.progress = get_progress(),
+          .executed_height = executed_height_,
+          .first_leader_round = get_first_leader_round(),
+          .node_value = node_value_};
 }
 
 // A validator that only follows says whether it could lead, so that it loses no turn when it joins.
