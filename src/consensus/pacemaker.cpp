@@ -9,6 +9,8 @@ constexpr Duration min_proposal_timeout = 28ms;
 constexpr Duration max_proposal_timeout = 48ms;
 // From a proposal to its certificate. It covers fetching batches and syncing them.
 constexpr Duration certification_timeout = 150ms;
+// How much longer than usual a suspected leader's proposal may take to be certified.
+constexpr Duration certification_grace = 12ms;
 constexpr Duration max_certification_latency = 500ms;
 constexpr uint64_t max_backoff_exponent = 3;
 constexpr uint64_t max_consecutive_skip_count = 64;
@@ -100,6 +102,10 @@ bool Pacemaker::is_overdue(Instant now, Duration round_trip) const {
   return now > get_slot_start() + proposal_timeout_.get_timeout(2 * round_trip);
 }
 
-bool Pacemaker::may_skip_leader() const { return failed_round_count_ < max_consecutive_skip_count; }
+bool Pacemaker::may_skip_leader(Instant now) const {
+  if (proposal_received_at_ && now < *proposal_received_at_ + certification_latency_ + certification_grace)
+    return false;
+  return failed_round_count_ < max_consecutive_skip_count;
+}
 
 }  // namespace tuvalo::consensus

@@ -31,8 +31,9 @@ class Pacemaker {
   Instant get_round_deadline(Duration round_trip) const;
   // Whether the round has lasted longer than skipping its leader would have.
   bool is_overdue(Instant now, Duration round_trip) const;
-  // False after a long run of failed rounds, so that rounds in which nobody leads do not spin.
-  bool may_skip_leader() const;
+  // False after a long run of failed rounds, so that rounds in which nobody leads do not spin. Also false while the
+  // round's proposal is being certified: a timeout would forbid the commit vote, and delay finality by a block.
+  bool may_skip_leader(Instant now) const;
 
  private:
   uint64_t get_wall_time_ms(Instant now) const;

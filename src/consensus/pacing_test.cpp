@@ -198,6 +198,22 @@ TEST(LeaderFailure, ClosedConnectionsSkipTheLeaderWithoutATimeout) {
   }
 }
 
+TEST(LeaderFailure, ProposalOfADeadLeaderBecomesFinalOnTime) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Swarm swarm(make_options(7, seed));
+    swarm.start_and_settle();
+    wait_for_turn(swarm, 3);
+    bool has_proposed = false;
+    swarm.on_broadcast = [&](size_t, const Message& message) {
+      has_proposed |= std::holds_alternative<Proposal>(message);
+    };
+    ASSERT_TRUE(swarm.run_until([&] { return has_proposed; }, 1s));
+    swarm.crash(3);
+    swarm.close_connections(3);
+    EXPECT_LE(measure_blocks(swarm, 0, 200ms).max_gap_ms, 56) << seed;
+  }
+}
+
 TEST(LeaderFailure, DeathDuringTheBroadcastCostsAtMostOneSlot) {
   for (size_t reached_count = 1; reached_count < 7; ++reached_count) {
     Swarm swarm(make_options(7, reached_count));

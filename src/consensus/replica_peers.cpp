@@ -196,7 +196,7 @@ bool Replica::is_abstaining(Round round) const {
 bool Replica::should_skip_leader() const {
   const Round round = get_round();
   if (rules_.is_timeout_only(round)) return true;
-  if (!pacemaker_.may_skip_leader()) return false;
+  if (!pacemaker_.may_skip_leader(now_)) return false;
   if (is_abstaining(round) && !epoch_->proposals.contains(round)) return true;
   return detector_.is_suspected_by_quorum(get_committee().get_leader(round));
 }
