@@ -77,9 +77,11 @@ void Consensus::set_ready_to_lead(bool is_ready) { replica_->is_ready_to_lead_ =
 
 void Consensus::set_node_value(uint32_t value) { replica_->node_value_ = value; }
 
+bool Consensus::has_commands() const { return !replica_->commands_.empty(); }
+
 std::vector<Command> Consensus::take_commands() { return std::exchange(replica_->commands_, {}); }
 
-Instant Consensus::get_next_deadline() const { return replica_->get_next_deadline(); }
+std::optional<Instant> Consensus::get_next_deadline() const { return replica_->get_next_deadline(); }
 
 std::vector<LeaderSlot> Consensus::get_upcoming_leaders(size_t count) const {
   return replica_->get_upcoming_leaders(count);

@@ -70,8 +70,10 @@ class Consensus {
   // An opaque value that heartbeats carry to peers.
   void set_node_value(uint32_t value);
 
+  bool has_commands() const;
   [[nodiscard]] std::vector<Command> take_commands();
-  Instant get_next_deadline() const;
+  // Absent unless something is due within max_tick_interval.
+  std::optional<Instant> get_next_deadline() const;
 
   // The next `count` distinct leaders that have not yet proposed and are not suspected, this validator included.
   std::vector<LeaderSlot> get_upcoming_leaders(size_t count) const;

@@ -246,10 +246,10 @@ bool Replica::is_voting() const {
   return now_ - executed_at_ > stopped_execution_timeout && keeps_up(detector_.get_certified_height());
 }
 
-Instant Replica::get_next_deadline() const {
-  Instant deadline = now_ + max_tick_interval;
+std::optional<Instant> Replica::get_next_deadline() const {
+  std::optional<Instant> deadline;
   const auto consider = [&](Instant instant) {
-    if (instant > now_) deadline = std::min(deadline, instant);
+    if (instant > now_ && instant < deadline.value_or(now_ + max_tick_interval)) deadline = instant;
   };
   consider(pacemaker_.get_round_deadline(detector_.get_quorum_round_trip()));
   consider(detector_.get_next_silence_deadline());

@@ -133,7 +133,7 @@ class Replica {
   Round get_finalized_round() const;
   bool may_sign() const { return epoch_->own_index && restart_.may_sign() && rules_.get_epoch() == get_epoch(); }
   bool is_voting() const;
-  Instant get_next_deadline() const;
+  std::optional<Instant> get_next_deadline() const;
 
   template <class Statement>
   Signature sign(const Statement& statement) {

@@ -138,7 +138,8 @@ void Swarm::tick(size_t node_index) {
   if (const std::optional<Round> round = node.consensus->get_promise_round()) {
     node.promise_incarnations.try_emplace({node.consensus->get_committee()->get_epoch(), *round}, node.incarnation);
   }
-  schedule(node_index, node.consensus->get_next_deadline() - now_, [this, node_index](Node&) { tick(node_index); });
+  schedule(node_index, node.consensus->get_next_deadline().value_or(now_ + max_tick_interval) - now_,
+           [this, node_index](Node&) { tick(node_index); });
 }
 
 void Swarm::run_commands(size_t node_index) {

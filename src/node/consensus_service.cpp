@@ -45,8 +45,10 @@ void ConsensusService::on_tick() {
 }
 
 void ConsensusService::on_message(protocol::ValidatorIndex sender, const consensus::Message& message) {
+  const protocol::Round old_round = consensus_->get_current_slot().round;
   consensus_->on_message(context_.clock.get_now(), sender, message);
-  run_commands();
+  // Most votes and heartbeats change nothing that cannot wait for the next tick.
+  if (consensus_->has_commands() || consensus_->get_current_slot().round != old_round) run_commands();
 }
 
 void ConsensusService::on_connection_lost(protocol::ValidatorIndex peer) {
@@ -139,8 +141,9 @@ protocol::Payload ConsensusService::build_payload(const consensus::BuildPayload&
   return payload;
 }
 
+// The core loop's regular tick covers everything else.
 void ConsensusService::schedule_deadline() {
-  const Instant deadline = consensus_->get_next_deadline();
+  const Instant deadline = consensus_->get_next_deadline().value_or(Instant::max());
   if (deadline >= scheduled_deadline_) return;
   scheduled_deadline_ = deadline;
   context_.core.post_after(std::max(0us, deadline - context_.clock.get_now()), [this, deadline] {

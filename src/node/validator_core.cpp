@@ -9,6 +9,7 @@ namespace tuvalo::node {
 using protocol::ChainState;
 
 constexpr Duration tick_interval = 4ms;
+static_assert(tick_interval <= consensus::max_tick_interval);
 // With no certified block for this long, reads and refusals say `stalled`.
 constexpr Duration stall_age = 1500ms;
 
