@@ -202,6 +202,8 @@ StorageResult<RangeSet> HeightLog::sync() {
   const auto replacements = replacements_;
   lock.unlock();
   write_lock.unlock();
+  // Otherwise the open files would grow with history until the cache is full, since all of it is scrubbed.
+  close_readable_files();
 
   for (const auto& [number, writable] : files) TUVALO_TRY(writable.file->sync());
   if (is_directory_dirty) TUVALO_TRY(file_system_.sync_directory(directory_));

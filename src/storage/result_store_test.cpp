@@ -33,6 +33,21 @@ TEST(ResultStore, SyncCoversFileThatKilledProcessCreated) {
   }
 }
 
+TEST(ResultStore, OpenFilesDoNotGrowWithHistory) {
+  const auto count_descriptors = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
+  const TemporaryDirectory directory;
+  const auto store = require_value(ResultStore::open(get_posix_file_system(), {directory.get_path(), {}, 1}));
+  const auto descriptor_count = count_descriptors();
+  for (uint64_t height = 1; height <= 10; ++height) {
+    put_version(*store, height, 1);
+    require_value(store->get_outputs(Height(height)));
+  }
+  require_value(store->sync());
+  EXPECT_EQ(count_descriptors(), descriptor_count);
+}
+
 TEST(ResultStore, StoresEveryPart) {
   MemoryFileSystem disk;
   const auto log = require_value(BatchLog::open(disk, {"/log"}, *make_test_block(0))).log;
