@@ -23,8 +23,13 @@ int64_t compute_headroom(const Backlog& backlog, double limit_seconds, uint64_t 
   const auto limit = static_cast<int64_t>(backlog.capacity_per_second * limit_seconds);
   // A quiet lane keeps half of an equal share, however much the others send.
   const auto own_share = static_cast<int64_t>(limit / (2 * backlog.lane_count));
-  const int64_t headroom = std::max(limit - static_cast<int64_t>(backlog.undecided_order_count),
-                                    own_share - static_cast<int64_t>(backlog.own_pending_order_count));
+  // All lanes' orders must be verified before the first block after a partition executes (journal/partitions.md).
+  const auto halted_share = static_cast<int64_t>(limit / (backlog.hidden_lane_count + 1));
+  int64_t headroom = std::max(limit - static_cast<int64_t>(backlog.undecided_order_count),
+                              own_share - static_cast<int64_t>(backlog.own_pending_order_count));
+  if (backlog.hidden_lane_count > 0) {
+    headroom = std::min(headroom, halted_share - static_cast<int64_t>(backlog.own_halted_order_count));
+  }
   return std::clamp<int64_t>(headroom, 0, static_cast<int64_t>(backlog.free_lane_order_count));
 }
 

@@ -16,6 +16,9 @@ struct Backlog {
   // How long checks wait on most validators. Zero if this one has verifiers, since its own cores are then not the
   // limit.
   Duration local_check_delay{};
+  // Both are zero unless blocks have stopped. The backlog of a suspected validator's lane is then unknown.
+  size_t hidden_lane_count = 0;
+  size_t own_halted_order_count = 0;  // taken since blocks stopped
 };
 
 ingress::Budget compute_budget(const Backlog& backlog, ingress::BatchToken counted_through);

@@ -48,6 +48,15 @@ TEST_F(AdmissionBudgetTest, QuietLaneKeepsHalfOfAnEqualShare) {
   EXPECT_EQ(compute_order_and_total_counts(), Counts(100, 150));
 }
 
+TEST_F(AdmissionBudgetTest, DuringAPartitionALaneSharesTheLimitWithTheHiddenLanes) {
+  backlog.own_halted_order_count = 250;
+  EXPECT_EQ(compute_order_and_total_counts(), Counts(3000, 4000));
+  backlog.hidden_lane_count = 9;
+  EXPECT_EQ(compute_order_and_total_counts(), Counts(50, 150));
+  backlog.own_halted_order_count = 300;
+  EXPECT_EQ(compute_order_and_total_counts(), Counts(0, 100));
+}
+
 TEST_F(AdmissionBudgetTest, ExecutionBacklogRefusesOrdersBeforeCancels) {
   backlog.unexecuted_block_count = 21;
   EXPECT_EQ(compute_order_and_total_counts(), Counts(3000, 4000));

@@ -8,6 +8,8 @@ namespace {
 
 // The ingress's tokens start above it.
 constexpr lanes::BatchToken record_token = 0;
+// Longer than the gap that a failed leader causes.
+constexpr Duration halt_age = 250ms;
 
 }  // namespace
 
@@ -50,10 +52,11 @@ void LaneService::on_tick(Instant now, consensus::Consensus& consensus) {
   lanes_.on_tick(now);
   drain_.request();
   verification_.on_tick(now, consensus);
-  send_budget(consensus.get_committee()->get_validators().size());
+  if (now - finalized_time_ < halt_age) halt_token_ = submitted_token_;
+  send_budget(now, consensus.get_committee()->get_validators().size());
 }
 
-void LaneService::send_budget(size_t lane_count) {
+void LaneService::send_budget(Instant now, size_t lane_count) {
   const uint64_t executed_height = context_.ledger.get_status().executed_height.value;
   const Backlog backlog{
       .capacity_per_second = verification_.estimate_capacity(),
@@ -64,7 +67,9 @@ void LaneService::send_budget(size_t lane_count) {
       .unexecuted_block_count = finalized_height_.value - std::min(finalized_height_.value, executed_height),
       .local_check_delay = verification_.get_dispatcher().get_connected_verifier_count() == 0
                                ? verification_.get_scheduler().get_typical_backlog()
-                               : Duration()};
+                               : Duration(),
+      .hidden_lane_count = now - finalized_time_ < halt_age ? 0 : suspected_count_,
+      .own_halted_order_count = (submitted_token_ - halt_token_).value};
   ingress::Budget budget = compute_budget(backlog, submitted_token_);
   budget.ordered_height = finalized_height_;
   ingress_.post([budget](ingress::Ingress& ingress) { ingress.set_budget(budget); });
@@ -86,6 +91,7 @@ void LaneService::update_leader_view(const consensus::Consensus& consensus) {
       view.suspected.push_back(validator.index);
     if (consensus.is_silent(validator.index)) view.silent.push_back(validator.index);
   }
+  suspected_count_ = view.suspected.size();
   lanes_.set_leader_view(std::move(view));
   drain_.request();
 }
@@ -117,6 +123,7 @@ void LaneService::sync_payload(const protocol::BlockPtr& block) {
 
 void LaneService::on_block_finalized(const protocol::Block& block) {
   finalized_height_ = std::max(finalized_height_, block.height);
+  finalized_time_ = context_.clock.get_now();
   lanes_.on_block_finalized(block);
   // The pool's byte limit must also hold while execution stands still, as during a snapshot download.
   evict_batches(context_.ledger.get_status().executed_height);

@@ -47,7 +47,7 @@ class LaneService {
   void sync_payload(const protocol::BlockPtr& block);
   void on_rejection(const verification::RejectEnvelopes& rejection);
   OwnBatch* find_own_batch(lanes::BatchToken token);
-  void send_budget(size_t lane_count);
+  void send_budget(Instant now, size_t lane_count);
 
   ValidatorContext& context_;
   IngressService& ingress_;
@@ -60,7 +60,10 @@ class LaneService {
   std::deque<OwnBatch> own_batches_;
   ingress::BatchToken submitted_token_;
   ingress::BatchToken executed_token_;
+  ingress::BatchToken halt_token_;  // the last one submitted before blocks stopped
   protocol::Height finalized_height_;
+  Instant finalized_time_;
+  size_t suspected_count_ = 0;
   Instant payload_request_time_;
 };
 
