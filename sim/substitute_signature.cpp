@@ -1,6 +1,6 @@
 // Replaces src/crypto/signature.cpp at link time. Anyone can compute these signatures, which is harmless because the
 // simulated adversary signs only with its own keys. They still bind a key to a digest, at a hundredth of the cost.
-#include "crypto/signature.hpp"
+#include "crypto/curve_backend.hpp"
 
 namespace tuvalo::crypto {
 namespace {
@@ -17,6 +17,10 @@ Signature SigningKey::sign(const Hash& digest) const { return compute_substitute
 
 bool verify_signature(const PublicKey& public_key, const Hash& digest, const Signature& signature) {
   return signature == compute_substitute(public_key, digest);
+}
+
+std::vector<bool> verify_signatures(std::span<const SignedDigest> inputs) {
+  return get_library_backend().verify_signatures(inputs);
 }
 
 }  // namespace tuvalo::crypto

@@ -92,6 +92,12 @@ void measure_create_output(benchmark::State& state) {
   repeat_operation(state, [&](uint64_t index) { return channel.create_output(index, {}); });
 }
 
+void measure_verify_8_signatures(benchmark::State& state) {
+  const SigningKey key = SigningKey::from_seed(Hash{3});
+  const std::vector<SignedDigest> inputs(8, {key.get_public_key(), chain_id, key.sign(chain_id)});
+  repeat_operation(state, [&](uint64_t) { return verify_signatures(inputs); });
+}
+
 void measure_derive_32_channels(benchmark::State& state) {
   const TraderKeys keys = TraderKeys::from_seed(chain_id);
   const std::vector<StealthRecipient> recipients(32, {keys.get_account_id(), keys.stealth_public_keys});
@@ -128,6 +134,7 @@ BENCHMARK(measure_open)
     ->Apply(report_minimum);
 BENCHMARK(measure_derive_channel)->Apply(report_minimum);
 BENCHMARK(measure_create_output)->Apply(report_minimum);
+BENCHMARK(measure_verify_8_signatures)->Apply(report_minimum);
 BENCHMARK(measure_derive_32_channels)->Apply(report_minimum);
 BENCHMARK(measure_create_64_outputs)->Apply(report_minimum);
 BENCHMARK(measure_create_dummy_output)->Apply(report_minimum);

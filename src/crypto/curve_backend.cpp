@@ -33,6 +33,13 @@ class LibraryBackend final : public CurveBackend {
     }
     return sums;
   }
+
+  std::vector<bool> verify_signatures(std::span<const SignedDigest> inputs) const override {
+    std::vector<bool> verdicts;
+    verdicts.reserve(inputs.size());
+    for (const auto& [key, digest, signature] : inputs) verdicts.push_back(verify_signature(key, digest, signature));
+    return verdicts;
+  }
 };
 
 }  // namespace

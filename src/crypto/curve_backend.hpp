@@ -18,6 +18,8 @@ class CurveBackend {
   // The x coordinates of points[i] + scalars[i] * G. Each scalar must be a valid secret key, and no sum infinity.
   virtual std::vector<PublicKey> add_generator_multiples(std::span<const secp256k1_pubkey> points,
                                                          std::span<const SecretKey> scalars) const = 0;
+  // As verify_signature().
+  virtual std::vector<bool> verify_signatures(std::span<const SignedDigest> inputs) const = 0;
 };
 
 // Calls libsecp256k1 once per input.

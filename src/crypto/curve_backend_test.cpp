@@ -25,6 +25,28 @@ secp256k1_pubkey multiply_generator(const SecretKey& scalar) {
   return point;
 }
 
+// The secret key or its negation, whichever has a public key whose y has the given parity.
+SecretKey choose_parity(SecretKey scalar, bool is_odd) {
+  const secp256k1_pubkey point = multiply_generator(scalar);
+  const secp256k1_pubkey even_point = parse_point(get_x_coordinate(point)).value();
+  if ((secp256k1_ec_pubkey_cmp(get_curve_context(), &point, &even_point) != 0) != is_odd) {
+    EXPECT_EQ(secp256k1_ec_seckey_negate(get_curve_context(), scalar.bytes.data()), 1);
+  }
+  return scalar;
+}
+
+// A signature (r, s) for which sG - eP is `nonce` times G, or infinity without a `nonce`.
+SignedDigest make_signature(const SecretKey& secret, const Hash& r, const std::optional<SecretKey>& nonce) {
+  SignedDigest input{get_x_coordinate(multiply_generator(secret)), Hash{7}};
+  const Hash tag = compute_sha256(to_bytes("BIP0340/challenge"));
+  const Hash e = Hasher().update(tag).update(tag).update(r).update(input.public_key).update(input.digest).finish();
+  Hash s = choose_parity(secret, false).bytes;
+  EXPECT_EQ(secp256k1_ec_seckey_tweak_mul(get_curve_context(), s.data(), e.data()), 1);
+  EXPECT_TRUE(!nonce || secp256k1_ec_seckey_tweak_add(get_curve_context(), s.data(), nonce->bytes.data()) == 1);
+  std::ranges::copy(s, std::ranges::copy(r, input.signature.begin()).out);
+  return input;
+}
+
 class CurveBackendTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -112,6 +134,48 @@ TEST_F(CurveBackendTest, AcceptsAnyInputCount) {
     points.push_back(multiply_generator(derive_scalar(random_.generate_bytes<32>())));
     scalars.push_back(derive_scalar(random_.generate_bytes<32>()));
   }
+}
+
+TEST_F(CurveBackendTest, RejectsExactlyTheSignaturesWithFlippedBits) {
+  std::vector<SignedDigest> inputs;
+  std::vector<bool> expected;
+  for (size_t bit = 0; bit < 8 * sizeof(SignedDigest); ++bit) {
+    const SigningKey key = SigningKey::from_seed(random_.generate_bytes<32>());
+    const Hash digest = random_.generate_bytes<32>();
+    inputs.push_back({key.get_public_key(), digest, key.sign(digest)});
+    auto bytes = std::bit_cast<FixedBytes<sizeof(SignedDigest)>>(inputs.back());
+    bytes[bit / 8] ^= 1 << bit % 8;
+    inputs.push_back(std::bit_cast<SignedDigest>(bytes));
+    expected.insert(expected.end(), {true, false});
+  }
+  EXPECT_EQ(library_.verify_signatures(inputs), expected);
+  EXPECT_EQ(vector_->verify_signatures(inputs), expected);
+}
+
+// A valid signature precedes each invalid one, which must not affect it.
+TEST_F(CurveBackendTest, RejectsOddNoncesInfinityAndValuesOutOfRange) {
+  std::vector<SignedDigest> inputs;
+  std::vector<bool> expected;
+  for (const PublicKey& value : make_keys(8)) {
+    const SecretKey secret = derive_scalar(random_.generate_bytes<32>());
+    const SecretKey nonce = derive_scalar(random_.generate_bytes<32>());
+    const Hash r = get_x_coordinate(multiply_generator(nonce));
+    const SignedDigest valid = make_signature(secret, r, choose_parity(nonce, false));
+    const auto replace_response = [&](const Hash& s) {
+      SignedDigest input = valid;
+      std::ranges::copy(s, &input.signature[32]);
+      return input;
+    };
+    for (const SignedDigest& invalid :
+         {make_signature(secret, r, choose_parity(nonce, true)), make_signature(secret, value, {}),
+          SignedDigest{value, valid.digest, valid.signature}, replace_response(value),
+          replace_response(parse_integer(order_hex))}) {
+      inputs.insert(inputs.end(), {valid, invalid});
+      expected.insert(expected.end(), {true, false});
+    }
+  }
+  EXPECT_EQ(library_.verify_signatures(inputs), expected);
+  EXPECT_EQ(vector_->verify_signatures(inputs), expected);
 }
 
 }  // namespace

@@ -194,8 +194,20 @@ VerificationItem make_verification_item(const Envelope& envelope, const SignedAc
 }
 
 bool verify_item(const VerificationItem& item, uint32_t proof_iteration_count) {
-  return verify_signature(item.signer, item.commitment, item.signature) &&
-         verify_proof({item.ciphertext_digest, item.commitment}, item.proof, proof_iteration_count);
+  return verify_items({&item, 1}, proof_iteration_count).front();
+}
+
+std::vector<bool> verify_items(std::span<const VerificationItem> items, uint32_t proof_iteration_count) {
+  std::vector<SignedDigest> signed_digests;
+  signed_digests.reserve(items.size());
+  for (const VerificationItem& item : items) signed_digests.push_back({item.signer, item.commitment, item.signature});
+  std::vector<bool> verdicts = verify_signatures(signed_digests);
+  for (size_t i = 0; i < items.size(); ++i) {
+    const VerificationItem& item = items[i];
+    verdicts[i] =
+        verdicts[i] && verify_proof({item.ciphertext_digest, item.commitment}, item.proof, proof_iteration_count);
+  }
+  return verdicts;
 }
 
 bool verify_envelope_proof(const Envelope& envelope, uint32_t proof_iteration_count) {

@@ -112,8 +112,9 @@ struct VerificationItem {
 
 // `opened` is what open() returned for `envelope`.
 VerificationItem make_verification_item(const Envelope& envelope, const SignedAction& opened);
-// Checks the signature and the proof.
+// Checks the signature and the proof. Several items at once are faster: see signature_batch_size.
 [[nodiscard]] bool verify_item(const VerificationItem& item, uint32_t proof_iteration_count);
+[[nodiscard]] std::vector<bool> verify_items(std::span<const VerificationItem> items, uint32_t proof_iteration_count);
 // Checks the proof alone, which needs no secret.
 [[nodiscard]] bool verify_envelope_proof(const Envelope& envelope, uint32_t proof_iteration_count);
 

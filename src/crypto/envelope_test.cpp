@@ -69,6 +69,16 @@ TEST_F(EnvelopeTest, RejectsForgedSignature) {
   EXPECT_FALSE(verify_item(make_verification_item(envelope, opener.open(envelope).value()), iteration_count));
 }
 
+TEST_F(EnvelopeTest, ChecksSignatureAndProofOfEachItemInBatch) {
+  const SignedAction action = make_action();
+  std::vector items(11, make_verification_item(mask_envelope(make_sealer().seal(action)), action));
+  std::vector expected(items.size(), true);
+  items[2].signature[40] ^= 1;
+  items[9].proof[0] ^= 1;
+  expected[2] = expected[9] = false;
+  EXPECT_EQ(verify_items(items, iteration_count), expected);
+}
+
 TEST_F(EnvelopeTest, RejectsOtherChainOtherSecretAndMissingMask) {
   const Envelope unmasked = make_sealer().seal(make_action());
   EXPECT_EQ(opener.open(unmasked), tl::unexpected(EnvelopeError::invalid_mask));

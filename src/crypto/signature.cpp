@@ -1,9 +1,9 @@
-// This file defines these two functions and nothing else, so that the simulator can replace them at link time.
+// This file defines these three functions and nothing else, so that the simulator can replace them at link time.
 #include "crypto/signature.hpp"
 
 #include <secp256k1_schnorrsig.h>
 
-#include "crypto/curve.hpp"
+#include "crypto/curve_backend.hpp"
 #include "util/assert.hpp"
 
 namespace tuvalo::crypto {
@@ -20,6 +20,10 @@ bool verify_signature(const PublicKey& public_key, const Hash& digest, const Sig
   secp256k1_xonly_pubkey point;
   return secp256k1_xonly_pubkey_parse(get_curve_context(), &point, public_key.data()) == 1 &&
          secp256k1_schnorrsig_verify(get_curve_context(), signature.data(), digest.data(), digest.size(), &point) == 1;
+}
+
+std::vector<bool> verify_signatures(std::span<const SignedDigest> inputs) {
+  return choose_backend(inputs.size()).verify_signatures(inputs);
 }
 
 }  // namespace tuvalo::crypto

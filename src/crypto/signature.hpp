@@ -31,6 +31,18 @@ class SigningKey {
 
 [[nodiscard]] bool verify_signature(const PublicKey& public_key, const Hash& digest, const Signature& signature);
 
+struct SignedDigest {
+  PublicKey public_key{};
+  Hash digest{};
+  Signature signature{};
+};
+
+// With AVX-512 IFMA, this many signatures take little longer to verify than one.
+inline constexpr size_t signature_batch_size = 8;
+
+// verify_signature() for each of `inputs`. Each answer is exact and independent of the other inputs.
+[[nodiscard]] std::vector<bool> verify_signatures(std::span<const SignedDigest> inputs);
+
 // Whether `public_key` is the x coordinate of a curve point.
 [[nodiscard]] bool is_valid_public_key(const PublicKey& public_key);
 

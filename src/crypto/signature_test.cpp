@@ -23,6 +23,8 @@ TEST(Signature, MatchesBip340Vectors) {
     const PublicKey public_key = parse_fixed_hex<32>(columns[2]).value();
     const Signature signature = parse_fixed_hex<64>(columns.at(5)).value();
     EXPECT_EQ(verify_signature(public_key, *digest, signature), columns.at(6) == "TRUE") << line;
+    const std::vector<SignedDigest> batch(signature_batch_size + 1, {public_key, *digest, signature});
+    EXPECT_EQ(verify_signatures(batch), std::vector(batch.size(), columns[6] == "TRUE")) << line;
     ++verified_count;
 
     if (columns[1].empty()) continue;

@@ -16,6 +16,27 @@ using UncompressedPoint = FixedBytes<65>;
 constexpr size_t x_offset = 1;
 constexpr size_t y_offset = 33;
 
+static_assert(signature_batch_size == lane_count);
+
+constexpr FixedBytes<32> group_order{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff,
+                                     0xff, 0xff, 0xff, 0xff, 0xfe, 0xba, 0xae, 0xdc, 0xe6, 0xaf, 0x48,
+                                     0xa0, 0x3b, 0xbf, 0xd2, 0x5e, 0x8c, 0xd0, 0x36, 0x41, 0x41};
+
+// The halves of a signature, r and s in BIP-340.
+ByteView get_nonce(const SignedDigest& input) { return std::span(input.signature).first(32); }
+ByteView get_response(const SignedDigest& input) { return std::span(input.signature).last(32); }
+
+Hash compute_challenge(const SignedDigest& input) {
+  static const Hash tag = compute_sha256(to_bytes("BIP0340/challenge"));
+  return Hasher()
+      .update(tag)
+      .update(tag)
+      .update(get_nonce(input))
+      .update(input.public_key)
+      .update(input.digest)
+      .finish();
+}
+
 size_t get_group_count(size_t input_count) { return (input_count + lane_count - 1) / lane_count; }
 
 bool has_lane(LaneMask mask, size_t index) { return (mask >> index % lane_count & 1) != 0; }
@@ -150,6 +171,33 @@ class VectorBackend final : public CurveBackend {
       get_lane(normalized[i / lane_count].point.x, i % lane_count, x_coordinates[i].data());
     }
     return x_coordinates;
+  }
+
+  // BIP-340: R = sG - eP must not be infinity, and must have an even y and the signature's x coordinate.
+  TUVALO_VECTOR std::vector<bool> verify_signatures(std::span<const SignedDigest> inputs) const override {
+    const std::vector<LiftedPoint> keys = lift_elements(load_elements(inputs, &SignedDigest::public_key));
+    const std::vector<Element> nonces = load_elements(inputs, get_nonce);
+    const std::vector<Scalar> responses = load_elements(inputs, get_response);
+    // A challenge above the group order needs no reduction, because it yields the same multiple.
+    const std::vector<Scalar> challenges = load_elements(inputs, compute_challenge);
+    std::vector<Point> sums(keys.size());
+    for (size_t group = 0; group < keys.size(); ++group) {
+      const AffinePoint negated_key{keys[group].point.x, reduce_sum(-keys[group].point.y)};
+      sums[group] =
+          add_generator_multiple(multiply_point(negated_key, challenges[group]), responses[group], generator_table_);
+    }
+
+    const std::vector<NormalizedPoint> normalized = normalize_points(sums);
+    std::vector<bool> verdicts(inputs.size());
+    for (size_t i = 0; i < inputs.size(); ++i) {
+      const size_t group = i / lane_count;
+      const auto& [point, is_infinity] = normalized[group];
+      // `point.x` is below p, so a nonce that is not cannot equal it.
+      const LaneMask is_valid =
+          keys[group].is_valid & ~is_infinity & ~find_odd_lanes(point.y) & compare_limbs(point.x, nonces[group]);
+      verdicts[i] = has_lane(is_valid, i) && std::ranges::lexicographical_compare(get_response(inputs[i]), group_order);
+    }
+    return verdicts;
   }
 
  private:

@@ -8,7 +8,7 @@ namespace tuvalo::node {
 namespace {
 
 // About a millisecond of work, against some microseconds to wake a thread.
-constexpr size_t task_item_count = 6;
+constexpr size_t task_item_count = crypto::signature_batch_size;
 constexpr size_t max_pending_item_count = 65'536;
 
 struct PoolJob {
@@ -29,9 +29,8 @@ void verify_on_pool(WorkerPool& pool, const Clock& clock, VerifyRequest request,
   for (size_t begin = 0; begin < item_count; begin += task_item_count) {
     pool.post([job, &clock, begin, end = std::min(begin + task_item_count, item_count)] {
       const Instant start_time = clock.get_now();
-      for (size_t i = begin; i < end; ++i) {
-        job->valid_flags[i] = crypto::verify_item(job->request.items[i], job->request.proof_iteration_count) ? 1 : 0;
-      }
+      const auto items = std::span(job->request.items).subspan(begin, end - begin);
+      std::ranges::copy(crypto::verify_items(items, job->request.proof_iteration_count), &job->valid_flags[begin]);
       job->busy_us += (clock.get_now() - start_time).count();
       if (job->remaining_item_count.fetch_sub(end - begin) > end - begin) return;
       job->on_done({job->request.request_id, std::move(job->valid_flags), job->busy_us});
