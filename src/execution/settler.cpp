@@ -1,6 +1,8 @@
 #include "execution/settler.hpp"
 
+#include <boost/endian/conversion.hpp>
 #include <numeric>
+#include <ranges>
 
 #include "execution/padding.hpp"
 #include "protocol/note.hpp"
@@ -24,6 +26,27 @@ void run_ranges(WorkerPool& pool, size_t count, size_t grain, const auto& body) 
   pool.run_parallel(count, grain, [&](size_t begin, size_t end) {
     for (; begin < end; begin += grain) body(begin, std::min(end, begin + grain));
   });
+}
+
+void run_each(WorkerPool& pool, size_t count, size_t grain, const auto& body) {
+  pool.run_parallel(count, grain, [&](size_t begin, size_t end) {
+    for (size_t index = begin; index < end; ++index) body(index);
+  });
+}
+
+// The indexes below `count`, ascending by get_value(index). A value starts with 8 bytes that are compared first and
+// nearly always decide, so the sort moves and reads only those.
+std::vector<uint32_t> sort_indexes(size_t count, const auto& get_value) {
+  std::vector<std::pair<uint64_t, uint32_t>> keys(count);
+  for (uint32_t index = 0; index < count; ++index) {
+    keys[index] = {boost::endian::load_big_u64(reinterpret_cast<const uint8_t*>(&get_value(index))), index};
+  }
+  std::ranges::sort(keys, [&](const auto& left, const auto& right) {
+    return left.first != right.first ? left.first < right.first : get_value(left.second) < get_value(right.second);
+  });
+  std::vector<uint32_t> indexes(count);
+  std::ranges::copy(keys | std::views::values, indexes.begin());
+  return indexes;
 }
 
 // The indexes of `items`, grouped by account slot and otherwise in order.
@@ -63,10 +86,9 @@ class BlockSettlement {
         outcome_groups_(effects.outcomes, effects.accounts.size()),
         event_groups_(effects.events, effects.accounts.size()),
         withdrawal_groups_(effects.withdrawals, effects.accounts.size()),
-        slots_(effects.accounts.size()),
+        slots_(sort_indexes(effects.accounts.size(),
+                            [&](uint32_t slot) -> const AccountId& { return effects.accounts[slot].id; })),
         updates_(effects.accounts.size()) {
-    std::iota(slots_.begin(), slots_.end(), 0);
-    std::ranges::sort(slots_, {}, [&](uint32_t slot) -> const AccountId& { return effects.accounts[slot].id; });
     note_offsets_.reserve(slots_.size() + 1);
     note_offsets_.push_back(0);
     for (const uint32_t slot : slots_)
@@ -77,18 +99,21 @@ class BlockSettlement {
   void settle(BlockResult& result, ResultHeader& header, WorkerPool& pool) {
     run_each(pool, updates_.size(), task_account_count, [&](size_t index) { build_update(index); });
 
-    result.outputs.resize(get_padded_count(notes_.size(), "output-count"));
-    run_ranges(pool, result.outputs.size(), task_output_count,
-               [&](size_t begin, size_t end) { create_outputs(begin, end, result.outputs); });
-    std::ranges::sort(result.outputs);
+    outputs_.resize(get_padded_count(notes_.size(), "output-count"));
+    output_leaves_.resize(outputs_.size());
+    run_ranges(pool, outputs_.size(), task_output_count, [&](size_t begin, size_t end) { create_outputs(begin, end); });
 
+    // The first task sorts the outputs while the others hash the updates.
     std::vector<Hash> leaves(get_padded_count(updates_.size(), "update-count"));
-    run_each(pool, leaves.size(), task_account_count, [&](size_t index) {
-      leaves[index] = index < updates_.size() ? updates_[index].compute_leaf_hash()
-                                              : secret_.compute_prf("dummy-update", height_.value, index);
+    run_each(pool, 1 + (leaves.size() + task_account_count - 1) / task_account_count, 1, [&](size_t task) {
+      if (task == 0) return sort_outputs(result, header);
+      const size_t end = std::min(leaves.size(), task * task_account_count);
+      for (size_t index = (task - 1) * task_account_count; index < end; ++index) {
+        leaves[index] = index < updates_.size() ? updates_[index].compute_leaf_hash()
+                                                : secret_.compute_prf("dummy-update", height_.value, index);
+      }
     });
     result.updates = AccountUpdates(std::move(updates_), leaves);
-    header.output_count = static_cast<uint32_t>(result.outputs.size());
   }
 
  private:
@@ -97,12 +122,6 @@ class BlockSettlement {
     uint32_t update_index = 0;
     uint32_t offset = 0;  // among the update's notes
   };
-
-  static void run_each(WorkerPool& pool, size_t count, size_t grain, const auto& body) {
-    pool.run_parallel(count, grain, [&](size_t begin, size_t end) {
-      for (size_t index = begin; index < end; ++index) body(index);
-    });
-  }
 
   size_t get_padded_count(size_t real_count, std::string_view purpose) const {
     return compute_padded_count(real_count, !effects_.block->orders.empty(),
@@ -147,9 +166,10 @@ class BlockSettlement {
       const RawOutcome& raw = effects_.outcomes[outcome_index];
       const uint32_t begin = skip_events_before(raw.event_begin);
       const uint32_t end = skip_events_before(raw.event_end);
-      update.outcomes.push_back(
-          {effects_.block->orders[raw.position].id, raw.position, raw.refusal, begin, end - begin});
+      update.outcomes.push_back({{}, raw.position, raw.refusal, begin, end - begin});
     }
+    // Without a branch between them, these cache misses overlap.
+    for (OrderOutcome& outcome : update.outcomes) outcome.order_id = effects_.block->orders[outcome.position].id;
   }
 
   // Walks backwards from the final balance.
@@ -174,7 +194,7 @@ class BlockSettlement {
   }
 
   // Real outputs come first, in the order of `notes_`, and then the dummies.
-  void create_outputs(size_t begin, size_t end, std::span<crypto::StealthOutput> outputs) {
+  void create_outputs(size_t begin, size_t end) {
     const size_t real_end = std::clamp(notes_.size(), begin, end);
     std::vector<crypto::StealthChannel::OutputRequest> requests;
     requests.reserve(real_end - begin);
@@ -185,13 +205,27 @@ class BlockSettlement {
       const uint64_t note_index = account.first_note_index + pending.offset;
       requests.push_back({&channel, note_index, encode_note(pending.note, derive_note_mask(channel, note_index))});
     }
-    std::ranges::copy(crypto::StealthChannel::create_outputs(requests), &outputs[begin]);
+    std::ranges::copy(crypto::StealthChannel::create_outputs(requests), &outputs_[begin]);
     for (size_t index = begin; index < real_end; ++index) {
-      updates_[notes_[index].update_index].stealth_addresses[notes_[index].offset] = outputs[index].address;
+      updates_[notes_[index].update_index].stealth_addresses[notes_[index].offset] = outputs_[index].address;
     }
     for (size_t index = real_end; index < end; ++index) {
-      outputs[index] = crypto::create_dummy_output(secret_, height_.value, index);
+      outputs_[index] = crypto::create_dummy_output(secret_, height_.value, index);
     }
+    std::ranges::transform(std::span(outputs_).subspan(begin, end - begin), &output_leaves_[begin],
+                           compute_output_leaf);
+  }
+
+  void sort_outputs(BlockResult& result, ResultHeader& header) const {
+    const auto get_output = [&](uint32_t index) -> const crypto::StealthOutput& { return outputs_[index]; };
+    crypto::MerkleAccumulator tree;
+    result.outputs.reserve(outputs_.size());
+    for (const uint32_t index : sort_indexes(outputs_.size(), get_output)) {
+      result.outputs.push_back(outputs_[index]);
+      tree.append(output_leaves_[index]);
+    }
+    header.output_count = static_cast<uint32_t>(outputs_.size());
+    header.output_root = tree.get_root();
   }
 
   const Effects& effects_;
@@ -205,6 +239,8 @@ class BlockSettlement {
   std::vector<AccountUpdate> updates_;
   std::vector<size_t> note_offsets_;
   std::vector<PendingNote> notes_;
+  std::vector<crypto::StealthOutput> outputs_;  // unsorted
+  std::vector<Hash> output_leaves_;
 };
 
 Hash compute_output_root(std::span<const crypto::StealthOutput> outputs) {
@@ -230,12 +266,12 @@ BlockResultPtr Settler::settle(const Effects& effects, WorkerPool& pool) {
                       .order_count = static_cast<uint32_t>(effects.block->orders.size()),
                       .verdict_hash = effects.block->verdict_hash,
                       .public_hash = compute_hash(effects.public_result)};
+  header.output_root = compute_output_root({});
   if (effects.block->key) {
     derive_channels(effects, pool);
     BlockSettlement(effects, channels_).settle(*result, header, pool);
   }
   header.update_root = result->updates.get_root();
-  header.output_root = compute_output_root(result->outputs);
   if (effects.next_epoch) header.next_epoch_hash = compute_hash(*effects.next_epoch);
 
   result->header = Hashed<ResultHeader>(header);
