@@ -12,9 +12,10 @@ void Executor::reset(Checkpoint* checkpoint) {
     context_.runners.execution.post([pipeline = std::exchange(pipeline_, nullptr)] { pipeline->state.reset(); });
   }
   if (checkpoint == nullptr) return;
-  const execution::EpochCursor cursor = checkpoint->state.get_cursor();
-  pipeline_ =
-      std::make_shared<Pipeline>(Pipeline{std::move(checkpoint->state), std::move(checkpoint->settler), cursor});
+  pipeline_ = std::make_shared<Pipeline>();
+  pipeline_->cursor = checkpoint->state.get_cursor();
+  pipeline_->state = std::move(checkpoint->state);
+  pipeline_->settler = std::move(checkpoint->settler);
 }
 
 bool Executor::can_submit() const {
@@ -53,30 +54,31 @@ void Executor::post_apply(const PipelinePtr& pipeline, const std::shared_ptr<Exe
   context_.runners.execution.post([this, pipeline, block] {
     if (!pipeline->state) return;
     auto applied = std::make_shared<AppliedBlock>(AppliedBlock{block, pipeline->state->apply(block->opened)});
-    context_.runners.core.post([this, pipeline, applied = std::move(applied)]() mutable {
-      pipeline->applied_blocks.push_back(std::move(applied));
-      settle_next(pipeline);
-    });
+    std::unique_lock lock(pipeline->mutex);
+    pipeline->applied_blocks.push_back(applied);
+    if (pipeline->applied_blocks.size() > 1) return;
+    lock.unlock();
+    post_settle(pipeline, std::move(applied));
   });
 }
 
-void Executor::settle_next(const PipelinePtr& pipeline) {
-  if (pipeline != pipeline_ || pipeline->is_settling || pipeline->applied_blocks.empty()) return;
-  pipeline->is_settling = true;
-  auto settle = [this, pipeline, applied = std::move(pipeline->applied_blocks.front())] {
+void Executor::post_settle(const PipelinePtr& pipeline, std::shared_ptr<AppliedBlock> applied) {
+  context_.runners.compute.post([this, pipeline, applied = std::move(applied)] {
     ExecutedBlock& block = *applied->block;
     block.result = pipeline->settler.settle(applied->effects, context_.runners.compute);
     if (block.result->is_snapshot_height) block.settler_encoding = encode(pipeline->settler);
-    return applied->block;
-  };
-  pipeline->applied_blocks.pop_front();
-  context_.run_task(context_.runners.compute, std::move(settle), [this, pipeline](ExecutedBlockPtr block) {
-    if (pipeline != pipeline_) return;
-    pipeline->is_settling = false;
-    --pipeline->block_count;
-    settle_next(pipeline);
-    on_executed_(std::move(block));
-    on_ready_();
+    context_.runners.core.post([this, pipeline, executed = applied->block] {
+      if (pipeline != pipeline_) return;
+      --pipeline->block_count;
+      on_executed_(executed);
+      on_ready_();
+    });
+    std::unique_lock lock(pipeline->mutex);
+    pipeline->applied_blocks.pop_front();
+    if (pipeline->applied_blocks.empty()) return;
+    std::shared_ptr<AppliedBlock> next = pipeline->applied_blocks.front();
+    lock.unlock();
+    post_settle(pipeline, std::move(next));
   });
 }
 

@@ -1,8 +1,9 @@
 // The three steps of execution as a pipeline: while one block is applied, the next is opened and the previous one is
-// settled. Results leave in height order. The core runner only passes pointers between the steps.
+// settled. Results leave in height order. A block passes from step to step without the core runner.
 #pragma once
 
 #include <deque>
+#include <mutex>
 
 #include "sync/block_queue.hpp"
 #include "sync/context.hpp"
@@ -51,15 +52,17 @@ class Executor {
     std::optional<execution::State> state;  // belongs to the execution runner
     execution::Settler settler;             // belongs to the one settling task
     execution::EpochCursor cursor;          // at the last block submitted
-    std::deque<std::shared_ptr<AppliedBlock>> applied_blocks;
     size_t block_count = 0;
     bool is_opening = false;
-    bool is_settling = false;
+
+    std::mutex mutex;
+    // Guarded by `mutex`. While it is not empty, one task is settling its first block.
+    std::deque<std::shared_ptr<AppliedBlock>> applied_blocks;
   };
   using PipelinePtr = std::shared_ptr<Pipeline>;
 
   void post_apply(const PipelinePtr& pipeline, const std::shared_ptr<ExecutedBlock>& block);
-  void settle_next(const PipelinePtr& pipeline);
+  void post_settle(const PipelinePtr& pipeline, std::shared_ptr<AppliedBlock> applied);
 
   Context& context_;
   std::function<void(ExecutedBlockPtr)> on_executed_;
