@@ -87,6 +87,7 @@ void Lanes::on_tick(Instant now) {
   context_.now = now;
   fetcher_.on_tick();
   relay_planner_.on_tick();
+  keeper_.check_proposed_tips();
 }
 
 void Lanes::set_committee(protocol::CommitteePtr committee, ValidatorIndex own_index, const crypto::SigningKey& key) {

@@ -200,6 +200,26 @@ TEST_F(LanesTest, VoterRejectsABatchThatItsLaneDidNotSign) {
   EXPECT_EQ(nodes[5].stored_batch_count, 1);
 }
 
+TEST_F(LanesTest, LaneWithABadSignatureCostsALeaderOneProposalAtMost) {
+  const auto request_promise = [this](const BatchPtr& batch, bool is_signed) {
+    const auto sent = std::make_shared<protocol::Batch>(*batch);
+    if (!is_signed) sent->signature = {};
+    inject_message(0, 1, BatchMessage{sent});
+    inject_message(0, 1, PromiseRequest{batch->get_tip()});
+  };
+  const BatchPtr first = sign_batch(0, {});
+  request_promise(first, false);
+  EXPECT_EQ(propose(1, genesis)->payload.lane_tips, LaneTips{first->get_tip()});
+  advance(1ms);
+
+  const BatchPtr second = sign_batch(0, first->get_tip());
+  request_promise(second, false);
+  EXPECT_EQ(propose(1, genesis)->payload.lane_tips, LaneTips{});
+  const BatchPtr third = sign_batch(0, second->get_tip());
+  request_promise(third, true);
+  EXPECT_EQ(propose(1, genesis)->payload.lane_tips, LaneTips{third->get_tip()});
+}
+
 TEST_F(LanesTest, UnsolicitedReplyWithABadSignatureDoesNotCostTheVote) {
   const BatchPtr batch = sign_batch(0, {});
   inject_message(0, 1, BatchMessage{batch});

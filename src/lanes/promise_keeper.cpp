@@ -21,15 +21,29 @@ bool PromiseKeeper::is_promised(const LaneTip& tip) const {
          });
 }
 
+// Voters that fetch a tip check its signature, so a bad one can cost this leader its block. Checking every request's
+// would take a third of the core thread, so a lane's own connection vouches for its tips until one has been bad.
+bool PromiseKeeper::is_tip_acceptable(const LaneTip& tip) {
+  return distrusted_lanes_.contains(tip.lane) ? context_.pool.check_signature(tip.digest, *context_.committee)
+                                              : context_.pool.check_authenticity(tip.digest, *context_.committee);
+}
+
+void PromiseKeeper::check_proposed_tips() {
+  for (const LaneTip& tip : std::exchange(proposed_tips_, {})) {
+    if (context_.pool.find(tip.digest) && !context_.pool.check_signature(tip.digest, *context_.committee)) {
+      distrusted_lanes_.insert(tip.lane);
+    }
+  }
+}
+
 std::vector<BatchPtr> PromiseKeeper::find_includable_batches(const LaneTip& from, const LaneTip& to) {
   if (to.sequence <= from.sequence || context_.committee->find_validator(to.lane) == nullptr) return {};
   Chain chain = fetcher_.require_chain(from, to, to.lane, Origin::announced);
   const auto is_includable = [this](const BatchPtr& batch) {
     return batch->is_includable_in(context_.committee->get_epoch());
   };
-  // Voters that fetch the tip check its signature, so a bad one would cost this leader its block.
   if (chain.status != Chain::Status::complete || !std::ranges::all_of(chain.batches, is_includable) ||
-      !context_.pool.check_signature(to.digest, *context_.committee)) {
+      !is_tip_acceptable(to)) {
     return {};
   }
   return std::move(chain.batches);
@@ -101,6 +115,8 @@ LaneTips PromiseKeeper::build_tips(protocol::Round round, const LaneTips& parent
   }
   promised_tips_.erase(promised_tips_.begin(), promised_tips_.upper_bound(round));
   last_built_round_ = round;
+  std::ranges::copy_if(tips, std::back_inserter(proposed_tips_),
+                       [&](const LaneTip& tip) { return tip != protocol::get_lane_tip(parent_tips, tip.lane); });
   return tips;
 }
 

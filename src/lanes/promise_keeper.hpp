@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "lanes/fetcher.hpp"
 
@@ -21,6 +22,8 @@ class PromiseKeeper {
   // Signs one promise for all new batches and sends it to their lanes' validators. Returns it, or null.
   std::shared_ptr<const protocol::SignedPromise> make_promise();
   LaneTips build_tips(protocol::Round round, const LaneTips& parent_tips, const AvailabilityTest& is_available);
+  // Checks the signatures of the tips that build_tips() has returned since the last call.
+  void check_proposed_tips();
   void on_epoch_started();
   // Whether an open promise may need this batch.
   bool is_promised(const LaneTip& tip) const;
@@ -31,6 +34,7 @@ class PromiseKeeper {
     bool is_answered = false;
   };
 
+  bool is_tip_acceptable(const LaneTip& tip);
   // Returns the batches between two tips, newest first, or none unless a block of this validator may carry them.
   std::vector<BatchPtr> find_includable_batches(const LaneTip& from, const LaneTip& to);
   void promise_lane(Request& request, protocol::Promise& promise);
@@ -39,6 +43,8 @@ class PromiseKeeper {
   Fetcher& fetcher_;
   std::map<ValidatorIndex, Request> requests_;
   std::map<protocol::Round, LaneTips> promised_tips_;
+  std::vector<LaneTip> proposed_tips_;
+  std::set<ValidatorIndex> distrusted_lanes_;
   protocol::Round last_built_round_;
   bool has_work_ = false;
 };
