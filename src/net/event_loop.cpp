@@ -48,6 +48,11 @@ void EventLoop::post_after(Duration delay, Task task) {
 
 Network& EventLoop::get_network() { return *network_; }
 
+void EventLoop::defer(Task task) {
+  if (is_stopping_ || !context_.get_executor().running_in_this_thread()) return post(std::move(task));
+  deferred_tasks_.push_back(std::move(task));
+}
+
 void EventLoop::defer_flush(Task flush) {
   if (is_stopping_) return;
   if (flushes_.empty()) {
@@ -70,13 +75,17 @@ void EventLoop::join() {
 void EventLoop::discard_tasks() {
   network_->abort_connections();
   queue_.clear();
+  deferred_tasks_.clear();
   flushes_.clear();
   context_.shutdown();
 }
 
 void EventLoop::run_thread() {
   wait_for_wakeup();
-  while (context_.run_one() > 0) run_overdue_flushes();
+  while (context_.run_one() > 0) {
+    run_deferred_tasks();
+    run_overdue_flushes();
+  }
 }
 
 void EventLoop::wait_for_wakeup() {
@@ -95,6 +104,12 @@ void EventLoop::run_posted_tasks() {
     if (!task) return;
     task();
     run_overdue_flushes();
+  }
+}
+
+void EventLoop::run_deferred_tasks() {
+  while (!deferred_tasks_.empty()) {
+    for (const Task& task : std::exchange(deferred_tasks_, {})) task();
   }
 }
 

@@ -21,6 +21,7 @@ class EventLoop final : public Loop {
   void post(Task task) override;
   void post_after(Duration delay, Task task) override;
   Network& get_network() override;
+  void defer(Task task) override;
 
   asio::io_context& get_context() { return context_; }
   // True on the loop's thread, and on every thread after join().
@@ -42,6 +43,7 @@ class EventLoop final : public Loop {
   void run_thread();
   void wait_for_wakeup();
   void run_posted_tasks();
+  void run_deferred_tasks();
   void run_flushes();
   void run_overdue_flushes();
 
@@ -54,6 +56,7 @@ class EventLoop final : public Loop {
   std::atomic<uint64_t> round_ = 1;
   std::atomic<uint64_t> signaled_round_ = 0;
   bool is_round_posted_ = false;
+  std::vector<Task> deferred_tasks_;
   std::vector<Task> flushes_;
   std::chrono::steady_clock::time_point flush_deadline_;
   std::unique_ptr<TcpNetwork> network_;

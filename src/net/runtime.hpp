@@ -22,6 +22,9 @@ enum class Priority : uint8_t {
 class Loop : public TaskRunner {
  public:
   virtual Network& get_network() = 0;
+  // Like post(), but when called on the loop, `task` may overtake waiting tasks and sockets. It saves a message a pass
+  // through the queue. A task must not defer itself without end.
+  virtual void defer(Task task) { post(std::move(task)); }
 };
 
 // Loops and pools start at once and live as long as the runtime.

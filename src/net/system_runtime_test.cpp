@@ -32,6 +32,26 @@ TEST(SystemRuntimeTest, LoopKeepsEachProducersOrder) {
   unfinished.wait();
 }
 
+TEST(SystemRuntimeTest, DeferredTasksOvertakeTasksPostedMeanwhile) {
+  std::vector<int> order;
+  std::latch unfinished(1);
+  SystemRuntime runtime;
+  Loop& loop = runtime.create_loop("test", Priority::normal);
+  loop.post([&] {
+    loop.post([&] {
+      order.push_back(4);
+      unfinished.count_down();
+    });
+    loop.defer([&] {
+      loop.defer([&] { order.push_back(3); });
+      order.push_back(2);
+    });
+    order.push_back(1);
+  });
+  unfinished.wait();
+  EXPECT_EQ(order, (std::vector{1, 2, 3, 4}));
+}
+
 TEST(SystemRuntimeTest, TimerFiresAfterItsDelayWhileTasksRepostThemselves) {
   std::latch unfinished(1);
   Task repost;

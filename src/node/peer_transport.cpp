@@ -3,8 +3,18 @@
 #include <spdlog/spdlog.h>
 
 namespace tuvalo::node {
+namespace {
 
-PeerTransport::PeerTransport(TaskRunner& core, net::Loop& mesh_loop, const Clock& clock, MeshOptions options,
+// Such a message does not wait for the other peers' sockets to be read.
+bool is_awaited_by_trader(const PeerMessage& message) {
+  const auto* inner = std::get_if<lanes::Message>(&message);
+  return inner != nullptr && (std::holds_alternative<lanes::PromiseRequest>(*inner) ||
+                              std::holds_alternative<protocol::SignedPromise>(*inner));
+}
+
+}  // namespace
+
+PeerTransport::PeerTransport(net::Loop& core, net::Loop& mesh_loop, const Clock& clock, MeshOptions options,
                              MessageHandler on_message)
     : core_(core),
       mesh_loop_(mesh_loop),
@@ -28,7 +38,7 @@ void PeerTransport::flush_deferred() { get_outbox().needs_flush = true; }
 PeerTransport::Outbox& PeerTransport::get_outbox() {
   if (!outbox_) {
     outbox_ = std::make_shared<Outbox>();
-    core_.post([this] { mesh_loop_.post([this, outbox = std::move(outbox_)] { transmit(*outbox); }); });
+    core_.defer([this] { mesh_loop_.post([this, outbox = std::move(outbox_)] { transmit(*outbox); }); });
   }
   return *outbox_;
 }
@@ -45,17 +55,21 @@ void PeerTransport::transmit(const Outbox& outbox) {
   if (outbox.needs_flush) mesh_.flush();
 }
 
+void PeerTransport::deliver_inbox() {
+  if (!inbox_) return;
+  core_.post([this, inbox = std::move(inbox_)] {
+    for (Incoming& incoming : *inbox) on_message_(incoming.sender, std::move(incoming.message));
+  });
+}
+
 void PeerTransport::on_frame(protocol::ValidatorIndex sender, ByteView frame, FrameCharge charge) {
   auto message = decode<PeerMessage>(frame);
   if (!message) return spdlog::debug("ignored a message of validator {}: {}", sender, message.error().message);
   if (!inbox_) {
     inbox_ = std::make_shared<std::vector<Incoming>>();
-    mesh_loop_.post([this] {
-      core_.post([this, inbox = std::move(inbox_)] {
-        for (Incoming& incoming : *inbox) on_message_(incoming.sender, std::move(incoming.message));
-      });
-    });
+    mesh_loop_.post([this] { deliver_inbox(); });
   }
+  if (is_awaited_by_trader(*message)) mesh_loop_.defer([this] { deliver_inbox(); });
   inbox_->push_back({sender, std::move(*message), std::move(charge)});
 }
 

@@ -19,7 +19,7 @@ class PeerTransport {
  public:
   using MessageHandler = std::function<void(protocol::ValidatorIndex sender, PeerMessage message)>;
 
-  PeerTransport(TaskRunner& core, net::Loop& mesh_loop, const Clock& clock, MeshOptions options,
+  PeerTransport(net::Loop& core, net::Loop& mesh_loop, const Clock& clock, MeshOptions options,
                 MessageHandler on_message);
 
   [[nodiscard]] Result<> start() { return mesh_.start(); }
@@ -49,9 +49,10 @@ class PeerTransport {
 
   Outbox& get_outbox();
   void transmit(const Outbox& outbox);
+  void deliver_inbox();
   void on_frame(protocol::ValidatorIndex sender, ByteView frame, FrameCharge charge);
 
-  TaskRunner& core_;
+  net::Loop& core_;
   net::Loop& mesh_loop_;
   MessageHandler on_message_;
   PeerMesh mesh_;

@@ -41,21 +41,21 @@ struct ValidatorContext {
   std::function<void(const Error&)> fail;
 };
 
-// Runs a function once after the tasks already queued on a runner, however often it is requested until then.
+// Runs a function once after the tasks that its loop is running now, however often they request it.
 class CoalescedTask {
  public:
-  CoalescedTask(TaskRunner& runner, Task task) : runner_(runner), task_(std::move(task)) {}
+  CoalescedTask(net::Loop& loop, Task task) : loop_(loop), task_(std::move(task)) {}
 
   void request() {
     if (std::exchange(is_requested_, true)) return;
-    runner_.post([this] {
+    loop_.defer([this] {
       is_requested_ = false;
       task_();
     });
   }
 
  private:
-  TaskRunner& runner_;
+  net::Loop& loop_;
   Task task_;
   bool is_requested_ = false;
 };
