@@ -89,6 +89,11 @@ std::vector<LeaderSlot> Consensus::get_upcoming_leaders(size_t count) const {
 
 std::optional<Round> Consensus::get_promise_round() const { return replica_->get_promise_round(); }
 
+std::optional<Instant> Consensus::get_next_proposal_time() const {
+  if (replica_->epoch_->proposals.contains(replica_->get_round())) return std::nullopt;
+  return replica_->pacemaker_.get_proposal_time();
+}
+
 bool Consensus::is_suspected(ValidatorIndex peer) const { return replica_->detector_.is_suspected(peer); }
 
 bool Consensus::is_silent(ValidatorIndex peer) const { return replica_->detector_.is_silent(peer); }

@@ -79,6 +79,8 @@ class Consensus {
   std::vector<LeaderSlot> get_upcoming_leaders(size_t count) const;
   // The round for which this validator may sign promises now: its next one, if it is among the next few live leaders.
   std::optional<Round> get_promise_round() const;
+  // When the current round's leader is expected to propose. Absent once it has.
+  std::optional<Instant> get_next_proposal_time() const;
   // Whether `peer` is silent, lagging or distant, or recently failed to lead.
   bool is_suspected(ValidatorIndex peer) const;
   // Whether `peer` is disconnected, or has sent nothing for longer than its heartbeats allow.

@@ -14,6 +14,11 @@ void LaneWriter::submit(BatchToken token, protocol::BatchBody body, const protoc
   append_submissions();
 }
 
+LaneTip LaneWriter::get_tip() const {
+  return outstanding_.empty() ? protocol::get_lane_tip(context_.finalized_tips, context_.own_index)
+                              : outstanding_.back().batch->get_tip();
+}
+
 void LaneWriter::append_submissions() {
   for (; !submissions_.empty(); submissions_.pop_front()) {
     Submission& submission = submissions_.front();
@@ -22,8 +27,7 @@ void LaneWriter::append_submissions() {
         outstanding_byte_count_ + byte_count > protocol::max_lane_bytes) {
       return;
     }
-    const LaneTip previous = outstanding_.empty() ? protocol::get_lane_tip(context_.finalized_tips, context_.own_index)
-                                                  : outstanding_.back().batch->get_tip();
+    const LaneTip previous = get_tip();
     const protocol::BatchHeader header{context_.committee->get_epoch(), context_.own_index, previous.sequence + 1,
                                        previous.digest, submission.digest};
     const auto signature = context_.key.sign(compute_signing_hash(context_.committee->get_chain_id(), header));
@@ -66,7 +70,7 @@ std::optional<PromiseRequest> LaneWriter::request_promises() {
   if (outstanding_.empty()) return std::nullopt;
 
   std::optional<PromiseRequest> own_request;
-  const LaneTip tip = outstanding_.back().batch->get_tip();
+  const LaneTip tip = get_tip();
   for (const ValidatorIndex leader : leaders) {
     LeaderState& state = leaders_[leader];
     if (state.requested_tip == tip && state.request_time + request_retry_interval > context_.now) continue;

@@ -25,6 +25,7 @@ class LaneWriter {
   // Signs the outstanding bodies again, on top of the finalized tip.
   void rebuild();
 
+  LaneTip get_tip() const;
   // How many more envelopes fit among the outstanding batches.
   size_t get_free_order_count() const;
   std::optional<BatchToken> find_token(const LaneTip& tip) const;

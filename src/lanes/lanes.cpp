@@ -65,6 +65,7 @@ void Lanes::on_batch(ValidatorIndex sender, const BatchMessage& message) {
     std::vector<ValidatorIndex> peers = context_.list_peers(sender);
     std::erase_if(peers, [&](ValidatorIndex peer) { return std::ranges::count(*message.relay_exclusions, peer) > 0; });
     context_.commands.emplace_back(SendMessage{std::move(peers), BatchMessage{batch}, true});
+    has_deferred_relay_ = true;
   }
 }
 
@@ -145,14 +146,22 @@ Chain Lanes::require_batches(const LaneTips& parent_tips, const protocol::Block&
   return all;
 }
 
+void Lanes::on_proposal_due() {
+  flushed_sequence_ = writer_.get_tip().sequence;
+  has_deferred_relay_ = false;
+  context_.commands.emplace_back(FlushMessages{});
+}
+
 void Lanes::check_payload(Instant now, protocol::BlockPtr block, protocol::BlockPtr parent) {
   context_.now = now;
   const auto is_advanced = [&](const LaneTip& tip) { return tip != get_lane_tip(parent->payload.lane_tips, tip.lane); };
   for (const LaneTip& tip : block->payload.lane_tips) {
     if (tip.sequence == 0 || (is_advanced(tip) && context_.committee->find_validator(tip.lane) == nullptr)) return;
   }
-  // The other voters are waiting for whatever this validator has deferred.
-  context_.commands.emplace_back(FlushMessages{});
+  // The other voters are waiting for whatever this validator has deferred since the proposal was due.
+  const uint64_t own_sequence = get_lane_tip(block->payload.lane_tips, context_.own_index).sequence;
+  if (own_sequence > flushed_sequence_ || has_deferred_relay_) context_.commands.emplace_back(FlushMessages{});
+  flushed_sequence_ = 0;
   PayloadCheck check{std::move(block), std::move(parent)};
   if (try_finish(check)) return;
   if (payload_checks_.size() == max_payload_check_count) payload_checks_.pop_front();

@@ -25,6 +25,8 @@ class Lanes {
 
   LaneTips build_tips(Instant now, protocol::Round round, const LaneTips& parent_tips,
                       const AvailabilityTest& is_available);
+  // Sends the deferred batches now, so that they reach the voters together with the proposal and not a hop after it.
+  void on_proposal_due();
   // Leads to an AcceptPayload command once the block's batches are here, unless its tips are invalid.
   void check_payload(Instant now, protocol::BlockPtr block, protocol::BlockPtr parent);
   // Whether every batch of the block is here and passes `is_available`. It fetches nothing.
@@ -64,6 +66,9 @@ class Lanes {
   PromiseKeeper keeper_{context_, fetcher_};
   protocol::Height finalized_height_;
   std::deque<PayloadCheck> payload_checks_;
+  // Of this lane, at on_proposal_due().
+  uint64_t flushed_sequence_ = 0;
+  bool has_deferred_relay_ = false;
 };
 
 }  // namespace tuvalo::lanes

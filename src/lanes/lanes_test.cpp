@@ -23,6 +23,7 @@ class LanesTest : public testing::Test {
     std::map<protocol::Hash, BatchPtr> log;
     size_t stored_batch_count = 0;
     size_t sent_batch_count = 0;
+    size_t flush_count = 0;
   };
 
   LanesTest() : nodes(7) {
@@ -67,6 +68,7 @@ class LanesTest : public testing::Test {
                                   ++node.stored_batch_count;
                                   node.log.emplace(store.batch->header.hash, store.batch);
                                 },
+                                [&](const FlushMessages&) { ++node.flush_count; },
                                 [&](const LoadBatches& load) { load_batches(node, load); },
                                 [&](const DeliverPromise& promise) { node.promises.push_back(promise); },
                                 [&](const ReleaseToken& release) { node.released_tokens.push_back(release.token); },
@@ -138,6 +140,17 @@ TEST_F(LanesTest, PromisedBatchIsProposedAcceptedAndReleased) {
   EXPECT_EQ(nodes[5].lanes->get_fetch_count(), 0);
   finalize(block);
   EXPECT_EQ(nodes[0].released_tokens, std::vector<BatchToken>{7});
+}
+
+TEST_F(LanesTest, ProposalFlushesOnlyALaneThatGrewAfterItWasDue) {
+  submit(4, 1);
+  submit(5, 1);
+  for (const ValidatorIndex lane : {4, 5}) nodes[lane].lanes->on_proposal_due();
+  submit(5, 2);
+  const BlockPtr block = propose(1, genesis);
+  for (const ValidatorIndex lane : {4, 5}) EXPECT_TRUE(is_accepted_by(lane, block, genesis));
+  EXPECT_EQ(nodes[4].flush_count, 1);
+  EXPECT_EQ(nodes[5].flush_count, 2);
 }
 
 TEST_F(LanesTest, SecondLeaderPromisesWhenTheFirstIsDead) {

@@ -94,6 +94,16 @@ void LaneService::update_leader_view(const consensus::Consensus& consensus) {
   suspected_count_ = view.suspected.size();
   lanes_.set_leader_view(std::move(view));
   drain_.request();
+  expect_proposal(consensus.get_next_proposal_time());
+}
+
+void LaneService::expect_proposal(std::optional<Instant> due_time) {
+  if (std::exchange(proposal_due_time_, due_time) == due_time || !due_time) return;
+  context_.core.post_after(*due_time - context_.clock.get_now(), [this, due_time] {
+    if (due_time != proposal_due_time_) return;
+    lanes_.on_proposal_due();
+    drain_.request();
+  });
 }
 
 protocol::LaneTips LaneService::build_tips(protocol::Round round, const protocol::Block& parent) {

@@ -43,6 +43,7 @@ class LaneService {
 
   void evict_batches(protocol::Height executed_height);
   void load_batches(const lanes::LoadBatches& load);
+  void expect_proposal(std::optional<Instant> due_time);
   void run_commands();
   void sync_payload(const protocol::BlockPtr& block);
   void on_rejection(const verification::RejectEnvelopes& rejection);
@@ -65,6 +66,7 @@ class LaneService {
   Instant finalized_time_;
   size_t suspected_count_ = 0;
   Instant payload_request_time_;
+  std::optional<Instant> proposal_due_time_;
 };
 
 }  // namespace tuvalo::node
