@@ -21,7 +21,7 @@ void EventLoop::post(Task task) {
   if (is_stopping_) return;
   queue_.push(std::move(task));
   // Asio's own post takes the loop's lock, so other threads use the eventfd.
-  if (context_.get_executor().running_in_this_thread()) {
+  if (is_current()) {
     if (std::exchange(is_round_posted_, true)) return;
     asio::post(context_, [this] {
       is_round_posted_ = false;
@@ -49,7 +49,7 @@ void EventLoop::post_after(Duration delay, Task task) {
 Network& EventLoop::get_network() { return *network_; }
 
 void EventLoop::defer(Task task) {
-  if (is_stopping_ || !context_.get_executor().running_in_this_thread()) return post(std::move(task));
+  if (is_stopping_ || !is_current()) return post(std::move(task));
   deferred_tasks_.push_back(std::move(task));
 }
 
@@ -81,6 +81,7 @@ void EventLoop::discard_tasks() {
 }
 
 void EventLoop::run_thread() {
+  current_loop_ = this;
   wait_for_wakeup();
   while (context_.run_one() > 0) {
     run_deferred_tasks();

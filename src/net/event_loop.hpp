@@ -25,7 +25,7 @@ class EventLoop final : public Loop {
 
   asio::io_context& get_context() { return context_; }
   // True on the loop's thread, and on every thread after join().
-  bool is_accessible() { return is_joined_ || context_.get_executor().running_in_this_thread(); }
+  bool is_accessible() const { return is_joined_ || is_current(); }
   bool is_stopping() const { return is_stopping_; }
 
   // Runs `flush` once the tasks that are ready now have run, so that their frames share packets, but no later than
@@ -40,12 +40,16 @@ class EventLoop final : public Loop {
  private:
   static constexpr Duration max_flush_delay = 200us;
 
+  // Unlike Asio's own test, it also holds between two handlers, where deferred tasks and flushes run.
+  bool is_current() const { return current_loop_ == this; }
   void run_thread();
   void wait_for_wakeup();
   void run_posted_tasks();
   void run_deferred_tasks();
   void run_flushes();
   void run_overdue_flushes();
+
+  static inline thread_local const EventLoop* current_loop_ = nullptr;
 
   TaskQueue queue_;
   IoContext context_{1};
