@@ -24,7 +24,8 @@ although verification had room: settling them (a key exchange per account, and s
 explanation for execution falling 12 blocks behind. The limits are now 22 blocks for orders, 25 for cancels and 30 for votes.
 That was not enough. A longer run showed results 1.8 s late at the crash, and with the new limits a run with fewer verifiers
 still lost about 300,000 orders there. The cost has to fall: a fixed-base table for stealth addresses (23.5 µs each now), and
-deriving accounts' channels before they are needed, are the next things to try.
+deriving accounts' channels before they are needed, were the next things to try. [vector-curve-arithmetic.md](vector-curve-arithmetic.md)
+has the measurement and the fix.
 
 **Open.** On one 32-vCPU machine, 4 validators finalize 28,000 of 40,000 orders/s while only 22 vCPUs are busy and 4 are
 stolen. Each validator estimates a capacity of 46,000. I have not found why the verification threads leave cores idle. The

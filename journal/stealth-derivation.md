@@ -20,6 +20,10 @@ the pre-confirmation path, so the cost is cores, not latency of pre-confirmation
 In `crypto_bench`, on a quieter machine, a whole output takes 23.5 µs, or 1.1 cores at 45,000 a second. The channel keeps B
 parsed, which avoids a square root per output. Deriving a channel takes 49 µs, once per account and epoch.
 
+The rate above was wrong: a crash peaks at 350,000 outputs a second. Validators now derive eight addresses at once, which
+[vector-curve-arithmetic.md](vector-curve-arithmetic.md) describes. The choice here remains for single addresses and older
+processors.
+
 ## Dummies
 
 Random bytes would not do as a dummy's address: half of all 32-byte values are not x coordinates, so anyone could pick out
