@@ -4,6 +4,7 @@
 #include "crypto/aead.hpp"
 #include "crypto/envelope.hpp"
 #include "crypto/merkle.hpp"
+#include "crypto/session_cache.hpp"
 #include "crypto/stealth.hpp"
 #include "util/assert.hpp"
 
@@ -71,7 +72,7 @@ void measure_seal(benchmark::State& state) {
 // Consecutive envelopes come from different sessions, of `session_count` in all, with `cache_size` of them cached.
 void measure_open(benchmark::State& state) {
   SeededRandom random(1);
-  EnvelopeOpener opener(chain_id, 1, epoch_secret, state.range(1));
+  EnvelopeOpener opener(chain_id, 1, epoch_secret, std::make_shared<SessionCache>(state.range(1)));
   const SignedAction action = make_action();
   std::vector<Envelope> envelopes(state.range(0));
   for (Envelope& envelope : envelopes) {

@@ -1,8 +1,6 @@
 #include "crypto/envelope.hpp"
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
-#include "crypto/hpke.hpp"
+#include "crypto/session_cache.hpp"
 #include "util/assert.hpp"
 
 namespace tuvalo::crypto {
@@ -35,34 +33,6 @@ ProofStatement make_statement(const EnvelopeFields& fields) {
   return {.ciphertext_digest = hash_encoded("tuvalo/ciphertext", fields.key_epoch, fields.ciphertext),
           .commitment = fields.commitment};
 }
-
-// Approximates LRU with two generations: a full recent generation replaces the old one, and a hit in the old one is
-// copied to the recent one.
-class SessionCache {
- public:
-  explicit SessionCache(size_t max_session_count) : generation_size_(std::max<size_t>(1, max_session_count / 2)) {}
-
-  // Returns null if `set_up` is needed and fails. The pointer is valid until the next call.
-  template <class SetUp>
-  const HpkeContext* find_or_insert(const X25519PublicKey& key, const SetUp& set_up) {
-    if (const auto found = recent_.find(key); found != recent_.end()) return &found->second;
-    const auto found = old_.find(key);
-    const std::optional<HpkeContext> context = found != old_.end() ? found->second : set_up();
-    if (!context) return nullptr;
-    if (recent_.size() >= generation_size_) {
-      old_.swap(recent_);
-      recent_.clear();
-    }
-    return &recent_.emplace(key, *context).first->second;
-  }
-
- private:
-  using Generation = boost::unordered_flat_map<X25519PublicKey, HpkeContext, FixedBytesHash>;
-
-  size_t generation_size_;
-  Generation recent_;
-  Generation old_;
-};
 
 }  // namespace
 
@@ -128,20 +98,29 @@ std::string_view get_name(EnvelopeError error) {
 }
 
 struct EnvelopeOpener::State {
+  std::optional<HpkeContext> find_or_set_up_session(const X25519PublicKey& encapsulated_key) {
+    if (auto cached = sessions->find(encapsulated_key)) return cached;
+    ++key_exchange_count;
+    auto context = set_up_hpke_recipient(recipient, encapsulated_key, make_session_info(chain_id, key_epoch));
+    if (context) sessions->insert(encapsulated_key, *context);
+    return context;
+  }
+
   Hash chain_id;
   uint32_t key_epoch;
   X25519KeyPair recipient;
   AesSiv mask_cipher;
-  SessionCache sessions;
+  std::shared_ptr<SessionCache> sessions;
   AesGcm cipher;
   uint64_t key_exchange_count = 0;
 };
 
 EnvelopeOpener::EnvelopeOpener(const Hash& chain_id, uint32_t key_epoch, const EpochSecret& secret,
-                               size_t max_session_count)
+                               std::shared_ptr<SessionCache> sessions)
     : state_(
           std::make_unique<State>(State{chain_id, key_epoch, X25519KeyPair::from_secret(secret.derive_envelope_key()),
-                                        AesSiv(secret.derive_mask_key()), SessionCache(max_session_count), AesGcm()})) {
+                                        AesSiv(secret.derive_mask_key()),
+                                        sessions ? std::move(sessions) : std::make_shared<SessionCache>(), AesGcm()})) {
 }
 EnvelopeOpener::EnvelopeOpener(EnvelopeOpener&&) noexcept = default;
 EnvelopeOpener& EnvelopeOpener::operator=(EnvelopeOpener&&) noexcept = default;
@@ -164,12 +143,8 @@ Result<SignedAction, EnvelopeError> EnvelopeOpener::open(const Envelope& envelop
   if (!unmasked) return tl::unexpected(EnvelopeError::invalid_mask);
 
   const auto header = std::bit_cast<SessionHeader>(*unmasked);
-  const HpkeContext* context = state_->sessions.find_or_insert(header.encapsulated_key, [&] {
-    ++state_->key_exchange_count;
-    return set_up_hpke_recipient(state_->recipient, header.encapsulated_key,
-                                 make_session_info(state_->chain_id, state_->key_epoch));
-  });
-  if (context == nullptr) return tl::unexpected(EnvelopeError::invalid_encapsulated_key);
+  const std::optional<HpkeContext> context = state_->find_or_set_up_session(header.encapsulated_key);
+  if (!context) return tl::unexpected(EnvelopeError::invalid_encapsulated_key);
 
   Plaintext plaintext;
   const GcmNonce nonce = context->compute_nonce(header.sequence);

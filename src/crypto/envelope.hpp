@@ -69,14 +69,15 @@ enum class EnvelopeError : uint8_t {
 constexpr EnvelopeError get_last_value(EnvelopeError) { return EnvelopeError::commitment_mismatch; }
 std::string_view get_name(EnvelopeError error);
 
+class SessionCache;
+
 // A validator's access to the envelopes of one key epoch. Not thread-safe: use one per thread. Results never depend
-// on the cache, which holds the keys of at most `max_session_count` sessions.
+// on the cache of session keys.
 class EnvelopeOpener {
  public:
-  static constexpr size_t default_max_session_count = size_t{1} << 17;
-
+  // `sessions` may be shared only among openers with equal arguments. If it is null, the opener has its own cache.
   EnvelopeOpener(const Hash& chain_id, uint32_t key_epoch, const EpochSecret& secret,
-                 size_t max_session_count = default_max_session_count);
+                 std::shared_ptr<SessionCache> sessions = nullptr);
   EnvelopeOpener(EnvelopeOpener&&) noexcept;
   EnvelopeOpener& operator=(EnvelopeOpener&&) noexcept;
   ~EnvelopeOpener();

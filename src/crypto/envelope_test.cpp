@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "crypto/session_cache.hpp"
+
 namespace tuvalo::crypto {
 namespace {
 
@@ -109,7 +111,7 @@ TEST_F(EnvelopeTest, MaskedEnvelopesOfOneSessionShareNoEightBytes) {
 }
 
 TEST_F(EnvelopeTest, CacheKeepsActiveSessionAndEvictsIdleOnes) {
-  opener = EnvelopeOpener(chain_id, key_epoch, secret, 8);
+  opener = EnvelopeOpener(chain_id, key_epoch, secret, std::make_shared<SessionCache>(8));
   const SignedAction action = make_action();
   EnvelopeSealer active = make_sealer();
   const Envelope idle = mask_envelope(make_sealer().seal(action));
@@ -121,6 +123,18 @@ TEST_F(EnvelopeTest, CacheKeepsActiveSessionAndEvictsIdleOnes) {
   EXPECT_EQ(opener.get_key_exchange_count(), 32);
   EXPECT_EQ(opener.open(idle), action);
   EXPECT_EQ(opener.get_key_exchange_count(), 33);
+}
+
+TEST_F(EnvelopeTest, OpenersThatShareACacheNeedOneKeyExchangePerSession) {
+  const auto sessions = std::make_shared<SessionCache>();
+  EnvelopeOpener first(chain_id, key_epoch, secret, sessions);
+  EnvelopeOpener second(chain_id, key_epoch, secret, sessions);
+  const SignedAction action = make_action();
+  EnvelopeSealer sealer = make_sealer();
+  EXPECT_EQ(first.open(mask_envelope(sealer.seal(action))), action);
+  EXPECT_EQ(second.open(mask_envelope(sealer.seal(action))), action);
+  EXPECT_EQ(first.get_key_exchange_count(), 1);
+  EXPECT_EQ(second.get_key_exchange_count(), 0);
 }
 
 }  // namespace

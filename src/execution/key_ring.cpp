@@ -1,5 +1,7 @@
 #include "execution/key_ring.hpp"
 
+#include "crypto/session_cache.hpp"
+
 namespace tuvalo::execution {
 
 using namespace protocol;
@@ -26,13 +28,21 @@ void visit_used_keys(const Batch& batch, const KeyRing& keys, const auto& visit)
 
 }  // namespace
 
+crypto::EnvelopeOpener EpochKey::create_opener() const {
+  std::unique_lock lock(mutex_);
+  if (!sessions_) sessions_ = std::make_shared<crypto::SessionCache>();
+  std::shared_ptr<crypto::SessionCache> sessions = sessions_;
+  lock.unlock();
+  return {chain_id_, epoch_.value, secret_, std::move(sessions)};
+}
+
 EpochKey::OpenerLease EpochKey::borrow_opener() const {
   std::unique_ptr<crypto::EnvelopeOpener> opener;
   if (const std::lock_guard lock(mutex_); !idle_openers_.empty()) {
     opener = std::move(idle_openers_.back());
     idle_openers_.pop_back();
   }
-  if (!opener) opener = std::make_unique<crypto::EnvelopeOpener>(chain_id_, epoch_.value, secret_);
+  if (!opener) opener = std::make_unique<crypto::EnvelopeOpener>(create_opener());
   return {opener.release(), [this](crypto::EnvelopeOpener* returned) {
             const std::lock_guard lock(mutex_);
             idle_openers_.emplace_back(returned);
@@ -73,6 +83,7 @@ void EpochKey::clear_cache() const {
   opening_order_.clear();
   opened_envelope_count_ = 0;
   idle_openers_.clear();
+  sessions_.reset();
 }
 
 KeyRing KeyRing::with_secret(Epoch epoch, const crypto::EpochSecret& secret) const {

@@ -25,6 +25,8 @@ class EpochKey {
 
   protocol::Epoch get_epoch() const { return epoch_; }
   const crypto::EpochSecret& get_secret() const { return secret_; }
+  // All openers of this key share one cache of session keys.
+  crypto::EnvelopeOpener create_opener() const;
   // Takes a lock, so borrow once per batch.
   OpenerLease borrow_opener() const;
   // Decrypts the envelopes that name this key, and leaves the other entries empty. Verification and execution both
@@ -39,6 +41,7 @@ class EpochKey {
   protocol::Epoch epoch_;
   crypto::EpochSecret secret_;
   mutable std::mutex mutex_;
+  mutable std::shared_ptr<crypto::SessionCache> sessions_;  // Null until an opener needs it.
   mutable std::vector<std::unique_ptr<crypto::EnvelopeOpener>> idle_openers_;
   mutable boost::unordered_flat_map<protocol::Hash, std::shared_ptr<const OpenedEnvelopes>, FixedBytesHash>
       opened_batches_;

@@ -75,9 +75,8 @@ void Server::set_keys(const execution::KeyRing& keys) {
   const protocol::Epoch epoch = get_epoch();
   std::erase_if(openers_, [&](const auto& entry) { return entry.first + 1 < epoch; });
   for (const protocol::Epoch key_epoch : {epoch - 1, epoch}) {
-    if (const execution::EpochKeyPtr key = keys_.find_key(key_epoch)) {
-      openers_.try_emplace(key_epoch, chain_id_, key_epoch.value, key->get_secret());
-    }
+    const execution::EpochKeyPtr key = keys_.find_key(key_epoch);
+    if (key && !openers_.contains(key_epoch)) openers_.emplace(key_epoch, key->create_opener());
   }
 }
 
