@@ -1,5 +1,6 @@
 // Replaces src/crypto/signature.cpp at link time. Anyone can compute these signatures, which is harmless because the
 // simulated adversary signs only with its own keys. They still bind a key to a digest, at a hundredth of the cost.
+#include "crypto/batch_signing.hpp"
 #include "crypto/curve_backend.hpp"
 
 namespace tuvalo::crypto {
@@ -14,6 +15,13 @@ Signature compute_substitute(const PublicKey& public_key, const Hash& digest) {
 }  // namespace
 
 Signature SigningKey::sign(const Hash& digest) const { return compute_substitute(public_key_, digest); }
+
+std::vector<Signature> sign_digests(std::span<const SigningInput> inputs) {
+  std::vector<Signature> signatures;
+  signatures.reserve(inputs.size());
+  for (const auto& [key, digest] : inputs) signatures.push_back(key->sign(digest));
+  return signatures;
+}
 
 bool verify_signature(const PublicKey& public_key, const Hash& digest, const Signature& signature) {
   return signature == compute_substitute(public_key, digest);

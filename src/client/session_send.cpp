@@ -1,11 +1,12 @@
 #include "client/session.hpp"
+#include "crypto/batch_signing.hpp"
 
 namespace tuvalo::client {
 namespace {
 
 using protocol::AccountId;
 
-// About 0.6 ms of signing, after which the loop sends those orders and reads its sockets.
+// At most 0.7 ms of signing, after which the loop sends those orders and reads its sockets.
 constexpr size_t signing_chunk_size = 32;
 // About twice what one order takes on an idle core.
 constexpr Duration assumed_signing_time = 50us;
@@ -20,6 +21,14 @@ struct SigningJob {
   protocol::OrderId id;
   protocol::Signature signature{};
 };
+
+void sign_jobs(std::span<SigningJob> jobs) {
+  std::vector<crypto::SigningInput> inputs;
+  inputs.reserve(jobs.size());
+  for (const SigningJob& job : jobs) inputs.push_back({&job.key, job.id});
+  const std::vector<protocol::Signature> signatures = crypto::sign_digests(inputs);
+  for (size_t i = 0; i < jobs.size(); ++i) jobs[i].signature = signatures[i];
+}
 
 // The height below the earliest block that can hold one of the actions.
 std::optional<protocol::Height> find_resume_height(const std::vector<ResumedAction>& actions) {
@@ -139,37 +148,31 @@ SubmitResult Session::add_order(AccountIndex account, const crypto::SignedAction
 }
 
 void Session::sign_orders() {
-  size_t signed_count = 0;
-  std::vector<SigningJob> jobs;
-  const auto post_jobs = [&] {
-    auto on_signed = [weak = weak_from_this()](const std::vector<SigningJob>& done) {
-      const auto session = weak.lock();
-      if (!session) return;
-      for (const SigningJob& job : done) session->set_signature(job.number, job.signature);
-      session->request_poll();
-    };
-    context_.options.signing_pool->post(
-        [&loop = context_.environment.loop, on_signed, jobs = std::move(jobs)]() mutable {
-          for (SigningJob& job : jobs) job.signature = job.key.sign(job.id);
-          loop.post([on_signed, jobs = std::move(jobs)] { on_signed(jobs); });
-        });
-    jobs.clear();
-  };
-
-  for (; first_unsigned_ < orders_.get_end(); ++first_unsigned_) {
-    const Order* order = orders_.find(first_unsigned_);
-    if (order == nullptr || order->is_signed) continue;
-    const crypto::SigningKey& key = context_.accounts[order->account].key;
-    if (context_.options.signing_pool != nullptr) {
-      jobs.push_back({first_unsigned_, key, order->id});
-      if (jobs.size() == signing_chunk_size) post_jobs();
-    } else if (signed_count++ < signing_chunk_size) {
-      set_signature(first_unsigned_, key.sign(order->id));
-    } else {
-      return request_poll();
+  while (first_unsigned_ < orders_.get_end()) {
+    std::vector<SigningJob> jobs;
+    for (; first_unsigned_ < orders_.get_end() && jobs.size() < signing_chunk_size; ++first_unsigned_) {
+      const Order* order = orders_.find(first_unsigned_);
+      if (order == nullptr || order->is_signed) continue;
+      jobs.push_back({first_unsigned_, context_.accounts[order->account].key, order->id});
     }
+    if (jobs.empty()) return;
+    if (context_.options.signing_pool == nullptr) {
+      sign_jobs(jobs);
+      for (const SigningJob& job : jobs) set_signature(job.number, job.signature);
+      if (first_unsigned_ < orders_.get_end()) request_poll();
+      return;
+    }
+    context_.options.signing_pool->post(
+        [&loop = context_.environment.loop, weak = weak_from_this(), jobs = std::move(jobs)]() mutable {
+          sign_jobs(jobs);
+          loop.post([weak, jobs = std::move(jobs)] {
+            const auto session = weak.lock();
+            if (!session) return;
+            for (const SigningJob& job : jobs) session->set_signature(job.number, job.signature);
+            session->request_poll();
+          });
+        });
   }
-  if (!jobs.empty()) post_jobs();
 }
 
 void Session::set_signature(OrderNumber number, const protocol::Signature& signature) {

@@ -2,6 +2,7 @@
 #include <benchmark/benchmark.h>
 
 #include "crypto/aead.hpp"
+#include "crypto/batch_signing.hpp"
 #include "crypto/envelope.hpp"
 #include "crypto/merkle.hpp"
 #include "crypto/session_cache.hpp"
@@ -48,6 +49,12 @@ void measure_merkle_tree_of_1024(benchmark::State& state) {
 void measure_sign(benchmark::State& state) {
   const SigningKey key = SigningKey::from_seed(Hash{3});
   repeat_operation(state, [&](uint64_t index) { return key.sign(compute_prf(chain_id, "digest", index)); });
+}
+
+void measure_sign_digests(benchmark::State& state) {
+  const SigningKey key = SigningKey::from_seed(Hash{3});
+  const std::vector<SigningInput> inputs(state.range(0), {&key, Hash{4}});
+  repeat_operation(state, [&](uint64_t) { return sign_digests(inputs); });
 }
 
 void measure_verify_signature(benchmark::State& state) {
@@ -124,6 +131,7 @@ void measure_seal_mebibyte(benchmark::State& state) {
 BENCHMARK(measure_prf)->Apply(report_minimum);
 BENCHMARK(measure_merkle_tree_of_1024)->Apply(report_minimum);
 BENCHMARK(measure_sign)->Apply(report_minimum);
+BENCHMARK(measure_sign_digests)->ArgName("count")->Arg(1)->Arg(2)->Arg(8)->Arg(32)->Arg(64)->Apply(report_minimum);
 BENCHMARK(measure_verify_signature)->Apply(report_minimum);
 BENCHMARK(measure_verify_proof)->ArgName("profile")->DenseRange(0, 2)->Apply(report_minimum);
 BENCHMARK(measure_seal)->Apply(report_minimum);

@@ -55,6 +55,13 @@ PublicKey get_x_coordinate(const secp256k1_pubkey& point) {
   return x;
 }
 
+bool has_odd_y(const secp256k1_pubkey& point) {
+  secp256k1_xonly_pubkey x_only;
+  int is_odd = 0;
+  TUVALO_ASSERT(secp256k1_xonly_pubkey_from_pubkey(get_curve_context(), &x_only, &is_odd, &point) == 1);
+  return is_odd != 0;
+}
+
 secp256k1_pubkey add_points(const secp256k1_pubkey& left, const secp256k1_pubkey& right) {
   const std::array terms{&left, &right};
   secp256k1_pubkey sum;

@@ -16,6 +16,7 @@ SecretKey derive_scalar(const Hash& seed);
 // The point with this x coordinate and even y.
 std::optional<secp256k1_pubkey> parse_point(const PublicKey& public_key);
 PublicKey get_x_coordinate(const secp256k1_pubkey& point);
+bool has_odd_y(const secp256k1_pubkey& point);
 // The sum must not be infinity.
 secp256k1_pubkey add_points(const secp256k1_pubkey& left, const secp256k1_pubkey& right);
 

@@ -23,14 +23,19 @@ class LibraryBackend final : public CurveBackend {
     return shared_points;
   }
 
+  std::vector<secp256k1_pubkey> compute_generator_multiples(std::span<const SecretKey> scalars) const override {
+    std::vector<secp256k1_pubkey> multiples(scalars.size());
+    for (size_t i = 0; i < scalars.size(); ++i) {
+      TUVALO_ASSERT(secp256k1_ec_pubkey_create(get_curve_context(), &multiples[i], scalars[i].bytes.data()) == 1);
+    }
+    return multiples;
+  }
+
   std::vector<PublicKey> add_generator_multiples(std::span<const secp256k1_pubkey> points,
                                                  std::span<const SecretKey> scalars) const override {
+    const std::vector<secp256k1_pubkey> multiples = compute_generator_multiples(scalars);
     std::vector<PublicKey> sums(points.size());
-    for (size_t i = 0; i < points.size(); ++i) {
-      secp256k1_pubkey multiple;
-      TUVALO_ASSERT(secp256k1_ec_pubkey_create(get_curve_context(), &multiple, scalars[i].bytes.data()) == 1);
-      sums[i] = get_x_coordinate(add_points(points[i], multiple));
-    }
+    for (size_t i = 0; i < points.size(); ++i) sums[i] = get_x_coordinate(add_points(points[i], multiples[i]));
     return sums;
   }
 

@@ -15,6 +15,8 @@ class CurveBackend {
   virtual std::vector<std::optional<secp256k1_pubkey>> parse_points(std::span<const PublicKey> keys) const = 0;
   virtual std::vector<std::optional<SecretKey>> compute_shared_points(const SecretKey& secret,
                                                                       std::span<const PublicKey> keys) const = 0;
+  // scalars[i] * G. Each scalar must be a valid secret key.
+  virtual std::vector<secp256k1_pubkey> compute_generator_multiples(std::span<const SecretKey> scalars) const = 0;
   // The x coordinates of points[i] + scalars[i] * G. Each scalar must be a valid secret key, and no sum infinity.
   virtual std::vector<PublicKey> add_generator_multiples(std::span<const secp256k1_pubkey> points,
                                                          std::span<const SecretKey> scalars) const = 0;

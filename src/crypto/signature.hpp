@@ -18,6 +18,8 @@ class SigningKey {
   const PublicKey& get_public_key() const { return public_key_; }
   // from_seed(get_secret().bytes) restores the key.
   SecretKey get_secret() const;
+  // The secret or its negation, whichever has a point with even y.
+  SecretKey get_even_secret() const;
 
   // Deterministic: the auxiliary randomness of BIP-340 is 32 zero bytes.
   Signature sign(const Hash& digest) const;

@@ -22,6 +22,15 @@ SecretKey SigningKey::get_secret() const {
   return secret;
 }
 
+SecretKey SigningKey::get_even_secret() const {
+  SecretKey secret = get_secret();
+  secp256k1_pubkey point;
+  const auto* keypair = reinterpret_cast<const secp256k1_keypair*>(keypair_.bytes.data());
+  TUVALO_ASSERT(secp256k1_keypair_pub(get_curve_context(), &point, keypair) == 1);
+  if (has_odd_y(point)) TUVALO_ASSERT(secp256k1_ec_seckey_negate(get_curve_context(), secret.bytes.data()) == 1);
+  return secret;
+}
+
 bool is_valid_public_key(const PublicKey& public_key) { return parse_point(public_key).has_value(); }
 
 }  // namespace tuvalo::crypto

@@ -153,6 +153,22 @@ class VectorBackend final : public CurveBackend {
     return shared_points;
   }
 
+  TUVALO_VECTOR std::vector<secp256k1_pubkey> compute_generator_multiples(
+      std::span<const SecretKey> scalars) const override {
+    std::vector<Scalar> scalar_groups = load_elements(scalars, &SecretKey::bytes);
+    std::vector<Point> products(scalar_groups.size());
+    for (size_t group = 0; group < products.size(); ++group) {
+      products[group] = add_generator_multiple(make_infinity(), scalar_groups[group], generator_table_);
+    }
+    wipe_values(scalar_groups);
+
+    const std::vector<NormalizedPoint> normalized = normalize_points(products);
+    std::vector<secp256k1_pubkey> multiples(scalars.size());
+    for (size_t i = 0; i < scalars.size(); ++i)
+      multiples[i] = get_point_lane(normalized[i / lane_count].point, i % lane_count);
+    return multiples;
+  }
+
   TUVALO_VECTOR std::vector<PublicKey> add_generator_multiples(std::span<const secp256k1_pubkey> points,
                                                                std::span<const SecretKey> scalars) const override {
     std::vector<Scalar> scalar_groups = load_elements(scalars, &SecretKey::bytes);
