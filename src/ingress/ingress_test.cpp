@@ -114,6 +114,30 @@ TEST_F(IngressTest, SendsOneMessagePerBatchAndPerBlockAndOnlyToTheOwner) {
   EXPECT_THAT(other.received, SizeIs(2)) << "a status and a login reply";
 }
 
+TEST_F(IngressTest, SpreadsABlocksUpdatesOverTasksAndKeepsEachConnectionsOrder) {
+  std::deque<RawTrader> traders;
+  for (size_t index = 1; index <= 40; ++index) traders.emplace_back(chain, index).log_in();
+  chain.loop.run_for(10ms);
+  const auto deposit_to_all = [&] {
+    for (const RawTrader& recipient : traders) chain.deposits.push_back(recipient.account);
+    chain.make_block();
+  };
+  const size_t frame_count = chain.loop.frame_count;
+  deposit_to_all();
+  EXPECT_LT(chain.loop.frame_count - frame_count, traders.size() / 2);
+  deposit_to_all();
+  const Height height = chain.get_height();
+  validator.ingress->set_status({ChainState::catching_up});
+  for (RawTrader& recipient : traders) {
+    const auto updates = recipient.collect<ProvenUpdates>();
+    ASSERT_THAT(updates, SizeIs(2));
+    EXPECT_EQ(updates[0].updates.at(0).height, height - 1);
+    EXPECT_EQ(updates[1].updates.at(0).height, height);
+    EXPECT_EQ(updates[1].certificate.header.height, height);
+    EXPECT_TRUE(std::holds_alternative<Disconnect>(recipient.received.back()));
+  }
+}
+
 TEST_F(IngressTest, NamesWhatIsWrongWithTheFirstMessage) {
   const auto get_reason = [&](const Bytes& frame) {
     RawTrader sender(chain, 1);

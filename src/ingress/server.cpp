@@ -167,6 +167,7 @@ void Server::announce_epoch(Session& session) {
 }
 
 void Server::send(Session& session, const protocol::ValidatorMessage& message) {
+  push_updates(session);
   announce_epoch(session);
   frame_.clear();
   Encoder(frame_).write(message);
@@ -176,6 +177,7 @@ void Server::send(Session& session, const protocol::ValidatorMessage& message) {
 void Server::disconnect(Session& session, protocol::Disconnect cause) {
   ++statistics_.disconnect_counts.at(static_cast<size_t>(cause.reason));
   spdlog::debug("ingress: closing a connection: {}: {}", get_name(cause.reason), cause.detail);
+  push_updates(session);
   session.connection->send(encode(protocol::ValidatorMessage(std::move(cause))));
   sessions_.remove(session);
 }

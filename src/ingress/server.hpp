@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 
 #include "ingress/ingress.hpp"
 #include "ingress/sessions.hpp"
@@ -77,7 +78,9 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void seal_batch();
   void seal_batch_when_due();
   void on_batch_timer();
-  void push_updates(const execution::AccountUpdates& updates);
+  void queue_updates(const execution::BlockResultPtr& result);
+  void push_next_updates();
+  void push_updates(Session& session);
 
   Handled handle(Session& session, protocol::LoginRequest& request);
   void authorize_logins(Session& session, std::vector<protocol::Login> logins);
@@ -106,6 +109,9 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   ChainStatus status_;
   Instant status_time_;
   std::optional<protocol::ResultCertificate> certificate_;
+  // The result that `certificate_` certifies, and the sessions that may still await their updates of it.
+  execution::BlockResultPtr pushed_result_;
+  std::deque<SessionId> recipients_;
 
   Sessions sessions_;
   Admission admission_;

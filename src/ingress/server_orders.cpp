@@ -8,6 +8,8 @@ using protocol::AdmissionRefusal;
 
 // An order needs a few blocks to execute, so the previous key is refused this long before it stops working.
 constexpr uint64_t previous_key_margin_blocks = 4;
+// Each recipient costs a system call, so the loop serves orders and promises after this many.
+constexpr size_t max_task_recipient_count = 8;
 
 // Encodes ValidatorMessage(ProvenUpdates) without copying the updates. `indexes` are into updates.get_updates().
 void encode_proven_updates(Bytes& frame, const protocol::ResultCertificate& certificate,
@@ -163,31 +165,49 @@ void Server::on_result(const execution::BlockResultPtr& result, const protocol::
   const protocol::Height height = result->header.height;
   if (height <= get_height()) return;
   if (height != get_height() + 1) disconnect_all(fmt::format("the validator skipped to height {}", height));
+  for (const SessionId id : recipients_) {
+    if (Session* session = sessions_.find(id)) push_updates(*session);
+  }
   certificate_ = {result->header, signatures};
   admission_.set_last_block(height, result->header.time_ms);
-  push_updates(result->updates);
+  queue_updates(result);
   end_invalid_logins(result->revoked_keys);
 }
 
-void Server::push_updates(const execution::AccountUpdates& updates) {
+void Server::queue_updates(const execution::BlockResultPtr& result) {
   if (sessions_.get_login_count() == 0) return;
-  std::vector<Session*> recipients;
-  for (uint32_t index = 0; index < updates.get_updates().size(); ++index) {
-    const AccountEntry* account = sessions_.find_account(updates.get_updates()[index].account);
+  const bool is_task_posted = pushed_result_ != nullptr;
+  pushed_result_ = result;
+  recipients_.clear();
+  const auto& updates = result->updates.get_updates();
+  for (uint32_t index = 0; index < updates.size(); ++index) {
+    const AccountEntry* account = sessions_.find_account(updates[index].account);
     if (account == nullptr) continue;
     for (Session* session : account->sessions) {
       if (!session->is_subscribed) continue;
-      if (session->update_indexes.empty()) recipients.push_back(session);
+      if (session->update_indexes.empty()) recipients_.push_back(session->id);
       session->update_indexes.push_back(index);
     }
   }
-  for (Session* session : recipients) {
-    announce_epoch(*session);
-    frame_.clear();
-    encode_proven_updates(frame_, *certificate_, updates, session->update_indexes);
-    session->update_indexes.clear();
-    session->connection->send(frame_);
+  if (!is_task_posted) push_next_updates();
+}
+
+void Server::push_next_updates() {
+  for (size_t count = 0; count < max_task_recipient_count && !recipients_.empty(); ++count, recipients_.pop_front()) {
+    if (Session* session = sessions_.find(recipients_.front())) push_updates(*session);
   }
+  if (!recipients_.empty()) return schedule(Duration::zero(), &Server::push_next_updates);
+  pushed_result_.reset();
+}
+
+// Every other message to the session calls this first, so none overtakes the updates of a block that it follows.
+void Server::push_updates(Session& session) {
+  if (session.update_indexes.empty()) return;
+  announce_epoch(session);
+  frame_.clear();
+  encode_proven_updates(frame_, *certificate_, pushed_result_->updates, session.update_indexes);
+  session.update_indexes.clear();
+  session.connection->send(frame_);
 }
 
 }  // namespace tuvalo::ingress

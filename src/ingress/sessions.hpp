@@ -41,7 +41,7 @@ struct Session {
   TokenBucket work;
   size_t pause_count = 0;
   size_t pending_read_count = 0;
-  std::vector<uint32_t> update_indexes;  // Scratch for the block being delivered.
+  std::vector<uint32_t> update_indexes;  // Of the latest block's updates that are not sent yet.
 };
 
 using LoginId = std::pair<SessionId, protocol::AccountId>;
