@@ -1,6 +1,7 @@
 #include "check/certified_chain.hpp"
 
 #include "check/violation.hpp"
+#include "protocol/signature_checker.hpp"
 
 namespace tuvalo::check {
 namespace {
@@ -15,6 +16,16 @@ Result<> check_hashes(protocol::Height height, const api::PublishedResult& resul
                         node_name, height);
 }
 
+Result<> verify_signatures(const protocol::Committee& committee, const api::PublishedResult& result) {
+  protocol::SignatureChecker checker;
+  TUVALO_TRY(checker.check(committee, result.certificate.get_statement(), result.certificate.signatures,
+                           protocol::Threshold::one_honest));
+  // The first block of an epoch builds on the boundary block, which the epoch proof has vouched for.
+  const protocol::QuorumCertificate& parent = result.block->parent;
+  if (parent.statement.round.value == 0) return {};
+  return checker.check(committee, parent.statement, parent.signatures, protocol::Threshold::quorum);
+}
+
 }  // namespace
 
 CertifiedChain::CertifiedChain(protocol::CommitteePtr genesis_committee) : committee_(std::move(genesis_committee)) {
@@ -22,25 +33,37 @@ CertifiedChain::CertifiedChain(protocol::CommitteePtr genesis_committee) : commi
   entries_.push_back({protocol::make_genesis_block(chain_id)->hash, chain_id});
 }
 
-Result<> CertifiedChain::verify_signatures(const api::PublishedResult& next) {
-  TUVALO_TRY(checker_.check(*committee_, next.certificate.get_statement(), next.certificate.signatures,
-                            protocol::Threshold::one_honest));
-  // The first block of an epoch builds on the boundary block, which the epoch proof has vouched for.
-  const protocol::QuorumCertificate& parent = next.block->parent;
-  if (parent.statement.round.value > 0) {
-    TUVALO_TRY(checker_.check(*committee_, parent.statement, parent.signatures, protocol::Threshold::quorum));
-  }
-  if (const auto proof = next.block->get_epoch_proof()) {
-    committee_ = TUVALO_TRY(protocol::verify_epoch_proof(*committee_, *proof, checker_));
+Result<> CertifiedChain::append_blocks(std::span<const Served<api::PublishedResult>> results, WorkerPool& pool) {
+  while (!results.empty()) {
+    // The committee changes after a block with an epoch proof.
+    const auto boundary = std::ranges::find_if(
+        results, [](const auto& served) { return served.item.block->get_epoch_proof().has_value(); });
+    std::vector<Result<>> verified(std::min<size_t>(boundary - results.begin() + 1, results.size()));
+    pool.run_parallel(verified.size(), 1, [&](size_t begin, size_t end) {
+      for (size_t i = begin; i < end; ++i) verified[i] = verify_signatures(*committee_, results[i].item);
+    });
+    for (size_t i = 0; i < verified.size(); ++i) {
+      TUVALO_TRY(append_block(results[i].item, results[i].node_name, verified[i]));
+    }
+    results = results.subspan(verified.size());
   }
   return {};
 }
 
-Result<> CertifiedChain::append_block(const api::PublishedResult& next, std::string_view node_name) {
+Result<> CertifiedChain::follow_epoch_proof(const protocol::Block& block) {
+  if (const auto proof = block.get_epoch_proof()) {
+    protocol::SignatureChecker checker;
+    committee_ = TUVALO_TRY(protocol::verify_epoch_proof(*committee_, *proof, checker));
+  }
+  return {};
+}
+
+Result<> CertifiedChain::append_block(const api::PublishedResult& next, std::string_view node_name, Result<> verified) {
   const protocol::Height height = get_height() + 1;
   const auto& header = next.certificate.header;
   TUVALO_TRY(check_hashes(height, next, node_name));
-  if (const auto verified = verify_signatures(next); !verified) {
+  if (verified) verified = follow_epoch_proof(*next.block);
+  if (!verified) {
     return make_violation(Promise::finality, "{} serves block {} without a valid certificate: {}", node_name, height,
                           verified.error().message);
   }
@@ -55,7 +78,7 @@ Result<> CertifiedChain::append_block(const api::PublishedResult& next, std::str
                           "the certified result {} on {} does not extend the certified result before it", height,
                           node_name);
   }
-  entries_.push_back({header.block_hash, header.hash, next.block->time_ms});
+  entries_.push_back({header.block_hash, header.hash, next.block->time_ms, header.order_count});
   return {};
 }
 

@@ -2,9 +2,11 @@
 
 #include <future>
 
+#include "check/block_reader.hpp"
 #include "check/history_checker.hpp"
 #include "check/registration_order.hpp"
 #include "check/violation.hpp"
+#include "net/system_runtime.hpp"
 #include "protocol/limits.hpp"
 
 namespace tuvalo::check {
@@ -17,29 +19,37 @@ constexpr Duration poll_interval = 200ms;
 constexpr Duration progress_interval = 5s;
 // Covers the skew between the clocks of this host, the node and the block's proposer.
 constexpr uint64_t age_tolerance_ms = 5'000;
-
-struct Node {
-  std::unique_ptr<NodeReader> reader;
-  Result<NodeStatus> status;  // An error once the node has failed to answer.
-  uint64_t compared_count = 0;
-
-  bool has_reached(Height height) const { return status && status->height >= height; }
-};
+// The certificates of this many blocks are verified in parallel.
+constexpr size_t certificate_batch_size = 512;
 
 class ClusterCheck {
  public:
   ClusterCheck(CheckInputs inputs, protocol::CommitteePtr committee, std::ostream& output)
       : inputs_(std::move(inputs)), chain_(std::move(committee)), output_(output) {
     for (auto& reader : inputs_.nodes) nodes_.push_back({std::move(reader)});
+    compared_counts_.resize(nodes_.size());
     for (const auto& history : inputs_.histories)
       saved_height_ = std::max(saved_height_, history.get_summary().last_height);
   }
 
   Result<> run() {
     TUVALO_TRY(wait_for_nodes());
+    auto traders = std::async(std::launch::async, [this] {
+      return find_registration_order(inputs_.histories, inputs_.header.trader_count, pool_);
+    });
     TUVALO_TRY(follow_chain());
-    TUVALO_TRY(run_on_each_node([this](Node& node) { return compare_node(node); }));
-    const HistorySummary summary = TUVALO_TRY(check_histories());
+
+    // No order of a history can execute later than this.
+    const Height last_height = std::min(chain_.get_height(), saved_height_ + 2 * protocol::max_expiry_blocks);
+    BlockReader blocks(chain_, nodes_, last_height);
+    auto compared = std::async(std::launch::async, [this] {
+      return run_on_each_node([this](size_t index) { return compare_node(nodes_[index], compared_counts_[index]); });
+    });
+    Result<HistorySummary> checked = traders.get().and_then(
+        [&](std::vector<uint32_t> order) { return check_histories(blocks, last_height, std::move(order)); });
+    TUVALO_TRY(compared.get());
+    const HistorySummary summary = TUVALO_TRY(checked);
+    blocks.copy_failures(nodes_);
     if (inputs_.is_strict && !summary.fills.stop_cause.empty())
       return make_error("P2 cannot be verified: fills were not recomputed {}", summary.fills.stop_cause);
     print_summary(summary);
@@ -47,10 +57,11 @@ class ClusterCheck {
   }
 
  private:
-  Result<> run_on_each_node(const std::function<Result<>(Node&)>& body) {
+  Result<> run_on_each_node(const std::function<Result<>(size_t node_index)>& body) {
     std::vector<std::future<Result<>>> results;
     results.reserve(nodes_.size());
-    for (Node& node : nodes_) results.push_back(std::async(std::launch::async, body, std::ref(node)));
+    for (size_t index = 0; index < nodes_.size(); ++index)
+      results.push_back(std::async(std::launch::async, body, index));
     for (auto& result : results) TUVALO_TRY(result.get());
     return {};
   }
@@ -58,8 +69,8 @@ class ClusterCheck {
   Result<> wait_for_nodes() {
     for (const auto deadline = SteadyClock::now() + inputs_.catch_up_timeout;;
          std::this_thread::sleep_for(poll_interval)) {
-      TUVALO_TRY(run_on_each_node([](Node& node) {
-        node.status = node.reader->read_status();
+      TUVALO_TRY(run_on_each_node([this](size_t index) {
+        nodes_[index].status = nodes_[index].reader->read_status();
         return Result<>();
       }));
       const auto answer_count = std::ranges::count_if(nodes_, [](const Node& node) { return node.status.has_value(); });
@@ -73,28 +84,19 @@ class ClusterCheck {
     }
   }
 
-  // Asks the node that answered last, then the others. The source is left in `source_index`.
-  template <class Item>
-  std::optional<Item> read_from_any(Height height, size_t& source_index,
-                                    Result<std::optional<Item>> (NodeReader::*read)(Height)) {
-    for (size_t attempt = 0; attempt < nodes_.size(); ++attempt, source_index = (source_index + 1) % nodes_.size()) {
-      Node& node = nodes_[source_index];
-      if (!node.has_reached(height)) continue;
-      auto item = (*node.reader.*read)(height);
-      if (!item) node.status = tl::unexpected(item.error());
-      if (item && *item) return std::move(*item);
-    }
-    return {};
-  }
-
-  const std::string& get_name(size_t node_index) const { return nodes_[node_index].reader->get_name(); }
-
   Result<> follow_chain() {
-    size_t source = 0;
-    while (const auto result = read_from_any(chain_.get_height() + 1, source, &NodeReader::read_result)) {
-      TUVALO_TRY(chain_.append_block(*result, get_name(source)));
+    NodeGroup group(nodes_, 0);
+    for (bool is_at_end = false; !is_at_end;) {
+      std::vector<Served<api::PublishedResult>> results;
+      while (!is_at_end && results.size() < certificate_batch_size) {
+        auto result = group.read_result(chain_.get_height() + results.size() + 1, Height(UINT64_MAX));
+        is_at_end = !result;
+        if (result) results.push_back(std::move(*result));
+      }
+      TUVALO_TRY(chain_.append_blocks(results, pool_));
       print_progress_if_due("verified certificates", chain_.get_height());
     }
+    group.copy_failures(nodes_);
     if (chain_.get_height() >= saved_height_) return {};
     const auto silent = std::ranges::find_if(nodes_, [](const Node& node) { return !node.status; });
     if (silent != nodes_.end()) {
@@ -123,50 +125,24 @@ class ClusterCheck {
                           status.is_live ? "live" : "not live", status.age_ms);
   }
 
-  Result<> compare_node(Node& node) const {
+  Result<> compare_node(Node& node, uint64_t& compared_count) const {
     for (Height height(1); height <= chain_.get_height() && node.has_reached(height); ++height) {
-      const auto result = node.reader->read_result(height);
+      const auto result = node.reader->read_result(height, chain_.get_height());
       if (!result) node.status = tl::unexpected(result.error());
       if (!result || !*result) continue;
       TUVALO_TRY(chain_.compare_result(height, **result, node.reader->get_name()));
-      ++node.compared_count;
+      ++compared_count;
     }
     return node.status ? check_status(*node.status, node.reader->get_name()) : Result<>();
   }
 
-  Result<> check_bodies(const protocol::FullBlock& bodies, const api::PublishedResult& result,
-                        const protocol::LaneTips& parent_tips, std::string_view name) const {
-    if (bodies.block->hash == result.block->hash && protocol::check_batches(bodies, parent_tips) &&
-        bodies.compute_verdict_hash() == result.certificate.header.verdict_hash) {
-      return {};
-    }
-    return make_violation(Promise::finality, "{} serves orders or verdicts that are not those of block {}", name,
-                          result.block->height);
-  }
-
-  Result<HistorySummary> check_histories() {
-    std::vector<uint32_t> traders = TUVALO_TRY(find_registration_order(inputs_.histories, inputs_.header.trader_count));
+  Result<HistorySummary> check_histories(BlockReader& blocks, Height last_height, std::vector<uint32_t> traders) {
     HistoryChecker checker(chain_, std::move(inputs_.histories),
                            TUVALO_TRY(FillChecker::create(inputs_.genesis, inputs_.header, std::move(traders))));
-    size_t result_source = 0;
-    size_t body_source = 0;
-    protocol::LaneTips parent_tips;
-    // No order of a history can execute later than this.
-    const Height last_height = std::min(chain_.get_height(), saved_height_ + 2 * protocol::max_expiry_blocks);
     for (Height height(1); height <= last_height; ++height) {
-      const auto result = read_from_any(height, result_source, &NodeReader::read_result);
-      if (!result) return make_error("the nodes that held height {} stopped answering during the check", height);
-      TUVALO_TRY(chain_.compare_result(height, *result, get_name(result_source)));
-      std::optional<protocol::FullBlock> bodies;
-      if (result->certificate.header.order_count == 0) {
-        bodies = {.block = result->block};
-      } else {
-        bodies = read_from_any(height, body_source, &NodeReader::read_full_block);
-        if (bodies) TUVALO_TRY(check_bodies(*bodies, *result, parent_tips, get_name(body_source)));
-        pruned_block_count_ += !bodies;
-      }
-      TUVALO_TRY(checker.check_block(*result, bodies ? &*bodies : nullptr));
-      parent_tips = result->block->payload.lane_tips;
+      const CheckedBlock block = TUVALO_TRY(blocks.read_next_block());
+      pruned_block_count_ += !block.bodies;
+      TUVALO_TRY(checker.check_block(block.result, block.bodies ? &*block.bodies : nullptr));
       print_progress_if_due("checked histories", height);
     }
     return checker.finish();
@@ -180,12 +156,14 @@ class ClusterCheck {
 
   void print_summary(const HistorySummary& summary) {
     size_t compared_node_count = 0;
-    for (const Node& node : nodes_) {
-      compared_node_count += node.compared_count > 0;
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      const Node& node = nodes_[index];
+      const uint64_t compared_count = compared_counts_[index];
+      compared_node_count += compared_count > 0;
       if (!node.status) {
         output_ << fmt::format("note: {} does not answer: {}\n", node.reader->get_name(), node.status.error().message);
-      } else if (node.compared_count < saved_height_.value) {
-        output_ << fmt::format("note: {} holds only {} of {} blocks\n", node.reader->get_name(), node.compared_count,
+      } else if (compared_count < saved_height_.value) {
+        output_ << fmt::format("note: {} holds only {} of {} blocks\n", node.reader->get_name(), compared_count,
                                chain_.get_height());
       }
     }
@@ -213,7 +191,10 @@ class ClusterCheck {
   CheckInputs inputs_;
   CertifiedChain chain_;
   std::ostream& output_;
+  net::SystemRuntime runtime_;
+  WorkerPool& pool_ = runtime_.create_pool("check", net::get_available_core_count(), net::Priority::normal);
   std::vector<Node> nodes_;
+  std::vector<uint64_t> compared_counts_;  // By node.
   Height saved_height_;
   uint64_t pruned_block_count_ = 0;
   SteadyClock::time_point next_progress_time_ = SteadyClock::now() + progress_interval;

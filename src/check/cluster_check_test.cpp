@@ -40,6 +40,25 @@ TEST_F(Check, PassesCorrectRun) {
             "updates and 1 fills recomputed\n");
 }
 
+TEST_F(Check, ReadsALongChainWhoseBodiesAreSpreadOverNodesOrPruned) {
+  for (int trade = 0; trade < 20; ++trade) {
+    add_empty_blocks(99);
+    add_block({make_order(0, Side::sell, 1000, 1), make_order(1, Side::buy, 1000, 1)});
+  }
+  TestNode other = node;
+  std::erase_if(other.bodies,
+                [](const auto& entry) { return entry.first < Height(500) || entry.first > Height(1000); });
+  std::erase_if(node.bodies, [](const auto& entry) { return entry.first <= Height(1000); });
+  EXPECT_THAT(run_check({other}),
+              AllOf(HasSubstr("the orders of 6 blocks are pruned"),
+                    HasSubstr("2004 certified blocks agree on 2 of 2 nodes; 43 orders, 43 of them")));
+  node.bodies.at(Height(1904)).batches = node.bodies.at(Height(1804)).batches;
+  EXPECT_THAT(run_check({other}),
+              is_violation("P1", "node-0 serves orders or verdicts that are not those of block 1904"));
+  certify_result(node.results.at(Height(1500)).certificate, 1);
+  EXPECT_THAT(run_check({other}), is_violation("P1", "block 1500 without a valid certificate"));
+}
+
 TEST_F(Check, FindsForkBetweenNodes) {
   TestCluster rival = *this;
   rival.add_block({make_order(1, Side::buy, 990, 1)});

@@ -17,14 +17,17 @@ class TestNodeReader final : public NodeReader {
   TestNodeReader(std::string name, const TestNode& node) : name_(std::move(name)), node_(node) {}
 
   const std::string& get_name() const override { return name_; }
+  std::unique_ptr<NodeReader> clone() const override { return std::make_unique<TestNodeReader>(name_, node_); }
   Result<NodeStatus> read_status() override {
     if (node_.is_down) return make_error("connection refused");
     return node_.status.value_or(NodeStatus{.is_live = true, .height = node_.results.rbegin()->first});
   }
-  Result<std::optional<api::PublishedResult>> read_result(Height height) override {
+  Result<std::optional<api::PublishedResult>> read_result(Height height, Height /*last_height*/) override {
     return find_item(node_.results, height);
   }
-  Result<std::optional<FullBlock>> read_full_block(Height height) override { return find_item(node_.bodies, height); }
+  Result<std::optional<FullBlock>> read_full_block(Height height, Height /*last_height*/) override {
+    return find_item(node_.bodies, height);
+  }
 
  private:
   template <class Item>

@@ -12,6 +12,10 @@ using protocol::Height;
 
 constexpr Duration request_timeout = 5s;
 
+uint64_t get_range_count(Height height, Height last_height) {
+  return std::min(api::max_range_count - 1, (last_height - height).value) + 1;
+}
+
 // Serves single heights from the ranges that the API returns.
 template <class Item>
 class RangeCache {
@@ -36,6 +40,7 @@ class HttpNodeReader final : public NodeReader {
       : name_(std::move(name)), http_(url, {.timeout = request_timeout}), api_(url, request_timeout) {}
 
   const std::string& get_name() const override { return name_; }
+  std::unique_ptr<NodeReader> clone() const override { return make_http_reader(name_, api_.get_url()); }
 
   Result<NodeStatus> read_status() override {
     const uint64_t request_time_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
@@ -51,12 +56,14 @@ class HttpNodeReader final : public NodeReader {
     }
   }
 
-  Result<std::optional<api::PublishedResult>> read_result(Height height) override {
-    return results_.take_item(height, [&] { return api_.get_results(height, api::max_range_count, false); });
+  Result<std::optional<api::PublishedResult>> read_result(Height height, Height last_height) override {
+    return results_.take_item(height,
+                              [&] { return api_.get_results(height, get_range_count(height, last_height), false); });
   }
 
-  Result<std::optional<protocol::FullBlock>> read_full_block(Height height) override {
-    return full_blocks_.take_item(height, [&] { return api_.get_full_blocks(height, api::max_range_count); });
+  Result<std::optional<protocol::FullBlock>> read_full_block(Height height, Height last_height) override {
+    return full_blocks_.take_item(height,
+                                  [&] { return api_.get_full_blocks(height, get_range_count(height, last_height)); });
   }
 
  private:

@@ -18,10 +18,14 @@ class NodeReader {
  public:
   virtual ~NodeReader() = default;
   virtual const std::string& get_name() const = 0;
+  // Another reader of the same node. Unlike the rest, this may be called while another thread uses the reader.
+  virtual std::unique_ptr<NodeReader> clone() const = 0;
   [[nodiscard]] virtual Result<NodeStatus> read_status() = 0;
-  // Without outputs.
-  [[nodiscard]] virtual Result<std::optional<api::PublishedResult>> read_result(protocol::Height height) = 0;
-  [[nodiscard]] virtual Result<std::optional<protocol::FullBlock>> read_full_block(protocol::Height height) = 0;
+  // Both may fetch ahead up to `last_height`. A result comes without outputs.
+  [[nodiscard]] virtual Result<std::optional<api::PublishedResult>> read_result(protocol::Height height,
+                                                                                protocol::Height last_height) = 0;
+  [[nodiscard]] virtual Result<std::optional<protocol::FullBlock>> read_full_block(protocol::Height height,
+                                                                                   protocol::Height last_height) = 0;
 };
 using NodeReaders = std::vector<std::unique_ptr<NodeReader>>;
 

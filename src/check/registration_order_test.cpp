@@ -21,7 +21,8 @@ TEST(RegistrationOrder, IsByHeightAndThenByIndex) {
   writer->write_frame(frame);
   require_value(writer->finish({}));
   const auto history = require_value(load::HistoryReader::open(directory.get_path() / "history"));
-  EXPECT_THAT(require_value(find_registration_order({&history, 1}, 4)), testing::ElementsAre(2, 3, 1, 0));
+  InlinePool pool;
+  EXPECT_THAT(require_value(find_registration_order({&history, 1}, 4, pool)), testing::ElementsAre(2, 3, 1, 0));
 }
 
 }  // namespace
