@@ -37,6 +37,9 @@ void add_workload_options(Command& command, load::Options& options) {
                      "The least share of orders that market 0 takes");
   command.add_option("--connections", options.connection_count,
                      "Connections; by default one per validator, and at least one per thread");
+  command.add_option("--send-interval-us", options.send_interval_us, "Orders due within this time share a packet");
+  command.add_option("--independent-probes", options.has_independent_probes,
+                     "Each connection sends its own status requests, as in a process of its own");
   command.add_option("--connection-threads", options.connection_thread_count, "By default sized to the rate");
   command.add_option("--signing-threads", options.signing_thread_count, "By default one per core, at most 16");
   command

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/chain_verifier.hpp"
+#include "client/validator_activity.hpp"
 #include "net/address.hpp"
 #include "protocol/limits.hpp"
 #include "util/task_runner.hpp"
@@ -37,6 +38,9 @@ struct ClientOptions {
   size_t max_pending_order_count = 500'000;
   // If set, orders and logins are signed there instead of on the loop. It must outlive the client.
   WorkerPool* signing_pool = nullptr;
+  // For a process with many clients per validator: it removes most status requests. Null by default, because a client
+  // then notices the failure of its own connection alone only after up to 10 s. See journal/many-connections.md.
+  std::shared_ptr<SharedActivity> shared_activity{};
 };
 
 struct ResumedAction {

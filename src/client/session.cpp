@@ -6,6 +6,10 @@ namespace {
 constexpr Duration stall_report_interval = 1s;
 // With a connection, a late status usually means that the client's own loop is behind, and probes detect the rest.
 constexpr Duration connected_status_slack = 10s;
+// Other clients' traffic shows nothing about this client's connection, so it replaces probes only for this long after
+// the last probe, and after an order that is still unresolved was sent.
+constexpr Duration max_idle_probe_interval = 10s;
+constexpr Duration max_unprobed_order_age = 500ms;
 
 std::string_view describe_cause(MonitorAction action) {
   switch (action) {
@@ -28,6 +32,9 @@ Result<std::shared_ptr<Client>> start_client(ClientOptions options, Environment 
   if (!options.verifier) return make_error("ClientOptions::verifier is null, expected one that holds the chain id");
   if (options.seeds.empty() && !options.verifier->get_genesis()) {
     return make_error("ClientOptions::seeds is empty and the verifier holds no genesis, so no validator is known");
+  }
+  if (options.shared_activity) {
+    options.timeouts.idle_probe_delay = options.shared_activity->stagger_delay(options.timeouts.idle_probe_delay);
   }
   auto session = std::make_shared<Session>(std::move(options), environment);
   session->start();
@@ -101,15 +108,48 @@ void Session::poll() {
 void Session::watch_primary() {
   Link* primary = connector_.get_primary();
   if (primary == nullptr) return;
+  if (primary_activity_ != nullptr && can_skip_probe(context_.get_now())) use_shared_activity(*primary);
   const MonitorAction action = monitor_.poll(get_demand(), context_.get_now());
   if (action == MonitorAction::send_probe) {
+    probe_time_ = context_.get_now();
+    is_probe_unanswered_ = true;
     primary->send(protocol::StatusRequest{context_.head.get_height()});
   } else if (action != MonitorAction::none) {
     on_close(*primary, {fmt::format("leaving validator {}: {}", *primary->get_validator(), describe_cause(action))});
   }
 }
 
+// False until the monitor's deadline, so a busy client learns of each block from its own updates.
+bool Session::can_skip_probe(Instant now) {
+  if (is_probe_unanswered_ || reader_.is_busy() || now - probe_time_ >= max_idle_probe_interval) return false;
+  const Order* oldest = orders_.find(orders_.get_begin());
+  if (oldest != nullptr && oldest->has_left && now - oldest->send_time >= max_unprobed_order_age) return false;
+  return now >= monitor_.get_next_deadline(get_demand());
+}
+
+void Session::use_shared_activity(const Link& primary) {
+  if (const Instant frame_time = primary_activity_->get_frame_time(); frame_time > frame_time_) {
+    frame_time_ = frame_time;
+    monitor_.on_frame(frame_time);
+  }
+  const std::optional<ObservedHead> head = primary_activity_->find_head_above(context_.head.get_height());
+  // Only a message on its own connection moves a client to a new epoch's key.
+  if (!head || head->time < status_time_ || head->key_epoch != primary.get_epoch()) return;
+  advance_head(head->header, head->time);
+  context_.head.on_status(head->header.height, head->age, head->time);
+}
+
+void Session::share_head(const Link& primary, const protocol::Hashed<protocol::ResultHeader>& header) {
+  if (primary_activity_ == nullptr || header.height != context_.head.get_height()) return;
+  primary_activity_->record_head({header, primary.get_epoch(), context_.head.get_age(status_time_), status_time_});
+}
+
 void Session::adopt_primary(Link& link) {
+  if (const auto& shared = context_.options.shared_activity) {
+    primary_activity_ = &shared->get_validator_activity(*link.get_validator());
+  }
+  probe_time_ = frame_time_ = context_.get_now();
+  is_probe_unanswered_ = false;
   monitor_.on_connected(link.get_round_trip(), context_.get_now());
   block_interval_ = std::chrono::milliseconds(context_.get_verifier().get_genesis()->block_interval_ms);
   orders_.rewind(orders_.get_begin());

@@ -43,6 +43,9 @@ class Session final : public Client,
   void set_timer(Instant deadline);
   Demand get_demand();
   void watch_primary();
+  bool can_skip_probe(Instant now);
+  void use_shared_activity(const Link& primary);
+  void share_head(const Link& primary, const protocol::Hashed<protocol::ResultHeader>& header);
   void adopt_primary(Link& link);
   void report_status();
 
@@ -62,7 +65,7 @@ class Session final : public Client,
   Result<> handle(Link& link, const protocol::ProvenUpdates& updates);
   Result<> handle(Link& link, const protocol::UpdatesReply& reply);
   bool is_known_epoch(protocol::Epoch epoch) const { return context_.get_verifier().find_committee(epoch) != nullptr; }
-  void advance_head(const protocol::Hashed<protocol::ResultHeader>& header);
+  void advance_head(const protocol::Hashed<protocol::ResultHeader>& header, Instant time);
   void deliver(AccountIndex account, const protocol::ResultHeader& header, const protocol::AccountUpdate& update);
   void deliver_kept_updates(AccountIndex account);
   void review_orders();
@@ -83,6 +86,11 @@ class Session final : public Client,
   Instant stall_time_;
   ClientStatus reported_status_;
   Instant report_time_;
+
+  ValidatorActivity* primary_activity_ = nullptr;  // Null without ClientOptions::shared_activity.
+  Instant probe_time_;
+  Instant frame_time_;
+  bool is_probe_unanswered_ = false;
 
   OrderNumber first_unsigned_ = 0;
   Duration block_interval_{};

@@ -13,7 +13,12 @@ constexpr uint64_t max_age_ms = uint64_t{1} << 40;
 
 Result<> Session::on_message(Link& link, protocol::ValidatorMessage& message) {
   request_poll();
-  if (&link == connector_.get_primary()) monitor_.on_frame(context_.get_now());
+  if (&link == connector_.get_primary()) {
+    frame_time_ = context_.get_now();
+    is_probe_unanswered_ = false;
+    monitor_.on_frame(frame_time_);
+    if (primary_activity_ != nullptr) primary_activity_->record_frame(frame_time_);
+  }
   const auto read = [&](auto& reply) -> Result<> {
     if (&link == connector_.get_primary()) reader_.on_reply(reply);
     return {};
@@ -34,7 +39,7 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
     TUVALO_TRY(context_.get_verifier().verify_certificate(*status.certificate));
     // Another validator can be ahead of updates that are still on their way from this client's own.
     if (connector_.get_primary() == nullptr || &link == connector_.get_primary())
-      advance_head(status.certificate->header);
+      advance_head(status.certificate->header, context_.get_now());
   }
   if (!context_.head.has_head()) return make_error("its status holds no result");
   if (connector_.on_status(link)) adopt_primary(link);
@@ -42,15 +47,17 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
 
   status_time_ = context_.get_now();
   context_.head.on_status(status.height, std::chrono::milliseconds(std::min(status.age_ms, max_age_ms)), status_time_);
+  if (status.certificate && is_known_epoch(status.certificate->header.epoch))
+    share_head(link, status.certificate->header);
   TUVALO_TRY(prepare_sealer(link.get_epoch()));
   if (state_ == ClientState::connecting && sealer_) state_ = ClientState::live;
   return {};
 }
 
-void Session::advance_head(const protocol::Hashed<protocol::ResultHeader>& header) {
+void Session::advance_head(const protocol::Hashed<protocol::ResultHeader>& header, Instant time) {
   const bool is_first = !context_.head.has_head();
-  if (!context_.head.on_result(header, context_.get_now())) return;
-  status_time_ = context_.get_now();
+  if (!context_.head.on_result(header, time)) return;
+  status_time_ = time;
   if (is_first) {
     for (Account& account : context_.accounts) {
       if (!account.stream) account.stream.emplace(header.height);
@@ -122,11 +129,12 @@ Result<> Session::handle(Link& link, const protocol::Refusals& refusals) {
   return {};
 }
 
-Result<> Session::handle(Link& /*link*/, const protocol::ProvenUpdates& updates) {
+Result<> Session::handle(Link& link, const protocol::ProvenUpdates& updates) {
   const protocol::Hashed<protocol::ResultHeader>& header = updates.certificate.header;
   if (!is_known_epoch(header.epoch)) return {};
   TUVALO_TRY(context_.get_verifier().verify_updates(updates));
-  advance_head(header);
+  advance_head(header, context_.get_now());
+  if (&link == connector_.get_primary()) share_head(link, header);
   for (const protocol::AccountUpdate& update : updates.updates) {
     const std::optional<AccountIndex> account = context_.find_account_index(update.account);
     if (!account) continue;

@@ -79,7 +79,9 @@ class LoadRun {
         thread_count_(choose_connection_thread_count(options, workload_)),
         signing_lead_(choose_signing_lead(options, signing_pool_.get_thread_count())),
         clients_(runtime_,
-                 {clock_, signing_pool_, std::move(verifier), monitor_, history, max_unresolved_count / thread_count_},
+                 {clock_, signing_pool_, std::move(verifier), monitor_, history, max_unresolved_count / thread_count_,
+                  std::chrono::microseconds(std::max(options.send_interval_us, 1U)),
+                  options.has_independent_probes ? nullptr : std::make_shared<client::SharedActivity>()},
                  options, thread_count_) {}
   ~LoadRun() { runtime_.stop(); }
 

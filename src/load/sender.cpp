@@ -2,13 +2,12 @@
 
 #include <future>
 
+#include "crypto/batch_signing.hpp"
 #include "util/assert.hpp"
 
 namespace tuvalo::load {
 namespace {
 
-// Orders due within one tick share a packet. The wait counts toward their latency, and shows as send lag.
-constexpr Duration min_tick = 250us;
 // After this many orders the loop reads its sockets, so a burst does not delay the replies to its first orders.
 constexpr size_t max_orders_per_task = 256;
 
@@ -32,7 +31,8 @@ Result<> Sender::add_client(protocol::ValidatorIndex validator, const client::Ti
                                       .preferred_validator = validator,
                                       .timeouts = timeouts,
                                       .max_pending_order_count = context_.max_unresolved_count,
-                                      .signing_pool = &context_.signing_pool};
+                                      .signing_pool = &context_.signing_pool,
+                                      .shared_activity = traders.empty() ? nullptr : context_.shared_activity};
   auto client =
       TUVALO_TRY(client::start_client(options, {loop_, context_.clock, crypto::get_system_random(), tracker_}));
   loop_.post([this, client = std::move(client), traders] {
@@ -91,13 +91,18 @@ void Sender::start_signing(const std::shared_ptr<Chunk>& chunk) {
 void Sender::sign_chunk(Chunk& chunk) {
   const protocol::ChainId& chain_id = context_.verifier->get_chain_id();
   crypto::SeededRandom salts(crypto::get_system_random().generate_bytes<32>());
+  std::vector<crypto::SigningInput> inputs;
   for (size_t index = 0; index < chunk.actions.size(); ++index) {
     const auto& [trader, intended_time, action] = chunk.actions[index];
     Chunk::Order& order = chunk.orders[index];
     const auto bytes = protocol::encode_action({order.expiry, protocol::AccountAction{trader->account, action}});
-    order.signed_action = crypto::sign_action(chain_id, trader->key, bytes, salts.generate_bytes<16>());
+    order.signed_action = {.action = bytes, .signer = trader->key.get_public_key(), .salt = salts.generate_bytes<16>()};
     order.id = crypto::compute_commitment(chain_id, order.signed_action);
+    inputs.push_back({&trader->key, order.id});
   }
+  const std::vector<protocol::Signature> signatures = crypto::sign_digests(inputs);
+  for (size_t index = 0; index < signatures.size(); ++index)
+    chunk.orders[index].signed_action.signature = signatures[index];
   unsigned_count_ -= chunk.actions.size();
   chunk.is_signed = true;
 }
@@ -109,7 +114,7 @@ void Sender::send_due_orders() {
     const Duration delay = chunk.actions[next_index_].intended_time - elapsed;
     lag_.store(-delay, std::memory_order_relaxed);
     if (delay > Duration::zero() || !chunk.is_signed) {
-      return loop_.post_after(std::max(delay, min_tick), [this] { send_due_orders(); });
+      return loop_.post_after(std::max(delay, context_.send_interval), [this] { send_due_orders(); });
     }
     if (sent_count == max_orders_per_task) return loop_.post([this] { send_due_orders(); });
     send_order(chunk, next_index_++);

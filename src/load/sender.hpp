@@ -30,6 +30,8 @@ struct SenderContext {
   BlockMonitor& monitor;
   HistoryWriter* history = nullptr;
   size_t max_unresolved_count = 0;  // Further orders are rejected without being sent.
+  Duration send_interval{};
+  std::shared_ptr<client::SharedActivity> shared_activity;
 };
 
 // Call it from one thread other than its loop's. Destroy it after the runtime has stopped.
