@@ -242,6 +242,21 @@ TEST_F(ClientTest, SaysSoWhenNoValidatorHoldsAMissedUpdate) {
   EXPECT_THAT(trader.dropped, IsEmpty());
 }
 
+TEST_F(ClientTest, DoesNotGiveUpOnAMissedUpdateDuringAHalt) {
+  const Height first = deposit();
+  chain.is_halted = true;
+  chain.loop.run_for(2s);
+  for (auto& validator : chain.validators) validator.has_history = false;
+  TestClient latecomer(chain, 2);
+  latecomer.add_account({.key = make_test_key(0), .resume_after = Height(0)});
+  chain.loop.run_for(20s);
+  for (auto& validator : chain.validators) validator.has_history = true;
+  chain.is_halted = false;
+  chain.loop.run_for(2s);
+  EXPECT_THAT(latecomer.missed_heights, IsEmpty());
+  EXPECT_THAT(latecomer.update_heights, testing::Contains(first));
+}
+
 TEST_F(ClientTest, ResumedActionsGetTheirTrueOutcomesAndExecuteOnce) {
   trader.submit(account, 2);
   chain.loop.run_for(5ms);

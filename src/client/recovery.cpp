@@ -137,7 +137,8 @@ void Recovery::on_updates_reply(const Link& link, AccountIndex account, const pr
   fetch.next_request_time = now + retry_delay;
   UpdateStream& stream = *context_.accounts[account].stream;
   if (reply.failure || stream.has_proven_gap()) {
-    fetch.lacking.insert(*link.get_validator());
+    // During a halt, validators also fail reads of an account whose latest update is executed but not yet certified.
+    if (!context_.head.is_stalled(now, context_.options.timeouts.stall)) fetch.lacking.insert(*link.get_validator());
     ++fetch.attempt_index;
   } else if (++fetch.empty_reply_count >= max_empty_reply_count) {
     stream.set_suspected_gap({});

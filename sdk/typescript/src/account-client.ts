@@ -200,7 +200,9 @@ export class AccountClient implements SessionHandler {
 
   private reportMissingUpdates(after: bigint): never {
     const reason = `the updates above height ${after} are not served, and may have been pruned`;
-    if (this.session.validator !== undefined) this.validatorsWithoutUpdates.add(this.session.validator.index);
+    // During a halt, validators also fail reads of an account whose latest update is executed but not yet certified.
+    if (this.session.validator !== undefined && !this.session.head.isStalled)
+      this.validatorsWithoutUpdates.add(this.session.validator.index);
     if (this.context.verifier.getCommittee().exceedsThirds(this.validatorsWithoutUpdates, 2))
       this.listener.onFatalError(reason);
     throw new Error(reason);

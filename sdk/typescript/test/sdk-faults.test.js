@@ -185,6 +185,21 @@ test("the trader closes when the validators no longer serve its updates", async 
   assert.throws(() => trader.cancelOrder({ clientOrderId: 1n, market: 0 }), /updates above height 0 are not served/);
 });
 
+test("updates that are not served during a halt do not close the trader", async (context) => {
+  const openTransport = interceptMessages((message) => {
+    if (message.kind === "status") return { ...message, ageMs: 10_000n };
+    if (message.kind !== "updatesReply") return message;
+    return { ...message, failure: "unavailable", blocks: [] };
+  });
+  const trader = await connectTrader(context, devnet, keys, { openTransport, resumeAfter: 0n });
+  const countRefusingValidators = () => countFailures(trader, /are not served/);
+  await waitUntil(
+    "every validator has refused",
+    () => countRefusingValidators() > 4 || trader.getStatus().state === "closed",
+  );
+  assert.notEqual(trader.getStatus().state, "closed");
+});
+
 for (const signal of ["SIGSTOP", "SIGKILL"]) {
   test(`after ${signal} of its validator, the trader moves, and each order executes at most once and in order`, async (context) => {
     const trader = await connectTrader(context, devnet, keys);
