@@ -71,6 +71,7 @@ class ClusterTest : public testing::Test {
 
 using Epochs = ClusterTest;
 using Byzantine = ClusterTest;
+using CatchUp = ClusterTest;
 using Partition = ClusterTest;
 using Retention = ClusterTest;
 using ShippedFault = ClusterTest;
@@ -130,6 +131,26 @@ TEST_F(Partition, LaneOfAnIsolatedValidatorResumes) {
     ASSERT_TRUE(wait_until([&] { return cluster->have_lanes_advanced(tips); })) << duration / 1s;
   }
   expect_clean_history();
+}
+
+TEST_F(CatchUp, PeersDoNotWaitForTheVerdictsOfAValidatorThatDoesNotVoteYet) {
+  start({.epoch_blocks = 10'000});
+  const auto count_stepped_in_orders = [&] {
+    std::optional<std::string> text;
+    get_host(0).validator->format_metrics([&](std::string metrics) { text = std::move(metrics); });
+    EXPECT_TRUE(wait_until([&] { return text.has_value(); }));
+    constexpr std::string_view name = "\ntuvalo_stepped_in_orders_total ";
+    return std::stoi(text->substr(text->find(name) + name.size()));
+  };
+  run_for(2s);
+  cluster->kill(get_host(3));
+  get_host(3).conditions.compute_latency = 1000s;
+  cluster->start(get_host(3));
+  run_for(5s);
+  const int stepped_in_count = count_stepped_in_orders();
+  run_for(10s);
+  ASSERT_FALSE(get_host(3).validator->get_status().is_voting);
+  EXPECT_EQ(count_stepped_in_orders(), stepped_in_count);
 }
 
 // No validator has executed the last blocks, so none can serve them with a certificate.

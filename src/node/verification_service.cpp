@@ -11,6 +11,8 @@ constexpr size_t min_window_order_count = 32;
 constexpr size_t prefetch_task_batch_count = 128;
 // A validator is overloaded when its backlog exceeds the median by a quarter and this much.
 constexpr uint32_t overload_margin_ms = 20;
+// Reported in place of a backlog by a validator that takes no duties, so that its peers do not wait for its verdicts.
+constexpr uint32_t no_duties_value = UINT32_MAX;
 
 }  // namespace
 
@@ -30,11 +32,12 @@ VerificationService::VerificationService(ValidatorContext& context, const protoc
 
 void VerificationService::on_tick(Instant now, consensus::Consensus& consensus) {
   const auto own_backlog_ms = static_cast<uint32_t>(scheduler_.get_backlog(now) / 1ms);
-  consensus.set_node_value(own_backlog_ms);
+  consensus.set_node_value(consensus.is_voting() ? own_backlog_ms : no_duties_value);
 
   const auto& validators = consensus.get_committee()->get_validators();
   const auto get_backlog_ms = [&](protocol::ValidatorIndex index) -> uint64_t {
-    return index == consensus.get_own_index() ? own_backlog_ms : consensus.get_node_value(index);
+    const uint32_t value = index == consensus.get_own_index() ? own_backlog_ms : consensus.get_node_value(index);
+    return value == no_duties_value ? 0 : value;
   };
   std::vector<uint64_t> backlogs_ms;
   backlogs_ms.reserve(validators.size());
@@ -49,6 +52,7 @@ void VerificationService::on_tick(Instant now, consensus::Consensus& consensus) 
     const bool is_unavailable = validator.index == consensus.get_own_index()
                                     ? !consensus.is_voting()
                                     : consensus.is_suspected(validator.index) ||
+                                          consensus.get_node_value(validator.index) == no_duties_value ||
                                           get_backlog_ms(validator.index) > *median + *median / 4 + overload_margin_ms;
     if (is_unavailable) unavailable.push_back(validator.index);
   }
