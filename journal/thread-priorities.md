@@ -24,12 +24,13 @@ samples. "Short slice" gives the three a 100 µs time slice through `sched_setat
 
 ## Decision
 
-- Background threads use `SCHED_IDLE`. It and nice 19 both remove the delay, and `SCHED_IDLE` is slightly better at p99.9.
+- Background threads use nice 19. It and `SCHED_IDLE` both remove the delay. `SCHED_IDLE` is slightly better at p99.9 and
+  was the first choice, but it leaves cores idle (last section).
 - Normal threads use nice 5, and latency-critical threads the short slice. The guess that the short slice would make a
   waking thread always preempt was wrong: it lowers p99.9 by about a third, and against equal priority it raised the median
   in two runs. So long-running work must be background or leave cores free.
 
-A thread under `SCHED_IDLE` can lose its core for long while it holds a lock. Posting a task to a loop or a pool therefore
+A background thread can lose its core for long while it holds a lock. Posting a task to a loop or a pool therefore
 takes no lock: producers push onto an atomic list and signal an eventfd or a semaphore.
 
 ## Limit: other processes
@@ -46,6 +47,22 @@ Seven validators at 8,000 orders/s for 5 s with the `standard` proof, on 32 core
 | nice 19 | 0; 0; 17,992 | 0; 0; 26,817 |
 
 The guess was that one session would help, because every node's network thread would then preempt every node's
-verification. Under this much other load it did not, and the runs are too noisy to rank the two policies. Each node keeps
-its own session and `SCHED_IDLE`. Neither comparison has been made on an otherwise idle machine. A validator needs cores
-that no other process keeps busy.
+verification. Under this much other load it did not, and the runs are too noisy to rank the two policies. A validator needs
+cores that no other process keeps busy.
+
+## `SCHED_IDLE` left a tenth of the cores idle
+
+With 300 ms of checks queued on every validator, 2 of 12 vCPUs were idle. Three times the verification threads halved that
+and six times cut it to 0.8, so the threads had work but no core. My explanation: the scheduler counts a core that runs
+only `SCHED_IDLE` threads as idle, so it wakes a second one there, and their weight is too small for balancing to undo it.
+
+Four validators and the load generator on 12 vCPUs of a shared machine, `standard` proof, 7 s, two alternating rounds:
+
+| Background policy | Sessions | Finalized of 22,000 orders/s | Idle vCPUs | Pre-confirmation p99 at 11,000, ms |
+|---|---|---|---|---|
+| `SCHED_IDLE` | one per node | 18,800; 20,000 | 1.3; 1.1 | 3.3; 2.8 |
+| `SCHED_IDLE` | one | 18,900; 18,700 | 1.2; 0.7 | 2.7; 4.0 |
+| **nice 19** | one per node | 21,400; 22,000 | 0.2; 0.5 | 3.7; 3.6 |
+| nice 19 | one | 22,000; 22,000 | 0.5; 0.4 | 4.1; 5.4 |
+
+Nice 19 gains at least 12% of capacity for 0.6 ms at p99. Sessions make no difference that these runs can show.

@@ -25,6 +25,7 @@ struct SchedulerAttributes {
 void set_priority(Priority priority) {
   constexpr uint64_t shortest_time_slice_ns = 100'000;
   constexpr int normal_nice_increment = 5;
+  constexpr int max_nice = 19;
   SchedulerAttributes attributes{.nice = getpriority(PRIO_PROCESS, 0)};
   switch (priority) {
     case Priority::latency_critical:
@@ -35,7 +36,8 @@ void set_priority(Priority priority) {
       attributes.nice += normal_nice_increment;
       break;
     case Priority::background:
-      attributes.policy = SCHED_IDLE;
+      // Under SCHED_IDLE the kernel stacks busy threads on one core while others idle (journal/thread-priorities.md).
+      attributes.nice = max_nice;
       break;
   }
   syscall(SYS_sched_setattr, 0, &attributes, 0);
