@@ -42,3 +42,10 @@ I made the three changes together and did not measure each alone. The first remo
 
 An index by account on disk would add a write per touched account per block, to serve reads of more than 13 s ago, which are
 rare. I did not build it.
+
+## Busy is not pruned
+
+A refused read answered `unavailable`, like a pruned one, and the SDK gives up once a quorum has said that and 5 s have passed.
+An audit of one overloaded validator (6 million orders, load average 80) found it: the SDK reported updates of 10 s ago as
+missed, and about 10,000 orders as `unknown`. A new failure code would not decode in released clients, and an empty reply
+means "there is no gap". So a busy validator now does not reply, and the client's timeout takes it to the next.

@@ -257,6 +257,17 @@ TEST_F(ClientTest, DoesNotGiveUpOnAMissedUpdateDuringAHalt) {
   EXPECT_THAT(latecomer.update_heights, testing::Contains(first));
 }
 
+TEST_F(ClientTest, WaitsForMissedUpdateWhileEveryValidatorIsBusy) {
+  for (auto& validator : chain.validators) validator.is_busy = true;
+  intercept_messages<protocol::ProvenUpdates>(chain, 1, [](auto&) { return false; });
+  trader.submit(account);
+  chain.loop.run_for(20s);
+  for (auto& validator : chain.validators) validator.is_busy = false;
+  ASSERT_TRUE(trader.wait_until_resolved());
+  EXPECT_THAT(trader.missed_heights, IsEmpty());
+  EXPECT_THAT(trader.saved, SizeIs(1));
+}
+
 TEST_F(ClientTest, ResumedActionsGetTheirTrueOutcomesAndExecuteOnce) {
   trader.submit(account, 2);
   chain.loop.run_for(5ms);

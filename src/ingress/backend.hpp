@@ -25,6 +25,8 @@ struct CertifiedUpdate {
   protocol::ProvenUpdate proven;
 };
 
+using UpdatesResult = std::optional<ReadResult<std::vector<CertifiedUpdate>>>;
+
 // The ingress calls these on its loop, and none may block. Each handler must be called exactly once, from any thread.
 class Backend {
  public:
@@ -43,9 +45,10 @@ class Backend {
                                    ReadHandler<std::vector<std::optional<protocol::Height>>> on_read) = 0;
 
   // The account's first updates above `after`, ascending and without gaps, at most `max_count`.
-  // Fails with `unavailable` if the first of them is not stored here.
+  // Fails with `unavailable` if the first of them is not stored here. Gives nothing if the validator is too busy to
+  // look.
   virtual void read_updates(const protocol::AccountId& account, protocol::Height after, size_t max_count,
-                            ReadHandler<ReadResult<std::vector<CertifiedUpdate>>> on_read) = 0;
+                            ReadHandler<UpdatesResult> on_read) = 0;
 
   virtual void read_account(const protocol::AccountId& account,
                             ReadHandler<ReadResult<protocol::AccountSnapshot>> on_read) = 0;

@@ -45,7 +45,8 @@ class TestChain {
       on_read(heights);
     }
     void read_updates(const protocol::AccountId& account, protocol::Height after, size_t max_count,
-                      ReadHandler<ReadResult<std::vector<CertifiedUpdate>>> on_read) override {
+                      ReadHandler<UpdatesResult> on_read) override {
+      if (is_busy) return on_read(std::nullopt);
       if (!has_history) return on_read(tl::unexpected(protocol::ReadFailure::unavailable));
       std::vector<CertifiedUpdate> updates;
       for (size_t i = after.value; i < chain.results_.size() && updates.size() < max_count && !is_denying_updates;
@@ -71,6 +72,7 @@ class TestChain {
     bool is_cut_off = false;          // From the other validators.
     bool is_denying_updates = false;  // Claims that no account has any.
     bool has_history = true;
+    bool is_busy = false;  // Too busy to read updates.
     BatchToken last_token;
     Instant result_time;
     std::vector<size_t> batch_sizes;

@@ -153,13 +153,16 @@ void Server::end_invalid_logins(const std::vector<execution::RevokedKey>& revoke
   }
 }
 
+// A client gives up on updates that a quorum calls `unavailable`, so a validator that is only busy does not answer.
 Server::Handled Server::handle(Session& session, const protocol::UpdatesRequest& request) {
   const AccountId account = request.account;
   if (const auto failure = check_read(session, &account)) {
-    send(session, protocol::UpdatesReply{account, failure});
+    if (failure != ReadFailure::unavailable) send(session, protocol::UpdatesReply{account, failure});
     return {};
   }
-  auto on_read = [this, account](Session& open, ReadResult<std::vector<CertifiedUpdate>> updates) {
+  auto on_read = [this, account](Session& open, UpdatesResult result) {
+    if (!result) return;
+    ReadResult<std::vector<CertifiedUpdate>>& updates = *result;
     if (!open.logins.contains(account)) updates = tl::unexpected(ReadFailure::not_authorized);
     if (!updates) return send(open, protocol::UpdatesReply{account, updates.error()});
     protocol::UpdatesReply reply{account};

@@ -29,7 +29,7 @@ class IngressService final : private ingress::Backend {
   void read_update_heights(std::vector<protocol::AccountId> accounts, protocol::Height height,
                            ingress::ReadHandler<std::vector<std::optional<protocol::Height>>> on_read) override;
   void read_updates(const protocol::AccountId& account, protocol::Height after, size_t max_count,
-                    ingress::ReadHandler<ingress::ReadResult<std::vector<ingress::CertifiedUpdate>>> on_read) override;
+                    ingress::ReadHandler<ingress::UpdatesResult> on_read) override;
   void read_account(const protocol::AccountId& account,
                     ingress::ReadHandler<ingress::ReadResult<protocol::AccountSnapshot>> on_read) override;
   void read_markets(ingress::ReadHandler<ingress::ReadResult<protocol::MarketsSnapshot>> on_read) override;

@@ -32,9 +32,12 @@ void AccountReader::run_next_read() {
 void AccountReader::read_updates(const AccountId& account, Height after, size_t max_count,
                                  Ledger::UpdatesHandler on_read) {
   read_latest_heights({account}, Height(0), [=, this, on_read = std::move(on_read)](const LatestHeights& latest) {
-    if (!latest) return on_read(std::nullopt);
-    const auto find_page = [=, latest = latest->front()](UpdateFinder* finder) {
-      return finder != nullptr ? finder->find_page(account, after, latest, max_count) : std::nullopt;
+    if (!latest) return on_read(tl::unexpected(UpdatesFailure::busy));
+    const auto find_page = [=, latest = latest->front()](UpdateFinder* finder) -> UpdatesPage {
+      if (finder == nullptr) return tl::unexpected(UpdatesFailure::busy);
+      auto page = finder->find_page(account, after, latest, max_count);
+      if (!page) return tl::unexpected(UpdatesFailure::not_stored);
+      return std::move(*page);
     };
     queue_read(find_page, on_read);
   });

@@ -65,10 +65,13 @@ struct CertifiedUpdate {
 struct RecoveredLedger;
 class LedgerService;
 
+enum class UpdatesFailure : uint8_t { not_stored, busy };
+using UpdatesPage = Result<std::vector<CertifiedUpdate>, UpdatesFailure>;
+
 class Ledger {
  public:
   using BatchesHandler = std::function<void(std::vector<protocol::BatchPtr>)>;
-  using UpdatesHandler = std::function<void(std::optional<std::vector<CertifiedUpdate>>)>;
+  using UpdatesHandler = std::function<void(UpdatesPage)>;
   using UpdateHeightsHandler = std::function<void(std::vector<std::optional<protocol::Height>>)>;
 
   // Opens the stores on the calling thread, and posts nothing. Damage is no error: it is repaired from peers.
@@ -99,7 +102,7 @@ class Ledger {
   // Runs `read` on the EXECUTION runner, between blocks. Its argument is null while no state is loaded.
   void read_state(std::function<void(const execution::State*)> read);
   // The account's first readable updates above `after`, ascending and without gaps: at most `max_count`, and fewer if
-  // they are large. The handler gets nothing if the first of them is not stored here.
+  // they are large. `not_stored` concerns the first of them, and `busy` says nothing about what is stored.
   void read_updates(const protocol::AccountId& account, protocol::Height after, size_t max_count,
                     UpdatesHandler on_read);
   // For each account: the height of its latest update up to `height`, 0 if it has none, or nothing if unknown here.

@@ -35,6 +35,7 @@ class LedgerTest : public testing::Test {
     bool is_read = false;
     validator.ledger->read_updates(chain.get_account_id(trader_index), after, max_count, [&](const auto& page) {
       is_read = true;
+      EXPECT_TRUE(page || page.error() == UpdatesFailure::not_stored);
       if (!page) return;
       heights.emplace();
       for (const auto& [certificate, proven] : *page) {
@@ -228,8 +229,10 @@ TEST_F(LedgerTest, FloodOfReadsIsRefusedAndDoesNotDelayBlocks) {
   size_t answered_count = 0;
   size_t refused_count = 0;
   for (size_t index = 0; index < 30'000; ++index) {
-    validator.ledger->read_updates(chain.get_account_id(0), Height(90), 1,
-                                   [&](const auto& page) { ++(page ? answered_count : refused_count); });
+    validator.ledger->read_updates(chain.get_account_id(0), Height(90), 1, [&](const UpdatesPage& page) {
+      EXPECT_TRUE(page || page.error() == UpdatesFailure::busy);
+      ++(page ? answered_count : refused_count);
+    });
   }
   cluster.run_to_height(105);
   EXPECT_TRUE(validator.has_all_history());
