@@ -11,6 +11,8 @@ namespace {
 
 namespace http = beast::http;
 
+constexpr size_t max_field_bytes = 65'000;
+
 Result<HttpRequest> convert_request(BeastRequest& message, const Address& remote_address) {
   const std::string_view target = message.target();
   const size_t question_mark = target.find('?');
@@ -28,6 +30,14 @@ std::string remove_line_breaks(std::string text) {
   std::erase_if(text, [](char character) { return character == '\r' || character == '\n'; });
   return text;
 }
+
+// Beast's own parser throws for a field that its 16-bit lengths cannot hold, which would end the process.
+class RequestParser final : public http::request_parser<http::string_body> {
+  void on_field_impl(http::field field, beast::string_view name, beast::string_view value, ErrorCode& error) override {
+    if (name.size() + value.size() <= max_field_bytes) return get().insert(field, name, value);
+    error = http::error::header_limit;
+  }
+};
 
 // Reads one request, waits for its answer, writes it, and repeats. Its pending operation keeps it alive.
 class HttpSession : public std::enable_shared_from_this<HttpSession> {
@@ -96,7 +106,8 @@ class HttpSession : public std::enable_shared_from_this<HttpSession> {
     if (error == http::error::body_limit) {
       write_error(413, fmt::format("the request body exceeds {} bytes", options.max_body_bytes));
     } else if (error == http::error::header_limit) {
-      write_error(431, fmt::format("the request header exceeds {} bytes", options.max_header_bytes));
+      write_error(431, fmt::format("the request header exceeds {} bytes, or one field {}", options.max_header_bytes,
+                                   max_field_bytes));
     } else if (error != http::error::end_of_stream &&
                error.category() == make_error_code(http::error::bad_method).category()) {
       write_error(400, "malformed HTTP request: " + error.message());
@@ -116,7 +127,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession> {
   const HttpHandler& handler_;
   Address remote_address_;
   beast::flat_buffer buffer_;
-  std::optional<http::request_parser<http::string_body>> parser_;
+  std::optional<RequestParser> parser_;
   http::response<http::string_body> response_;
   asio::steady_timer reply_timer_;
   uint64_t next_answer_number_ = 0;

@@ -111,6 +111,17 @@ TEST_F(HttpTest, RefusesBadRequestsByCause) {
   EXPECT_EQ(client.get("/").value().status, 200);
 }
 
+TEST_F(HttpTest, RefusesHeaderFieldAbove64KiBWhenHeaderLimitIsHigher) {
+  options.max_header_bytes = size_t{128} << 10;
+  HttpClient client = start_server(reply_with_port);
+  const std::string text(70'000, 'x');
+  for (const std::string& field : {"Cookie: " + text, text + ": 1"}) {
+    Tcp::socket socket = send_raw_request("GET / HTTP/1.1\r\n" + field + "\r\n\r\n");
+    EXPECT_THAT(read_until(socket, "\r\n"), HasSubstr(" 431 "));
+  }
+  EXPECT_EQ(client.get("/?a=" + text).value().status, 200);
+}
+
 TEST_F(HttpTest, AnswersUnansweredRequestAndIgnoresLateReply) {
   options.reply_timeout = 10ms;
   options.make_error_response = [](unsigned status, const std::string&) { return HttpResponse{status, "a/b"}; };
