@@ -3,6 +3,7 @@
 #include <openssl/hmac.h>
 
 #include "crypto/secret.hpp"
+#include "util/assert.hpp"
 
 namespace tuvalo::gateway {
 namespace {
@@ -49,8 +50,8 @@ ApiResult<> check_api_key(const net::HttpRequest& request, const Credentials& cr
 
 std::string compute_signature(std::string_view secret, std::string_view payload) {
   crypto::Hash digest{};
-  HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), to_bytes(payload).data(), payload.size(),
-       digest.data(), nullptr);
+  TUVALO_ASSERT(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), to_bytes(payload).data(),
+                     payload.size(), digest.data(), nullptr) != nullptr);
   return to_hex(digest);
 }
 

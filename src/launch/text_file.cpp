@@ -30,6 +30,12 @@ Result<> create_synced_directory(const Path& directory) {
   return sync_directory(directory.parent_path());
 }
 
+bool rename_file(const char* from, const char* to, unsigned flags) {
+  if (renameat2(AT_FDCWD, from, AT_FDCWD, to, flags) == 0) return true;
+  // Some file systems, such as NFS, lack RENAME_NOREPLACE. link() never overwrites either.
+  return errno == EINVAL && flags == RENAME_NOREPLACE && link(from, to) == 0 && unlink(from) == 0;
+}
+
 // Writes a temporary file, then renames it with `rename_flags`, so that a reader never sees a part.
 Result<> write_text_file(const Path& path, std::string_view text, FileAccess access, unsigned rename_flags) {
   const Path directory = std::filesystem::absolute(path).parent_path();
@@ -41,8 +47,7 @@ Result<> write_text_file(const Path& path, std::string_view text, FileAccess acc
   const FilePointer file(fdopen(descriptor, "w"), fclose);
   if (!file || fchmod(descriptor, access == FileAccess::owner_only ? 0600 : 0644) != 0 ||
       fwrite(text.data(), 1, text.size(), file.get()) != text.size() || fflush(file.get()) != 0 ||
-      fsync(descriptor) != 0 ||
-      renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, path.c_str(), rename_flags) != 0) {
+      fsync(descriptor) != 0 || !rename_file(temporary_path.c_str(), path.c_str(), rename_flags)) {
     const std::string cause = std::strerror(errno);
     unlink(temporary_path.c_str());
     return make_error("cannot write {}: {}", path.string(), cause);

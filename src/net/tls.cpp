@@ -131,10 +131,8 @@ ChannelBinding TlsSession::export_channel_binding() const {
 
 size_t TlsSession::decrypt(ByteView input, MutableByteView plaintext, std::optional<CloseCause>& end) {
   TUVALO_ASSERT(plaintext.size() >= input.size() + max_record_bytes);
-  // Reading writes only a fatal alert, which is dropped: OpenSSL answers a key update with the next write.
-  Bytes alert;
   input_ = input;
-  output_ = &alert;
+  output_ = &read_output_;
   ERR_clear_error();
   size_t total_size = 0;
   while (!input_.empty()) {
@@ -155,6 +153,11 @@ size_t TlsSession::decrypt(ByteView input, MutableByteView plaintext, std::optio
   return total_size;
 }
 
+void TlsSession::begin_output(Bytes& output) {
+  Encoder(output).write_bytes(std::exchange(read_output_, {}));
+  output_ = &output;
+}
+
 Result<> TlsSession::encrypt(ByteView plaintext, Bytes& output) {
   if (has_failed_) return make_error("TLS: the session has failed");
   ERR_clear_error();
@@ -164,7 +167,7 @@ Result<> TlsSession::encrypt(ByteView plaintext, Bytes& output) {
     key_record_count_ = 0;
   }
   key_record_count_ += 1 + plaintext.size() / SSL3_RT_MAX_PLAIN_LENGTH;
-  output_ = &output;
+  begin_output(output);
   size_t size = 0;
   has_failed_ = SSL_write_ex(ssl_, plaintext.data(), plaintext.size(), &size) != 1;
   output_ = nullptr;
@@ -174,7 +177,7 @@ Result<> TlsSession::encrypt(ByteView plaintext, Bytes& output) {
 
 void TlsSession::write_close_notify(Bytes& output) {
   if (has_failed_) return;
-  output_ = &output;
+  begin_output(output);
   if (SSL_shutdown(ssl_) < 0) ERR_clear_error();
   output_ = nullptr;
 }

@@ -59,6 +59,7 @@ class TlsSession {
   static int write_output(BIO* bio, const char* data, size_t size, size_t* written_size);
   static int verify_certificate(X509_STORE_CTX* store, void* unused);
   static BIO* create_bio(TlsSession* session);
+  void begin_output(Bytes& output);
 
   SSL* ssl_;
   std::optional<TlsPublicKey> server_key_;
@@ -67,6 +68,7 @@ class TlsSession {
   uint64_t key_record_count_ = 0;
   ByteView input_;
   Bytes* output_ = nullptr;
+  Bytes read_output_;  // SSL_read() may write records, which must precede the next ones.
 };
 
 }  // namespace tuvalo::net

@@ -61,6 +61,7 @@ StorageResult<std::unique_ptr<TagIndex>> TagIndex::open(const storage::Path& dir
   options.compression = rocksdb::kNoCompression;  // tags are random
   options.write_buffer_size = 32 << 20;
   options.max_open_files = 512;
+  options.max_log_file_size = 1 << 20;  // By default the text log grows for as long as the process runs.
   options.keep_log_file_num = 2;
   options.level_compaction_dynamic_level_bytes = true;
   rocksdb::DB* database = nullptr;
