@@ -44,16 +44,39 @@ The price is that the ranking for deleveraging and the insurance fund are not ch
 - Its first run on a real cascade (50,000 orders, 2,113 liquidation fills, 1,108 deleveraging fills) agreed. The one
   failure was my own: a reference into a vector that the same expression grew.
 
+## Pre-confirmed orders, and reads during the run
+
+A second reading of the promises against the checker found two gaps. "In the next few blocks" was held only by the expiry, and
+P4 was checked only by one status request after the run, when nothing is halted.
+
+**First try: by order.** "The promised round has a final block, and the order is neither in it nor before it" needs no new
+record. I expected rival batches to be too rare to matter, and made it a violation. The first fault run gave 2,036 of them: a
+validator that has just restarted builds on a stale tip, and leaders promise those batches. The protocol calls such a promise
+void, and the history could not tell void from broken. It now records each promised batch with its predecessor's digest, about
+100 bytes per pre-confirmation message, and the audit applies the slashing rule itself. The same seed then gave 1,930 such
+orders, 68 promises void by a rival, none broken and none undecided. The count by order stays as a count.
+
+**Reads** are recorded by a second process, with the header of each reported height. That also catches a block that a node
+served and then lost with its disk, which a comparison after the run cannot.
+
 ## Speed
 
-Histories are read by one thread each, blocks are fetched and verified by 16, and one thread recomputes, each on its own
-chunk of 64 heights. Signatures are verified once per height, from a rotating node; other nodes are compared by hash.
+Workers take chunks of 16 heights through every step, and steps with state run in order. Each history has its own order
+ledger, the survey of all nodes runs beside the rest, and connections stay open. Before, one thread followed all orders and
+recomputed, the survey came first, and each chunk opened new connections.
 
-The recomputing thread is the limit. I fed it a generated 15-minute cascade from memory (64.8 million orders, 40,000 accounts,
-120 markets, bodies pruned), with updates from the exchange. It took 164 s of processor time on a busy shared machine: 37 s to
-follow orders and 126 s to recompute. All 11.9 million updates agreed, with 83,789 liquidation and 25,974 deleveraging
-fills and one funding hour. That leaves out reading files and nodes. The cost per order doubled over the run, probably because
-accounts come to hold more markets and each price change revalues them.
+The recomputation cannot be split, because cross margin joins all markets. It waits mostly for memory. I fed it a generated
+cascade from memory (72,000 orders/s, 40,000 accounts, 120 markets), the three variants at once on a machine with a load average of 90:
+
+| 14.4 million orders, one run each | Processor time of that thread |
+|---|---|
+| Before | 27.8 s |
+| Prefetching accounts, no revaluation for a cancel, dropping empty positions, the solvency scan on four threads | 24.6 s |
+| And huge pages | 21.0 s |
+
+The four changes of the second row were not measured apart. The old version took 107 s for 64.8 million orders, and following
+the orders had taken 37 s more on the same thread. Not built: a heap with lazy deletion in place of the B-tree, which is a sixth
+of the time, because fill-or-kill and funding walk the book in order and a checker should stay simple.
 
 ## What the fault runs found
 
@@ -70,3 +93,5 @@ accounts come to hold more markets and each price change revalues them.
 - The test missed a real fault, which reading the code found: a validator that had been cut off could lose its lane until
   its next restart. Traders move to another validator, so no promise broke. The test now requires every lane to advance
   after the last fault. I did not confirm that this catches that fault, which a later restart hides.
+
+An overloaded single validator later did break P3: see "Busy is not pruned" in account-reads.md.

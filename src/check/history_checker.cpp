@@ -39,6 +39,7 @@ Result<> HistoryChecker::read_records(Height height) {
         },
         [&](load::ResultRecord& result) { get_records(result.height).results.push_back(result); },
         [&](load::StallRecord& stall) { get_records(stall.height).stalls.push_back(stall); },
+        [](load::PromiseRecord&) {},
         [&](load::DepositRecord& deposit) { fills_.add_deposit_request(deposit); }};
     TUVALO_TRY(
         histories_[index].read_until(height, [&](load::HistoryRecord&& record) { std::visit(add_record, record); }));

@@ -10,8 +10,9 @@ namespace {
 
 using protocol::Height;
 
-// The digit is the format version.
-constexpr std::string_view file_magic = "tuvalo-history-1";
+// The digit is the format version. Version 1 differs only in having no PromiseRecord.
+constexpr std::string_view file_magic = "tuvalo-history-2";
+constexpr std::string_view first_file_magic = "tuvalo-history-1";
 constexpr size_t target_frame_bytes = 256 << 10;
 constexpr size_t max_queued_frame_count = 2048;
 // No record concerns this height, so it marks the frame that holds the RunSummary.
@@ -125,7 +126,7 @@ Result<HistoryReader> HistoryReader::open(const std::filesystem::path& path) {
   if (!reader.file_) return make_error("cannot read the history {}: {}", path.string(), std::strerror(errno));
   std::string magic(file_magic.size(), '\0');
   reader.file_.read(magic.data(), file_magic.size());
-  if (magic != file_magic)
+  if (magic != file_magic && magic != first_file_magic)
     return make_error("{} is not a history: it does not start with '{}'", path.string(), file_magic);
 
   for (uint64_t offset = file_magic.size();;) {

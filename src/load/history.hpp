@@ -74,7 +74,17 @@ struct StallRecord {
   TUVALO_FIELDS(height, duration, was_reported)
 };
 
-using HistoryRecord = std::variant<OrderRecord, UpdateRecord, ResultRecord, DepositRecord, StallRecord>;
+// The batch that one pre-confirmation names. Its client had verified `height`.
+struct PromiseRecord {
+  protocol::Height height;
+  protocol::Epoch epoch;
+  protocol::Round round;
+  protocol::LaneTip batch;
+  protocol::Hash previous_digest{};
+  TUVALO_FIELDS(height, epoch, round, batch, previous_digest)
+};
+
+using HistoryRecord = std::variant<OrderRecord, UpdateRecord, ResultRecord, DepositRecord, StallRecord, PromiseRecord>;
 
 // The last frame of a complete history.
 struct RunSummary {

@@ -66,6 +66,14 @@ void OrderTracker::on_preconfirmed(const client::OrderRef& order, const client::
   const protocol::Promise& promise = preconfirmed->message.promise.promise;
   get_order(order.tag).preconfirmation = {get_elapsed(), promise.epoch, promise.round};
   ++statistics_.preconfirmed_count;
+  if (!history_.is_enabled() || preconfirmed == last_preconfirmed_) return;
+  last_preconfirmed_ = preconfirmed;
+  const protocol::BatchHeader& header = preconfirmed->message.header;
+  history_.add_record(PromiseRecord{last_result_.height,
+                                    promise.epoch,
+                                    promise.round,
+                                    {header.lane, header.sequence, compute_hash(header)},
+                                    header.previous_digest});
 }
 
 void OrderTracker::on_connection_error(const Error& error) {

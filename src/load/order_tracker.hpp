@@ -67,6 +67,7 @@ class OrderTracker final : public client::Listener {
   std::deque<std::optional<OrderRecord>> slots_;  // By tag.
   std::vector<uint64_t> free_tags_;
   ResultRecord last_result_;
+  client::PreconfirmedPtr last_preconfirmed_;  // The orders of one batch share it.
   Statistics statistics_;
   TrackerProgress progress_;
 };

@@ -1,34 +1,46 @@
 #include "audit/audit.hpp"
 
 #include <algorithm>
-#include <thread>
 
 #include "audit/parallel.hpp"
 #include "audit/privacy.hpp"
+#include "audit/promise_checker.hpp"
+#include "audit/read_checker.hpp"
 
 namespace tuvalo::audit {
 namespace {
 
-constexpr Height chunk_blocks = 64;
+constexpr Height chunk_blocks = 16;
 // Requests mostly wait, so there are more of them than cores.
-constexpr size_t fetch_thread_count = 16;
+constexpr size_t worker_count = 24;
+constexpr std::chrono::seconds progress_interval{5};
 // A client may miss the updates of its run's last blocks.
 constexpr Height run_end_blocks = 60;
 constexpr int64_t max_unreported_stall_us = 3'000'000;
 
 struct HeightData {
   std::vector<HeightRecords> records;  // By history.
-  std::optional<CertifiedBlock> block;
+  CertifiedBlock block;
+  std::vector<ExecutedOrder> orders;
 };
 using Chunk = std::vector<HeightData>;
 
-void check_client_views(const HeightRecords& records, const ChainEntry& entry, Findings& findings) {
+struct Shard {
+  Shard(const std::filesystem::path& path, Findings& findings) : history(path), orders(findings) {}
+
+  HistoryFile history;
+  OrderLedger orders;
+  OrderedSection reading;
+  OrderedSection following;
+};
+
+void check_client_views(const HeightRecords& records, const ResultHeader& header, Findings& findings) {
   for (const ResultRecord& result : records.results) {
     if (result.height == 0) continue;
-    if (result.block_hash != entry.block_hash) {
+    if (result.block_hash != header.block_hash) {
       findings.add_violation(Promise::finality, "a client verified a block at height {} that the nodes have replaced",
                              result.height);
-    } else if (result.result_root != entry.result_root) {
+    } else if (result.result_root != compute_hash(header)) {
       findings.add_violation(Promise::determinism, "a client verified another result at height {}", result.height);
     }
   }
@@ -40,113 +52,171 @@ void check_client_views(const HeightRecords& records, const ChainEntry& entry, F
   }
 }
 
-// Three stages run at once on consecutive chunks of heights: reading histories, reading the chain, and checking.
+// Each worker takes the next chunk of heights through every step. A step that keeps state is an OrderedSection, so
+// different steps run at once on consecutive chunks.
 class Auditor {
  public:
-  Auditor(const AuditOptions& options, std::vector<HistoryFile> histories, Findings& findings)
+  Auditor(const AuditOptions& options, std::deque<Shard>& shards, Findings& findings, std::ostream& progress)
       : options_(options),
         findings_(findings),
-        histories_(std::move(histories)),
+        progress_(progress),
+        shards_(shards),
         saved_height_(get_last_heights().max),
-        cluster_(options.nodes, histories_[0].get_summary().chain_id, saved_height_, options.catch_up_timeout,
+        cluster_(options.nodes, shards[0].history.get_summary().chain_id, saved_height_, options.catch_up_timeout,
                  findings),
         last_height_(cluster_.get_reported_height()),
-        orders_(findings),
         fills_(cluster_.get_genesis(), options.accounts,
                get_last_heights().min - std::min(get_last_heights().min, run_end_blocks), findings) {}
 
-  void check_run(std::ostream& progress) {
-    check_blocks(progress);
+  void check_run() {
+    auto survey = std::async(std::launch::async, &ClusterReader::survey_nodes, &cluster_);
+    print_progress(0);
+    run_parallel((last_height_ + chunk_blocks - 1) / chunk_blocks, worker_count, [&](size_t index) {
+      try {
+        if (!has_failed_) check_chunk(index);
+      } catch (...) {
+        cancel_sections();
+        throw;
+      }
+    });
     const std::vector<ChainEntry>& chain = cluster_.get_chain();
+    print_progress(chain.size() - 1);
     if (chain.size() <= saved_height_) {
       findings_.add_violation(Promise::finality,
                               "clients saw height {} saved, but no node that answers holds height {}", saved_height_,
                               chain.size());
     } else {
-      std::vector<HeightRecords> remaining;
-      remaining.reserve(histories_.size());
-      for (HistoryFile& history : histories_) remaining.push_back(history.read_records(summary_frame_height));
-      orders_.finish(remaining, chain);
+      for (Shard& shard : shards_) shard.orders.finish(shard.history.read_records(summary_frame_height), chain);
     }
+    promises_.finish();
     fills_.finish();
-    cluster_.compare_nodes(options_.clock_tolerance_ms);
+    survey.get();
+    cluster_.compare_nodes();
+    for (const std::vector<ReadRecord>& reads : {options_.reads, cluster_.get_status_reads()}) {
+      for (const ReadRecord& read : reads) check_read(read, chain, options_.clock_tolerance_ms, findings_);
+    }
   }
 
  private:
   std::ranges::min_max_result<Height> get_last_heights() const {
     std::vector<Height> heights;
-    heights.reserve(histories_.size());
-    for (const HistoryFile& history : histories_) heights.push_back(history.get_summary().last_height);
+    heights.reserve(shards_.size());
+    for (const Shard& shard : shards_) heights.push_back(shard.history.get_summary().last_height);
     return std::ranges::minmax(heights);
   }
 
-  Chunk read_histories(Height first_height) {
-    if (first_height > last_height_) return {};
-    Chunk chunk(std::min(chunk_blocks, last_height_ + 1 - first_height),
-                {std::vector<HeightRecords>(histories_.size())});
-    run_parallel(histories_.size(), histories_.size(), [&](size_t index) {
-      for (size_t offset = 0; offset < chunk.size(); ++offset)
-        chunk[offset].records[index] = histories_[index].read_records(first_height + offset);
-    });
+  void cancel_sections() {
+    has_failed_ = true;
+    for (Shard& shard : shards_) {
+      shard.reading.cancel();
+      shard.following.cancel();
+    }
+    linking_.cancel();
+    checking_promises_.cancel();
+    recomputing_.cancel();
+  }
+
+  // The chunk ends before the first height that no node serves.
+  Chunk read_blocks(size_t index) {
+    Chunk chunk;
+    for (Height height = index * chunk_blocks + 1; height <= std::min((index + 1) * chunk_blocks, last_height_);
+         ++height) {
+      std::optional<CertifiedBlock> block = cluster_.read_block(height);
+      if (!block) break;
+      chunk.push_back({std::vector<HeightRecords>(shards_.size()), std::move(*block)});
+    }
     return chunk;
   }
 
-  Chunk read_blocks(Height first_height, Chunk chunk) {
-    run_parallel(chunk.size(), fetch_thread_count, [&](size_t offset) {
-      HeightData& data = chunk[offset];
-      data.block = cluster_.read_block(first_height + offset);
-      if (data.block) check_published_data(*data.block, data.records, findings_);
-    });
+  void link_blocks(Chunk& chunk) {
+    if (!chunk.empty() && chunk[0].block.result.block.height != cluster_.get_chain().size()) chunk.clear();
     for (const HeightData& data : chunk) {
-      if (data.block) outputs_.add_outputs(data.block->result, findings_);
+      cluster_.append_block(data.block.result);
+      outputs_.add_outputs(data.block.result, findings_);
     }
-    return chunk;
   }
 
-  void check_blocks(std::ostream& progress) {
-    Chunk recorded = read_histories(1);
-    Chunk complete;
-    auto report_time = std::chrono::steady_clock::now();
-    for (Height height = 1; !recorded.empty() || !complete.empty(); height += chunk_blocks) {
-      auto next_recorded = std::async(std::launch::async, &Auditor::read_histories, this, height + chunk_blocks);
-      auto next_complete = std::async(std::launch::async, &Auditor::read_blocks, this, height, std::move(recorded));
-      for (const HeightData& data : complete) {
-        if (!data.block) return;
-        cluster_.append_block(data.block->result);
-        for (const HeightRecords& records : data.records)
-          check_client_views(records, cluster_.get_chain().back(), findings_);
-        fills_.check_block(data.block->result, orders_.add_block(*data.block, data.records), data.records);
+  // Adds one history's records and executed orders to `chunk`.
+  void follow_shard(size_t index, size_t shard_index, Chunk& chunk) {
+    Shard& shard = shards_[shard_index];
+    shard.reading.run_in_order(index, [&] {
+      for (HeightData& data : chunk)
+        data.records[shard_index] = shard.history.read_records(data.block.result.block.height);
+    });
+    shard.following.run_in_order(index, [&] {
+      for (HeightData& data : chunk)
+        std::ranges::move(shard.orders.add_block(data.block, data.records[shard_index]),
+                          std::back_inserter(data.orders));
+    });
+  }
+
+  void check_chunk(size_t index) {
+    Chunk chunk = read_blocks(index);
+    linking_.run_in_order(index, [&] { link_blocks(chunk); });
+    for (size_t shard_index = 0; shard_index < shards_.size(); ++shard_index) follow_shard(index, shard_index, chunk);
+    for (HeightData& data : chunk) {
+      for (HeightRecords& records : data.records) {
+        check_client_views(records, data.block.result.certificate.header, findings_);
+        records.orders = std::vector<OrderRecord>();
       }
-      recorded = next_recorded.get();
-      complete = next_complete.get();
-      if (std::chrono::steady_clock::now() - report_time < std::chrono::seconds(10)) continue;
-      report_time = std::chrono::steady_clock::now();
-      progress << fmt::format("checked {} of {} blocks\n", cluster_.get_chain().size() - 1, last_height_) << std::flush;
+      check_published_data(data.block, data.records, findings_);
+      data.block.bodies.reset();
+      std::ranges::stable_sort(data.orders, {}, &ExecutedOrder::position);
     }
+    checking_promises_.run_in_order(index, [&] {
+      for (const HeightData& data : chunk) promises_.add_block(data.block.result.block, data.records);
+    });
+    recomputing_.run_in_order(index, [&] {
+      for (const HeightData& data : chunk) {
+        fills_.check_block(data.block.result, data.orders, data.records);
+        order_count_ += data.orders.size();
+      }
+      if (!chunk.empty() && std::chrono::steady_clock::now() >= progress_time_ + progress_interval)
+        print_progress(chunk.back().block.result.block.height);
+    });
+  }
+
+  void print_progress(Height height) {
+    progress_time_ = std::chrono::steady_clock::now();
+    progress_ << fmt::format("{} s: checked {} of {} blocks, with {} executed orders\n",
+                             (progress_time_ - start_time_) / std::chrono::seconds(1), height, last_height_,
+                             order_count_)
+              << std::flush;
   }
 
   const AuditOptions& options_;
   Findings& findings_;
-  std::vector<HistoryFile> histories_;
+  std::ostream& progress_;
+  std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::time_point progress_time_;
+  std::deque<Shard>& shards_;
   Height saved_height_;
   ClusterReader cluster_;
   Height last_height_;
-  OrderLedger orders_;
   FillChecker fills_;
+  PromiseChecker promises_{findings_};
   OutputRegistry outputs_;
+  OrderedSection linking_;
+  OrderedSection checking_promises_;
+  OrderedSection recomputing_;
+  std::atomic<bool> has_failed_ = false;
+  uint64_t order_count_ = 0;
 };
 
 }  // namespace
 
 void run_audit(const AuditOptions& options, Findings& findings, std::ostream& progress) {
   if (options.history_paths.empty()) throw std::runtime_error("an audit needs at least one history");
-  std::vector<HistoryFile> histories;
+  std::deque<Shard> shards;
   for (const std::filesystem::path& path : options.history_paths) {
-    histories.emplace_back(path);
-    if (histories.back().get_summary().chain_id != histories.front().get_summary().chain_id)
+    if (const Shard& shard = shards.emplace_back(path, findings);
+        shard.history.get_summary().chain_id != shards[0].history.get_summary().chain_id)
       throw std::runtime_error(fmt::format("{} is from another chain than the first history", path.string()));
   }
-  Auditor(options, std::move(histories), findings).check_run(progress);
+  progress << fmt::format("waiting up to {} s for {} nodes to hold the run's last block\n",
+                          options.catch_up_timeout.count(), options.nodes.size())
+           << std::flush;
+  Auditor(options, shards, findings, progress).check_run();
 }
 
 }  // namespace tuvalo::audit

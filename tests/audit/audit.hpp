@@ -10,6 +10,7 @@ namespace tuvalo::audit {
 struct AuditOptions {
   std::vector<Node> nodes;
   std::vector<std::filesystem::path> history_paths;  // Every shard of the chain's only run.
+  std::vector<ReadRecord> reads;                     // Those recorded during the run.
   InitialAccounts accounts;
   std::chrono::seconds catch_up_timeout{30};
   uint64_t clock_tolerance_ms = 5'000;

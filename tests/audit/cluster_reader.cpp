@@ -9,7 +9,6 @@ namespace tuvalo::audit {
 namespace {
 
 constexpr uint64_t max_range_count = 1024;
-constexpr std::string_view without_outputs = "&outputs=0";
 
 ChainEntry make_entry(const PublishedResult& result) {
   return {result.certificate.header.block_hash, compute_hash(result.certificate.header), result.block.time_ms};
@@ -26,6 +25,11 @@ ClusterReader::ClusterReader(const std::vector<Node>& nodes, const Hash& chain_i
   Block genesis_block{};
   genesis_block.parent.block_hash = chain_id;
   chain_.push_back({compute_hash(genesis_block), chain_id});
+  run_parallel(views_.size(), views_.size(),
+               [&](size_t index) { try_node(views_[index], [&] { find_first_body(views_[index]); }); });
+}
+
+void ClusterReader::survey_nodes() {
   run_parallel(views_.size(), views_.size(),
                [&](size_t index) { try_node(views_[index], [&] { survey_node(views_[index]); }); });
 }
@@ -91,9 +95,12 @@ void ClusterReader::survey_node(NodeView& view) {
       view.entries.emplace_back(make_entry(result));
     }
   }
-  // Nodes prune the oldest bodies first. A gap from a snapshot can only make the result too high.
+}
+
+// Nodes prune the oldest bodies first. A gap from a snapshot can only make the result too high.
+void ClusterReader::find_first_body(NodeView& view) {
   Height low = 1;
-  Height high = last_height + 1;
+  Height high = view.status->height + 1;
   while (low < high) {
     const Height middle = low + (high - low) / 2;
     const auto blocks = view.node.read_range<FullBlock>("blocks", middle, 1);
@@ -131,7 +138,7 @@ std::optional<PublishedResult> ClusterReader::read_result(
   // The first node rotates, so that every node's certificates and outputs are sampled.
   for (size_t offset = 0; offset < views_.size() && !result; ++offset) {
     NodeView& view = views_[(height / 8 + offset) % views_.size()];
-    if (height >= view.entries.size() || !view.entries[height]) continue;
+    if (!view.status || height > view.status->height) continue;
     try_node(view, [&] {
       auto results = view.node.read_range<PublishedResult>("results", height, 1, suffix);
       if (!results.empty() && is_valid(results[0], view.node)) result = std::move(results[0]);
@@ -191,27 +198,20 @@ void ClusterReader::append_block(const PublishedResult& result) {
   chain_.push_back(make_entry(result));
 }
 
-void ClusterReader::check_status(const NodeView& view, uint64_t clock_tolerance_ms) {
-  const NodeStatus& status = *view.status;
-  if (status.height >= chain_.size()) {
-    if (view.has_failed) return;
-    return findings_.add_violation(Promise::safe_halt, "{} reports the finalized height {}, but only {} is certified",
-                                   view.node.name, status.height, chain_.size() - 1);
+std::vector<ReadRecord> ClusterReader::get_status_reads() const {
+  std::vector<ReadRecord> reads;
+  for (const NodeView& view : views_) {
+    // A node that failed later may have been the only one to hold its last height.
+    if (view.status && (!view.has_failed || view.status->height < chain_.size()))
+      reads.push_back({view.node.name, *view.status});
   }
-  const uint64_t block_time_ms = chain_[status.height].time_ms;
-  if (status.height == 0 || status.request_time_ms <= block_time_ms + clock_tolerance_ms) return;
-  const uint64_t age_ms = status.request_time_ms - block_time_ms;
-  if (status.is_live || status.age_ms + clock_tolerance_ms < age_ms) {
-    findings_.add_violation(Promise::safe_halt, "the last block of {} is {} ms old, but it reports {} ms and is {}",
-                            view.node.name, age_ms, status.age_ms, status.is_live ? "live" : "not live");
-  }
+  return reads;
 }
 
-void ClusterReader::compare_nodes(uint64_t clock_tolerance_ms) {
+void ClusterReader::compare_nodes() {
   findings_.add_count("blocks", chain_.size() - 1);
   for (const NodeView& view : views_) {
     if (!view.status) continue;
-    check_status(view, clock_tolerance_ms);
     uint64_t missing_count = 0;
     for (Height height = 1; height < std::min(view.entries.size(), chain_.size()); ++height) {
       const std::optional<ChainEntry>& entry = view.entries[height];
@@ -224,9 +224,9 @@ void ClusterReader::compare_nodes(uint64_t clock_tolerance_ms) {
       }
     }
     findings_.add_count("nodes_compared", 1);
-    if (missing_count > 0 || !view.status->is_live) {
+    if (missing_count > 0 || !view.status->is_live()) {
       findings_.add_note(fmt::format("{} is {} at height {} and lacks {} earlier heights", view.node.name,
-                                     view.status->is_live ? "live" : "not live", view.status->height, missing_count));
+                                     view.status->state, view.status->height, missing_count));
     }
   }
 }

@@ -1,4 +1,4 @@
-// Reads the chain from all nodes, believing none of them. It holds the checks of P1, P2 and P4 that need no history.
+// Reads the chain from all nodes, believing none of them. It holds the checks of the chain itself.
 #pragma once
 
 #include <atomic>
@@ -7,7 +7,7 @@
 
 #include "audit/certificates.hpp"
 #include "audit/findings.hpp"
-#include "audit/node.hpp"
+#include "audit/read_log.hpp"
 
 namespace tuvalo::audit {
 
@@ -24,7 +24,7 @@ struct ChainEntry {
 
 class ClusterReader {
  public:
-  // Waits up to `catch_up_timeout` for every node to reach `saved_height`, then surveys what each holds. Throws
+  // Waits up to `catch_up_timeout` for every node to reach `saved_height`. Throws
   // std::runtime_error if no node serves the genesis of `chain_id`.
   ClusterReader(const std::vector<Node>& nodes, const Hash& chain_id, Height saved_height,
                 std::chrono::seconds catch_up_timeout, Findings& findings);
@@ -33,14 +33,17 @@ class ClusterReader {
   // The highest height that any node reported.
   Height get_reported_height() const;
 
+  // Reads every node's header of every height. It may run while read_block() and append_block() do.
+  void survey_nodes();
   // Returns nothing if no node serves `height` with a valid certificate. Thread-safe.
   std::optional<CertifiedBlock> read_block(Height height);
   // Takes the blocks in order, and checks that each extends the one before.
   void append_block(const PublishedResult& result);
   // Indexed by height.
   const std::vector<ChainEntry>& get_chain() const { return chain_; }
-  // The last call: compares every node's blocks and status with the certified chain.
-  void compare_nodes(uint64_t clock_tolerance_ms);
+  // These two come last. The first compares every node's surveyed blocks with the certified chain.
+  void compare_nodes();
+  std::vector<ReadRecord> get_status_reads() const;
 
  private:
   struct NodeView {
@@ -56,11 +59,11 @@ class ClusterReader {
   void wait_for_nodes(Height saved_height, std::chrono::seconds timeout);
   void read_validator_sets(const Hash& chain_id);
   void survey_node(NodeView& view);
+  void find_first_body(NodeView& view);
   bool verify_result(const PublishedResult& result, Height height, const std::string& node_name);
   std::optional<FullBlock> read_bodies(const PublishedResult& result);
   std::optional<PublishedResult> read_result(Height height, std::string_view suffix,
                                              const std::function<bool(const PublishedResult&, const Node&)>& is_valid);
-  void check_status(const NodeView& view, uint64_t clock_tolerance_ms);
 
   Findings& findings_;
   std::deque<NodeView> views_;

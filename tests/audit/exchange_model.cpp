@@ -13,7 +13,12 @@ constexpr int64_t max_adjustment_ppb = 500'000;
 void add_open_size(const ExchangeModel& model, Account& account, const RestingOrder& order, int64_t size) {
   if (order.is_reduce_only) return;
   Position& position = account.positions[order.market];
-  Exposure exposure{model.get_margin(account), position};
+  // A stale margin is computed from the positions when it is next needed.
+  if (account.mark_version != model.mark_version) {
+    position.open_sizes[get_index(order.side)] += size;
+    return;
+  }
+  Exposure exposure{account.margin, position};
   exposure.add_open_size(model.markets[order.market], order.side, size);
   account.margin = exposure.margin;
   position = exposure.position;
@@ -61,9 +66,14 @@ void ExchangeModel::add_cash(Account& account, int64_t amount) {
 const Margin& ExchangeModel::get_margin(Account& account) const {
   if (std::exchange(account.mark_version, mark_version) == mark_version) return account.margin;
   account.margin = {.equity = account.cash};
-  for (const auto& [market, position] : account.positions) {
-    if (position.size != 0 || position.open_sizes[0] != 0 || position.open_sizes[1] != 0)
+  for (auto entry = account.positions.begin(); entry != account.positions.end();) {
+    const auto& [market, position] = *entry;
+    if (position.size == 0 && position.open_sizes[0] == 0 && position.open_sizes[1] == 0) {
+      entry = account.positions.erase(entry);
+    } else {
       account.margin.add_share(markets[market].compute_share(position), 1);
+      ++entry;
+    }
   }
   return account.margin;
 }

@@ -70,6 +70,7 @@ struct ExchangeModel {
   void touch_account(Account& account);
   void emit_event(Account& account, const TradingEvent& event);
   void add_cash(Account& account, int64_t amount);
+  // It may erase the account's empty positions.
   const Margin& get_margin(Account& account) const;
   Exposure get_exposure(Account& account, MarketId market) const;
 

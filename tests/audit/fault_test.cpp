@@ -174,6 +174,9 @@ TEST(FaultTest, RandomFaultsUnderCascadeLoadBreakNoPromise) {
                          "max_body_bytes=33554432", "--set", "observer:max_body_bytes=33554432"});
   const std::string start_time_ms = std::to_string((std::chrono::system_clock::now() + 15s).time_since_epoch() / 1ms);
   Arguments audit{"tuvalo-audit", "--devnet", cluster.get_devnet().directory};
+  auto recorder = std::make_unique<Process>(join_arguments(audit, {"--record-reads", cluster.get_path("reads")}));
+  // All nodes share one clock. A node says `live` for 1.5 s, and may date a block up to 0.5 s late.
+  audit = join_arguments(audit, {"--reads", cluster.get_path("reads"), "--clock-tolerance-ms", "2500"});
   std::vector<std::unique_ptr<Process>> loads;
   for (size_t shard = 0; shard < shard_count; ++shard) {
     const Path history = cluster.get_path(fmt::format("{}.history", shard));
@@ -215,10 +218,13 @@ TEST(FaultTest, RandomFaultsUnderCascadeLoadBreakNoPromise) {
     ASSERT_EQ(result.exit_code, 0) << result.errors;
   }
 
+  EXPECT_TRUE(recorder->is_running());
+  recorder.reset();
   const ProcessResult result = Process(audit).wait_for_exit();
   std::cout << result.output;
   EXPECT_EQ(result.exit_code, 0) << result.errors;
   EXPECT_NE(result.output.find(" orders_unresolved=0 "), std::string::npos);
+  EXPECT_NE(result.output.find(" reads_live="), std::string::npos);
   EXPECT_EQ(result.output.find(" taker_fills=0 "), std::string::npos);
 }
 

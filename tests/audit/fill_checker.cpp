@@ -2,12 +2,39 @@
 
 #include <algorithm>
 
+#include "audit/parallel.hpp"
+
 namespace tuvalo::audit {
 namespace {
 
 constexpr Height solvency_scan_blocks = 50;
 // An account below two-thirds of maintenance margin must be traded out within this many blocks.
 constexpr Height max_insolvent_blocks = 200;
+
+constexpr size_t scan_thread_count = 4;
+constexpr size_t prefetch_distance = 4;
+
+void prefetch_bytes(const void* data, size_t size) {
+  constexpr size_t cache_line_size = 64;
+  constexpr size_t max_size = 8 * cache_line_size;
+  for (size_t offset = 0; offset < std::min(size, max_size); offset += cache_line_size)
+    __builtin_prefetch(static_cast<const char*>(data) + offset);
+}
+
+// The recomputation waits mostly for memory, so accounts are fetched in two steps before their orders.
+void prefetch_accounts(const std::vector<Account>& accounts, std::span<const ExecutedOrder> orders) {
+  if (orders.size() <= 2 * prefetch_distance) return;
+  const auto get_account = [&](size_t index) -> const Account& {
+    return accounts[std::min<size_t>(orders[index].trader, accounts.size() - 1)];
+  };
+  prefetch_bytes(&get_account(2 * prefetch_distance), sizeof(Account));
+  const Account& account = get_account(prefetch_distance);
+  if (account.is_touched) return;
+  if (!account.positions.empty())
+    prefetch_bytes(&*account.positions.begin(), account.positions.size() * sizeof(*account.positions.begin()));
+  prefetch_bytes(account.outcomes.data(), 2 * sizeof(OrderOutcome));
+  prefetch_bytes(account.events.data(), 2 * sizeof(TradingEvent));
+}
 
 template <class T>
 std::optional<std::string> find_difference(std::string_view name, const std::vector<T>& expected,
@@ -63,13 +90,15 @@ FillChecker::Objection FillChecker::apply_deposits(std::span<const UpdateRecord*
 
 void FillChecker::apply_orders(std::span<const ExecutedOrder> orders) {
   matcher_.begin_block();
-  for (const auto& [position, record] : orders) {
-    Account& account = get_account(record->trader);
+  for (; !orders.empty(); orders = orders.subspan(1)) {
+    const ExecutedOrder& order = orders.front();
+    Account& account = get_account(order.trader);
+    prefetch_accounts(model_.accounts, orders);
     model_.touch_account(account);
-    OrderOutcome outcome{record->id, position, std::nullopt, static_cast<uint32_t>(account.events.size())};
-    if (model_.time_ms > record->expiry_time_ms) {
+    OrderOutcome outcome{order.id, order.position, std::nullopt, static_cast<uint32_t>(account.events.size())};
+    if (model_.time_ms > order.expiry_time_ms) {
       outcome.refusal = ActionRefusal::expired;
-    } else if (const Matcher::Decision refusal = matcher_.apply_action(account, record->action)) {
+    } else if (const Matcher::Decision refusal = matcher_.apply_action(account, order.action)) {
       outcome.refusal = *refusal;
     }
     outcome.event_count = account.events.size() - outcome.first_event_index;
@@ -101,6 +130,11 @@ FillChecker::Objection FillChecker::compare_update(Account& account, const Accou
 }
 
 FillChecker::Objection FillChecker::find_neglected_account() {
+  run_parallel(scan_thread_count, scan_thread_count, [&](size_t part) {
+    const size_t count = model_.accounts.size();
+    for (size_t index = count * part / scan_thread_count; index < count * (part + 1) / scan_thread_count; ++index)
+      model_.get_margin(model_.accounts[index]);
+  });
   std::map<TraderIndex, Height> insolvent_since;
   for (Account& account : model_.accounts) {
     const Margin& margin = model_.get_margin(account);

@@ -50,10 +50,8 @@ class RandomChain {
     collected_count_ = 0;
     exchange_.begin_block(result_.block.height, result_.block.time_ms);
     move_prices();
-    std::deque<OrderRecord> records;
     std::vector<ExecutedOrder> orders(50);
-    for (uint32_t position = 0; position < orders.size(); ++position)
-      orders[position] = {position, &records.emplace_back(apply_random_order(position))};
+    for (uint32_t position = 0; position < orders.size(); ++position) orders[position] = apply_random_order(position);
     exchange_.end_block();
     collect_events();
     for (MarketId market = 0; market < market_count; ++market) {
@@ -96,9 +94,9 @@ class RandomChain {
                       draw(0, 7) == 0};
   }
 
-  OrderRecord apply_random_order(uint32_t position) {
+  ExecutedOrder apply_random_order(uint32_t position) {
     const auto trader = static_cast<TraderIndex>(draw(0, trader_count - 1));
-    const OrderRecord record{.trader = trader, .expiry_time_ms = UINT64_MAX, .action = draw_action(trader)};
+    const ExecutedOrder record{position, trader, {}, UINT64_MAX, draw_action(trader)};
     AccountUpdate& update = updates_[trader];
     OrderOutcome outcome{record.id, position, std::nullopt, static_cast<uint32_t>(update.events.size())};
     const auto action = require_value(decode<protocol::TradingAction>(to_bytes(encode_values(record.action))));

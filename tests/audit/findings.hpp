@@ -13,6 +13,8 @@ namespace tuvalo::audit {
 // P1 to P5 of docs/promises.md. `unverified` is evidence that is missing, which fails an audit too.
 enum class Promise : uint8_t { unverified, finality, determinism, no_silence, safe_halt, privacy };
 
+using Histogram = std::map<uint64_t, uint64_t>;  // From a value to its count.
+
 class Findings {
  public:
   // One fault can break a check for every order, so each check keeps only its first few messages.
@@ -39,10 +41,16 @@ class Findings {
     counts_[name] += count;
   }
 
+  void add_histogram(const std::string& name, const Histogram& histogram) {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [value, count] : histogram) histograms_[name][value] += count;
+  }
+
   // These require that no other thread is adding.
   uint64_t get_violation_count() const { return violation_count_; }
   const std::vector<std::string>& get_messages() const { return messages_; }
   const std::map<std::string, uint64_t>& get_counts() const { return counts_; }
+  const std::map<std::string, Histogram>& get_histograms() const { return histograms_; }
 
  private:
   std::mutex mutex_;
@@ -50,6 +58,7 @@ class Findings {
   std::map<const char*, uint64_t> check_counts_;  // By format string.
   std::vector<std::string> messages_;
   std::map<std::string, uint64_t> counts_;
+  std::map<std::string, Histogram> histograms_;
 };
 
 }  // namespace tuvalo::audit

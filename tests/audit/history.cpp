@@ -21,6 +21,9 @@ void add_record(RecordsByHeight& records, const DepositRecord& deposit) {
   records[deposit.height].deposits.push_back(deposit);
 }
 void add_record(RecordsByHeight& records, const StallRecord& stall) { records[stall.height].stalls.push_back(stall); }
+void add_record(RecordsByHeight& records, const PromiseRecord& promise) {
+  records[promise.height].promises.push_back(promise);
+}
 
 template <class T>
 void append_elements(std::vector<T>& target, std::vector<T>& source) {
@@ -38,7 +41,7 @@ uint32_t compute_frame_checksum(Height first_height, std::string_view records) {
 HistoryFile::HistoryFile(const std::filesystem::path& path) : path_(path), file_(path, std::ios::binary) {
   if (!file_) throw std::runtime_error(fmt::format("cannot read {}: {}", path.string(), std::strerror(errno)));
   std::string magic(history_magic.size(), '\0');
-  if (!file_.read(magic.data(), std::ssize(magic)) || magic != history_magic) {
+  if (!file_.read(magic.data(), std::ssize(magic)) || (magic != history_magic && magic != first_history_magic)) {
     throw std::runtime_error(fmt::format("{} does not start with '{}'", path.string(), history_magic));
   }
   uint64_t offset = magic.size();
@@ -84,6 +87,7 @@ HeightRecords HistoryFile::read_records(Height height) {
     append_elements(merged.results, next.results);
     append_elements(merged.deposits, next.deposits);
     append_elements(merged.stalls, next.stalls);
+    append_elements(merged.promises, next.promises);
   }
   return merged;
 }

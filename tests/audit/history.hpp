@@ -5,11 +5,12 @@
 #include <fstream>
 #include <map>
 
-#include "audit/trading_types.hpp"
+#include "audit/chain_types.hpp"
 
 namespace tuvalo::audit {
 
-inline constexpr std::string_view history_magic = "tuvalo-history-1";
+inline constexpr std::string_view history_magic = "tuvalo-history-2";
+inline constexpr std::string_view first_history_magic = "tuvalo-history-1";  // It has no PromiseRecord.
 inline constexpr Height summary_frame_height = UINT64_MAX;
 
 enum class Resolution : uint8_t { unresolved, finalized, dropped, unknown, not_sent };
@@ -63,7 +64,15 @@ struct StallRecord {
   bool was_reported;
 };
 
-using HistoryRecord = std::variant<OrderRecord, UpdateRecord, ResultRecord, DepositRecord, StallRecord>;
+struct PromiseRecord {
+  Height height;
+  uint32_t epoch;
+  uint64_t round;
+  LaneTip batch;
+  Hash previous_digest;
+};
+
+using HistoryRecord = std::variant<OrderRecord, UpdateRecord, ResultRecord, DepositRecord, StallRecord, PromiseRecord>;
 
 struct RunSummary {
   Hash chain_id;
@@ -79,6 +88,7 @@ struct HeightRecords {
   std::vector<ResultRecord> results;
   std::vector<DepositRecord> deposits;
   std::vector<StallRecord> stalls;
+  std::vector<PromiseRecord> promises;
 };
 
 uint32_t compute_frame_checksum(Height first_height, std::string_view records);

@@ -3,7 +3,6 @@
 #include <curl/curl.h>
 
 #include <boost/json.hpp>
-#include <chrono>
 #include <thread>
 
 namespace tuvalo::audit {
@@ -11,14 +10,14 @@ namespace {
 
 constexpr int max_attempt_count = 3;
 constexpr long connect_timeout_ms = 2'000;
-constexpr long request_timeout_ms = 20'000;
+constexpr long max_connection_count = 128;
 
 size_t append_body(char* data, size_t /*element_size*/, size_t byte_count, void* body) {
   static_cast<std::string*>(body)->append(data, byte_count);
   return byte_count;
 }
 
-std::optional<std::string> fetch_url(const std::string& url) {
+std::optional<std::string> fetch_url(const std::string& url, std::chrono::milliseconds timeout) {
   // A handle keeps its connections open between requests.
   thread_local const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle(curl_easy_init(), curl_easy_cleanup);
   std::string body;
@@ -26,7 +25,8 @@ std::optional<std::string> fetch_url(const std::string& url) {
   curl_easy_setopt(handle.get(), CURLOPT_PROXY, "");
   curl_easy_setopt(handle.get(), CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle.get(), CURLOPT_CONNECTTIMEOUT_MS, connect_timeout_ms);
-  curl_easy_setopt(handle.get(), CURLOPT_TIMEOUT_MS, request_timeout_ms);
+  curl_easy_setopt(handle.get(), CURLOPT_TIMEOUT_MS, long{timeout.count()});
+  curl_easy_setopt(handle.get(), CURLOPT_MAXCONNECTS, max_connection_count);
   curl_easy_setopt(handle.get(), CURLOPT_WRITEFUNCTION, append_body);
   curl_easy_setopt(handle.get(), CURLOPT_WRITEDATA, &body);
   for (int attempt = 1;; ++attempt, body.clear(), std::this_thread::sleep_for(std::chrono::milliseconds(200))) {
@@ -44,10 +44,10 @@ std::optional<std::string> fetch_url(const std::string& url) {
 
 }  // namespace
 
-FetchFunction make_http_fetcher(const std::string& url) {
+FetchFunction make_http_fetcher(const std::string& url, std::chrono::milliseconds timeout) {
   static const CURLcode initialization = curl_global_init(CURL_GLOBAL_DEFAULT);
   if (initialization != CURLE_OK) throw std::runtime_error(curl_easy_strerror(initialization));
-  return [url](const std::string& target) { return fetch_url(url + target); };
+  return [url, timeout](const std::string& target) { return fetch_url(url + target, timeout); };
 }
 
 NodeStatus Node::read_status() const {
@@ -55,7 +55,7 @@ NodeStatus Node::read_status() const {
   const std::string body = fetch("/v1/status").value_or("");
   try {
     const boost::json::value status = boost::json::parse(body);
-    return {status.at("state").as_string() == "live", status.at("finalized_height").to_number<Height>(),
+    return {std::string(status.at("state").as_string()), status.at("finalized_height").to_number<Height>(),
             status.at("age_ms").to_number<uint64_t>(),
             static_cast<uint64_t>(request_time / std::chrono::milliseconds(1))};
   } catch (const std::exception& error) {

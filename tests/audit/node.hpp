@@ -1,6 +1,7 @@
 // One validator's or observer's public HTTP API (docs/http-api.md). Nothing that it returns is verified here.
 #pragma once
 
+#include <chrono>
 #include <functional>
 
 #include "audit/chain_types.hpp"
@@ -15,13 +16,19 @@ struct NodeError : std::runtime_error {
 // Returns the body for a request target, or nothing for status 404. Throws NodeError. Thread-safe.
 using FetchFunction = std::function<std::optional<std::string>(const std::string& target)>;
 
-FetchFunction make_http_fetcher(const std::string& url);
+inline constexpr std::chrono::seconds default_request_timeout{20};
+
+FetchFunction make_http_fetcher(const std::string& url, std::chrono::milliseconds timeout = default_request_timeout);
+
+inline constexpr std::string_view without_outputs = "&outputs=0";
 
 struct NodeStatus {
-  bool is_live = false;
+  std::string state;
   Height height = 0;
   uint64_t age_ms = 0;
   uint64_t request_time_ms = 0;  // Unix time on this host.
+
+  bool is_live() const { return state == "live"; }
 };
 
 struct Node {

@@ -15,17 +15,19 @@ std::string describe_order(const OrderRecord& record) {
                      record.refusal ? ", refused" : "");
 }
 
+ExecutedOrder make_executed_order(uint32_t position, const OrderRecord& record) {
+  return {position, record.trader, record.id, record.expiry_time_ms, record.action, record.intended_time_us};
+}
+
 }  // namespace
 
-void OrderLedger::add_orders(std::span<const HeightRecords> records) {
-  for (const HeightRecords& history : records) {
-    for (const OrderRecord& record : history.orders) {
-      Order& order = orders_by_expiry_[record.expiry_height].emplace_back(
-          Order{record, 0, 0, history.run.last_height, history.run.end_time_ms});
-      if (!orders_by_id_.emplace(record.id, &order).second) {
-        throw std::runtime_error(fmt::format("the histories hold {} twice", describe_order(record)));
-      }
+void OrderLedger::add_orders(const HeightRecords& records) {
+  for (const OrderRecord& record : records.orders) {
+    Order& order = orders_by_expiry_[record.expiry_height].emplace_back(Order{record});
+    if (!orders_by_id_.emplace(record.id, &order).second) {
+      throw std::runtime_error(fmt::format("the history holds {} twice", describe_order(record)));
     }
+    preconfirmations_.add_order(record);
   }
 }
 
@@ -43,7 +45,7 @@ std::vector<ExecutedOrder> OrderLedger::find_orders_in_bodies(const FullBlock& b
       const auto entry = orders_by_id_.find(envelope.commitment);
       if (entry == orders_by_id_.end() || entry->second->executed_height != 0) continue;
       entry->second->executed_height = height_;
-      executed.push_back({position, &entry->second->record});
+      executed.push_back(make_executed_order(position, entry->second->record));
     }
   }
   return executed;
@@ -61,7 +63,7 @@ void OrderLedger::check_outcomes(const UpdateRecord& record, bool has_bodies, st
     Order& order = *entry->second;
     if (!has_bodies && order.executed_height == 0) {
       order.executed_height = height_;
-      executed.push_back({outcome.position, &order.record});
+      executed.push_back(make_executed_order(outcome.position, order.record));
     }
     if (order.executed_height == 0) {
       findings_.add_violation(Promise::finality, "{} was saved at height {}, but that block does not hold it",
@@ -83,48 +85,46 @@ void OrderLedger::check_update_link(const UpdateRecord& record) {
   }
 }
 
-std::vector<ExecutedOrder> OrderLedger::add_block(const CertifiedBlock& block, std::span<const HeightRecords> records) {
+// docs/promises.md allows this after a failover, which a history does not show, so it is counted and no violation.
+void OrderLedger::count_reordered_orders(std::span<const ExecutedOrder> executed) {
+  for (const ExecutedOrder& order : executed) {
+    int64_t& newest_time_us = newest_executed_times_us_.try_emplace(order.trader, INT64_MIN).first->second;
+    if (order.intended_time_us < newest_time_us) ++reordered_count_;
+    newest_time_us = std::max(newest_time_us, order.intended_time_us);
+  }
+}
+
+std::vector<ExecutedOrder> OrderLedger::add_block(const CertifiedBlock& block, const HeightRecords& records) {
   const Block& header = block.result.block;
   height_ = header.height;
   if (header.parent.round == 0) epoch_first_height_ = height_;
-  heights_by_round_[{header.epoch, header.round}] = height_;
+  preconfirmations_.add_block(header);
   add_orders(records);
   retire_orders(height_ - 1);
 
   std::vector<ExecutedOrder> executed;
   if (block.bodies) executed = find_orders_in_bodies(*block.bodies);
   const bool has_bodies = block.bodies || block.result.certificate.header.order_count == 0;
-  for (const HeightRecords& history : records) {
-    for (const UpdateRecord& record : history.updates) {
-      check_update_link(record);
-      // An account's first update is its registration, which no history holds as an order.
-      if (record.update.previous_height != 0) check_outcomes(record, has_bodies, executed);
-    }
+  for (const UpdateRecord& record : records.updates) {
+    check_update_link(record);
+    // An account's first update is its registration, which no history holds as an order.
+    if (record.update.previous_height != 0) check_outcomes(record, has_bodies, executed);
   }
   if (!has_bodies) std::ranges::sort(executed, {}, &ExecutedOrder::position);
+  count_reordered_orders(executed);
   return executed;
-}
-
-// P3 allows each of these, because the drop is explicit.
-void OrderLedger::count_broken_promise(const OrderRecord& record) {
-  const std::pair round(record.preconfirmation->epoch, record.preconfirmation->round);
-  const auto next = heights_by_round_.lower_bound(round);
-  if (next == heights_by_round_.end() || next->second > record.expiry_height) {
-    ++counts_["preconfirmed_dropped_expired_before_round"];
-  } else {
-    ++counts_[next->first == round ? "preconfirmed_dropped_round_final" : "preconfirmed_dropped_round_skipped"];
-  }
 }
 
 void OrderLedger::check_resolution(const Order& order) {
   const OrderRecord& record = order.record;
   switch (record.resolution) {
     case Resolution::finalized:
+      preconfirmations_.count_order(record, order.executed_height);
       if (order.outcome_height == record.saved_height) return;
       return findings_.add_violation(Promise::finality, "{} was saved at height {}, but did not execute there",
                                      describe_order(record), record.saved_height);
     case Resolution::dropped:
-      if (record.preconfirmation) count_broken_promise(record);
+      preconfirmations_.count_order(record, order.executed_height);
       if (record.expiry_height > height_) {
         findings_.add_violation(Promise::no_silence, "{} was dropped before its expiry", describe_order(record));
       }
@@ -152,17 +152,19 @@ void OrderLedger::retire_orders(Height last_expiry_height) {
   }
 }
 
-void OrderLedger::finish(std::span<const HeightRecords> records, const std::vector<ChainEntry>& chain) {
+void OrderLedger::finish(const HeightRecords& records, const std::vector<ChainEntry>& chain) {
   add_orders(records);
   retire_orders(UINT64_MAX);
   for (const Order& order : unresolved_orders_) {
     const Height deadline = order.record.expiry_height + max_resolution_blocks;
     if (deadline < chain.size() &&
-        (deadline <= order.run_last_height || chain[deadline].time_ms <= order.run_end_time_ms)) {
+        (deadline <= records.run.last_height || chain[deadline].time_ms <= records.run.end_time_ms)) {
       findings_.add_violation(Promise::no_silence, "{} had neither an outcome nor a drop by height {}",
                               describe_order(order.record), deadline);
     }
   }
+  preconfirmations_.finish();
+  counts_["orders_executed_after_later_order"] = reordered_count_;
   counts_["orders_unresolved"] = unresolved_orders_.size();
   for (const auto& [name, count] : counts_) findings_.add_count(std::string(name), count);
 }

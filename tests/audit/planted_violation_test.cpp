@@ -14,6 +14,7 @@ using testing::ContainsRegex;
 // A history, and what may be changed in the nodes' replies.
 struct Evidence {
   HeightRecords records;
+  std::vector<ReadRecord> reads;
   std::function<void(PublishedResult&)> edit_result = [](PublishedResult&) {};  // On the first node only.
   std::optional<std::string> status;                                            // On the first node only.
   Height last_served_height = UINT64_MAX;
@@ -49,15 +50,25 @@ class RecordedRun {
     cluster_.finish_load(*cluster_.start_load({"--profile", "cascade", "--rate", "500", "--duration", "10"}));
     records_ = HistoryFile(cluster_.get_path("history")).read_records(summary_frame_height);
     for (size_t index = 0; index < 2; ++index) fetchers_.push_back(make_http_fetcher(cluster_.get_url(index)));
+    // A result is stored a moment after it is readable.
+    EXPECT_TRUE(harness::wait_until(harness::default_timeout,
+                                    [&] { return (read_ = read_node_tip(get_node()).value()).header.has_value(); }));
   }
 
   Node get_node() const { return {"node-0", fetchers_[0]}; }
   const HeightRecords& get_records() const { return records_; }
 
   std::vector<std::string> run_audit(const std::function<void(Evidence&)>& plant) const {
-    Evidence evidence{records_};
+    Findings findings;
+    run_audit(plant, findings);
+    return findings.get_violation_count() > 0 ? findings.get_messages() : std::vector<std::string>();
+  }
+
+  void run_audit(const std::function<void(Evidence&)>& plant, Findings& findings) const {
+    Evidence evidence{records_, {read_}};
     plant(evidence);
     AuditOptions options{.history_paths = {write_history(evidence.records)},
+                         .reads = evidence.reads,
                          .accounts = {300, cluster_.get_devnet().header.initial_balance.value},
                          .catch_up_timeout = std::chrono::seconds(0)};
     for (size_t index = 0; index < fetchers_.size(); ++index) {
@@ -65,9 +76,8 @@ class RecordedRun {
                                  return fetch_edited(evidence, index, target);
                                }});
     }
-    Findings findings;
-    audit::run_audit(options, findings, std::cerr);
-    return findings.get_violation_count() > 0 ? findings.get_messages() : std::vector<std::string>();
+    std::ostringstream progress;
+    audit::run_audit(options, findings, progress);
   }
 
  private:
@@ -87,8 +97,9 @@ class RecordedRun {
     const auto append_records = [&](const auto& list) {
       for (const auto& record : list) write_value(frame, HistoryRecord(record));
     };
-    std::apply([&](const auto&... lists) { (append_records(lists), ...); },
-               std::tie(records.orders, records.updates, records.results, records.deposits, records.stalls));
+    std::apply(
+        [&](const auto&... lists) { (append_records(lists), ...); },
+        std::tie(records.orders, records.updates, records.results, records.deposits, records.stalls, records.promises));
     std::ofstream file(cluster_.get_path("planted"), std::ios::binary);
     file << history_magic;
     for (const auto& [height, bytes] :
@@ -102,6 +113,7 @@ class RecordedRun {
 
   harness::Cluster cluster_;
   HeightRecords records_;
+  ReadRecord read_;
   std::vector<FetchFunction> fetchers_;
 };
 
@@ -167,10 +179,71 @@ void expect_silence_violations(const RecordedRun& run) {
                    [](Evidence& evidence) { evidence.get_order_update().height = summary_frame_height - 1; });
 }
 
+void expect_promise_violations(const RecordedRun& run) {
+  // Two batches beyond a block's tip, of which only the second is promised for that block's round.
+  const Block block =
+      run.get_node().read_range<PublishedResult>("results", run.get_records().run.last_height, 1).at(0).block;
+  const LaneTip tip = block.lane_tips.at(0);
+  const auto promise_batches_after = [&](const Hash& digest) {
+    return [&, digest](Evidence& evidence) {
+      evidence.records.promises.push_back(
+          {block.height, block.epoch + 9, 0, {tip.lane, tip.sequence + 1, {1}}, digest});
+      evidence.records.promises.push_back(
+          {block.height, block.epoch, block.round, {tip.lane, tip.sequence + 2, {2}}, {1}});
+    };
+  };
+  expect_violation(run, "P3 .*its leader promised batch", promise_batches_after(tip.digest));
+  Findings findings;
+  run.run_audit(promise_batches_after({3}), findings);
+  EXPECT_EQ(findings.get_violation_count(), 0);
+  EXPECT_EQ(findings.get_counts().at("promises_void_by_rival"), 1);
+  EXPECT_GT(findings.get_counts().at("promises_reached"), 0);
+}
+
+void expect_preconfirmation_counts(const RecordedRun& run) {
+  Findings recorded;
+  run.run_audit([](Evidence&) {}, recorded);
+  Findings planted;
+  Height expected_block_count = 0;
+  run.run_audit(
+      [&](Evidence& evidence) {
+        // Pre-confirmed before the run's first saved block, saved in its last, and sent before the trader's other
+        // orders.
+        std::vector<OrderRecord>& orders = evidence.records.orders;
+        std::erase_if(orders, [](const OrderRecord& order) { return order.resolution != Resolution::finalized; });
+        const auto [first, last] = std::ranges::minmax_element(orders, {}, &OrderRecord::saved_height);
+        last->preconfirmation = {-1, UINT32_MAX, 0};
+        expected_block_count = last->saved_height + 1 - first->saved_height;
+        for (OrderRecord& order : orders) order.intended_time_us = -order.intended_time_us;
+      },
+      planted);
+  const Histogram& histogram = planted.get_histograms().at("blocks_from_preconfirmation_to_saved");
+  EXPECT_EQ(histogram.rbegin()->first, expected_block_count);
+  EXPECT_GT(planted.get_counts().at("orders_executed_after_later_order"),
+            recorded.get_counts().at("orders_executed_after_later_order"));
+}
+
+void expect_read_violations(const RecordedRun& run) {
+  const auto expect_in_read = [&](const std::string& pattern, const std::function<void(ReadRecord&)>& plant) {
+    expect_violation(run, pattern, [&](Evidence& evidence) { plant(evidence.reads[0]); });
+  };
+  expect_in_read("P1 .*served a block", [](ReadRecord& read) { read.header->block_hash[0] ^= 1; });
+  expect_in_read("P2 .*served another result", [](ReadRecord& read) { read.header->update_root[0] ^= 1; });
+  expect_in_read("P4 .*is certified", [](ReadRecord& read) { read.status.height += 1'000'000; });
+  expect_in_read("P4 .*reported 1 ms and the state stalled", [](ReadRecord& read) {
+    read.status = {"stalled", read.status.height, 1, read.status.request_time_ms + 10'000};
+  });
+  expect_in_read("P4 .*the state live", [](ReadRecord& read) {
+    read.status = {"live", read.status.height, read.status.age_ms + 10'000, read.status.request_time_ms + 10'000};
+  });
+  expect_in_read("P4 .*block 0 .*the state live",
+                 [](ReadRecord& read) { read.status = {"live", 0, 0, read.status.request_time_ms}; });
+}
+
 void expect_halt_violations(const RecordedRun& run) {
   expect_violation(run, "P4 .*never said stalled",
                    [](Evidence& evidence) { evidence.records.stalls.push_back({5, 4'000'000, false}); });
-  expect_violation(run, "P4 .*ms old, but it reports 0 ms", [](Evidence& evidence) {
+  expect_violation(run, "P4 .*ms old, but node-0 reported 0 ms", [](Evidence& evidence) {
     evidence.status = R"({"state": "stalled", "finalized_height": 1, "age_ms": 0})";
   });
   expect_violation(run, "P4 .*is certified", [&](Evidence& evidence) {
@@ -219,6 +292,9 @@ TEST(AuditTest, PassesRealRunAndFailsOnEachPlantedViolation) {
   expect_finality_violations(run);
   expect_determinism_violations(run);
   expect_silence_violations(run);
+  expect_promise_violations(run);
+  expect_preconfirmation_counts(run);
+  expect_read_violations(run);
   expect_halt_violations(run);
   expect_privacy_violations(run);
 }

@@ -1,0 +1,48 @@
+#include "audit/preconfirmation_counter.hpp"
+
+namespace tuvalo::audit {
+
+void PreconfirmationCounter::add_order(const OrderRecord& record) {
+  if (record.resolution != Resolution::finalized || record.saved_height > record.expiry_height) return;
+  if (record.saved_height >= saved_times_us_.size()) saved_times_us_.resize(record.saved_height + 1, INT64_MAX);
+  saved_times_us_[record.saved_height] = std::min(saved_times_us_[record.saved_height], record.resolution_time_us);
+  first_saved_height_ = std::min(first_saved_height_, record.saved_height);
+}
+
+// The blocks that the client saw become final after the pre-confirmation, up to the order's own. A block without an
+// order of this history counts as seen with the next one, which can only raise the result.
+uint64_t PreconfirmationCounter::count_blocks_until_saved(const OrderRecord& record) const {
+  Height height = record.saved_height;
+  while (height > first_saved_height_ && saved_times_us_[height - 1] > record.preconfirmation->time_us) --height;
+  return record.saved_height + 1 - height;
+}
+
+void PreconfirmationCounter::count_order(const OrderRecord& record, Height executed_height) {
+  if (!record.preconfirmation) return;
+  const bool is_executed = executed_height != 0;
+  if (is_executed && record.saved_height == executed_height) ++block_counts_[count_blocks_until_saved(record)];
+
+  const std::pair round(record.preconfirmation->epoch, record.preconfirmation->round);
+  const auto next = heights_by_round_.lower_bound(round);
+  if (is_executed && (next == heights_by_round_.end() || executed_height < next->second ||
+                      (executed_height == next->second && next->first == round))) {
+    ++kept_count_;
+  } else if (next == heights_by_round_.end() || next->second > record.expiry_height) {
+    ++expired_count_;
+  } else if (next->first != round) {
+    ++(is_executed ? void_saved_count_ : void_dropped_count_);
+  } else {
+    ++missed_count_;
+  }
+}
+
+void PreconfirmationCounter::finish() {
+  findings_.add_count("preconfirmed_saved_by_promised_round", kept_count_);
+  findings_.add_count("preconfirmed_saved_after_skipped_round", void_saved_count_);
+  findings_.add_count("preconfirmed_dropped_round_skipped", void_dropped_count_);
+  findings_.add_count("preconfirmed_dropped_expired_before_round", expired_count_);
+  findings_.add_count("preconfirmed_missed_by_final_block", missed_count_);
+  findings_.add_histogram("blocks_from_preconfirmation_to_saved", block_counts_);
+}
+
+}  // namespace tuvalo::audit

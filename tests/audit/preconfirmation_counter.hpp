@@ -1,0 +1,35 @@
+// What became of one history's pre-confirmed orders, and how many blocks that took. P3 allows every case.
+#pragma once
+
+#include "audit/findings.hpp"
+#include "audit/history.hpp"
+
+namespace tuvalo::audit {
+
+class PreconfirmationCounter {
+ public:
+  explicit PreconfirmationCounter(Findings& findings) : findings_(findings) {}
+
+  void add_block(const Block& block) { heights_by_round_[{block.epoch, block.round}] = block.height; }
+  // Takes every order, before any that was saved at or above its height is counted.
+  void add_order(const OrderRecord& record);
+  // Takes a saved or dropped order once the block of its expiry is added. `executed_height` is 0 if it never executed.
+  void count_order(const OrderRecord& record, Height executed_height);
+  void finish();
+
+ private:
+  uint64_t count_blocks_until_saved(const OrderRecord& record) const;
+
+  Findings& findings_;
+  std::map<std::pair<uint32_t, uint64_t>, Height> heights_by_round_;
+  std::vector<int64_t> saved_times_us_;  // By height: when the history first saw an order saved there.
+  Height first_saved_height_ = UINT64_MAX;
+  Histogram block_counts_;
+  uint64_t kept_count_ = 0;
+  uint64_t void_saved_count_ = 0;
+  uint64_t void_dropped_count_ = 0;
+  uint64_t expired_count_ = 0;
+  uint64_t missed_count_ = 0;
+};
+
+}  // namespace tuvalo::audit
