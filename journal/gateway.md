@@ -50,3 +50,10 @@ The same set-up. The SDK's process was held to 4 cores.
 
 With 3 signing threads, one client sent 50,000 orders/s for 5 s three times with every order saved, at 52 to 54 µs of CPU per
 order, and p99 pre-confirmation of 17, 18 and 54 ms. On a saturated machine the validators failed most of that load.
+
+## The journal stays unencrypted
+
+It holds the account's recent orders and ties stealth addresses to it. That is not "published": the directory has mode 700 and
+its files 600, on the trader's own machine. By default the key file beside it is unencrypted too, so a key derived from it would
+stop nobody who has the disk. Such a key would also lose the journal at each change of trade-only key, which a restart must
+survive. Only with a passphrase would encryption add anything, and disk encryption covers that case, credentials included.
