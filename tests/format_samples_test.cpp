@@ -4,14 +4,20 @@
 #include <gmock/gmock.h>
 
 #include "api/chain_testing.hpp"
+#include "audit/history.hpp"
+#include "audit/read_log.hpp"
 #include "consensus/safety_record.hpp"
+#include "devnet/devnet.hpp"
 #include "execution/chain_testing.hpp"
 #include "gateway/order_store.hpp"
 #include "harness/process.hpp"
 #include "launch/genesis_file.hpp"
 #include "launch/key_files.hpp"
+#include "load/history.hpp"
+#include "observer/archive.hpp"
 #include "statement/disclosure.hpp"
 #include "statement/statement_file.hpp"
+#include "storage/format.hpp"
 #include "storage/record_journal.hpp"
 #include "sync/executor.hpp"
 #include "sync/signed_results.hpp"
@@ -137,6 +143,63 @@ TEST_F(FormatSamplesTest, GatewayJournalOpens) {
   EXPECT_EQ(store.find_order_by_name("order-1")->filled_size, protocol::Size(4));
   EXPECT_EQ(store.get_trades().at(0).stealth_address, crypto::StealthAddress{7});
   EXPECT_EQ(store.get_pending_actions().at(0).placed_order_id, 2);
+}
+
+// Two heights, the second with one output.
+void write_observer_index(const Path& path) {
+  storage::FileSystem& files = storage::get_posix_file_system();
+  require_value(files.create_directory(path));
+  observer::Progress progress{.chain_id = {1}, .last_block = storage::make_test_block(2)};
+  observer::HistoryFile history(require_value(files.open_file(path / "history", storage::OpenMode::create)));
+  for (const uint8_t leaf : {3, 4}) require_value(history.append_leaf(progress.history, {leaf}));
+  const auto index = require_value(observer::TagIndex::open(path / "tags"));
+  require_value(index->add_outputs({.epoch = Epoch(1), .height = Height(2)}, std::array{crypto::StealthOutput{{5}}}));
+  require_value(
+      index->commit(storage::make_frame(storage::FrameType::observer_progress, encode(progress)), {{Epoch(1), 1}}));
+  for (const std::string& name : require_value(files.list_directory(path / "tags"))) {
+    if (name.starts_with("LO") || name.starts_with("OPTIONS") || name == "IDENTITY")
+      std::filesystem::remove(path / "tags" / name);
+  }
+}
+
+TEST_F(FormatSamplesTest, ObserverIndexOpens) {
+  const Path path = copy_sample("index", write_observer_index);
+  const observer::Progress progress =
+      require_value(observer::Archive::open({.data_directory = path.parent_path()}, {1}))->get_progress();
+  EXPECT_EQ(progress.last_block->height, Height(2));
+  const observer::HistoryFile history(require_value(files.open_file(path / "history", storage::OpenMode::existing)));
+  EXPECT_EQ(history.read_accumulator(2).value().get_root(), progress.history.get_root());
+
+  const auto index = require_value(observer::TagIndex::open(path / "tags"));
+  const api::EpochBucket bucket{Epoch(1), api::TagPrefix::from_tag({5}, 8)};
+  EXPECT_THAT(require_value(index->find_outputs({&bucket, 1}, 2)),
+              testing::ElementsAre(observer::OutputPosition{Height(2), 0}));
+  EXPECT_EQ(require_value(index->read_output_counts()), (observer::OutputCounts{{Epoch(1), 1}}));
+}
+
+// From a devnet of one validator and four traders, after a load of eight orders.
+TEST_F(FormatSamplesTest, FilesOfDevnetAndLoadRunOpen) {
+  const Path path = directory.get_path() / "devnet";
+  std::filesystem::copy(Path(TUVALO_SOURCE_DIRECTORY) / "tests/samples/devnet", path);
+  std::filesystem::permissions(path / "manifest.toml", std::filesystem::perms::owner_all);
+  const devnet::Devnet devnet = require_value(devnet::open_devnet(path));
+  EXPECT_EQ(devnet.header.trader_count, 4);
+  require_value(launch::read_descriptor_file(path / "descriptor.toml"));
+
+  load::HistoryReader history = require_value(load::HistoryReader::open(path / "history"));
+  EXPECT_EQ(history.get_summary().chain_id, devnet.genesis.compute_chain_id());
+  size_t order_count = 0;
+  require_value(history.read_until(history.get_summary().last_height, [&](const load::HistoryRecord& record) {
+    order_count += std::holds_alternative<load::OrderRecord>(record);
+  }));
+  EXPECT_EQ(order_count, 8);
+  EXPECT_EQ(audit::HistoryFile(path / "history").read_records(audit::summary_frame_height).orders.size(), 8);
+
+  const size_t read_count = audit::load_read_log(path / "reads").size();
+  std::filesystem::resize_file(path / "reads", std::filesystem::file_size(path / "reads") - 1);
+  const std::vector<audit::ReadRecord> reads = audit::load_read_log(path / "reads");
+  EXPECT_EQ(reads.size(), read_count - 1);
+  EXPECT_TRUE(reads.at(0).status.is_live());
 }
 
 TEST_F(FormatSamplesTest, SavedStatementOpens) {
