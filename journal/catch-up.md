@@ -72,5 +72,5 @@ Two chains of 2 validators and 100 accounts were filled by deposits, then left i
 | 50M | 32,000 | 0.67 MB | 0.34 s | 37 MB |
 
 The first run at 5M took 8 s, because it still had 171 blocks full of deposits to replay on a saturated machine. The snapshot
-grows with the height, by about 20 bytes a block, and not with outputs. I attribute that to the evidence window, which ends at
-72,000 blocks. An output takes 165 bytes on disk, padding included.
+grows with the height, by about 20 bytes a block, and not with outputs. That is the evidence window, which ends at
+72,000 blocks ([soak.md](soak.md)). An output takes 165 bytes on disk, padding included.
