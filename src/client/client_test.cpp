@@ -104,6 +104,14 @@ TEST_F(ClientTest, MovesWithin100MsWhenItsValidatorGoesSilent) {
   EXPECT_EQ(trader.saved, trader.submitted);
 }
 
+TEST_F(ClientTest, MovesWithin100MsAgainWhenTheNextValidatorGoesSilent) {
+  chain.loop.silent_ports.insert(TestChain::get_port(0));
+  measure_preconfirmation();
+  ASSERT_TRUE(trader.wait_until_resolved());
+  chain.loop.silent_ports = {TestChain::get_port(trader.client->get_status().validator.value())};
+  EXPECT_LT(measure_preconfirmation(), 100ms);
+}
+
 TEST_F(ClientTest, PassesOtherSilentValidatorsBeforeTheOrderExpires) {
   for (const size_t index : {0, 1, 2, 3, 4}) chain.loop.silent_ports.insert(TestChain::get_port(index));
   trader.submit(account);

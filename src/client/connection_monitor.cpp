@@ -2,7 +2,7 @@
 
 namespace tuvalo::client {
 
-constexpr int64_t max_backoff_factor = 32;
+constexpr int max_recent_timeout_count = 6;
 constexpr Duration backoff_decay_interval = 5s;
 // A timer can fire while replies wait unread, because the client's own thread was held up. This lets it read them.
 constexpr Duration read_grace = 2ms;
@@ -22,8 +22,9 @@ void ConnectionMonitor::on_connected(Duration round_trip, Instant now) {
 void ConnectionMonitor::on_frame(Instant now) {
   frame_time_ = now;
   is_probe_unanswered_ = false;
-  if (backoff_factor_ > 1 && now - backoff_time_ >= backoff_decay_interval + timeouts_.stall * backoff_factor_) {
-    backoff_factor_ /= 2;
+  if (recent_timeout_count_ > 0 &&
+      now - backoff_time_ >= backoff_decay_interval + timeouts_.stall * get_backoff_factor()) {
+    --recent_timeout_count_;
     backoff_time_ = now;
   }
 }
@@ -39,7 +40,7 @@ void ConnectionMonitor::on_drop(Instant now) {
 }
 
 void ConnectionMonitor::increase_backoff(Instant now) {
-  backoff_factor_ = std::min(2 * backoff_factor_, max_backoff_factor);
+  recent_timeout_count_ = std::min(recent_timeout_count_ + 1, max_recent_timeout_count);
   backoff_time_ = now;
 }
 
@@ -53,7 +54,7 @@ Instant ConnectionMonitor::get_probe_time(const Demand& demand) const {
 }
 
 ConnectionMonitor::Deadline ConnectionMonitor::find_earliest_deadline(const Demand& demand) const {
-  const auto scale = [&](Duration timeout) { return timeout * backoff_factor_ + 2 * round_trip_; };
+  const auto scale = [&](Duration timeout) { return timeout * get_backoff_factor() + 2 * round_trip_; };
   const std::optional<Instant>& send_time = demand.oldest_unanswered_send_time;
 
   Deadline earliest{get_probe_time(demand), MonitorAction::send_probe};

@@ -29,22 +29,24 @@ class ConnectionMonitor {
   // For an order that was not refused.
   void on_drop(Instant now);
   void increase_backoff(Instant now);
-  void reset_backoff() { backoff_factor_ = 1; }
+  void reset_backoff() { recent_timeout_count_ = 0; }
 
   // These two require a connection.
   MonitorAction poll(const Demand& demand, Instant now);
   Instant get_next_deadline(const Demand& demand) const;
 
-  Duration get_connect_timeout() const { return timeouts_.connect * backoff_factor_; }
+  Duration get_connect_timeout() const { return timeouts_.connect * get_backoff_factor(); }
 
  private:
   using Deadline = std::pair<Instant, MonitorAction>;
 
+  // One timeout is most likely the validator's fault, so only the second one doubles the timeouts.
+  int64_t get_backoff_factor() const { return int64_t{1} << std::max(recent_timeout_count_ - 1, 0); }
   Instant get_probe_time(const Demand& demand) const;
   Deadline find_earliest_deadline(const Demand& demand) const;
 
   Timeouts timeouts_;
-  int64_t backoff_factor_ = 1;
+  int recent_timeout_count_ = 0;
   Instant backoff_time_;
   Duration round_trip_{};
   Instant connect_time_;

@@ -9,7 +9,7 @@
 
 namespace tuvalo::client {
 
-// The last four double with each failover that one of them causes, up to 32 times their value, and shrink while replies
+// The last four double from the second failover that they cause, up to 32 times their value, and shrink while replies
 // come, so an overloaded client does not move for ever. Two measured round trips are added to each.
 struct Timeouts {
   // The client asks for a status after this much silence while an order awaits its pre-confirmation, and after this
@@ -21,7 +21,7 @@ struct Timeouts {
   Duration stall = 500ms;
   // The client moves when a status request has no reply, an order has neither pre-confirmation nor refusal, or a new
   // connection has not delivered a status.
-  Duration probe = 55ms;
+  Duration probe = 45ms;
   Duration confirmation = 200ms;
   Duration connect = 500ms;
 };
