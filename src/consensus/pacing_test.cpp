@@ -241,6 +241,19 @@ TEST(LeaderFailure, SixConsecutiveDeadLeadersAreSkippedBeforeTheirSlots) {
   EXPECT_LE(timing.max_gap_ms, 60);
 }
 
+TEST(LeaderFailure, OneTimeoutEndsARoundThatNeedsEveryRemainingVote) {
+  Swarm swarm(make_options(7));
+  swarm.start_and_settle();
+  for (const size_t index : {5, 6}) swarm.crash(index);
+  swarm.run_for(1s);
+  wait_for_turn(swarm, 1);
+  swarm.filter = [](size_t, size_t to, const Message& message) {
+    const auto* proposal = std::get_if<Proposal>(&message);
+    return to == 3 && proposal != nullptr && proposal->block->proposer == 1 ? 200ms : 0ms;
+  };
+  EXPECT_LE(measure_blocks(swarm, 0, 300ms).max_gap_ms, 90);
+}
+
 TEST(LeaderFailure, DistantMinorityCostsNothing) {
   Swarm swarm(make_options(7));
   swarm.filter = [](size_t from, size_t to, const Message&) { return (from >= 5) != (to >= 5) ? 100ms : 0ms; };

@@ -196,7 +196,7 @@ void Replica::try_timeout() {
     const bool is_held = !state.timeouts.contains(*epoch_->own_index);
     if (is_held || now_ - *state.timeout_sent_at < timeout_rebroadcast_interval) return;
   } else if (now_ < pacemaker_.get_round_deadline(detector_.get_quorum_round_trip()) &&
-             !state.timeouts.is_quorum_lost(get_committee()) && !should_skip_leader()) {
+             !state.timeouts.is_quorum_lost(get_committee(), detector_) && !should_skip_leader()) {
     return;
   }
   const VotingState& recorded = rules_.get_state();

@@ -72,8 +72,13 @@ std::optional<TimeoutCertificate> TimeoutCollector::add(const Committee& committ
   return certificate;
 }
 
-bool TimeoutCollector::is_quorum_lost(const Committee& committee) const {
-  return !committee.is_reached(Threshold::quorum, committee.get_total_stake() - stake_);
+bool TimeoutCollector::is_quorum_lost(const Committee& committee, const FailureDetector& detector) const {
+  if (entries_.empty()) return false;
+  Stake remaining_stake;
+  for (const protocol::ValidatorInfo& validator : committee.get_validators()) {
+    if (!contains(validator.index) && !detector.is_silent(validator.index)) remaining_stake += validator.stake;
+  }
+  return !committee.is_reached(Threshold::quorum, remaining_stake);
 }
 
 }  // namespace tuvalo::consensus

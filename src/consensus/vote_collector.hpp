@@ -5,7 +5,7 @@
 #include <boost/container/flat_map.hpp>
 #include <map>
 
-#include "consensus/commands.hpp"
+#include "consensus/failure_detector.hpp"
 
 namespace tuvalo::consensus {
 
@@ -52,8 +52,8 @@ class TimeoutCollector {
   // Returns the certificate once a quorum has timed out.
   std::optional<TimeoutCertificate> add(const Committee& committee, ValidatorIndex signer,
                                         const SignedTimeout& timeout);
-  // Whether the validators that have not timed out are less than a quorum.
-  bool is_quorum_lost(const Committee& committee) const;
+  // Whether some validator has timed out, and those that are neither timed out nor silent are less than a quorum.
+  bool is_quorum_lost(const Committee& committee, const FailureDetector& detector) const;
 
  private:
   boost::container::flat_map<ValidatorIndex, TimeoutCertificate::Entry> entries_;
