@@ -98,6 +98,8 @@ bool Consensus::is_suspected(ValidatorIndex peer) const { return replica_->detec
 
 bool Consensus::is_silent(ValidatorIndex peer) const { return replica_->detector_.is_silent(peer); }
 
+bool Consensus::is_inactive(ValidatorIndex peer) const { return replica_->detector_.is_inactive(replica_->now_, peer); }
+
 uint32_t Consensus::get_node_value(ValidatorIndex peer) const { return replica_->detector_.get_node_value(peer); }
 
 const CommitteePtr& Consensus::get_committee() const { return replica_->epoch_->committee; }

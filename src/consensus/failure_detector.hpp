@@ -36,6 +36,7 @@ class FailureDetector {
   Instant get_next_silence_deadline() const { return next_silence_deadline_; }
 
   bool is_silent(ValidatorIndex peer) const;
+  bool is_inactive(Instant now, ValidatorIndex peer) const;
   bool is_suspected(ValidatorIndex peer) const;
   bool is_suspected_by_quorum(ValidatorIndex validator) const;
   // Whether `peer` has said that it will not propose in `round` of the current epoch.

@@ -22,6 +22,7 @@ struct LeaderView {
   std::optional<protocol::Round> promise_round;  // the round for which this validator may make promises
   std::vector<ValidatorIndex> suspected;         // ascending
   std::vector<ValidatorIndex> silent;            // ascending
+  std::vector<ValidatorIndex> inactive;          // ascending
   bool operator==(const LeaderView&) const = default;
 };
 
@@ -38,6 +39,7 @@ struct Context {
 
   bool is_suspected(ValidatorIndex index) const { return std::ranges::binary_search(view.suspected, index); }
   bool is_silent(ValidatorIndex index) const { return std::ranges::binary_search(view.silent, index); }
+  bool is_inactive(ValidatorIndex index) const { return std::ranges::binary_search(view.inactive, index); }
 
   void send(ValidatorIndex recipient, Message message) {
     commands.emplace_back(SendMessage{{recipient}, std::move(message)});

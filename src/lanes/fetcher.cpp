@@ -158,12 +158,20 @@ void Fetcher::store_batches(const Request& answered, std::optional<ValidatorInde
   }
 }
 
+bool Fetcher::is_due(const Request& request) const {
+  if (request.attempt_count > 0) return request.due_time <= context_.now;
+  const ValidatorIndex lane = request.message.tip.lane;
+  // A running validator sends its deferred batches when a block is proposed, so it would not be inactive by now.
+  const bool is_owner_stalled = request.origin == Origin::requested && context_.is_inactive(lane);
+  const Duration advance = is_owner_stalled ? context_.options.fetch_delay * 3 / 4 : 0ms;
+  return request.due_time - advance <= context_.now || context_.is_silent(lane);
+}
+
 void Fetcher::on_tick() {
   has_progress_ |=
       std::erase_if(requests_, [this](const auto& entry) { return entry.second.expiry_time <= context_.now; }) > 0;
   for (auto& [digest, request] : requests_) {
-    const bool is_wait_useless = request.attempt_count == 0 && context_.is_silent(request.message.tip.lane);
-    if (request.due_time <= context_.now || is_wait_useless) send_request(request);
+    if (is_due(request)) send_request(request);
   }
 }
 

@@ -45,6 +45,7 @@ class Fetcher {
   // Leaves out the older batches that are in the pool.
   BatchRequest narrow_request(BatchRequest request) const;
   void load_batches(const Request& request);
+  bool is_due(const Request& request) const;
   void send_request(Request& request);
   // `sender` is absent for batches from the log.
   void store_batches(const Request& answered, std::optional<ValidatorIndex> sender, const BatchReply& reply);

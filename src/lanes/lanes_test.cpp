@@ -353,6 +353,19 @@ TEST_F(LanesTest, VoterDoesNotWaitForTheBatchOfASilentValidator) {
   EXPECT_EQ(nodes[5].accepted_blocks.size(), 1);
 }
 
+TEST_F(LanesTest, VoterWaitsBrieflyForTheBatchOfAnInactiveValidator) {
+  is_lost = [](auto sender, auto recipient) { return sender == 0 && recipient != 1; };
+  submit(0, 1);
+  const BlockPtr block = propose(1, genesis);
+  nodes[4].lanes->set_leader_view({.upcoming_leaders = {1, 2}, .inactive = {0}});
+  for (const ValidatorIndex voter : {4, 5}) nodes[voter].lanes->check_payload(now, block, genesis);
+  advance(options.fetch_delay / 4 - 1ms);
+  EXPECT_EQ(nodes[4].accepted_blocks.size(), 0);
+  advance(1ms);
+  EXPECT_EQ(nodes[4].accepted_blocks.size(), 1);
+  EXPECT_EQ(nodes[5].accepted_blocks.size(), 0);
+}
+
 TEST_F(LanesTest, ProposalResetsTheBackoffOfAPendingFetch) {
   is_lost = [](auto sender, auto) { return sender == 0; };
   submit(0, 1);

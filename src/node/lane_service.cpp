@@ -90,6 +90,7 @@ void LaneService::update_leader_view(const consensus::Consensus& consensus) {
     if (validator.index != identity_.index && consensus.is_suspected(validator.index))
       view.suspected.push_back(validator.index);
     if (consensus.is_silent(validator.index)) view.silent.push_back(validator.index);
+    if (consensus.is_inactive(validator.index)) view.inactive.push_back(validator.index);
   }
   suspected_count_ = view.suspected.size();
   lanes_.set_leader_view(std::move(view));
