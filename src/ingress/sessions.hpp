@@ -3,7 +3,6 @@
 
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <map>
 #include <set>
 #include <unordered_map>
 
@@ -52,7 +51,7 @@ class Sessions {
   // Closes the connection and invalidates `session`.
   void remove(Session& session);
   Session* find(SessionId id);
-  // Ascending. A copy, so the caller may remove sessions while it iterates.
+  // A copy, so the caller may remove sessions while it iterates.
   std::vector<SessionId> get_ids() const;
 
   // Replaces the session's earlier login to the same account.
@@ -70,7 +69,7 @@ class Sessions {
   void detach(const Session& session, const protocol::AccountId& account, const ActiveLogin& login);
 
   // Both are node-based, because sessions and accounts point at each other.
-  std::map<SessionId, Session> sessions_;
+  std::unordered_map<SessionId, Session> sessions_;
   std::unordered_map<protocol::AccountId, AccountEntry, FixedBytesHash> accounts_;
   std::set<std::pair<uint64_t, LoginId>> expiries_;  // Of trade-only keys.
   SessionId last_id_ = 0;

@@ -2,6 +2,9 @@
 
 namespace tuvalo::load {
 
+// One update can hold thousands of outcomes. Recording them all at once would delay the thread's pre-confirmations.
+constexpr size_t max_task_order_count = 64;
+
 uint64_t OrderTracker::add_order(const OrderRecord& order) {
   ++statistics_.get_interval(order.intended_time).sent_count;
   statistics_.send_lag.record(get_elapsed() - order.intended_time);
@@ -18,21 +21,37 @@ uint64_t OrderTracker::add_order(const OrderRecord& order) {
 
 void OrderTracker::reject_order(uint64_t tag, std::string_view reason) {
   ++statistics_.refusal_counts["client_" + std::string(reason)];
-  resolve_order(tag, Resolution::not_sent);
+  resolve_order(tag, Resolution::not_sent, get_elapsed());
 }
 
 Statistics OrderTracker::finish() {
+  resolve_saved_orders(saved_orders_.size());
   for (uint64_t tag = 0; tag < slots_.size(); ++tag) {
-    if (slots_[tag]) resolve_order(tag, Resolution::unresolved);
+    if (slots_[tag]) resolve_order(tag, Resolution::unresolved, get_elapsed());
   }
   history_.flush();
   return std::move(statistics_);
 }
 
-void OrderTracker::resolve_order(uint64_t tag, Resolution resolution) {
+void OrderTracker::resolve_saved_orders(size_t max_count) {
+  for (size_t count = 0; count < max_count && !saved_orders_.empty(); ++count, saved_orders_.pop_front()) {
+    const auto& [tag, height, time] = saved_orders_.front();
+    get_order(tag).saved_height = height;
+    resolve_order(tag, Resolution::finalized, time);
+  }
+}
+
+void OrderTracker::post_saved_orders() {
+  runner_.post([this] {
+    resolve_saved_orders(max_task_order_count);
+    if (!saved_orders_.empty()) post_saved_orders();
+  });
+}
+
+void OrderTracker::resolve_order(uint64_t tag, Resolution resolution, Duration time) {
   OrderRecord& order = get_order(tag);
   order.resolution = resolution;
-  order.resolution_time = get_elapsed();
+  order.resolution_time = time;
   if (resolution == Resolution::finalized) {
     count_finalized(order);
   } else {
@@ -88,14 +107,16 @@ void OrderTracker::on_refused(const client::OrderRef& order, protocol::Admission
 }
 
 void OrderTracker::on_saved(const client::OrderRef& order, const client::Saved& saved) {
-  get_order(order.tag).saved_height = saved.header.height;
-  resolve_order(order.tag, Resolution::finalized);
+  if (saved_orders_.empty()) post_saved_orders();
+  saved_orders_.push_back({order.tag, saved.header.height, get_elapsed()});
 }
 
-void OrderTracker::on_dropped(const client::OrderRef& order) { resolve_order(order.tag, Resolution::dropped); }
+void OrderTracker::on_dropped(const client::OrderRef& order) {
+  resolve_order(order.tag, Resolution::dropped, get_elapsed());
+}
 
 void OrderTracker::on_unknown(const client::OrderRef& order, client::UnknownCause /*cause*/) {
-  resolve_order(order.tag, Resolution::unknown);
+  resolve_order(order.tag, Resolution::unknown, get_elapsed());
 }
 
 void OrderTracker::on_update(const protocol::ResultHeader& /*header*/, const protocol::AccountUpdate& update) {

@@ -7,6 +7,7 @@
 #include "client/events.hpp"
 #include "load/block_monitor.hpp"
 #include "load/report.hpp"
+#include "util/task_runner.hpp"
 
 namespace tuvalo::load {
 
@@ -21,8 +22,9 @@ struct TrackerProgress {
 
 class OrderTracker final : public client::Listener {
  public:
-  OrderTracker(const Clock& clock, BlockMonitor& monitor, HistoryWriter* history)
-      : clock_(clock), monitor_(monitor), history_(history) {}
+  // Call it only from tasks of `runner`, which must not run a task after the tracker's destruction.
+  OrderTracker(TaskRunner& runner, const Clock& clock, BlockMonitor& monitor, HistoryWriter* history)
+      : runner_(runner), clock_(clock), monitor_(monitor), history_(history) {}
 
   void add_trader(const protocol::AccountId& account, uint32_t trader) { traders_[account] = {.index = trader}; }
   void set_start_time(Instant start_time) { start_time_ = start_time; }
@@ -31,7 +33,7 @@ class OrderTracker final : public client::Listener {
   uint64_t add_order(const OrderRecord& order);
   // The order never left this process.
   void reject_order(uint64_t tag, std::string_view reason);
-  size_t get_unresolved_count() const { return slots_.size() - free_tags_.size(); }
+  size_t get_unresolved_count() const { return slots_.size() - free_tags_.size() - saved_orders_.size(); }
 
   const TrackerProgress& get_progress() const { return progress_; }
   // Records the remaining orders as unresolved. It is the last call.
@@ -54,11 +56,20 @@ class OrderTracker final : public client::Listener {
     bool has_logged_in = false;
   };
 
+  struct SavedOrder {
+    uint64_t tag = 0;
+    protocol::Height height;
+    Duration time{};
+  };
+
   Duration get_elapsed() const { return clock_.get_now() - start_time_; }
   OrderRecord& get_order(uint64_t tag) { return slots_.at(tag).value(); }
-  void resolve_order(uint64_t tag, Resolution resolution);
+  void resolve_saved_orders(size_t max_count);
+  void post_saved_orders();
+  void resolve_order(uint64_t tag, Resolution resolution, Duration time);
   void count_finalized(const OrderRecord& order);
 
+  TaskRunner& runner_;
   const Clock& clock_;
   BlockMonitor& monitor_;
   HistoryBuffer history_;
@@ -66,6 +77,7 @@ class OrderTracker final : public client::Listener {
   boost::unordered_flat_map<protocol::AccountId, Trader, FixedBytesHash> traders_;
   std::deque<std::optional<OrderRecord>> slots_;  // By tag.
   std::vector<uint64_t> free_tags_;
+  std::deque<SavedOrder> saved_orders_;  // Not recorded yet. While there are any, a task is posted.
   ResultRecord last_result_;
   client::PreconfirmedPtr last_preconfirmed_;  // The orders of one batch share it.
   Statistics statistics_;

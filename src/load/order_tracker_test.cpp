@@ -14,6 +14,17 @@ struct ManualClock final : Clock {
   Instant now;
 };
 
+struct ManualRunner final : TaskRunner {
+  void post(Task task) override { tasks.push_back(std::move(task)); }
+  void post_after(Duration /*delay*/, Task task) override { post(std::move(task)); }
+  void run_next_task() {
+    const Task task = std::move(tasks.front());
+    tasks.pop_front();
+    task();
+  }
+  std::deque<Task> tasks;
+};
+
 struct Tracker : testing::Test {
   client::OrderRef send_order() { return {.tag = tracker.add_order({})}; }
   void preconfirm_order(const client::OrderRef& order) {
@@ -21,9 +32,10 @@ struct Tracker : testing::Test {
   }
   void save_order(const client::OrderRef& order) { tracker.on_saved(order, {{}, {}, {}}); }
 
+  ManualRunner runner;
   ManualClock clock;
   BlockMonitor monitor;
-  OrderTracker tracker{clock, monitor, nullptr};
+  OrderTracker tracker{runner, clock, monitor, nullptr};
 };
 
 TEST_F(Tracker, MeasuresFromIntendedTimeNotFromLateSend) {
@@ -37,6 +49,17 @@ TEST_F(Tracker, MeasuresFromIntendedTimeNotFromLateSend) {
   EXPECT_EQ(statistics.send_lag.compute_quantile(1000, 1), 30ms);
   EXPECT_EQ(statistics.intervals[0].preconfirmation.compute_quantile(1000, 1), 32ms);
   EXPECT_EQ(statistics.intervals[0].finality.compute_quantile(1000, 1), 132ms);
+}
+
+TEST_F(Tracker, RecordsManyOutcomesInSeveralTasksWithTheirTimesOfArrival) {
+  clock.now += 100ms;
+  for (int i = 0; i < 1000; ++i) save_order(send_order());
+  clock.now += 100ms;
+  runner.run_next_task();
+  EXPECT_LT(tracker.get_progress().finalized_count, 100);
+  while (!runner.tasks.empty()) runner.run_next_task();
+  EXPECT_EQ(tracker.get_progress().finalized_count, 1000);
+  EXPECT_EQ(tracker.finish().intervals[0].finality.compute_quantile(1000, 1000), 100ms);
 }
 
 TEST_F(Tracker, CountsEachOrderOnceAndOnlyFinalizedOrdersAsFinite) {

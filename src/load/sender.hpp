@@ -38,7 +38,7 @@ struct SenderContext {
 class Sender {
  public:
   Sender(net::Loop& loop, const SenderContext& context)
-      : loop_(loop), context_(context), tracker_(context.clock, context.monitor, context.history) {}
+      : loop_(loop), context_(context), tracker_(loop, context.clock, context.monitor, context.history) {}
 
   // Opens a connection and logs `traders` in. Their `client_index` is get_client_count() before the call.
   [[nodiscard]] Result<> add_client(protocol::ValidatorIndex validator, const client::Timeouts& timeouts,
