@@ -34,9 +34,9 @@ class ClusterCheck {
 
   Result<> run() {
     TUVALO_TRY(wait_for_nodes());
-    auto traders = std::async(std::launch::async, [this] {
-      return find_registration_order(inputs_.histories, inputs_.header.trader_count, pool_);
-    });
+    Result<std::vector<uint32_t>> traders;
+    std::jthread history_scanner(
+        [&] { traders = find_registration_order(inputs_.histories, inputs_.header.trader_count, pool_); });
     TUVALO_TRY(follow_chain());
 
     // No order of a history can execute later than this.
@@ -45,8 +45,9 @@ class ClusterCheck {
     auto compared = std::async(std::launch::async, [this] {
       return run_on_each_node([this](size_t index) { return compare_node(nodes_[index], compared_counts_[index]); });
     });
-    Result<HistorySummary> checked = traders.get().and_then(
-        [&](std::vector<uint32_t> order) { return check_histories(blocks, last_height, std::move(order)); });
+    history_scanner.join();
+    Result<HistorySummary> checked =
+        traders.and_then([&](const auto& order) { return check_histories(blocks, last_height, order); });
     TUVALO_TRY(compared.get());
     const HistorySummary summary = TUVALO_TRY(checked);
     blocks.copy_failures(nodes_);
