@@ -27,6 +27,21 @@ TEST(Committee, RejectsRepeatedSignersAndSignaturesOfAnotherTypeOrEpoch) {
   EXPECT_FALSE(checker.check(committee, later_vote, validators.sign_by_first(later_vote, 3), Threshold::quorum));
 }
 
+TEST(Committee, NamesTheOneInvalidSignatureAmongNewAndRememberedOnes) {
+  const TestCommittee validators(std::vector<uint64_t>(21, 5));
+  const VoteStatement vote{{Epoch(1), Round(1)}};
+  for (size_t signer = 0; signer < 21; ++signer) {
+    SignatureSet signatures = validators.sign_by_first(vote, 21);
+    signatures[signer].signature.back() ^= 1;
+    SignatureChecker checker;
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      const Result<> checked = checker.check(*validators.committee, vote, signatures, Threshold::quorum);
+      ASSERT_FALSE(checked);
+      EXPECT_EQ(checked.error().message, fmt::format("the signature of validator {} is invalid", signer));
+    }
+  }
+}
+
 TEST(Committee, LeadersFollowStake) {
   const TestCommittee validators({1, 2, 5, 8});
   std::vector<uint64_t> round_counts(4);

@@ -36,10 +36,20 @@ Result<> SignatureChecker::check_message(const Committee& committee, const Hash&
   if (!committee.is_reached(threshold, stake)) {
     return make_error("signers hold stake {} of {}, which is too little", stake, committee.get_total_stake());
   }
+  // The signatures that are not remembered are verified together, which is several times faster.
+  std::vector<crypto::SignedDigest> inputs;
+  std::vector<std::pair<ValidatorIndex, Hash>> entries;
   for (const auto& [signer, signature] : signatures) {
-    if (!is_valid(committee.find_validator(signer)->consensus_key, message, signature)) {
-      return make_error("the signature of validator {} is invalid", signer);
-    }
+    const PublicKey& key = committee.find_validator(signer)->consensus_key;
+    const Hash entry = compute_entry(key, message, signature);
+    if (recent_.contains(entry) || older_.contains(entry)) continue;
+    inputs.push_back({key, message, signature});
+    entries.emplace_back(signer, entry);
+  }
+  const std::vector<bool> verdicts = crypto::verify_signatures(inputs);
+  for (size_t i = 0; i < entries.size(); ++i) {
+    if (!verdicts[i]) return make_error("the signature of validator {} is invalid", entries[i].first);
+    remember(entries[i].second);
   }
   return {};
 }
