@@ -1,4 +1,5 @@
 // The decoders of everything that arrives on a TLS connection, apart from peers' messages.
+#include "crypto/session_cache.hpp"
 #include "fuzz/decoder_target.hpp"
 #include "net/framing.hpp"
 #include "node/verifier_protocol.hpp"
@@ -71,7 +72,7 @@ const crypto::SignedAction sealed_action{.action = {1, 2, 3}};
 // Only the action that was sealed may open.
 void run_envelope(ByteView input) {
   auto envelope = copy_prefix<crypto::Envelope>(input);
-  crypto::EnvelopeOpener opener({}, 1, epoch_secret, 4);
+  crypto::EnvelopeOpener opener({}, 1, epoch_secret, std::make_shared<crypto::SessionCache>(4));
   TUVALO_ASSERT(opener.open(envelope).value_or(sealed_action) == sealed_action);
   opener.mask(envelope);
   TUVALO_ASSERT(opener.open(envelope).value_or(sealed_action) == sealed_action);
