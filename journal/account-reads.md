@@ -49,3 +49,11 @@ A refused read answered `unavailable`, like a pruned one, and the SDK gives up o
 An audit of one overloaded validator (6 million orders, load average 80) found it: the SDK reported updates of 10 s ago as
 missed, and about 10,000 orders as `unknown`. A new failure code would not decode in released clients, and an empty reply
 means "there is no gap". So a busy validator now does not reply, and the client's timeout takes it to the next.
+
+## Out of reads is not pruned either
+
+A search that used up its 512 reads with nothing found also answered `unavailable`. That takes an account that was idle for
+over 256 blocks and then busy for over 256, all older than the results in memory: a market maker that starts quoting through
+another connection while this one is down. Every validator gives the same answer, so the SDK reported retained updates as
+missed. It was found by reading. A search now keeps its two bounds and goes to the back of the queue. A per-account cache of
+bounds across requests was the alternative, but the client rotates through validators, so each would start from nothing.

@@ -8,17 +8,23 @@ using namespace protocol;
 constexpr Duration read_timeout = 1s;
 constexpr size_t max_waiting_read_count = 8192;
 
-template <class Find, class Handler>
-void AccountReader::queue_read(Find find, Handler on_read) {
-  auto run = [this, find = std::move(find), on_read = std::move(on_read)](UpdateFinder* finder) {
-    context_.runners.core.post([on_read, result = find(finder)]() mutable { on_read(std::move(result)); });
-  };
-  context_.runners.archive.post(
-      [this, read = QueuedRead{context_.clock.get_now() + read_timeout, std::move(run)}]() mutable {
-        if (queued_reads_.size() >= max_waiting_read_count) return read.run(nullptr);
-        queued_reads_.push_back(std::move(read));
-        if (queued_reads_.size() == 1) context_.runners.archive.post([this] { run_next_read(); });
-      });
+void AccountReader::queue_read(Instant expires_at, std::function<void(UpdateFinder*)> run) {
+  context_.runners.archive.post([this, read = QueuedRead{expires_at, std::move(run)}]() mutable {
+    if (queued_reads_.size() >= max_waiting_read_count) return read.run(nullptr);
+    queued_reads_.push_back(std::move(read));
+    if (queued_reads_.size() == 1) context_.runners.archive.post([this] { run_next_read(); });
+  });
+}
+
+// A long search takes several turns. Only the first can expire, or a search longer than the timeout would never end.
+void AccountReader::queue_search(const PageSearch& search, Instant expires_at, const Ledger::UpdatesHandler& on_read) {
+  queue_read(expires_at, [this, search = search, on_read](UpdateFinder* finder) mutable {
+    auto updates = finder != nullptr ? finder->find_page(search) : std::nullopt;
+    if (!updates && finder != nullptr && finder->is_exhausted()) return queue_search(search, Instant::max(), on_read);
+    UpdatesPage page = tl::unexpected(finder != nullptr ? UpdatesFailure::not_stored : UpdatesFailure::busy);
+    if (updates) page = std::move(*updates);
+    context_.runners.core.post([on_read, page = std::move(page)]() mutable { on_read(std::move(page)); });
+  });
 }
 
 void AccountReader::run_next_read() {
@@ -33,27 +39,20 @@ void AccountReader::read_updates(const AccountId& account, Height after, size_t 
                                  Ledger::UpdatesHandler on_read) {
   read_latest_heights({account}, Height(0), [=, this, on_read = std::move(on_read)](const LatestHeights& latest) {
     if (!latest) return on_read(tl::unexpected(UpdatesFailure::busy));
-    const auto find_page = [=, latest = latest->front()](UpdateFinder* finder) -> UpdatesPage {
-      if (finder == nullptr) return tl::unexpected(UpdatesFailure::busy);
-      auto page = finder->find_page(account, after, latest, max_count);
-      if (!page) return tl::unexpected(UpdatesFailure::not_stored);
-      return std::move(*page);
-    };
-    queue_read(find_page, on_read);
+    queue_search({account, after, max_count, after, latest->front()}, context_.clock.get_now() + read_timeout, on_read);
   });
 }
 
 void AccountReader::read_update_heights(std::vector<AccountId> accounts, Height height,
                                         Ledger::UpdateHeightsHandler on_read) {
   auto resume = [=, this, on_read = std::move(on_read)](const LatestHeights& latest) {
-    const auto find_heights = [=](UpdateFinder* finder) {
+    queue_read(context_.clock.get_now() + read_timeout, [=, this](UpdateFinder* finder) {
       std::vector<std::optional<Height>> heights(accounts.size());
       for (size_t index = 0; latest && finder != nullptr && index < accounts.size(); ++index) {
         heights[index] = finder->find_update_height(accounts[index], (*latest)[index], height);
       }
-      return heights;
-    };
-    queue_read(find_heights, on_read);
+      context_.runners.core.post([on_read, heights = std::move(heights)]() mutable { on_read(std::move(heights)); });
+    });
   };
   read_latest_heights(std::move(accounts), height, std::move(resume));
 }

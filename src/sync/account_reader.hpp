@@ -35,8 +35,8 @@ class AccountReader {
     std::function<void(UpdateFinder*)> run;
   };
 
-  template <class Find, class Handler>
-  void queue_read(Find find, Handler on_read);
+  void queue_read(Instant expires_at, std::function<void(UpdateFinder*)> run);
+  void queue_search(const PageSearch& search, Instant expires_at, const Ledger::UpdatesHandler& on_read);
   void run_next_read();
   // Passes on the accounts' latest update heights once those are stored, or nothing if there is no state at or above
   // `min_height` or they are not stored in time.

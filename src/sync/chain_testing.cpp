@@ -126,7 +126,7 @@ std::vector<crypto::Envelope> TestChain::make_orders(const Block& block, size_t 
       const crypto::ViewerKey& viewer_key = traders_[index].viewer_key;
       add_order(index, Register{traders_[index].stealth_public_keys,
                                 crypto::prove_viewer_possession(chain_id, public_keys, viewer_key).value()});
-    } else if (block.height.value % (uint64_t{1} << index) == 0) {
+    } else if (block.height >= first_trading_height && block.height.value % (uint64_t{1} << index) == 0) {
       add_cancel(index);
     }
   }

@@ -31,6 +31,7 @@ class TestChain {
   protocol::ChainId chain_id{};
   std::vector<crypto::SigningKey> validator_keys;
   execution::KeyRing epoch_keys;
+  protocol::Height first_trading_height;  // below it, traders only register
 
  private:
   template <class Statement>

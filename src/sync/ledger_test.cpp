@@ -224,6 +224,14 @@ TEST_F(LedgerTest, PagesOfUpdatesAreCompleteForBusyAndQuietAccounts) {
   }
 }
 
+TEST_F(LedgerTest, FindsUpdatesAfterAnIdlePeriodLongerThanOneTurnOfReads) {
+  chain.first_trading_height = Height(350);
+  cluster.run_to_height(730);
+  restart_and_halt();
+  const Height registration_height = chain.get_update_heights(0).front();
+  EXPECT_EQ(read_page(0, registration_height, 2), (std::vector{Height(350), Height(351)}));
+}
+
 TEST_F(LedgerTest, FloodOfReadsIsRefusedAndDoesNotDelayBlocks) {
   cluster.run_to_height(100);
   size_t answered_count = 0;

@@ -9,7 +9,7 @@ constexpr size_t max_recent_block_count = 256;
 constexpr size_t max_recent_order_count = 1'000'000;
 // Outcomes and events, of about 50 bytes each.
 constexpr size_t max_page_item_count = 65'536;
-// Bounds the time for which one request holds the archive runner.
+// Bounds the time for which one turn of a request holds the archive runner.
 constexpr size_t max_store_read_count = 512;
 
 void RecentResults::add_entry(Entry entry) {
@@ -36,22 +36,24 @@ std::optional<Height> UpdateFinder::find_update_height(const AccountId& account,
 
 // Links lead backwards, which is slow for a busy account, and scanning forwards is slow for a quiet one. So it
 // alternates between both until the page is full or they meet.
-std::optional<std::vector<CertifiedUpdate>> UpdateFinder::find_page(const AccountId& account, Height after,
-                                                                    Height latest, size_t max_count) {
-  const auto has_room = [&] { return page_.size() < max_count && page_item_count_ < max_page_item_count; };
+std::optional<std::vector<CertifiedUpdate>> UpdateFinder::find_page(PageSearch& search) {
+  const AccountId& account = search.account;
+  const auto has_room = [&] { return page_.size() < search.max_count && page_item_count_ < max_page_item_count; };
   const auto take_partial_page = [&] { return page_.empty() ? std::nullopt : std::optional(std::move(page_)); };
-  page_height_ = after;
+  page_height_ = search.after;
   std::vector<Height> linked_heights;
-  Height scanned = after;
+  Height scanned = search.lower_bound;
+  Height latest = search.upper_bound;
   bool can_scan = true;
   while (latest > page_height_ && has_room()) {
     const std::optional<Height> previous = read_previous_height(account, latest);
     if (!previous) return take_partial_page();
-    linked_heights.push_back(std::exchange(latest, *previous));
+    search.upper_bound = linked_heights.emplace_back(std::exchange(latest, *previous));
     // A link in memory costs nothing, so it is not worth a scan.
     if (!can_scan || recent_.find_entry(latest) != nullptr || ++scanned > latest) continue;
     std::optional<Update> update = read_update(account, scanned);
     can_scan = update && (!*update || !(*update)->update.is_registered || add_to_page(std::move(**update)));
+    if (can_scan) search.lower_bound = scanned;
   }
   for (; !linked_heights.empty() && has_room(); linked_heights.pop_back()) {
     std::optional<Update> update = read_update(account, linked_heights.back());
@@ -60,11 +62,14 @@ std::optional<std::vector<CertifiedUpdate>> UpdateFinder::find_page(const Accoun
   return std::move(page_);
 }
 
+bool UpdateFinder::is_exhausted() const { return store_read_count_ > max_store_read_count; }
+
 std::optional<UpdateFinder::Update> UpdateFinder::read_update(const AccountId& account, Height height) {
   if (const RecentResults::Entry* entry = recent_.find_entry(height)) {
     return entry->result->updates.find_proven_update(account);
   }
-  if (++store_read_count_ > max_store_read_count) return std::nullopt;
+  ++store_read_count_;
+  if (is_exhausted()) return std::nullopt;
   auto stored = context_.check_read(context_.results->get_update(height, account));
   if (!stored) return std::nullopt;
   if (!*stored) return Update();

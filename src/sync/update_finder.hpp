@@ -27,7 +27,16 @@ class RecentResults {
   size_t order_count_ = 0;
 };
 
-// Serves one request, with a bounded number of reads from the store.
+// The search for an account's first updates above `after`. It narrows as it runs, so another finder can continue it.
+struct PageSearch {
+  protocol::AccountId account{};
+  protocol::Height after;
+  size_t max_count = 0;
+  protocol::Height lower_bound;  // the account has no update above `after` and at or below it
+  protocol::Height upper_bound;  // the height of an update of the account, at first its latest
+};
+
+// Serves one turn of a request, with a bounded number of reads from the store.
 class UpdateFinder {
  public:
   UpdateFinder(Context& context, const RecentResults& recent) : context_(context), recent_(recent) {}
@@ -35,9 +44,9 @@ class UpdateFinder {
   // Follows the links from the account's update at `latest` down to `height`.
   std::optional<protocol::Height> find_update_height(const protocol::AccountId& account, protocol::Height latest,
                                                      protocol::Height height);
-  // The first updates above `after`, or nothing if the first cannot be found. Call it once.
-  std::optional<std::vector<CertifiedUpdate>> find_page(const protocol::AccountId& account, protocol::Height after,
-                                                        protocol::Height latest, size_t max_count);
+  // Returns nothing if the first update is not stored, or is not found before is_exhausted(). Call it once.
+  std::optional<std::vector<CertifiedUpdate>> find_page(PageSearch& search);
+  bool is_exhausted() const;
 
  private:
   // Empty if the height did not touch the account.
