@@ -11,11 +11,6 @@ BlockPtr Auditor::find_block(const Hash& hash) const {
   return found != blocks_.end() ? found->second : nullptr;
 }
 
-BlockPtr Auditor::find_finalized_block(Height height) const {
-  const auto found = finalized_.find(height);
-  return found != finalized_.end() ? found->second : nullptr;
-}
-
 void Auditor::report(std::string violation) {
   if (violation_.empty()) violation_ = std::move(violation);
 }

@@ -21,7 +21,6 @@ class Auditor {
   // Empty if there is none.
   const std::string& get_violation() const { return violation_; }
   BlockPtr find_block(const Hash& hash) const;
-  BlockPtr find_finalized_block(Height height) const;
   const std::vector<QuorumCertificate>& get_quorum_certificates() const { return quorum_certificates_; }
 
  private:

@@ -187,9 +187,7 @@ protocol::AccountView Exchange::get_account_view(AccountIndex account) const {
   return view;
 }
 
-Statistics Exchange::get_statistics() const {
-  return {state_->books.get_order_count(), state_->liquidation_queue.size()};
-}
+uint64_t Exchange::get_resting_order_count() const { return state_->books.get_order_count(); }
 
 Totals Exchange::compute_totals() const { return exchange::compute_totals(*state_); }
 

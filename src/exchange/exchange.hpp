@@ -41,12 +41,6 @@ struct Totals {
   bool operator==(const Totals&) const = default;
 };
 
-// Private to validators: these counts describe the dark book.
-struct Statistics {
-  uint64_t resting_order_count = 0;
-  uint64_t liquidation_backlog = 0;  // Accounts known to be under water that wait for their turn or for liquidity.
-};
-
 // Returns an error that names the first invalid field.
 [[nodiscard]] Result<> validate_market_parameters(const protocol::MarketParameters& parameters);
 
@@ -96,7 +90,7 @@ class Exchange {
   // The view without `open_orders`, whose cost does not depend on the number of orders.
   protocol::AccountView get_account_summary(AccountIndex account) const;
   protocol::AccountView get_account_view(AccountIndex account) const;
-  Statistics get_statistics() const;
+  uint64_t get_resting_order_count() const;
   // Visits every account.
   Totals compute_totals() const;
 

@@ -116,7 +116,7 @@ void measure_scale(benchmark::State& state) {
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   state.counters["ns_per_action"] = 1e9 * seconds / static_cast<double>(action_count);
-  state.counters["resting_orders"] = static_cast<double>(venue.exchange.get_statistics().resting_order_count);
+  state.counters["resting_orders"] = static_cast<double>(venue.exchange.get_resting_order_count());
   state.counters["process_peak_mib"] = static_cast<double>(usage.ru_maxrss) / 1'024;
 }
 BENCHMARK(measure_scale)

@@ -174,7 +174,7 @@ TEST_F(Limits, MatchStepsAreBoundedPerBlock) {
               testing::AllOf(testing::SizeIs(2),
                              testing::Each(testing::Field(&OrderCancelledEvent::reason, CancelReason::match_limit))));
   EXPECT_EQ(apply(maker, CancelAll{}), "ok");
-  EXPECT_EQ(exchange.get_statistics().resting_order_count, 0);
+  EXPECT_EQ(exchange.get_resting_order_count(), 0);
 }
 
 TEST_F(Limits, TriggersBeyondTheBlocksLimitFireInTheNext) {

@@ -45,7 +45,6 @@ class StepSource {
                           (int64_t{1} << 46) / tick_lot_value_});
   }
 
-  int64_t get_base_price() const { return base_price_; }
   Money draw_money(int64_t lots) { return Money(draw(1, lots * size_unit_ * base_price_ * tick_lot_value_)); }
   AccountIndex draw_account() { return static_cast<AccountIndex>(draw(0, account_count - 1)); }
 

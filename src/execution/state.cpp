@@ -71,7 +71,6 @@ Effects State::apply(const OpenedBlockPtr& block) {
 
 const ChainId& State::get_chain_id() const { return data_->chain_id; }
 const EpochCursor& State::get_cursor() const { return data_->cursor; }
-uint64_t State::get_time_ms() const { return data_->time_ms; }
 const CommitteePtr& State::get_committee() const { return data_->committee; }
 const std::optional<EpochInfo>& State::get_next_epoch() const { return data_->next_epoch; }
 const std::optional<PendingEpoch>& State::get_pending_epoch() const { return data_->pending_epoch; }

@@ -28,7 +28,6 @@ class State {
   const protocol::ChainId& get_chain_id() const;
   const EpochCursor& get_cursor() const;
   protocol::Height get_height() const { return get_cursor().height; }
-  uint64_t get_time_ms() const;
   // Of the last block's epoch.
   const protocol::CommitteePtr& get_committee() const;
   // As in the last BlockResult.

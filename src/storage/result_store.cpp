@@ -185,13 +185,6 @@ StorageResult<protocol::EpochProof> ResultStore::get_epoch_proof(protocol::Epoch
   return state_->get_value<protocol::EpochProof>(ResultPart::epoch_proof, epoch.value);
 }
 
-void ResultStore::discard_from(Height first_height) {
-  for (const ResultPart part : {ResultPart::block, ResultPart::certificate, ResultPart::outputs, ResultPart::updates,
-                                ResultPart::output_paths}) {
-    state_->get_log(part).forget_heights(first_height.value, UINT64_MAX);
-  }
-}
-
 RangeSet ResultStore::get_heights(ResultPart part) const { return state_->get_log(part).get_heights(); }
 
 StorageResult<> ResultStore::sync() {

@@ -93,9 +93,6 @@ class ResultStore {
   // The proof whose `info` describes `epoch`.
   [[nodiscard]] StorageResult<protocol::EpochProof> get_epoch_proof(protocol::Epoch epoch) const;
 
-  // Forgets every part of the heights at or above `first_height`, such as results that a certificate contradicts.
-  void discard_from(protocol::Height first_height);
-
   // The heights at which `part` is stored; for ResultPart::epoch_proof, the epochs.
   RangeSet get_heights(ResultPart part) const;
 

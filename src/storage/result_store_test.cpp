@@ -69,9 +69,6 @@ TEST(ResultStore, StoresEveryPart) {
   EXPECT_EQ(require_value(store->get_epoch_proof(protocol::Epoch(2))).info.epoch, protocol::Epoch(2));
   EXPECT_TRUE(has_error(store->get_block(Height(8)), ErrorKind::missing));
   EXPECT_TRUE(has_error(store->get_updates(Height(9)), ErrorKind::missing));
-  store->discard_from(Height(9));
-  EXPECT_TRUE(has_error(store->get_certificate(Height(9)), ErrorKind::missing));
-  EXPECT_TRUE(store->get_epoch_proof(protocol::Epoch(2)));
 }
 
 TEST(ResultStore, PowerLossKeepsTheSyncedVersionOrALaterOne) {
