@@ -30,12 +30,26 @@ context is keyed again when the session changes. A context per session was not b
 `crypto_bench` gives 620 ns per `open` within one session, and 807 ns when the session changes on every envelope. Sealing,
 proof included, takes 1,320 ns; the signature, at 20,700 ns, is what limits a client.
 
-The cache has two generations instead of an LRU list, so a hit is one lookup and no write.
+## One cache for all threads
 
-## Known cost
+At first each opener had its own cache, to keep locks off this path. So the ingress, the dispatch thread and each thread of
+the compute pool paid a session's key exchange again: 40,000 sessions cost 1.7 s of processor time per thread and epoch. On
+21 hosts at 150,000 orders/s, 40,000 connections gave 13 blocks/s against 20 on 168 connections.
 
-The cache is per thread, to keep locks off this path. Each thread that meets a session pays the key exchange once per
-epoch: 40,000 sessions cost 1.7 s of CPU per thread after a key change, spread over their first orders.
+| Option | Verdict |
+|---|---|
+| One map under a mutex or a reader-writer lock | A preempted holder stalls the ingress, and each hit writes a shared cache line. Not built |
+| The old cache per thread, in front of a shared one | Keeps a copy per thread, and a thread's first hit still takes the lock. Not built |
+| One fixed array with sequence locks | 16 MiB to clear per epoch key, which the simulator creates by the thousand. Not built |
+| Sets of eight entries, allocated on first use, each with a sequence lock (**chosen**) | 646 and 815 ns per `open`, against 620 and 807 measured earlier for the private cache |
+
+A reader that races with a writer reports a miss, and a writer that finds the set locked gives up. Both cost one key
+exchange, so nobody waits. Two threads that meet a new session at the same moment both pay for it.
+
+**The epoch change.** A validator pays for a session at its first order, not at the change. In the standard workload 13% of
+the orders come from 40,000 small traders, so at 150,000 orders/s new sessions arrive at 19,000 a second at most: 0.8 cores,
+falling with a time constant of 2 s. A random delay before a client takes the new key is bounded by the old key's 2 s, and
+by calculation lowers that peak by less than a third. It was not built.
 
 ## Signing and sealing are separate
 

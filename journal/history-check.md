@@ -38,3 +38,22 @@ shard's, 40 of 1,859 and the warning.
 An unresolved order is correct during a halt, since no truthful answer exists. The checker calls it silent only if the
 chain finalized 60 more blocks after its expiry before the run ended. It judges that by the blocks' own times as well as by
 the client's height, because a client that is stuck sees no heights.
+
+## Reading from remote nodes
+
+`check` did not finish a run of 12 million orders on 21 hosts. The first guess was the 5.4 GB of bodies. The larger cost was the
+blocks that had none: for each pruned block it asked all 21 nodes in turn, about 0.1 s, before it started on the next.
+
+Now 24 threads each read a range of blocks, starting at different nodes, and check its bodies. Certificates are verified on
+all cores between epoch changes, the histories' first pass runs beside that, and the nodes are compared during the replay.
+
+Measured through 21 loopback proxies to four validators, with 5 ms per request and 150 MB/s each, on a busy host: 800,000
+orders, with the bodies of 735 blocks missing.
+
+| | Seconds |
+|---|---|
+| Before | 96 to pass the missing blocks, about half of the run. It then failed, probably on a proxy's idle connection |
+| After | 10.0 and 12.9 in all, for 2,048 and 4,170 blocks |
+
+The replay is still one thread, at 2.0 µs per order, and all threads together take 4.3 µs. For 12 million orders that
+extrapolates to 24 s, beside 36 s of download at 150 MB/s.

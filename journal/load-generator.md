@@ -20,6 +20,29 @@ The price is that the expiry is predicted 250 ms early, and that latencies exclu
 When the generator falls behind, it stops reading the workload instead of queueing signed orders, which would take memory
 and expire in the queue. The delay still counts, because intended times do not move.
 
+## Signing eight at a time
+
+Signing was 51% of the generator's processor time. Nearly all of a BIP-340 signature is the nonce's multiple of the
+generator, which the [vector backend](vector-curve-arithmetic.md) computes for eight inputs at once. The hashes and the
+scalar arithmetic stay with OpenSSL and libsecp256k1, and a test compares the bytes with the library's. `crypto_bench`, µs
+per signature, minimum of 100 on a busy Zen 5 host:
+
+| libsecp256k1 | 1 input | 2 | 8 | 32 | 64 |
+|---|---|---|---|---|---|
+| 22.5 | 28.4 | 10.9 | 3.2 | 2.4 | 2.3 |
+
+At 40,000 orders/s the generator then took 22 µs per order, 13% of it for signing. At 10,000 orders/s it took 51-57 µs: what
+remains is paid per packet and per wake-up, not per order.
+
+## Recording outcomes in slices
+
+With one busy trader, handling a block's update took about 1.4 µs per order, or 2 ms per block at 31,500 orders/s, during which
+the thread neither sent nor read. Over half of that was the generator's own histograms and history. It now notes the time of
+arrival, and does the rest 64 orders per task. The gain was not measured alone.
+
+Slicing the SDK's part was rejected. A program could then see a delivered height whose `on_saved` calls are still to come,
+store both, and after a restart be told that an executed order was dropped.
+
 ## The send tick
 
 Orders due within one tick share a packet. Four validators, profile `none`, 20,000 orders/s for 3 s, alternating, on a

@@ -38,6 +38,7 @@ TEST(SessionCacheTest, KeysWithEqualHashesAreDistinct) {
 TEST(SessionCacheTest, ConcurrentEvictionNeverReturnsAnotherSessionsContext) {
   constexpr size_t session_count = 12;
   std::vector<std::pair<X25519PublicKey, HpkeContext>> sessions;
+  sessions.reserve(session_count);
   for (size_t index = 0; index < session_count; ++index) sessions.emplace_back(make_key(index), make_context(index));
   SessionCache cache(8);
   std::atomic<size_t> hit_count = 0;
