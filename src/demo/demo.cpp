@@ -14,6 +14,9 @@
 namespace tuvalo::demo {
 namespace {
 
+// Not a long double, which fmt 9 prints as "1." when it rounds 0.96 up.
+double to_milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>(duration).count(); }
+
 using devnet::Devnet;
 using protocol::Side;
 
@@ -50,9 +53,9 @@ Result<protocol::Height> place_order(client::Trader& trader, const protocol::Pla
 
   if (progress.preconfirmed) {
     output << fmt::format("     pre-confirmed after {:.1f} ms by the leader, validator {}\n",
-                          progress.preconfirmation_latency / 1.0ms, progress.preconfirmed->leader);
+                          to_milliseconds(progress.preconfirmation_latency), progress.preconfirmed->leader);
   }
-  output << fmt::format("     saved after {:.1f} ms in final block {}\n", progress.final_latency / 1.0ms,
+  output << fmt::format("     saved after {:.1f} ms in final block {}\n", to_milliseconds(progress.final_latency),
                         outcome.height);
   auto address = outcome.stealth_addresses.begin();
   for (const protocol::TradingEvent& event : outcome.events) {
