@@ -20,6 +20,9 @@ constexpr size_t max_served_bytes_per_window = protocol::max_lane_bytes;
 constexpr size_t batch_overhead_bytes = 256;
 constexpr size_t max_load_count_per_peer = max_served_bytes_per_window / max_reply_bytes;
 
+// If more than one lane in this many is late, the cause is this validator or the network, and fetching would add load.
+constexpr size_t late_lane_divisor = 5;
+
 constexpr size_t withholding_fetch_count = 4;
 constexpr Duration withholding_window = 1s;
 
@@ -48,7 +51,7 @@ Chain Fetcher::require_chain(const LaneTip& from, const LaneTip& to, ValidatorIn
   }
   if (origin == Origin::announced && count_announced_requests(to.lane) >= max_announced_request_count) return chain;
   Request& request = requests_[chain.missing.digest];
-  request = {{chain.missing, from.sequence}, holder, origin, context_.now + delay, context_.now + request_lifetime};
+  request = {{chain.missing, from.sequence}, holder, origin, context_.now + delay, context_.now};
   load_batches(request);
   if (delay == 0ms) send_request(request);
   return chain;
@@ -136,10 +139,22 @@ void Fetcher::on_reply(ValidatorIndex sender, const BatchReply& reply) {
   const auto found = requests_.find(reply.batches.front()->header.hash);
   // A digest does not cover the signature, so a peer that answered first with a bad one would cost the block its vote.
   if (found == requests_.end() || std::ranges::count(found->second.recipients, sender) == 0) return;
-  std::deque<Instant>& times = fetch_times_[found->second.message.tip.lane];
-  times.push_back(context_.now);
-  if (times.size() > withholding_fetch_count) times.pop_front();
-  store_batches(found->second, sender, reply);
+  const Request& request = found->second;
+  fetched_batches_.insert(
+      {found->first, {request.message.tip.lane, request.start_time + context_.options.fetch_delay}});
+  store_batches(request, sender, reply);
+  count_withheld_batches();
+}
+
+void Fetcher::count_withheld_batches() {
+  std::erase_if(fetched_batches_, [this](const auto& entry) {
+    const auto [lane, deadline] = entry.second;
+    if (deadline > context_.now) return false;
+    std::deque<Instant>& times = withholding_times_[lane];
+    times.push_back(context_.now);
+    if (times.size() > withholding_fetch_count) times.pop_front();
+    return true;
+  });
 }
 
 void Fetcher::store_batches(const Request& answered, std::optional<ValidatorIndex> sender, const BatchReply& reply) {
@@ -158,26 +173,32 @@ void Fetcher::store_batches(const Request& answered, std::optional<ValidatorInde
   }
 }
 
-bool Fetcher::is_due(const Request& request) const {
+bool Fetcher::is_due(const Request& request, bool are_few_lanes_late) const {
   if (request.attempt_count > 0) return request.due_time <= context_.now;
   const ValidatorIndex lane = request.message.tip.lane;
-  // A running validator sends its deferred batches when a block is proposed, so it would not be inactive by now.
-  const bool is_owner_stalled = request.origin == Origin::requested && context_.is_inactive(lane);
-  const Duration advance = is_owner_stalled ? context_.options.fetch_delay * 3 / 4 : 0ms;
+  // Validators send their deferred batches when a proposal is due, so one that is slow or stalled stands out early.
+  const bool is_owner_late = request.origin == Origin::requested && (are_few_lanes_late || context_.is_inactive(lane));
+  const Duration advance = is_owner_late ? context_.options.fetch_delay * 3 / 4 : 0ms;
   return request.due_time - advance <= context_.now || context_.is_silent(lane);
 }
 
 void Fetcher::on_tick() {
-  has_progress_ |=
-      std::erase_if(requests_, [this](const auto& entry) { return entry.second.expiry_time <= context_.now; }) > 0;
+  has_progress_ |= std::erase_if(requests_, [this](const auto& entry) {
+                     return entry.second.start_time + request_lifetime <= context_.now;
+                   }) > 0;
+  const size_t late_lane_count =
+      std::ranges::count(requests_, Origin::requested, [](const auto& entry) { return entry.second.origin; });
+  const size_t max_late_lane_count =
+      std::max<size_t>(1, context_.committee->get_validators().size() / late_lane_divisor);
   for (auto& [digest, request] : requests_) {
-    if (is_due(request)) send_request(request);
+    if (is_due(request, late_lane_count <= max_late_lane_count)) send_request(request);
   }
+  count_withheld_batches();
 }
 
 bool Fetcher::is_withholding(ValidatorIndex lane) const {
-  const auto found = fetch_times_.find(lane);
-  return found != fetch_times_.end() && found->second.size() == withholding_fetch_count &&
+  const auto found = withholding_times_.find(lane);
+  return found != withholding_times_.end() && found->second.size() == withholding_fetch_count &&
          found->second.front() + withholding_window > context_.now;
 }
 

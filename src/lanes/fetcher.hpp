@@ -18,6 +18,8 @@ class Fetcher {
   Chain require_chain(const LaneTip& from, const LaneTip& to, ValidatorIndex holder, Origin origin);
   bool is_required_by_block(const protocol::Hash& digest) const;
 
+  // The batch has arrived without a request, perhaps as a second copy.
+  void on_batch_pushed(const protocol::Hash& digest) { fetched_batches_.erase(digest); }
   void on_batch_stored(const protocol::Hash& digest);
   void on_request(ValidatorIndex sender, const BatchRequest& request);
   void on_reply(ValidatorIndex sender, const BatchReply& reply);
@@ -36,16 +38,22 @@ class Fetcher {
     ValidatorIndex holder = 0;
     Origin origin = Origin::requested;
     Instant due_time;
-    Instant expiry_time;
+    Instant start_time;
     std::vector<ValidatorIndex> recipients;  // one per attempt
     int attempt_count = 0;                   // since `holder` was set
+  };
+
+  struct FetchedBatch {
+    ValidatorIndex lane = 0;
+    Instant deadline;
   };
 
   size_t count_announced_requests(ValidatorIndex lane) const;
   // Leaves out the older batches that are in the pool.
   BatchRequest narrow_request(BatchRequest request) const;
   void load_batches(const Request& request);
-  bool is_due(const Request& request) const;
+  bool is_due(const Request& request, bool are_few_lanes_late) const;
+  void count_withheld_batches();
   void send_request(Request& request);
   // `sender` is absent for batches from the log.
   void store_batches(const Request& answered, std::optional<ValidatorIndex> sender, const BatchReply& reply);
@@ -53,7 +61,9 @@ class Fetcher {
 
   Context& context_;
   std::map<protocol::Hash, Request> requests_;
-  std::map<ValidatorIndex, std::deque<Instant>> fetch_times_;
+  // Each counts as withheld unless its lane has sent it too by the deadline.
+  std::map<protocol::Hash, FetchedBatch> fetched_batches_;
+  std::map<ValidatorIndex, std::deque<Instant>> withholding_times_;
   std::map<ValidatorIndex, size_t> served_byte_counts_;
   std::map<ValidatorIndex, size_t> load_counts_;  // in progress, by peer
   Instant serve_window_end_;

@@ -53,6 +53,7 @@ void Lanes::on_batch(ValidatorIndex sender, const BatchMessage& message) {
   const protocol::Hash& digest = batch->header.hash;
   const bool is_from_owner = batch->header.lane == sender;
   const bool is_required = fetcher_.is_required_by_block(digest);
+  fetcher_.on_batch_pushed(digest);
   if (!is_from_owner && (context_.pool.find(digest) || (!is_required && is_replayed(batch->header)) ||
                          !batch->has_valid_signature(*context_.committee))) {
     return;

@@ -182,6 +182,41 @@ TEST_F(LanesTest, VoterFetchesWithheldBatchesFromTheProposer) {
   EXPECT_EQ(nodes[5].stored_batch_count, 3);
 }
 
+TEST_F(LanesTest, VoterFetchesEarlyOnlyIfFewLanesAreLate) {
+  is_lost = [](auto sender, auto recipient) {
+    return (sender == 0 && recipient >= 4) || (sender == 3 && recipient == 5);
+  };
+  submit(0, 1);
+  submit(3, 1);
+  const BlockPtr block = propose(1, genesis);
+  for (const ValidatorIndex voter : {4, 5}) nodes[voter].lanes->check_payload(now, block, genesis);
+  advance(options.fetch_delay / 4);
+  EXPECT_EQ(nodes[4].accepted_blocks.size(), 1);
+  EXPECT_EQ(nodes[5].lanes->get_fetch_count(), 0);
+}
+
+TEST_F(LanesTest, LaneLosesPromisesOnlyIfItsOwnCopiesMissTheFetchDelay) {
+  // Validator 2 fetches each batch early, and gets lane 4's own copy just afterwards.
+  BlockPtr parent = genesis;
+  for (BatchToken token = 1; token <= 8; ++token) {
+    const ValidatorIndex lane = 4 + token % 2;
+    is_lost = [](auto sender, auto recipient) { return sender >= 4 && recipient == 2; };
+    submit(lane, token);
+    const BlockPtr block = propose(1, parent);
+    nodes[2].lanes->check_payload(now, block, parent);
+    parent = block;
+    advance(options.fetch_delay / 4);
+    const LaneTip tip = get_lane_tip(block->payload.lane_tips, lane);
+    if (lane == 4) inject_message(lane, 2, BatchMessage{nodes[lane].log.at(tip.digest)});
+    advance(options.fetch_delay);
+    finalize(block);
+  }
+  is_lost = [](auto /*sender*/, auto recipient) { return recipient == 1; };
+  for (const ValidatorIndex lane : {4, 5}) submit(lane, 9);
+  EXPECT_EQ(nodes[4].promises.back().token, 9);
+  EXPECT_NE(nodes[5].promises.empty() ? 0 : nodes[5].promises.back().token, 9);
+}
+
 TEST_F(LanesTest, LeaderKeepsItsPromiseWhenTheLaneSignsARival) {
   submit(0, 1);
   const LaneTips promised = nodes[0].promises[0].promise->promise.batches;
@@ -353,11 +388,12 @@ TEST_F(LanesTest, VoterDoesNotWaitForTheBatchOfASilentValidator) {
   EXPECT_EQ(nodes[5].accepted_blocks.size(), 1);
 }
 
-TEST_F(LanesTest, VoterWaitsBrieflyForTheBatchOfAnInactiveValidator) {
-  is_lost = [](auto sender, auto recipient) { return sender == 0 && recipient != 1; };
+TEST_F(LanesTest, VoterWaitsBrieflyForTheBatchesOfInactiveValidators) {
+  is_lost = [](auto sender, auto recipient) { return (sender == 0 || sender == 3) && recipient != 1; };
   submit(0, 1);
+  submit(3, 1);
   const BlockPtr block = propose(1, genesis);
-  nodes[4].lanes->set_leader_view({.upcoming_leaders = {1, 2}, .inactive = {0}});
+  nodes[4].lanes->set_leader_view({.upcoming_leaders = {1, 2}, .inactive = {0, 3}});
   for (const ValidatorIndex voter : {4, 5}) nodes[voter].lanes->check_payload(now, block, genesis);
   advance(options.fetch_delay / 4 - 1ms);
   EXPECT_EQ(nodes[4].accepted_blocks.size(), 0);
