@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration min_retry_interval = 50ms;
 constexpr Duration max_retry_interval = 300ms;
-// A suspected validator may be the only holder of a batch, so it gets one attempt in this many, but not the first.
+// A suspected validator may be the only holder of a batch, so it gets one attempt in this many.
 constexpr int suspected_holder_attempt_period = 3;
 // An expired request counts as progress, so whoever still needs the batch asks again.
 constexpr Duration request_lifetime = 2s;
@@ -39,8 +39,10 @@ Chain Fetcher::require_chain(const LaneTip& from, const LaneTip& to, ValidatorIn
   if (to.lane == context_.own_index || context_.is_silent(to.lane)) delay = 0ms;
   if (const auto found = requests_.find(chain.missing.digest); found != requests_.end()) {
     Request& request = found->second;
-    if (origin == Origin::requested && std::exchange(request.origin, origin) != origin) {
-      // The backoff of a fetch for a promise can exceed the round timeout, so it restarts with the block's proposer.
+    const bool replaces_holder = context_.is_silent(request.holder) && !context_.is_silent(holder);
+    if (origin == Origin::requested && (std::exchange(request.origin, origin) != origin || replaces_holder)) {
+      // The backoff of a fetch for a promise, or for a dead leader's block, can exceed the round timeout, so it
+      // restarts with this block's proposer.
       request.message = {chain.missing, from.sequence};
       request.holder = holder;
       request.attempt_count = 0;
@@ -81,8 +83,12 @@ void Fetcher::load_batches(const Request& request) {
 void Fetcher::send_request(Request& request) {
   ValidatorIndex recipient = request.holder;
   const int attempt_number = ++request.attempt_count;
+  // A proposer that is not silent is the one peer known to hold the batch, even if it is suspected.
+  const bool is_asked_first =
+      request.origin == Origin::requested ? !context_.is_silent(recipient) : !context_.is_suspected(recipient);
   const bool is_holder_due =
-      context_.is_suspected(recipient) ? attempt_number % suspected_holder_attempt_period == 0 : attempt_number == 1;
+      attempt_number == 1 ? is_asked_first
+                          : context_.is_suspected(recipient) && attempt_number % suspected_holder_attempt_period == 0;
   if (!is_holder_due || recipient == context_.own_index) {
     std::vector<ValidatorIndex> peers = context_.list_peers(context_.own_index);
     const auto is_suspected = [this](ValidatorIndex peer) { return context_.is_suspected(peer); };

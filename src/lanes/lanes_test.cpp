@@ -402,6 +402,18 @@ TEST_F(LanesTest, VoterWaitsBrieflyForTheBatchesOfInactiveValidators) {
   EXPECT_EQ(nodes[5].accepted_blocks.size(), 0);
 }
 
+TEST_F(LanesTest, VoterAsksTheNewestProposerThatIsNotSilent) {
+  is_lost = [](auto sender, auto recipient) { return sender == 0 && recipient != 1; };
+  submit(0, 1);
+  const BlockPtr block = propose(1, genesis);
+  nodes[5].lanes->set_leader_view({.upcoming_leaders = {2, 3}, .suspected = {0, 1}, .silent = {0}});
+  nodes[5].lanes->check_payload(now, make_block(0, genesis, block->payload.lane_tips), genesis);
+  run_until_idle();
+  nodes[5].lanes->check_payload(now, block, genesis);
+  advance(1ms);
+  EXPECT_EQ(std::ranges::count(nodes[5].accepted_blocks, block), 1);
+}
+
 TEST_F(LanesTest, ProposalResetsTheBackoffOfAPendingFetch) {
   is_lost = [](auto sender, auto) { return sender == 0; };
   submit(0, 1);
