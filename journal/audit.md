@@ -56,6 +56,10 @@ void, and the history could not tell void from broken. It now records each promi
 100 bytes per pre-confirmation message, and the audit applies the slashing rule itself. The same seed then gave 1,930 such
 orders, 68 promises void by a rival, none broken and none undecided. The count by order stays as a count.
 
+A longer run with 7 validators left 209 of 319,509 promises undecided, because a client records only an order's first
+pre-confirmation and so misses some batches. The audit now also looks forward: a promised batch that a later block carries
+descends from the earlier tip, so its promise was broken.
+
 **Reads** are recorded by a second process, with the header of each reported height. That also catches a block that a node
 served and then lost with its disk, which a comparison after the run cannot.
 

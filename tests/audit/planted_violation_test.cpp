@@ -193,6 +193,14 @@ void expect_promise_violations(const RecordedRun& run) {
     };
   };
   expect_violation(run, "P3 .*its leader promised batch", promise_batches_after(tip.digest));
+  // No history names the predecessors of these batches, but a later block carries them.
+  expect_violation(run, "P3 .*its leader promised batch", [&](Evidence& evidence) {
+    const Height height = evidence.get_saved_order().saved_height;
+    const auto results = run.get_node().read_range<PublishedResult>("results", height, 12, without_outputs);
+    evidence.records.promises.clear();
+    for (const LaneTip& later_tip : results.back().block.lane_tips)
+      evidence.records.promises.push_back({height, results[0].block.epoch, results[0].block.round, later_tip, {4}});
+  });
   Findings findings;
   run.run_audit(promise_batches_after({3}), findings);
   EXPECT_EQ(findings.get_violation_count(), 0);

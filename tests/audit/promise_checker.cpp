@@ -8,6 +8,11 @@ namespace {
 // Clients see a block at different times, so a round is checked once the records of this many later blocks are in.
 constexpr size_t check_delay_blocks = 16;
 
+LaneTip get_lane_tip(const std::vector<LaneTip>& tips, uint16_t lane) {
+  const auto found = std::ranges::find(tips, lane, &LaneTip::lane);
+  return found != tips.end() ? *found : LaneTip{lane};
+}
+
 }  // namespace
 
 void PromiseChecker::add_block(const Block& block, std::span<const HeightRecords> records) {
@@ -33,26 +38,44 @@ void PromiseChecker::check_promises(Round last_round) {
     const auto promises = unchecked_promises_.extract(unchecked_promises_.begin());
     const auto block = blocks_.find(promises.key());
     for (const LaneTip& batch : promises.mapped())
-      ++counts_[block == blocks_.end() ? "promises_round_skipped" : classify_promise(block->second, batch)];
+      ++counts_[block == blocks_.end() ? "promises_round_skipped" : classify_promise(block, batch)];
   }
+}
+
+// Returns nothing if no history names some batch in between.
+std::optional<Hash> PromiseChecker::find_ancestor_digest(LaneTip batch, uint64_t sequence) const {
+  for (; batch.sequence > sequence; --batch.sequence) {
+    const auto previous = previous_digests_.find({batch.lane, batch.sequence, batch.digest});
+    if (previous == previous_digests_.end()) return std::nullopt;
+    batch.digest = previous->second;
+  }
+  return batch.digest;
+}
+
+// The batch's own ancestors show it, or else a later final block that carries the batch.
+std::optional<bool> PromiseChecker::is_descendant_of_tip(Blocks::const_iterator block, const LaneTip& batch) const {
+  const LaneTip tip = get_lane_tip(block->second.lane_tips, batch.lane);
+  if (const std::optional<Hash> digest = find_ancestor_digest(batch, tip.sequence)) return *digest == tip.digest;
+  for (; block != blocks_.end(); ++block) {
+    const LaneTip later_tip = get_lane_tip(block->second.lane_tips, batch.lane);
+    if (later_tip.sequence < batch.sequence) continue;
+    if (find_ancestor_digest(later_tip, batch.sequence) == batch.digest) return true;
+    break;
+  }
+  return std::nullopt;
 }
 
 // A promise is broken if the promised batch descends from the block's tip of its lane. Otherwise the block holds either
 // that batch or a rival.
-std::string_view PromiseChecker::classify_promise(const FinalBlock& block, const LaneTip& batch) {
-  const auto found = std::ranges::find(block.lane_tips, batch.lane, &LaneTip::lane);
-  const LaneTip tip = found != block.lane_tips.end() ? *found : LaneTip{};
-  if (tip.sequence > batch.sequence) return "promises_reached";
-  Hash digest = batch.digest;
-  for (uint64_t sequence = batch.sequence; sequence > tip.sequence; --sequence) {
-    const auto previous = previous_digests_.find({batch.lane, sequence, digest});
-    if (previous == previous_digests_.end()) return "promises_undecided";
-    digest = previous->second;
-  }
-  if (digest != tip.digest) return "promises_void_by_rival";
-  if (tip.sequence == batch.sequence) return "promises_reached";
+std::string_view PromiseChecker::classify_promise(Blocks::const_iterator block, const LaneTip& batch) {
+  const uint64_t tip_sequence = get_lane_tip(block->second.lane_tips, batch.lane).sequence;
+  if (tip_sequence > batch.sequence) return "promises_reached";
+  const std::optional<bool> is_descendant = is_descendant_of_tip(block, batch);
+  if (!is_descendant) return "promises_undecided";
+  if (!*is_descendant) return "promises_void_by_rival";
+  if (tip_sequence == batch.sequence) return "promises_reached";
   findings_.add_violation(Promise::no_silence, "block {} ends lane {} at batch {}, but its leader promised batch {}",
-                          block.height, batch.lane, tip.sequence, batch.sequence);
+                          block->second.height, batch.lane, tip_sequence, batch.sequence);
   return "promises_broken";
 }
 

@@ -24,12 +24,15 @@ class PromiseChecker {
     Height height = 0;
     std::vector<LaneTip> lane_tips;
   };
+  using Blocks = std::map<Round, FinalBlock>;
 
   void check_promises(Round last_round);
-  std::string_view classify_promise(const FinalBlock& block, const LaneTip& batch);
+  std::optional<Hash> find_ancestor_digest(LaneTip batch, uint64_t sequence) const;
+  std::optional<bool> is_descendant_of_tip(Blocks::const_iterator block, const LaneTip& batch) const;
+  std::string_view classify_promise(Blocks::const_iterator block, const LaneTip& batch);
 
   Findings& findings_;
-  std::map<Round, FinalBlock> blocks_;
+  Blocks blocks_;
   std::map<Round, std::vector<LaneTip>> unchecked_promises_;
   // From the lane, sequence and digest of each promised batch that is not final, to its predecessor's digest.
   absl::btree_map<std::tuple<uint16_t, uint64_t, Hash>, Hash> previous_digests_;
