@@ -26,7 +26,8 @@ verification at 190,000 orders/s.
 | Limit a lane to an equal share after 250 ms without a block | A slow chain with all peers connected would refuse orders that it can see and verify |
 | **After 250 ms without a block, share the limit with the suspected validators' lanes** | Chosen. It changes nothing unless blocks have stopped and lanes are hidden |
 
-Only the last was built. The same 60 s partition then refused 12,600 of 20,000 orders as `stalled`.
+Only the last was built. The same 60 s partition then refused 12,600 of 20,000 orders as `stalled`. With the
+set-up above, blocks resumed 1.21, 0.54 and 0.71 s after partitions of 5 s, and 0.67 s after one of 10 minutes; `check` passed.
 
 ## A halt looked like pruned history
 
