@@ -181,7 +181,6 @@ TEST_F(CatchUpTest, DamageThatNobodyReadsIsRepairedToo) {
 TEST_F(CatchUpTest, DownloadResumesAfterTheClientIsKilled) {
   cluster.run_to_height(130);
   cluster.is_halted = true;
-  cluster.run_for(1s);  // for the last snapshot to be written
   size_t total_count = 0;
   count_replies<ChunkReply>(total_count, 20ms);
   restart_on_empty_disk();

@@ -84,20 +84,6 @@ TEST_F(LedgerTest, RestartReplaysOnlyTheBlocksAfterTheNewestSnapshot) {
   EXPECT_EQ(validator.get_counters().fetched_block_count, 0);
 }
 
-TEST_F(LedgerTest, SnapshotIsWrittenWithPausesAndFinishesDuringAHalt) {
-  cluster.run_to_height(TestChain::snapshot_blocks - 1);
-  cluster.is_halted = true;
-  cluster.run_for(2s);
-  const uint64_t snapshot_count = validator.get_counters().taken_snapshot_count;
-  const size_t file_count = validator.disk->get_paths().size();
-  cluster.add_block();
-  ASSERT_TRUE(cluster.run_until([&] { return validator.disk->get_paths().size() > file_count + 2; }));
-  cluster.run_for(20ms);
-  EXPECT_EQ(validator.get_counters().taken_snapshot_count, snapshot_count);
-  cluster.run_for(TestChain::snapshot_blocks * 50ms / 3);
-  EXPECT_EQ(validator.get_counters().taken_snapshot_count, snapshot_count + 1);
-}
-
 TEST_F(LedgerTest, BlockFinalizedJustBeforeAHaltBecomesReadableAfterLostVotes) {
   cluster.run_to_height(20);
   lose_result_votes();

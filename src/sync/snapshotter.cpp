@@ -13,9 +13,6 @@ constexpr size_t offered_snapshot_count = 2;
 static_assert(offered_snapshot_count <= max_snapshot_offer_count);
 // With a longer backlog a snapshot is skipped, so that a slow disk delays snapshots and not execution.
 constexpr size_t max_snapshot_backlog_block_count = 128;
-// The pauses take at most this share of the snapshot interval. See journal/snapshot-writes.md.
-constexpr uint64_t pause_share_divisor = 4;
-constexpr Duration max_chunk_pause = 30ms;
 
 Hash compute_chunk_hash(ByteView chunk) { return crypto::compute_tagged_hash("tuvalo/snapshot-chunk", chunk); }
 
@@ -35,7 +32,6 @@ Snapshotter::Snapshotter(Context& context) : context_(context) {
 void Snapshotter::load(Height height, Origin origin, LoadHandler on_loaded) {
   const auto load_both_copies = [this, height, origin] {
     state_.reset();
-    pending_ = nullptr;
     std::shared_ptr<Checkpoint> checkpoint = read_checkpoint(height, origin);
     if (checkpoint != nullptr) state_ = checkpoint->state;
     return std::pair(std::move(checkpoint), snapshot_bytes_);
@@ -52,10 +48,22 @@ void Snapshotter::apply(const ExecutedBlock& block, bool is_outdated) {
   const bool is_taken =
       block.result->is_snapshot_height && !is_outdated && backlog_block_count_ <= max_snapshot_backlog_block_count;
   ++backlog_block_count_;
-  context_.runners.snapshot.post([this, is_taken, opened = block.opened, settler_encoding = block.settler_encoding] {
+  auto work = [this, is_taken, opened = block.opened, settler_encoding = block.settler_encoding] {
     state_->apply(opened);
-    if (is_taken) take_snapshot(*opened->block, settler_encoding);
-    context_.runners.core.post([this] { --backlog_block_count_; });
+    std::optional<SnapshotOffer> offer;
+    if (is_taken) {
+      const auto written = write_snapshot(*opened->block, settler_encoding);
+      // The store refuses a snapshot below two others, which happens while damaged ones are being replaced.
+      if (!storage::has_error(written, storage::ErrorKind::missing) && context_.check_write(written)) offer = *written;
+    }
+    return std::pair(offer, snapshot_bytes_);
+  };
+  context_.run_task(context_.runners.snapshot, std::move(work), [this](const auto& result) {
+    --backlog_block_count_;
+    if (!result.first) return;
+    add_offer(*result.first);
+    ++context_.counters.taken_snapshot_count;
+    context_.counters.snapshot_bytes = result.second;
   });
 }
 
@@ -73,7 +81,6 @@ void Snapshotter::withdraw_offer(Height height) {
 void Snapshotter::remove_snapshots() {
   offers_.clear();
   const auto remove_all = [this] {
-    pending_ = nullptr;
     return std::ranges::all_of(context_.snapshots->get_complete_heights(), [&](Height height) {
       return context_.check_write(context_.snapshots->remove_snapshot(height));
     });
@@ -122,63 +129,32 @@ std::shared_ptr<Checkpoint> Snapshotter::read_checkpoint(Height height, Origin o
   return *checkpoint;
 }
 
-void Snapshotter::take_snapshot(const Hashed<Block>& block, ByteView settler_encoding) {
-  while (pending_ != nullptr) write_next_chunk();
-  const uint32_t chunk_bytes = context_.options.snapshot_chunk_bytes;
-  pending_ = std::make_shared<PendingSnapshot>();
-  pending_->manifest = {.height = block.height, .block_hash = block.hash, .chunk_bytes = chunk_bytes};
-  pending_->encoding.reserve(snapshot_bytes_ + snapshot_bytes_ / 8);
+storage::StorageResult<SnapshotOffer> Snapshotter::write_snapshot(const Hashed<Block>& block,
+                                                                  ByteView settler_encoding) {
+  Bytes encoding;
+  encoding.reserve(snapshot_bytes_ + snapshot_bytes_ / 8);
   // The encoding of a Checkpoint.
-  Encoder encoder(pending_->encoding);
+  Encoder encoder(encoding);
   encoder.write(block);
   encoder.write_bytes(settler_encoding);
   encoder.write(*state_);
-  snapshot_bytes_ = pending_->encoding.size();
+  snapshot_bytes_ = encoding.size();
 
-  const Duration interval =
-      std::chrono::milliseconds(context_.genesis.snapshot_blocks * context_.genesis.block_interval_ms);
-  pending_->chunk_pause =
-      std::min<Duration>(max_chunk_pause, interval / pause_share_divisor / (snapshot_bytes_ / chunk_bytes + 1));
-  write_with_pauses();
-}
-
-void Snapshotter::write_with_pauses() {
-  write_next_chunk();
-  if (pending_ == nullptr) return;
-  context_.runners.snapshot.post_after(pending_->chunk_pause, [this, pending = std::weak_ptr(pending_)] {
-    if (!pending.expired()) write_with_pauses();
-  });
-}
-
-void Snapshotter::write_next_chunk() {
-  SnapshotManifest& manifest = pending_->manifest;
-  const size_t index = manifest.chunk_hashes.size();
-  const ByteView remainder = ByteView(pending_->encoding).subspan(index * manifest.chunk_bytes);
-  const ByteView chunk = remainder.first(std::min<size_t>(manifest.chunk_bytes, remainder.size()));
-  manifest.chunk_hashes.push_back(compute_chunk_hash(chunk));
-  storage::StorageResult<> written = context_.snapshots->put_chunk(manifest.height, index, chunk);
-  if (written && chunk.size() < remainder.size()) return;
-
-  if (written) written = commit_snapshot(manifest);
-  // The store refuses a snapshot below two others, which happens while damaged ones are being replaced.
-  if (!storage::has_error(written, storage::ErrorKind::missing) && context_.check_write(written)) {
-    spdlog::debug("took the snapshot of height {}: {} bytes", manifest.height, snapshot_bytes_);
-    const SnapshotOffer offer{manifest.height, compute_hash(manifest)};
-    context_.runners.core.post([this, offer, byte_count = snapshot_bytes_] {
-      add_offer(offer);
-      ++context_.counters.taken_snapshot_count;
-      context_.counters.snapshot_bytes = byte_count;
-    });
+  SnapshotManifest manifest{
+      .height = block.height, .block_hash = block.hash, .chunk_bytes = context_.options.snapshot_chunk_bytes};
+  const size_t chunk_bytes = manifest.chunk_bytes;
+  for (size_t offset = 0; offset < encoding.size(); offset += chunk_bytes) {
+    const ByteView chunk = ByteView(encoding).subspan(offset, std::min(chunk_bytes, encoding.size() - offset));
+    TUVALO_TRY(context_.snapshots->put_chunk(block.height, manifest.chunk_hashes.size(), chunk));
+    manifest.chunk_hashes.push_back(compute_chunk_hash(chunk));
   }
-  pending_ = nullptr;
-}
-
-storage::StorageResult<> Snapshotter::commit_snapshot(const SnapshotManifest& manifest) {
   // No height below a snapshot is executed again, so its history must be durable first. Otherwise a power loss on all
   // validators would leave a gap that nobody can fill.
   TUVALO_TRY(context_.log->sync());
   TUVALO_TRY(context_.results->sync());
-  return context_.snapshots->commit(manifest.height, manifest.chunk_hashes.size(), encode(manifest));
+  TUVALO_TRY(context_.snapshots->commit(block.height, manifest.chunk_hashes.size(), encode(manifest)));
+  spdlog::debug("took the snapshot of height {}: {} bytes", block.height, encoding.size());
+  return SnapshotOffer{block.height, compute_hash(manifest)};
 }
 
 }  // namespace tuvalo::sync

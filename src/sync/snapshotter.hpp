@@ -1,6 +1,5 @@
 // Takes and loads snapshots. A second copy of the state applies each readable block on the snapshot runner and pauses
 // there to serialize, so live execution never pauses and a snapshot never holds a result that peers have not confirmed.
-// The chunks are then written with pauses between them, which leave the disk to the syncs that votes wait for.
 #pragma once
 
 #include "sync/executor.hpp"
@@ -32,27 +31,16 @@ class Snapshotter {
   void remove_snapshots();
 
  private:
-  // Serialized, but not yet stored.
-  struct PendingSnapshot {
-    Bytes encoding;
-    SnapshotManifest manifest;  // with the hashes of the chunks written so far
-    Duration chunk_pause{};
-  };
-
   // These run on the snapshot runner.
   std::shared_ptr<Checkpoint> read_checkpoint(protocol::Height height, Origin origin);
-  void take_snapshot(const protocol::Hashed<protocol::Block>& block, ByteView settler_encoding);
-  void write_with_pauses();
-  // Clears `pending_` after the last chunk or a failure.
-  void write_next_chunk();
-  storage::StorageResult<> commit_snapshot(const SnapshotManifest& manifest);
+  storage::StorageResult<SnapshotOffer> write_snapshot(const protocol::Hashed<protocol::Block>& block,
+                                                       ByteView settler_encoding);
 
   Context& context_;
   std::vector<SnapshotOffer> offers_;
   size_t backlog_block_count_ = 0;
   // These belong to the snapshot runner.
   std::optional<execution::State> state_;
-  std::shared_ptr<PendingSnapshot> pending_;
   size_t snapshot_bytes_ = 0;
 };
 
