@@ -16,7 +16,13 @@ std::string describe_order(const OrderRecord& record) {
 }
 
 ExecutedOrder make_executed_order(uint32_t position, const OrderRecord& record) {
-  return {position, record.trader, record.id, record.expiry_time_ms, record.action, record.intended_time_us};
+  return {position,
+          record.trader,
+          record.id,
+          record.expiry_time_ms,
+          record.action,
+          record.intended_time_us,
+          record.refusal.has_value()};
 }
 
 }  // namespace
@@ -89,7 +95,8 @@ void OrderLedger::check_update_link(const UpdateRecord& record) {
 void OrderLedger::count_reordered_orders(std::span<const ExecutedOrder> executed) {
   for (const ExecutedOrder& order : executed) {
     int64_t& newest_time_us = newest_executed_times_us_.try_emplace(order.trader, INT64_MIN).first->second;
-    if (order.intended_time_us < newest_time_us) ++reordered_count_;
+    if (order.intended_time_us < newest_time_us)
+      ++counts_[order.was_refused ? "refused_orders_executed_after_later_order" : "orders_executed_after_later_order"];
     newest_time_us = std::max(newest_time_us, order.intended_time_us);
   }
 }
@@ -164,7 +171,7 @@ void OrderLedger::finish(const HeightRecords& records, const std::vector<ChainEn
     }
   }
   preconfirmations_.finish();
-  counts_["orders_executed_after_later_order"] = reordered_count_;
+  counts_.try_emplace("orders_executed_after_later_order");
   counts_["orders_unresolved"] = unresolved_orders_.size();
   for (const auto& [name, count] : counts_) findings_.add_count(std::string(name), count);
 }

@@ -17,6 +17,7 @@ struct ExecutedOrder {
   uint64_t expiry_time_ms = 0;
   TradingAction action;
   int64_t intended_time_us = 0;
+  bool was_refused = false;
 };
 
 class OrderLedger {
@@ -55,7 +56,6 @@ class OrderLedger {
   std::vector<Order> unresolved_orders_;
   PreconfirmationCounter preconfirmations_{findings_};
   boost::unordered_flat_map<TraderIndex, int64_t> newest_executed_times_us_;
-  uint64_t reordered_count_ = 0;
   boost::unordered_flat_map<TraderIndex, Height> update_heights_;
   std::map<std::string_view, uint64_t> counts_;
 };
