@@ -56,6 +56,4 @@ to 17.6 ms). The default interval is 0.19 ms per validator, which holds a leader
 
 ## Not done
 
-- A leader checks one batch signature per request, about a third of a core while it leads. Promising first and checking
-  later would let a faulty lane cost each leader a block.
 - Erasure coding does not help: every validator must receive every byte, and sending is already even.

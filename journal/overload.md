@@ -27,6 +27,24 @@ still lost about 300,000 orders there. The cost has to fall: a fixed-base table 
 deriving accounts' channels before they are needed, were the next things to try. [vector-curve-arithmetic.md](vector-curve-arithmetic.md)
 has the measurement and the fix.
 
-**Open.** On one 32-vCPU machine, 4 validators finalize 28,000 of 40,000 orders/s while only 22 vCPUs are busy and 4 are
-stolen. Each validator estimates a capacity of 46,000. I have not found why the verification threads leave cores idle. The
-local pool's window (3 ms of work, refilled by a dispatch thread) is the first suspect.
+**Idle cores under a backlog.** On one 32-vCPU machine, 4 validators finalized 28,000 of 40,000 orders/s with 6 vCPUs idle.
+There were two causes, and a profile found two more costs that grow with the backlog itself:
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| One request filled the local pool's window, so all threads waited for the slowest to finish | From the code; this was my first suspect | One request per batch, and no window without verifiers |
+| `SCHED_IDLE` | 12% of capacity ([thread-priorities.md](thread-priorities.md)) | Nice 19 |
+| On every event the ledger asked for each unexecuted block, and each answer walked all its batches | 12% of all validators' processor time, a quarter of the core threads' | A height that awaits verdicts is answered at once |
+| Every validator counted as behind, and polled all peers' statuses every 60 ms on the sync mesh | Sync threads at 0.75 vCPUs with 21 validators | Statuses share the live mesh's packets: 0.18 |
+
+Each batch also costs all validators packets and signatures, about 1.3 ms in all with 21, however few orders it holds. While
+checks wait for the validator's own cores, the batch interval now grows up to fourfold. With 4 validators on 12 vCPUs the core
+threads went from 2.2 to 1.4 vCPUs at saturation, and pre-confirmation p50 from 5.5 to 6.6 ms. A validator with verifiers
+keeps its interval, since its own cores are not the limit.
+
+All of these together, with signatures verified eight at a time, on an idle 32-vCPU machine, three alternating runs of 12 s:
+
+| Offered | Finalized before | After |
+|---|---|---|
+| 21 validators, 14,000 orders/s | 4,400; 4,100; 4,900 | 7,100; 8,400; 9,100 |
+| 4 validators, 70,000 orders/s | 25,800; 21,700; 24,100 | 30,900; 37,000; 33,900 |
