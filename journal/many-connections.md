@@ -50,3 +50,7 @@ per packet. Promises and certificates were already verified once per process.
 A refused order on an otherwise idle connection opens connections to a third of stake to prove its drop
 ([drop-proofs.md](drop-proofs.md)). With 40,000 connections, a second of refusals at 150,000 orders/s would start over 100,000
 handshakes. Sharing those connections within a process would hide that from the benchmark without helping separate traders.
+
+Failover feeds overload in the same way. On a host with four times more runnable threads than cores, 20,000 connections
+made up to 34,000 moves in a 6 s run, each a handshake, and up to a quarter of the orders expired, before and after these changes. Those
+runs say nothing about latency. The whole change has no clean before-and-after figure on one machine.
