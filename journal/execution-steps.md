@@ -55,7 +55,7 @@ At 150,000 orders/s a block took 20 ms from its last verdict to its result, on s
 | Hash each output where it is made, sort 8-byte prefixes, and build the output root while other threads hash the updates | Settle's time outside the pool, by `perf` samples: 3.7 to 1.3 ms per block around a crash | yes |
 | Apply hands its block to the pool, not to the core runner | One thread hop of five. Not measured alone | yes |
 | Prefetch the next opened orders, and read balances in a loop of their own | None visible in five pairs of runs, which were noisy | no |
-| Huge pages, `MALLOC_CONF=thp:always` | Apply 3.0-5.9 against 3.7-8.0 ms, faster in all five pairs by 12 to 26%. A validator grows by 110 MB | no; an operator can set it |
+| Huge pages, `MALLOC_CONF=thp:always` | Apply 3.0-5.9 against 3.7-8.0 ms, faster in all five pairs by 12 to 26%. On an idle host about 10%, with no visible gain in finality. A validator grows by 110 MB | no; an operator can set it |
 
 Apply remains, at 0.5 to 0.7 µs per order. Its profile is flat and made of cache and TLB misses, many of them on the prefetch
 instructions themselves. Applying a block before its verdicts are known would hide all of it behind the wait for them. That

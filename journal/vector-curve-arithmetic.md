@@ -79,6 +79,21 @@ Validators with and without IFMA must agree, so a carry bug would be a wrong roo
   they do not blind the scalar, which matters for power analysis, not for timing or caches. Nobody outside the project has
   reviewed this code.
 
+## A host on which it gained nothing
+
+On another, idle 32-vCPU EPYC virtual machine, three alternating runs showed almost no gain. The times are those of
+libsecp256k1, so that processor presumably lacks IFMA. Its flags were not recorded.
+
+| | Before | After |
+|---|---|---|
+| Mean settle time around the crash, 4 threads, ms | 37.0-40.5 | 34.5-36.0 |
+| Settle time of a normal block, 4 threads, ms | 3.0-3.4 | 3.6-4.1 |
+| Orders refused of 1,120,000: 4 validators on 6 vCPUs each, `cascade` at 80,000 orders/s, proof `none` | 31,401-42,207 | 36,115-43,399 |
+
+The normal block is slower there, probably because a task now holds 64 outputs, not 16. So the crash is solved only where
+validators have IFMA, and the estimate that rejected deriving ahead assumed that they all do. Other processors need that
+option, or portable batched arithmetic.
+
 ## What is left
 
 A processor without IFMA still needs 4 core-seconds for this crash. The endomorphism would save about a quarter of a
