@@ -82,6 +82,10 @@ The four changes of the second row were not measured apart. The old version took
 the orders had taken 37 s more on the same thread. Not built: a heap with lazy deletion in place of the B-tree, which is a sixth
 of the time, because fill-or-kill and funding walk the book in order and a checker should stay simple.
 
+A whole audit of 10.8 million orders (9.0 million executed, six histories of 2.1 GB in all, one validator on loopback) took 14 to 21 s
+and about 50 s of processor time, in 2 GB of memory, at load averages of 27 to 75. Keeping freed memory in jemalloc saved a tenth
+in two pairs of runs; I left it out, because the histories need the page cache.
+
 ## What the fault runs found
 
 14 runs of 60 to 340 s, with 4 to 7 validators at 1,500 to 6,000 orders/s, on a machine with a load average of 30 to 170:
@@ -97,5 +101,8 @@ of the time, because fill-or-kill and funding walk the book in order and a check
 - The test missed a real fault, which reading the code found: a validator that had been cut off could lose its lane until
   its next restart. Traders move to another validator, so no promise broke. The test now requires every lane to advance
   after the last fault. I did not confirm that this catches that fault, which a later restart hides.
+
+With promises checked, eight more runs of 60 or 180 s broke none. After a kill of all validators, restarted lanes sign on
+a stale tip, and up to 3.4% of a run's orders got a pre-confirmation that a rival made void.
 
 An overloaded single validator later did break P3: see "Busy is not pruned" in account-reads.md.

@@ -215,18 +215,18 @@ void expect_preconfirmation_counts(const RecordedRun& run) {
   Height expected_block_count = 0;
   run.run_audit(
       [&](Evidence& evidence) {
-        // Pre-confirmed before the run's first saved block, saved in its last, and sent before the trader's other
-        // orders.
+        // One order is pre-confirmed as early as its expiry allows, and all are sent in reverse.
         std::vector<OrderRecord>& orders = evidence.records.orders;
         std::erase_if(orders, [](const OrderRecord& order) { return order.resolution != Resolution::finalized; });
-        const auto [first, last] = std::ranges::minmax_element(orders, {}, &OrderRecord::saved_height);
+        const auto last = std::ranges::max_element(orders, {}, &OrderRecord::saved_height);
         last->preconfirmation = {-1, UINT32_MAX, 0};
-        expected_block_count = last->saved_height + 1 - first->saved_height;
+        expected_block_count = last->saved_height + max_expiry_blocks - last->expiry_height;
         for (OrderRecord& order : orders) order.intended_time_us = -order.intended_time_us;
       },
       planted);
+  Histogram recorded_histogram = recorded.get_histograms().at("blocks_from_preconfirmation_to_saved");
   const Histogram& histogram = planted.get_histograms().at("blocks_from_preconfirmation_to_saved");
-  EXPECT_EQ(histogram.rbegin()->first, expected_block_count);
+  EXPECT_GT(histogram.at(expected_block_count), recorded_histogram[expected_block_count]);
   EXPECT_GT(planted.get_counts().at("orders_executed_after_later_order"),
             recorded.get_counts().at("orders_executed_after_later_order"));
 }

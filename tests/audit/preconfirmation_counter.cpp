@@ -12,8 +12,11 @@ void PreconfirmationCounter::add_order(const OrderRecord& record) {
 // The blocks that the client saw become final after the pre-confirmation, up to the order's own. A block without an
 // order of this history counts as seen with the next one, which can only raise the result.
 uint64_t PreconfirmationCounter::count_blocks_until_saved(const OrderRecord& record) const {
+  // The client signs an expiry at most `max_expiry_blocks` above a height that it has already verified.
+  const Height first_unseen_height =
+      std::max(first_saved_height_, record.expiry_height + 1 - std::min(record.expiry_height, max_expiry_blocks));
   Height height = record.saved_height;
-  while (height > first_saved_height_ && saved_times_us_[height - 1] > record.preconfirmation->time_us) --height;
+  while (height > first_unseen_height && saved_times_us_[height - 1] > record.preconfirmation->time_us) --height;
   return record.saved_height + 1 - height;
 }
 
