@@ -44,3 +44,11 @@ status as a stall while connected, which had caused 2,045 of 10,000 errors in on
 
 **A burst outlived its expiry.** The expiry is fixed at submission, but one thread took over 400 ms to sign 10,000 orders, and
 in one run 2,480 of them failed. The expiry now grows with the queue ahead of the order.
+
+## On the real clock
+
+With 21 validators at 3,000 orders/s on one machine (`scripts/measure-leader-faults`), the slowest order around each of 21
+kills was pre-confirmed after 11-31 ms. Around pauses it took 86-140 ms, median 92-95: 72 ms to give up, and the rest to connect,
+log in 48 accounts and get a promise. Two causes were removed. The probe timeout fell from 55 to 45 ms. And every move doubled
+the timeouts for over 5 s, so a trader whose next validator also failed waited twice as long; now only a second move does.
+Around 84 pauses and cut links the medians of four runs were then 76-84 ms, and their maximums 92-108 ms.

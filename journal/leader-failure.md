@@ -10,6 +10,8 @@ skipped one message delay after its round begins. The tests hold these bounds: a
 its round begins, 120 ms at any other moment, 60 ms in the steady state with six consecutive leaders of 21 dead, and no
 failed round in 100 s with a 10-20 ms stall injected every 20 ms among 7 validators.
 
+These fixed timeouts were too long on real hosts; [leader-detection.md](leader-detection.md) has what replaced them.
+
 **Decided without measuring.**
 
 - *Heartbeats from everyone every 10 ms* is simplest, but is 42,000 packets/s for 21 idle validators. Only the next five

@@ -1,0 +1,58 @@
+# Noticing a failed leader sooner
+
+**Problem.** On 17 hosts, 22 kills and pauses of the leader left block gaps of 72-151 ms, eight of them over the limit of
+120 ([leader-failure.md](leader-failure.md) had met it on a virtual clock). A leader that fails just before proposing costs
+50 ms, plus the timeout of 48 ms and two round trips, plus a sync and a message delay, which leaves nothing for noise.
+
+Unless a line says otherwise, figures are from `scripts/measure-leader-faults` on an idle 32-vCPU machine: 21 validators,
+3,000 orders/s, the `standard` proof, 21 faults per kind. With no fault, the longest gap of a second is 53-57 ms there.
+
+## Changes
+
+| Change | Its own gain |
+|---|---|
+| A closed connection is silence at once, and a message of any module is a sign of life | Kills, median gap: 61 ms. A pause, which the old code could not tell from a kill, gave 93 |
+| The proposal timeout (28-48 ms) and the silence timeout (34-48 ms) stay a quarter above the longest recent delay. A stall of the validator's own extends only the part of the round in which the proposal was due | Virtual clock: the bound on the gap falls from 120 to 90 ms, and from 75 to 60 before the round. Pauses, median gap: 93 to 81 ms, together with the next two rows |
+| Voters fetch a silent validator's batches at once | Kills, longest gap: 92 to 62 ms, together with the next row |
+| A proposal that has arrived gets its usual time to be certified before a suspicion ends its round | Virtual clock: 99 to at most 56 ms |
+| Voters fetch after 10 ms if the batch's validator has sent nothing for half of the silence timeout | Pauses: median 81 to 64 ms, longest 108 to 97, and 84 to 70 before the round. Other changes to the lanes came in between |
+| One timeout ends a round whose quorum needs every validator that is not silent | Virtual clock: at most 90 ms, where the certification timeout alone is 150 |
+| A block's batches are fetched from its proposer unless that is silent, and a fetch from a silent one restarts with the next | See the fourth failure |
+
+**Why the longest delay, and not a mean and a deviation.** Stalls are rare and have a long tail. A new sample exceeds the
+longest of the last n with probability 1/(n+1) whatever the distribution, and the limit is 1 round in 1,000, so the window
+holds 500 to 1,000 rounds and a quarter is added. The window is shared by all leaders, because one leader alone would need
+21 times as long to fill it. The cost: one noisy or malicious leader holds the timeout at 48 ms for everyone, which is the
+old behaviour. A step from quiet to noisy hosts can time out a few rounds before the timeout has grown.
+
+## What failed
+
+1. Closed connections made one case worse. A leader killed just after proposing was suspected before its block had a QC.
+   Validators that had timed out may not send a commit vote, so the block became final only with its child: 99 ms.
+2. I expected the timeouts to be the main cost of a pause, but shortening them moved the longest gap only from 112 to
+   108 ms. The longest gaps were of validators paused *after* their round. Any validator, leader or not, that stops between
+   sending a batch to the next leaders and sending it to the rest made all voters wait the 40 ms before a fetch.
+3. Shorter timeouts made a single validator's early timeout more likely. With 6 of 21 down, the other 14 then waited 150 ms
+   for a QC that could not come: one gap of 178 ms. That cause is inferred from the gap's length.
+4. One of 21 cut-off leaders left a gap of 376 ms, which matches a fetch that succeeds on its fourth attempt. Reading the
+   code showed two ways to get there: a suspected proposer was not asked before the third attempt, and a request kept a dead
+   proposer as its holder. With both fixed, 63 further faults gave at most 94 ms. The gap was never reproduced, so the cause
+   is not proven.
+5. A slowed validator that still answers keeps its traders until the 200 ms confirmation timeout, and they are more than 1%
+   of the load. Blocks are within their limit, but the worst 2 s have 5 to 14 times the fault-free p99. Moving on latency
+   alone was not built: under a general overload every client would move and log in again.
+
+Not built: a timeout on one validator's own suspicion saves a message delay, but one slow link would cost its vote. The sync
+before a timeout is required by the safety rules, and there is only one on that path.
+
+## Packets and processor time
+
+Heartbeats and probes now leave in the packets of votes, and four validators instead of six send frequent ones. With 21
+validators at 10 orders/s on a busy machine, three alternate runs: 46,800-50,400 packets/s before and 39,400-41,000 after;
+5.3-5.7 cores before and 5.0-5.2 after. The old binary also lacked four changes to verification, which is idle at that rate.
+At 3,000 orders/s heartbeats already shared the packets of batches: 98,100 to 94,300 packets/s, one run each.
+
+Consensus also no longer arms a 5 ms timer beside the core loop's tick, and the lanes' view is not rebuilt after a message
+that changes nothing. I had guessed that this bookkeeping was large. `perf` put all of it at 3.5% of a validator's time, against
+37% in the kernel and 23% in signatures, and the gain was not measured alone. No signature was verified twice. About 48 per
+round remain: quorums of votes, commit votes and result votes, and the late votes that count as participation.
