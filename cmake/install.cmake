@@ -33,6 +33,6 @@ endfunction()
 
 tuvalo_install_library(sdk)
 install(EXPORT tuvalo-targets NAMESPACE tuvalo:: DESTINATION lib/cmake/tuvalo COMPONENT sdk)
-write_basic_package_version_file(tuvalo-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(tuvalo-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/tuvalo-config.cmake cmake/sdk-dependencies.cmake ${PROJECT_BINARY_DIR}/tuvalo-config-version.cmake
         DESTINATION lib/cmake/tuvalo COMPONENT sdk)
