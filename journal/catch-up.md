@@ -74,3 +74,14 @@ Two chains of 2 validators and 100 accounts were filled by deposits, then left i
 The first run at 5M took 8 s, because it still had 171 blocks full of deposits to replay on a saturated machine. The snapshot
 grows with the height, by about 20 bytes a block, and not with outputs. That is the evidence window, which ends at
 72,000 blocks ([soak.md](soak.md)). An output takes 165 bytes on disk, padding included.
+
+That state was too small to matter, so the run was repeated with 400,000 accounts and 1.1M resting orders: two chains of 2
+validators, proof `none`, data in memory, no order load, on a busy machine. Medians of ten alternating rejoins each:
+
+| Stealth outputs | Snapshot | Time to vote (range) | Processor time | Resident memory, returning and peer |
+|---|---|---|---|---|
+| 5M | 133.5 MB | 4.9 s (4.5-9.8) | 4.4 s | 1.18 and 1.25 GB |
+| 50M | 134.1 MB | 4.6 s (4.1-5.1) | 4.2 s | 1.16 and 1.20 GB |
+
+A first attempt measured one chain as it passed each count, 22 minutes apart, and gave 4.6 against 6.8 s. The machine's load had
+risen by half in between. The 45M outputs between the two counts took 163 bytes each.

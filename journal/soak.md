@@ -33,3 +33,9 @@ An idle chain's snapshot was 46,909 bytes at heights 200 and 800 with `evidence_
 the default: exactly 20 bytes a block. That is all of the 0.09 against 0.67 MB seen at heights 3,400 and 32,000
 ([catch-up.md](catch-up.md)). The hashes show that the block in a broken promise's evidence was final. An accumulator would
 replace them, at the price of a proof in the evidence and a new state encoding. 1.44 MB is not worth that.
+
+## Afterwards
+
+With 200 traders and 20 markets the live state is full within minutes. In 30 minutes at 4,000 orders/s, a validator's highest
+resident memory per five minutes went from 76.4 to 80.0 MiB, of which the evidence window explains 1.2. It had 72 to 82
+descriptors in every interval. It wrote 3,939 MiB of bodies under a cap of 128 MiB, and held at most 122.
