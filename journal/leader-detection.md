@@ -25,6 +25,20 @@ holds 500 to 1,000 rounds and a quarter is added. The window is shared by all le
 21 times as long to fill it. The cost: one noisy or malicious leader holds the timeout at 48 ms for everyone, which is the
 old behaviour. A step from quiet to noisy hosts can time out a few rounds before the timeout has grown.
 
+## Result
+
+| Fault | Gap in ms: least / median / longest | Longest before the round | Worst 2 s p99 pre-confirmation (8.5 ms with no fault) |
+|---|---|---|---|
+| Killed | 53 / 55 / 67 | 56 | 9 |
+| Paused | 54 / 66 / 87 | 68 | 23 |
+| Cut off, three runs | 54 / 62-71 / 94 | 72 | 11, 13, 28 |
+| Slow processor | 60 / 71 / 102 | 72 | 126 |
+| Slow link, never silent | 60 / 90 / 107 | 99 | 129 |
+
+With no fault, none of 2,400 rounds timed out or was skipped. With 6 consecutive leaders killed or paused, every second had
+at least 20 blocks. One such run had a gap of 321 ms outside the 8 s of the pause, probably when the six resumed together.
+Its cause is unknown.
+
 ## What failed
 
 1. Closed connections made one case worse. A leader killed just after proposing was suspected before its block had a QC.
@@ -39,7 +53,7 @@ old behaviour. A step from quiet to noisy hosts can time out a few rounds before
    proposer as its holder. With both fixed, 63 further faults gave at most 94 ms. The gap was never reproduced, so the cause
    is not proven.
 5. A slowed validator that still answers keeps its traders until the 200 ms confirmation timeout, and they are more than 1%
-   of the load. Blocks are within their limit, but the worst 2 s have 5 to 14 times the fault-free p99. Moving on latency
+   of the load. Blocks are within their limit, but the worst 2 s have 7 to 15 times the fault-free p99. Moving on latency
    alone was not built: under a general overload every client would move and log in again.
 
 Not built: a timeout on one validator's own suspicion saves a message delay, but one slow link would cost its vote. The sync
