@@ -81,7 +81,7 @@ void EventLoop::discard_tasks() {
 }
 
 void EventLoop::run_thread() {
-  current_loop_ = this;
+  current_loop = this;
   wait_for_wakeup();
   while (context_.run_one() > 0) {
     run_deferred_tasks();

@@ -41,7 +41,7 @@ class EventLoop final : public Loop {
   static constexpr Duration max_flush_delay = 200us;
 
   // Unlike Asio's own test, it also holds between two handlers, where deferred tasks and flushes run.
-  bool is_current() const { return current_loop_ == this; }
+  bool is_current() const { return current_loop == this; }
   void run_thread();
   void wait_for_wakeup();
   void run_posted_tasks();
@@ -49,7 +49,7 @@ class EventLoop final : public Loop {
   void run_flushes();
   void run_overdue_flushes();
 
-  static inline thread_local const EventLoop* current_loop_ = nullptr;
+  static inline thread_local const EventLoop* current_loop = nullptr;
 
   TaskQueue queue_;
   IoContext context_{1};
