@@ -106,3 +106,11 @@ With promises checked, eight more runs of 60 or 180 s broke none. After a kill o
 a stale tip, and up to 3.4% of a run's orders got a pre-confirmation that a rival made void.
 
 An overloaded single validator later did break P3: see "Busy is not pruned" in account-reads.md.
+
+## The run on separate hosts
+
+63 million orders, 48 faults drawn before the code was final, 21 validators, 42 verifier hosts. No violation. The audit took
+156 s on 8 vCPUs with 15.6 GB of histories, which were streamed to its host during the run. Three restarts came 10 to 36 s late,
+because setting a data directory aside as an old disk took that long. 16,872 orders executed after a later order of their
+trader with no refusal reaching the client, and 1,061 with one. The promise allows that after a failover, of which there were
+thousands; the audit cannot tell whether each had that cause.

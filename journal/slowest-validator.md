@@ -28,3 +28,15 @@ lane's own copy has not arrived by the old 40 ms.
 - **A cut-off before the proposal,** so that batches are everywhere by then. It moves the same wait in front of the block.
 - **Speculative execution.** The last verdict still comes after finality, so speculation would have to roll back for one bad
   signature, which any trader can send. Execution now takes about 10 ms, which bounds the gain.
+
+## With all of it, and what is still slow
+
+Three alternating runs against the previous release, at 150,000 orders/s with the `standard` proof, means in ms: proposal to
+batches held 9.6-15.2 before and 5.5-6.5 after; to finality 30-38 and 22-24; then to the last verdict 18-28 and 13-19. Fetches
+rose from 8-52 to 54-108 a second in all. Finality went from 121-136 / 183-264 to 96-108 / 149-166.
+
+- **Five validators 200 ms away** raised finality from 96 / 148 to 153 / 360. They held a quarter of stake, so a quorum needed
+  89% of the near stake, and the near validators took their checks: 10.3 per order against 7.9, 11% of them step-ins. I expect
+  the far validators to check batches that nobody waits for, and have not confirmed it.
+- **Losing 33% of stake at 150,000 orders/s,** in the fault run, stopped results for about 5 s although a quorum was up. My guess
+  is the step delays, which grow with the median backlog, on batches whose checkers had just died.

@@ -43,8 +43,26 @@ in ms.
 | Time to vote | 3.9 s | 3.1 s |
 
 The fifth is missed for snapshots. The worst second is the one in which all 21 serialize, with or without pauses, which points
-to the shared processors and not to the disk. I did not confirm that with a profile. On its own host a validator would use one
-core for that time; that has not been measured here.
+to the shared processors and not to the disk. I did not confirm that with a profile.
 
 Not tried: starting each validator's serialization at a different time, which keeps a quorum undisturbed but delays the
 snapshot; and a cheaper encoder, since about half of the time goes to small appends, copies and page faults.
+
+## 21 validators on separate hosts
+
+The guess above was wrong: the bad seconds remain when every validator has its own host. 8 vCPUs each, no verifiers, 400,000
+accounts, 1.1M resting orders, 25,000 orders/s, one run of 25 s per row after a first of 120 s. Each cell is the pre-confirmation
+p99 of single seconds, in ms.
+
+| Variant | Most seconds | Around each snapshot |
+|---|---|---|
+| As built | 23-36 | 69-110, for one or two seconds, in all twelve |
+| The allocator never returns memory, in case freeing 140 MB stalled the process | 24-36 | 69-78 |
+| Snapshots on tmpfs | 19-25 | No bad second |
+| Pauses between chunks, for a quarter of the interval | 21-26 | None in the first snapshot, 44-85 in the second |
+| Pauses for half of the interval | 19-25 | 55-103 |
+
+So it is the disk path, not serialization, and pacing does not cure it. A pre-confirmation waits for no disk, which suggests that
+the whole virtual machine stalls. But a probe's round trips rose only a little while every host wrote and synced 140 files of
+1 MB (p99 8-12, longest 14-45 ms), and not while it deleted them. The mechanism is unknown, and the fifth is missed. Overwriting
+one preallocated file per snapshot, with one sync and no rename or deletion, is the next thing to try.
