@@ -5,7 +5,17 @@ namespace tuvalo::load {
 // One update can hold thousands of outcomes. Recording them all at once would delay the thread's pre-confirmations.
 constexpr size_t max_task_order_count = 64;
 
+namespace {
+
+bool is_cancel(const OrderRecord& order) {
+  return std::holds_alternative<protocol::CancelOrder>(order.action) ||
+         std::holds_alternative<protocol::CancelAll>(order.action);
+}
+
+}  // namespace
+
 uint64_t OrderTracker::add_order(const OrderRecord& order) {
+  statistics_.sent_cancel_count += is_cancel(order);
   ++statistics_.get_interval(order.intended_time).sent_count;
   statistics_.send_lag.record(get_elapsed() - order.intended_time);
   ++progress_.sent_count;
@@ -60,6 +70,7 @@ void OrderTracker::resolve_order(uint64_t tag, Resolution resolution, Duration t
     if (order.refusal) ++statistics_.refusal_counts[std::string(get_name(*order.refusal))];
     if (order.refusal || resolution == Resolution::not_sent) {
       ++interval.refused_count;
+      statistics_.refused_cancel_count += is_cancel(order);
     } else if (resolution == Resolution::dropped) {
       ++interval.dropped_count;
     }

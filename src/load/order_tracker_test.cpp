@@ -87,6 +87,22 @@ TEST_F(Tracker, CountsEachOrderOnceAndOnlyFinalizedOrdersAsFinite) {
   EXPECT_EQ(statistics.refusal_counts, (std::map<std::string, uint64_t>{{"client_not_ready", 1}, {"overloaded", 1}}));
 }
 
+TEST_F(Tracker, CountsCancelsAndTheirRefusalsSeparately) {
+  const auto refuse_order = [this](const protocol::TradingAction& action) {
+    const client::OrderRef order{.tag = tracker.add_order({.action = action})};
+    tracker.on_refused(order, AdmissionRefusal::overloaded);
+    tracker.on_dropped(order);
+  };
+  refuse_order(protocol::PlaceOrder{});
+  refuse_order(protocol::CancelOrder{});
+  save_order({.tag = tracker.add_order({.action = protocol::CancelAll{}})});
+
+  const Statistics statistics = tracker.finish();
+  EXPECT_EQ(statistics.sum_intervals().refused_count, 2);
+  EXPECT_EQ(statistics.sent_cancel_count, 2);
+  EXPECT_EQ(statistics.refused_cancel_count, 1);
+}
+
 TEST(BlockMonitor, CountsBlocksAndGapsIncludingOpenOne) {
   BlockMonitor monitor;
   const Instant start = Instant() + 100s;

@@ -13,6 +13,8 @@ namespace json = boost::json;
 
 // The suffix is the format version of the encoded Report.
 constexpr std::string_view merge_data_key = "merge_data_2";
+constexpr std::string_view sent_cancels_key = "sent_cancels";
+constexpr std::string_view refused_cancels_key = "refused_cancels";
 
 // Boost.JSON writes every double with an exponent, which is hard to read, so objects are formatted here.
 class ObjectWriter {
@@ -89,6 +91,13 @@ std::string format_timeline(const std::vector<Interval>& intervals, const std::v
       .finish();
 }
 
+// Zero if `object` has no such count.
+uint64_t read_count(const json::object& object, std::string_view key) {
+  const json::value* value = object.if_contains(key);
+  json::error_code error;
+  return value != nullptr ? value->to_number<uint64_t>(error) : 0;
+}
+
 Result<Report> read_shard_report(const std::filesystem::path& path) {
   std::ifstream file(path);
   if (!file) return make_error("cannot read the report {}: {}", path.string(), std::strerror(errno));
@@ -102,6 +111,8 @@ Result<Report> read_shard_report(const std::filesystem::path& path) {
   }
   auto report = parse_hex(data->get_string()).and_then(decode<Report>);
   if (!report) return make_error("the report {} is damaged: {}", path.string(), report.error().message);
+  report->statistics.sent_cancel_count = read_count(document.get_object(), sent_cancels_key);
+  report->statistics.refused_cancel_count = read_count(document.get_object(), refused_cancels_key);
   return report;
 }
 
@@ -149,6 +160,8 @@ void Statistics::merge(const Statistics& other) {
   for (size_t index = 0; index < other.intervals.size(); ++index) intervals[index].merge(other.intervals[index]);
   preconfirmed_count += other.preconfirmed_count;
   preconfirmed_finalized_count += other.preconfirmed_finalized_count;
+  sent_cancel_count += other.sent_cancel_count;
+  refused_cancel_count += other.refused_cancel_count;
   fill_count += other.fill_count;
   liquidation_count += other.liquidation_count;
   for (const auto& [reason, count] : other.refusal_counts) refusal_counts[reason] += count;
@@ -173,6 +186,8 @@ std::string format_report(const Report& report) {
       .add("dropped", total.dropped_count)
       .add("unresolved", total.sent_count - total.refused_count - finalized_count - total.dropped_count)
       .add("preconfirmed_and_finalized", statistics.preconfirmed_finalized_count)
+      .add(sent_cancels_key, statistics.sent_cancel_count)
+      .add(refused_cancels_key, statistics.refused_cancel_count)
       .add("fills", statistics.fill_count)
       .add("liquidations", statistics.liquidation_count)
       .add("finalized_per_second", format_rate(finalized_count, outcome_period))

@@ -45,6 +45,9 @@ struct Statistics {
   Duration last_outcome_time{};
   TUVALO_FIELDS(intervals, preconfirmed_count, preconfirmed_finalized_count, fill_count, liquidation_count,
                 refusal_counts, failover_counts, send_lag, first_outcome_time, last_outcome_time)
+  // Not encoded: merging reads them from a shard's JSON fields.
+  uint64_t sent_cancel_count = 0;
+  uint64_t refused_cancel_count = 0;
 
   // `intended_time` counts from the start of the run.
   Interval& get_interval(Duration intended_time);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <boost/json.hpp>
+#include <fstream>
 #include <random>
 
 #include "load/block_monitor.hpp"
@@ -104,6 +105,24 @@ TEST(Report, MergesExactlyTheShardsOfOneRun) {
   EXPECT_THAT(merge_reports(std::array{paths[0], paths[2]}).error().message, HasSubstr("different runs"));
   for (const auto& path : paths) std::filesystem::remove(path);
   EXPECT_THAT(merge_reports(paths).error().message, HasSubstr("cannot read"));
+}
+
+TEST(Report, MergesTheCancelCountsOfTheShardsThatHaveThem) {
+  std::vector<std::filesystem::path> paths;
+  for (uint32_t index = 0; index < 3; ++index) {
+    auto json = parse_report({.shard_count = 3,
+                              .shard_indexes = {index},
+                              .statistics = {.sent_cancel_count = 10, .refused_cancel_count = 3}});
+    if (index == 0) {
+      for (const char* key : {"sent_cancels", "refused_cancels"}) json.as_object().erase(key);
+    }
+    paths.push_back(std::filesystem::path(testing::TempDir()) / fmt::format("cancels-{}-{}", getpid(), index));
+    std::ofstream(paths.back()) << json;
+  }
+  const auto json = parse_report(merge_reports(paths).value());
+  EXPECT_EQ(json.at("sent_cancels"), 20);
+  EXPECT_EQ(json.at("refused_cancels"), 6);
+  for (const auto& path : paths) std::filesystem::remove(path);
 }
 
 }  // namespace
