@@ -19,10 +19,9 @@ void ValidatorCore::on_peer_message(protocol::ValidatorIndex sender, PeerMessage
       [&](lanes::Message& inner) { lanes_->on_message(sender, std::move(inner)); },
       [&](verification::Message& inner) { lanes_->get_verification().edit_scheduler().on_message(sender, inner); },
       [&](sync::Message& inner) {
-        // A validator that has left may still sign the last results of its epoch, but is served nothing private.
         const bool is_member =
             committee_->find_validator(sender) != nullptr || committees_.back()->find_validator(sender) != nullptr;
-        if (is_member || !sync::is_bulk(inner)) ledger_->on_message(sender, std::move(inner));
+        if (is_member || !sync::is_for_members_only(inner)) ledger_->on_message(sender, std::move(inner));
       },
       [&](epochs::Message& inner) { keys_->on_message(sender, inner); },
   };
@@ -141,7 +140,7 @@ void ValidatorCore::broadcast_message(sync::Message message) {
 }
 
 PeerTransport& ValidatorCore::get_transport(const sync::Message& message) {
-  return sync::is_bulk(message) && !sync::is_deferrable(message) ? *bulk_transport_ : *live_transport_;
+  return sync::is_bulk(message) ? *bulk_transport_ : *live_transport_;
 }
 
 std::optional<protocol::FullBlock> ValidatorCore::collect_block(const protocol::LaneTips& parent_tips,

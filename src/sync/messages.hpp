@@ -153,13 +153,18 @@ using Message = std::variant<ResultVote, CertificateRequest, CertificateReply, P
                              EpochProofReply, AncestorRequest, AncestorReply, BlockRequest, BlockReply, ManifestRequest,
                              ManifestReply, ChunkRequest, ChunkReply, HistoryRequest, HistoryReply>;
 
+// A validator that has left the set may still sign the last results of its epoch, but is served nothing private.
+inline bool is_for_members_only(const Message& message) {
+  return !std::holds_alternative<ResultVote>(message) && !std::holds_alternative<CertificateRequest>(message);
+}
+
 // A status goes to every peer, and often under a backlog, so it shares the live mesh's next packet.
 inline bool is_deferrable(const Message& message) { return std::holds_alternative<PeerStatus>(message); }
 
-// Bulk messages are for members only. Unless deferrable they use the sync mesh, and must be encoded and decoded off the
-// core runner. The rest use the live mesh.
+// Bulk messages use the sync mesh, and must be encoded and decoded off the core runner. The rest use the live mesh.
 inline bool is_bulk(const Message& message) {
-  return !std::holds_alternative<ResultVote>(message) && !std::holds_alternative<CertificateRequest>(message);
+  return !std::holds_alternative<ResultVote>(message) && !std::holds_alternative<CertificateRequest>(message) &&
+         !std::holds_alternative<PeerStatus>(message);
 }
 
 struct OutgoingMessage {
