@@ -8,6 +8,11 @@ constexpr Duration timeout_rebroadcast_interval = 200ms;
 // A vote usually overtakes its proposal by less than this.
 constexpr Duration proposal_request_delay = 5ms;
 
+Result<> report_invalid_votes(std::string_view type, const std::vector<ValidatorIndex>& signers) {
+  if (signers.empty()) return {};
+  return make_error("the {} signature of validator {} is invalid", type, signers.front());
+}
+
 }  // namespace
 
 bool Replica::is_in_window(Round round) const {
@@ -63,14 +68,13 @@ Result<> Replica::handle(ValidatorIndex sender, const Vote& vote) {
   if (get_committee().find_validator(sender) == nullptr || !is_in_window(round)) return {};
   const bool is_needed = round > epoch_->highest.qc.statement.round;
   auto outcome = epoch_->votes.add(sender, vote.statement, vote.signature, is_needed);
-  if (outcome.is_invalid) return make_error("the vote signature of validator {} is invalid", sender);
   if (outcome.equivocation) commands_.emplace_back(*outcome.equivocation);
   if (RoundState& state = epoch_->round; round == get_round() && !epoch_->proposals.contains(round)) {
     if (!state.unknown_vote) state.next_proposal_request = now_ + proposal_request_delay;
     state.unknown_vote.emplace(sender, vote.statement.block_hash);
   }
   if (outcome.quorum) adopt_qc({vote.statement, std::move(*outcome.quorum)});
-  return {};
+  return report_invalid_votes("vote", outcome.invalid_signers);
 }
 
 Result<> Replica::handle(ValidatorIndex sender, const CommitVote& vote) {
@@ -79,9 +83,8 @@ Result<> Replica::handle(ValidatorIndex sender, const CommitVote& vote) {
   if (round <= std::max(committed_round, get_finalized_round())) return {};
   if (get_committee().find_validator(sender) == nullptr || !is_in_window(round)) return {};
   auto outcome = epoch_->commit_votes.add(sender, vote.statement, vote.signature, true);
-  if (outcome.is_invalid) return make_error("the commit vote signature of validator {} is invalid", sender);
   if (outcome.quorum) epoch_->highest_commit = CommitCertificate{vote.statement, std::move(*outcome.quorum)};
-  return {};
+  return report_invalid_votes("commit vote", outcome.invalid_signers);
 }
 
 Result<> Replica::handle(ValidatorIndex sender, const Timeout& timeout) {

@@ -6,54 +6,75 @@ template <class Statement>
 auto VoteCollector<Statement>::add(ValidatorIndex signer, const Statement& statement, const Signature& signature,
                                    bool is_needed) -> Outcome {
   Entries& entries = rounds_[statement.round];
-  Entry entry{statement, signature};
-  if (const auto found = entries.find(signer); found != entries.end()) {
-    Entry& first = found->second;
-    if (first.has_equivocated || first.statement.block_hash == statement.block_hash) return {};
-    if (!verify(signer, first) || !verify(signer, entry)) return {.is_invalid = true};
-    first.has_equivocated = true;
-    return {.equivocation = EquivocationFound{EquivocationFound::Type::vote, signer, first.statement, first.signature,
-                                              statement, signature}};
+  const Entry entry{statement, signature};
+  if (const auto [first, is_new] = entries.emplace(signer, entry); !is_new) {
+    return add_rival(signer, first->second, entry);
   }
-  if (is_needed && !verify(signer, entry)) return {.is_invalid = true};
-  entries.emplace(signer, entry);
-  return {.quorum = is_needed ? find_quorum(entries, statement) : std::nullopt};
+  if (!is_needed || !is_verification_due(entries, statement)) return {};
+  std::vector<ValidatorIndex> invalid_signers = verify_votes(entries, statement);
+  return {std::move(invalid_signers), find_quorum(entries, statement)};
+}
+
+template <class Statement>
+auto VoteCollector<Statement>::add_rival(ValidatorIndex signer, Entry& first, const Entry& rival) -> Outcome {
+  if (first.has_equivocated || first.statement.block_hash == rival.statement.block_hash) return {};
+  const auto is_valid = [&](const Entry& entry) {
+    return checker_->is_valid(*committee_, entry.statement, {signer, entry.signature});
+  };
+  if (!is_valid(first) || !is_valid(rival)) return {.invalid_signers = {signer}};
+  first.has_equivocated = true;
+  return {.equivocation = EquivocationFound{EquivocationFound::Type::vote, signer, first.statement, first.signature,
+                                            rival.statement, rival.signature}};
 }
 
 template <class Statement>
 void VoteCollector<Statement>::add_late_signatures(const Statement& statement, protocol::SignatureSet& signatures) {
   const auto round = rounds_.find(statement.round);
   if (round == rounds_.end()) return;
-  for (auto& [signer, entry] : round->second) {
+  verify_votes(round->second, statement);
+  for (const auto& [signer, entry] : round->second) {
     const auto position = std::ranges::lower_bound(signatures, signer, {}, &protocol::ValidatorSignature::signer);
     const bool is_present = position != signatures.end() && position->signer == signer;
-    if (!is_present && entry.statement.block_hash == statement.block_hash && verify(signer, entry)) {
-      signatures.insert(position, {signer, entry.signature});
-    }
+    if (!is_present && entry.is_for(statement)) signatures.insert(position, {signer, entry.signature});
   }
 }
 
+// Full batches do not wait for the quorum, so that the last vote leaves at most one batch to verify.
 template <class Statement>
-bool VoteCollector<Statement>::verify(ValidatorIndex signer, Entry& entry) {
-  entry.is_verified = entry.is_verified || checker_->is_valid(*committee_, entry.statement, {signer, entry.signature});
-  return entry.is_verified;
+bool VoteCollector<Statement>::is_verification_due(const Entries& entries, const Statement& statement) const {
+  Stake stake;
+  size_t unverified_count = 0;
+  for (const auto& [signer, entry] : entries) {
+    if (!entry.is_for(statement)) continue;
+    stake += committee_->get_stake(signer);
+    unverified_count += !entry.is_verified;
+  }
+  return unverified_count >= crypto::signature_batch_size || committee_->is_reached(Threshold::quorum, stake);
+}
+
+template <class Statement>
+std::vector<ValidatorIndex> VoteCollector<Statement>::verify_votes(Entries& entries, const Statement& statement) {
+  protocol::SignatureSet unverified;
+  for (const auto& [signer, entry] : entries) {
+    if (entry.is_for(statement) && !entry.is_verified) unverified.push_back({signer, entry.signature});
+  }
+  std::vector<ValidatorIndex> invalid_signers = checker_->find_invalid_signers(*committee_, statement, unverified);
+  for (const auto& [signer, signature] : unverified) entries.at(signer).is_verified = true;
+  for (const ValidatorIndex signer : invalid_signers) entries.erase(signer);
+  return invalid_signers;
 }
 
 template <class Statement>
 std::optional<protocol::SignatureSet> VoteCollector<Statement>::find_quorum(const Entries& entries,
                                                                             const Statement& statement) const {
-  const auto is_counted = [&](const Entry& entry) {
-    return entry.is_verified && entry.statement.block_hash == statement.block_hash;
-  };
   Stake stake;
-  for (const auto& [signer, entry] : entries) {
-    if (is_counted(entry)) stake += committee_->get_stake(signer);
-  }
-  if (!committee_->is_reached(Threshold::quorum, stake)) return std::nullopt;
   protocol::SignatureSet signatures;
   for (const auto& [signer, entry] : entries) {
-    if (is_counted(entry)) signatures.push_back({signer, entry.signature});
+    if (!entry.is_verified || !entry.is_for(statement)) continue;
+    stake += committee_->get_stake(signer);
+    signatures.push_back({signer, entry.signature});
   }
+  if (!committee_->is_reached(Threshold::quorum, stake)) return std::nullopt;
   return signatures;
 }
 

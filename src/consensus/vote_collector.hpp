@@ -1,5 +1,5 @@
-// Aggregates votes, commit votes and timeouts into certificates. A signature is verified only while it can still
-// complete a certificate. The caller bounds memory by limiting the rounds that it passes.
+// Aggregates votes, commit votes and timeouts into certificates. Votes are verified in batches, and only while they can
+// still complete a certificate. The caller bounds memory by limiting the rounds that it passes.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
@@ -14,7 +14,7 @@ template <class Statement>
 class VoteCollector {
  public:
   struct Outcome {
-    bool is_invalid = false;
+    std::vector<ValidatorIndex> invalid_signers;   // of this vote or of earlier ones, which are discarded
     std::optional<protocol::SignatureSet> quorum;  // on the statement just added
     std::optional<EquivocationFound> equivocation;
   };
@@ -22,7 +22,7 @@ class VoteCollector {
   VoteCollector(CommitteePtr committee, SignatureChecker& checker)
       : committee_(std::move(committee)), checker_(&checker) {}
 
-  // `signer` is a member. Unless `is_needed`, the signature is stored unverified.
+  // `signer` is a member. Unless `is_needed`, the vote is only stored.
   Outcome add(ValidatorIndex signer, const Statement& statement, const Signature& signature, bool is_needed);
   // Merges the valid signatures on `statement` into `signatures`.
   void add_late_signatures(const Statement& statement, protocol::SignatureSet& signatures);
@@ -34,10 +34,16 @@ class VoteCollector {
     Signature signature{};
     bool is_verified = false;
     bool has_equivocated = false;
+
+    bool is_for(const Statement& other) const { return statement.block_hash == other.block_hash; }
   };
   using Entries = boost::container::flat_map<ValidatorIndex, Entry>;
 
-  bool verify(ValidatorIndex signer, Entry& entry);
+  Outcome add_rival(ValidatorIndex signer, Entry& first, const Entry& rival);
+  // Whether the votes for `statement` would be a quorum if valid, or enough of them are unverified to fill a batch.
+  bool is_verification_due(const Entries& entries, const Statement& statement) const;
+  // Verifies the votes for `statement`, erases the invalid ones and returns their signers.
+  std::vector<ValidatorIndex> verify_votes(Entries& entries, const Statement& statement);
   std::optional<protocol::SignatureSet> find_quorum(const Entries& entries, const Statement& statement) const;
 
   CommitteePtr committee_;

@@ -18,7 +18,7 @@ void SignatureChecker::remember(const Hash& entry) {
 
 bool SignatureChecker::is_valid(const PublicKey& key, const Hash& message, const Signature& signature) {
   const Hash entry = compute_entry(key, message, signature);
-  if (recent_.contains(entry) || older_.contains(entry)) return true;
+  if (is_remembered(entry)) return true;
   if (!crypto::verify_signature(key, message, signature)) return false;
   remember(entry);
   return true;
@@ -36,22 +36,34 @@ Result<> SignatureChecker::check_message(const Committee& committee, const Hash&
   if (!committee.is_reached(threshold, stake)) {
     return make_error("signers hold stake {} of {}, which is too little", stake, committee.get_total_stake());
   }
-  // The signatures that are not remembered are verified together, which is several times faster.
+  const std::vector<ValidatorIndex> invalid_signers = verify_message(committee, message, signatures);
+  if (!invalid_signers.empty()) return make_error("the signature of validator {} is invalid", invalid_signers.front());
+  return {};
+}
+
+std::vector<ValidatorIndex> SignatureChecker::verify_message(const Committee& committee, const Hash& message,
+                                                             std::span<const ValidatorSignature> signatures) {
+  std::vector<ValidatorIndex> invalid_signers;
   std::vector<crypto::SignedDigest> inputs;
   std::vector<std::pair<ValidatorIndex, Hash>> entries;
   for (const auto& [signer, signature] : signatures) {
-    const PublicKey& key = committee.find_validator(signer)->consensus_key;
-    const Hash entry = compute_entry(key, message, signature);
-    if (recent_.contains(entry) || older_.contains(entry)) continue;
-    inputs.push_back({key, message, signature});
-    entries.emplace_back(signer, entry);
+    const ValidatorInfo* validator = committee.find_validator(signer);
+    if (validator == nullptr) {
+      invalid_signers.push_back(signer);
+    } else if (const Hash entry = compute_entry(validator->consensus_key, message, signature); !is_remembered(entry)) {
+      inputs.push_back({validator->consensus_key, message, signature});
+      entries.emplace_back(signer, entry);
+    }
   }
   const std::vector<bool> verdicts = crypto::verify_signatures(inputs);
   for (size_t i = 0; i < entries.size(); ++i) {
-    if (!verdicts[i]) return make_error("the signature of validator {} is invalid", entries[i].first);
-    remember(entries[i].second);
+    if (verdicts[i]) {
+      remember(entries[i].second);
+    } else {
+      invalid_signers.push_back(entries[i].first);
+    }
   }
-  return {};
+  return invalid_signers;
 }
 
 }  // namespace tuvalo::protocol

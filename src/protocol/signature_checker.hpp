@@ -21,6 +21,14 @@ class SignatureChecker {
                     signature.signature);
   }
 
+  // The signers of the invalid ones among `signatures`, non-members included. Up to
+  // crypto::signature_batch_size signatures take little longer than one.
+  template <class Statement>
+  std::vector<ValidatorIndex> find_invalid_signers(const Committee& committee, const Statement& statement,
+                                                   std::span<const ValidatorSignature> signatures) {
+    return verify_message(committee, compute_signing_hash(committee.get_chain_id(), statement), signatures);
+  }
+
   // Every signature must be valid, and the statement must name the committee's epoch.
   template <class Statement>
   [[nodiscard]] Result<> check(const Committee& committee, const Statement& statement, const SignatureSet& signatures,
@@ -46,6 +54,9 @@ class SignatureChecker {
   static Hash compute_entry(const PublicKey& key, const Hash& message, const Signature& signature);
   Result<> check_message(const Committee& committee, const Hash& message, const SignatureSet& signatures,
                          Threshold threshold);
+  std::vector<ValidatorIndex> verify_message(const Committee& committee, const Hash& message,
+                                             std::span<const ValidatorSignature> signatures);
+  bool is_remembered(const Hash& entry) const { return recent_.contains(entry) || older_.contains(entry); }
   void remember(const Hash& entry);
 
   Entries recent_;

@@ -1,5 +1,7 @@
 #include "sync/result_certifier.hpp"
 
+#include <boost/container/small_vector.hpp>
+
 #include "util/assert.hpp"
 
 namespace tuvalo::sync {
@@ -143,16 +145,17 @@ void ResultCertifier::find_equivocations(Entry& entry) {
   }
 }
 
-SignatureSet ResultCertifier::collect_signatures(Entry& entry, const ResultStatement& statement, Threshold threshold) {
+SignatureSet ResultCertifier::select_signatures(const Entry& entry, const ResultStatement& statement,
+                                                Threshold threshold) {
   const Committee& committee = *entry.committee;
   struct Candidate {
     ValidatorIndex signer;
     Stake stake;
-    Vote* vote;
+    const Vote* vote;
   };
-  std::vector<Candidate> candidates;
+  boost::container::small_vector<Candidate, 32> candidates;
   Stake possible_stake;
-  for (auto& [signer, vote] : entry.votes) {
+  for (const auto& [signer, vote] : entry.votes) {
     if (vote.validity == Validity::invalid || vote.vote.statement != statement) continue;
     candidates.push_back({signer, committee.get_stake(signer), &vote});
     possible_stake += candidates.back().stake;
@@ -163,17 +166,27 @@ SignatureSet ResultCertifier::collect_signatures(Entry& entry, const ResultState
     return std::pair(candidate.vote->validity == Validity::valid, candidate.stake);
   });
   SignatureSet signatures;
-  Stake valid_stake;
+  Stake selected_stake;
   for (const auto& [signer, stake, vote] : candidates) {
-    if (!verify(entry, signer, *vote)) continue;
+    if (committee.is_reached(threshold, selected_stake)) break;
     signatures.push_back({signer, vote->vote.signature});
-    valid_stake += stake;
-    if (committee.is_reached(threshold, valid_stake)) {
-      std::ranges::sort(signatures, {}, &ValidatorSignature::signer);
-      return signatures;
-    }
+    selected_stake += stake;
   }
-  return {};
+  std::ranges::sort(signatures, {}, &ValidatorSignature::signer);
+  return signatures;
+}
+
+SignatureSet ResultCertifier::collect_signatures(Entry& entry, const ResultStatement& statement, Threshold threshold) {
+  if (statement.epoch != entry.committee->get_epoch()) return {};
+  while (true) {
+    SignatureSet signatures = select_signatures(entry, statement, threshold);
+    if (signatures.empty()) return {};
+    const std::vector<ValidatorIndex> invalid_signers =
+        checker_.find_invalid_signers(*entry.committee, statement, signatures);
+    for (const auto& [signer, signature] : signatures) entry.votes.at(signer).validity = Validity::valid;
+    for (const ValidatorIndex signer : invalid_signers) entry.votes.at(signer).validity = Validity::invalid;
+    if (invalid_signers.empty()) return signatures;
+  }
 }
 
 bool ResultCertifier::verify(const Entry& entry, ValidatorIndex signer, Vote& vote) {

@@ -1,4 +1,4 @@
-// Gathers validators' signatures on this validator's own results. A signature is verified only once it completes a
+// Gathers validators' signatures on this validator's own results. Signatures are verified together once they complete a
 // threshold, largest stake first, so no more are verified than a certificate needs. Results become readable strictly
 // in height order.
 #pragma once
@@ -74,6 +74,9 @@ class ResultCertifier {
   void set_signatures(Entry& entry, protocol::SignatureSet signatures, protocol::Threshold threshold);
   void find_mismatch(Entry& entry, const protocol::ResultStatement& own_statement);
   void find_equivocations(Entry& entry);
+  // The fewest votes on `statement` that reach the threshold if the unverified ones are valid, or none.
+  static protocol::SignatureSet select_signatures(const Entry& entry, const protocol::ResultStatement& statement,
+                                                  protocol::Threshold threshold);
   // Returns no signatures if the valid votes on `statement` do not reach the threshold.
   protocol::SignatureSet collect_signatures(Entry& entry, const protocol::ResultStatement& statement,
                                             protocol::Threshold threshold);
