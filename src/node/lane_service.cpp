@@ -230,7 +230,7 @@ void LaneService::run_commands() {
       [&](lanes::AcceptPayload& accept) {
         sync_payload(accept.block);
         verification_.edit_scheduler().on_payload_accepted(now, accept.batches);
-        verification_.prefetch_envelopes(std::move(accept.batches));
+        context_.ledger.on_block_proposed(accept.block, accept.batches);
       },
       [&](lanes::RetryCollection& /*retry*/) { context_.ledger.retry_collection(); },
   };

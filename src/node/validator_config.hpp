@@ -26,6 +26,9 @@ struct ThreadCounts {
   // False puts the peer network, the ingress and the dispatch of checks on the consensus thread, which saves wake-ups
   // where cores are scarce.
   bool has_network_threads = true;
+  // Executes each proposed block while its votes and verdicts are on their way, which takes a third copy of the state
+  // and its processor time. Off by default where cores are scarce (journal/speculative-execution.md).
+  bool has_speculation_thread = true;
 };
 
 struct ValidatorConfig {

@@ -36,6 +36,10 @@ void export_ledger_metrics(Metrics& metrics, const sync::Ledger& ledger) {
   metrics.set_value("snapshot_bytes", "Size of the last snapshot taken or loaded", counters.snapshot_bytes);
   metrics.set_value("snapshots_taken_total", "Snapshots taken", counters.taken_snapshot_count);
   metrics.set_value("snapshots_downloaded_total", "Snapshots fetched from peers", counters.downloaded_snapshot_count);
+  metrics.set_value("speculations_confirmed_total", "Blocks whose result was computed before they were final",
+                    counters.confirmed_speculation_count);
+  metrics.set_value("speculations_discarded_total", "Speculative results of another block or other verdicts",
+                    counters.discarded_speculation_count);
   metrics.set_value("result_mismatches_total", "Own results that differed from a certificate",
                     counters.result_mismatch_count);
 }

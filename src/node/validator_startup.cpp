@@ -36,8 +36,10 @@ Result<sync::RecoveredLedger> ValidatorCore::open_ledger() {
   options.log.max_bytes = config_.max_body_bytes;
   options.update_retention_blocks = config_.update_retention_blocks;
   options.max_served_bytes_per_second = config_.max_served_bytes_per_second;
+  options.executes_speculatively = config_.threads.has_speculation_thread;
   const sync::Runners runners{core_,
                               execution_,
+                              runtime.create_loop("speculation", Priority::normal),
                               runtime.create_loop("snapshot", Priority::normal),
                               runtime.create_loop("log", Priority::latency_critical),
                               runtime.create_loop("archive", Priority::normal),

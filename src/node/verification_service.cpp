@@ -8,7 +8,6 @@ namespace {
 // Work is handed out this far ahead. What waits longer can still be dropped when peers' verdicts arrive first.
 constexpr double window_seconds = 0.025;
 constexpr size_t min_window_order_count = 32;
-constexpr size_t prefetch_task_batch_count = 128;
 // A validator is overloaded when its backlog exceeds the median by a quarter and this much.
 constexpr uint32_t overload_margin_ms = 20;
 // Reported in place of a backlog by a validator that takes no duties, so that its peers do not wait for its verdicts.
@@ -62,15 +61,6 @@ void VerificationService::on_tick(Instant now, consensus::Consensus& consensus) 
   scheduler.set_window(
       std::max(min_window_order_count, static_cast<size_t>(dispatcher_.get_items_per_second() * window_seconds)));
   scheduler.on_tick(now);
-}
-
-void VerificationService::prefetch_envelopes(std::vector<protocol::BatchPtr> batches) {
-  if (batches.empty()) return;
-  context_.compute.post([this, batches = std::move(batches), keys = keys_] {
-    context_.compute.run_parallel(batches.size(), prefetch_task_batch_count, [&](size_t begin, size_t end) {
-      for (size_t i = begin; i < end; ++i) execution::prefetch_envelopes(*batches[i], keys);
-    });
-  });
 }
 
 void VerificationService::run_commands() {

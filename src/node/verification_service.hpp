@@ -22,8 +22,6 @@ class VerificationService {
   const CheckDispatcher& get_dispatcher() const { return dispatcher_; }
 
   void set_keys(const execution::KeyRing& keys) { keys_ = keys; }
-  // Decrypts a proposed block's batches while consensus runs, which takes that step off the path to its result.
-  void prefetch_envelopes(std::vector<protocol::BatchPtr> batches);
   // Exchanges backlogs through consensus heartbeats, and hands the share of overloaded validators to the others.
   void on_tick(Instant now, consensus::Consensus& consensus);
   // The orders per second that the committee can verify if its members are like this validator.

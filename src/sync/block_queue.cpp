@@ -50,7 +50,7 @@ const ReadyBlock* BlockQueue::peek_next() const {
 Result<ReadyBlock> BlockQueue::take_next() {
   ReadyBlock ready = std::move(ready_.extract(tip_->height + 1).mapped());
   const BlockPtr& block = ready.block.block;
-  if (block->get_parent_hash() != tip_->hash || block->epoch != get_next_epoch() || block->is_epoch_tail) {
+  if (!is_extended_by(*block)) {
     finalized_.erase(block->height);
     return make_error("block {} does not extend block {}", block->height, tip_->height);
   }

@@ -41,6 +41,9 @@ class BlockQueue {
   const protocol::BlockPtr& get_tip() const { return tip_; }
   // That of the block after the tip.
   protocol::Epoch get_next_epoch() const { return tip_->epoch + (tip_->payload.next_epoch ? 1 : 0); }
+  bool is_extended_by(const protocol::Block& block) const {
+    return block.get_parent_hash() == tip_->hash && block.epoch == get_next_epoch() && !block.is_epoch_tail;
+  }
   protocol::Height get_finalized_height() const { return std::max(finalized_height_, tip_->height); }
   // Null if unknown. Includes the tip.
   protocol::BlockPtr find_finalized(protocol::Height height) const;

@@ -65,6 +65,7 @@ void TestChain::add_block(size_t extra_order_count) {
     set_lane_tip(block.payload.lane_tips, batches.back().batch->get_tip());
   }
   sort_for_execution(batches, block.height);
+  if (block.height == invalid_order_height) batches[0].verdict.invalid_indexes = {0};
   blocks_.push_back({std::make_shared<Hashed<Block>>(block), std::move(batches)});
   const auto opened = execution::open_block(blocks_.back(), state_.get_cursor(), epoch_keys, pool_).value();
   results_.push_back(settler_.settle(state_.apply(opened), pool_));

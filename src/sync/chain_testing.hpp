@@ -31,7 +31,8 @@ class TestChain {
   protocol::ChainId chain_id{};
   std::vector<crypto::SigningKey> validator_keys;
   execution::KeyRing epoch_keys;
-  protocol::Height first_trading_height;  // below it, traders only register
+  protocol::Height first_trading_height;                 // below it, traders only register
+  std::optional<protocol::Height> invalid_order_height;  // the verdict on that block's first envelope rejects it
 
  private:
   template <class Statement>

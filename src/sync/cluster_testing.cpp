@@ -23,7 +23,7 @@ TestValidator::TestValidator(TestCluster& cluster, ValidatorIndex index)
 void TestValidator::start() {
   if (disk->get_used_bytes() == 0) finalized_block_ = nullptr;
   const LedgerEnvironment environment{
-      {*this, *this, *this, *this, *this, *this}, cluster_, *disk, storage::make_test_key(), checker_, *this};
+      {*this, *this, *this, *this, *this, *this, *this}, cluster_, *disk, storage::make_test_key(), checker_, *this};
   RecoveredLedger recovered = require_value(Ledger::open(cluster_.chain.genesis, options, environment));
   ledger = std::move(recovered.ledger);
   newest_epoch = recovered.committees.back()->get_epoch();
@@ -48,6 +48,10 @@ void TestValidator::receive_block(const FullBlock& block) {
     ledger->append_batch(entry.batch);
   }
   ledger->append_block(block.block);
+  const FullBlock proposal = make_proposal ? make_proposal(block) : block;
+  std::vector<BatchPtr> batches;
+  std::ranges::transform(proposal.batches, std::back_inserter(batches), &VerifiedBatch::batch);
+  ledger->on_block_proposed(proposal.block, batches);
   ledger->sync_log([this, header = block.block] { ledger->on_block_finalized(finalized_block_ = header); });
   publish_keys();
 }

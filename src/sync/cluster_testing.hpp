@@ -32,6 +32,8 @@ class TestValidator final : Host, TaskRunner, WorkerPool {
   std::unique_ptr<Ledger> ledger;
   protocol::Epoch first_key_epoch;
   std::optional<protocol::Height> wrong_verdict_height;
+  // Returns the block that is proposed to this validator before the given one is finalized. By default, that one.
+  std::function<protocol::FullBlock(protocol::FullBlock)> make_proposal;
 
   // Since the last start.
   protocol::Height certified_height;

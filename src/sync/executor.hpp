@@ -1,5 +1,8 @@
 // The three steps of execution as a pipeline: while one block is applied, the next is opened and the previous one is
 // settled. Results leave in height order. A block passes from step to step without the core runner.
+//
+// While the pipeline is idle, a proposed block can be executed speculatively on another copy of the state. That result
+// is only a cache: it leaves if the very same block is submitted with the very same verdicts, and otherwise never.
 #pragma once
 
 #include <deque>
@@ -7,6 +10,7 @@
 
 #include "sync/block_queue.hpp"
 #include "sync/context.hpp"
+#include "sync/speculative_state.hpp"
 
 namespace tuvalo::sync {
 
@@ -37,9 +41,14 @@ class Executor {
 
   bool has_state() const { return pipeline_ != nullptr; }
   bool can_submit() const;
-  // Both require has_state(), and `block` must be the next one.
+  // These three require has_state(), and `block` must be the next one.
   bool has_required_keys(const protocol::Block& block, const execution::KeyRing& keys) const;
   void submit(ReadyBlock block, const execution::KeyRing& keys);
+  // Returns whether it started.
+  bool try_speculate(const protocol::FullBlock& block, const execution::KeyRing& keys);
+
+  // Returns what takes the snapshotter's state of `height`, on the core runner, or null if no copy of it is needed.
+  std::function<void(SpeculativeState::StatePtr)> get_copy_handler(protocol::Height height) const;
 
   void read_state(std::function<void(const execution::State*)> read);
 
@@ -48,11 +57,20 @@ class Executor {
     std::shared_ptr<ExecutedBlock> block;
     execution::Effects effects;
   };
+  struct Speculation {
+    std::shared_ptr<ExecutedBlock> block;  // null until it is executed
+    Bytes previous_settler_encoding;
+  };
   struct Pipeline {
+    explicit Pipeline(TaskRunner& speculation_runner) : speculative_state(speculation_runner) {}
+
+    SpeculativeState speculative_state;
     std::optional<execution::State> state;  // belongs to the execution runner
     execution::Settler settler;             // belongs to the one settling task
     execution::EpochCursor cursor;          // at the last block submitted
     size_t block_count = 0;
+    size_t unapplied_block_count = 0;  // whose speculative result has left, but which `state` has yet to apply
+    std::optional<Speculation> speculation;
     bool is_opening = false;
 
     std::mutex mutex;
@@ -61,6 +79,8 @@ class Executor {
   };
   using PipelinePtr = std::shared_ptr<Pipeline>;
 
+  void confirm_speculation(const std::shared_ptr<ExecutedBlock>& block);
+  void settle(Pipeline& pipeline, ExecutedBlock& block, const execution::Effects& effects) const;
   void post_apply(const PipelinePtr& pipeline, const std::shared_ptr<ExecutedBlock>& block);
   void post_settle(const PipelinePtr& pipeline, std::shared_ptr<AppliedBlock> applied);
 

@@ -10,11 +10,12 @@ namespace tuvalo::sync {
 
 struct Runners {
   TaskRunner& core;
-  TaskRunner& execution;  // State::apply() and reads of the state
-  TaskRunner& snapshot;   // the second copy of the state
-  TaskRunner& log;        // appends and syncs that votes wait for
-  TaskRunner& archive;    // results, reads of history, and peers' requests
-  WorkerPool& compute;    // opening and settling blocks
+  TaskRunner& execution;    // State::apply() and reads of the state
+  TaskRunner& speculation;  // the copy of the state that executes proposed blocks
+  TaskRunner& snapshot;     // the copy of the state that is serialized
+  TaskRunner& log;          // appends and syncs that votes wait for
+  TaskRunner& archive;      // results, reads of history, and peers' requests
+  WorkerPool& compute;      // opening and settling blocks
 };
 
 // The state that execution continues from: the genesis or a snapshot.

@@ -114,6 +114,9 @@ Ledger::~Ledger() = default;
 
 void Ledger::on_tick() { service_->on_tick(); }
 void Ledger::on_message(ValidatorIndex sender, Message message) { service_->on_message(sender, std::move(message)); }
+void Ledger::on_block_proposed(BlockPtr block, const std::vector<BatchPtr>& batches) {
+  service_->on_block_proposed(std::move(block), batches);
+}
 void Ledger::on_block_finalized(const BlockPtr& block) { service_->on_block_finalized(block); }
 void Ledger::retry_collection() { service_->schedule_advance(); }
 void Ledger::set_key_ring(execution::KeyRing keys) { service_->set_key_ring(std::move(keys)); }

@@ -21,6 +21,7 @@ struct LedgerOptions {
   uint64_t update_retention_blocks = 8'192;
   uint64_t update_backfill_blocks = 1'200;
   uint64_t max_served_bytes_per_second = 128 << 20;  // to all peers together
+  bool executes_speculatively = true;
   // Validators that differ in it offer different manifests, so it is not part of a validator's configuration.
   uint32_t snapshot_chunk_bytes = reply_bytes;
   uint32_t heights_per_file = storage::ResultStoreOptions().heights_per_file;
@@ -55,6 +56,8 @@ struct LedgerCounters {
   uint64_t snapshot_bytes = 0;  // of the last one taken or loaded
   uint64_t served_bytes = 0;
   uint64_t result_mismatch_count = 0;
+  uint64_t confirmed_speculation_count = 0;
+  uint64_t discarded_speculation_count = 0;
 };
 
 struct CertifiedUpdate {
@@ -82,6 +85,8 @@ class Ledger {
   // The first call starts loading the state. Call it every few milliseconds.
   void on_tick();
   void on_message(protocol::ValidatorIndex sender, Message message);
+  // A valid proposal with all its batches, in any order. Work on it starts early, but nothing of it is ever shown.
+  void on_block_proposed(protocol::BlockPtr block, const std::vector<protocol::BatchPtr>& batches);
   // Heights may skip and repeat.
   void on_block_finalized(const protocol::BlockPtr& block);
   // Something that Host::collect_block() lacked may have arrived. Calls are coalesced.

@@ -13,6 +13,7 @@ constexpr size_t max_unreadable_block_count = ResultCertifier::window_blocks / 2
 constexpr size_t max_archive_backlog_block_count = 64;
 constexpr size_t max_snapshot_backlog_block_count = 256;
 constexpr Duration advance_interval = 20ms;
+constexpr size_t prefetch_task_batch_count = 128;
 
 LedgerService::LedgerService(Context context, storage::SafetyFile signed_results_file, const RecoveredLedger& recovered)
     : context_(std::move(context)),
@@ -95,6 +96,19 @@ void LedgerService::on_block_finalized(const BlockPtr& block) {
   schedule_advance();
 }
 
+void LedgerService::on_block_proposed(BlockPtr block, const std::vector<BatchPtr>& batches) {
+  proposed_block_ = {std::move(block)};
+  for (const BatchPtr& batch : batches) proposed_block_->batches.push_back({batch});
+  sort_for_execution(proposed_block_->batches, proposed_block_->block->height);
+  if (try_speculate() || batches.empty()) return;
+  // Decryption, at least, is taken off the path to the result.
+  context_.runners.compute.post([&compute = context_.runners.compute, batches, keys = keys_] {
+    compute.run_parallel(batches.size(), prefetch_task_batch_count, [&](size_t begin, size_t end) {
+      for (size_t i = begin; i < end; ++i) execution::prefetch_envelopes(*batches[i], keys);
+    });
+  });
+}
+
 void LedgerService::append_block(BlockPtr block) {
   queue_.add_candidate(block);
   log_writer_.append(std::move(block));
@@ -122,6 +136,16 @@ void LedgerService::advance() {
   if (snapshot_fetcher_.is_active() && context_.clock.get_now() < replay_resumes_at_) return;
   acquire_blocks();
   submit_block();
+  try_speculate();
+}
+
+bool LedgerService::try_speculate() {
+  if (!proposed_block_ || !context_.options.executes_speculatively || !executor_.has_state()) return false;
+  const Block& block = *proposed_block_->block;
+  const bool is_started = queue_.is_extended_by(block) && executor_.has_required_keys(block, keys_) &&
+                          executor_.try_speculate(*proposed_block_, keys_);
+  if (is_started) proposed_block_.reset();
+  return is_started;
 }
 
 void LedgerService::submit_block() {
@@ -208,6 +232,7 @@ void LedgerService::on_readable(const ResultCertificate& certificate) {
   archive_.store_block(block, certificate, [this, block, height, generation = generation_] {
     if (generation != generation_) return;
     snapshotter_.apply(*block, height + context_.genesis.snapshot_blocks <= get_target_height());
+    if (auto on_copied = executor_.get_copy_handler(height)) snapshotter_.copy_state(std::move(on_copied));
   });
   account_reader_.add_readable_result({block->result, certificate});
   account_reader_.resume_reads(height);

@@ -19,6 +19,7 @@ class LedgerService {
   void on_tick();
   void on_message(protocol::ValidatorIndex sender, Message message);
   void on_block_finalized(const protocol::BlockPtr& block);
+  void on_block_proposed(protocol::BlockPtr block, const std::vector<protocol::BatchPtr>& batches);
   void append_block(protocol::BlockPtr block);
   void set_key_ring(execution::KeyRing keys);
   void request_epoch_proofs(protocol::ValidatorIndex peer);
@@ -39,6 +40,7 @@ class LedgerService {
 
   void advance();
   void submit_block();
+  bool try_speculate();
   void on_executed(const ExecutedBlockPtr& block);
   std::optional<protocol::ValidatorSignature> sign_result(const ExecutedBlock& block,
                                                           const protocol::Committee& committee);
@@ -93,6 +95,7 @@ class LedgerService {
   // Counts discarded states, so that a late handler of an earlier one is ignored.
   uint64_t generation_ = 0;
 
+  std::optional<protocol::FullBlock> proposed_block_;  // the newest, with every envelope presumed valid
   protocol::BlockPtr executed_block_;
   std::deque<ExecutedBlockPtr> unreadable_blocks_;
   TrustedRoot readable_root_;

@@ -67,6 +67,11 @@ void Snapshotter::apply(const ExecutedBlock& block, bool is_outdated) {
   });
 }
 
+void Snapshotter::copy_state(std::function<void(SpeculativeState::StatePtr)> on_copied) {
+  context_.run_task(
+      context_.runners.snapshot, [this] { return std::make_shared<execution::State>(*state_); }, std::move(on_copied));
+}
+
 void Snapshotter::add_offer(const SnapshotOffer& offer) {
   withdraw_offer(offer.height);
   offers_.push_back(offer);

@@ -22,6 +22,8 @@ class Snapshotter {
   void load(protocol::Height height, Origin origin, LoadHandler on_loaded);
   // `block` follows the last one loaded or applied, and is stored. With `is_outdated`, no snapshot is taken of it.
   void apply(const ExecutedBlock& block, bool is_outdated);
+  // Copies the state after the last block given to apply().
+  void copy_state(std::function<void(SpeculativeState::StatePtr)> on_copied);
   size_t get_backlog_block_count() const { return backlog_block_count_; }
 
   // Newest first.

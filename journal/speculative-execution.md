@@ -1,0 +1,36 @@
+# Executing a block before it is final
+
+## Problem
+
+At 150,000 orders/s on 21 hosts, a validator holds a block's batches 5.6 ms after the proposal. Finality comes at 23 ms and the
+last verdict at 39. Only then did the 14 ms of execution start, and the execution thread had been idle all that time.
+
+I had twice rejected speculation ([shared-verification.md](shared-verification.md), [slowest-validator.md](slowest-validator.md)),
+because a verdict can still reject an order, any trader can cause that, and a rollback would stall the chain. The mistake was to assume that
+the state that speculates is the one that has to recover.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| An undo log in the exchange | Touches every mutation of books, margin and liquidation, in the code that P2 rests on. Not built |
+| Apply a final block up to its first undecided batch | No guess at all. But it overlaps only the apply step, about 6 ms, and reads must wait while a block is half applied. Not built |
+| The live state speculates, and is copied back from the snapshot state after a wrong guess | No third copy. But a trader could stall results for the time of a copy, and reads would wait for finality, for ever during a halt. Not built |
+| The snapshot state speculates | No third copy, but it must be repaired before the next snapshot, from the live state, which then pauses. Not built |
+| **A third state, thrown away after a wrong guess** | The live path is unchanged and never waits for a repair. The result is a cache entry keyed by block hash and verdict hash |
+
+The settler is shared, because its cache of stealth channels is expensive to fill. Its chain state is under 3 KiB, so it is
+restored from an encoding. That also drops the cache, which a wrong guess could have filled under a wrong account index.
+
+Verdicts that are already decided could be used in the guess. That would halve the wrong guesses and change nothing in kind, so every
+envelope is presumed valid.
+
+## Measurements
+
+Four validators and the generator on 16 vCPUs of a busy machine, proof `none`, 40,000 traders, 80,000 orders/s, two alternating
+rounds. Finality follows the proposal by only 4 ms there, which bounds the gain.
+
+| | Finality p50 / p99, ms | Last verdict to result, ms | Peak memory, MB |
+|---|---|---|---|
+| Final only | 44.8 / 75.8; 47.4 / 76.8 | 11.5; 14.0 | 338; 342 |
+| Speculative | 39.9 / 67.6; 43.8 / 72.7 | 8.7; 9.2 | 375; 372 |
