@@ -19,13 +19,13 @@ void ConnectionMonitor::on_connected(Duration round_trip, Instant now) {
   on_frame(now);
 }
 
-void ConnectionMonitor::on_frame(Instant now) {
-  frame_time_ = now;
+void ConnectionMonitor::on_frame(Instant time) {
+  frame_time_ = std::max(frame_time_, time);
   is_probe_unanswered_ = false;
   if (recent_timeout_count_ > 0 &&
-      now - backoff_time_ >= backoff_decay_interval + timeouts_.stall * get_backoff_factor()) {
+      time - backoff_time_ >= backoff_decay_interval + timeouts_.stall * get_backoff_factor()) {
     --recent_timeout_count_;
-    backoff_time_ = now;
+    backoff_time_ = time;
   }
 }
 

@@ -22,7 +22,7 @@ class ConnectionMonitor {
   explicit ConnectionMonitor(const Timeouts& timeouts) : timeouts_(timeouts) {}
 
   void on_connected(Duration round_trip, Instant now);
-  void on_frame(Instant now);
+  void on_frame(Instant time);
   void on_preconfirmation() { first_refusal_time_.reset(); }
   void on_refusal(Instant now);
   void on_saved() { first_drop_time_.reset(); }
@@ -31,9 +31,13 @@ class ConnectionMonitor {
   void increase_backoff(Instant now);
   void reset_backoff() { recent_timeout_count_ = 0; }
 
-  // These two require a connection.
+  // These three require a connection.
   MonitorAction poll(const Demand& demand, Instant now);
   Instant get_next_deadline(const Demand& demand) const;
+  // Whether the latest probe, or else the connection, dates from after `time` and was answered.
+  bool has_replied_since(Instant time) const {
+    return !is_probe_unanswered_ && std::max(probe_time_, connect_time_) > time;
+  }
 
   Duration get_connect_timeout() const { return timeouts_.connect * get_backoff_factor(); }
 

@@ -1,10 +1,12 @@
 #include "client/link.hpp"
 
+#include "client/signing_batch.hpp"
+
 namespace tuvalo::client {
 namespace {
 
 constexpr net::ConnectionLimits connection_limits{protocol::max_validator_frame_bytes, size_t{256} << 20};
-constexpr size_t login_grain = 8;
+constexpr size_t login_grain = 32;
 
 // A validator's text reaches logs and terminals.
 std::string sanitize_text(std::string text) {
@@ -127,11 +129,14 @@ void Link::log_in(std::span<const AccountIndex> accounts) {
     protocol::LoginRequest request;
     request.logins.resize(std::min(missing.size() - offset, protocol::max_request_account_count));
     pool.run_parallel(request.logins.size(), login_grain, [&](size_t begin, size_t end) {
+      SigningBatch batch;
       for (size_t i = begin; i < end; ++i) {
         const Account& account = *missing[offset + i];
-        const protocol::Hash digest = compute_signing_hash(chain_id, protocol::LoginStatement{binding, account.id});
-        request.logins[i] = {account.id, account.key.get_public_key(), account.key.sign(digest)};
+        request.logins[i] = {account.id, account.key.get_public_key()};
+        batch.add(account.key, compute_signing_hash(chain_id, protocol::LoginStatement{binding, account.id}),
+                  request.logins[i].signature);
       }
+      batch.sign_all();
     });
     send(std::move(request));
   }

@@ -111,8 +111,6 @@ void Session::watch_primary() {
   if (primary_activity_ != nullptr && can_skip_probe(context_.get_now())) use_shared_activity(*primary);
   const MonitorAction action = monitor_.poll(get_demand(), context_.get_now());
   if (action == MonitorAction::send_probe) {
-    probe_time_ = context_.get_now();
-    is_probe_unanswered_ = true;
     primary->send(protocol::StatusRequest{context_.head.get_height()});
   } else if (action != MonitorAction::none) {
     on_close(*primary, {fmt::format("leaving validator {}: {}", *primary->get_validator(), describe_cause(action))});
@@ -121,17 +119,14 @@ void Session::watch_primary() {
 
 // False until the monitor's deadline, so a busy client learns of each block from its own updates.
 bool Session::can_skip_probe(Instant now) {
-  if (is_probe_unanswered_ || reader_.is_busy() || now - probe_time_ >= max_idle_probe_interval) return false;
+  if (reader_.is_busy() || !monitor_.has_replied_since(now - max_idle_probe_interval)) return false;
   const Order* oldest = orders_.find(orders_.get_begin());
   if (oldest != nullptr && oldest->has_left && now - oldest->send_time >= max_unprobed_order_age) return false;
   return now >= monitor_.get_next_deadline(get_demand());
 }
 
 void Session::use_shared_activity(const Link& primary) {
-  if (const Instant frame_time = primary_activity_->get_frame_time(); frame_time > frame_time_) {
-    frame_time_ = frame_time;
-    monitor_.on_frame(frame_time);
-  }
+  monitor_.on_frame(primary_activity_->get_frame_time());
   const std::optional<ObservedHead> head = primary_activity_->find_head_above(context_.head.get_height());
   // Only a message on its own connection moves a client to a new epoch's key.
   if (!head || head->time < status_time_ || head->key_epoch != primary.get_epoch()) return;
@@ -148,8 +143,6 @@ void Session::adopt_primary(Link& link) {
   if (const auto& shared = context_.options.shared_activity) {
     primary_activity_ = &shared->get_validator_activity(*link.get_validator());
   }
-  probe_time_ = frame_time_ = context_.get_now();
-  is_probe_unanswered_ = false;
   monitor_.on_connected(link.get_round_trip(), context_.get_now());
   block_interval_ = std::chrono::milliseconds(context_.get_verifier().get_genesis()->block_interval_ms);
   orders_.rewind(orders_.get_begin());

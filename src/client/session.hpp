@@ -88,9 +88,6 @@ class Session final : public Client,
   Instant report_time_;
 
   ValidatorActivity* primary_activity_ = nullptr;  // Null without ClientOptions::shared_activity.
-  Instant probe_time_;
-  Instant frame_time_;
-  bool is_probe_unanswered_ = false;
 
   OrderNumber first_unsigned_ = 0;
   Duration block_interval_{};

@@ -14,10 +14,9 @@ constexpr uint64_t max_age_ms = uint64_t{1} << 40;
 Result<> Session::on_message(Link& link, protocol::ValidatorMessage& message) {
   request_poll();
   if (&link == connector_.get_primary()) {
-    frame_time_ = context_.get_now();
-    is_probe_unanswered_ = false;
-    monitor_.on_frame(frame_time_);
-    if (primary_activity_ != nullptr) primary_activity_->record_frame(frame_time_);
+    const Instant now = context_.get_now();
+    monitor_.on_frame(now);
+    if (primary_activity_ != nullptr) primary_activity_->record_frame(now);
   }
   const auto read = [&](auto& reply) -> Result<> {
     if (&link == connector_.get_primary()) reader_.on_reply(reply);

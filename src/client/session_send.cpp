@@ -1,5 +1,5 @@
 #include "client/session.hpp"
-#include "crypto/batch_signing.hpp"
+#include "client/signing_batch.hpp"
 
 namespace tuvalo::client {
 namespace {
@@ -12,7 +12,8 @@ constexpr size_t signing_chunk_size = 32;
 constexpr Duration assumed_signing_time = 50us;
 constexpr size_t max_queued_bytes = 4 << 20;
 constexpr Duration full_queue_retry_delay = 1ms;
-// Orders wait behind a LoginRequest, so accounts without orders log in a few at a time while orders flow.
+// Orders wait behind a LoginRequest, so accounts without orders log in a few at a time while orders flow. A validator
+// checks this many without waiting for a worker thread.
 constexpr size_t busy_login_chunk_size = 16;
 
 struct SigningJob {
@@ -23,11 +24,9 @@ struct SigningJob {
 };
 
 void sign_jobs(std::span<SigningJob> jobs) {
-  std::vector<crypto::SigningInput> inputs;
-  inputs.reserve(jobs.size());
-  for (const SigningJob& job : jobs) inputs.push_back({&job.key, job.id});
-  const std::vector<protocol::Signature> signatures = crypto::sign_digests(inputs);
-  for (size_t i = 0; i < jobs.size(); ++i) jobs[i].signature = signatures[i];
+  SigningBatch batch;
+  for (SigningJob& job : jobs) batch.add(job.key, job.id, job.signature);
+  batch.sign_all();
 }
 
 // The height below the earliest block that can hold one of the actions.

@@ -78,7 +78,19 @@ class TestChain {
     std::vector<size_t> batch_sizes;
   };
 
+  struct LoginPool final : WorkerPool {
+    size_t get_thread_count() const override { return 1; }
+    void post(Task task) override {
+      if (!is_blocked) task();
+    }
+    void run_parallel(size_t count, size_t grain, const std::function<void(size_t, size_t)>& body) override {
+      for (size_t begin = 0; begin < count; begin += grain) body(begin, std::min(begin + grain, count));
+    }
+    bool is_blocked = false;  // Tasks posted meanwhile never run.
+  };
+
   VirtualLoop loop;
+  LoginPool login_pool;
   std::shared_ptr<protocol::Genesis> genesis = std::make_shared<protocol::Genesis>();
   protocol::ChainId chain_id{};
   std::vector<crypto::SigningKey> keys;
@@ -115,7 +127,7 @@ class TestChain {
       options.address = {"127.0.0.1", get_port(index)};
       options.identity.public_key = genesis->validators[index].descriptor.tls_key;
       Validator& validator = validators.emplace_back(*this, index);
-      validator.ingress = start_ingress(options, {loop, loop, pool_, validator, genesis, keys[index]}).value();
+      validator.ingress = start_ingress(options, {loop, loop, login_pool, validator, genesis, keys[index]}).value();
     }
     tick();
   }
@@ -245,7 +257,6 @@ class TestChain {
     return above == heights.begin() ? protocol::Height() : *std::prev(above);
   }
 
-  InlinePool pool_;
   execution::KeyRing key_ring_;
   protocol::Height epoch_start_height_;
   std::vector<PendingBatch> pending_;

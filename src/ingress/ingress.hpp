@@ -15,7 +15,7 @@ namespace tuvalo::ingress {
 struct Environment {
   net::Loop& loop;
   const Clock& clock;
-  WorkerPool& login_pool;  // Checks the signatures of logins. Failover waits for it, so not a background pool.
+  WorkerPool& login_pool;  // Checks large login requests. Failover waits for it, so not a background pool.
   Backend& backend;
   std::shared_ptr<const protocol::Genesis> genesis;
   crypto::SigningKey consensus_key;  // Signs drop statements.

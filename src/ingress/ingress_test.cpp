@@ -160,6 +160,21 @@ TEST_F(IngressTest, RefusesALoginSignedForAnotherConnection) {
   EXPECT_EQ(validator.ingress->get_statistics().login_count, 0);
 }
 
+TEST_F(IngressTest, RefusesALargeRequestWithOneInvalidLogin) {
+  trader.log_in();
+  LoginRequest request{std::vector(100, trader.make_login())};
+  request.logins[77].signature[40] ^= 1;
+  trader.send(request);
+  EXPECT_EQ(trader.get_disconnect_reason(), "invalid_login");
+}
+
+TEST_F(IngressTest, OrdersAfterASmallLoginRequestDoNotWaitForThePool) {
+  chain.login_pool.is_blocked = true;
+  trader.log_in();
+  trader.submit(trader.sign());
+  EXPECT_THAT(trader.collect<Preconfirmation>(), SizeIs(1));
+}
+
 TEST_F(IngressTest, ServesNothingOfAnAccountThatIsNotLoggedIn) {
   RawTrader other(chain, 1);
   other.log_in();

@@ -12,7 +12,9 @@ using UpdateHeights = std::vector<std::optional<Height>>;
 constexpr size_t max_session_read_count = 128;
 constexpr size_t max_total_read_count = 8192;
 constexpr size_t max_reply_update_count = 32;
-constexpr size_t login_grain = 8;
+// Checking this many takes about 0.13 ms with AVX-512 IFMA. A request no larger is checked on the loop, because the
+// connection's orders would wait milliseconds for a busy pool.
+constexpr size_t login_grain = 16;
 
 bool is_account_key(const Login& login) { return crypto::derive_account_id(login.key) == login.account; }
 
@@ -20,10 +22,12 @@ bool verify_logins(const protocol::ChainId& chain_id, const net::ChannelBinding&
                    const std::vector<Login>& logins, WorkerPool& pool) {
   std::atomic<bool> are_valid = true;
   pool.run_parallel(logins.size(), login_grain, [&](size_t begin, size_t end) {
+    std::vector<crypto::SignedDigest> inputs;
     for (const Login& login : std::span(logins).subspan(begin, end - begin)) {
       const protocol::Hash digest = compute_signing_hash(chain_id, protocol::LoginStatement{binding, login.account});
-      if (!crypto::verify_signature(login.key, digest, login.signature)) are_valid = false;
+      inputs.push_back({login.key, digest, login.signature});
     }
+    if (!std::ranges::all_of(crypto::verify_signatures(inputs), std::identity())) are_valid = false;
   });
   return are_valid;
 }
@@ -78,14 +82,16 @@ Server::Handled Server::handle(Session& session, protocol::LoginRequest& request
                                        protocol::max_request_account_count, options_.max_connection_login_count,
                                        options_.max_login_count));
   }
-  session.work.take(work_quota, get_now(), static_cast<int64_t>(count));
+  const bool is_small = count <= login_grain;
+  session.work.take(work_quota, get_now(), static_cast<int64_t>(count) + (is_small ? read_work : 0));
   // Later messages wait in the socket, so they see the logins, and a connection has one check in the pool at most.
   pause(session);
   auto on_verified = bind_to_session(session.id, [this](Session& open, bool are_valid, std::vector<Login> logins) {
     if (are_valid) return authorize_logins(open, std::move(logins));
     disconnect(open, {DisconnectReason::invalid_login, "a login's signature does not match its key and connection"});
   });
-  WorkerPool& pool = environment_.login_pool;
+  static InlinePool inline_pool;
+  WorkerPool& pool = is_small ? inline_pool : environment_.login_pool;
   pool.post(
       [&pool, on_verified, chain_id = chain_id_, binding = session.connection->get_channel_binding(),
        logins = std::move(request.logins)] { on_verified(verify_logins(chain_id, binding, logins, pool), logins); });

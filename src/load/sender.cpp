@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "crypto/batch_signing.hpp"
+#include "client/signing_batch.hpp"
 #include "util/assert.hpp"
 
 namespace tuvalo::load {
@@ -91,18 +91,16 @@ void Sender::start_signing(const std::shared_ptr<Chunk>& chunk) {
 void Sender::sign_chunk(Chunk& chunk) {
   const protocol::ChainId& chain_id = context_.verifier->get_chain_id();
   crypto::SeededRandom salts(crypto::get_system_random().generate_bytes<32>());
-  std::vector<crypto::SigningInput> inputs;
+  client::SigningBatch batch;
   for (size_t index = 0; index < chunk.actions.size(); ++index) {
     const auto& [trader, intended_time, action] = chunk.actions[index];
     Chunk::Order& order = chunk.orders[index];
     const auto bytes = protocol::encode_action({order.expiry, protocol::AccountAction{trader->account, action}});
     order.signed_action = {.action = bytes, .signer = trader->key.get_public_key(), .salt = salts.generate_bytes<16>()};
     order.id = crypto::compute_commitment(chain_id, order.signed_action);
-    inputs.push_back({&trader->key, order.id});
+    batch.add(trader->key, order.id, order.signed_action.signature);
   }
-  const std::vector<protocol::Signature> signatures = crypto::sign_digests(inputs);
-  for (size_t index = 0; index < signatures.size(); ++index)
-    chunk.orders[index].signed_action.signature = signatures[index];
+  batch.sign_all();
   unsigned_count_ -= chunk.actions.size();
   chunk.is_signed = true;
 }
