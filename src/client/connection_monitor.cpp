@@ -16,12 +16,14 @@ void ConnectionMonitor::on_connected(Duration round_trip, Instant now) {
   first_refusal_time_.reset();
   first_drop_time_.reset();
   grace_end_time_.reset();
+  comparison_.reset();
   on_frame(now);
 }
 
 void ConnectionMonitor::on_frame(Instant time) {
   frame_time_ = std::max(frame_time_, time);
   is_probe_unanswered_ = false;
+  standby_reply_time_.reset();
   if (recent_timeout_count_ > 0 &&
       time - backoff_time_ >= backoff_decay_interval + timeouts_.stall * get_backoff_factor()) {
     --recent_timeout_count_;
@@ -32,6 +34,8 @@ void ConnectionMonitor::on_frame(Instant time) {
 void ConnectionMonitor::on_refusal(Instant now) {
   if (!first_refusal_time_) first_refusal_time_ = now;
   last_refusal_time_ = now;
+  // Under overload the idle standby always answers sooner, and a move only adds load.
+  comparison_.reset();
 }
 
 void ConnectionMonitor::on_drop(Instant now) {
@@ -39,9 +43,17 @@ void ConnectionMonitor::on_drop(Instant now) {
   last_drop_time_ = now;
 }
 
+void ConnectionMonitor::on_standby_reply(Instant now) {
+  if (is_probe_unanswered_ && !standby_reply_time_) standby_reply_time_ = now;
+}
+
 void ConnectionMonitor::increase_backoff(Instant now) {
   recent_timeout_count_ = std::min(recent_timeout_count_ + 1, max_recent_timeout_count);
   backoff_time_ = now;
+}
+
+Instant ConnectionMonitor::get_silence_limit(Instant send_time) const {
+  return std::max(frame_time_, send_time) + timeouts_.unconfirmed_probe_delay;
 }
 
 // Any frame shows that the validator is alive, but only a status or a result keeps the client's height current.
@@ -49,8 +61,7 @@ Instant ConnectionMonitor::get_probe_time(const Demand& demand) const {
   const Duration delay = demand.has_unresolved_work ? timeouts_.unresolved_probe_delay : timeouts_.idle_probe_delay;
   const Instant head_probe_time = std::max(demand.head_time, probe_time_) + delay;
   if (!demand.oldest_unanswered_send_time || demand.is_stalled) return head_probe_time;
-  return std::min(head_probe_time,
-                  std::max(frame_time_, *demand.oldest_unanswered_send_time) + timeouts_.unconfirmed_probe_delay);
+  return std::min(head_probe_time, get_silence_limit(*demand.oldest_unanswered_send_time));
 }
 
 ConnectionMonitor::Deadline ConnectionMonitor::find_earliest_deadline(const Demand& demand) const {
@@ -64,6 +75,13 @@ ConnectionMonitor::Deadline ConnectionMonitor::find_earliest_deadline(const Dema
   }
   if (send_time) {
     earliest = std::min(earliest, {*send_time + scale(timeouts_.confirmation), MonitorAction::leave_unconfirmed});
+  }
+  if (send_time && standby_reply_time_ && demand.has_usable_standby) {
+    const Instant start = std::max(*standby_reply_time_, get_silence_limit(*send_time));
+    earliest = std::min(earliest, {start + comparison_.get_silence_timeout() + round_trip_, MonitorAction::leave_slow});
+  }
+  if (comparison_.is_primary_slow() && demand.has_usable_standby) {
+    earliest = std::min(earliest, {frame_time_, MonitorAction::leave_slow});
   }
   // From one connection, a validator that is cut off looks the same as a halted chain.
   if (demand.is_stalled) {
@@ -91,11 +109,13 @@ MonitorAction ConnectionMonitor::poll(const Demand& demand, Instant now) {
   if (action == MonitorAction::send_probe) {
     probe_time_ = now;
     is_probe_unanswered_ = true;
-  } else if (had_grace) {
-    increase_backoff(now);
-  } else {
+  } else if (!had_grace) {
     grace_end_time_ = now + read_grace;
     return MonitorAction::none;
+  } else if (action == MonitorAction::leave_slow) {
+    comparison_.on_move(now);
+  } else {
+    increase_backoff(now);
   }
   return action;
 }

@@ -40,6 +40,7 @@ Instant Connector::get_next_deadline(bool is_urgent) const {
 }
 
 void Connector::poll(bool is_urgent, Duration connect_timeout) {
+  if (primary_) return poll_standby(connect_timeout);
   if (context_.get_now() < get_next_deadline(is_urgent)) return;
   open_next_attempt(is_urgent || context_.head.has_head() ? connect_timeout
                                                           : std::max(connect_timeout, startup_connect_timeout));
@@ -56,6 +57,29 @@ void Connector::open_next_attempt(Duration connect_timeout) {
                           : Link::open_seed(context_, listener_, seeds[index - validators.size()], connect_timeout));
 }
 
+void Connector::poll_standby(Duration connect_timeout) {
+  if (standby_.has_failed()) take_standby();
+  standby_.close_if_idle();
+  if (!standby_.needs_link() || context_.get_verifier().get_latest_committee()->get_validators().size() < 2) return;
+  const std::vector<protocol::ValidatorInfo> validators = get_ranked_validators();
+  for (size_t count = 0; count < validators.size() + context_.options.seeds.size(); ++count, ++next_target_index_) {
+    const size_t index = next_target_index_ % (validators.size() + context_.options.seeds.size());
+    if (index >= validators.size() || validators[index].index == primary_->get_validator()) continue;
+    return standby_.set_link(Link::open(context_, listener_, validators[index], true, connect_timeout));
+  }
+}
+
+LinkPtr Connector::take_standby() {
+  ++next_target_index_;
+  return standby_.take_link();
+}
+
+Link* Connector::promote_standby() {
+  if (primary_ || standby_.get_link() == nullptr) return nullptr;
+  primary_ = take_standby();
+  return primary_.get();
+}
+
 bool Connector::on_status(Link& link) {
   const LinkPtr ready = link.shared_from_this();
   if (std::ranges::find(attempts_, ready) == attempts_.end()) return false;
@@ -69,6 +93,10 @@ bool Connector::on_status(Link& link) {
 }
 
 bool Connector::release(Link& link) {
+  if (&link == standby_.get_link()) {
+    take_standby();
+    return false;
+  }
   if (&link == primary_.get()) {
     if (context_.get_now() - link.get_ready_time() >= stable_connection_age) failure_count_ = 0;
     primary_.reset();

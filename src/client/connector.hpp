@@ -2,16 +2,17 @@
 // the clients of a failed validator spread over the rest.
 #pragma once
 
-#include "client/link.hpp"
+#include "client/standby.hpp"
 
 namespace tuvalo::client {
 
 class Connector {
  public:
-  Connector(Context& context, LinkListener& listener) : context_(context), listener_(listener) {}
+  Connector(Context& context, LinkListener& listener) : context_(context), listener_(listener), standby_(context) {}
 
   // Null between connections.
   Link* get_primary() const { return primary_.get(); }
+  Standby& get_standby() { return standby_; }
   // The latest validator set, in this client's order of preference.
   std::vector<protocol::ValidatorInfo> get_ranked_validators();
 
@@ -21,16 +22,22 @@ class Connector {
 
   // Call it with each Status. Returns true if `link` has just become the primary.
   bool on_status(Link& link);
-  // Releases `link`. Returns false if it is not one of this connector's.
+  // Between connections, makes a usable standby the primary and returns it. Null otherwise.
+  Link* promote_standby();
+  // Releases `link`. Returns true if it was the primary or an attempt to get one.
   bool release(Link& link);
 
  private:
   void open_next_attempt(Duration connect_timeout);
+  void poll_standby(Duration connect_timeout);
+  // Moves on to the target after the standby's.
+  LinkPtr take_standby();
 
   Context& context_;
   LinkListener& listener_;
   std::optional<uint64_t> rank_seed_;
   LinkPtr primary_;
+  Standby standby_;  // Has a link only to the next target.
   std::vector<LinkPtr> attempts_;
   size_t next_target_index_ = 0;
   size_t failure_count_ = 0;

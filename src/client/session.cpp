@@ -21,6 +21,8 @@ std::string_view describe_cause(MonitorAction action) {
       return "every order that it takes is dropped";
     case MonitorAction::leave_refusing:
       return "it refuses every order";
+    case MonitorAction::leave_slow:
+      return "the standby answers sooner";
     default:
       return "a status request got no reply";
   }
@@ -79,11 +81,19 @@ void Session::set_timer(Instant deadline) {
 Demand Session::get_demand() {
   return {orders_.find_oldest_unanswered_send_time(context_.head.get_height()),
           orders_.get_unresolved_count() > 0 || reader_.is_busy() || state_ == ClientState::connecting,
-          state_ == ClientState::stalled, status_time_, stall_time_};
+          state_ == ClientState::stalled,
+          status_time_,
+          stall_time_,
+          connector_.get_standby().is_usable()};
 }
 
 void Session::poll() {
   watch_primary();
+  if (Link* standby = connector_.promote_standby()) {
+    adopt_primary(*standby);
+    // Its last status may name an earlier epoch.
+    standby->send(protocol::StatusRequest{context_.head.get_height()});
+  }
   if (std::exchange(is_review_due_, false)) review_orders();
   sign_orders();
   if (Link* primary = connector_.get_primary()) send_orders(*primary);
@@ -110,8 +120,10 @@ void Session::watch_primary() {
   if (primary == nullptr) return;
   if (primary_activity_ != nullptr && can_skip_probe(context_.get_now())) use_shared_activity(*primary);
   const MonitorAction action = monitor_.poll(get_demand(), context_.get_now());
-  if (action == MonitorAction::send_probe) {
+  Standby& standby = connector_.get_standby();
+  if (action == MonitorAction::send_probe || (action == MonitorAction::none && standby.is_probe_due())) {
     primary->send(protocol::StatusRequest{context_.head.get_height()});
+    standby.send_probe();
   } else if (action != MonitorAction::none) {
     on_close(*primary, {fmt::format("leaving validator {}: {}", *primary->get_validator(), describe_cause(action))});
   }

@@ -58,6 +58,7 @@ class Session final : public Client,
   void send_remaining_logins(Link& link);
 
   Result<> handle(Link& link, const protocol::Status& status);
+  void compare_with_standby(const Link& link, const protocol::Status& status);
   Result<> handle(Link& link, const protocol::LoginReply& reply);
   void schedule_login_retry(AccountIndex account);
   Result<> handle(Link& link, protocol::Preconfirmation& message);

@@ -42,6 +42,7 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
   }
   if (!context_.head.has_head()) return make_error("its status holds no result");
   if (connector_.on_status(link)) adopt_primary(link);
+  compare_with_standby(link, status);
   if (&link != connector_.get_primary()) return {};
 
   status_time_ = context_.get_now();
@@ -51,6 +52,18 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
   TUVALO_TRY(prepare_sealer(link.get_epoch()));
   if (state_ == ClientState::connecting && sealer_) state_ = ClientState::live;
   return {};
+}
+
+void Session::compare_with_standby(const Link& link, const protocol::Status& status) {
+  Standby& standby = connector_.get_standby();
+  std::optional<RoundTrips> sample;
+  if (&link == connector_.get_primary()) {
+    sample = standby.on_primary_status();
+  } else if (&link == standby.get_link()) {
+    monitor_.on_standby_reply(context_.get_now());
+    sample = standby.on_status(status);
+  }
+  if (sample) monitor_.on_round_trips(sample->primary, sample->standby, context_.get_now());
 }
 
 void Session::advance_head(const protocol::Hashed<protocol::ResultHeader>& header, Instant time) {

@@ -218,6 +218,7 @@ void Session::send_orders(Link& link) {
   }
   link.log_in(missing_logins);
   link.send(submit_);
+  connector_.get_standby().on_orders_sent(envelopes.size());
 }
 
 void Session::send_remaining_logins(Link& link) {

@@ -15,6 +15,8 @@ class VirtualLoop final : public net::Loop, public net::Network, public Clock {
   Duration one_way_delay = 500us;
   // Nothing reaches or leaves these servers.
   std::set<uint16_t> silent_ports;
+  // These servers' frames take this much longer.
+  std::map<uint16_t, Duration> server_delays;
   // Sees each frame that a server sends, and may change it. Returning false discards it.
   std::function<bool(uint16_t port, Bytes& frame)> filter_server_frame;
   size_t frame_count = 0;
@@ -122,7 +124,9 @@ class VirtualLoop final : public net::Loop, public net::Network, public Clock {
     // An empty value is the end of the stream.
     void transmit(std::optional<Bytes> frame) {
       if (loop.is_stopped_ || loop.silent_ports.contains(address.port)) return;
-      loop.post_after(loop.one_way_delay, [weak = peer, frame = std::move(frame)] {
+      const Duration delay = loop.one_way_delay + (is_server ? loop.server_delays[address.port] : Duration::zero());
+      arrival_time = std::max(arrival_time, loop.now_ + delay);
+      loop.post_after(arrival_time - loop.now_, [weak = peer, frame = std::move(frame)] {
         const auto endpoint = weak.lock();
         if (!endpoint) return;
         endpoint->inbox.push_back(frame);
@@ -142,6 +146,7 @@ class VirtualLoop final : public net::Loop, public net::Network, public Clock {
     net::Address address;
     net::ChannelBinding binding;
     bool is_server;
+    Instant arrival_time;  // Of the last frame sent, which no later one may overtake.
     bool is_reading = false;
     bool is_closed = false;
     std::optional<net::TlsPublicKey> peer_key;
