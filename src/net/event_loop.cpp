@@ -1,7 +1,5 @@
 #include "net/event_loop.hpp"
 
-#include <sys/eventfd.h>
-
 #include "net/tcp_network.hpp"
 #include "net/thread.hpp"
 
@@ -9,10 +7,8 @@ namespace tuvalo::net {
 
 using std::chrono::steady_clock;
 
-EventLoop::EventLoop(std::string_view name, Priority priority, WorkerPool& handshake_pool)
-    : wakeup_(context_, eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      wakeup_descriptor_(wakeup_.native_handle()),
-      network_(std::make_unique<TcpNetwork>(*this, handshake_pool)),
+EventLoop::EventLoop(std::string_view name, Priority priority, WorkerPool& handshake_pool, WorkerPool& resolver_pool)
+    : network_(std::make_unique<TcpNetwork>(*this, handshake_pool, resolver_pool)),
       thread_(start_thread(std::string(name), priority, [this] { run_thread(); })) {}
 
 EventLoop::~EventLoop() = default;
@@ -20,30 +16,22 @@ EventLoop::~EventLoop() = default;
 void EventLoop::post(Task task) {
   if (is_stopping_) return;
   queue_.push(std::move(task));
-  // Asio's own post takes the loop's lock, so other threads use the eventfd.
-  if (is_current()) {
-    if (std::exchange(is_round_posted_, true)) return;
-    asio::post(context_, [this] {
-      is_round_posted_ = false;
-      run_posted_tasks();
-    });
-  } else if (const uint64_t round = round_; signaled_round_ != round) {
-    // The round is marked only after the write, so no thread relies on one that was preempted before its own.
-    eventfd_write(wakeup_descriptor_, 1);
-    signaled_round_ = round;
-  }
+  const uint64_t wait_number = wait_number_;
+  if (wait_number % 2 == 0 || interrupted_wait_number_ == wait_number) return;
+  // The wait is marked only after the interrupt, so no thread relies on one that was preempted before its own.
+  poller_.interrupt();
+  interrupted_wait_number_ = wait_number;
 }
 
 void EventLoop::post_after(Duration delay, Task task) {
   if (delay <= Duration::zero()) return post(std::move(task));
   constexpr Duration max_delay = std::chrono::years(100);  // The deadline must not overflow in nanoseconds.
-  const auto deadline = steady_clock::now() + std::min(delay, max_delay);
-  post([this, deadline, task = std::move(task)]() mutable {
-    // Asio waits on a timerfd, to which the kernel applies no timer slack.
-    auto timer = std::make_unique<asio::steady_timer>(context_, deadline);
-    asio::steady_timer& waiting_timer = *timer;
-    waiting_timer.async_wait([timer = std::move(timer), task = std::move(task)](ErrorCode) { task(); });
-  });
+  const TimePoint deadline = steady_clock::now() + std::min(delay, max_delay);
+  if (is_current()) {
+    timers_.emplace(deadline, std::move(task));
+  } else {
+    post([this, deadline, task = std::move(task)]() mutable { timers_.emplace(deadline, std::move(task)); });
+  }
 }
 
 Network& EventLoop::get_network() { return *network_; }
@@ -55,16 +43,13 @@ void EventLoop::defer(Task task) {
 
 void EventLoop::defer_flush(Task flush) {
   if (is_stopping_) return;
-  if (flushes_.empty()) {
-    flush_deadline_ = steady_clock::now() + max_flush_delay;
-    asio::post(context_, [this] { run_flushes(); });
-  }
+  if (flushes_.empty()) flush_deadline_ = steady_clock::now() + max_flush_delay;
   flushes_.push_back(std::move(flush));
 }
 
 void EventLoop::request_stop() {
   is_stopping_ = true;
-  context_.stop();
+  poller_.interrupt();
 }
 
 void EventLoop::join() {
@@ -75,37 +60,57 @@ void EventLoop::join() {
 void EventLoop::discard_tasks() {
   network_->abort_connections();
   queue_.clear();
+  timers_.clear();
   deferred_tasks_.clear();
   flushes_.clear();
-  context_.shutdown();
+  poller_.discard_handlers();
 }
 
 void EventLoop::run_thread() {
   current_loop = this;
-  wait_for_wakeup();
-  while (context_.run_one() > 0) {
-    run_deferred_tasks();
-    run_overdue_flushes();
+  while (!is_stopping_) {
+    for (Task& handler : wait_for_events()) run_task(std::move(handler));
+    run_due_timers();
+    run_posted_tasks();
+    run_flushes();
   }
 }
 
-void EventLoop::wait_for_wakeup() {
-  wakeup_.async_read_some(asio::buffer(&wakeup_count_, sizeof wakeup_count_), [this](ErrorCode, size_t) {
-    run_posted_tasks();
-    wait_for_wakeup();
-  });
+// A producer pushes and then reads wait_number_, and this does the reverse, so at least one sees the other.
+std::vector<Task> EventLoop::wait_for_events() {
+  if (!queue_.is_empty() || !deferred_tasks_.empty() || !flushes_.empty()) return poller_.wait(TimePoint::min());
+  const TimePoint deadline = timers_.empty() ? TimePoint::max() : timers_.begin()->first;
+  ++wait_number_;
+  std::vector<Task> handlers = poller_.wait(queue_.is_empty() ? deadline : TimePoint::min());
+  ++wait_number_;
+  return handlers;
 }
 
-// Tasks posted meanwhile wait for the next round, so a task that posts itself cannot starve the sockets.
+void EventLoop::run_due_timers() {
+  if (timers_.empty()) return;
+  const TimePoint now = steady_clock::now();
+  while (!timers_.empty() && timers_.begin()->first <= now) {
+    run_task(std::move(timers_.extract(timers_.begin()).mapped()));
+  }
+}
+
+// Deferred tasks follow the whole group, so that one of them can serve many tasks.
 void EventLoop::run_posted_tasks() {
-  ++round_;
   queue_.collect();
   while (!is_stopping_) {
     const Task task = queue_.pop();
-    if (!task) return;
+    if (!task) break;
     task();
     run_overdue_flushes();
   }
+  run_deferred_tasks();
+}
+
+void EventLoop::run_task(Task task) {
+  if (is_stopping_) return;
+  std::exchange(task, {})();
+  run_deferred_tasks();
+  run_overdue_flushes();
 }
 
 void EventLoop::run_deferred_tasks() {

@@ -1,11 +1,12 @@
-// One thread that runs tasks, timers and socket handlers.
+// One thread that runs tasks, timers and socket handlers. Each iteration runs the ready sockets' handlers, the due
+// timers, the posted tasks and then the flushes. What these add waits for the next, so nothing starves.
 #pragma once
 
-#include <boost/asio/posix/stream_descriptor.hpp>
+#include <map>
 #include <thread>
 
+#include "net/poller.hpp"
 #include "net/runtime.hpp"
-#include "net/sockets.hpp"
 #include "net/task_queue.hpp"
 
 namespace tuvalo::net {
@@ -14,8 +15,8 @@ class TcpNetwork;
 
 class EventLoop final : public Loop {
  public:
-  // TLS handshakes are computed on `handshake_pool`.
-  EventLoop(std::string_view name, Priority priority, WorkerPool& handshake_pool);
+  // TLS handshakes are computed on `handshake_pool`, and host names are resolved on `resolver_pool`.
+  EventLoop(std::string_view name, Priority priority, WorkerPool& handshake_pool, WorkerPool& resolver_pool);
   ~EventLoop() override;
 
   void post(Task task) override;
@@ -23,7 +24,7 @@ class EventLoop final : public Loop {
   Network& get_network() override;
   void defer(Task task) override;
 
-  asio::io_context& get_context() { return context_; }
+  Poller& get_poller() { return poller_; }
   // True on the loop's thread, and on every thread after join().
   bool is_accessible() const { return is_joined_ || is_current(); }
   bool is_stopping() const { return is_stopping_; }
@@ -38,13 +39,15 @@ class EventLoop final : public Loop {
   void discard_tasks();
 
  private:
+  using TimePoint = Poller::TimePoint;
   static constexpr Duration max_flush_delay = 200us;
 
-  // Unlike Asio's own test, it also holds between two handlers, where deferred tasks and flushes run.
   bool is_current() const { return current_loop == this; }
   void run_thread();
-  void wait_for_wakeup();
+  std::vector<Task> wait_for_events();
+  void run_due_timers();
   void run_posted_tasks();
+  void run_task(Task task);
   void run_deferred_tasks();
   void run_flushes();
   void run_overdue_flushes();
@@ -52,17 +55,14 @@ class EventLoop final : public Loop {
   static inline thread_local const EventLoop* current_loop = nullptr;
 
   TaskQueue queue_;
-  IoContext context_{1};
-  asio::posix::stream_descriptor wakeup_;
-  int wakeup_descriptor_;
-  uint64_t wakeup_count_ = 0;
-  // A round collects and runs the posted tasks. One signal during a round suffices to start the next.
-  std::atomic<uint64_t> round_ = 1;
-  std::atomic<uint64_t> signaled_round_ = 0;
-  bool is_round_posted_ = false;
+  Poller poller_;
+  // Odd while the thread may block. One interrupt per such value suffices.
+  std::atomic<uint64_t> wait_number_ = 0;
+  std::atomic<uint64_t> interrupted_wait_number_ = 0;
+  std::multimap<TimePoint, Task> timers_;
   std::vector<Task> deferred_tasks_;
   std::vector<Task> flushes_;
-  std::chrono::steady_clock::time_point flush_deadline_;
+  TimePoint flush_deadline_;
   std::unique_ptr<TcpNetwork> network_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> is_joined_ = false;

@@ -2,9 +2,6 @@
 
 #include <netinet/tcp.h>
 
-#include <boost/asio/connect.hpp>
-#include <boost/asio/write.hpp>
-
 namespace tuvalo::net {
 
 Handshake::Handshake(EventLoop& loop, WorkerPool& pool, TlsContext context, Handler on_finish)
@@ -12,10 +9,9 @@ Handshake::Handshake(EventLoop& loop, WorkerPool& pool, TlsContext context, Hand
       pool_(pool),
       context_(std::move(context)),
       on_finish_(std::move(on_finish)),
-      timer_(loop.get_context()),
-      link_{.socket = Tcp::socket(loop.get_context())} {}
+      link_{.socket = Socket(loop.get_poller())} {}
 
-void Handshake::start_as_client(const ConnectOptions& options) {
+void Handshake::start_as_client(const ConnectOptions& options, WorkerPool& resolver_pool) {
   server_key_ = options.server_key;
   link_.remote_address = options.address;
   start_timer(options.timeout);
@@ -23,62 +19,64 @@ void Handshake::start_as_client(const ConnectOptions& options) {
   // A numeric address must not wait behind another connection's slow name lookup.
   ErrorCode parse_error;
   const asio::ip::address ip = asio::ip::make_address(options.address.host, parse_error);
-  if (!parse_error) return connect_socket({{ip, options.address.port}});
+  if (!parse_error) return connect_socket({{ip, options.address.port}}, {});
 
-  auto resolver = std::make_shared<Tcp::resolver>(loop_.get_context());
-  resolver->async_resolve(options.address.host, std::to_string(options.address.port),
-                          [self = shared_from_this(), resolver](ErrorCode error, const auto& endpoints) {
-                            if (error) return self->fail(error.message());
-                            if (self->on_finish_) self->connect_socket({endpoints.begin(), endpoints.end()});
-                          });
+  resolver_pool.post([self = shared_from_this(), address = options.address]() mutable {
+    ErrorCode error;
+    std::vector<Tcp::endpoint> endpoints = resolve_address(address, error);
+    EventLoop& loop = self->loop_;
+    loop.post(
+        [self = std::move(self), endpoints = std::move(endpoints), error] { self->connect_socket(endpoints, error); });
+  });
 }
 
-void Handshake::start_as_server(Tcp::socket socket, std::shared_ptr<void> listener_slot, Duration timeout) {
+void Handshake::start_as_server(Socket socket, Address remote_address, std::shared_ptr<void> listener_slot,
+                                Duration timeout) {
   link_.socket = std::move(socket);
+  link_.remote_address = std::move(remote_address);
   link_.listener_slot = std::move(listener_slot);
-  ErrorCode ignored;
-  link_.remote_address = to_address(link_.socket.remote_endpoint(ignored));
   start_timer(timeout);
   configure_socket();
   receive_input();
 }
 
 void Handshake::start_timer(Duration timeout) {
-  timer_.expires_after(timeout);
-  timer_.async_wait([self = shared_from_this(), timeout](ErrorCode error) {
-    if (!error) self->fail(fmt::format("timeout after {} ms", timeout / 1ms));
+  loop_.post_after(timeout, [weak_self = weak_from_this(), timeout] {
+    if (const auto self = weak_self.lock()) self->fail(fmt::format("timeout after {} ms", timeout / 1ms));
   });
 }
 
-void Handshake::connect_socket(const std::vector<Tcp::endpoint>& endpoints) {
-  asio::async_connect(link_.socket, endpoints, [self = shared_from_this()](ErrorCode error, const Tcp::endpoint&) {
-    if (error || !self->on_finish_) return self->fail(error.message());
+void Handshake::connect_socket(std::vector<Tcp::endpoint> endpoints, ErrorCode last_error) {
+  if (endpoints.empty() || !on_finish_) return fail(last_error.message());
+  const ErrorCode start_error = link_.socket.start_connect(endpoints.front());
+  endpoints.erase(endpoints.begin());
+  if (start_error) return connect_socket(std::move(endpoints), start_error);
+  link_.socket.wait_until_writable([self = shared_from_this(), endpoints = std::move(endpoints)] {
+    if (!self->on_finish_) return;
+    if (const ErrorCode error = self->link_.socket.take_error()) return self->connect_socket(endpoints, error);
     self->configure_socket();
     self->compute_step();
   });
 }
 
 void Handshake::configure_socket() {
-  ErrorCode ignored;
-  link_.socket.non_blocking(true, ignored);  // NOLINT(bugprone-unused-return-value)
-  const auto set_option = [this](int level, int name, int value) {
-    setsockopt(link_.socket.native_handle(), level, name, &value, sizeof value);
-  };
-  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  Socket& socket = link_.socket;
+  socket.set_option(IPPROTO_TCP, TCP_NODELAY, 1);
   // An outgoing connection's port must not keep a restarting node from listening on it.
-  set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+  socket.set_option(SOL_SOCKET, SO_REUSEADDR, 1);
   // The kernel closes a connection whose peer's host has not answered for a minute.
-  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 30);
-  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 10);
-  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 60'000);
+  socket.set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  socket.set_option(IPPROTO_TCP, TCP_KEEPIDLE, 30);
+  socket.set_option(IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  socket.set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 60'000);
 }
 
 void Handshake::receive_input() {
-  link_.socket.async_wait(Tcp::socket::wait_read, [self = shared_from_this()](ErrorCode error) {
-    if (error || !self->on_finish_) return self->fail(error.message());
+  link_.socket.wait_until_readable([self = shared_from_this()] {
+    if (!self->on_finish_) return;
+    ErrorCode error;
     FixedBytes<TransferBuffers::min_read_bytes> buffer;
-    const size_t size = self->link_.socket.read_some(asio::buffer(buffer), error);
+    const size_t size = self->link_.socket.read(buffer, error);
     if (error == asio::error::would_block) return self->receive_input();
     if (error == asio::error::eof) return self->fail("the peer closed the connection during the TLS handshake");
     if (error) return self->fail(error.message());
@@ -103,21 +101,21 @@ void Handshake::compute_step() {
 
 void Handshake::send_output(Result<bool> progress) {
   if (!on_finish_) return;
-  asio::async_write(link_.socket, asio::buffer(output_),
-                    [self = shared_from_this(), progress = std::move(progress)](ErrorCode error, size_t) {
-                      if (!progress) return self->fail(progress.error().message);
-                      if (error || !self->on_finish_) return self->fail(error.message());
-                      if (!*progress) return self->receive_input();
-                      self->timer_.cancel();
-                      std::exchange(self->on_finish_, {})(std::move(self->link_));
-                    });
+  ErrorCode error;
+  const size_t size = output_.empty() ? 0 : link_.socket.write(output_, error);
+  output_.erase(output_.begin(), output_.begin() + static_cast<ptrdiff_t>(size));
+  if (!progress) return fail(progress.error().message);
+  if (error && error != asio::error::would_block) return fail(error.message());
+  if (!output_.empty()) {
+    return link_.socket.wait_until_writable([self = shared_from_this(), progress] { self->send_output(progress); });
+  }
+  if (!*progress) return receive_input();
+  std::exchange(on_finish_, {})(std::move(link_));
 }
 
 void Handshake::fail(const std::string& cause) {
   if (!on_finish_) return;
-  timer_.cancel();
-  ErrorCode ignored;
-  link_.socket.close(ignored);  // NOLINT(bugprone-unused-return-value)
+  link_.socket.close();
   const char* action = context_.is_server() ? "accept" : "connect to";
   std::exchange(on_finish_, {})(make_error("cannot {} {}: {}", action, to_string(link_.remote_address), cause));
 }

@@ -13,12 +13,14 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   // `on_finish` is called once, on the loop.
   Handshake(EventLoop& loop, WorkerPool& pool, TlsContext context, Handler on_finish);
 
-  void start_as_client(const ConnectOptions& options);
-  void start_as_server(Tcp::socket socket, std::shared_ptr<void> listener_slot, Duration timeout);
+  // A host name is resolved on `resolver_pool`.
+  void start_as_client(const ConnectOptions& options, WorkerPool& resolver_pool);
+  void start_as_server(Socket socket, Address remote_address, std::shared_ptr<void> listener_slot, Duration timeout);
 
  private:
   void start_timer(Duration timeout);
-  void connect_socket(const std::vector<Tcp::endpoint>& endpoints);
+  // Tries `endpoints` in order, and fails with the last error.
+  void connect_socket(std::vector<Tcp::endpoint> endpoints, ErrorCode last_error);
   void configure_socket();
   void receive_input();
   void compute_step();
@@ -30,7 +32,6 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   TlsContext context_;
   Handler on_finish_;  // Empty once called.
   std::optional<TlsPublicKey> server_key_;
-  asio::steady_timer timer_;
   SecureSocket link_;
   Bytes output_;
 };

@@ -3,8 +3,8 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 
+#include "net/asio_helpers.hpp"
 #include "net/http.hpp"
-#include "net/sockets.hpp"
 
 namespace tuvalo::net {
 

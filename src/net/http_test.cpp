@@ -7,7 +7,7 @@
 #include <boost/asio/write.hpp>
 #include <future>
 
-#include "net/sockets.hpp"
+#include "net/asio_helpers.hpp"
 
 namespace tuvalo::net {
 namespace {

@@ -6,8 +6,8 @@
 #include <boost/beast/http/string_body.hpp>
 #include <mutex>
 
+#include "net/asio_helpers.hpp"
 #include "net/http.hpp"
-#include "net/sockets.hpp"
 #include "util/task_runner.hpp"
 
 namespace tuvalo::net {

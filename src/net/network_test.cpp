@@ -4,7 +4,7 @@
 #include <future>
 #include <random>
 
-#include "net/sockets.hpp"
+#include "net/asio_helpers.hpp"
 #include "net/system_runtime.hpp"
 
 namespace tuvalo::net {

@@ -6,6 +6,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <fstream>
 
+#include "net/asio_helpers.hpp"
 #include "net/event_loop.hpp"
 #include "net/thread_pool.hpp"
 
@@ -31,6 +32,7 @@ struct SystemRuntime::State {
   SystemClock clock;
   std::mutex mutex;
   WorkerPool* handshake_pool = nullptr;
+  WorkerPool* resolver_pool = nullptr;
   std::vector<std::unique_ptr<EventLoop>> loops;
   std::vector<std::unique_ptr<ThreadPool>> pools;
 };
@@ -39,6 +41,7 @@ SystemRuntime::SystemRuntime() : state_(std::make_unique<State>()) {
   raise_open_file_limit();
   state_->handshake_pool =
       &create_pool("tls", std::clamp<size_t>(get_available_core_count() / 4, 1, 4), Priority::normal);
+  state_->resolver_pool = &create_pool("resolver", 1, Priority::normal);
 }
 
 // A task may own an object of another loop, so every task is destroyed before any loop is.
@@ -52,7 +55,8 @@ const Clock& SystemRuntime::get_clock() const { return state_->clock; }
 
 Loop& SystemRuntime::create_loop(std::string_view name, Priority priority) {
   const std::lock_guard lock(state_->mutex);
-  return *state_->loops.emplace_back(std::make_unique<EventLoop>(name, priority, *state_->handshake_pool));
+  return *state_->loops.emplace_back(
+      std::make_unique<EventLoop>(name, priority, *state_->handshake_pool, *state_->resolver_pool));
 }
 
 WorkerPool& SystemRuntime::create_pool(std::string_view name, size_t thread_count, Priority priority) {

@@ -32,6 +32,21 @@ TEST(SystemRuntimeTest, LoopKeepsEachProducersOrder) {
   unfinished.wait();
 }
 
+// Each post races with the other loop's decision to block, and a lost wake-up would never end.
+TEST(SystemRuntimeTest, TaskPassedBetweenTwoLoopsWakesEach) {
+  std::latch unfinished(1);
+  std::function<void(size_t)> pass_task;
+  SystemRuntime runtime;
+  const std::array loops{&runtime.create_loop("a", Priority::latency_critical),
+                         &runtime.create_loop("b", Priority::latency_critical)};
+  pass_task = [&](size_t remaining_count) {
+    if (remaining_count == 0) return unfinished.count_down();
+    loops[remaining_count % 2]->post([&, remaining_count] { pass_task(remaining_count - 1); });
+  };
+  pass_task(2000);
+  unfinished.wait();
+}
+
 TEST(SystemRuntimeTest, DeferredTasksOvertakeTasksPostedMeanwhile) {
   std::vector<int> order;
   std::latch unfinished(1);

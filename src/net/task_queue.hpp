@@ -26,6 +26,8 @@ class TaskQueue {
 
   // The functions below are for one consumer at a time.
 
+  bool is_empty() const { return collected_ == nullptr && pushed_.load() == nullptr; }
+
   // Makes the tasks pushed so far visible to pop(), unless earlier ones are still waiting.
   void collect() {
     if (collected_ != nullptr) return;

@@ -44,11 +44,11 @@ void TcpConnection::resume_reading() {
 void TcpConnection::schedule_read() {
   const bool is_reading = state_ == State::closing || (state_ == State::open && handlers_ && !is_paused_);
   if (!is_reading || std::exchange(is_read_scheduled_, true)) return;
-  auto run_turn = [self = shared_from_this()](ErrorCode = {}) { self->run_read_turn(); };
+  auto run_turn = [self = shared_from_this()] { self->run_read_turn(); };
   if (state_ == State::open && (!undelivered_.empty() || !link_.received.empty() || input_end_)) {
-    asio::post(loop_.get_context(), std::move(run_turn));
+    loop_.post(std::move(run_turn));
   } else {
-    link_.socket.async_wait(Tcp::socket::wait_read, std::move(run_turn));
+    link_.socket.wait_until_readable(std::move(run_turn));
   }
 }
 
@@ -84,7 +84,7 @@ ByteView TcpConnection::receive_plaintext() {
     const size_t capacity =
         std::clamp(limits_.max_frame_bytes, TransferBuffers::min_read_bytes, TransferBuffers::max_read_bytes);
     ErrorCode error;
-    const size_t size = link_.socket.read_some(asio::buffer(buffers_.read_ciphertext, capacity), error);
+    const size_t size = link_.socket.read(MutableByteView(buffers_.read_ciphertext).first(capacity), error);
     if (error == asio::error::eof) {
       input_end_ = {CloseReason::closed_by_peer, "the peer closed the connection"};
     } else if (error && error != asio::error::would_block) {
@@ -108,7 +108,7 @@ void TcpConnection::deliver_frames(ByteView& plaintext) {
 
 void TcpConnection::discard_input() {
   ErrorCode error;
-  link_.socket.read_some(asio::buffer(buffers_.read_ciphertext), error);
+  link_.socket.read(buffers_.read_ciphertext, error);
   if (error && error != asio::error::would_block) return close_socket();
   schedule_read();
 }
@@ -157,19 +157,19 @@ void TcpConnection::flush() {
     writer_ = {};
     unsent_ = Bytes();
     is_output_ended_ = true;
-    ::shutdown(link_.socket.native_handle(), SHUT_RDWR);
+    link_.socket.shut_down(SHUT_RDWR);
   } else if (get_queued_bytes() > 0) {
     is_flush_scheduled_ = true;
-    link_.socket.async_wait(Tcp::socket::wait_write, [self = shared_from_this()](ErrorCode) { self->flush(); });
+    link_.socket.wait_until_writable([self = shared_from_this()] { self->flush(); });
   } else if (state_ == State::closing) {
     is_output_ended_ = true;
-    ::shutdown(link_.socket.native_handle(), SHUT_WR);
+    link_.socket.shut_down(SHUT_WR);
   }
 }
 
 Result<> TcpConnection::send_ciphertext(ByteView ciphertext) {
   ErrorCode error;
-  const size_t size = link_.socket.write_some(asio::buffer(ciphertext.data(), ciphertext.size()), error);
+  const size_t size = link_.socket.write(ciphertext, error);
   if (error && error != asio::error::would_block) return make_error("{}", error.message());
   unsent_ = Bytes(ciphertext.begin() + static_cast<ptrdiff_t>(size), ciphertext.end());
   return {};
@@ -203,8 +203,7 @@ void TcpConnection::begin_closing() {
 
 void TcpConnection::close_socket() {
   state_ = State::closed;
-  ErrorCode ignored;
-  link_.socket.close(ignored);  // NOLINT(bugprone-unused-return-value)
+  link_.socket.close();
   link_.session.reset();
   link_.listener_slot.reset();
   writer_ = {};

@@ -8,13 +8,14 @@
 
 #include "net/event_loop.hpp"
 #include "net/framing.hpp"
+#include "net/socket.hpp"
 #include "net/tls.hpp"
 
 namespace tuvalo::net {
 
 // What a completed handshake leaves.
 struct SecureSocket {
-  Tcp::socket socket;
+  Socket socket;
   Address remote_address;
   std::unique_ptr<TlsSession> session;
   // Ciphertext that arrived together with the end of the handshake; at most min_read_bytes.

@@ -8,39 +8,39 @@ namespace tuvalo::net {
 
 class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
  public:
-  Acceptor(TcpNetwork& network, Tcp::acceptor acceptor, ListenOptions options, AcceptHandler on_accept)
+  // `options.address` is the address that `socket` listens on.
+  Acceptor(TcpNetwork& network, Socket socket, ListenOptions options, AcceptHandler on_accept)
       : network_(network),
-        acceptor_(std::move(acceptor)),
-        descriptor_(acceptor_.native_handle()),
+        socket_(std::move(socket)),
         options_(std::move(options)),
         on_accept_(std::move(on_accept)),
-        context_(TlsContext::make_server(options_.identity, options_.is_client_key_allowed != nullptr)) {
-    options_.address.port = acceptor_.local_endpoint().port();
-  }
+        context_(TlsContext::make_server(options_.identity, options_.is_client_key_allowed != nullptr)) {}
 
   const Address& get_address() const { return options_.address; }
 
   void accept_next() {
     if (is_closed_) return;
-    acceptor_.async_accept([self = shared_from_this()](ErrorCode error, Tcp::socket socket) {
-      if (self->is_closed_) return;
-      if (error) {
-        self->log_refusal(fmt::format("cannot accept a connection: {}", error.message()));
-        return self->network_.loop_.post_after(accept_retry_delay, [self] { self->accept_next(); });
-      }
-      self->start_handshake(std::move(socket));
-      self->accept_next();
-    });
+    Tcp::endpoint remote_endpoint;
+    ErrorCode error;
+    Socket accepted = socket_.accept(remote_endpoint, error);
+    Task continuation = [self = shared_from_this()] { self->accept_next(); };
+    if (!error) {
+      start_handshake(std::move(accepted), to_address(remote_endpoint));
+    } else if (error != asio::error::would_block && !is_closed_) {
+      log_refusal(fmt::format("cannot accept a connection: {}", error.message()));
+      return network_.loop_.post_after(accept_retry_delay, std::move(continuation));
+    }
+    socket_.wait_until_readable(std::move(continuation));
   }
 
-  // May be called from any thread: shutting the socket down frees the port and fails the pending accept.
+  // May be called from any thread: shutting the socket down frees the port and ends the wait.
   void close() {
     is_closed_ = true;
-    ::shutdown(descriptor_, SHUT_RDWR);
+    socket_.shut_down(SHUT_RDWR);
   }
 
  private:
-  void start_handshake(Tcp::socket socket) {
+  void start_handshake(Socket socket, Address remote_address) {
     if (static_cast<size_t>(slots_.use_count()) > options_.max_connection_count) {
       return log_refusal(fmt::format("the limit of {} connections is reached", options_.max_connection_count));
     }
@@ -51,7 +51,7 @@ class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
       self->admit_connection(*self->network_.add_connection(std::move(*secure_socket), self->options_.limits));
     };
     std::make_shared<Handshake>(network_.loop_, network_.handshake_pool_, context_, std::move(on_finish))
-        ->start_as_server(std::move(socket), slots_, options_.handshake_timeout);
+        ->start_as_server(std::move(socket), std::move(remote_address), slots_, options_.handshake_timeout);
   }
 
   void admit_connection(TcpConnection& connection) {
@@ -73,8 +73,7 @@ class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
   }
 
   TcpNetwork& network_;
-  Tcp::acceptor acceptor_;
-  int descriptor_;
+  Socket socket_;
   ListenOptions options_;
   AcceptHandler on_accept_;
   TlsContext context_;
@@ -94,7 +93,11 @@ class TcpNetwork::TcpListener final : public Listener {
 };
 
 Result<std::unique_ptr<Listener>> TcpNetwork::listen(ListenOptions options, AcceptHandler on_accept) {
-  Tcp::acceptor socket = TUVALO_TRY(open_acceptor(loop_.get_context(), options.address, options.is_port_shared));
+  asio::io_context context;
+  Tcp::acceptor bound = TUVALO_TRY(open_acceptor(context, options.address, options.is_port_shared));
+  options.address.port = bound.local_endpoint().port();
+  bound.native_non_blocking(true);
+  Socket socket(loop_.get_poller(), FileDescriptor(bound.release()));
   auto acceptor = std::make_shared<Acceptor>(*this, std::move(socket), std::move(options), std::move(on_accept));
   loop_.post([acceptor] { acceptor->accept_next(); });
   return std::make_unique<TcpListener>(std::move(acceptor));
@@ -107,7 +110,7 @@ void TcpNetwork::connect(ConnectOptions options, ConnectHandler on_connect) {
   };
   loop_.post([this, options = std::move(options), on_finish = std::move(on_finish)] {
     std::make_shared<Handshake>(loop_, handshake_pool_, get_client_context(options.identity), on_finish)
-        ->start_as_client(options);
+        ->start_as_client(options, resolver_pool_);
   });
 }
 

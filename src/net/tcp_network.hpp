@@ -9,7 +9,8 @@ namespace tuvalo::net {
 
 class TcpNetwork final : public Network {
  public:
-  TcpNetwork(EventLoop& loop, WorkerPool& handshake_pool) : loop_(loop), handshake_pool_(handshake_pool) {}
+  TcpNetwork(EventLoop& loop, WorkerPool& handshake_pool, WorkerPool& resolver_pool)
+      : loop_(loop), handshake_pool_(handshake_pool), resolver_pool_(resolver_pool) {}
 
   [[nodiscard]] Result<std::unique_ptr<Listener>> listen(ListenOptions options, AcceptHandler on_accept) override;
   void connect(ConnectOptions options, ConnectHandler on_connect) override;
@@ -26,6 +27,7 @@ class TcpNetwork final : public Network {
 
   EventLoop& loop_;
   WorkerPool& handshake_pool_;
+  WorkerPool& resolver_pool_;
   TransferBuffers buffers_;
   std::map<std::optional<TlsPublicKey>, TlsContext> client_contexts_;
   boost::intrusive::list<TcpConnection, boost::intrusive::constant_time_size<false>> connections_;

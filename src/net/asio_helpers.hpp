@@ -1,4 +1,4 @@
-// Asio helpers shared by the frame network and the HTTP server.
+// Asio helpers shared by the frame network, which uses only its addresses and errors, and the HTTP server.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
@@ -26,6 +26,8 @@ inline constexpr std::chrono::milliseconds accept_retry_delay{50};
 
 [[nodiscard]] Result<Tcp::acceptor> open_acceptor(asio::io_context& context, const Address& address,
                                                   bool is_port_shared);
+// Blocks until the name lookup ends.
+std::vector<Tcp::endpoint> resolve_address(const Address& address, ErrorCode& error);
 Address to_address(const Tcp::endpoint& endpoint);
 
 }  // namespace tuvalo::net

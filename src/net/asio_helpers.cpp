@@ -1,4 +1,4 @@
-#include "net/sockets.hpp"
+#include "net/asio_helpers.hpp"
 
 namespace tuvalo::net {
 
@@ -14,6 +14,12 @@ Result<Tcp::acceptor> open_acceptor(asio::io_context& context, const Address& ad
   } catch (const boost::system::system_error& error) {
     return make_error("cannot listen on {}: {}", to_string(address), error.code().message());
   }
+}
+
+std::vector<Tcp::endpoint> resolve_address(const Address& address, ErrorCode& error) {
+  asio::io_context context;
+  const auto results = Tcp::resolver(context).resolve(address.host, std::to_string(address.port), error);
+  return {results.begin(), results.end()};
 }
 
 Address to_address(const Tcp::endpoint& endpoint) { return {endpoint.address().to_string(), endpoint.port()}; }
