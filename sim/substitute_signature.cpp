@@ -1,7 +1,6 @@
 // Replaces src/crypto/signature.cpp at link time. Anyone can compute these signatures, which is harmless because the
 // simulated adversary signs only with its own keys. They still bind a key to a digest, at a hundredth of the cost.
 #include "crypto/batch_signing.hpp"
-#include "crypto/curve_backend.hpp"
 
 namespace tuvalo::crypto {
 namespace {
@@ -28,7 +27,10 @@ bool verify_signature(const PublicKey& public_key, const Hash& digest, const Sig
 }
 
 std::vector<bool> verify_signatures(std::span<const SignedDigest> inputs) {
-  return get_library_backend().verify_signatures(inputs);
+  std::vector<bool> verdicts;
+  verdicts.reserve(inputs.size());
+  for (const auto& [key, digest, signature] : inputs) verdicts.push_back(verify_signature(key, digest, signature));
+  return verdicts;
 }
 
 }  // namespace tuvalo::crypto

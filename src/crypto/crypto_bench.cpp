@@ -100,10 +100,18 @@ void measure_create_output(benchmark::State& state) {
   repeat_operation(state, [&](uint64_t index) { return channel.create_output(index, {}); });
 }
 
-void measure_verify_8_signatures(benchmark::State& state) {
-  const SigningKey key = SigningKey::from_seed(Hash{3});
-  const std::vector<SignedDigest> inputs(8, {key.get_public_key(), chain_id, key.sign(chain_id)});
-  repeat_operation(state, [&](uint64_t) { return verify_signatures(inputs); });
+// Each call verifies `count` signatures. The calls cycle through `key_count` keys.
+void measure_verify_signatures(benchmark::State& state) {
+  const int64_t count = state.range(0);
+  std::vector<SignedDigest> inputs;
+  for (int64_t index = 0; index < std::max(count, state.range(1)); ++index) {
+    const SigningKey key = SigningKey::from_seed(compute_prf(chain_id, "key", state.range(1), index % state.range(1)));
+    const Hash digest = compute_prf(chain_id, "digest", index);
+    inputs.push_back({key.get_public_key(), digest, key.sign(digest)});
+  }
+  repeat_operation(state, [&](uint64_t index) {
+    return verify_signatures(std::span(inputs).subspan(index * count % inputs.size(), count));
+  });
 }
 
 void measure_derive_32_channels(benchmark::State& state) {
@@ -143,7 +151,10 @@ BENCHMARK(measure_open)
     ->Apply(report_minimum);
 BENCHMARK(measure_derive_channel)->Apply(report_minimum);
 BENCHMARK(measure_create_output)->Apply(report_minimum);
-BENCHMARK(measure_verify_8_signatures)->Apply(report_minimum);
+BENCHMARK(measure_verify_signatures)
+    ->ArgNames({"count", "key_count"})
+    ->ArgsProduct({{1, 8, 128}, {16, 8192}})
+    ->Apply(report_minimum);
 BENCHMARK(measure_derive_32_channels)->Apply(report_minimum);
 BENCHMARK(measure_create_64_outputs)->Apply(report_minimum);
 BENCHMARK(measure_create_dummy_output)->Apply(report_minimum);

@@ -1,5 +1,7 @@
 #include "crypto/curve_backend.hpp"
 
+#include <secp256k1_schnorrsig.h>
+
 #include "util/assert.hpp"
 
 namespace tuvalo::crypto {
@@ -42,7 +44,12 @@ class LibraryBackend final : public CurveBackend {
   std::vector<bool> verify_signatures(std::span<const SignedDigest> inputs) const override {
     std::vector<bool> verdicts;
     verdicts.reserve(inputs.size());
-    for (const auto& [key, digest, signature] : inputs) verdicts.push_back(verify_signature(key, digest, signature));
+    for (const auto& [key, digest, signature] : inputs) {
+      secp256k1_xonly_pubkey point;
+      verdicts.push_back(secp256k1_xonly_pubkey_parse(get_curve_context(), &point, key.data()) == 1 &&
+                         secp256k1_schnorrsig_verify(get_curve_context(), signature.data(), digest.data(),
+                                                     digest.size(), &point) == 1);
+    }
     return verdicts;
   }
 };

@@ -178,5 +178,34 @@ TEST_F(CurveBackendTest, RejectsOddNoncesInfinityAndValuesOutOfRange) {
   EXPECT_EQ(vector_->verify_signatures(inputs), expected);
 }
 
+// Each call repeats a few keys, one of them invalid, so that later calls mix keys with and without a table.
+TEST_F(CurveBackendTest, FrequentKeysGetTheSameVerdicts) {
+  std::vector<SignedDigest> pool;
+  const std::array secrets{derive_scalar({1}), derive_scalar({2}), derive_scalar({3})};
+  for (size_t i = 0; i < 200; ++i) {
+    const SecretKey secret = i % 16 == 0 ? derive_scalar(random_.generate_bytes<32>()) : secrets[i % secrets.size()];
+    const SecretKey nonce = derive_scalar(random_.generate_bytes<32>());
+    const Hash r = get_x_coordinate(multiply_generator(nonce));
+    const SignedDigest valid = make_signature(secret, r, choose_parity(nonce, false));
+    const std::array invalid{make_signature(secret, r, choose_parity(nonce, true)), make_signature(secret, r, {}),
+                             SignedDigest{valid.public_key, r, valid.signature},
+                             SignedDigest{parse_integer(prime_hex), valid.digest, valid.signature}};
+    pool.insert(pool.end(), {valid, invalid[i % invalid.size()]});
+  }
+  const std::vector<bool> pool_verdicts = library_.verify_signatures(pool);
+  ASSERT_EQ(std::ranges::count(pool_verdicts, true), pool.size() / 2);
+
+  for (size_t call = 0; call < 400; ++call) {
+    std::vector<SignedDigest> inputs;
+    std::vector<bool> expected;
+    while (inputs.size() < call % 70) {
+      const size_t index = std::bit_cast<uint32_t>(random_.generate_bytes<4>()) % pool.size();
+      inputs.push_back(pool[index]);
+      expected.push_back(pool_verdicts[index]);
+    }
+    ASSERT_EQ(vector_->verify_signatures(inputs), expected) << "call " << call;
+  }
+}
+
 }  // namespace
 }  // namespace tuvalo::crypto

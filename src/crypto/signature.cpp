@@ -17,13 +17,13 @@ Signature SigningKey::sign(const Hash& digest) const {
 }
 
 bool verify_signature(const PublicKey& public_key, const Hash& digest, const Signature& signature) {
-  secp256k1_xonly_pubkey point;
-  return secp256k1_xonly_pubkey_parse(get_curve_context(), &point, public_key.data()) == 1 &&
-         secp256k1_schnorrsig_verify(get_curve_context(), signature.data(), digest.data(), digest.size(), &point) == 1;
+  return verify_signatures(std::array{SignedDigest{public_key, digest, signature}}).front();
 }
 
+// With the table of a frequent key, the vector backend is the faster one even for a single input.
 std::vector<bool> verify_signatures(std::span<const SignedDigest> inputs) {
-  return choose_backend(inputs.size()).verify_signatures(inputs);
+  const CurveBackend* vector_backend = inputs.empty() ? nullptr : find_vector_backend();
+  return (vector_backend != nullptr ? *vector_backend : get_library_backend()).verify_signatures(inputs);
 }
 
 }  // namespace tuvalo::crypto

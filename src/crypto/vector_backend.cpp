@@ -4,6 +4,9 @@
 
 #ifdef __x86_64__
 
+#include <boost/container/static_vector.hpp>
+
+#include "crypto/frequent_key_cache.hpp"
 #include "crypto/vector_point.hpp"
 #include "util/assert.hpp"
 
@@ -16,7 +19,13 @@ using UncompressedPoint = FixedBytes<65>;
 constexpr size_t x_offset = 1;
 constexpr size_t y_offset = 33;
 
+using BaseTablePtr = std::shared_ptr<const BaseTable>;
+
 static_assert(signature_batch_size == lane_count);
+
+// A key's table takes 65 KiB, and about half as long to compute as it saves on this many signatures.
+constexpr size_t min_key_use_count = 64;
+constexpr size_t max_key_table_count = 512;
 
 constexpr FixedBytes<32> group_order{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff,
                                      0xff, 0xff, 0xff, 0xff, 0xfe, 0xba, 0xae, 0xdc, 0xe6, 0xaf, 0x48,
@@ -73,23 +82,6 @@ secp256k1_pubkey get_point_lane(const AffinePoint& group, size_t lane) {
   return point;
 }
 
-GeneratorTable compute_generator_table() {
-  FixedBytes<32> one{};
-  one.back() = 1;
-  secp256k1_pubkey base;
-  TUVALO_ASSERT(secp256k1_ec_pubkey_create(get_curve_context(), &base, one.data()) == 1);
-  GeneratorTable table;
-  for (GeneratorWindow& window : table) {
-    secp256k1_pubkey multiple = base;
-    for (size_t i = 0; i < max_digit; ++i) {
-      if (i > 0) multiple = crypto::add_points(multiple, base);
-      set_point_lane(window[i / lane_count], i % lane_count, multiple);
-    }
-    base = crypto::add_points(multiple, multiple);
-  }
-  return table;
-}
-
 struct NormalizedPoint {
   AffinePoint point;
   LaneMask is_infinity;
@@ -117,6 +109,66 @@ TUVALO_VECTOR std::vector<NormalizedPoint> normalize_points(std::vector<Point>& 
   // Projective coordinates tell something of the scalar.
   wipe_values(points);
   return results;
+}
+
+TUVALO_VECTOR BaseTablePtr compute_base_table(const secp256k1_pubkey& base) {
+  BaseWindow first_window;
+  secp256k1_pubkey multiple = base;
+  for (size_t i = 0; i < max_digit; ++i) {
+    if (i > 0) multiple = crypto::add_points(multiple, base);
+    set_point_lane(first_window[i / lane_count], i % lane_count, multiple);
+  }
+  constexpr size_t row_size = first_window.size();
+  std::vector<Point> points(window_count * row_size);
+  for (size_t i = 0; i < points.size(); ++i) {
+    points[i] = i < row_size ? make_point(first_window[i]) : points[i - row_size];
+    for (size_t bit = 0; i >= row_size && bit < window_bits; ++bit) points[i] = double_point(points[i]);
+  }
+  const std::vector<NormalizedPoint> normalized = normalize_points(points);
+  const auto table = std::make_shared<BaseTable>();
+  for (size_t i = 0; i < normalized.size(); ++i) (*table)[i / row_size][i % row_size] = normalized[i].point;
+  return table;
+}
+
+BaseTablePtr compute_generator_table() {
+  FixedBytes<32> one{};
+  one.back() = 1;
+  secp256k1_pubkey generator;
+  TUVALO_ASSERT(secp256k1_ec_pubkey_create(get_curve_context(), &generator, one.data()) == 1);
+  return compute_base_table(generator);
+}
+
+// Null for an invalid key.
+BaseTablePtr compute_negated_key_table(const PublicKey& key) {
+  std::optional<secp256k1_pubkey> point = parse_point(key);
+  if (!point) return nullptr;
+  TUVALO_ASSERT(secp256k1_ec_pubkey_negate(get_curve_context(), &*point) == 1);
+  return compute_base_table(*point);
+}
+
+struct PlannedInput {
+  const SignedDigest* input = nullptr;
+  BaseTablePtr key_table;  // of the negated key, if that is frequent
+};
+
+struct KeyProduct {
+  Point point;
+  LaneMask is_key_valid;
+};
+
+// -eP for one group, whose inputs without a table come first. Tables cost a seventh of multiply_point().
+TUVALO_VECTOR KeyProduct multiply_negated_keys(std::span<const PlannedInput> group, const Scalar& challenge) {
+  if (!group.front().key_table) {
+    const LiftedPoint key =
+        lift_x(load_elements(group, [](const PlannedInput& entry) { return entry.input->public_key; }).front());
+    return {multiply_point({key.point.x, reduce_sum(-key.point.y)}, challenge), key.is_valid};
+  }
+  boost::container::static_vector<LaneBase, lane_count> bases;
+  for (size_t lane = 0; lane < group.size(); ++lane) {
+    const BaseTable* table = group[lane].key_table.get();
+    if (bases.empty() || bases.back().table != table) bases.push_back({table, LaneMask(all_lanes << lane)});
+  }
+  return {add_base_multiple(make_infinity(), challenge, {bases.data(), bases.size()}), all_lanes};
 }
 
 class VectorBackend final : public CurveBackend {
@@ -158,7 +210,7 @@ class VectorBackend final : public CurveBackend {
     std::vector<Scalar> scalar_groups = load_elements(scalars, &SecretKey::bytes);
     std::vector<Point> products(scalar_groups.size());
     for (size_t group = 0; group < products.size(); ++group) {
-      products[group] = add_generator_multiple(make_infinity(), scalar_groups[group], generator_table_);
+      products[group] = add_base_multiple(make_infinity(), scalar_groups[group], generator_);
     }
     wipe_values(scalar_groups);
 
@@ -176,7 +228,7 @@ class VectorBackend final : public CurveBackend {
     for (size_t i = 0; i < points.size(); ++i) set_point_lane(point_groups[i / lane_count], i % lane_count, points[i]);
     std::vector<Point> sums(point_groups.size());
     for (size_t group = 0; group < sums.size(); ++group) {
-      sums[group] = add_generator_multiple(make_point(point_groups[group]), scalar_groups[group], generator_table_);
+      sums[group] = add_base_multiple(make_point(point_groups[group]), scalar_groups[group], generator_);
     }
     wipe_values(scalar_groups);
 
@@ -191,16 +243,23 @@ class VectorBackend final : public CurveBackend {
 
   // BIP-340: R = sG - eP must not be infinity, and must have an even y and the signature's x coordinate.
   TUVALO_VECTOR std::vector<bool> verify_signatures(std::span<const SignedDigest> inputs) const override {
-    const std::vector<LiftedPoint> keys = lift_elements(load_elements(inputs, &SignedDigest::public_key));
-    const std::vector<Element> nonces = load_elements(inputs, get_nonce);
-    const std::vector<Scalar> responses = load_elements(inputs, get_response);
+    const std::vector<PlannedInput> plan = plan_verification(inputs);
+    if (plan.size() == 1 && !plan.front().key_table) return get_library_backend().verify_signatures(inputs);
+    const auto load_planned = [&](const auto& get_bytes) {
+      return load_elements(std::span(plan), [&](const PlannedInput& entry) { return get_bytes(*entry.input); });
+    };
+    const std::vector<Element> nonces = load_planned(get_nonce);
+    const std::vector<Scalar> responses = load_planned(get_response);
     // A challenge above the group order needs no reduction, because it yields the same multiple.
-    const std::vector<Scalar> challenges = load_elements(inputs, compute_challenge);
-    std::vector<Point> sums(keys.size());
-    for (size_t group = 0; group < keys.size(); ++group) {
-      const AffinePoint negated_key{keys[group].point.x, reduce_sum(-keys[group].point.y)};
-      sums[group] =
-          add_generator_multiple(multiply_point(negated_key, challenges[group]), responses[group], generator_table_);
+    const std::vector<Scalar> challenges = load_planned(compute_challenge);
+    std::vector<Point> sums(nonces.size());
+    std::vector<LaneMask> valid_keys(nonces.size());
+    for (size_t group = 0; group < sums.size(); ++group) {
+      const auto rest = std::span(plan).subspan(group * lane_count);
+      const KeyProduct product =
+          multiply_negated_keys(rest.first(std::min(rest.size(), lane_count)), challenges[group]);
+      valid_keys[group] = product.is_key_valid;
+      sums[group] = add_base_multiple(product.point, responses[group], generator_);
     }
 
     const std::vector<NormalizedPoint> normalized = normalize_points(sums);
@@ -210,8 +269,10 @@ class VectorBackend final : public CurveBackend {
       const auto& [point, is_infinity] = normalized[group];
       // `point.x` is below p, so a nonce that is not cannot equal it.
       const LaneMask is_valid =
-          keys[group].is_valid & ~is_infinity & ~find_odd_lanes(point.y) & compare_limbs(point.x, nonces[group]);
-      verdicts[i] = has_lane(is_valid, i) && std::ranges::lexicographical_compare(get_response(inputs[i]), group_order);
+          valid_keys[group] & ~is_infinity & ~find_odd_lanes(point.y) & compare_limbs(point.x, nonces[group]);
+      const SignedDigest& input = *plan[i].input;
+      verdicts[&input - inputs.data()] =
+          has_lane(is_valid, i) && std::ranges::lexicographical_compare(get_response(input), group_order);
     }
     return verdicts;
   }
@@ -223,7 +284,27 @@ class VectorBackend final : public CurveBackend {
     return lifted;
   }
 
-  GeneratorTable generator_table_ = compute_generator_table();
+  // Orders the inputs so that those of one key are adjacent, and those without a table come first.
+  std::vector<PlannedInput> plan_verification(std::span<const SignedDigest> inputs) const {
+    std::vector<PlannedInput> plan;
+    plan.reserve(inputs.size());
+    for (const SignedDigest& input : inputs) plan.push_back({&input});
+    const auto get_key = [](const PlannedInput& entry) -> const PublicKey& { return entry.input->public_key; };
+    std::ranges::sort(plan, {}, get_key);
+    for (auto begin = plan.begin(); begin != plan.end();) {
+      const PublicKey& key = get_key(*begin);
+      const auto end =
+          std::ranges::find_if(begin, plan.end(), [&](const auto& other) { return other != key; }, get_key);
+      const BaseTablePtr table = key_tables_.find_value(key, end - begin, compute_negated_key_table);
+      for (; begin != end; ++begin) begin->key_table = table;
+    }
+    std::ranges::stable_partition(plan, [](const PlannedInput& entry) { return !entry.key_table; });
+    return plan;
+  }
+
+  BaseTablePtr generator_table_ = compute_generator_table();
+  std::array<LaneBase, 1> generator_{{{generator_table_.get()}}};
+  mutable FrequentKeyCache<BaseTable> key_tables_{max_key_table_count, min_key_use_count};
 };
 
 }  // namespace

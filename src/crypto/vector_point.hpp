@@ -3,11 +3,14 @@
 // infinity are no special cases. No branch or address depends on a point or a scalar.
 #pragma once
 
+#include <span>
+
 #include "crypto/vector_field.hpp"
 
 namespace tuvalo::crypto::vector {
 
 inline constexpr uint64_t curve_b = 7;
+inline constexpr LaneMask all_lanes = 0xff;
 
 // A scalar is a sum of signed digits, from -16 to 16, times powers of 32.
 inline constexpr size_t window_bits = 5;
@@ -26,9 +29,9 @@ struct Point {
   Element x, y, z;
 };
 
-// The multiples 1 to 16 of one power of 32 times the generator. Lanes hold different multiples: 1 to 8, and 9 to 16.
-using GeneratorWindow = std::array<AffinePoint, max_digit / lane_count>;
-using GeneratorTable = std::array<GeneratorWindow, window_count>;
+// The multiples 1 to 16 of one power of 32 times a base point. Lanes hold different multiples: 1 to 8, and 9 to 16.
+using BaseWindow = std::array<AffinePoint, max_digit / lane_count>;
+using BaseTable = std::array<BaseWindow, window_count>;
 
 TUVALO_VECTOR_INLINE Point make_infinity() { return {make_element(0), make_element(1), make_element(0)}; }
 TUVALO_VECTOR_INLINE Point make_point(const AffinePoint& point) { return {point.x, point.y, make_element(1)}; }
@@ -122,15 +125,24 @@ TUVALO_VECTOR_INLINE Element permute_elements(const Element& low, const Element&
   return result;
 }
 
-// point + scalar * G
-TUVALO_VECTOR inline Point add_generator_multiple(const Point& point, const Scalar& scalar,
-                                                  const GeneratorTable& table) {
+struct LaneBase {
+  const BaseTable* table = nullptr;
+  LaneMask lanes = all_lanes;
+};
+
+// point + scalar * B, where a lane's B is that of the last of `bases` that names the lane. The bases are public.
+TUVALO_VECTOR inline Point add_base_multiple(const Point& point, const Scalar& scalar,
+                                             std::span<const LaneBase> bases) {
   Point sum = point;
   for (size_t window = 0; window < window_count; ++window) {
     const Digit digit = get_digit(scalar, window);
-    const auto& [low, high] = table[window];
-    const AffinePoint term{permute_elements(low.x, high.x, digit.magnitude - 1),
-                           negate_lanes(digit.is_negative, permute_elements(low.y, high.y, digit.magnitude - 1))};
+    AffinePoint term{};
+    for (const LaneBase& base : bases) {
+      const auto& [low, high] = (*base.table)[window];
+      term = {select_element(base.lanes, permute_elements(low.x, high.x, digit.magnitude - 1), term.x),
+              select_element(base.lanes, permute_elements(low.y, high.y, digit.magnitude - 1), term.y)};
+    }
+    term.y = negate_lanes(digit.is_negative, term.y);
     sum = select_point(compare_lanes(digit.magnitude, Lanes{}), sum, add_points(sum, term));
   }
   return sum;

@@ -7,9 +7,12 @@
 namespace tuvalo::node {
 namespace {
 
-// About a millisecond of work, against some microseconds to wake a thread.
-constexpr size_t task_item_count = crypto::signature_batch_size;
 constexpr size_t max_pending_item_count = 65'536;
+
+// About a millisecond of work, against some microseconds to wake a thread. Signatures are cheaper in larger groups.
+size_t get_task_item_count(uint32_t proof_iteration_count) {
+  return crypto::signature_batch_size * (proof_iteration_count > 0 ? 1 : 32);
+}
 
 struct PoolJob {
   VerifyRequest request;
@@ -25,6 +28,7 @@ void verify_on_pool(WorkerPool& pool, const Clock& clock, VerifyRequest request,
                     std::function<void(VerifyReply)> on_done) {
   const size_t item_count = request.items.size();
   if (item_count == 0) return on_done({request.request_id});
+  const size_t task_item_count = get_task_item_count(request.proof_iteration_count);
   const auto job = std::make_shared<PoolJob>(std::move(request), std::move(on_done), Bytes(item_count), item_count);
   for (size_t begin = 0; begin < item_count; begin += task_item_count) {
     pool.post([job, &clock, begin, end = std::min(begin + task_item_count, item_count)] {
