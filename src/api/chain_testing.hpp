@@ -190,12 +190,8 @@ class TestChain : public TestChainBuilder {
 
   PublishedResult add_block(const TestBlockContents& contents = {}) {
     const Produced produced = produce_block(contents);
-    storage::StoredBlock stored{produced.result.block};
-    for (const auto& [batch, verdict] : produced.batches) {
-      stored.locations.push_back(require_value(log->append_batch(*batch)));
-      stored.verdicts.push_back(verdict);
-    }
-    require_value(results->put_block(stored));
+    require_value(
+        results->put_block(require_value(storage::log_batches(*log, produced.result.block, produced.batches))));
     require_value(results->put_outputs(get_height(), encode(produced.result.public_result), produced.result.outputs));
     require_value(results->put_certificate(produced.result.certificate));
     if (produced.epoch_proof) require_value(results->put_epoch_proof(*produced.epoch_proof));

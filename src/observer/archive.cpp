@@ -103,12 +103,7 @@ StorageResult<> Archive::put_absent_parts(const VerifiedResult& verified,
   const Height height = result.block->height;
   const auto is_absent = [&](ResultPart part) { return !results_->get_heights(part).contains(height.value); };
   if (is_absent(ResultPart::block)) {
-    storage::StoredBlock stored{result.block};
-    for (const auto& [batch, verdict] : batches) {
-      stored.locations.push_back(TUVALO_TRY(log_->append_batch(*batch)));
-      stored.verdicts.push_back(verdict);
-    }
-    TUVALO_TRY(results_->put_block(stored));
+    TUVALO_TRY(results_->put_block(TUVALO_TRY(storage::log_batches(*log_, result.block, batches))));
   }
   if (is_absent(ResultPart::outputs))
     TUVALO_TRY(results_->put_outputs(height, encode(result.public_result), result.outputs));

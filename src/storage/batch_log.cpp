@@ -47,6 +47,21 @@ struct PendingRecord {
   Position position;
   LogLocation location;
 };
+using PendingRecords = boost::unordered_flat_map<Hash, PendingRecord, FixedBytesHash>;
+
+struct RecordDescription {
+  RecordType type;
+  Hash hash;
+  Position position;
+};
+
+RecordDescription describe_record(const protocol::Batch& batch) {
+  return {RecordType::batch, batch.header.hash, BatchPosition{batch.header.lane, batch.header.sequence}};
+}
+
+RecordDescription describe_record(const protocol::Hashed<protocol::Block>& block) {
+  return {RecordType::block, block.hash, BlockPosition(block.epoch, block.round)};
+}
 
 }  // namespace
 
@@ -63,23 +78,39 @@ struct BatchLog::State {
   uint64_t segment = 0;
   uint64_t write_offset = 0;
   uint64_t writeback_offset = 0;
-  Bytes buffer;
+  Bytes buffer;  // empty between appends
+  PendingRecords buffered_records;
   std::vector<FilePtr> dirty_files;
   bool is_directory_dirty = false;
 
   std::mutex index_mutex;
-  boost::unordered_flat_map<Hash, PendingRecord, FixedBytesHash> pending;
+  PendingRecords pending;
   std::map<uint64_t, uint64_t> segment_sizes;
   uint64_t total_bytes = 0;
   uint64_t appended_bytes = 0;  // since the last prune()
   // The highest height with a record in each segment. A segment that is not listed is needed by no height.
   std::map<uint64_t, Height> last_heights;
 
-  StorageResult<LogLocation> write_buffer(RecordType type) {
-    const LogLocation location{segment, static_cast<uint32_t>(write_offset), static_cast<uint32_t>(buffer.size())};
-    write_record_header(buffer, type, location);
-    TUVALO_TRY(file->write(write_offset, buffer));
-    write_offset += buffer.size();
+  // Adds a record to `buffer`. `write_payload` receives an Encoder.
+  LogLocation buffer_record(RecordType type, const auto& write_payload) {
+    const size_t begin = buffer.size();
+    buffer.resize(begin + record_header_size);
+    write_payload(Encoder(buffer));
+    const LogLocation location{segment, static_cast<uint32_t>(write_offset + begin),
+                               static_cast<uint32_t>(buffer.size() - begin)};
+    write_record_header(MutableByteView(buffer).subspan(begin), type, location);
+    return location;
+  }
+
+  // The buffered records become pending only once they can be read. They are discarded if the write fails.
+  StorageResult<> write_buffer() {
+    if (buffer.empty()) return {};
+    StorageResult<> written = file->write(write_offset, buffer);
+    const size_t size = buffer.size();
+    buffer.clear();
+    const PendingRecords records = std::exchange(buffered_records, {});
+    TUVALO_TRY(written);
+    write_offset += size;
     if (dirty_files.empty() || dirty_files.back() != file) dirty_files.push_back(file);
     if (write_offset - writeback_offset >= writeback_bytes) {
       const uint64_t end = write_offset - write_offset % page_size;
@@ -87,10 +118,11 @@ struct BatchLog::State {
       writeback_offset = end;
     }
     const std::lock_guard lock(index_mutex);
-    segment_sizes[segment] += location.size;
-    total_bytes += location.size;
-    appended_bytes += location.size;
-    return location;
+    pending.insert(records.begin(), records.end());
+    segment_sizes[segment] += size;
+    total_bytes += size;
+    appended_bytes += size;
+    return {};
   }
 
   StorageResult<> start_segment() {
@@ -105,10 +137,10 @@ struct BatchLog::State {
     ++segment;
     write_offset = writeback_offset = 0;
     is_directory_dirty = true;
-    buffer.resize(record_header_size);
-    Encoder(buffer).write_bytes(make_frame(FrameType::log_checkpoint, encode(checkpoint)));
-    TUVALO_TRY(write_buffer(RecordType::checkpoint));
-    return {};
+    buffer_record(RecordType::checkpoint, [&](Encoder encoder) {
+      encoder.write_bytes(make_frame(FrameType::log_checkpoint, encode(checkpoint)));
+    });
+    return write_buffer();
   }
 
   std::optional<LogLocation> find_pending(const Hash& hash) {
@@ -117,18 +149,34 @@ struct BatchLog::State {
     return found != pending.end() ? std::optional(found->second.location) : std::nullopt;
   }
 
-  template <class Value>
-  StorageResult<LogLocation> append(RecordType type, const Hash& hash, const Position& position, const Value& value) {
+  // Requires append_mutex.
+  StorageResult<LogLocation> find_or_buffer(const auto& value) {
+    const auto [type, hash, position] = describe_record(value);
     if (const auto location = find_pending(hash)) return *location;
-    const std::lock_guard append_lock(append_mutex);
-    if (const auto location = find_pending(hash)) return *location;
+    if (const auto found = buffered_records.find(hash); found != buffered_records.end()) return found->second.location;
+    if (buffer.size() >= writeback_bytes || write_offset + buffer.size() >= options.segment_bytes) {
+      TUVALO_TRY(write_buffer());
+    }
     if (write_offset >= options.segment_bytes) TUVALO_TRY(start_segment());
-    buffer.resize(record_header_size);
-    Encoder(buffer).write(value);
-    const LogLocation location = TUVALO_TRY(write_buffer(type));
-    const std::lock_guard lock(index_mutex);
-    pending.emplace(hash, PendingRecord{position, location});
+    const LogLocation location = buffer_record(type, [&](Encoder encoder) { encoder.write(value); });
+    buffered_records.emplace(hash, PendingRecord{position, location});
     return location;
+  }
+
+  // `values` holds pointers to batches or to blocks. Those that are all pending do not wait for another append.
+  StorageResult<std::vector<LogLocation>> append(const auto& values) {
+    std::vector<LogLocation> locations;
+    locations.reserve(values.size());
+    for (const auto& value : values) {
+      const std::optional<LogLocation> location = find_pending(describe_record(*value).hash);
+      if (!location) break;
+      locations.push_back(*location);
+    }
+    if (locations.size() == values.size()) return locations;
+    const std::lock_guard lock(append_mutex);
+    while (locations.size() < values.size()) locations.push_back(TUVALO_TRY(find_or_buffer(*values[locations.size()])));
+    TUVALO_TRY(write_buffer());
+    return locations;
   }
 
   StorageResult<> sync() {
@@ -261,13 +309,12 @@ StorageResult<RecoveredLog> BatchLog::open(FileSystem& file_system, const BatchL
   return recovered;
 }
 
-StorageResult<LogLocation> BatchLog::append_batch(const protocol::Batch& batch) {
-  return state_->append(RecordType::batch, batch.header.hash, BatchPosition{batch.header.lane, batch.header.sequence},
-                        batch);
+StorageResult<std::vector<LogLocation>> BatchLog::append_batches(std::span<const protocol::BatchPtr> batches) {
+  return state_->append(batches);
 }
 
 StorageResult<> BatchLog::append_block(const protocol::Hashed<protocol::Block>& block) {
-  TUVALO_TRY(state_->append(RecordType::block, block.hash, BlockPosition(block.epoch, block.round), block));
+  TUVALO_TRY(state_->append(std::array{&block}));
   return {};
 }
 

@@ -34,7 +34,8 @@ class BatchLog {
   ~BatchLog();
 
   // Writes nothing for a batch that is already pending, so this is also how to get a finalized batch's location.
-  [[nodiscard]] StorageResult<LogLocation> append_batch(const protocol::Batch& batch);
+  // One call makes few large writes, which cost the kernel far less per byte than one per batch.
+  [[nodiscard]] StorageResult<std::vector<LogLocation>> append_batches(std::span<const protocol::BatchPtr> batches);
   [[nodiscard]] StorageResult<> append_block(const protocol::Hashed<protocol::Block>& block);
   // Makes every earlier append durable.
   [[nodiscard]] StorageResult<> sync();

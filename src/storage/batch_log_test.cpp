@@ -36,7 +36,7 @@ std::vector<uint64_t> get_pending_sequences(const RecoveredLog& recovered, uint6
 
 LogLocation append_height(BatchLog& log, uint64_t height) {
   require_value(log.append_block(*make_test_block(height)));
-  return require_value(log.append_batch(*make_test_batch(0, height)));
+  return require_value(append_batch(log, make_test_batch(0, height)));
 }
 
 TEST(BatchLog, RecoversWhatFollowsTheFinalizedBlockAndWritesBodiesOnce) {
@@ -44,7 +44,7 @@ TEST(BatchLog, RecoversWhatFollowsTheFinalizedBlockAndWritesBodiesOnce) {
   auto log = open_log(disk, 0).log;
   std::vector<LogLocation> locations;
   for (uint64_t height = 1; height <= 30; ++height) locations.push_back(append_height(*log, height));
-  require_value(log->append_batch(*make_test_batch(0, 29, 3)));
+  require_value(append_batch(*log, make_test_batch(0, 29, 3)));
   require_value(log->sync());
   disk.lose_power(1);
 
@@ -58,6 +58,39 @@ TEST(BatchLog, RecoversWhatFollowsTheFinalizedBlockAndWritesBodiesOnce) {
   EXPECT_EQ(append_height(*recovered.log, 30), locations[29]);
   EXPECT_EQ(recovered.log->get_size_bytes(), size_bytes);
   EXPECT_EQ(require_value(recovered.log->read_batch(locations[0]))->header.hash, make_test_batch(0, 1)->header.hash);
+}
+
+TEST(BatchLog, AppendingManyBatchesEqualsAppendingEach) {
+  // They span several segments, and include a pending batch and repeats.
+  std::vector<protocol::BatchPtr> batches(60);
+  for (size_t index = 0; index < batches.size(); ++index) batches[index] = make_test_batch(0, 1 + index * 2 / 3);
+  MemoryFileSystem expected_disk, disk;
+  const auto expected_log = open_log(expected_disk, 0).log;
+  const auto log = open_log(disk, 0).log;
+  append_height(*expected_log, 5);
+  append_height(*log, 5);
+  std::vector<LogLocation> expected(batches.size());
+  std::ranges::transform(batches, expected.begin(),
+                         [&](const auto& batch) { return require_value(append_batch(*expected_log, batch)); });
+
+  EXPECT_EQ(require_value(log->append_batches(batches)), expected);
+  EXPECT_GT(expected.back().segment, 2);
+  for (const Path& path : expected_disk.get_paths()) {
+    EXPECT_EQ(require_value(disk.read_file(path)), require_value(expected_disk.read_file(path))) << path;
+  }
+  for (const protocol::BatchPtr& batch : batches) EXPECT_TRUE(has_pending_batch(*log, batch));
+}
+
+TEST(BatchLog, BatchesOfAFailedWriteAreNotPending) {
+  MemoryFileSystem disk;
+  const auto log = open_log(disk, 0).log;
+  const std::array batches{make_test_batch(0, 1), make_test_batch(0, 2)};
+  disk.set_capacity_bytes(disk.get_used_bytes());
+  EXPECT_TRUE(has_error(log->append_batches(batches), ErrorKind::fatal));
+  EXPECT_FALSE(log->find_pending_batch(batches.front()->header.hash));
+  disk.set_capacity_bytes(options.max_bytes);
+  require_value(append_batch(*log, batches.front()));
+  EXPECT_TRUE(has_pending_batch(*log, batches.front()));
 }
 
 TEST(BatchLog, PowerLossKeepsEverySyncedPendingRecord) {
@@ -88,8 +121,8 @@ TEST(BatchLog, PowerLossKeepsEverySyncedPendingRecord) {
 TEST(BatchLog, StaysUnderItsCapAndRecoveryReadsDoNotGrow) {
   MemoryFileSystem disk;
   auto log = open_log(disk, 0).log;
-  require_value(log->append_batch(*make_test_batch(5, 1)));
-  const LogLocation stalled_location = require_value(log->append_batch(*make_test_batch(5, 1)));
+  require_value(append_batch(*log, make_test_batch(5, 1)));
+  const LogLocation stalled_location = require_value(append_batch(*log, make_test_batch(5, 1)));
   for (uint64_t height = 1; height <= 1000; ++height) {
     append_height(*log, height);
     log->release(*make_test_block(height));
@@ -151,7 +184,7 @@ TEST(BatchLog, FullDiskAndFailedSyncAreFatalAndLoseNothingSynced) {
   require_value(log->sync());
   append_height(*log, 2);
   disk.set_capacity_bytes(disk.get_used_bytes());
-  const auto appended = log->append_batch(*make_test_batch(0, 3));
+  const auto appended = append_batch(*log, make_test_batch(0, 3));
   ASSERT_TRUE(has_error(appended, ErrorKind::fatal));
   EXPECT_THAT(appended.error().message, testing::HasSubstr("No space left"));
   disk.fail_syncs_after(0);

@@ -47,6 +47,18 @@ StorageResult<Manifest> rebuild_manifest(FileSystem& file_system, const ResultSt
 
 }  // namespace
 
+StorageResult<StoredBlock> log_batches(BatchLog& log, const protocol::BlockPtr& block,
+                                       std::span<const protocol::VerifiedBatch> batches) {
+  StoredBlock stored{block};
+  std::vector<protocol::BatchPtr> bodies;
+  for (const auto& [batch, verdict] : batches) {
+    bodies.push_back(batch);
+    stored.verdicts.push_back(verdict);
+  }
+  stored.locations = TUVALO_TRY(log.append_batches(bodies));
+  return stored;
+}
+
 struct ResultStore::State {
   FileSystem& file_system;
   const ResultStoreOptions options;

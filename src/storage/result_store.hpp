@@ -21,6 +21,10 @@ struct StoredBlock {
   TUVALO_FIELDS(block, verdicts, locations)
 };
 
+// Appends those of the block's `batches` that `log` lacks, and returns the record that names them all.
+[[nodiscard]] StorageResult<StoredBlock> log_batches(BatchLog& log, const protocol::BlockPtr& block,
+                                                     std::span<const protocol::VerifiedBatch> batches);
+
 struct StoredOutputs {
   Bytes public_result;                         // encoded; its hash is the result header's public_hash
   std::vector<crypto::StealthOutput> outputs;  // sorted by tag

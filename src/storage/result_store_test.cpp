@@ -55,7 +55,7 @@ TEST(ResultStore, StoresEveryPart) {
   const protocol::ResultCertificate certificate{protocol::Hashed(protocol::ResultHeader{.height = Height(9)}), {{3}}};
   const std::vector<crypto::StealthOutput> outputs{{{1}}, {{2}}};
   auto store = open_store(disk);
-  const LogLocation location = require_value(log->append_batch(*block.batches[0].batch));
+  const LogLocation location = require_value(append_batch(*log, block.batches[0].batch));
   require_value(store->put_block({block.block, {block.batches[0].verdict}, {location}}));
   require_value(store->put_certificate(certificate));
   require_value(store->put_outputs(Height(9), Bytes{5}, outputs));

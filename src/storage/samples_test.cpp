@@ -33,7 +33,7 @@ void write_samples(const SampleValues& values) {
   std::filesystem::remove_all(sample_directory);
   require_value(SafetyFile::create(files, sample_directory / "safety", values.record));
   const auto log = require_value(BatchLog::open(files, {sample_directory / "bodies"}, {})).log;
-  const LogLocation location = require_value(log->append_batch(*values.block.batches[0].batch));
+  const LogLocation location = require_value(append_batch(*log, values.block.batches[0].batch));
   require_value(log->append_block(*values.block.block));
   const auto results = require_value(ResultStore::open(files, {sample_directory / "results", make_test_key(), 2}));
   require_value(results->put_block({values.block.block, {values.block.batches[0].verdict}, {location}}));

@@ -15,19 +15,19 @@ using SteadyClock = std::chrono::steady_clock;
 void sync_batch_log(benchmark::State& state) {
   const TemporaryDirectory directory;
   const auto log = require_value(BatchLog::open(get_posix_file_system(), {directory.get_path(), 512 << 20}, {})).log;
-  protocol::Batch batch = *make_test_batch(0, 1, state.range(0));
+  const auto batch = std::make_shared<protocol::Batch>(*make_test_batch(0, 1, state.range(0)));
   std::vector<double> waits_ms;
   auto arrival = SteadyClock::now();
   for ([[maybe_unused]] const auto iteration : state) {
     for (int index = 0; index < 500; ++index) {
       if (index % 10 == 0) std::this_thread::sleep_until(arrival += std::chrono::milliseconds(1));
-      batch.header.hash = crypto::hash_encoded("test/batch", ++batch.header.sequence);
-      require_value(log->append_batch(batch));
+      batch->header.hash = crypto::hash_encoded("test/batch", ++batch->header.sequence);
+      require_value(append_batch(*log, batch));
     }
     require_value(log->sync());
     waits_ms.push_back(std::chrono::duration<double, std::milli>(SteadyClock::now() - arrival).count());
-    log->release(*make_test_block(batch.header.sequence));
-    require_value(log->prune(protocol::Height(batch.header.sequence)));
+    log->release(*make_test_block(batch->header.sequence));
+    require_value(log->prune(protocol::Height(batch->header.sequence)));
   }
   std::ranges::sort(waits_ms);
   state.counters["p50_ms"] = waits_ms[waits_ms.size() / 2];

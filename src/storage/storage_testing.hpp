@@ -74,4 +74,8 @@ inline void flip_bit(FileSystem& file_system, const Path& path, uint64_t offset)
   require_value(file->write(offset, byte));
 }
 
+inline StorageResult<LogLocation> append_batch(BatchLog& log, const protocol::BatchPtr& batch) {
+  return TUVALO_TRY(log.append_batches({&batch, 1})).front();
+}
+
 }  // namespace tuvalo::storage

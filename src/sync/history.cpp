@@ -91,12 +91,7 @@ StorageResult<> store_executed_block(Context& context, const ExecutedBlock& exec
     return !executed.source.is_stored || !is_stored(context, part, height);
   };
   if (is_needed(ResultPart::block)) {
-    storage::StoredBlock stored{block.block};
-    for (const auto& [batch, verdict] : block.batches) {
-      stored.verdicts.push_back(verdict);
-      stored.locations.push_back(TUVALO_TRY(context.log->append_batch(*batch)));
-    }
-    TUVALO_TRY(store.put_block(stored));
+    TUVALO_TRY(store.put_block(TUVALO_TRY(storage::log_batches(*context.log, block.block, block.batches))));
   }
   if (is_needed(ResultPart::outputs)) {
     TUVALO_TRY(store.put_outputs(height, encode(result.public_result), result.outputs));

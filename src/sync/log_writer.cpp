@@ -39,13 +39,15 @@ void LogWriter::flush() {
 }
 
 storage::StorageResult<> LogWriter::write_records(const Records& records, bool is_synced) const {
+  std::vector<protocol::BatchPtr> batches;
   for (const auto& record : records) {
     if (const auto* batch = std::get_if<protocol::BatchPtr>(&record)) {
-      TUVALO_TRY(context_.log->append_batch(**batch));
+      batches.push_back(*batch);
     } else {
       TUVALO_TRY(context_.log->append_block(*std::get<protocol::BlockPtr>(record)));
     }
   }
+  TUVALO_TRY(context_.log->append_batches(batches));
   if (is_synced) return context_.log->sync();
   return {};
 }

@@ -30,7 +30,7 @@ const JournalReader journal_reader{accept_bytes, accept_bytes};
 
 void write_height(BatchLog& log, ResultStore& results, Height height) {
   const protocol::BlockPtr block = make_test_block(height.value);
-  const LogLocation location = require_value(log.append_batch(*make_test_batch(0, height.value, 1)));
+  const LogLocation location = require_value(append_batch(log, make_test_batch(0, height.value, 1)));
   require_value(log.append_block(*block));
   const std::vector<crypto::StealthOutput> outputs(17, {{1}, {2}, {3}});
   const crypto::MerkleTree tree(std::vector(outputs.size(), protocol::compute_output_leaf(outputs[0])));
