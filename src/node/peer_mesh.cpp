@@ -12,8 +12,11 @@ constexpr size_t max_charged_bytes = size_t{32} << 20;
 // A small frame can cost a signature check, so it is charged like a larger one.
 constexpr size_t frame_overhead_bytes = 16 << 10;
 
-// Peers are flushed in groups over the deferral interval, because an urgent frame would wait behind one large burst.
-constexpr uint64_t flush_group_count = 10;
+// An urgent frame would wait behind one large burst, so peers with large backlogs take turns, in groups.
+constexpr size_t large_backlog_bytes = 8 << 10;
+constexpr int64_t flush_group_count = 10;
+constexpr int64_t keepalives_per_silence_timeout = 6;
+constexpr Duration discharge_poll_interval = 1ms;
 constexpr Duration maintenance_interval = 250ms;
 // The end with the lower key dials at once. The other dials later, in case it alone knows the current address.
 constexpr Duration second_dialler_delay = 1s;
@@ -21,7 +24,11 @@ constexpr Duration second_dialler_delay = 1s;
 }  // namespace
 
 PeerMesh::PeerMesh(net::Loop& loop, const Clock& clock, MeshOptions options, FrameHandler on_frame)
-    : loop_(loop), clock_(clock), options_(std::move(options)), on_frame_(std::move(on_frame)) {}
+    : loop_(loop),
+      clock_(clock),
+      options_(std::move(options)),
+      on_frame_(std::move(on_frame)),
+      flush_check_(loop, [this] { flush_due_peers(); }) {}
 
 Result<> PeerMesh::start() {
   net::ListenOptions listen_options{options_.listen_address, options_.identity,
@@ -34,7 +41,7 @@ Result<> PeerMesh::start() {
         start_reading(*peer, accepted);
         peer->candidate = accepted;
       }));
-  loop_.post([this] { on_tick(); });
+  loop_.post([this] { maintain_peers(); });
   return {};
 }
 
@@ -107,75 +114,116 @@ void PeerMesh::on_frame(Peer& peer, const net::Connection* connection, ByteView 
   if (peer.connection && *peer.charged_byte_count > max_charged_bytes) {
     peer.is_paused = true;
     peer.connection->pause_reading();
+    resume_when_discharged(peer);
   }
+}
+
+void PeerMesh::resume_when_discharged(Peer& peer) {
+  loop_.post_after(discharge_poll_interval, [this, &peer] {
+    if (!peer.is_paused) return;
+    if (*peer.charged_byte_count >= max_charged_bytes / 2) return resume_when_discharged(peer);
+    peer.is_paused = false;
+    peer.connection->resume_reading();
+  });
 }
 
 void PeerMesh::set_connection(Peer& peer, net::ConnectionPtr connection) {
   connected_count_ += static_cast<size_t>(connection != nullptr) - static_cast<size_t>(peer.connection != nullptr);
   peer.connection = std::move(connection);
-  peer.deferred_frames.clear();
+  peer.backlog = {};
   peer.is_unconfirmed = true;
   peer.is_paused = false;
   peer.silence = {};
 }
 
-void PeerMesh::send(protocol::ValidatorIndex recipient, const net::SharedFrame& frame, bool is_deferrable) {
-  if (const auto found = peers_.find(recipient); found != peers_.end()) send_to(found->second, frame, is_deferrable);
+void PeerMesh::send(std::span<const protocol::ValidatorIndex> recipients, const net::SharedFrame& frame,
+                    bool is_deferrable) {
+  const Instant now = clock_.get_now();
+  for (const protocol::ValidatorIndex recipient : recipients) {
+    if (const auto found = peers_.find(recipient); found != peers_.end())
+      send_to(now, found->second, frame, is_deferrable);
+  }
+  if (is_deferrable) flush_check_.request();
 }
 
 void PeerMesh::broadcast(const net::SharedFrame& frame, bool is_deferrable) {
-  for (auto& [index, peer] : peers_) send_to(peer, frame, is_deferrable);
+  const Instant now = clock_.get_now();
+  for (auto& [index, peer] : peers_) send_to(now, peer, frame, is_deferrable);
+  if (is_deferrable) flush_check_.request();
 }
 
-void PeerMesh::send_to(Peer& peer, const net::SharedFrame& frame, bool is_deferrable) {
+void PeerMesh::send_to(Instant now, Peer& peer, const net::SharedFrame& frame, bool is_deferrable) {
   if (!peer.connection) return;
-  peer.deferred_frames.push_back(frame);
-  if (!is_deferrable) flush_peer(peer);
+  Backlog& backlog = peer.backlog;
+  if (backlog.frames.empty()) backlog.start_time = now;
+  backlog.frames.push_back(frame);
+  backlog.byte_count += frame->size();
+  if (!is_deferrable) flush_peer(now, peer);
 }
 
 void PeerMesh::flush() {
-  for (auto& [index, peer] : peers_) flush_peer(peer);
-}
-
-void PeerMesh::flush_peer(Peer& peer) {
-  size_t byte_count = 0;
-  for (net::SharedFrame& frame : peer.deferred_frames) {
-    byte_count += frame->size();
-    peer.connection->send(std::move(frame));
-    peer.has_sent = true;
-    peer.flush_tick = tick_count_;
-  }
-  peer.deferred_frames.clear();
-  sent_byte_count_.fetch_add(byte_count, std::memory_order_relaxed);
-}
-
-void PeerMesh::on_tick() {
-  ++tick_count_;
   const Instant now = clock_.get_now();
-  const bool is_maintenance_due = now >= next_maintenance_time_;
-  if (is_maintenance_due) next_maintenance_time_ = now + maintenance_interval;
-  for (auto& [index, peer] : peers_) {
-    // A peer that has just had a packet skips its turn.
-    const bool has_turn = (index + tick_count_) % flush_group_count == 0;
-    if (has_turn && tick_count_ - peer.flush_tick >= flush_group_count / 2) flush_peer(peer);
-    if (peer.is_paused && *peer.charged_byte_count < max_charged_bytes / 2) {
-      peer.is_paused = false;
-      peer.connection->resume_reading();
-    }
-    if (is_maintenance_due && peer.is_member) maintain(peer);
-  }
-  loop_.post_after(options_.deferral_interval / flush_group_count, [this] { on_tick(); });
+  for (auto& [index, peer] : peers_) flush_peer(now, peer);
 }
 
-void PeerMesh::maintain(Peer& peer) {
+void PeerMesh::flush_peer(Instant now, Peer& peer) {
+  Backlog& backlog = peer.backlog;
+  if (backlog.frames.empty()) return;
+  for (net::SharedFrame& frame : backlog.frames) peer.connection->send(std::move(frame));
+  backlog.frames.clear();
+  sent_byte_count_.fetch_add(std::exchange(backlog.byte_count, 0), std::memory_order_relaxed);
+  peer.packet_time = now;
+}
+
+Instant PeerMesh::get_flush_time(const Peer& peer) const {
+  const Backlog& backlog = peer.backlog;
+  const Duration interval = options_.deferral_interval;
+  if (backlog.frames.empty()) return Instant::max();
+  if (backlog.byte_count < large_backlog_bytes || interval == 0us) return backlog.start_time + interval;
+  // A peer that has just had a packet skips its turn.
+  const Instant earliest_time = std::max(backlog.start_time, peer.packet_time + interval / 2);
+  const Duration phase = interval * (peer.index % flush_group_count) / flush_group_count;
+  return earliest_time + interval - (earliest_time.time_since_epoch() + phase) % interval;
+}
+
+void PeerMesh::flush_due_peers() {
+  const Instant now = clock_.get_now();
+  Instant next_time = Instant::max();
+  for (auto& [index, peer] : peers_) {
+    const Instant time = get_flush_time(peer);
+    if (time <= now) {
+      flush_peer(now, peer);
+    } else {
+      next_time = std::min(next_time, time);
+    }
+  }
+  if (next_time >= timer_deadline_) return;
+  timer_deadline_ = next_time;
+  loop_.post_after(next_time - now, [this, next_time] {
+    if (next_time != timer_deadline_) return;
+    timer_deadline_ = Instant::max();
+    flush_due_peers();
+  });
+}
+
+void PeerMesh::maintain_peers() {
+  const Instant now = clock_.get_now();
+  for (auto& [index, peer] : peers_) {
+    if (peer.is_member) maintain(now, peer);
+  }
+  loop_.post_after(maintenance_interval, [this] { maintain_peers(); });
+}
+
+void PeerMesh::maintain(Instant now, Peer& peer) {
   if (!peer.is_paused) peer.silence += maintenance_interval;
   // The first frame of a connection takes a round trip, however long that is.
   const Duration timeout = options_.silence_timeout * (peer.is_unconfirmed ? 4 : 1);
   if (peer.connection && peer.silence > timeout) set_connection(peer, nullptr);
   if (!peer.connection) {
     if (options_.identity.public_key < peer.key || peer.silence > second_dialler_delay) dial(peer);
-  } else if (!std::exchange(peer.has_sent, false)) {
+  } else if (now - peer.packet_time >= options_.silence_timeout / keepalives_per_silence_timeout) {
     peer.connection->send(ByteView());
+    peer.packet_time = now;
   }
 }
 

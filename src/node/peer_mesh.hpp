@@ -8,6 +8,7 @@
 #include <map>
 
 #include "net/runtime.hpp"
+#include "node/coalesced_task.hpp"
 #include "protocol/committee.hpp"
 
 namespace tuvalo::node {
@@ -54,7 +55,7 @@ class PeerMesh {
   // This validator may be among them.
   void set_peers(const std::vector<protocol::ValidatorInfo>& validators);
 
-  void send(protocol::ValidatorIndex recipient, const net::SharedFrame& frame, bool is_deferrable);
+  void send(std::span<const protocol::ValidatorIndex> recipients, const net::SharedFrame& frame, bool is_deferrable);
   void broadcast(const net::SharedFrame& frame, bool is_deferrable);
   void flush();
 
@@ -62,6 +63,13 @@ class PeerMesh {
   uint64_t get_sent_byte_count() const { return sent_byte_count_; }
 
  private:
+  // The frames that wait for the next packet to one peer.
+  struct Backlog {
+    std::vector<net::SharedFrame> frames;
+    size_t byte_count = 0;
+    Instant start_time;
+  };
+
   struct Peer {
     protocol::ValidatorIndex index = 0;
     bool is_member = false;
@@ -69,12 +77,11 @@ class PeerMesh {
     Result<net::Address> address;
     net::ConnectionPtr connection;
     net::ConnectionPtr candidate;  // accepted, but its dialler has not yet chosen it
-    std::vector<net::SharedFrame> deferred_frames;
+    Backlog backlog;
+    Instant packet_time;  // of the last one sent
     FrameCharge::Total charged_byte_count = std::make_shared<std::atomic<size_t>>();
     bool is_unconfirmed = false;  // nothing has arrived on the connection yet
     bool is_paused = false;
-    bool has_sent = false;
-    uint64_t flush_tick = 0;
     // Advanced by ticks rather than read from the clock, so that a pause of this process is not a peer's silence.
     Duration silence{};
   };
@@ -84,10 +91,14 @@ class PeerMesh {
   void start_reading(Peer& peer, const net::ConnectionPtr& connection);
   void on_frame(Peer& peer, const net::Connection* connection, ByteView frame);
   void set_connection(Peer& peer, net::ConnectionPtr connection);
-  void send_to(Peer& peer, const net::SharedFrame& frame, bool is_deferrable);
-  void flush_peer(Peer& peer);
-  void on_tick();
-  void maintain(Peer& peer);
+  void resume_when_discharged(Peer& peer);
+  void send_to(Instant now, Peer& peer, const net::SharedFrame& frame, bool is_deferrable);
+  void flush_peer(Instant now, Peer& peer);
+  Instant get_flush_time(const Peer& peer) const;
+  // Also sets the timer for the next flush.
+  void flush_due_peers();
+  void maintain_peers();
+  void maintain(Instant now, Peer& peer);
 
   net::Loop& loop_;
   const Clock& clock_;
@@ -96,8 +107,8 @@ class PeerMesh {
   std::unique_ptr<net::Listener> listener_;
   // Entries are never erased, because handlers refer to them.
   std::map<protocol::ValidatorIndex, Peer> peers_;
-  uint64_t tick_count_ = 0;
-  Instant next_maintenance_time_;
+  CoalescedTask flush_check_;
+  Instant timer_deadline_ = Instant::max();
   std::atomic<size_t> connected_count_ = 0;
   std::atomic<uint64_t> sent_byte_count_ = 0;
 };

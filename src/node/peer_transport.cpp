@@ -46,11 +46,11 @@ PeerTransport::Outbox& PeerTransport::get_outbox() {
 void PeerTransport::transmit(const Outbox& outbox) {
   for (const auto& [recipients, message, is_deferrable] : outbox.messages) {
     const auto frame = std::make_shared<const Bytes>(encode(message));
-    if (!recipients) {
+    if (recipients) {
+      mesh_.send(*recipients, frame, is_deferrable);
+    } else {
       mesh_.broadcast(frame, is_deferrable);
-      continue;
     }
-    for (const protocol::ValidatorIndex recipient : *recipients) mesh_.send(recipient, frame, is_deferrable);
   }
   if (outbox.needs_flush) mesh_.flush();
 }

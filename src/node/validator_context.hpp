@@ -41,23 +41,4 @@ struct ValidatorContext {
   std::function<void(const Error&)> fail;
 };
 
-// Runs a function once after the tasks that its loop is running now, however often they request it.
-class CoalescedTask {
- public:
-  CoalescedTask(net::Loop& loop, Task task) : loop_(loop), task_(std::move(task)) {}
-
-  void request() {
-    if (std::exchange(is_requested_, true)) return;
-    loop_.defer([this] {
-      is_requested_ = false;
-      task_();
-    });
-  }
-
- private:
-  net::Loop& loop_;
-  Task task_;
-  bool is_requested_ = false;
-};
-
 }  // namespace tuvalo::node

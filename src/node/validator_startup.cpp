@@ -9,7 +9,6 @@ using net::Priority;
 
 // Snapshot chunks can keep a slow link busy for seconds.
 constexpr Duration bulk_silence_timeout = 5s;
-constexpr Duration bulk_tick_interval = 200ms;
 
 std::unique_ptr<Validator> create_validator(ValidatorConfig config, ValidatorEnvironment environment) {
   return std::make_unique<ValidatorCore>(std::move(config), std::move(environment));
@@ -68,8 +67,10 @@ Result<> ValidatorCore::create_services(const sync::RecoveredLedger& recovered) 
                             on_peer_message(sender, std::move(message));
                           });
   bulk_transport_.emplace(core_, runtime.create_loop("sync", Priority::normal), clock_,
-                          MeshOptions{config_.listen.sync, config_.tls_identity, &protocol::ValidatorAddresses::sync,
-                                      bulk_tick_interval, bulk_silence_timeout},
+                          MeshOptions{.listen_address = config_.listen.sync,
+                                      .identity = config_.tls_identity,
+                                      .address_field = &protocol::ValidatorAddresses::sync,
+                                      .silence_timeout = bulk_silence_timeout},
                           on_message);
   context_.emplace(config_, runtime, clock_, environment_.file_system, environment_.random, core_, compute_,
                    *live_transport_, *ledger_, metrics_, environment_.on_fatal_error);

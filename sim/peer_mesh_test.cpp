@@ -1,0 +1,87 @@
+#include "node/peer_mesh.hpp"
+
+#include <gmock/gmock.h>
+
+#include "sim/process.hpp"
+
+namespace tuvalo::sim {
+namespace {
+
+constexpr size_t host_count = 11;
+constexpr Duration deferral_interval = 100ms;
+// Covers the simulated latencies of a loop.
+constexpr Duration tolerance = 5ms;
+
+// Host 0 sends, and the test records when each frame leaves it.
+class PeerMeshTest : public testing::Test {
+ protected:
+  PeerMeshTest() {
+    std::vector<protocol::ValidatorInfo> validators;
+    for (protocol::ValidatorIndex index = 0; index < host_count; ++index) {
+      const net::Address address{fmt::format("host-{}", index), 1};
+      const net::TlsIdentity identity{.public_key = {static_cast<uint8_t>(index)}};
+      validators.push_back({.index = index, .tls_key = identity.public_key, .addresses = {net::to_string(address)}});
+      Process& process = processes.emplace_back(scheduler, fabric, index, conditions);
+      node::PeerMesh& mesh = meshes.emplace_back(process.create_loop("peer", net::Priority::latency_critical), process,
+                                                 node::MeshOptions{.listen_address = address,
+                                                                   .identity = identity,
+                                                                   .deferral_interval = deferral_interval,
+                                                                   .silence_timeout = 6s},
+                                                 [](protocol::ValidatorIndex, ByteView, node::FrameCharge) {});
+      EXPECT_TRUE(mesh.start());
+    }
+    for (node::PeerMesh& mesh : meshes) mesh.set_peers(validators);
+    scheduler.run_for(3s);
+    fabric.edit_conditions(0).filter = [this](HostId, uint16_t, net::SharedFrame frame) {
+      (frame->empty() ? keepalive_times : send_times).push_back(scheduler.get_now());
+      return frame;
+    };
+  }
+  ~PeerMeshTest() override {
+    for (Process& process : processes) process.stop();
+    meshes.clear();
+    for (Process& process : processes) process.release_tasks();
+  }
+
+  void broadcast(size_t byte_count, bool is_deferrable) {
+    meshes.front().broadcast(std::make_shared<const Bytes>(byte_count), is_deferrable);
+  }
+
+  Scheduler scheduler{1};
+  Fabric fabric{scheduler, 1ms};
+  MachineConditions conditions;
+  std::deque<Process> processes;
+  std::deque<node::PeerMesh> meshes;
+  std::vector<Instant> send_times;
+  std::vector<Instant> keepalive_times;
+};
+
+TEST_F(PeerMeshTest, SmallBacklogsLeaveTogetherAfterTheDeferralInterval) {
+  broadcast(100, true);
+  scheduler.run_for(deferral_interval - tolerance);
+  EXPECT_TRUE(send_times.empty());
+  scheduler.run_for(2 * tolerance);
+  EXPECT_EQ(send_times.size(), host_count - 1);
+}
+
+TEST_F(PeerMeshTest, LargeBacklogsLeaveInTurnWithinTheDeferralInterval) {
+  broadcast(100'000, true);
+  scheduler.run_for(deferral_interval + tolerance);
+  ASSERT_EQ(send_times.size(), host_count - 1);
+  EXPECT_EQ(std::ranges::adjacent_find(send_times), send_times.end());
+}
+
+TEST_F(PeerMeshTest, UrgentFrameTakesTheBacklogAlong) {
+  broadcast(100, true);
+  broadcast(100, false);
+  EXPECT_EQ(send_times.size(), 2 * (host_count - 1));
+}
+
+TEST_F(PeerMeshTest, IdleConnectionsCarrySixKeepalivesPerSilenceTimeout) {
+  scheduler.run_for(12s);
+  EXPECT_THAT(keepalive_times.size() / (host_count - 1), testing::AllOf(testing::Ge(11), testing::Le(13)));
+  EXPECT_EQ(meshes.front().get_connected_count(), host_count - 1);
+}
+
+}  // namespace
+}  // namespace tuvalo::sim
