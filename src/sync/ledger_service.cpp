@@ -32,7 +32,7 @@ void LedgerService::on_tick() {
   if (context_.has_failed) return;
   const Instant now = context_.clock.get_now();
   if (!std::exchange(is_started_, true)) load_local_state();
-  log_writer_.flush();
+  log_writer_.flush_if_large();
   server_.serve_next();
   if (now - advanced_at_ < advance_interval) return;
   advanced_at_ = now;
@@ -89,6 +89,8 @@ void LedgerService::on_message(ValidatorIndex sender, Message message) {
 }
 
 void LedgerService::on_block_finalized(const BlockPtr& block) {
+  // Without a vote there was no sync, and the archive would write the block's batches a second time.
+  log_writer_.flush();
   queue_.add_finalized(block);
   if (std::optional<EpochProof> proof = block->get_epoch_proof()) {
     context_.runners.core.post([this, proof = std::move(*proof)] { add_epoch_proof(proof); });

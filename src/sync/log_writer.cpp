@@ -5,6 +5,7 @@ namespace tuvalo::sync {
 // Over 20 s of bodies at 400,000 orders/s.
 constexpr size_t max_queued_bytes = size_t{4} << 30;
 constexpr size_t record_overhead_bytes = 4 << 10;
+constexpr size_t large_queue_bytes = 128 << 10;
 
 void LogWriter::append(std::variant<protocol::BatchPtr, protocol::BlockPtr> record) {
   const auto* batch = std::get_if<protocol::BatchPtr>(&record);
@@ -36,6 +37,10 @@ void LogWriter::flush() {
         if (!sync_handlers_.empty()) flush();
         for (const Task& handler : handlers) handler();
       });
+}
+
+void LogWriter::flush_if_large() {
+  if (queued_bytes_ >= large_queue_bytes) flush();
 }
 
 storage::StorageResult<> LogWriter::write_records(const Records& records, bool is_synced) const {

@@ -13,8 +13,10 @@ class LogWriter {
   // Stops the node if the disk has fallen so far behind that the records no longer fit in memory.
   void append(std::variant<protocol::BatchPtr, protocol::BlockPtr> record);
   void sync(Task on_synced);
-  // Starts writing the appended records, so that a later sync has little left to do.
+  // Starts writing the appended records.
   void flush();
+  // Keeps the work of a later sync small, without waking the log's thread for a few records.
+  void flush_if_large();
 
  private:
   using Records = std::vector<std::variant<protocol::BatchPtr, protocol::BlockPtr>>;
