@@ -229,6 +229,16 @@ bool FailureDetector::is_suspected_by_quorum(ValidatorIndex validator) const {
   return committee_->is_reached(Threshold::quorum, stake);
 }
 
+std::vector<ValidatorIndex> FailureDetector::list_non_voters() const {
+  const Height certified_height = get_certified_height();
+  std::vector<ValidatorIndex> non_voters;
+  for (const auto& [index, peer] : peers_) {
+    const Height lag = certified_height - std::min(certified_height, peer.heartbeat.executed_height);
+    if (peer.is_silent || lag > Height(max_execution_lag_blocks)) non_voters.push_back(index);
+  }
+  return non_voters;
+}
+
 bool FailureDetector::is_abstaining(ValidatorIndex peer, Round round) const {
   const Peer* state = find_peer(peer);
   if (state == nullptr) return false;

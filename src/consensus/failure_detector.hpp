@@ -11,6 +11,9 @@
 
 namespace tuvalo::consensus {
 
+// A validator whose execution is further behind does not vote.
+inline constexpr uint64_t max_execution_lag_blocks = 30;
+
 class FailureDetector {
  public:
   explicit FailureDetector(Instant now);
@@ -39,6 +42,8 @@ class FailureDetector {
   bool is_inactive(Instant now, ValidatorIndex peer) const;
   bool is_suspected(ValidatorIndex peer) const;
   bool is_suspected_by_quorum(ValidatorIndex validator) const;
+  // The validators that are silent or too far behind to vote.
+  std::vector<ValidatorIndex> list_non_voters() const;
   // Whether `peer` has said that it will not propose in `round` of the current epoch.
   bool is_abstaining(ValidatorIndex peer, Round round) const;
 

@@ -241,17 +241,31 @@ TEST(LeaderFailure, SixConsecutiveDeadLeadersAreSkippedBeforeTheirSlots) {
   EXPECT_LE(timing.max_gap_ms, 60);
 }
 
-TEST(LeaderFailure, OneTimeoutEndsARoundThatNeedsEveryRemainingVote) {
-  Swarm swarm(make_options(7));
-  swarm.start_and_settle();
-  for (const size_t index : {5, 6}) swarm.crash(index);
-  swarm.run_for(1s);
+// Returns the longest block gap when one validator gets a proposal too late.
+int64_t delay_one_proposal(Swarm& swarm) {
   wait_for_turn(swarm, 1);
   swarm.filter = [](size_t, size_t to, const Message& message) {
     const auto* proposal = std::get_if<Proposal>(&message);
     return to == 3 && proposal != nullptr && proposal->block->proposer == 1 ? 200ms : 0ms;
   };
-  EXPECT_LE(measure_blocks(swarm, 0, 300ms).max_gap_ms, 90);
+  return measure_blocks(swarm, 0, 300ms).max_gap_ms;
+}
+
+TEST(LeaderFailure, OneTimeoutEndsARoundThatNeedsEveryRemainingVote) {
+  Swarm swarm(make_options(7));
+  swarm.start_and_settle();
+  for (const size_t index : {5, 6}) swarm.crash(index);
+  swarm.run_for(1s);
+  EXPECT_LE(delay_one_proposal(swarm), 90);
+}
+
+TEST(LeaderFailure, RoundDoesNotWaitForValidatorsTooFarBehindToVote) {
+  Swarm swarm(make_options(7));
+  swarm.start_and_settle();
+  for (const size_t index : {5, 6}) swarm.nodes[index].execution_latency = 3s;
+  swarm.run_for(4s);
+  ASSERT_FALSE(swarm.nodes[5].consensus->is_voting());
+  EXPECT_LE(delay_one_proposal(swarm), 90);
 }
 
 TEST(LeaderFailure, DistantMinorityCostsNothing) {

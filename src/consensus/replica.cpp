@@ -9,7 +9,6 @@ namespace {
 
 // A longer interval between events means that this process was not running.
 constexpr Duration stall_threshold = 12ms;
-constexpr uint64_t max_execution_lag_blocks = 30;
 constexpr Duration stopped_execution_timeout = 500ms;
 constexpr uint64_t leader_reservation_rounds = max_promise_lead_rounds + 8;
 constexpr size_t max_later_committee_count = 64;

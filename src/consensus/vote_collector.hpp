@@ -58,7 +58,7 @@ class TimeoutCollector {
   // Returns the certificate once a quorum has timed out.
   std::optional<TimeoutCertificate> add(const Committee& committee, ValidatorIndex signer,
                                         const SignedTimeout& timeout);
-  // Whether some validator has timed out, and those that are neither timed out nor silent are less than a quorum.
+  // Whether some validator has timed out, and those that can still vote are less than a quorum.
   bool is_quorum_lost(const Committee& committee, const FailureDetector& detector) const;
 
  private:
