@@ -5,12 +5,10 @@
 namespace tuvalo::node {
 namespace {
 
-// How much work a worker may hold. A verifier's share must also cover the round trip and the send interval.
+// How much work a worker may hold. A verifier's share must also cover the round trip.
 constexpr double local_window_seconds = 0.003;
 constexpr double remote_window_seconds = 0.025;
 constexpr size_t min_window_item_count = 12;
-// Bounds the packet rate to a verifier.
-constexpr Duration remote_send_interval = 2ms;
 constexpr Duration reply_timeout = 250ms;
 constexpr Duration tick_interval = 50ms;
 
@@ -41,14 +39,23 @@ void CheckDispatcher::check_items(std::vector<crypto::VerificationItem> items, C
   if (item_count == 0) return on_done({});
   queue_.push_back(
       {std::make_shared<Job>(std::move(items), std::move(on_done), Bytes(item_count), item_count), 0, item_count});
-  dispatch();
+  schedule_dispatch();
+}
+
+// Jobs that arrive together share a request.
+void CheckDispatcher::schedule_dispatch() {
+  if (std::exchange(is_dispatch_scheduled_, true)) return;
+  loop_.defer([this] {
+    is_dispatch_scheduled_ = false;
+    dispatch();
+  });
 }
 
 size_t CheckDispatcher::Worker::get_free_item_count() const {
   const double window_seconds = endpoint ? remote_window_seconds : local_window_seconds;
   const size_t window =
       std::max(min_window_item_count * thread_count, static_cast<size_t>(get_items_per_second() * window_seconds));
-  return window - std::min(window, pending_item_count);
+  return std::min(window - std::min(window, pending_item_count), max_request_item_count);
 }
 
 // One request per job. If one request filled the window, every thread would wait for the slowest to finish it.
@@ -60,38 +67,47 @@ void CheckDispatcher::dispatch_locally(size_t item_count) {
   }
 }
 
-// Verifiers share the queue by their free room. The local pool takes only what they have no room for, because it
+// A verifier gets one task for each of its threads before the next gets any, so few items cost one packet and a burst
+// uses every thread. One that has stalled still holds its items, and so is passed over.
+void CheckDispatcher::dispatch_remotely(size_t item_count) {
+  struct Share {
+    Worker* verifier;
+    size_t free_count = 0;
+    size_t item_count = 0;
+  };
+  std::vector<Share> shares;
+  for (Worker& verifier : get_verifiers()) {
+    shares.push_back({&verifier, verifier.get_free_item_count()});
+  }
+  const auto get_wait_seconds = [](const Share& share) {
+    if (share.item_count == share.free_count) return std::numeric_limits<double>::infinity();
+    return static_cast<double>(share.verifier->pending_item_count + share.item_count) /
+           share.verifier->get_items_per_second();
+  };
+  while (item_count > 0) {
+    Share& share = *std::ranges::min_element(shares, {}, get_wait_seconds);
+    const size_t added_count = std::min(
+        {item_count, share.free_count - share.item_count, share.verifier->thread_count * crypto::signature_batch_size});
+    share.item_count += added_count;
+    item_count -= added_count;
+  }
+  for (const Share& share : shares) {
+    if (share.item_count > 0) send_request(*share.verifier, share.item_count);
+  }
+}
+
+// The local pool takes only what the verifiers have no room for, because it
 // competes with the validator for its host. With no verifier it takes everything.
 void CheckDispatcher::dispatch() {
-  const Instant now = clock_.get_now();
-  const std::span verifiers = std::span(workers_).first(workers_.size() - 1);
   size_t queued_count = 0;
   for (const Slice& slice : queue_) queued_count += slice.end - slice.begin;
   size_t remote_free_count = 0;
-  for (const Worker& verifier : verifiers) remote_free_count += verifier.get_free_item_count();
+  for (const Worker& verifier : get_verifiers()) remote_free_count += verifier.get_free_item_count();
   const size_t remote_count = std::min(queued_count, remote_free_count);
 
   const size_t local_free_count = connected_verifier_count_ > 0 ? workers_.back().get_free_item_count() : queued_count;
   dispatch_locally(std::min(queued_count - remote_count, local_free_count));
-  if (remote_count == 0 || is_dispatch_scheduled_) return;
-  if (now < next_send_time_) {
-    is_dispatch_scheduled_ = true;
-    return loop_.post_after(next_send_time_ - now, [this] {
-      is_dispatch_scheduled_ = false;
-      dispatch();
-    });
-  }
-
-  next_send_time_ = now + remote_send_interval;
-  size_t unsent_count = remote_count;
-  for (Worker& verifier : verifiers) {
-    const size_t free_count = verifier.get_free_item_count();
-    if (free_count == 0) continue;
-    const size_t share = unsent_count * free_count / remote_free_count;
-    remote_free_count -= free_count;
-    unsent_count -= share;
-    if (share > 0) send_request(verifier, std::min(share, max_request_item_count));
-  }
+  dispatch_remotely(remote_count);
 }
 
 void CheckDispatcher::send_request(Worker& worker, size_t item_count) {

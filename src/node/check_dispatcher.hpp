@@ -1,5 +1,5 @@
-// Spreads proof and signature checks over the local pool and the operator's verifier processes, in proportion to what
-// each gets done. A verifier that dies or stalls costs only time: its items go to the others.
+// Spreads proof and signature checks over the local pool and the operator's verifier processes, each to the one that
+// will finish first. A verifier that dies or stalls costs only time: its items go to the others.
 #pragma once
 
 #include <atomic>
@@ -60,7 +60,10 @@ class CheckDispatcher {
     size_t get_free_item_count() const;
   };
 
+  std::span<Worker> get_verifiers() { return std::span(workers_).first(workers_.size() - 1); }
+  void schedule_dispatch();
   void dispatch();
+  void dispatch_remotely(size_t item_count);
   void dispatch_locally(size_t item_count);
   void send_request(Worker& worker, size_t item_count);
   void on_reply(Worker& worker, const VerifyReply& reply);
@@ -77,7 +80,6 @@ class CheckDispatcher {
   std::vector<Worker> workers_;  // the local pool is the last
   std::deque<Slice> queue_;
   uint64_t next_request_id_ = 0;
-  Instant next_send_time_;
   bool is_dispatch_scheduled_ = false;
   std::atomic<double> items_per_second_ = 0;
   std::atomic<size_t> connected_verifier_count_ = 0;
