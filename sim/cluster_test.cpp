@@ -55,6 +55,14 @@ class ClusterTest : public testing::Test {
     };
   }
 
+  int read_counter(HostId host, std::string_view name) {
+    std::optional<std::string> text;
+    get_host(host).validator->format_metrics([&](std::string metrics) { text = std::move(metrics); });
+    EXPECT_TRUE(wait_until([&] { return text.has_value(); }));
+    const std::string prefix = fmt::format("\ntuvalo_{} ", name);
+    return std::stoi(text->substr(text->find(prefix) + prefix.size()));
+  }
+
   void empty_disk(HostId host) { cluster->replace_disk(get_host(host), std::make_unique<storage::MemoryFileSystem>()); }
 
   void expect_clean_history() {
@@ -75,6 +83,7 @@ using CatchUp = ClusterTest;
 using Partition = ClusterTest;
 using Retention = ClusterTest;
 using ShippedFault = ClusterTest;
+using Verification = ClusterTest;
 
 TEST_F(Epochs, ValidatorsJoinLeaveAndChangeStake) {
   start({.stakes_usd = {10'000, 10'000, 10'000, 10'000, 10'000}});
@@ -135,22 +144,54 @@ TEST_F(Partition, LaneOfAnIsolatedValidatorResumes) {
 
 TEST_F(CatchUp, PeersDoNotWaitForTheVerdictsOfAValidatorThatDoesNotVoteYet) {
   start({.epoch_blocks = 10'000});
-  const auto count_stepped_in_orders = [&] {
-    std::optional<std::string> text;
-    get_host(0).validator->format_metrics([&](std::string metrics) { text = std::move(metrics); });
-    EXPECT_TRUE(wait_until([&] { return text.has_value(); }));
-    constexpr std::string_view name = "\ntuvalo_stepped_in_orders_total ";
-    return std::stoi(text->substr(text->find(name) + name.size()));
-  };
   run_for(2s);
   cluster->kill(get_host(3));
   get_host(3).conditions.compute_latency = 1000s;
   cluster->start(get_host(3));
   run_for(5s);
-  const int stepped_in_count = count_stepped_in_orders();
+  const int stepped_in_count = read_counter(0, "stepped_in_orders_total");
   run_for(10s);
   ASSERT_FALSE(get_host(3).validator->get_status().is_voting);
-  EXPECT_EQ(count_stepped_in_orders(), stepped_in_count);
+  EXPECT_EQ(read_counter(0, "stepped_in_orders_total"), stepped_in_count);
+}
+
+TEST_F(Verification, DistantValidatorChecksNothing) {
+  start({.epoch_blocks = 10'000});
+  cluster->fabric.edit_conditions(3).extra_delay = 100ms;
+  run_for(3s);
+  const int near_count = read_counter(0, "checked_orders_total");
+  const int distant_count = read_counter(3, "checked_orders_total");
+  run_for(5s);
+  EXPECT_GT(read_counter(0, "checked_orders_total"), near_count);
+  EXPECT_EQ(read_counter(3, "checked_orders_total"), distant_count);
+}
+
+TEST_F(Verification, StalledVerifierDelaysOnlyTheJobThatItHolds) {
+  cluster.emplace(ClusterOptions{});
+  const net::TlsIdentity identity = net::make_tls_identity({1});
+  std::array<MachineConditions, 3> conditions;
+  std::vector<node::VerifierEndpoint> endpoints;
+  std::vector<std::unique_ptr<node::Verifier>> verifiers;
+  for (const HostId host : {0, 1}) {
+    const net::Address address{fmt::format("verifier-{}", host), 1};
+    Process& process = cluster->create_process(host, conditions[host]);
+    verifiers.push_back(node::Verifier::start({address, identity, {identity.public_key}}, process).value());
+    endpoints.push_back({address, identity.public_key});
+  }
+  Process& process = cluster->create_process(2, conditions[2]);
+  node::CheckDispatcher dispatcher(process.create_loop("dispatch", net::Priority::normal),
+                                   process.create_pool("verification", 1, net::Priority::background), process, identity,
+                                   endpoints, 0);
+  ASSERT_TRUE(wait_until([&] { return dispatcher.get_connected_verifier_count() == 2; }));
+
+  conditions[0].paused_until = cluster->scheduler.get_now() + 1s;
+  int finished_count = 0;
+  for (int i = 0; i < 20; ++i) {
+    dispatcher.check_items(std::vector<crypto::VerificationItem>(4), [&](const Bytes&) { ++finished_count; });
+    run_for(10ms);
+  }
+  EXPECT_EQ(finished_count, 19);
+  EXPECT_TRUE(wait_until([&] { return finished_count == 20; }));
 }
 
 // No validator has executed the last blocks, so none can serve them with a certificate.

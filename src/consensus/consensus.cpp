@@ -94,7 +94,10 @@ std::optional<Instant> Consensus::get_next_proposal_time() const {
   return replica_->pacemaker_.get_proposal_time();
 }
 
-bool Consensus::is_suspected(ValidatorIndex peer) const { return replica_->detector_.is_suspected(peer); }
+bool Consensus::is_suspected(ValidatorIndex validator) const {
+  const FailureDetector& detector = replica_->detector_;
+  return validator == get_own_index() ? detector.is_suspected_by_quorum(validator) : detector.is_suspected(validator);
+}
 
 bool Consensus::is_silent(ValidatorIndex peer) const { return replica_->detector_.is_silent(peer); }
 

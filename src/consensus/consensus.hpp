@@ -81,8 +81,9 @@ class Consensus {
   std::optional<Round> get_promise_round() const;
   // When the current round's leader is expected to propose. Absent once it has.
   std::optional<Instant> get_next_proposal_time() const;
-  // Whether `peer` is silent, lagging or distant, or recently failed to lead.
-  bool is_suspected(ValidatorIndex peer) const;
+  // Whether `validator` is silent, lagging or distant, or recently failed to lead. For this one, whether a quorum says
+  // so.
+  bool is_suspected(ValidatorIndex validator) const;
   // Whether `peer` is disconnected, or has sent nothing for longer than its heartbeats allow.
   bool is_silent(ValidatorIndex peer) const;
   // Whether `peer` has sent nothing for half of a leader's silence timeout, which is normal only for an idle one.

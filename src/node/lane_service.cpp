@@ -118,7 +118,7 @@ void LaneService::require_payload(const protocol::BlockPtr& block, const protoco
   payload_request_time_ = context_.clock.get_now();
   if (block->is_epoch_tail) return sync_payload(block);
   lanes_.check_payload(payload_request_time_, block, parent);
-  verification_.edit_scheduler().on_tips_proposed(block->payload.lane_tips);
+  verification_.edit_scheduler().on_tips_proposed(payload_request_time_, block->payload.lane_tips);
   drain_.request();
 }
 
@@ -229,7 +229,6 @@ void LaneService::run_commands() {
       },
       [&](lanes::AcceptPayload& accept) {
         sync_payload(accept.block);
-        verification_.edit_scheduler().on_payload_accepted(now, accept.batches);
         context_.ledger.on_block_proposed(accept.block, accept.batches);
       },
       [&](lanes::RetryCollection& /*retry*/) { context_.ledger.retry_collection(); },

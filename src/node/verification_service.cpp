@@ -8,10 +8,18 @@ namespace {
 // Work is handed out this far ahead. What waits longer can still be dropped when peers' verdicts arrive first.
 constexpr double window_seconds = 0.025;
 constexpr size_t min_window_order_count = 32;
-// A validator is overloaded when its backlog exceeds the median by a quarter and this much.
-constexpr uint32_t overload_margin_ms = 20;
+// A validator is overloaded when its backlog exceeds the median by a quarter and this much. Shorter delays are
+// cheaper to cover by stepping in.
+constexpr uint32_t overload_margin_ms = 50;
 // Reported in place of a backlog by a validator that takes no duties, so that its peers do not wait for its verdicts.
 constexpr uint32_t no_duties_value = UINT32_MAX;
+
+// Distant and lagging validators are suspected too. Peers skip a suspect, so its own checks would be of no use.
+bool takes_duties(const consensus::Consensus& consensus, protocol::ValidatorIndex validator) {
+  if (consensus.is_suspected(validator)) return false;
+  if (validator == consensus.get_own_index()) return consensus.is_voting();
+  return consensus.get_node_value(validator) != no_duties_value;
+}
 
 }  // namespace
 
@@ -33,31 +41,29 @@ void VerificationService::on_tick(Instant now, consensus::Consensus& consensus) 
   const auto own_backlog_ms = static_cast<uint32_t>(scheduler_.get_backlog(now) / 1ms);
   consensus.set_node_value(consensus.is_voting() ? own_backlog_ms : no_duties_value);
 
-  const auto& validators = consensus.get_committee()->get_validators();
-  const auto get_backlog_ms = [&](protocol::ValidatorIndex index) -> uint64_t {
-    const uint32_t value = index == consensus.get_own_index() ? own_backlog_ms : consensus.get_node_value(index);
-    return value == no_duties_value ? 0 : value;
-  };
-  std::vector<uint64_t> backlogs_ms;
-  backlogs_ms.reserve(validators.size());
-  for (const auto& validator : validators) backlogs_ms.push_back(get_backlog_ms(validator.index));
-  const auto median = backlogs_ms.begin() + std::ssize(backlogs_ms) / 2;
-  std::ranges::nth_element(backlogs_ms, median);
-
-  std::vector<protocol::ValidatorIndex> unavailable;
-  for (const auto& validator : validators) {
+  verification::Availability availability;
+  std::vector<std::pair<uint64_t, protocol::ValidatorIndex>> backlogs_ms;
+  for (const auto& validator : consensus.get_committee()->get_validators()) {
+    const protocol::ValidatorIndex index = validator.index;
+    if (takes_duties(consensus, index)) {
+      const bool is_own = index == consensus.get_own_index();
+      backlogs_ms.emplace_back(is_own ? own_backlog_ms : consensus.get_node_value(index), index);
+    } else {
+      availability.down.insert(index);
+    }
+  }
+  std::ranges::sort(backlogs_ms);
+  const uint64_t median_ms = backlogs_ms.empty() ? 0 : backlogs_ms[backlogs_ms.size() / 2].first;
+  for (const auto& [backlog_ms, index] : backlogs_ms) {
     // An overloaded validator keeps its duties, since its peers learn of the overload late. It skips those that they
     // decide first.
-    const bool is_unavailable = validator.index == consensus.get_own_index()
-                                    ? !consensus.is_voting()
-                                    : consensus.is_suspected(validator.index) ||
-                                          consensus.get_node_value(validator.index) == no_duties_value ||
-                                          get_backlog_ms(validator.index) > *median + *median / 4 + overload_margin_ms;
-    if (is_unavailable) unavailable.push_back(validator.index);
+    if (backlog_ms > median_ms + median_ms / 4 + overload_margin_ms && index != consensus.get_own_index()) {
+      availability.overloaded.insert(index);
+    }
   }
   verification::Scheduler& scheduler = edit_scheduler();
-  scheduler.set_unavailable(std::move(unavailable));
-  scheduler.set_typical_backlog(std::chrono::milliseconds(*median));
+  scheduler.set_availability(std::move(availability));
+  scheduler.set_typical_backlog(std::chrono::milliseconds(median_ms));
   scheduler.set_window(
       std::max(min_window_order_count, static_cast<size_t>(dispatcher_.get_items_per_second() * window_seconds)));
   scheduler.on_tick(now);

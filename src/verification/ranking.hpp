@@ -1,24 +1,44 @@
-// Which validators check a batch. The validators form a ring, the batch's digest picks a starting point, and the
-// shortest run from there with more than a third of stake checks first. Agreement on this affects only speed.
+// Which validators check a batch. Its digest picks one of a fixed set of orders of the validators, and the shortest
+// prefix with more than a third of stake checks first. Agreement on this affects only speed.
 #pragma once
+
+#include <boost/container/flat_set.hpp>
 
 #include "protocol/committee.hpp"
 
 namespace tuvalo::verification {
 
+using ValidatorSet = boost::container::flat_set<protocol::ValidatorIndex>;
+
+// The validators whose checks the others take over.
+struct Availability {
+  ValidatorSet down;  // silent, distant, behind or not voting
+  // Skipped only while the rest are a quorum, because the rest would otherwise be overloaded in turn.
+  ValidatorSet overloaded;
+  bool operator==(const Availability&) const = default;
+};
+
+struct CheckOrder {
+  std::vector<protocol::ValidatorIndex> validators;  // every member, the skipped ones last
+  size_t checker_count = 0;                          // these check at once, and the others step in
+  size_t own_position = 0;                           // validators.size() for a non-member
+};
+
 class Ranking {
  public:
-  // `unavailable` validators are skipped, unless the rest would be no quorum.
-  Ranking(const protocol::Committee& committee, protocol::ValidatorIndex own_index,
-          const std::vector<protocol::ValidatorIndex>& unavailable);
+  Ranking(protocol::CommitteePtr committee, protocol::ValidatorIndex own_index);
 
-  // 0 if this validator checks the batch at once; otherwise its position among those that step in.
-  size_t get_step(const protocol::Hash& digest) const;
-  // The share of all batches that the average validator in the ring checks at once.
+  void set_availability(const Availability& availability);
+
+  const CheckOrder& get_order(const protocol::Hash& digest) const;
+  // The share of all batches that the average validator that is not skipped checks at once.
   double get_mean_share() const { return mean_share_; }
 
  private:
-  std::vector<size_t> steps_;  // by starting point
+  protocol::CommitteePtr committee_;
+  protocol::ValidatorIndex own_index_;
+  std::vector<std::vector<protocol::ValidatorIndex>> full_orders_;  // with nobody skipped
+  std::vector<CheckOrder> orders_;
   double mean_share_ = 1;
 };
 

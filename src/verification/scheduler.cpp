@@ -10,8 +10,8 @@ using protocol::Hash;
 // Reports can arrive before their batch. They are kept for a bounded time and count.
 constexpr Duration early_report_lifetime = 2s;
 constexpr size_t max_early_report_count = 16'384;
-// Stepping in uses spare capacity only, until a verdict is this late.
-constexpr Duration step_in_priority_delay = 150ms;
+// Stepping in uses spare capacity only, unless the batch is this much older than every waiting duty.
+constexpr Duration step_in_priority_age = 100ms;
 constexpr size_t step_in_window_divisor = 2;
 constexpr Duration max_check_time = 100ms;
 constexpr Duration flush_interval_per_validator = 200us;
@@ -27,24 +27,23 @@ bool is_well_formed(const protocol::Verdict& verdict) {
 
 Scheduler::Scheduler(const SchedulerOptions& options, protocol::ValidatorIndex own_index,
                      protocol::CommitteePtr committee)
-    : options_(options),
-      own_index_(own_index),
-      committee_(std::move(committee)),
-      ranking_(*committee_, own_index, {}) {}
+    : options_(options), own_index_(own_index), committee_(std::move(committee)), ranking_(committee_, own_index) {}
 
 void Scheduler::set_committee(protocol::CommitteePtr committee, protocol::ValidatorIndex own_index) {
   own_index_ = own_index;
   committee_ = std::move(committee);
-  ranking_ = Ranking(*committee_, own_index_, unavailable_);
+  ranking_ = Ranking(committee_, own_index_);
+  ranking_.set_availability(availability_);
 }
 
-void Scheduler::set_unavailable(std::vector<protocol::ValidatorIndex> unavailable) {
-  if (unavailable == unavailable_) return;
-  unavailable_ = std::move(unavailable);
-  ranking_ = Ranking(*committee_, own_index_, unavailable_);
+void Scheduler::set_availability(Availability availability) {
+  if (availability == availability_) return;
+  availability_ = std::move(availability);
+  ranking_.set_availability(availability_);
 }
 
 void Scheduler::on_batch(Instant now, const protocol::BatchPtr& batch) {
+  now_ = now;
   const Hash& digest = batch->header.hash;
   Entry& entry = entries_[digest];
   if (entry.batch) return;
@@ -53,12 +52,16 @@ void Scheduler::on_batch(Instant now, const protocol::BatchPtr& batch) {
   if (entry.verdict) return announce_decision(entry);
   if (batch->body.envelopes.empty()) return decide(entry, {});
 
-  const size_t step = options_.checks_every_batch ? 0 : ranking_.get_step(digest);
-  if (step == 0) {
+  const CheckOrder& order = ranking_.get_order(digest);
+  entry.arrival_time = now;
+  entry.called_count = order.checker_count;
+  if (options_.checks_every_batch || order.own_position < order.checker_count) {
+    entry.progress = Progress::queued;
     duties_.emplace_back(now, digest);
-  } else {
-    step_ins_.emplace(now + options_.step_in_delay + get_step_delay(step) - options_.step_interval, digest);
+    return;
   }
+  schedule_escalation(entry, options_.step_in_delay + typical_backlog_ * 5 / 4);
+  if (is_proposed(batch->get_tip())) await_verdict(entry);
 }
 
 void Scheduler::on_message(protocol::ValidatorIndex sender, const Message& message) {
@@ -66,6 +69,11 @@ void Scheduler::on_message(protocol::ValidatorIndex sender, const Message& messa
   for (const Report& report : message.reports) {
     if (is_well_formed(report.verdict)) add_report(sender, report);
   }
+}
+
+bool Scheduler::Entry::has_report_from(protocol::ValidatorIndex validator) const {
+  return std::ranges::any_of(tallies,
+                             [&](const Tally& tally) { return std::ranges::count(tally.reporters, validator) > 0; });
 }
 
 void Scheduler::add_report(protocol::ValidatorIndex sender, const Report& report) {
@@ -78,17 +86,27 @@ void Scheduler::add_report(protocol::ValidatorIndex sender, const Report& report
     found = entries_.try_emplace(report.digest).first;
   }
   Entry& entry = found->second;
-  const auto has_sender = [&](const Tally& tally) { return std::ranges::count(tally.reporters, sender) > 0; };
-  if (entry.verdict || std::ranges::any_of(entry.tallies, has_sender)) return;
+  if (entry.verdict || entry.has_report_from(sender)) return;
 
   auto tally = std::ranges::find(entry.tallies, report.verdict, &Tally::verdict);
   if (tally == entry.tallies.end()) tally = entry.tallies.insert(tally, Tally{report.verdict});
   tally->reporters.reserve(committee_->get_validators().size() / 2);
   tally->reporters.push_back(sender);
-  // Summed anew each time, so that stakes of different epochs never add up.
+  if (committee_->is_reached(protocol::Threshold::one_honest, get_reported_stake(*tally)))
+    decide(entry, report.verdict);
+}
+
+// Summed anew each time, so that stakes of different epochs never add up.
+protocol::Stake Scheduler::get_reported_stake(const Tally& tally) const {
   protocol::Stake stake;
-  for (const protocol::ValidatorIndex reporter : tally->reporters) stake += committee_->get_stake(reporter);
-  if (committee_->is_reached(protocol::Threshold::one_honest, stake)) decide(entry, report.verdict);
+  for (const protocol::ValidatorIndex reporter : tally.reporters) stake += committee_->get_stake(reporter);
+  return stake;
+}
+
+protocol::Stake Scheduler::get_reported_stake(const Entry& entry) const {
+  protocol::Stake stake;
+  for (const Tally& tally : entry.tallies) stake = std::max(stake, get_reported_stake(tally));
+  return stake;
 }
 
 void Scheduler::decide(Entry& entry, protocol::Verdict verdict) {
@@ -121,7 +139,7 @@ void Scheduler::on_batch_checked(Instant now, const protocol::BatchPtr& batch,
   const bool is_undecided = found != entries_.end() && found->second.batch && !found->second.verdict;
   if (!verdict) {
     if (!is_undecided) return;
-    found->second.is_started = false;
+    found->second.progress = Progress::queued;
     step_ins_.emplace(now + missing_key_retry_delay, digest);
     return;
   }
@@ -131,25 +149,63 @@ void Scheduler::on_batch_checked(Instant now, const protocol::BatchPtr& batch,
   if (is_undecided) decide(found->second, std::move(*verdict));
 }
 
-// A step lasts as long as a check takes to come back. Otherwise several validators would step in for one batch.
-Duration Scheduler::get_step_delay(size_t step) const {
-  const Duration check_time = std::min(typical_backlog_, max_check_time);
-  return typical_backlog_ * 5 / 4 + options_.step_interval * step + check_time * (std::max<size_t>(step, 1) - 1);
+void Scheduler::schedule_escalation(Entry& entry, Duration delay) {
+  if (now_ + delay >= entry.escalation_time) return;
+  entry.escalation_time = now_ + delay;
+  escalations_.emplace(entry.escalation_time, entry.batch->header.hash);
 }
 
-void Scheduler::schedule_step_in(Instant now, const Hash& digest) {
-  step_ins_.emplace(now + get_step_delay(ranking_.get_step(digest)), digest);
+void Scheduler::await_verdict(Entry& entry) {
+  if (entry.verdict || entry.progress != Progress::idle) return;
+  entry.progress = Progress::awaited;
+  schedule_escalation(entry, options_.step_interval + typical_backlog_ * 5 / 4);
+}
+
+// Calls on enough further validators to replace those that have not reported. If few have, the cause is common to all,
+// and a replacement for each would only double the load. So it stops once it has called more stake than has reported.
+void Scheduler::escalate(Entry& entry) {
+  const Hash& digest = entry.batch->header.hash;
+  const CheckOrder& order = ranking_.get_order(digest);
+  const protocol::Stake reported_stake = get_reported_stake(entry);
+  protocol::Stake called_stake;
+  entry.called_count = std::max(entry.called_count, order.checker_count);
+  while (entry.called_count < order.validators.size() && called_stake <= reported_stake &&
+         !committee_->is_reached(protocol::Threshold::one_honest, reported_stake + called_stake)) {
+    const protocol::ValidatorIndex validator = order.validators[entry.called_count++];
+    if (!entry.has_report_from(validator)) called_stake += committee_->get_stake(validator);
+  }
+  entry.escalation_time = Instant::max();
+  if (order.own_position < entry.called_count || entry.called_count >= order.validators.size()) {
+    entry.progress = Progress::queued;
+    step_ins_.emplace(entry.arrival_time, digest);
+    return;
+  }
+  // The replacements get as long as a check takes to come back. Otherwise several would step in for one report.
+  entry.progress = Progress::awaited;
+  schedule_escalation(entry, options_.step_interval + std::min(typical_backlog_, max_check_time));
+}
+
+void Scheduler::escalate_late_batches() {
+  while (!escalations_.empty() && escalations_.begin()->first <= now_) {
+    const auto due = escalations_.extract(escalations_.begin());
+    const auto found = entries_.find(due.mapped());
+    if (found == entries_.end()) continue;
+    if (Entry& entry = found->second; !entry.verdict && entry.escalation_time == due.key()) escalate(entry);
+  }
 }
 
 bool Scheduler::is_proposed(const protocol::LaneTip& tip) const {
   return tip.sequence <= get_lane_tip(proposed_tips_, tip.lane).sequence;
 }
 
-void Scheduler::on_tips_proposed(const protocol::LaneTips& tips) { proposed_tips_ = tips; }
-
-void Scheduler::on_payload_accepted(Instant now, const std::vector<protocol::BatchPtr>& batches) {
-  for (const protocol::BatchPtr& batch : batches) {
-    if (!is_decided(batch->header.hash)) schedule_step_in(now, batch->header.hash);
+void Scheduler::on_tips_proposed(Instant now, const protocol::LaneTips& tips) {
+  now_ = now;
+  proposed_tips_ = tips;
+  // await_verdict() inserts into the map, which leaves its iterators valid, and ignores an entry that it has seen.
+  for (const auto& [time, digest] : escalations_) {
+    const auto found = entries_.find(digest);
+    if (found == entries_.end()) continue;
+    if (Entry& entry = found->second; entry.batch && is_proposed(entry.batch->get_tip())) await_verdict(entry);
   }
 }
 
@@ -187,7 +243,7 @@ std::optional<std::vector<protocol::VerifiedBatch>> Scheduler::require_verdicts(
     } else if (!entry.required_height) {
       entry.required_height = height;
       ++undecided_counts_[height];
-      schedule_step_in(now, batch->header.hash);
+      await_verdict(entry);
     }
   }
   if (verified.size() < batches.size()) return std::nullopt;
@@ -209,7 +265,7 @@ void Scheduler::start_check(const Hash& digest, Instant due_time, bool is_step_i
   const auto found = entries_.find(digest);
   if (found == entries_.end()) return;
   Entry& entry = found->second;
-  if (!entry.batch || entry.verdict || std::exchange(entry.is_started, true)) return;
+  if (!entry.batch || entry.verdict || std::exchange(entry.progress, Progress::started) == Progress::started) return;
   started_order_count_ += entry.batch->body.envelopes.size();
   started_checks_.push_back({entry.batch->get_tip(), due_time, is_step_in});
   if (is_step_in) stepped_in_order_count_ += entry.batch->body.envelopes.size();
@@ -221,8 +277,9 @@ void Scheduler::start_checks(Instant now) {
     // Own duties come first. Otherwise stepping in would make them late too, and others would step in for them.
     const bool has_spare_capacity =
         duties_.empty() && started_order_count_ < window_order_count_ / step_in_window_divisor;
-    const Instant due_time = has_spare_capacity ? now : now - step_in_priority_delay;
-    if (!step_ins_.empty() && step_ins_.begin()->first <= due_time) {
+    const Instant oldest_duty_time = duties_.empty() ? now : duties_.front().first;
+    const Instant latest_arrival_time = has_spare_capacity ? now : oldest_duty_time - step_in_priority_age;
+    if (!step_ins_.empty() && step_ins_.begin()->first <= latest_arrival_time) {
       start_check(step_ins_.extract(step_ins_.begin()).mapped(), now, true);
     } else if (!duties_.empty()) {
       start_check(duties_.front().second, duties_.front().first, false);
@@ -254,6 +311,7 @@ void Scheduler::send_reports(Instant now) {
 
 std::vector<Command> Scheduler::take_commands(Instant now) {
   now_ = now;
+  escalate_late_batches();
   start_checks(now);
   send_reports(now);
   return std::exchange(commands_, {});

@@ -48,8 +48,8 @@ struct RetryCollection {};
 using Command = std::variant<CheckBatch, BroadcastReports, FlushReports, RejectEnvelopes, RetryCollection>;
 
 struct SchedulerOptions {
-  // The first validator after a batch's checkers steps in this long after the batch arrived, or `step_interval` after
-  // all batches of its block did, and each later one `step_interval` after that.
+  // Further validators step in this long after a batch arrived, or `step_interval` after it was proposed, and more
+  // follow every `step_interval`. The typical backlog extends each.
   Duration step_in_delay = 70ms;
   Duration step_interval = 10ms;
   // Reports that no block is waiting for are gathered for this long.
@@ -64,8 +64,8 @@ class Scheduler {
   Scheduler(const SchedulerOptions& options, protocol::ValidatorIndex own_index, protocol::CommitteePtr committee);
 
   void set_committee(protocol::CommitteePtr committee, protocol::ValidatorIndex own_index);
-  // Validators that are down, behind or overloaded, this one included, whose share the others take over.
-  void set_unavailable(std::vector<protocol::ValidatorIndex> unavailable);
+  // It may name this validator.
+  void set_availability(Availability availability);
   // Verdicts are not late while every validator has a backlog, so stepping in waits this much longer.
   void set_typical_backlog(Duration backlog) { typical_backlog_ = std::min<Duration>(backlog, 1s); }
   // How many envelopes may be out in CheckBatch commands at once.
@@ -75,11 +75,9 @@ class Scheduler {
   void on_message(protocol::ValidatorIndex sender, const Message& message);
   // `verdict` is absent if this validator lacks an epoch key that the batch needs; it then tries again later.
   void on_batch_checked(Instant now, const protocol::BatchPtr& batch, std::optional<protocol::Verdict> verdict);
-  // A proposal carries the lanes up to `tips`, so verdicts on those batches are no longer held back.
-  void on_tips_proposed(const protocol::LaneTips& tips);
-  // These are all batches of a proposed block. Its result will wait for the slowest of their checkers, so the next in
-  // rank step in soon.
-  void on_payload_accepted(Instant now, const std::vector<protocol::BatchPtr>& batches);
+  // A proposal carries the lanes up to `tips`. Its result will wait for the slowest checker of those batches, so their
+  // reports are no longer held back, and late ones are soon replaced.
+  void on_tips_proposed(Instant now, const protocol::LaneTips& tips);
   void forget_batches(const std::vector<protocol::Hash>& digests);
   void on_tick(Instant now);
 
@@ -106,12 +104,24 @@ class Scheduler {
     protocol::Verdict verdict;
     std::vector<protocol::ValidatorIndex> reporters;
   };
+  // How this validator gets an undecided batch's verdict.
+  enum class Progress : uint8_t {
+    idle,     // from reports; no block waits for it yet
+    awaited,  // from reports, which are replaced if they are late
+    queued,   // from its own check, unless reports come first
+    started,
+  };
   struct Entry {
     protocol::BatchPtr batch;  // null while only reports have arrived
     std::vector<Tally> tallies;
     std::optional<protocol::Verdict> verdict;
     std::optional<protocol::Height> required_height;
-    bool is_started = false;
+    Progress progress = Progress::idle;
+    Instant arrival_time;
+    Instant escalation_time = Instant::max();  // when further validators step in
+    size_t called_count = 0;                   // the prefix of its CheckOrder that should have started to check
+
+    bool has_report_from(protocol::ValidatorIndex validator) const;
   };
   struct StartedCheck {
     protocol::LaneTip tip;
@@ -128,8 +138,12 @@ class Scheduler {
   void decide(Entry& entry, protocol::Verdict verdict);
   void announce_decision(Entry& entry);
   void release_requirement(Entry& entry);
-  Duration get_step_delay(size_t step) const;
-  void schedule_step_in(Instant now, const protocol::Hash& digest);
+  protocol::Stake get_reported_stake(const Tally& tally) const;
+  protocol::Stake get_reported_stake(const Entry& entry) const;
+  void schedule_escalation(Entry& entry, Duration delay);
+  void await_verdict(Entry& entry);
+  void escalate(Entry& entry);
+  void escalate_late_batches();
   bool has_proposed_duty() const;
   bool is_proposed(const protocol::LaneTip& tip) const;
   void send_reports(Instant now);
@@ -139,12 +153,13 @@ class Scheduler {
   SchedulerOptions options_;
   protocol::ValidatorIndex own_index_;
   protocol::CommitteePtr committee_;
-  std::vector<protocol::ValidatorIndex> unavailable_;
+  Availability availability_;
   Ranking ranking_;
 
   boost::unordered_flat_map<protocol::Hash, Entry, FixedBytesHash> entries_;
   std::deque<std::pair<Instant, protocol::Hash>> duties_;
-  std::multimap<Instant, protocol::Hash> step_ins_;
+  std::multimap<Instant, protocol::Hash> escalations_;  // void unless the time is still the entry's escalation_time
+  std::multimap<Instant, protocol::Hash> step_ins_;     // by the batch's arrival, or the time of a retry
   std::map<protocol::Height, size_t> undecided_counts_;
   std::deque<EarlyReport> early_reports_;
   boost::unordered_flat_map<protocol::ValidatorIndex, size_t> early_report_counts_;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "protocol/committee_testing.hpp"
 
 namespace tuvalo::verification {
@@ -21,30 +23,74 @@ size_t count_commands(const std::vector<Command>& commands) {
   return std::ranges::count_if(commands, [](const Command& command) { return std::holds_alternative<T>(command); });
 }
 
-TEST(Ranking, AvailableCheckersAlwaysHoldMoreThanAThirdOfStake) {
-  const protocol::TestCommittee validators({9, 1, 4, 2, 2, 7, 3, 1, 5, 6});
-  const protocol::Committee& committee = *validators.committee;
-  for (const auto& unavailable : {std::vector<ValidatorIndex>{}, std::vector<ValidatorIndex>{0, 3}}) {
-    for (uint64_t sequence = 1; sequence < 100; ++sequence) {
-      protocol::Stake stake;
-      for (const auto& validator : committee.get_validators()) {
-        if (Ranking(committee, validator.index, unavailable).get_step(make_batch(sequence)->header.hash) > 0) continue;
-        EXPECT_EQ(std::ranges::count(unavailable, validator.index), 0);
-        stake += validator.stake;
-      }
-      EXPECT_TRUE(committee.is_reached(protocol::Threshold::one_honest, stake));
+const std::vector<uint64_t> unequal_stakes{10, 9, 8, 7, 7, 6, 6, 5, 5, 5, 4, 4, 4, 3, 3, 3, 3, 2, 2, 2, 2};
+
+// Returns each validator's share of the batches, and expects every batch's checkers to be enough.
+std::vector<double> measure_loads(const std::vector<uint64_t>& stakes, const Availability& availability) {
+  constexpr uint32_t digest_count = 20'000;
+  const protocol::TestCommittee validators(stakes);
+  Ranking ranking(validators.committee, 0);
+  ranking.set_availability(availability);
+  std::vector<double> loads(stakes.size());
+  for (uint32_t i = 0; i < digest_count; ++i) {
+    protocol::Hash digest{};
+    std::ranges::copy(encode(i), digest.begin());
+    const CheckOrder& order = ranking.get_order(digest);
+    EXPECT_EQ(ValidatorSet(order.validators.begin(), order.validators.end()).size(), stakes.size());
+    protocol::Stake stake;
+    for (const ValidatorIndex checker : std::span(order.validators).first(order.checker_count)) {
+      stake += validators.committee->get_stake(checker);
+      loads[checker] += 1.0 / digest_count;
     }
+    EXPECT_TRUE(validators.committee->is_reached(protocol::Threshold::one_honest, stake));
   }
+  return loads;
+}
+
+TEST(Ranking, CheckersHoldMoreThanAThirdOfAnyStakes) {
+  for (const auto& stakes : std::vector<std::vector<uint64_t>>{{1}, {1, 1, 1}, {100, 1, 1, 1}, {9, 1, 4, 2, 2, 7}}) {
+    measure_loads(stakes, {});
+    measure_loads(stakes, {.down = {0}, .overloaded = {1}});
+  }
+}
+
+// Runs of the ring alone take 7.48 checks, and give one validator 43% of the batches.
+TEST(Ranking, UnequalStakesTakeFewChecksAndEvenLoads) {
+  const std::vector<double> loads = measure_loads(unequal_stakes, {});
+  EXPECT_LT(std::reduce(loads.begin(), loads.end()), 7.2);
+  EXPECT_LT(std::ranges::max(loads), 0.38);
+}
+
+TEST(Ranking, ValidatorsThatAreDownStaySkippedWhenAnotherIsOverloaded) {
+  const std::vector<double> loads = measure_loads(unequal_stakes, {.down = {0, 1, 2, 5}, .overloaded = {3}});
+  for (const size_t index : {0, 1, 2, 5}) EXPECT_EQ(loads[index], 0);
+  EXPECT_GT(loads[3], 0);
+  EXPECT_LT(std::ranges::max(loads), 0.62);
+  EXPECT_EQ(measure_loads(unequal_stakes, {.overloaded = {3}})[3], 0);
 }
 
 // Validator 0 of 21 equal stakes, with a batch that is not its to check.
 class SchedulerTest : public testing::Test {
  protected:
+  // It is the third to step in, after 8 checkers.
   SchedulerTest() {
-    const Ranking ranking(*validators.committee, 0, {});
-    for (uint64_t sequence = 1; !batch || ranking.get_step(batch->header.hash) == 0; ++sequence) {
-      batch = make_batch(sequence);
-    }
+    for (uint64_t sequence = 1; !batch || get_order().own_position != 10; ++sequence) batch = make_batch(sequence);
+  }
+
+  const CheckOrder& get_order() const { return ranking.get_order(batch->header.hash); }
+
+  void propose_with_reports(size_t report_count) {
+    scheduler.on_batch(now, batch);
+    scheduler.on_tips_proposed(now, {batch->get_tip()});
+    for (const ValidatorIndex sender : std::span(get_order().validators).first(report_count))
+      report(sender, sender, {});
+  }
+
+  // The time until this validator starts to check.
+  Duration wait_for_check() {
+    Duration delay{};
+    while (count_commands<CheckBatch>(scheduler.take_commands(now + delay)) == 0 && delay < 1s) delay += 1ms;
+    return delay;
   }
 
   void report(ValidatorIndex first, ValidatorIndex last, const Verdict& verdict) {
@@ -59,6 +105,7 @@ class SchedulerTest : public testing::Test {
   }
 
   protocol::TestCommittee validators{std::vector<uint64_t>(21, 1)};
+  Ranking ranking{validators.committee, 0};
   Scheduler scheduler{{}, 0, validators.committee};
   protocol::BatchPtr batch;
   Instant now{1s};
@@ -85,20 +132,31 @@ TEST_F(SchedulerTest, LiarsDoNotAddUpWithHonestReports) {
 
 TEST_F(SchedulerTest, ChecksForItselfWhenReportsAreLate) {
   scheduler.on_batch(now, batch);
-  EXPECT_EQ(count_commands<CheckBatch>(scheduler.take_commands(now)), 0);
-  EXPECT_EQ(count_commands<CheckBatch>(scheduler.take_commands(now + 1s)), 1);
+  EXPECT_EQ(wait_for_check(), 90ms);
   scheduler.on_batch_checked(now + 1s, batch, Verdict{{0}});
   EXPECT_EQ(count_commands<BroadcastReports>(scheduler.take_commands(now + 1s)), 1);
   EXPECT_EQ(get_verdict(), Verdict{{0}});
 }
 
-TEST_F(SchedulerTest, StepsInBeforeFinalityOnceThePayloadIsAccepted) {
-  const Duration delay =
-      SchedulerOptions().step_interval * Ranking(*validators.committee, 0, {}).get_step(batch->header.hash);
-  scheduler.on_batch(now, batch);
-  scheduler.on_payload_accepted(now, {batch});
-  EXPECT_EQ(count_commands<CheckBatch>(scheduler.take_commands(now + delay - 1us)), 0);
-  EXPECT_EQ(count_commands<CheckBatch>(scheduler.take_commands(now + delay)), 1);
+TEST_F(SchedulerTest, ReplacementsForAllMissingReportsStepInTogether) {
+  propose_with_reports(5);
+  EXPECT_EQ(wait_for_check(), 10ms);
+}
+
+TEST_F(SchedulerTest, StepsInOnlyOnceTheEarlierReplacementsAreLateToo) {
+  propose_with_reports(6);
+  EXPECT_EQ(wait_for_check(), 20ms);
+}
+
+TEST_F(SchedulerTest, WithoutAnyReportValidatorsStepInOneByOne) {
+  propose_with_reports(0);
+  EXPECT_EQ(wait_for_check(), 30ms);
+}
+
+TEST_F(SchedulerTest, ReplacesCheckersThatWentDownAfterTheBatchArrived) {
+  propose_with_reports(0);
+  scheduler.set_availability({.down = {get_order().validators.begin(), get_order().validators.begin() + 3}});
+  EXPECT_EQ(wait_for_check(), 10ms);
 }
 
 TEST_F(SchedulerTest, AwaitsAHeightUntilItsLastVerdict) {
@@ -110,15 +168,18 @@ TEST_F(SchedulerTest, AwaitsAHeightUntilItsLastVerdict) {
 }
 
 TEST_F(SchedulerTest, FlushesReportsOnProposedBatchesAtALimitedRate) {
-  const std::vector batches{make_batch(100), make_batch(101), make_batch(102)};
+  std::vector<protocol::BatchPtr> batches;
+  for (uint64_t sequence = 1; batches.size() < 3; ++sequence) {
+    if (ranking.get_order(make_batch(sequence)->header.hash).own_position < 8) batches.push_back(make_batch(sequence));
+  }
   for (const auto& added : batches) scheduler.on_batch(now, added);
-  scheduler.on_tips_proposed({batches[1]->get_tip()});
+  scheduler.on_tips_proposed(now, {batches[1]->get_tip()});
   now += 1s;
   ASSERT_EQ(count_commands<CheckBatch>(scheduler.take_commands(now)), 3);
   for (const auto& checked : {batches[0], batches[1]}) scheduler.on_batch_checked(now, checked, Verdict{});
   EXPECT_EQ(count_commands<FlushReports>(scheduler.take_commands(now)), 1);
 
-  scheduler.on_tips_proposed({batches[2]->get_tip()});
+  scheduler.on_tips_proposed(now, {batches[2]->get_tip()});
   scheduler.on_batch_checked(now, batches[2], Verdict{});
   const std::vector<Command> commands = scheduler.take_commands(now + 1ms);
   EXPECT_EQ(count_commands<BroadcastReports>(commands), 1);
@@ -128,7 +189,7 @@ TEST_F(SchedulerTest, FlushesReportsOnProposedBatchesAtALimitedRate) {
 
 TEST_F(SchedulerTest, AbstainsAndRetriesWithoutTheEpochKey) {
   scheduler.on_batch(now, batch);
-  EXPECT_EQ(count_commands<CheckBatch>(scheduler.take_commands(now + 1s)), 1);
+  EXPECT_LT(wait_for_check(), 1s);
   scheduler.on_batch_checked(now + 1s, batch, std::nullopt);
   EXPECT_TRUE(scheduler.take_commands(now + 1s).empty());
   EXPECT_EQ(get_verdict(), std::nullopt);
