@@ -187,6 +187,39 @@ TEST_F(ClientTest, RefusalIsProvisionalUntilTheDrop) {
   EXPECT_EQ(trader.dropped, trader.submitted);
 }
 
+TEST(DropProof, SlowHandshakesDoNotMakeTheClientAskEveryValidator) {
+  TestChain chain{21};
+  TestClient trader(chain);
+  const AccountId account = trader.add_account({make_test_key(0)});
+  chain.validators[0].budget = {};
+  for (size_t index = 1; index < 21; ++index) chain.loop.server_delays[TestChain::get_port(index)] = 60ms;
+  chain.loop.run_for(50ms);
+  trader.submit(account);
+  ASSERT_TRUE(trader.wait_until_resolved());
+  EXPECT_EQ(trader.dropped, trader.submitted);
+  const auto is_connected = [](const auto& validator) {
+    return validator.ingress->get_statistics().connection_count > 0;
+  };
+  EXPECT_LE(std::ranges::count_if(chain.validators, is_connected), 11) << "8 are needed";
+}
+
+TEST_F(ClientTest, ProvesADropThroughTheOnlyValidatorsThatAnswer) {
+  for (const size_t index : {1, 2}) chain.validators[index].ingress.reset();
+  for (const size_t index : {5, 6}) chain.loop.silent_ports.insert(TestChain::get_port(index));
+  chain.is_losing_batches = true;
+  trader.submit(account);
+  EXPECT_TRUE(chain.loop.run_until([&] { return !trader.dropped.empty(); }, 1500ms));
+}
+
+TEST_F(ClientTest, AnOrderAfterAQuietPeriodNeedsNoProbe) {
+  size_t status_count = 0;
+  intercept_messages<protocol::Status>(chain, 1, [&](auto&) { return ++status_count > 0; });
+  chain.loop.run_for(500ms);
+  trader.submit(account);
+  ASSERT_TRUE(trader.wait_until_resolved());
+  EXPECT_EQ(status_count, 0);
+}
+
 TEST_F(ClientTest, LeavesAValidatorThatRefusesEverything) {
   chain.validators[0].budget = {};
   for (int i = 0; i < 40; ++i) {

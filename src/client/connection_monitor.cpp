@@ -58,10 +58,13 @@ Instant ConnectionMonitor::get_silence_limit(Instant send_time) const {
 
 // Any frame shows that the validator is alive, but only a status or a result keeps the client's height current.
 Instant ConnectionMonitor::get_probe_time(const Demand& demand) const {
-  const Duration delay = demand.has_unresolved_work ? timeouts_.unresolved_probe_delay : timeouts_.idle_probe_delay;
-  const Instant head_probe_time = std::max(demand.head_time, probe_time_) + delay;
-  if (!demand.oldest_unanswered_send_time || demand.is_stalled) return head_probe_time;
-  return std::min(head_probe_time, get_silence_limit(*demand.oldest_unanswered_send_time));
+  const Instant news_time = std::max(demand.head_time, probe_time_);
+  Instant time = news_time + timeouts_.idle_probe_delay;
+  if (demand.has_unresolved_work && work_start_time_) {
+    time = std::min(time, std::max(news_time, *work_start_time_) + timeouts_.unresolved_probe_delay);
+  }
+  if (!demand.oldest_unanswered_send_time || demand.is_stalled) return time;
+  return std::min(time, get_silence_limit(*demand.oldest_unanswered_send_time));
 }
 
 ConnectionMonitor::Deadline ConnectionMonitor::find_earliest_deadline(const Demand& demand) const {
@@ -102,6 +105,7 @@ Instant ConnectionMonitor::get_next_deadline(const Demand& demand) const {
 }
 
 MonitorAction ConnectionMonitor::poll(const Demand& demand, Instant now) {
+  work_start_time_ = demand.has_unresolved_work ? std::optional(work_start_time_.value_or(now)) : std::nullopt;
   if (now < get_next_deadline(demand)) return MonitorAction::none;
   const bool had_grace = std::exchange(grace_end_time_, std::nullopt).has_value();
   const auto [deadline, action] = find_earliest_deadline(demand);

@@ -66,6 +66,7 @@ class ConnectionMonitor {
   Instant frame_time_;
   Instant probe_time_;
   bool is_probe_unanswered_ = false;
+  std::optional<Instant> work_start_time_;  // Since then the client has had unresolved work.
   std::optional<Instant> first_refusal_time_;
   Instant last_refusal_time_;
   std::optional<Instant> first_drop_time_;

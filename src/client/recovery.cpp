@@ -15,8 +15,9 @@ constexpr size_t max_empty_reply_count = 3;
 constexpr Duration min_fetch_duration = 5s;
 
 constexpr size_t max_drop_round_count = 16;
-// Until then, a round asks only as much stake as it needs.
-constexpr Duration ask_all_delay = 80ms;
+// A round first asks only as much stake as it needs, and all validators by this many reply timeouts. Asking all at once
+// would triple the handshakes just when overload makes them slow.
+constexpr int64_t ask_all_timeout_factor = 2;
 constexpr int64_t drop_round_timeout_factor = 4;
 
 void Recovery::fill_gap(AccountIndex account) {
@@ -160,14 +161,16 @@ void Recovery::start_drop_rounds() {
 void Recovery::poll_drop_round(uint64_t request_id, DropRound& round, const std::vector<ValidatorInfo>& targets,
                                Duration timeout) {
   const protocol::Committee& committee = round.tally.get_committee();
-  const bool should_ask_all = poll_time_ - round.start_time >= ask_all_delay;
+  int64_t extra_count = (poll_time_ - round.start_time) * std::ssize(targets) / (ask_all_timeout_factor * timeout);
   protocol::Stake asked_stake;
   for (const ValidatorInfo& target : targets) {
-    if (!should_ask_all && committee.is_reached(protocol::Threshold::one_honest, asked_stake)) return;
     if (committee.find_validator(target.index) == nullptr) continue;
-    asked_stake += committee.get_stake(target.index);
+    if (committee.is_reached(protocol::Threshold::one_honest, asked_stake) && extra_count-- == 0) return;
     Instant& next_request_time = round.next_request_times[target.index];
     Link* link = poll_time_ >= next_request_time ? find_ready_link(target, timeout) : nullptr;
+    const auto witness = witnesses_.find(target.index);
+    const bool is_unreachable = link == nullptr && witness != witnesses_.end() && !witness->second.link;
+    if (!is_unreachable) asked_stake += committee.get_stake(target.index);
     if (link == nullptr) continue;
 
     next_request_time = Instant::max();
