@@ -59,6 +59,20 @@ TEST_F(ClientTest, KeepsTheOrderWhenSignaturesFinishOutOfOrderAndLate) {
   EXPECT_EQ(burst.saved, burst.submitted);
 }
 
+TEST_F(ClientTest, ASteadyFlowSharesMessagesAndALoneOrderDoesNotWait) {
+  trader.submit(account);
+  chain.loop.run_for(1us);
+  EXPECT_THAT(trader.signed_actions, SizeIs(1));
+  const size_t frame_count = chain.loop.frame_count;
+  for (int step = 0; step < 200; ++step) {
+    trader.submit(account);
+    chain.loop.run_for(25us);
+  }
+  EXPECT_LT(chain.loop.frame_count - frame_count, 40);
+  ASSERT_TRUE(trader.wait_until_resolved());
+  EXPECT_EQ(chain.executed_orders, trader.submitted);
+}
+
 TEST_F(ClientTest, StoredPromiseVerifiesLater) {
   measure_preconfirmation();
   const auto stored = decode<protocol::Preconfirmation>(encode(trader.last_preconfirmed->message)).value();

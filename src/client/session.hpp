@@ -91,6 +91,7 @@ class Session final : public Client,
   ValidatorActivity* primary_activity_ = nullptr;  // Null without ClientOptions::shared_activity.
 
   OrderNumber first_unsigned_ = 0;
+  Instant next_signing_time_;
   Duration block_interval_{};
   std::optional<crypto::EnvelopeSealer> sealer_;
   protocol::Height sealer_start_height_;

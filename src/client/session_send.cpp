@@ -8,6 +8,9 @@ using protocol::AccountId;
 
 // At most 0.7 ms of signing, after which the loop sends those orders and reads its sockets.
 constexpr size_t signing_chunk_size = 32;
+// Less than a chunk is signed at most this often. A steady flow then shares signing steps, wake-ups and packets, and an
+// order after a quiet moment does not wait. See journal/client-processor-time.md.
+constexpr Duration min_signing_interval = 250us;
 // About twice what one order takes on an idle core.
 constexpr Duration assumed_signing_time = 50us;
 constexpr size_t max_queued_bytes = 4 << 20;
@@ -148,6 +151,10 @@ SubmitResult Session::add_order(AccountIndex account, const crypto::SignedAction
 
 void Session::sign_orders() {
   while (first_unsigned_ < orders_.get_end()) {
+    const Instant now = context_.get_now();
+    if (now < next_signing_time_ && orders_.get_end() - first_unsigned_ < signing_chunk_size) {
+      return set_timer(next_signing_time_);
+    }
     std::vector<SigningJob> jobs;
     for (; first_unsigned_ < orders_.get_end() && jobs.size() < signing_chunk_size; ++first_unsigned_) {
       const Order* order = orders_.find(first_unsigned_);
@@ -155,6 +162,7 @@ void Session::sign_orders() {
       jobs.push_back({first_unsigned_, context_.accounts[order->account].key, order->id});
     }
     if (jobs.empty()) return;
+    next_signing_time_ = now + min_signing_interval;
     if (context_.options.signing_pool == nullptr) {
       sign_jobs(jobs);
       for (const SigningJob& job : jobs) set_signature(job.number, job.signature);

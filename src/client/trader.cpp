@@ -1,8 +1,8 @@
 #include "client/trader.hpp"
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <condition_variable>
 #include <future>
-#include <unordered_map>
 
 #include "net/system_runtime.hpp"
 
@@ -227,7 +227,7 @@ class ThreadedTrader final : public Trader, public Listener {
   std::shared_ptr<SharedStatus> shared_ = std::make_shared<SharedStatus>();
   protocol::AccountId account_id_{};
   std::shared_ptr<Client> client_;
-  std::unordered_map<protocol::OrderId, HandleState, FixedBytesHash> orders_;
+  boost::unordered_flat_map<protocol::OrderId, HandleState, FixedBytesHash> orders_;
   uint64_t last_tag_ = 0;
 };
 
