@@ -17,6 +17,7 @@
 #include <memory>
 #include <optional>
 #include <tuple>
+#include <utility>
 #include <variant>
 
 #include "util/bytes.hpp"
@@ -56,44 +57,69 @@ class Encoder {
   // Appends to `output`.
   explicit Encoder(Bytes& output) : output_(output) {}
 
-  void write_bytes(ByteView bytes) { output_.insert(output_.end(), bytes.begin(), bytes.end()); }
+  void write_bytes(ByteView bytes) {
+    flush();
+    output_.insert(output_.end(), bytes.begin(), bytes.end());
+  }
 
   template <class... Ts>
   void write(const Ts&... values) {
-    (write_value(values), ...);
+    write_values(values...);
+    flush();
   }
 
  private:
+  // Appending to a vector costs a call, so small fields are first collected in `pending_`.
+  template <size_t Size>
+  void write_fixed(const void* data) {
+    if constexpr (Size > sizeof pending_ / 4) {
+      write_bytes({static_cast<const uint8_t*>(data), Size});
+    } else {
+      if (pending_size_ + Size > sizeof pending_) flush();
+      const size_t offset = std::exchange(pending_size_, pending_size_ + Size);
+      std::memcpy(pending_.data() + offset, data, Size);
+    }
+  }
+
+  void flush() { output_.insert(output_.end(), pending_.data(), pending_.data() + std::exchange(pending_size_, 0)); }
+
+  template <class... Ts>
+  void write_values(const Ts&... values) {
+    (write_value(values), ...);
+  }
+
   template <class T>
   void write_value(const T& value) {
     using namespace codec_detail;
     if constexpr (is_raw<T> || std::is_enum_v<T> || std::is_same_v<T, bool>) {
-      write_bytes({reinterpret_cast<const uint8_t*>(&value), sizeof value});
+      write_fixed<sizeof value>(&value);
     } else if constexpr (requires { value.encode_to(*this); }) {
       value.encode_to(*this);
     } else if constexpr (requires { value.get_fields(); }) {
-      std::apply([&](const auto&... fields) { write(fields...); }, value.get_fields());
+      std::apply([&](const auto&... fields) { write_values(fields...); }, value.get_fields());
     } else if constexpr (is_instance<T, std::optional>) {
-      write(value.has_value());
-      if (value) write(*value);
+      write_values(value.has_value());
+      if (value) write_values(*value);
     } else if constexpr (is_instance<T, std::shared_ptr>) {
-      write(*value);
+      write_values(*value);
     } else if constexpr (is_instance<T, std::variant>) {
-      write(static_cast<uint8_t>(value.index()));
-      std::visit([this](const auto& alternative) { write(alternative); }, value);
+      write_values(static_cast<uint8_t>(value.index()));
+      std::visit([this](const auto& alternative) { write_values(alternative); }, value);
     } else if constexpr (Sequence<T> || Sorted<T>) {
-      write(static_cast<uint32_t>(value.size()));
+      write_values(static_cast<uint32_t>(value.size()));
       if constexpr (is_raw<typename T::value_type> && std::ranges::contiguous_range<T>) {
         write_bytes({reinterpret_cast<const uint8_t*>(value.data()), value.size() * sizeof(typename T::value_type)});
       } else {
-        for (const auto& element : value) write(element);
+        for (const auto& element : value) write_values(element);
       }
     } else {
-      std::apply([&](const auto&... elements) { write(elements...); }, value);
+      std::apply([&](const auto&... elements) { write_values(elements...); }, value);
     }
   }
 
   Bytes& output_;
+  FixedBytes<512> pending_;
+  size_t pending_size_ = 0;
 };
 
 // After the first failure every read yields zeros, so callers check is_valid() once at the end.

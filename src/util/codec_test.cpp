@@ -34,6 +34,16 @@ TEST(Codec, MatchesTheDocumentedLayout) {
   EXPECT_EQ(to_hex(encode_sample()), "0201010101020000000001010000006102000000010203040506");
 }
 
+TEST(Codec, LongRunsOfSmallAndLargeFieldsKeepTheirOrder) {
+  using Element = std::tuple<uint8_t, FixedBytes<100>, uint64_t, std::optional<FixedBytes<200>>>;
+  std::vector<Element> elements;
+  for (uint8_t index = 0; index < 200; ++index) {
+    elements.emplace_back(index, FixedBytes<100>{index}, index, std::nullopt);
+    if (index % 23 == 0) std::get<3>(elements.back()) = FixedBytes<200>{index};
+  }
+  EXPECT_EQ(decode<std::vector<Element>>(encode(elements)).value(), elements);
+}
+
 TEST(Codec, RejectsEveryTruncationAndTrailingBytes) {
   Bytes bytes = encode_sample();
   for (size_t size = 0; size < bytes.size(); ++size) EXPECT_FALSE(decode<Sample>(ByteView(bytes).first(size)));
