@@ -23,6 +23,7 @@ class Endpoint final : public net::Connection, public std::enable_shared_from_th
   ~Endpoint() override { close(); }
 
   const Identity& get_identity() const { return identity_; }
+  void set_queue(TaskQueue& queue) { identity_.socket.queue = &queue; }
   void set_peer(const std::shared_ptr<Endpoint>& peer) { peer_ = peer; }
   // Drops the frames in transit to this end, and reports an error to its owner after `delay`.
   void reset(Duration delay, net::CloseReason reason = net::CloseReason::transport_error);

@@ -1,5 +1,7 @@
 #include "sim/process.hpp"
 
+#include "sim/endpoint.hpp"
+
 namespace tuvalo::sim {
 
 constexpr Duration wake_up_latency = 60us;
@@ -32,6 +34,10 @@ class Process::Thread final : public net::Loop, public net::Network, public Work
   }
   void connect(net::ConnectOptions options, net::ConnectHandler on_connect) override {
     process_.fabric_.connect({process_.host_, &queue}, std::move(options), std::move(on_connect));
+  }
+  void adopt(net::ConnectionPtr connection, net::AcceptHandler on_adopted) override {
+    dynamic_cast<Endpoint&>(*connection).set_queue(queue);
+    post([=] { on_adopted(connection); });
   }
 
   TaskQueue queue;

@@ -63,7 +63,8 @@ TEST(SlashingTest, AProcessThatVotesTwiceIsDetectedAndSlashed) {
     }
   };
   const net::Address address = require_value(net::parse_address(view.epoch.validators.at(4).addresses.peer));
-  transport.emplace(loop, loop, runtime.get_clock(), node::MeshOptions{address, keys.tls_identity}, on_message);
+  transport.emplace(loop, std::vector{&loop}, runtime.get_clock(), node::MeshOptions{address, keys.tls_identity},
+                    on_message);
   require_value(transport->start());
   loop.post([&] { transport->set_peers(view.epoch.validators); });
 

@@ -56,6 +56,10 @@ class VirtualLoop final : public net::Loop, public net::Network, public Clock {
     return std::make_unique<Server>(*this, std::move(options), std::move(on_accept));
   }
 
+  void adopt(net::ConnectionPtr connection, net::AcceptHandler on_adopted) override {
+    post([=] { on_adopted(connection); });
+  }
+
   void connect(net::ConnectOptions options, net::ConnectHandler on_connect) override {
     post_after(4 * one_way_delay, [this, options, on_connect] {
       const uint16_t port = options.address.port;

@@ -104,6 +104,32 @@ class NetworkTest : public testing::Test {
   Endpoint client;
 };
 
+TEST_F(NetworkTest, AdoptedConnectionRunsOnItsNewLoopAndLosesNoFrame) {
+  Loop& accepting_loop = runtime.create_loop("accepting", Priority::normal);
+  const auto on_adopted = [this](ConnectionPtr connection) {
+    server.connection = std::move(connection);
+    server.start();
+  };
+  const auto on_accept = [&](ConnectionPtr connection) { loop.get_network().adopt(std::move(connection), on_adopted); };
+  listener = accepting_loop.get_network().listen(listen_options, on_accept).value();
+  connect_options.address = listener->get_address();
+  const std::thread::id loop_id = run_on_loop([] { return std::this_thread::get_id(); });
+  server.after_frame = [&] {
+    EXPECT_EQ(std::this_thread::get_id(), loop_id);
+    server.connection->send(ByteView(server.frames.back()));
+  };
+
+  start_client();
+  const std::vector<Bytes> frames{Bytes(3, 1), Bytes(500'000, 2)};
+  run_on_loop([&] {
+    for (const Bytes& frame : frames) client.connection->send(ByteView(frame));
+  });
+  ASSERT_TRUE(wait_until([&] { return client.frames.size() == frames.size(); }));
+  EXPECT_EQ(client.frames, frames);
+  run_on_loop([&] { client.connection->close(); });
+  EXPECT_TRUE(wait_until([&] { return server.close_cause.has_value(); }));
+}
+
 TEST_F(NetworkTest, DeliversFramesOfEverySizeInOrder) {
   connect_options.limits.max_queued_bytes = size_t{256} << 20;
   connect_pair();

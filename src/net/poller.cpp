@@ -41,6 +41,7 @@ void Poller::add_descriptor(int descriptor) {
 void Poller::remove_descriptor(int descriptor) {
   const auto found = registrations_.find(descriptor);
   if (found == registrations_.end()) return;
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
   for (Waiter& waiter : found->second.waiters) notify_waiter(waiter);
   registrations_.erase(found);
 }

@@ -66,6 +66,11 @@ void Socket::wait_for_edge(Poller::Direction direction, bool& is_exhausted, Task
   poller_->set_handler(descriptor_.get(), direction, !std::exchange(is_exhausted, false), std::move(handler));
 }
 
+void Socket::set_poller(Poller& poller) {
+  if (is_registered_) poller_->remove_descriptor(descriptor_.get());
+  *this = Socket(poller, std::move(descriptor_));
+}
+
 void Socket::set_option(int level, int name, int value) {
   setsockopt(descriptor_.get(), level, name, &value, sizeof value);
 }

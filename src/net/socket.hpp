@@ -27,6 +27,8 @@ class Socket {
   void wait_until_readable(Task handler);
   void wait_until_writable(Task handler);
 
+  // Hands the socket to another loop. It must have no handler.
+  void set_poller(Poller& poller);
   void set_option(int level, int name, int value);
   // Unlike the rest, this may be called from another thread, unless close() can run meanwhile.
   void shut_down(int direction);

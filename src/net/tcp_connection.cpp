@@ -191,6 +191,13 @@ void TcpConnection::abort() {
   release_handlers();
 }
 
+SecureSocket TcpConnection::release_link(Poller& poller) {
+  TUVALO_ASSERT(state_ == State::open && handlers_ == nullptr && !is_flush_scheduled_);
+  state_ = State::closed;
+  link_.socket.set_poller(poller);
+  return std::exchange(link_, {.socket = Socket(loop_.get_poller())});
+}
+
 void TcpConnection::begin_closing() {
   if (loop_.is_stopping() || is_output_ended_) return close_socket();
   state_ = State::closing;

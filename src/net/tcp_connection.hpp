@@ -62,6 +62,9 @@ class TcpConnection final
   void close_with_cause(std::string_view cause);
   // Closes the socket at once and calls no handler.
   void abort();
+  // Leaves this connection closed, and returns its socket for the loop of `poller`. Nothing may be sent or read yet.
+  SecureSocket release_link(Poller& poller);
+  const ConnectionLimits& get_limits() const { return limits_; }
 
  private:
   enum class State : uint8_t {

@@ -114,6 +114,14 @@ void TcpNetwork::connect(ConnectOptions options, ConnectHandler on_connect) {
   });
 }
 
+void TcpNetwork::adopt(ConnectionPtr connection, AcceptHandler on_adopted) {
+  auto& source = dynamic_cast<TcpConnection&>(*connection);
+  const auto link = std::make_shared<SecureSocket>(source.release_link(loop_.get_poller()));
+  loop_.post([this, link, limits = source.get_limits(), on_adopted = std::move(on_adopted)] {
+    on_adopted(add_connection(std::move(*link), limits)->create_handle());
+  });
+}
+
 void TcpNetwork::abort_connections() {
   while (!connections_.empty()) {
     const std::shared_ptr<TcpConnection> connection = connections_.front().shared_from_this();

@@ -14,6 +14,7 @@ class TcpNetwork final : public Network {
 
   [[nodiscard]] Result<std::unique_ptr<Listener>> listen(ListenOptions options, AcceptHandler on_accept) override;
   void connect(ConnectOptions options, ConnectHandler on_connect) override;
+  void adopt(ConnectionPtr connection, AcceptHandler on_adopted) override;
 
   // Releases every connection's handlers, which may be all that keeps it alive.
   void abort_connections();

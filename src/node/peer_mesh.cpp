@@ -2,12 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/limits.hpp"
-
 namespace tuvalo::node {
 namespace {
 
-constexpr net::ConnectionLimits limits{protocol::max_peer_frame_bytes, size_t{96} << 20};
 constexpr size_t max_charged_bytes = size_t{32} << 20;
 // A small frame can cost a signature check, so it is charged like a larger one.
 constexpr size_t frame_overhead_bytes = 16 << 10;
@@ -28,21 +25,15 @@ PeerMesh::PeerMesh(net::Loop& loop, const Clock& clock, MeshOptions options, Fra
       clock_(clock),
       options_(std::move(options)),
       on_frame_(std::move(on_frame)),
-      flush_check_(loop, [this] { flush_due_peers(); }) {}
-
-Result<> PeerMesh::start() {
-  net::ListenOptions listen_options{options_.listen_address, options_.identity,
-                                    [this](const net::TlsPublicKey& key) { return find_peer(key) != nullptr; }, limits};
-  listen_options.max_connection_count = 16 * protocol::max_validator_count;
-  listener_ =
-      TUVALO_TRY(loop_.get_network().listen(std::move(listen_options), [this](const net::ConnectionPtr& accepted) {
-        Peer* peer = find_peer(*accepted->get_peer_key());
-        if (peer == nullptr) return;
-        start_reading(*peer, accepted);
-        peer->candidate = accepted;
-      }));
+      flush_check_(loop, [this] { flush_due_peers(); }) {
   loop_.post([this] { maintain_peers(); });
-  return {};
+}
+
+void PeerMesh::accept(const net::ConnectionPtr& connection) {
+  Peer* peer = find_peer(*connection->get_peer_key());
+  if (peer == nullptr) return;
+  start_reading(*peer, connection);
+  peer->candidate = connection;
 }
 
 void PeerMesh::set_peers(const std::vector<protocol::ValidatorInfo>& validators) {
@@ -75,14 +66,17 @@ PeerMesh::Peer* PeerMesh::find_peer(const net::TlsPublicKey& key) {
 // Attempts overlap, so that a healed link is found within one maintenance interval.
 void PeerMesh::dial(Peer& peer) {
   if (!peer.address) return;
-  loop_.get_network().connect(
-      {*peer.address, peer.key, options_.identity, limits}, [this, &peer](Result<net::ConnectionPtr> dialled) {
-        if (!dialled) return spdlog::debug("cannot reach validator {}: {}", peer.index, dialled.error().message);
-        if (peer.connection || !peer.is_member || (*dialled)->get_peer_key() != peer.key) return;
-        start_reading(peer, *dialled);
-        set_connection(peer, *dialled);
-        peer.connection->send(ByteView());
-      });
+  loop_.get_network().connect({*peer.address, peer.key, options_.identity, peer_connection_limits},
+                              [this, &peer](Result<net::ConnectionPtr> dialled) {
+                                if (!dialled)
+                                  return spdlog::debug("cannot reach validator {}: {}", peer.index,
+                                                       dialled.error().message);
+                                if (peer.connection || !peer.is_member || (*dialled)->get_peer_key() != peer.key)
+                                  return;
+                                start_reading(peer, *dialled);
+                                set_connection(peer, *dialled);
+                                peer.connection->send(ByteView());
+                              });
 }
 
 void PeerMesh::start_reading(Peer& peer, const net::ConnectionPtr& connection) {

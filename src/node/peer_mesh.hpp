@@ -1,4 +1,4 @@
-// One mutually authenticated connection to every other validator, kept alive and redialled.
+// One mutually authenticated connection to each of a set of validators, kept alive and redialled.
 //
 // Packets cost more than bytes, so a deferrable frame waits for the next urgent frame to the same peer, or for about
 // the deferral interval. Frames to one peer stay in order; those sent while it is disconnected are lost.
@@ -10,8 +10,11 @@
 #include "net/runtime.hpp"
 #include "node/coalesced_task.hpp"
 #include "protocol/committee.hpp"
+#include "protocol/limits.hpp"
 
 namespace tuvalo::node {
+
+inline constexpr net::ConnectionLimits peer_connection_limits{protocol::max_peer_frame_bytes, size_t{96} << 20};
 
 struct MeshOptions {
   net::Address listen_address;
@@ -43,7 +46,7 @@ class FrameCharge {
   size_t byte_count_;
 };
 
-// Apart from start() and the counters, it must be used on its loop.
+// Apart from the constructor and the counters, it must be used on its loop.
 class PeerMesh {
  public:
   // The mesh stops reading from a peer while too many of its charges are alive.
@@ -51,7 +54,8 @@ class PeerMesh {
 
   PeerMesh(net::Loop& loop, const Clock& clock, MeshOptions options, FrameHandler on_frame);
 
-  [[nodiscard]] Result<> start();
+  // Takes a connection that a peer has dialled.
+  void accept(const net::ConnectionPtr& connection);
   // This validator may be among them.
   void set_peers(const std::vector<protocol::ValidatorInfo>& validators);
 
@@ -104,7 +108,6 @@ class PeerMesh {
   const Clock& clock_;
   MeshOptions options_;
   FrameHandler on_frame_;
-  std::unique_ptr<net::Listener> listener_;
   // Entries are never erased, because handlers refer to them.
   std::map<protocol::ValidatorIndex, Peer> peers_;
   CoalescedTask flush_check_;

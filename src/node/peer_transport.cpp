@@ -14,50 +14,104 @@ bool is_awaited_by_trader(const PeerMessage& message) {
 
 }  // namespace
 
-PeerTransport::PeerTransport(net::Loop& core, net::Loop& mesh_loop, const Clock& clock, MeshOptions options,
-                             MessageHandler on_message)
-    : core_(core),
-      mesh_loop_(mesh_loop),
-      on_message_(std::move(on_message)),
-      mesh_(mesh_loop, clock, std::move(options), std::bind_front(&PeerTransport::on_frame, this)) {}
-
-void PeerTransport::set_peers(std::vector<protocol::ValidatorInfo> validators) {
-  mesh_loop_.post([this, validators = std::move(validators)] { mesh_.set_peers(validators); });
+PeerTransport::PeerTransport(net::Loop& core, const std::vector<net::Loop*>& mesh_loops, const Clock& clock,
+                             MeshOptions options, MessageHandler on_message)
+    : core_(core), options_(std::move(options)), on_message_(std::move(on_message)) {
+  MeshOptions mesh_options = options_;
+  mesh_options.on_connection_lost = [this](protocol::ValidatorIndex peer) {
+    deliver_inbox(get_shard(peer));
+    core_.post([this, peer] { options_.on_connection_lost(peer); });
+  };
+  for (net::Loop* loop : mesh_loops) {
+    shards_.emplace_back(*loop).mesh.emplace(*loop, clock, mesh_options,
+                                             std::bind_front(&PeerTransport::on_frame, this));
+  }
 }
 
-void PeerTransport::send(std::vector<protocol::ValidatorIndex> recipients, PeerMessage message, bool is_deferrable) {
-  get_outbox().messages.push_back({std::move(recipients), std::move(message), is_deferrable});
+Result<> PeerTransport::start() {
+  net::ListenOptions listen_options{options_.listen_address, options_.identity,
+                                    [this](const net::TlsPublicKey& key) { return peer_indexes_.contains(key); },
+                                    peer_connection_limits};
+  listen_options.max_connection_count = 16 * protocol::max_validator_count;
+  listener_ = TUVALO_TRY(shards_.front().loop.get_network().listen(std::move(listen_options),
+                                                                   std::bind_front(&PeerTransport::on_accept, this)));
+  return {};
+}
+
+void PeerTransport::on_accept(net::ConnectionPtr connection) {
+  Shard& shard = get_shard(peer_indexes_.at(*connection->get_peer_key()));
+  shard.loop.get_network().adopt(std::move(connection),
+                                 [&shard](const net::ConnectionPtr& adopted) { shard.mesh->accept(adopted); });
+}
+
+void PeerTransport::set_peers(const std::vector<protocol::ValidatorInfo>& validators) {
+  for (Shard& shard : shards_) {
+    std::vector<protocol::ValidatorInfo> members = validators;
+    std::erase_if(members, [&](const protocol::ValidatorInfo& member) { return &get_shard(member.index) != &shard; });
+    shard.loop.post([&shard, members = std::move(members)] { shard.mesh->set_peers(members); });
+  }
+  shards_.front().loop.post([this, validators] {
+    peer_indexes_.clear();
+    for (const protocol::ValidatorInfo& validator : validators)
+      peer_indexes_.emplace(validator.tls_key, validator.index);
+  });
+}
+
+void PeerTransport::send(const std::vector<protocol::ValidatorIndex>& recipients, PeerMessage message,
+                         bool is_deferrable) {
+  const auto shared = std::make_shared<const PeerMessage>(std::move(message));
+  for (Shard& shard : shards_) {
+    std::vector<protocol::ValidatorIndex> members = recipients;
+    std::erase_if(members, [&](protocol::ValidatorIndex member) { return &get_shard(member) != &shard; });
+    if (!members.empty()) get_outbox(shard).messages.push_back({std::move(members), shared, is_deferrable});
+  }
 }
 
 void PeerTransport::broadcast(PeerMessage message, bool is_deferrable) {
-  get_outbox().messages.push_back({std::nullopt, std::move(message), is_deferrable});
+  const auto shared = std::make_shared<const PeerMessage>(std::move(message));
+  for (Shard& shard : shards_) get_outbox(shard).messages.push_back({std::nullopt, shared, is_deferrable});
 }
 
-void PeerTransport::flush_deferred() { get_outbox().needs_flush = true; }
+void PeerTransport::flush_deferred() {
+  for (Shard& shard : shards_) get_outbox(shard).needs_flush = true;
+}
 
-PeerTransport::Outbox& PeerTransport::get_outbox() {
-  if (!outbox_) {
-    outbox_ = std::make_shared<Outbox>();
-    core_.defer([this] { mesh_loop_.post([this, outbox = std::move(outbox_)] { transmit(*outbox); }); });
+size_t PeerTransport::get_connected_count() const {
+  size_t count = 0;
+  for (const Shard& shard : shards_) count += shard.mesh->get_connected_count();
+  return count;
+}
+
+uint64_t PeerTransport::get_sent_byte_count() const {
+  uint64_t byte_count = 0;
+  for (const Shard& shard : shards_) byte_count += shard.mesh->get_sent_byte_count();
+  return byte_count;
+}
+
+PeerTransport::Outbox& PeerTransport::get_outbox(Shard& shard) {
+  if (!shard.outbox) {
+    shard.outbox = std::make_shared<Outbox>();
+    core_.defer(
+        [&shard] { shard.loop.post([&shard, outbox = std::move(shard.outbox)] { transmit(*shard.mesh, *outbox); }); });
   }
-  return *outbox_;
+  return *shard.outbox;
 }
 
-void PeerTransport::transmit(const Outbox& outbox) {
+void PeerTransport::transmit(PeerMesh& mesh, const Outbox& outbox) {
   for (const auto& [recipients, message, is_deferrable] : outbox.messages) {
-    const auto frame = std::make_shared<const Bytes>(encode(message));
+    const auto frame = std::make_shared<const Bytes>(encode(*message));
     if (recipients) {
-      mesh_.send(*recipients, frame, is_deferrable);
+      mesh.send(*recipients, frame, is_deferrable);
     } else {
-      mesh_.broadcast(frame, is_deferrable);
+      mesh.broadcast(frame, is_deferrable);
     }
   }
-  if (outbox.needs_flush) mesh_.flush();
+  if (outbox.needs_flush) mesh.flush();
 }
 
-void PeerTransport::deliver_inbox() {
-  if (!inbox_) return;
-  core_.post([this, inbox = std::move(inbox_)] {
+void PeerTransport::deliver_inbox(Shard& shard) {
+  if (!shard.inbox) return;
+  core_.post([this, inbox = std::move(shard.inbox)] {
     for (Incoming& incoming : *inbox) on_message_(incoming.sender, std::move(incoming.message));
   });
 }
@@ -65,12 +119,13 @@ void PeerTransport::deliver_inbox() {
 void PeerTransport::on_frame(protocol::ValidatorIndex sender, ByteView frame, FrameCharge charge) {
   auto message = decode<PeerMessage>(frame);
   if (!message) return spdlog::debug("ignored a message of validator {}: {}", sender, message.error().message);
-  if (!inbox_) {
-    inbox_ = std::make_shared<std::vector<Incoming>>();
-    mesh_loop_.post([this] { deliver_inbox(); });
+  Shard& shard = get_shard(sender);
+  if (!shard.inbox) {
+    shard.inbox = std::make_shared<std::vector<Incoming>>();
+    shard.loop.post([this, &shard] { deliver_inbox(shard); });
   }
-  if (is_awaited_by_trader(*message)) mesh_loop_.defer([this] { deliver_inbox(); });
-  inbox_->push_back({sender, std::move(*message), std::move(charge)});
+  if (is_awaited_by_trader(*message)) shard.loop.defer([this, &shard] { deliver_inbox(shard); });
+  shard.inbox->push_back({sender, std::move(*message), std::move(charge)});
 }
 
 }  // namespace tuvalo::node

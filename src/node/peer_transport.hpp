@@ -1,6 +1,11 @@
 // Typed messages between validators. Encoding and decoding, which hash every order, run on the meshes' loops, and each
 // direction crosses to or from the core loop once per burst rather than once per message.
+//
+// Each peer belongs to one of several meshes, each on a loop of its own, so that the bytes of all lanes need not pass
+// through one thread.
 #pragma once
+
+#include <deque>
 
 #include "consensus/messages.hpp"
 #include "epochs/key_dealer.hpp"
@@ -14,27 +19,29 @@ namespace tuvalo::node {
 using PeerMessage =
     std::variant<consensus::Message, lanes::Message, verification::Message, sync::Message, epochs::Message>;
 
-// Apart from start() and get_mesh(), it must be used on the core loop.
+// Apart from start() and the counters, it must be used on the core loop.
 class PeerTransport {
  public:
   using MessageHandler = std::function<void(protocol::ValidatorIndex sender, PeerMessage message)>;
 
-  PeerTransport(net::Loop& core, net::Loop& mesh_loop, const Clock& clock, MeshOptions options,
+  // `options.on_connection_lost` is called on the core loop, after the peer's last message.
+  PeerTransport(net::Loop& core, const std::vector<net::Loop*>& mesh_loops, const Clock& clock, MeshOptions options,
                 MessageHandler on_message);
 
-  [[nodiscard]] Result<> start() { return mesh_.start(); }
-  void set_peers(std::vector<protocol::ValidatorInfo> validators);
+  [[nodiscard]] Result<> start();
+  void set_peers(const std::vector<protocol::ValidatorInfo>& validators);
 
-  void send(std::vector<protocol::ValidatorIndex> recipients, PeerMessage message, bool is_deferrable = false);
+  void send(const std::vector<protocol::ValidatorIndex>& recipients, PeerMessage message, bool is_deferrable = false);
   void broadcast(PeerMessage message, bool is_deferrable = false);
   void flush_deferred();
 
-  const PeerMesh& get_mesh() const { return mesh_; }
+  size_t get_connected_count() const;
+  uint64_t get_sent_byte_count() const;
 
  private:
   struct Outgoing {
     std::optional<std::vector<protocol::ValidatorIndex>> recipients;  // absent for a broadcast
-    PeerMessage message;
+    std::shared_ptr<const PeerMessage> message;
     bool is_deferrable = false;
   };
   struct Outbox {
@@ -47,17 +54,27 @@ class PeerTransport {
     FrameCharge charge;
   };
 
-  Outbox& get_outbox();
-  void transmit(const Outbox& outbox);
-  void deliver_inbox();
+  struct Shard {
+    net::Loop& loop;
+    std::optional<PeerMesh> mesh;
+    std::shared_ptr<Outbox> outbox;                // on the core loop
+    std::shared_ptr<std::vector<Incoming>> inbox;  // on `loop`
+  };
+
+  Shard& get_shard(protocol::ValidatorIndex peer) { return shards_[peer % shards_.size()]; }
+  void on_accept(net::ConnectionPtr connection);
+  Outbox& get_outbox(Shard& shard);
+  static void transmit(PeerMesh& mesh, const Outbox& outbox);
+  void deliver_inbox(Shard& shard);
   void on_frame(protocol::ValidatorIndex sender, ByteView frame, FrameCharge charge);
 
   net::Loop& core_;
-  net::Loop& mesh_loop_;
+  MeshOptions options_;
   MessageHandler on_message_;
-  PeerMesh mesh_;
-  std::shared_ptr<Outbox> outbox_;                // on the core loop
-  std::shared_ptr<std::vector<Incoming>> inbox_;  // on the mesh's loop
+  std::deque<Shard> shards_;
+  // These two belong to the first shard's loop.
+  std::unique_ptr<net::Listener> listener_;
+  std::map<net::TlsPublicKey, protocol::ValidatorIndex> peer_indexes_;
 };
 
 }  // namespace tuvalo::node

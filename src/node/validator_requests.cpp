@@ -67,9 +67,9 @@ void ValidatorCore::export_metrics() {
   metrics_.set_value("epoch", "Current epoch", status_.epoch.value);
   metrics_.set_value("is_voting", "1 while this validator votes", status_.is_voting ? 1 : 0);
   metrics_.set_value("validators", "Size of the committee", committee_->get_validators().size());
-  metrics_.set_value("connected_peers", "Validators connected", live_transport_->get_mesh().get_connected_count());
+  metrics_.set_value("connected_peers", "Validators connected", live_transport_->get_connected_count());
   metrics_.set_value("peer_sent_bytes_total", "Bytes sent to validators, catch-up excluded",
-                     live_transport_->get_mesh().get_sent_byte_count());
+                     live_transport_->get_sent_byte_count());
   export_consensus_metrics(metrics_, consensus_->get_consensus().get_counters());
   export_ledger_metrics(metrics_, *ledger_);
   lanes_->export_metrics();

@@ -54,19 +54,17 @@ Result<> ValidatorCore::create_services(const sync::RecoveredLedger& recovered) 
   const auto submit_record = [this](Bytes record) { lanes_->submit_record(std::move(record)); };
   const crypto::SigningKey key = find_identity(*committee_, config_.consensus_keys).key;
 
-  net::Loop& peer_loop = create_network_loop("peer");
+  std::vector<net::Loop*> peer_loops(config_.threads.has_network_threads ? config_.threads.peer : 1);
+  for (net::Loop*& loop : peer_loops) loop = &create_network_loop("peer");
   MeshOptions live_options{config_.listen.peer, config_.tls_identity, &protocol::ValidatorAddresses::peer,
                            config_.deferral_interval};
-  // It takes the same two steps as received messages, so that it does not overtake the peer's last ones.
-  live_options.on_connection_lost = [this, &peer_loop](protocol::ValidatorIndex peer) {
-    peer_loop.post([this, peer] { core_.post([this, peer] { consensus_->on_connection_lost(peer); }); });
-  };
-  live_transport_.emplace(core_, peer_loop, clock_, std::move(live_options),
+  live_options.on_connection_lost = [this](protocol::ValidatorIndex peer) { consensus_->on_connection_lost(peer); };
+  live_transport_.emplace(core_, peer_loops, clock_, std::move(live_options),
                           [this](protocol::ValidatorIndex sender, PeerMessage message) {
                             consensus_->get_consensus().on_peer_activity(clock_.get_now(), sender);
                             on_peer_message(sender, std::move(message));
                           });
-  bulk_transport_.emplace(core_, runtime.create_loop("sync", Priority::normal), clock_,
+  bulk_transport_.emplace(core_, std::vector{&runtime.create_loop("sync", Priority::normal)}, clock_,
                           MeshOptions{.listen_address = config_.listen.sync,
                                       .identity = config_.tls_identity,
                                       .address_field = &protocol::ValidatorAddresses::sync,
