@@ -34,7 +34,7 @@ one under suspicion, and the direct path would still be needed.
 ## What it costs
 
 - An idle account on its own connection opens 8 connections to prove one drop. With 40,000 such connections under overload
-  that is 320,000 handshakes. This has not been run.
+  that is 320,000 handshakes. See the last section.
 - A revoked key cannot log in, and pruned updates cannot be fetched. Such an order ends as `unknown`, which is explicit but
   is neither an outcome nor a drop.
 - Updates of unregistered accounts are not linked, so a missed refusal shows as a drop. Both mean no effect.
@@ -43,3 +43,24 @@ one under suspicion, and the direct path would still be needed.
 
 The first verifier accepted a result from any known epoch at any height, so a third of a validator set that had long since
 unbonded could have forged today's outcomes. It now bounds each epoch's heights by the proof of the epoch after the next.
+
+## Handshakes under overload
+
+The count of 8 connections was too low. A round asked every validator after 80 ms, and discarded a connection that was not
+ready after 500 ms. Overload makes handshakes slower than both, so each client opened all connections again and again.
+
+Thirteen validators with the `standard` proof and the generator on 16 shared vCPUs; 2,000 connections with independent probes,
+25,000 orders/s for 2 s, of which about 70% are refused, and 6 s to resolve them. A proof needs 4 more connections per client, so
+the floor is 8,000. The counts include failovers. The host was busy, and the process was limited to 20,000 descriptors.
+
+| | Connections opened | Unresolved of 50,000 |
+|---|---|---|
+| Release 0.2.0 | 95,000, 76,000, 97,000 | 22; the other two runs wrote no report |
+| One more validator at a time, all after 1 s | 53,000, 55,000 | 2,901, 6,266 |
+| **Also a 3 s connection timeout, and no more validators while over a third of stake is still connecting** | 20,000, 24,000, 32,000 | 0, 1,266, 831 |
+
+A validator that refuses the connection is replaced at once. Unanswered requests do not stop the round from widening, because
+a silent connection may last a minute.
+
+The 8 connections themselves remain. Removing them needs the client's validator to gather the statements, which is a new message
+both to traders and between validators.

@@ -35,6 +35,15 @@ This helps only where one process holds many connections. Traders in separate pr
 **What failed.** Clients that took the same result had the same deadline. When none had an update, all probed together before
 the first reply: 155 probes where independent clients send 160. Each client's idle delay is now 75% to 100% of the setting.
 
+## The probe at a first order
+
+An order after a quiet period made the client probe at once, since its height was over 150 ms old. The outcome brings a newer
+height anyway, so the 150 ms now count from the order. With 10,000 connections, independent probes and 20,000 orders/s on four
+validators, TCP segments per order fell from 4.58 and 4.46 to 4.27 and 4.11, and ingress time from 89 and 80 µs to 79 and 73.
+
+The idle probe each second stays. A client learns of a new epoch from it, and the old key is refused 1.8 s later. A pushed status
+would stop released SDKs from probing, and the validator would then close them as idle.
+
 ## The ingress
 
 A block's updates went out in one task, one system call per recipient, while promises waited. Now a task serves eight

@@ -206,9 +206,12 @@ TEST(DropProof, SlowHandshakesDoNotMakeTheClientAskEveryValidator) {
   TestClient trader(chain);
   const AccountId account = trader.add_account({make_test_key(0)});
   chain.validators[0].budget = {};
-  for (size_t index = 1; index < 21; ++index) chain.loop.server_delays[TestChain::get_port(index)] = 60ms;
+  for (size_t index = 1; index < 21; ++index) chain.loop.server_delays[TestChain::get_port(index)] = 700ms;
   chain.loop.run_for(50ms);
   trader.submit(account);
+  chain.loop.run_for(1100ms);
+  EXPECT_THAT(trader.dropped, IsEmpty());
+  chain.loop.server_delays.clear();
   ASSERT_TRUE(trader.wait_until_resolved());
   EXPECT_EQ(trader.dropped, trader.submitted);
   const auto is_connected = [](const auto& validator) {

@@ -19,6 +19,8 @@ constexpr size_t max_drop_round_count = 16;
 // would triple the handshakes just when overload makes them slow.
 constexpr int64_t ask_all_timeout_factor = 2;
 constexpr int64_t drop_round_timeout_factor = 4;
+// Requests move on to other validators by themselves, so a short timeout would only discard slow handshakes.
+constexpr int64_t witness_timeout_factor = 6;
 
 void Recovery::fill_gap(AccountIndex account) {
   if (!fetches_.contains(account)) gap_queue_.insert(account);
@@ -34,7 +36,8 @@ Instant Recovery::get_next_deadline() const {
 }
 
 void Recovery::poll(Duration reply_timeout) {
-  const Instant now = poll_time_ = context_.get_now();
+  const Instant previous_poll_time = std::exchange(poll_time_, context_.get_now());
+  const Instant now = poll_time_;
   std::erase_if(witnesses_, [&](const auto& entry) { return now - entry.second.use_time >= witness_idle_timeout; });
   if (!is_busy()) return;
   const std::vector<ValidatorInfo> targets = get_targets();
@@ -60,6 +63,9 @@ void Recovery::poll(Duration reply_timeout) {
     }
     return true;
   });
+  if (!are_handshakes_slow()) {
+    for (auto& [request_id, round] : drop_rounds_) round.wait += now - previous_poll_time;
+  }
   start_drop_rounds();
   for (auto& [request_id, round] : drop_rounds_) poll_drop_round(request_id, round, targets, reply_timeout);
 }
@@ -79,10 +85,20 @@ Link* Recovery::find_ready_link(const ValidatorInfo& validator, Duration timeout
   Witness& witness = entry->second;
   if (!witness.link) {
     if (!is_new && poll_time_ - witness.use_time < reconnect_delay) return nullptr;
-    witness.link = Link::open(context_, link_listener_, validator, false, timeout);
+    witness.link = Link::open(context_, link_listener_, validator, false, witness_timeout_factor * timeout);
   }
   witness.use_time = poll_time_;
   return witness.link->is_ready() ? witness.link.get() : nullptr;
+}
+
+// Then an honest validator is among those connecting, and more handshakes would not finish sooner.
+bool Recovery::are_handshakes_slow() const {
+  const protocol::CommitteePtr committee = context_.get_verifier().get_latest_committee();
+  protocol::Stake stake;
+  for (const auto& [validator, witness] : witnesses_) {
+    if (witness.link && !witness.link->is_ready()) stake += committee->get_stake(validator);
+  }
+  return committee->is_reached(protocol::Threshold::one_honest, stake);
 }
 
 void Recovery::on_close(const Link& link) {
@@ -161,7 +177,7 @@ void Recovery::start_drop_rounds() {
 void Recovery::poll_drop_round(uint64_t request_id, DropRound& round, const std::vector<ValidatorInfo>& targets,
                                Duration timeout) {
   const protocol::Committee& committee = round.tally.get_committee();
-  int64_t extra_count = (poll_time_ - round.start_time) * std::ssize(targets) / (ask_all_timeout_factor * timeout);
+  int64_t extra_count = round.wait * std::ssize(targets) / (ask_all_timeout_factor * timeout);
   protocol::Stake asked_stake;
   for (const ValidatorInfo& target : targets) {
     if (committee.find_validator(target.index) == nullptr) continue;

@@ -47,6 +47,7 @@ class Recovery {
   struct DropRound {
     DropTally tally;
     Instant start_time;
+    Duration wait{};  // Since the start, without the time in which handshakes were slow.
     // Instant::max() while a request is outstanding.
     std::map<protocol::ValidatorIndex, Instant> next_request_times;
   };
@@ -59,6 +60,7 @@ class Recovery {
   std::vector<protocol::ValidatorInfo> get_targets();
   // Opens a link if there is none. Null until it is ready.
   Link* find_ready_link(const protocol::ValidatorInfo& validator, Duration timeout);
+  bool are_handshakes_slow() const;
   // Returns true when the fetch has ended.
   bool poll_fetch(AccountIndex account, Fetch& fetch, const std::vector<protocol::ValidatorInfo>& targets,
                   Duration timeout);
