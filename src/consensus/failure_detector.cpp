@@ -123,6 +123,7 @@ void FailureDetector::update_silence(Instant now, Peer& peer, bool is_upcoming_l
 void FailureDetector::update(Instant now, std::span<const ValidatorIndex> upcoming_leaders) {
   suspects_.clear();
   next_silence_deadline_ = Instant::max();
+  const Height certified_height = get_certified_height();
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     auto& [index, peer] = *entry;
     const bool is_member = committee_->find_validator(index) != nullptr;
@@ -132,7 +133,10 @@ void FailureDetector::update(Instant now, std::span<const ValidatorIndex> upcomi
     }
     update_silence(now, peer, std::ranges::find(upcoming_leaders, index) != upcoming_leaders.end());
     const bool is_distant = peer.get_round_trip() > 2 * quorum_round_trip_ + distant_round_trip_margin;
-    peer.is_suspected = peer.is_silent || peer.is_lagging || is_distant || now < peer.penalized_until;
+    const Height executed_height = std::min(peer.heartbeat.executed_height, certified_height);
+    peer.is_catching_up = executed_height + max_execution_lag_blocks < certified_height;
+    peer.is_suspected =
+        peer.is_silent || peer.is_lagging || peer.is_catching_up || is_distant || now < peer.penalized_until;
     if (peer.is_suspected && is_member) suspects_.push_back(index);
     ++entry;
   }
@@ -229,14 +233,9 @@ bool FailureDetector::is_suspected_by_quorum(ValidatorIndex validator) const {
   return committee_->is_reached(Threshold::quorum, stake);
 }
 
-std::vector<ValidatorIndex> FailureDetector::list_non_voters() const {
-  const Height certified_height = get_certified_height();
-  std::vector<ValidatorIndex> non_voters;
-  for (const auto& [index, peer] : peers_) {
-    const Height lag = certified_height - std::min(certified_height, peer.heartbeat.executed_height);
-    if (peer.is_silent || lag > Height(max_execution_lag_blocks)) non_voters.push_back(index);
-  }
-  return non_voters;
+bool FailureDetector::can_vote(ValidatorIndex peer) const {
+  const Peer* state = find_peer(peer);
+  return state == nullptr || !(state->is_silent || state->is_catching_up);
 }
 
 bool FailureDetector::is_abstaining(ValidatorIndex peer, Round round) const {

@@ -42,8 +42,8 @@ class FailureDetector {
   bool is_inactive(Instant now, ValidatorIndex peer) const;
   bool is_suspected(ValidatorIndex peer) const;
   bool is_suspected_by_quorum(ValidatorIndex validator) const;
-  // The validators that are silent or too far behind to vote.
-  std::vector<ValidatorIndex> list_non_voters() const;
+  // False if `peer` is silent, or its execution is too far behind.
+  bool can_vote(ValidatorIndex peer) const;
   // Whether `peer` has said that it will not propose in `round` of the current epoch.
   bool is_abstaining(ValidatorIndex peer, Round round) const;
 
@@ -67,6 +67,7 @@ class FailureDetector {
     unsigned failure_count = 0;
     bool is_silent = false;
     bool is_lagging = false;
+    bool is_catching_up = false;  // it may have the newest block, but its execution is too far behind to vote
     bool is_suspected = false;
 
     // The least of the recent samples, which leaves out scheduling delays.

@@ -268,6 +268,17 @@ TEST(LeaderFailure, RoundDoesNotWaitForValidatorsTooFarBehindToVote) {
   EXPECT_LE(delay_one_proposal(swarm), 90);
 }
 
+TEST(LeaderFailure, ValidatorThatIsCatchingUpDoesNotLead) {
+  Swarm swarm(make_options(7));
+  swarm.start_and_settle();
+  swarm.nodes[6].execution_latency = 3s;
+  swarm.run_for(3s);
+  const auto& finalized = swarm.nodes[0].finalized;
+  const size_t first = finalized.size();
+  EXPECT_LE(measure_blocks(swarm, 0, 2s).max_gap_ms, 58);
+  for (const auto& [time, block] : std::span(finalized).subspan(first)) EXPECT_NE(block->proposer, 6);
+}
+
 TEST(LeaderFailure, DistantMinorityCostsNothing) {
   Swarm swarm(make_options(7));
   swarm.filter = [](size_t from, size_t to, const Message&) { return (from >= 5) != (to >= 5) ? 100ms : 0ms; };

@@ -95,11 +95,9 @@ std::optional<TimeoutCertificate> TimeoutCollector::add(const Committee& committ
 
 bool TimeoutCollector::is_quorum_lost(const Committee& committee, const FailureDetector& detector) const {
   if (entries_.empty()) return false;
-  const std::vector<ValidatorIndex> non_voters = detector.list_non_voters();
   Stake remaining_stake;
   for (const protocol::ValidatorInfo& validator : committee.get_validators()) {
-    if (!contains(validator.index) && std::ranges::count(non_voters, validator.index) == 0)
-      remaining_stake += validator.stake;
+    if (!contains(validator.index) && detector.can_vote(validator.index)) remaining_stake += validator.stake;
   }
   return !committee.is_reached(Threshold::quorum, remaining_stake);
 }
