@@ -22,13 +22,15 @@ class PeerMeshTest : public testing::Test {
       const net::TlsIdentity identity{.public_key = {static_cast<uint8_t>(index)}};
       validators.push_back({.index = index, .tls_key = identity.public_key, .addresses = {net::to_string(address)}});
       Process& process = processes.emplace_back(scheduler, fabric, index, conditions);
-      node::PeerMesh& mesh = meshes.emplace_back(process.create_loop("peer", net::Priority::latency_critical), process,
+      net::Loop& loop = process.create_loop("peer", net::Priority::latency_critical);
+      node::PeerMesh& mesh = meshes.emplace_back(loop, process,
                                                  node::MeshOptions{.listen_address = address,
                                                                    .identity = identity,
                                                                    .deferral_interval = deferral_interval,
                                                                    .silence_timeout = 6s},
                                                  [](protocol::ValidatorIndex, ByteView, node::FrameCharge) {});
-      EXPECT_TRUE(mesh.start());
+      const net::ListenOptions options{address, identity, [](const net::TlsPublicKey&) { return true; }};
+      listeners.push_back(loop.get_network().listen(options, std::bind_front(&node::PeerMesh::accept, &mesh)).value());
     }
     for (node::PeerMesh& mesh : meshes) mesh.set_peers(validators);
     scheduler.run_for(3s);
@@ -39,6 +41,7 @@ class PeerMeshTest : public testing::Test {
   }
   ~PeerMeshTest() override {
     for (Process& process : processes) process.stop();
+    listeners.clear();
     meshes.clear();
     for (Process& process : processes) process.release_tasks();
   }
@@ -52,6 +55,7 @@ class PeerMeshTest : public testing::Test {
   MachineConditions conditions;
   std::deque<Process> processes;
   std::deque<node::PeerMesh> meshes;
+  std::vector<std::unique_ptr<net::Listener>> listeners;
   std::vector<Instant> send_times;
   std::vector<Instant> keepalive_times;
 };
