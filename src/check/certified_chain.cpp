@@ -39,9 +39,8 @@ Result<> CertifiedChain::append_blocks(std::span<const Served<api::PublishedResu
     const auto boundary = std::ranges::find_if(
         results, [](const auto& served) { return served.item.block->get_epoch_proof().has_value(); });
     std::vector<Result<>> verified(std::min<size_t>(boundary - results.begin() + 1, results.size()));
-    pool.run_parallel(verified.size(), 1, [&](size_t begin, size_t end) {
-      for (size_t i = begin; i < end; ++i) verified[i] = verify_signatures(*committee_, results[i].item);
-    });
+    pool.run_for_each(verified.size(), 1,
+                      [&](size_t i) { verified[i] = verify_signatures(*committee_, results[i].item); });
     for (size_t i = 0; i < verified.size(); ++i) {
       TUVALO_TRY(append_block(results[i].item, results[i].node_name, verified[i]));
     }

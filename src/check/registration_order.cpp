@@ -25,9 +25,8 @@ Result<std::vector<protocol::Height>> find_lowest_previous_heights(const std::fi
 Result<std::vector<uint32_t>> find_registration_order(std::span<const load::HistoryReader> histories,
                                                       uint32_t trader_count, WorkerPool& pool) {
   std::vector<Result<std::vector<protocol::Height>>> history_heights(histories.size());
-  pool.run_parallel(histories.size(), 1, [&](size_t begin, size_t end) {
-    for (size_t i = begin; i < end; ++i)
-      history_heights[i] = find_lowest_previous_heights(histories[i].get_path(), trader_count);
+  pool.run_for_each(histories.size(), 1, [&](size_t i) {
+    history_heights[i] = find_lowest_previous_heights(histories[i].get_path(), trader_count);
   });
   std::vector heights(trader_count, no_height);
   for (const auto& lowest : history_heights) {

@@ -122,9 +122,7 @@ class Registrar final : public client::Listener {
 
 std::vector<crypto::TraderKeys> derive_all_keys(const Devnet& devnet, WorkerPool& pool) {
   std::vector keys(devnet.header.trader_count, devnet.derive_trader_keys(0));
-  pool.run_parallel(keys.size(), 256, [&](size_t begin, size_t end) {
-    for (size_t index = begin; index < end; ++index) keys[index] = devnet.derive_trader_keys(index);
-  });
+  pool.run_for_each(keys.size(), 256, [&](size_t index) { keys[index] = devnet.derive_trader_keys(index); });
   return keys;
 }
 

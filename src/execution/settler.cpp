@@ -21,19 +21,6 @@ constexpr size_t task_account_count = 64;
 constexpr size_t task_output_count = 64;
 constexpr size_t task_channel_count = 32;
 
-// Unlike WorkerPool::run_parallel(), never passes more than `grain` indexes, which bounds a range's memory.
-void run_ranges(WorkerPool& pool, size_t count, size_t grain, const auto& body) {
-  pool.run_parallel(count, grain, [&](size_t begin, size_t end) {
-    for (; begin < end; begin += grain) body(begin, std::min(end, begin + grain));
-  });
-}
-
-void run_each(WorkerPool& pool, size_t count, size_t grain, const auto& body) {
-  pool.run_parallel(count, grain, [&](size_t begin, size_t end) {
-    for (size_t index = begin; index < end; ++index) body(index);
-  });
-}
-
 // The indexes below `count`, ascending by get_value(index). A value starts with 8 bytes that are compared first and
 // nearly always decide, so the sort moves and reads only those.
 std::vector<uint32_t> sort_indexes(size_t count, const auto& get_value) {
@@ -97,23 +84,21 @@ class BlockSettlement {
   }
 
   void settle(BlockResult& result, ResultHeader& header, WorkerPool& pool) {
-    run_each(pool, updates_.size(), task_account_count, [&](size_t index) { build_update(index); });
+    pool.run_for_each(updates_.size(), task_account_count, [&](size_t index) { build_update(index); });
 
     outputs_.resize(get_padded_count(notes_.size(), "output-count"));
-    output_leaves_.resize(outputs_.size());
-    run_ranges(pool, outputs_.size(), task_output_count, [&](size_t begin, size_t end) { create_outputs(begin, end); });
+    pool.run_parallel(outputs_.size(), task_output_count,
+                      [&](size_t begin, size_t end) { create_outputs(begin, end); });
 
-    // The first task sorts the outputs while the others hash the updates.
-    std::vector<Hash> leaves(get_padded_count(updates_.size(), "update-count"));
-    run_each(pool, 1 + (leaves.size() + task_account_count - 1) / task_account_count, 1, [&](size_t task) {
-      if (task == 0) return sort_outputs(result, header);
-      const size_t end = std::min(leaves.size(), task * task_account_count);
-      for (size_t index = (task - 1) * task_account_count; index < end; ++index) {
-        leaves[index] = index < updates_.size() ? updates_[index].compute_leaf_hash()
-                                                : secret_.compute_prf("dummy-update", height_.value, index);
+    // Each tree has sequential steps, which overlap with the work on the other.
+    pool.run_for_each(2, 1, [&](size_t task) {
+      if (task == 0) {
+        result.updates = commit_updates(pool);
+      } else {
+        result.outputs = sort_outputs();
+        header.output_root = compute_output_root(result.outputs, pool);
       }
     });
-    result.updates = AccountUpdates(std::move(updates_), leaves);
   }
 
  private:
@@ -212,20 +197,23 @@ class BlockSettlement {
     for (size_t index = real_end; index < end; ++index) {
       outputs_[index] = crypto::create_dummy_output(secret_, height_.value, index);
     }
-    std::ranges::transform(std::span(outputs_).subspan(begin, end - begin), &output_leaves_[begin],
-                           compute_output_leaf);
   }
 
-  void sort_outputs(BlockResult& result, ResultHeader& header) const {
+  std::vector<crypto::StealthOutput> sort_outputs() const {
     const auto get_output = [&](uint32_t index) -> const crypto::StealthOutput& { return outputs_[index]; };
-    crypto::MerkleAccumulator tree;
-    result.outputs.reserve(outputs_.size());
-    for (const uint32_t index : sort_indexes(outputs_.size(), get_output)) {
-      result.outputs.push_back(outputs_[index]);
-      tree.append(output_leaves_[index]);
-    }
-    header.output_count = static_cast<uint32_t>(outputs_.size());
-    header.output_root = tree.get_root();
+    std::vector<crypto::StealthOutput> sorted;
+    sorted.reserve(outputs_.size());
+    std::ranges::transform(sort_indexes(outputs_.size(), get_output), std::back_inserter(sorted), get_output);
+    return sorted;
+  }
+
+  AccountUpdates commit_updates(WorkerPool& pool) {
+    std::vector<Hash> leaves(get_padded_count(updates_.size(), "update-count"));
+    pool.run_for_each(leaves.size(), task_account_count, [&](size_t index) {
+      leaves[index] = index < updates_.size() ? updates_[index].compute_leaf_hash()
+                                              : secret_.compute_prf("dummy-update", height_.value, index);
+    });
+    return {std::move(updates_), leaves};
   }
 
   const Effects& effects_;
@@ -240,14 +228,7 @@ class BlockSettlement {
   std::vector<size_t> note_offsets_;
   std::vector<PendingNote> notes_;
   std::vector<crypto::StealthOutput> outputs_;  // unsorted
-  std::vector<Hash> output_leaves_;
 };
-
-Hash compute_output_root(std::span<const crypto::StealthOutput> outputs) {
-  std::vector<Hash> leaves(outputs.size());
-  std::ranges::transform(outputs, leaves.begin(), compute_output_leaf);
-  return crypto::compute_merkle_root(leaves);
-}
 
 }  // namespace
 
@@ -271,6 +252,7 @@ BlockResultPtr Settler::settle(const Effects& effects, WorkerPool& pool) {
     derive_channels(effects, pool);
     BlockSettlement(effects, channels_).settle(*result, header, pool);
   }
+  header.output_count = static_cast<uint32_t>(result->outputs.size());
   header.update_root = result->updates.get_root();
   if (effects.next_epoch) header.next_epoch_hash = compute_hash(*effects.next_epoch);
 
@@ -294,7 +276,7 @@ void Settler::derive_channels(const Effects& effects, WorkerPool& pool) {
     if (*account.index >= channels_.size()) channels_.resize(*account.index + 1);
     if (!channels_[*account.index]) missing.push_back(&account);
   }
-  run_ranges(pool, missing.size(), task_channel_count, [&](size_t begin, size_t end) {
+  pool.run_parallel(missing.size(), task_channel_count, [&](size_t begin, size_t end) {
     std::vector<crypto::StealthRecipient> recipients;
     for (size_t i = begin; i < end; ++i) recipients.push_back({missing[i]->id, missing[i]->stealth_keys});
     const Channels derived =

@@ -26,10 +26,8 @@ tl::unexpected<storage::StorageError> make_history_error() {
 template <class T, class RunRange>
 StorageResult<std::vector<T>> collect_parallel(WorkerPool& pool, size_t count, size_t grain, RunRange run_range) {
   std::vector<StorageResult<std::vector<T>>> parts((count + grain - 1) / grain);
-  pool.run_parallel(parts.size(), 1, [&](size_t begin, size_t end) {
-    for (size_t part = begin; part < end; ++part)
-      parts[part] = run_range(part * grain, std::min(count, (part + 1) * grain));
-  });
+  pool.run_for_each(parts.size(), 1,
+                    [&](size_t part) { parts[part] = run_range(part * grain, std::min(count, (part + 1) * grain)); });
   std::vector<T> all;
   for (auto& part : parts) std::ranges::move(TUVALO_TRY(part), std::back_inserter(all));
   return all;

@@ -106,10 +106,8 @@ Result<> Follower::check_body(const protocol::FullBlock& body, const protocol::R
     }
   }
   std::atomic<size_t> invalid_count = 0;
-  pool_.run_parallel(accepted.size(), 16, [&](size_t begin, size_t end) {
-    for (size_t index = begin; index < end; ++index) {
-      if (!crypto::verify_envelope_proof(*accepted[index], config_.genesis.proof_iteration_count)) ++invalid_count;
-    }
+  pool_.run_for_each(accepted.size(), 16, [&](size_t index) {
+    if (!crypto::verify_envelope_proof(*accepted[index], config_.genesis.proof_iteration_count)) ++invalid_count;
   });
   if (invalid_count > 0) {
     return make_error("validators certified {} invalid proofs at height {}", invalid_count.load(), header.height);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "protocol/withdrawal.hpp"
+#include "util/task_runner.hpp"
 
 namespace tuvalo::protocol {
 
@@ -46,5 +47,7 @@ crypto::NoteBytes encode_note(const Note& note, const Hash& mask);
 
 // The leaf of `output` under ResultHeader::output_root.
 Hash compute_output_leaf(const crypto::StealthOutput& output);
+// ResultHeader::output_root of a block's `outputs`, which are in their published order.
+Hash compute_output_root(std::span<const crypto::StealthOutput> outputs, WorkerPool& pool = get_inline_pool());
 
 }  // namespace tuvalo::protocol

@@ -127,9 +127,7 @@ Result<> check_history(const HeightHistory& history, const TrustedRoot& expected
   if (crypto::compute_tagged_hash(PublicResult::tag, history.outputs.public_result) != header.public_hash) {
     return make_error("the public result does not match public_hash");
   }
-  std::vector<Hash> leaves(history.outputs.outputs.size());
-  std::ranges::transform(history.outputs.outputs, leaves.begin(), compute_output_leaf);
-  if (crypto::compute_merkle_root(leaves) != header.output_root) {
+  if (compute_output_root(history.outputs.outputs) != header.output_root) {
     return make_error("the outputs do not match output_root");
   }
   if (history.updates) return check_updates(*history.updates, header.update_root);
