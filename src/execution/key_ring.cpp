@@ -16,13 +16,11 @@ bool is_key_allowed(Epoch key_epoch, Epoch epoch) {
   return key_epoch.value > 0 && key_epoch <= epoch && epoch.value - key_epoch.value <= 1;
 }
 
-// Calls `visit` with each key of `keys` that an envelope of the batch names and may name.
-void visit_used_keys(const Batch& batch, const KeyRing& keys, const auto& visit) {
+// Calls `visit` with the result of EpochKey::open_batch() for each key of `keys` that the batch uses.
+void open_with_each_key(const Batch& batch, const KeyRing& keys, const auto& visit) {
   for (const Epoch epoch : {batch.header.epoch, batch.header.epoch - 1}) {
-    const EpochKeyPtr key = is_key_allowed(epoch, batch.header.epoch) ? keys.find_key(epoch) : nullptr;
-    if (key &&
-        std::ranges::find(batch.body.envelopes, epoch.value, crypto::get_key_epoch) != batch.body.envelopes.end())
-      visit(*key);
+    const EpochKeyPtr key = keys.find_key(epoch);
+    if (const auto orders = key ? key->open_batch(batch) : nullptr) visit(*orders);
   }
 }
 
@@ -49,16 +47,17 @@ EpochKey::OpenerLease EpochKey::borrow_opener() const {
           }};
 }
 
-std::shared_ptr<const OpenedEnvelopes> EpochKey::open_batch(const Batch& batch) const {
+std::shared_ptr<const DecryptedOrders> EpochKey::open_batch(const Batch& batch) const {
+  if (!is_key_allowed(epoch_, batch.header.epoch)) return nullptr;
   if (const std::lock_guard lock(mutex_); opened_batches_.contains(batch.header.hash)) {
     return opened_batches_.at(batch.header.hash);
   }
   const auto& envelopes = batch.body.envelopes;
-  auto opened = std::make_shared<OpenedEnvelopes>(envelopes.size());
+  if (std::ranges::find(envelopes, epoch_.value, crypto::get_key_epoch) == envelopes.end()) return nullptr;
+  auto opened = std::make_shared<DecryptedOrders>(envelopes.size());
   const OpenerLease opener = borrow_opener();
   for (size_t i = 0; i < envelopes.size(); ++i) {
-    if (crypto::get_key_epoch(envelopes[i]) != epoch_.value) continue;
-    if (const auto action = opener->open(envelopes[i])) (*opened)[i] = *action;
+    if (const auto action = opener->open(envelopes[i])) (*opened)[i] = {*action, crypto::get_commitment(envelopes[i])};
   }
 
   const std::lock_guard lock(mutex_);
@@ -110,22 +109,17 @@ Result<OpenedEnvelopes, MissingKey> open_envelopes(const Batch& batch, const Key
       return tl::unexpected(MissingKey{key_epoch});
     }
   }
-  return open_available_envelopes(batch, keys);
-}
-
-OpenedEnvelopes open_available_envelopes(const Batch& batch, const KeyRing& keys) {
   OpenedEnvelopes opened(batch.body.envelopes.size());
-  visit_used_keys(batch, keys, [&](const EpochKey& key) {
-    const auto opened_by_key = key.open_batch(batch);
+  open_with_each_key(batch, keys, [&](const DecryptedOrders& orders) {
     for (size_t i = 0; i < opened.size(); ++i) {
-      if ((*opened_by_key)[i]) opened[i] = (*opened_by_key)[i];
+      if (orders[i]) opened[i] = orders[i]->signed_action;
     }
   });
   return opened;
 }
 
 void prefetch_envelopes(const Batch& batch, const KeyRing& keys) {
-  visit_used_keys(batch, keys, [&](const EpochKey& key) { key.open_batch(batch); });
+  open_with_each_key(batch, keys, [](const DecryptedOrders& /*orders*/) {});
 }
 
 }  // namespace tuvalo::execution

@@ -14,6 +14,13 @@ namespace tuvalo::execution {
 // before, or does not decrypt to its commitment. Signatures and proofs are not checked.
 using OpenedEnvelopes = std::vector<std::optional<crypto::SignedAction>>;
 
+// An envelope's plaintext with its commitment, so that execution need not read the envelope again.
+struct DecryptedOrder {
+  crypto::SignedAction signed_action;
+  protocol::OrderId id{};
+};
+using DecryptedOrders = std::vector<std::optional<DecryptedOrder>>;
+
 // One epoch's secret with its cached session keys and recently decrypted batches. Thread-safe.
 class EpochKey {
  public:
@@ -29,9 +36,9 @@ class EpochKey {
   crypto::EnvelopeOpener create_opener() const;
   // Takes a lock, so borrow once per batch.
   OpenerLease borrow_opener() const;
-  // Decrypts the envelopes that name this key, and leaves the other entries empty. Verification and execution both
-  // need them, and execution need not wait for finality to start, so the result is kept until forget_batch().
-  std::shared_ptr<const OpenedEnvelopes> open_batch(const protocol::Batch& batch) const;
+  // Decrypts the envelopes that name this key, and leaves the other entries empty. Null if there is none, or if the
+  // batch may not use this key. Verification and execution both need the result, so it is kept until forget_batch().
+  std::shared_ptr<const DecryptedOrders> open_batch(const protocol::Batch& batch) const;
   void forget_batch(const protocol::Hash& digest) const;
   // Frees the cached session keys and batches. They are derived again on demand.
   void clear_cache() const;
@@ -43,7 +50,7 @@ class EpochKey {
   mutable std::mutex mutex_;
   mutable std::shared_ptr<crypto::SessionCache> sessions_;  // Null until an opener needs it.
   mutable std::vector<std::unique_ptr<crypto::EnvelopeOpener>> idle_openers_;
-  mutable boost::unordered_flat_map<protocol::Hash, std::shared_ptr<const OpenedEnvelopes>, FixedBytesHash>
+  mutable boost::unordered_flat_map<protocol::Hash, std::shared_ptr<const DecryptedOrders>, FixedBytesHash>
       opened_batches_;
   // The digests and envelope counts of the newest batches opened, which bound those that are never forgotten.
   mutable std::deque<std::pair<protocol::Hash, size_t>> opening_order_;
@@ -77,10 +84,7 @@ struct MissingKey {
 // caller then cannot judge the batch, and must not call it invalid.
 [[nodiscard]] Result<OpenedEnvelopes, MissingKey> open_envelopes(const protocol::Batch& batch, const KeyRing& keys);
 
-// The same, but envelopes under a key that `keys` lacks are left empty.
-OpenedEnvelopes open_available_envelopes(const protocol::Batch& batch, const KeyRing& keys);
-
-// Makes a later call of either function for this batch cheap.
+// Makes a later EpochKey::open_batch() cheap.
 void prefetch_envelopes(const protocol::Batch& batch, const KeyRing& keys);
 
 }  // namespace tuvalo::execution

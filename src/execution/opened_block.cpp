@@ -43,14 +43,18 @@ class BlockOpener {
       : keys_(std::move(keys)), key_epochs_(std::move(key_epochs)) {}
 
   void open_orders(const VerifiedBatch& entry, std::span<OpenedOrder> orders) const {
-    OpenedEnvelopes opened = open_available_envelopes(*entry.batch, keys_);
-    for (const Epoch epoch : key_epochs_) keys_.find_key(epoch)->forget_batch(entry.batch->header.hash);
+    std::vector<bool> is_rejected(orders.size());
     for (const uint16_t index : entry.verdict.invalid_indexes) {
-      if (index < opened.size()) opened[index].reset();
+      if (index < orders.size()) is_rejected[index] = true;
     }
-    for (size_t i = 0; i < opened.size(); ++i) {
-      const crypto::Envelope& envelope = entry.batch->body.envelopes[i];
-      if (opened[i] && is_in_use(Epoch(crypto::get_key_epoch(envelope)))) open_order(envelope, *opened[i], orders[i]);
+    for (const Epoch epoch : key_epochs_) {
+      const EpochKeyPtr key = keys_.find_key(epoch);
+      const auto decrypted = key->open_batch(*entry.batch);
+      if (!decrypted) continue;
+      key->forget_batch(entry.batch->header.hash);
+      for (size_t i = 0; i < orders.size(); ++i) {
+        if ((*decrypted)[i] && !is_rejected[i]) open_order(*(*decrypted)[i], orders[i]);
+      }
     }
   }
 
@@ -70,14 +74,14 @@ class BlockOpener {
  private:
   bool is_in_use(Epoch epoch) const { return std::ranges::find(key_epochs_, epoch) != key_epochs_.end(); }
 
-  void open_order(const crypto::Envelope& envelope, const crypto::SignedAction& signed_action,
-                  OpenedOrder& order) const {
+  void open_order(const DecryptedOrder& decrypted, OpenedOrder& order) const {
+    const auto& [signed_action, id] = decrypted;
     const std::optional<Action> action = decode_action(signed_action.action);
     order.is_valid = true;
     order.is_well_formed = action.has_value();
     order.action = action ? *action : Action{decode_expiry(signed_action.action)};
     order.signer = signed_action.signer;
-    order.id = crypto::get_commitment(envelope);
+    order.id = id;
     if (const auto* registration = std::get_if<Register>(&order.action.body)) {
       // The action may have been sealed again since the proof was made, so either key will do.
       order.has_valid_possession_proof = std::ranges::any_of(key_epochs_, [&](Epoch epoch) {
@@ -133,16 +137,13 @@ Result<OpenedBlockPtr, MissingKey> open_block(const FullBlock& block, const Epoc
     offsets.push_back(offsets.back() + entry.batch->body.envelopes.size());
   opened->orders.resize(offsets.back());
   const size_t grain = std::max<size_t>(1, block.batches.size() * task_envelope_count / (offsets.back() + 1));
-  pool.run_parallel(block.batches.size(), grain, [&](size_t begin, size_t end) {
-    for (size_t i = begin; i < end; ++i)
-      opener.open_orders(block.batches[i], std::span(opened->orders).subspan(offsets[i]));
+  pool.run_for_each(block.batches.size(), grain, [&](size_t i) {
+    opener.open_orders(block.batches[i], std::span(opened->orders).subspan(offsets[i], offsets[i + 1] - offsets[i]));
   });
 
   const std::vector<RawRecord> raw_records = select_records(block);
   std::vector<std::optional<OpenedRecord>> records(raw_records.size());
-  pool.run_parallel(records.size(), 4, [&](size_t begin, size_t end) {
-    for (size_t i = begin; i < end; ++i) records[i] = opener.open_record(raw_records[i]);
-  });
+  pool.run_for_each(records.size(), 4, [&](size_t i) { records[i] = opener.open_record(raw_records[i]); });
   for (std::optional<OpenedRecord>& record : records) {
     if (record) opened->records.push_back(std::move(*record));
   }
