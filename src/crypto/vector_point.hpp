@@ -125,6 +125,13 @@ TUVALO_VECTOR_INLINE Element permute_elements(const Element& low, const Element&
   return result;
 }
 
+// The tables of many keys exceed the processor's cache.
+TUVALO_VECTOR_INLINE void prefetch_window(const BaseWindow& window) {
+  const auto* lines = reinterpret_cast<const Lanes*>(&window);
+#pragma GCC unroll 20
+  for (size_t i = 0; i < sizeof window / sizeof(Lanes); ++i) __builtin_prefetch(&lines[i]);
+}
+
 struct LaneBase {
   const BaseTable* table = nullptr;
   LaneMask lanes = all_lanes;
@@ -139,6 +146,7 @@ TUVALO_VECTOR inline Point add_base_multiple(const Point& point, const Scalar& s
     AffinePoint term{};
     for (const LaneBase& base : bases) {
       const auto& [low, high] = (*base.table)[window];
+      if (window + 1 < window_count) prefetch_window((*base.table)[window + 1]);
       term = {select_element(base.lanes, permute_elements(low.x, high.x, digit.magnitude - 1), term.x),
               select_element(base.lanes, permute_elements(low.y, high.y, digit.magnitude - 1), term.y)};
     }
