@@ -58,11 +58,15 @@ size_t CheckDispatcher::Worker::get_free_item_count() const {
   return std::min(window - std::min(window, pending_item_count), max_request_item_count);
 }
 
-// One request per job. If one request filled the window, every thread would wait for the slowest to finish it.
+// One request per job, or per task if jobs are smaller. If one request filled the window, every thread would wait for
+// the slowest to finish it. While each thread has a request, the last items wait to fill a task, or for a reply.
 void CheckDispatcher::dispatch_locally(size_t item_count) {
-  while (item_count > 0) {
-    const size_t request_item_count = std::min(item_count, queue_.front().end - queue_.front().begin);
-    send_request(workers_.back(), request_item_count);
+  Worker& pool = workers_.back();
+  const size_t task_item_count = get_task_item_count(proof_iteration_count_);
+  while (item_count >= (pool.requests.size() < pool.thread_count ? 1 : task_item_count)) {
+    const size_t job_item_count = queue_.front().end - queue_.front().begin;
+    const size_t request_item_count = std::min(item_count, std::max(job_item_count, task_item_count));
+    send_request(pool, request_item_count);
     item_count -= request_item_count;
   }
 }

@@ -113,6 +113,24 @@ TEST_F(CheckDispatcherTest, LocalPoolFlagsBadProofsAndSignatures) {
   EXPECT_EQ(check_items(), expected_flags);
 }
 
+TEST_F(CheckDispatcherTest, SmallJobsShareTheTasksOfTheLocalPool) {
+  start_dispatcher({});
+  const auto flags = std::make_shared<Bytes>();
+  const auto done = std::make_shared<std::promise<void>>();
+  const std::future<void> future = done->get_future();
+  loop.post([=, this] {
+    for (const crypto::VerificationItem& item : items) {
+      dispatcher->check_items({item}, [=, this](const Bytes& valid_flags) {
+        flags->push_back(valid_flags.at(0));
+        if (flags->size() == items.size()) done->set_value();
+      });
+    }
+  });
+  ASSERT_EQ(future.wait_for(timeout), std::future_status::ready);
+  EXPECT_EQ(*flags, expected_flags);
+  EXPECT_EQ(pool.task_count, 3);
+}
+
 TEST_F(CheckDispatcherTest, VerifierFlagsBadProofsAndSignatures) {
   connect_dispatcher(start_verifier());
   // On a loaded machine a reply can miss its timeout, and the local pool then repeats the check.

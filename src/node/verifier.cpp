@@ -9,11 +9,6 @@ namespace {
 
 constexpr size_t max_pending_item_count = 65'536;
 
-// About a millisecond of work, against some microseconds to wake a thread. Signatures are cheaper in larger groups.
-size_t get_task_item_count(uint32_t proof_iteration_count) {
-  return crypto::signature_batch_size * (proof_iteration_count > 0 ? 1 : 32);
-}
-
 struct PoolJob {
   VerifyRequest request;
   std::function<void(VerifyReply)> on_done;
@@ -23,6 +18,10 @@ struct PoolJob {
 };
 
 }  // namespace
+
+size_t get_task_item_count(uint32_t proof_iteration_count) {
+  return crypto::signature_batch_size * (proof_iteration_count > 0 ? 1 : 32);
+}
 
 void verify_on_pool(WorkerPool& pool, const Clock& clock, VerifyRequest request,
                     std::function<void(VerifyReply)> on_done) {

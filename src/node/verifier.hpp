@@ -9,6 +9,9 @@
 
 namespace tuvalo::node {
 
+// About a millisecond of work, against some microseconds to wake a thread. Signatures are cheaper in larger groups.
+size_t get_task_item_count(uint32_t proof_iteration_count);
+
 // Spreads the request over the pool, and calls `on_done` on one of the pool's threads.
 void verify_on_pool(WorkerPool& pool, const Clock& clock, VerifyRequest request,
                     std::function<void(VerifyReply)> on_done);
