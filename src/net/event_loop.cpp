@@ -8,12 +8,10 @@ namespace tuvalo::net {
 using std::chrono::steady_clock;
 
 EventLoop::EventLoop(std::string_view name, Priority priority, WorkerPool& handshake_pool, WorkerPool& resolver_pool)
-    : priority_(priority), network_(std::make_unique<TcpNetwork>(*this, handshake_pool, resolver_pool)) {
-  sem_init(&ownership_, 0, 0);
-  thread_ = start_thread(std::string(name), priority, [this] { run_thread(); });
-}
+    : network_(std::make_unique<TcpNetwork>(*this, handshake_pool, resolver_pool)),
+      thread_(start_thread(std::string(name), priority, [this] { run_thread(); })) {}
 
-EventLoop::~EventLoop() { sem_destroy(&ownership_); }
+EventLoop::~EventLoop() = default;
 
 void EventLoop::post(Task task) {
   if (is_stopping_) return;
@@ -41,28 +39,6 @@ Network& EventLoop::get_network() { return *network_; }
 void EventLoop::defer(Task task) {
   if (is_stopping_ || !is_current()) return post(std::move(task));
   deferred_tasks_.push_back(std::move(task));
-}
-
-void EventLoop::dispatch(Task task) {
-  if (!try_borrow()) return post(std::move(task));
-  const EventLoop* const caller = std::exchange(current_loop, this);
-  run_task(std::move(task));
-  run_flushes();
-  current_loop = caller;
-  if (!prepare_to_block()) poller_.interrupt();
-  sem_post(&ownership_);
-}
-
-bool EventLoop::try_borrow() {
-  const EventLoop* const caller = current_loop;
-  // A thread of lower priority could lose its core while it holds this loop.
-  if (caller == nullptr || caller->priority_ != priority_) return false;
-  if (caller->waiting_handler_count_ > 0 || caller->queue_.has_collected_tasks()) return false;
-  if (wait_number_ % 2 == 0 || sem_trywait(&ownership_) != 0) return false;
-  // The task must not overtake posted ones.
-  if (queue_.is_empty()) return true;
-  sem_post(&ownership_);
-  return false;
 }
 
 void EventLoop::defer_flush(Task flush) {
@@ -93,8 +69,7 @@ void EventLoop::discard_tasks() {
 void EventLoop::run_thread() {
   current_loop = this;
   while (!is_stopping_) {
-    wait_for_events();
-    run_socket_handlers();
+    for (Task& handler : wait_for_events()) run_task(std::move(handler));
     run_due_timers();
     run_posted_tasks();
     run_flushes();
@@ -102,29 +77,13 @@ void EventLoop::run_thread() {
 }
 
 // A producer pushes and then reads wait_number_, and this does the reverse, so at least one sees the other.
-void EventLoop::wait_for_events() {
-  if (!queue_.is_empty() || !prepare_to_block()) return poller_.wait(false);
+std::vector<Task> EventLoop::wait_for_events() {
+  if (!queue_.is_empty() || !deferred_tasks_.empty() || !flushes_.empty()) return poller_.wait(TimePoint::min());
+  const TimePoint deadline = timers_.empty() ? TimePoint::max() : timers_.begin()->first;
   ++wait_number_;
-  const bool may_block = queue_.is_empty();
-  sem_post(&ownership_);
-  poller_.wait(may_block);
+  std::vector<Task> handlers = poller_.wait(queue_.is_empty() ? deadline : TimePoint::min());
   ++wait_number_;
-  while (sem_wait(&ownership_) != 0) continue;  // Interrupted by a signal.
-}
-
-// Returns false if anything but a posted task is ready.
-bool EventLoop::prepare_to_block() {
-  return deferred_tasks_.empty() && flushes_.empty() &&
-         poller_.set_deadline(timers_.empty() ? TimePoint::max() : timers_.begin()->first);
-}
-
-void EventLoop::run_socket_handlers() {
-  std::vector<Task> handlers = poller_.take_ready_handlers();
-  waiting_handler_count_ = handlers.size();
-  for (Task& handler : handlers) {
-    --waiting_handler_count_;
-    run_task(std::move(handler));
-  }
+  return handlers;
 }
 
 void EventLoop::run_due_timers() {

@@ -1,10 +1,6 @@
 // One thread that runs tasks, timers and socket handlers. Each iteration runs the ready sockets' handlers, the due
 // timers, the posted tasks and then the flushes. What these add waits for the next, so nothing starves.
-//
-// The thread owns the loop's state except while it blocks. Then dispatch() may lend it to another loop's thread.
 #pragma once
-
-#include <semaphore.h>
 
 #include <map>
 #include <thread>
@@ -27,10 +23,9 @@ class EventLoop final : public Loop {
   void post_after(Duration delay, Task task) override;
   Network& get_network() override;
   void defer(Task task) override;
-  void dispatch(Task task) override;
 
   Poller& get_poller() { return poller_; }
-  // True in the loop's tasks, and on every thread after join().
+  // True on the loop's thread, and on every thread after join().
   bool is_accessible() const { return is_joined_ || is_current(); }
   bool is_stopping() const { return is_stopping_; }
 
@@ -49,10 +44,7 @@ class EventLoop final : public Loop {
 
   bool is_current() const { return current_loop == this; }
   void run_thread();
-  void wait_for_events();
-  bool prepare_to_block();
-  bool try_borrow();
-  void run_socket_handlers();
+  std::vector<Task> wait_for_events();
   void run_due_timers();
   void run_posted_tasks();
   void run_task(Task task);
@@ -62,15 +54,11 @@ class EventLoop final : public Loop {
 
   static inline thread_local const EventLoop* current_loop = nullptr;
 
-  const Priority priority_;
-  // Available only while the thread blocks. Unlike a mutex, it may be tried by the thread that holds it.
-  sem_t ownership_{};
   TaskQueue queue_;
   Poller poller_;
   // Odd while the thread may block. One interrupt per such value suffices.
   std::atomic<uint64_t> wait_number_ = 0;
   std::atomic<uint64_t> interrupted_wait_number_ = 0;
-  size_t waiting_handler_count_ = 0;
   std::multimap<TimePoint, Task> timers_;
   std::vector<Task> deferred_tasks_;
   std::vector<Task> flushes_;

@@ -1,16 +1,16 @@
 #include "net/poller.hpp"
 
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
 #include <sys/timerfd.h>
-
-#include <span>
 
 #include "util/assert.hpp"
 
 namespace tuvalo::net {
 namespace {
 
+constexpr size_t max_events_per_wait = 128;
 // The key of a registration holds its descriptor in the low half, and is never zero.
 constexpr uint64_t no_registration_key = 0;
 
@@ -55,24 +55,12 @@ void Poller::set_handler(int descriptor, Direction direction, bool is_ready, Tas
   if (is_ready || waiter.has_missed_edge || is_at_end) notify_waiter(waiter);
 }
 
-bool Poller::set_deadline(TimePoint deadline) {
-  if (!ready_handlers_.empty() || deadline <= std::chrono::steady_clock::now()) return false;
-  // `deadline` is in the future, so a timer that is already set to it has not expired.
-  if (std::exchange(timer_deadline_, deadline) == deadline) return true;
-  const std::chrono::nanoseconds time = deadline.time_since_epoch();
-  const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
-  timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
-  return true;
-}
-
-void Poller::wait(bool may_block) {
-  event_count_ = std::max(0, epoll_wait(epoll_.get(), events_.data(), std::ssize(events_), may_block ? -1 : 0));
-}
-
-std::vector<Task> Poller::take_ready_handlers() {
-  for (const epoll_event& event : std::span(events_).first(std::exchange(event_count_, 0))) {
-    dispatch_event(event.data.u64, event.events);
-  }
+std::vector<Task> Poller::wait(TimePoint deadline) {
+  const bool may_block = ready_handlers_.empty() && deadline > std::chrono::steady_clock::now();
+  if (may_block) set_timer(deadline);
+  std::array<epoll_event, max_events_per_wait> events;
+  const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), may_block ? -1 : 0);
+  for (int index = 0; index < event_count; ++index) dispatch_event(events[index].data.u64, events[index].events);
   return std::exchange(ready_handlers_, {});
 }
 
@@ -98,6 +86,14 @@ void Poller::dispatch_event(uint64_t key, uint32_t events) {
 void Poller::notify_waiter(Waiter& waiter) {
   waiter.has_missed_edge = !waiter.handler;
   if (waiter.handler) ready_handlers_.push_back(std::exchange(waiter.handler, {}));
+}
+
+// `deadline` is in the future, so a timer that is set to it has not expired yet.
+void Poller::set_timer(TimePoint deadline) {
+  if (std::exchange(timer_deadline_, deadline) == deadline) return;
+  const std::chrono::nanoseconds time = deadline.time_since_epoch();
+  const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
+  timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
 }
 
 }  // namespace tuvalo::net

@@ -2,8 +2,6 @@
 // packet costs no system call but the wait and its own read (journal/message-costs.md).
 #pragma once
 
-#include <sys/epoll.h>
-
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
@@ -12,7 +10,7 @@
 
 namespace tuvalo::net {
 
-// Apart from wait() and interrupt(), it must be used by one thread at a time.
+// Apart from interrupt(), it must be used by one thread at a time.
 class Poller {
  public:
   using TimePoint = std::chrono::steady_clock::time_point;
@@ -28,11 +26,8 @@ class Poller {
   // or if the input has ended. Each direction has at most one handler.
   void set_handler(int descriptor, Direction direction, bool is_ready, Task handler);
 
-  // Makes wait() end at `deadline`. Returns false if that has passed or a handler is ready, so wait() must not block.
-  bool set_deadline(TimePoint deadline);
-  // Collects events for take_ready_handlers(). Another thread may call the functions above meanwhile.
-  void wait(bool may_block);
-  std::vector<Task> take_ready_handlers();
+  // Returns the ready handlers. While there are none, it blocks until `deadline` or interrupt().
+  std::vector<Task> wait(TimePoint deadline);
   // Ends the current wait(), or else the next one.
   void interrupt();
   void discard_handlers();
@@ -53,6 +48,7 @@ class Poller {
   bool try_watch(int descriptor, uint32_t events, uint64_t key);
   void dispatch_event(uint64_t key, uint32_t events);
   void notify_waiter(Waiter& waiter);
+  void set_timer(TimePoint deadline);
 
   FileDescriptor epoll_;
   // Neither is ever read: each write to the first and each expiry of the second is an edge.
@@ -61,8 +57,6 @@ class Poller {
   TimePoint timer_deadline_ = TimePoint::max();
   boost::unordered_flat_map<int, Registration> registrations_;
   uint64_t registration_count_ = 0;
-  std::array<epoll_event, 128> events_{};
-  size_t event_count_ = 0;
   std::vector<Task> ready_handlers_;
 };
 

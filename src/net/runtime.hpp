@@ -25,9 +25,6 @@ class Loop : public TaskRunner {
   // Like post(), but when called on the loop, `task` may overtake waiting tasks and sockets. It saves a message a pass
   // through the queue. A task must not defer itself without end.
   virtual void defer(Task task) { post(std::move(task)); }
-  // Like post(), but if this loop is idle and the calling one has nothing else ready, the calling thread may run `task`
-  // at once as a task of this loop. That saves waking a thread, and blocks the caller for as long as `task` runs.
-  virtual void dispatch(Task task) { post(std::move(task)); }
 };
 
 // Loops and pools start at once and live as long as the runtime.

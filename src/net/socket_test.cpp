@@ -19,10 +19,7 @@ class SocketTest : public testing::Test {
   void request_read() {
     socket.wait_until_readable([] {});
   }
-  size_t take_ready_count() {
-    poller.wait(false);
-    return poller.take_ready_handlers().size();
-  }
+  size_t take_ready_count() { return poller.wait(Poller::TimePoint::min()).size(); }
 
   Poller poller;
   Socket socket{poller};

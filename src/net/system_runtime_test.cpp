@@ -47,33 +47,6 @@ TEST(SystemRuntimeTest, TaskPassedBetweenTwoLoopsWakesEach) {
   unfinished.wait();
 }
 
-TEST(SystemRuntimeTest, DispatchBorrowsAnIdleLoopAndKeepsTheOrderOfTasks) {
-  constexpr size_t min_borrow_count = 100;
-  size_t sent_count = 0;
-  size_t run_count = 0;
-  std::atomic<size_t> borrow_count = 0;
-  std::latch unfinished(1);
-  Task send_tasks;
-  SystemRuntime runtime;
-  Loop& caller = runtime.create_loop("caller", Priority::latency_critical);
-  Loop& target = runtime.create_loop("target", Priority::latency_critical);
-  const auto make_task = [&] {
-    return [&, index = sent_count++, caller_id = std::this_thread::get_id()] {
-      EXPECT_EQ(run_count++, index);
-      borrow_count += std::this_thread::get_id() == caller_id;
-    };
-  };
-  send_tasks = [&] {
-    if (borrow_count >= min_borrow_count)
-      return target.dispatch([&] { target.post_after(1ms, [&] { unfinished.count_down(); }); });
-    if (sent_count % 3 == 0) target.post(make_task());
-    target.dispatch(make_task());
-    caller.post_after(20us, send_tasks);
-  };
-  caller.post(send_tasks);
-  unfinished.wait();
-}
-
 TEST(SystemRuntimeTest, DeferredTasksOvertakeTasksPostedMeanwhile) {
   std::vector<int> order;
   std::latch unfinished(1);

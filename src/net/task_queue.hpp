@@ -26,7 +26,6 @@ class TaskQueue {
 
   // The functions below are for one consumer at a time.
 
-  bool has_collected_tasks() const { return collected_ != nullptr; }
   bool is_empty() const { return collected_ == nullptr && pushed_.load() == nullptr; }
 
   // Makes the tasks pushed so far visible to pop(), unless earlier ones are still waiting.

@@ -26,7 +26,7 @@ Result<> IngressService::start(WorkerPool& login_pool, const crypto::SigningKey&
 
 void IngressService::submit_batch(ingress::BatchToken token, protocol::BatchBody body,
                                   const protocol::BodyDigest& digest) {
-  context_.core.dispatch(
+  context_.core.post(
       [this, token, body = std::move(body), digest]() mutable { on_batch_(token, std::move(body), digest); });
 }
 

@@ -91,9 +91,8 @@ uint64_t PeerTransport::get_sent_byte_count() const {
 PeerTransport::Outbox& PeerTransport::get_outbox(Shard& shard) {
   if (!shard.outbox) {
     shard.outbox = std::make_shared<Outbox>();
-    core_.defer([&shard] {
-      shard.loop.dispatch([&shard, outbox = std::move(shard.outbox)] { transmit(*shard.mesh, *outbox); });
-    });
+    core_.defer(
+        [&shard] { shard.loop.post([&shard, outbox = std::move(shard.outbox)] { transmit(*shard.mesh, *outbox); }); });
   }
   return *shard.outbox;
 }
@@ -112,7 +111,7 @@ void PeerTransport::transmit(PeerMesh& mesh, const Outbox& outbox) {
 
 void PeerTransport::deliver_inbox(Shard& shard) {
   if (!shard.inbox) return;
-  core_.dispatch([this, inbox = std::move(shard.inbox)] {
+  core_.post([this, inbox = std::move(shard.inbox)] {
     for (Incoming& incoming : *inbox) on_message_(incoming.sender, std::move(incoming.message));
   });
 }
