@@ -38,6 +38,24 @@ becomes the limit, `O_DIRECT` is the next step.
 The finished log (`storage_bench`, 200 syncs, machine load about 15) has a median of 1.0 ms and a 99th percentile of
 4.1 ms at 180 MB/s, on a third of a core. At 9 MB/s: 1.0 and 3.4 ms.
 
+## Larger writes
+
+With one `pwrite` per batch, the log thread took 1.0-2.2 µs per order, mostly to allocate and clear single pages. A second probe
+wrote 3.4 MB and synced, 120 times, on a busy machine with Linux 7.3. Thread CPU in µs per 448 bytes, two rounds:
+
+| Option | Writes of 13 KB | Writes of 256 KiB |
+|---|---|---|
+| Append with write-back | 0.79, 0.72 | 1.60, **0.23** |
+| The same, dropping pages 64 MiB behind from the cache | 0.57, 0.67 | 0.19, 0.25 |
+| The same, dropping them at once | 0.72, 0.71 | 0.22, 0.24 |
+| `O_DIRECT` | | 0.15, 0.12 |
+
+I expected the cost to be that of fresh pages, and dropping old ones to cure it. It is the size of the write. The 1.60 did not
+repeat, and may be the virtual machine's first touch of that memory. The batches that the log thread receives together now share a write of
+up to about 256 KiB, and so do those of a block that an observer stores. At 70,000 orders/s the thread went from 1.04 to 0.74 µs
+per order. A buffer that outlives the call would make every write that large, but reads would have to search it. `O_DIRECT`
+would gain 0.1 µs more, at the costs named above.
+
 ## Recovery without a scan of history
 
 Batches arrive in any order and some are never finalized, so "scan from the oldest unfinalized record" is unbounded: one

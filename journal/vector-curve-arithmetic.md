@@ -61,7 +61,8 @@ the two quiet runs of three, µs per signature:
 | BIP-340 in eight lanes, 8 at a time (**chosen**) | 7.7; 7.8 | |
 | BIP-340 in eight lanes, 32 at a time | 7.1; 7.3 | |
 
-Ed25519 would change the wire format and verify slower. A key cache saves 12%, so none was built. A verification task now
+Ed25519 would change the wire format and verify slower. A cache of parsed keys saves 12%, so none was built; one of
+[whole tables](frequent-keys.md) came later. A verification task now
 holds 8 items instead of 6. The gain depends on full lanes: a lane's batch of one or two orders gains little or nothing. The
 stand-in proof is untouched.
 

@@ -311,8 +311,9 @@ class VectorBackend final : public CurveBackend {
 
 const CurveBackend* find_vector_backend() {
   if (!__builtin_cpu_supports("avx512ifma") || !__builtin_cpu_supports("avx512dq")) return nullptr;
-  static const VectorBackend backend;
-  return &backend;
+  // Never destroyed, so a thread that outlives main() does not lose its tables.
+  static const auto* const backend = new VectorBackend();
+  return backend;
 }
 
 }  // namespace tuvalo::crypto
