@@ -1,17 +1,23 @@
 #include "client/order_queue.hpp"
 
 namespace tuvalo::client {
+namespace {
+
+uint64_t get_prefix(const protocol::OrderId& id) { return std::bit_cast<std::array<uint64_t, 4>>(id)[0]; }
+
+}  // namespace
 
 bool OrderQueue::add(const Order& order) {
-  if (!numbers_.try_emplace(order.id, get_end()).second) return false;
+  if (!numbers_.try_emplace(get_prefix(order.id), get_end()).second) return false;
   if (orders_.full()) orders_.set_capacity(std::max<size_t>(4, 2 * orders_.capacity()));
   orders_.push_back(order);
   return true;
 }
 
 Order* OrderQueue::find(const protocol::OrderId& id) {
-  const auto found = numbers_.find(id);
-  return found != numbers_.end() ? find(found->second) : nullptr;
+  const auto found = numbers_.find(get_prefix(id));
+  Order* order = found != numbers_.end() ? find(found->second) : nullptr;
+  return order != nullptr && order->id == id ? order : nullptr;
 }
 
 Order* OrderQueue::find(OrderNumber number) {
@@ -22,7 +28,7 @@ Order* OrderQueue::find(OrderNumber number) {
 
 void OrderQueue::resolve(Order& order) {
   order.is_resolved = true;
-  numbers_.erase(order.id);
+  numbers_.erase(get_prefix(order.id));
   for (; !orders_.empty() && orders_.front().is_resolved; ++begin_) orders_.pop_front();
   first_unanswered_ = std::max(first_unanswered_, begin_);
   first_unsent_ = std::max(first_unsent_, begin_);

@@ -34,7 +34,7 @@ struct Order {
 // add() invalidates pointers and references to orders.
 class OrderQueue {
  public:
-  // Returns false if the id is unresolved already.
+  // Returns false if an unresolved order has the id, or by a chance of 2^-64 for each, its first eight bytes.
   bool add(const Order& order);
   // Null unless the order is unresolved.
   Order* find(const protocol::OrderId& id);
@@ -57,7 +57,8 @@ class OrderQueue {
 
  private:
   boost::circular_buffer<Order> orders_;
-  boost::unordered_flat_map<protocol::OrderId, OrderNumber, FixedBytesHash> numbers_;
+  // By the first eight bytes of the id, which keeps the table small enough for the cache.
+  boost::unordered_flat_map<uint64_t, OrderNumber> numbers_;
   OrderNumber begin_ = 0;
   OrderNumber first_unanswered_ = 0;
   OrderNumber first_unsent_ = 0;

@@ -19,14 +19,24 @@ uint64_t OrderTracker::add_order(const OrderRecord& order) {
   ++statistics_.get_interval(order.intended_time).sent_count;
   statistics_.send_lag.record(get_elapsed() - order.intended_time);
   ++progress_.sent_count;
-  if (free_tags_.empty()) {
-    free_tags_.push_back(slots_.size());
-    slots_.emplace_back();
-  }
-  const uint64_t tag = free_tags_.back();
-  free_tags_.pop_back();
+  const uint64_t tag = find_free_tag();
+  ++used_slot_count_;
   slots_[tag] = order;
   return tag;
+}
+
+// Slots are taken in the order of their memory, which the processor prefetches. At most half are in use at a wrap.
+uint64_t OrderTracker::find_free_tag() {
+  for (;; ++next_tag_) {
+    if (next_tag_ == slots_.size()) {
+      if (2 * used_slot_count_ >= slots_.size()) {
+        slots_.emplace_back();
+      } else {
+        next_tag_ = 0;
+      }
+    }
+    if (!slots_[next_tag_]) return next_tag_++;
+  }
 }
 
 void OrderTracker::reject_order(uint64_t tag, std::string_view reason) {
@@ -77,7 +87,7 @@ void OrderTracker::resolve_order(uint64_t tag, Resolution resolution, Duration t
   }
   history_.add_record(order);
   slots_[tag].reset();
-  free_tags_.push_back(tag);
+  --used_slot_count_;
 }
 
 void OrderTracker::count_finalized(const OrderRecord& order) {

@@ -33,7 +33,7 @@ class OrderTracker final : public client::Listener {
   uint64_t add_order(const OrderRecord& order);
   // The order never left this process.
   void reject_order(uint64_t tag, std::string_view reason);
-  size_t get_unresolved_count() const { return slots_.size() - free_tags_.size() - saved_orders_.size(); }
+  size_t get_unresolved_count() const { return used_slot_count_ - saved_orders_.size(); }
 
   const TrackerProgress& get_progress() const { return progress_; }
   // Records the remaining orders as unresolved. It is the last call.
@@ -64,6 +64,7 @@ class OrderTracker final : public client::Listener {
 
   Duration get_elapsed() const { return clock_.get_now() - start_time_; }
   OrderRecord& get_order(uint64_t tag) { return slots_.at(tag).value(); }
+  uint64_t find_free_tag();
   void resolve_saved_orders(size_t max_count);
   void post_saved_orders();
   void resolve_order(uint64_t tag, Resolution resolution, Duration time);
@@ -76,7 +77,8 @@ class OrderTracker final : public client::Listener {
   Instant start_time_;
   boost::unordered_flat_map<protocol::AccountId, Trader, FixedBytesHash> traders_;
   std::deque<std::optional<OrderRecord>> slots_;  // By tag.
-  std::vector<uint64_t> free_tags_;
+  size_t used_slot_count_ = 0;
+  uint64_t next_tag_ = 0;
   std::deque<SavedOrder> saved_orders_;  // Not recorded yet. While there are any, a task is posted.
   ResultRecord last_result_;
   client::PreconfirmedPtr last_preconfirmed_;  // The orders of one batch share it.

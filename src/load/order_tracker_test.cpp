@@ -62,6 +62,17 @@ TEST_F(Tracker, RecordsManyOutcomesInSeveralTasksWithTheirTimesOfArrival) {
   EXPECT_EQ(tracker.finish().intervals[0].finality.compute_quantile(1000, 1000), 100ms);
 }
 
+TEST_F(Tracker, OneUnresolvedOrderDoesNotMakeTheSlotsGrow) {
+  const auto unresolved = send_order();
+  for (int step = 0; step < 1000; ++step) {
+    const auto order = send_order();
+    ASSERT_NE(order.tag, unresolved.tag);
+    ASSERT_LT(order.tag, 4);
+    tracker.on_dropped(order);
+  }
+  EXPECT_EQ(tracker.get_unresolved_count(), 1);
+}
+
 TEST_F(Tracker, CountsEachOrderOnceAndOnlyFinalizedOrdersAsFinite) {
   const auto refused_then_saved = send_order();
   const auto refused_then_dropped = send_order();
