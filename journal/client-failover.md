@@ -70,6 +70,8 @@ loopback, 40,000 orders/s, 40,000 traders, proof `none`; the busiest trader's va
 | Batched logins | 79, 68, 79 | 46, 35, 44 |
 | Also the standby | 49, 49, 41 | 17, 12, 10 |
 
+With that validator paused instead, at 20,000 orders/s, the slowest order took 123, 109 and 84 ms before, and 78, 37 and 50 after.
+
 Of what is left, 25 ms is the wait and the rest is logging in and resending. Pre-confirmed orders must be resent too, or a
 new order could execute before them. A shorter wait would move during ordinary stalls that end sooner than a resend does.
 
@@ -94,6 +96,8 @@ moved once in each run, within 3 s. p99 of each of the last four seconds in thre
 | Release 0.2.0 | With the comparison |
 |---|---|
 | 16-20, 17-22, 17-22 | 6-7, 5-6, 7-8 |
+
+There was no move in three runs of four validators at saturation, nor in three with a burst of 60,000 orders in 50 ms.
 
 A probe passes through the validator's network and ingress thread only, so a validator whose consensus thread alone is slow
 keeps its traders for 200 ms as before.
