@@ -16,7 +16,11 @@ constexpr int64_t lane_reserve_count = protocol::max_lane_bytes / crypto::envelo
 // Every batch costs all validators packets and signatures. While checks wait for the same cores, fewer and larger
 // batches leave them more time (journal/overload.md).
 constexpr Duration check_delay_per_batch_interval = 8ms;
-constexpr double max_batch_interval_factor = 4;
+
+// The default interval grows with the lane count, and its multiple must stay far below the SDK's confirmation timeout.
+double get_max_batch_interval_factor(size_t lane_count) {
+  return std::clamp(256 / static_cast<double>(lane_count), 4.0, 12.0);
+}
 
 int64_t compute_headroom(const Backlog& backlog, double limit_seconds, uint64_t limit_block_count) {
   if (backlog.unexecuted_block_count >= limit_block_count) return 0;
@@ -44,7 +48,7 @@ ingress::Budget compute_budget(const Backlog& backlog, ingress::BatchToken count
   return {.counted_through = counted_through,
           .order_count = order_count,
           .reserve_count = total_count - order_count,
-          .batch_interval_factor = std::clamp(factor, 1.0, max_batch_interval_factor)};
+          .batch_interval_factor = std::clamp(factor, 1.0, get_max_batch_interval_factor(backlog.lane_count))};
 }
 
 }  // namespace tuvalo::node

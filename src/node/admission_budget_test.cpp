@@ -39,6 +39,8 @@ TEST_F(AdmissionBudgetTest, BatchIntervalGrowsWithTheLocalCheckDelay) {
   EXPECT_EQ(get_factor(0ms), 1);
   EXPECT_EQ(get_factor(8ms), 1);
   EXPECT_EQ(get_factor(20ms), 2.5);
+  EXPECT_EQ(get_factor(1s), 12);
+  backlog.lane_count = 100;
   EXPECT_EQ(get_factor(1s), 4);
 }
 
