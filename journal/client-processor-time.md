@@ -23,6 +23,19 @@ the order of their memory, not from a stack of freed ones. At 120,000 orders/s, 
 3.4, 3.1 and 2.4 µs per order before, and 2.8, 2.3 and 2.1 after. The two were not measured apart. A ring from the oldest
 unresolved order would be simpler, but one order that never resolves would make it grow without limit.
 
+## The generator's settings
+
+The generator and the validators on the same 8 vCPUs at 70,000 orders/s, alternating runs, the generator's µs per order:
+
+| | First series | Second series |
+|---|---|---|
+| Release 0.2.0 | 23.7, 24.4, 23.6 | |
+| Now, with the new event loop and faster signature checks too | 23.1, 22.2, 21.1 | 22.4, 22.2, 22.1, 20.6 |
+| `--send-interval-us 1000` | 19.8, 17.3, 19.2 | |
+| `--connection-threads 2` instead of 4 | | 19.4, 18.7, 18.7, 18.2 |
+
+The defaults stay. The longer interval adds 0.4 ms to the median send lag, and two threads fall behind near 120,000 orders/s.
+
 ## A steady flow of single submissions
 
 At 50,000 orders/s through `Trader`, every three or four orders were signed, handed between threads and sent by themselves, and
