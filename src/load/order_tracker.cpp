@@ -141,12 +141,15 @@ void OrderTracker::on_unknown(const client::OrderRef& order, client::UnknownCaus
 }
 
 void OrderTracker::on_update(const protocol::ResultHeader& /*header*/, const protocol::AccountUpdate& update) {
+  Trader& trader = traders_.at(update.account);
+  // A client on a lagging validator can start below its trader's registration, which is no part of the run.
+  if (!std::exchange(trader.has_update, true) && update.is_registered && update.previous_height.value == 0) return;
   for (const protocol::TradingEvent& event : update.events) {
     statistics_.fill_count += is_counted_fill(event);
     statistics_.liquidation_count += std::holds_alternative<protocol::LiquidationEvent>(event);
     if (std::holds_alternative<protocol::DepositEvent>(event)) ++progress_.deposit_count;
   }
-  if (history_.is_enabled()) history_.add_record(UpdateRecord{traders_.at(update.account).index, update});
+  if (history_.is_enabled()) history_.add_record(UpdateRecord{trader.index, update});
 }
 
 void OrderTracker::on_login(const protocol::AccountId& account, bool is_authorized) {

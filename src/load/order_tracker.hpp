@@ -54,6 +54,7 @@ class OrderTracker final : public client::Listener {
   struct Trader {
     uint32_t index = 0;
     bool has_logged_in = false;
+    bool has_update = false;
   };
 
   struct SavedOrder {

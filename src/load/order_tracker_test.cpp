@@ -51,6 +51,22 @@ TEST_F(Tracker, MeasuresFromIntendedTimeNotFromLateSend) {
   EXPECT_EQ(statistics.intervals[0].finality.compute_quantile(1000, 1), 132ms);
 }
 
+TEST_F(Tracker, IgnoresTheRegistrationOnlyAsATradersFirstUpdate) {
+  const protocol::AccountUpdate registration{.height = Height(5), .events = {protocol::DepositEvent{}}};
+  tracker.add_trader(registration.account, 0);
+  tracker.on_update({}, registration);
+  EXPECT_EQ(tracker.get_progress().deposit_count, 0);
+  tracker.on_update({}, registration);
+  EXPECT_EQ(tracker.get_progress().deposit_count, 1);
+
+  protocol::AccountUpdate deposit = registration;
+  deposit.account[0] = 1;
+  deposit.previous_height = Height(4);
+  tracker.add_trader(deposit.account, 1);
+  tracker.on_update({}, deposit);
+  EXPECT_EQ(tracker.get_progress().deposit_count, 2);
+}
+
 TEST_F(Tracker, RecordsManyOutcomesInSeveralTasksWithTheirTimesOfArrival) {
   clock.now += 100ms;
   for (int i = 0; i < 1000; ++i) save_order(send_order());
