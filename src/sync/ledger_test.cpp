@@ -176,6 +176,21 @@ TEST_F(LedgerTest, DataDirectoryOfAnotherChainIsRefused) {
               testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("another genesis")));
 }
 
+TEST_F(LedgerTest, SmallBatchIsWrittenWithTheNextFinalBlockAndNotAtATick) {
+  cluster.run_to_height(20);
+  cluster.is_halted = true;
+  cluster.run_for(1s);
+  const protocol::BatchHeader header{.lane = 1, .sequence = 1000};
+  const auto batch = std::make_shared<const protocol::Batch>(protocol::Batch{protocol::Hashed(header)});
+  const auto is_written = [&] { return validator.ledger->get_batch_log().find_pending_batch(batch->header.hash); };
+  validator.ledger->append_batch(batch);
+  cluster.run_for(100ms);
+  EXPECT_FALSE(is_written());
+  validator.ledger->on_block_finalized(cluster.chain.get_block(cluster.chain.get_height()).block);
+  cluster.run_for(100ms);
+  EXPECT_TRUE(is_written());
+}
+
 TEST_F(LedgerTest, BodiesStayUnderTheirCap) {
   constexpr uint64_t max_bytes = 4 << 20;
   validator.kill();
