@@ -11,7 +11,7 @@ using Ring = std::vector<const protocol::ValidatorInfo*>;
 using Positions = std::vector<size_t>;  // in the ring
 
 // Enough to even out the validators' loads to a few percent.
-constexpr size_t min_order_count = 256;
+constexpr size_t min_list_count = 256;
 constexpr size_t balancing_pass_count = 3;
 // Bounds the time that a large committee takes, on the consensus thread.
 constexpr size_t max_candidate_count = 16;
@@ -28,15 +28,15 @@ Ring interleave_by_stake(const std::vector<protocol::ValidatorInfo>& members) {
   return ring;
 }
 
-// Chooses a set of checkers for each order. It starts as the shortest run of the ring with more than a third of stake.
+// Chooses a set of checkers for each ranks. It starts as the shortest run of the ring with more than a third of stake.
 // Runs overshoot that, and some validators are in a third more of them than the average, so each set then replaces or
 // drops the one member that best evens out the loads (journal/verdict-latency.md).
 class CheckerBalancer {
  public:
-  CheckerBalancer(const Committee& committee, const Ring& ring, size_t order_count)
-      : committee_(committee), ring_(ring), sets_(order_count), loads_(ring.size()) {
+  CheckerBalancer(const Committee& committee, const Ring& ring, size_t list_count)
+      : committee_(committee), ring_(ring), sets_(list_count), loads_(ring.size()) {
     for (size_t pass = 0; pass <= balancing_pass_count; ++pass) {
-      for (size_t i = 0; i < order_count; ++i) {
+      for (size_t i = 0; i < list_count; ++i) {
         for (const size_t position : sets_[i]) --loads_[position];
         sets_[i] = find_run(i % ring.size());
         if (pass > 0) exchange_member(sets_[i]);
@@ -45,7 +45,7 @@ class CheckerBalancer {
     }
   }
 
-  const Positions& get_checkers(size_t order_index) const { return sets_[order_index]; }
+  const Positions& get_checkers(size_t list_index) const { return sets_[list_index]; }
 
  private:
   bool is_enough(Stake stake) const { return committee_.is_reached(Threshold::one_honest, stake); }
@@ -105,17 +105,17 @@ Positions list_other_positions(const Positions& excluded, size_t start, size_t r
 Ranking::Ranking(protocol::CommitteePtr committee, ValidatorIndex own_index)
     : committee_(std::move(committee)), own_index_(own_index) {
   const Ring ring = interleave_by_stake(committee_->get_validators());
-  const size_t variant_count = (min_order_count + ring.size() - 1) / ring.size();
+  const size_t variant_count = (min_list_count + ring.size() - 1) / ring.size();
   const CheckerBalancer balancer(*committee_, ring, variant_count * ring.size());
   for (size_t variant = 0; variant < variant_count; ++variant) {
     for (size_t start = 0; start < ring.size(); ++start) {
-      const Positions& checkers = balancer.get_checkers(full_orders_.size());
+      const Positions& checkers = balancer.get_checkers(full_lists_.size());
       Positions substitutes = list_other_positions(checkers, start, ring.size());
       // Each variant has other first substitutes, so that a failed validator's checks spread over everyone.
       std::ranges::rotate(substitutes, std::next(substitutes.begin(), variant * substitutes.size() / variant_count));
-      std::vector<ValidatorIndex>& order = full_orders_.emplace_back();
-      for (const size_t position : checkers) order.push_back(ring[position]->index);
-      for (const size_t position : substitutes) order.push_back(ring[position]->index);
+      std::vector<ValidatorIndex>& ranks = full_lists_.emplace_back();
+      for (const size_t position : checkers) ranks.push_back(ring[position]->index);
+      for (const size_t position : substitutes) ranks.push_back(ring[position]->index);
     }
   }
   set_availability({});
@@ -135,10 +135,10 @@ void Ranking::set_availability(const Availability& availability) {
   const auto is_available = [&](ValidatorIndex index) { return !skipped.contains(index); };
 
   size_t total_checker_count = 0;
-  orders_.resize(full_orders_.size());
-  for (size_t i = 0; i < orders_.size(); ++i) {
-    auto& [validators, checker_count, own_position] = orders_[i];
-    validators = full_orders_[i];
+  lists_.resize(full_lists_.size());
+  for (size_t i = 0; i < lists_.size(); ++i) {
+    auto& [validators, checker_count, own_position] = lists_[i];
+    validators = full_lists_[i];
     std::ranges::stable_partition(validators, is_available);
     checker_count = 0;
     for (Stake stake; !committee_->is_reached(Threshold::one_honest, stake); ++checker_count) {
@@ -149,12 +149,12 @@ void Ranking::set_availability(const Availability& availability) {
   }
   // Without a quorum nothing executes, so what counts is the capacity once it is back.
   if (!leaves_quorum(skipped)) return;
-  const size_t available_count = std::ranges::count_if(full_orders_.front(), is_available);
-  mean_share_ = static_cast<double>(total_checker_count) / static_cast<double>(orders_.size() * available_count);
+  const size_t available_count = std::ranges::count_if(full_lists_.front(), is_available);
+  mean_share_ = static_cast<double>(total_checker_count) / static_cast<double>(lists_.size() * available_count);
 }
 
-const CheckOrder& Ranking::get_order(const protocol::Hash& digest) const {
-  return orders_[Decoder(digest).read<uint32_t>() % orders_.size()];
+const RankList& Ranking::get_rank_list(const protocol::Hash& digest) const {
+  return lists_[Decoder(digest).read<uint32_t>() % lists_.size()];
 }
 
 }  // namespace tuvalo::verification

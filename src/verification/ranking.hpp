@@ -1,4 +1,4 @@
-// Which validators check a batch. Its digest picks one of a fixed set of orders of the validators, and the shortest
+// Which validators check a batch. Its digest picks one of a fixed set of rank lists of the validators, and the shortest
 // prefix with more than a third of stake checks first. Agreement on this affects only speed.
 #pragma once
 
@@ -18,7 +18,7 @@ struct Availability {
   bool operator==(const Availability&) const = default;
 };
 
-struct CheckOrder {
+struct RankList {
   std::vector<protocol::ValidatorIndex> validators;  // every member, the skipped ones last
   size_t checker_count = 0;                          // these check at once, and the others step in
   size_t own_position = 0;                           // validators.size() for a non-member
@@ -30,15 +30,15 @@ class Ranking {
 
   void set_availability(const Availability& availability);
 
-  const CheckOrder& get_order(const protocol::Hash& digest) const;
+  const RankList& get_rank_list(const protocol::Hash& digest) const;
   // The share of all batches that the average validator that is not skipped checks at once.
   double get_mean_share() const { return mean_share_; }
 
  private:
   protocol::CommitteePtr committee_;
   protocol::ValidatorIndex own_index_;
-  std::vector<std::vector<protocol::ValidatorIndex>> full_orders_;  // with nobody skipped
-  std::vector<CheckOrder> orders_;
+  std::vector<std::vector<protocol::ValidatorIndex>> full_lists_;  // with nobody skipped
+  std::vector<RankList> lists_;
   double mean_share_ = 1;
 };
 

@@ -52,10 +52,10 @@ void Scheduler::on_batch(Instant now, const protocol::BatchPtr& batch) {
   if (entry.verdict) return announce_decision(entry);
   if (batch->body.envelopes.empty()) return decide(entry, {});
 
-  const CheckOrder& order = ranking_.get_order(digest);
+  const RankList& ranks = ranking_.get_rank_list(digest);
   entry.arrival_time = now;
-  entry.called_count = order.checker_count;
-  if (options_.checks_every_batch || order.own_position < order.checker_count) {
+  entry.called_count = ranks.checker_count;
+  if (options_.checks_every_batch || ranks.own_position < ranks.checker_count) {
     entry.progress = Progress::queued;
     duties_.emplace_back(now, digest);
     return;
@@ -165,17 +165,17 @@ void Scheduler::await_verdict(Entry& entry) {
 // and a replacement for each would only double the load. So it stops once it has called more stake than has reported.
 void Scheduler::escalate(Entry& entry) {
   const Hash& digest = entry.batch->header.hash;
-  const CheckOrder& order = ranking_.get_order(digest);
+  const RankList& ranks = ranking_.get_rank_list(digest);
   const protocol::Stake reported_stake = get_reported_stake(entry);
   protocol::Stake called_stake;
-  entry.called_count = std::max(entry.called_count, order.checker_count);
-  while (entry.called_count < order.validators.size() && called_stake <= reported_stake &&
+  entry.called_count = std::max(entry.called_count, ranks.checker_count);
+  while (entry.called_count < ranks.validators.size() && called_stake <= reported_stake &&
          !committee_->is_reached(protocol::Threshold::one_honest, reported_stake + called_stake)) {
-    const protocol::ValidatorIndex validator = order.validators[entry.called_count++];
+    const protocol::ValidatorIndex validator = ranks.validators[entry.called_count++];
     if (!entry.has_report_from(validator)) called_stake += committee_->get_stake(validator);
   }
   entry.escalation_time = Instant::max();
-  if (order.own_position < entry.called_count || entry.called_count >= order.validators.size()) {
+  if (ranks.own_position < entry.called_count || entry.called_count >= ranks.validators.size()) {
     entry.progress = Progress::queued;
     step_ins_.emplace(entry.arrival_time, digest);
     return;

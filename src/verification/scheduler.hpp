@@ -119,7 +119,7 @@ class Scheduler {
     Progress progress = Progress::idle;
     Instant arrival_time;
     Instant escalation_time = Instant::max();  // when further validators step in
-    size_t called_count = 0;                   // the prefix of its CheckOrder that should have started to check
+    size_t called_count = 0;                   // the prefix of its RankList that should have started to check
 
     bool has_report_from(protocol::ValidatorIndex validator) const;
   };

@@ -35,10 +35,10 @@ std::vector<double> measure_loads(const std::vector<uint64_t>& stakes, const Ava
   for (uint32_t i = 0; i < digest_count; ++i) {
     protocol::Hash digest{};
     std::ranges::copy(encode(i), digest.begin());
-    const CheckOrder& order = ranking.get_order(digest);
-    EXPECT_EQ(ValidatorSet(order.validators.begin(), order.validators.end()).size(), stakes.size());
+    const RankList& ranks = ranking.get_rank_list(digest);
+    EXPECT_EQ(ValidatorSet(ranks.validators.begin(), ranks.validators.end()).size(), stakes.size());
     protocol::Stake stake;
-    for (const ValidatorIndex checker : std::span(order.validators).first(order.checker_count)) {
+    for (const ValidatorIndex checker : std::span(ranks.validators).first(ranks.checker_count)) {
       stake += validators.committee->get_stake(checker);
       loads[checker] += 1.0 / digest_count;
     }
@@ -74,15 +74,15 @@ class SchedulerTest : public testing::Test {
  protected:
   // It is the third to step in, after 8 checkers.
   SchedulerTest() {
-    for (uint64_t sequence = 1; !batch || get_order().own_position != 10; ++sequence) batch = make_batch(sequence);
+    for (uint64_t sequence = 1; !batch || get_rank_list().own_position != 10; ++sequence) batch = make_batch(sequence);
   }
 
-  const CheckOrder& get_order() const { return ranking.get_order(batch->header.hash); }
+  const RankList& get_rank_list() const { return ranking.get_rank_list(batch->header.hash); }
 
   void propose_with_reports(size_t report_count) {
     scheduler.on_batch(now, batch);
     scheduler.on_tips_proposed(now, {batch->get_tip()});
-    for (const ValidatorIndex sender : std::span(get_order().validators).first(report_count))
+    for (const ValidatorIndex sender : std::span(get_rank_list().validators).first(report_count))
       report(sender, sender, {});
   }
 
@@ -155,7 +155,7 @@ TEST_F(SchedulerTest, WithoutAnyReportValidatorsStepInOneByOne) {
 
 TEST_F(SchedulerTest, ReplacesCheckersThatWentDownAfterTheBatchArrived) {
   propose_with_reports(0);
-  scheduler.set_availability({.down = {get_order().validators.begin(), get_order().validators.begin() + 3}});
+  scheduler.set_availability({.down = {get_rank_list().validators.begin(), get_rank_list().validators.begin() + 3}});
   EXPECT_EQ(wait_for_check(), 10ms);
 }
 
@@ -170,7 +170,8 @@ TEST_F(SchedulerTest, AwaitsAHeightUntilItsLastVerdict) {
 TEST_F(SchedulerTest, FlushesReportsOnProposedBatchesAtALimitedRate) {
   std::vector<protocol::BatchPtr> batches;
   for (uint64_t sequence = 1; batches.size() < 3; ++sequence) {
-    if (ranking.get_order(make_batch(sequence)->header.hash).own_position < 8) batches.push_back(make_batch(sequence));
+    if (ranking.get_rank_list(make_batch(sequence)->header.hash).own_position < 8)
+      batches.push_back(make_batch(sequence));
   }
   for (const auto& added : batches) scheduler.on_batch(now, added);
   scheduler.on_tips_proposed(now, {batches[1]->get_tip()});
