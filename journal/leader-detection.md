@@ -37,7 +37,7 @@ old behaviour. A step from quiet to noisy hosts can time out a few rounds before
 
 With no fault, none of 2,400 rounds timed out or was skipped. With 6 consecutive leaders killed or paused, every second had
 at least 20 blocks. One such run had a gap of 321 ms outside the 8 s of the pause, probably when the six resumed together.
-Its cause is unknown.
+[degraded-committee.md](degraded-committee.md) has its causes.
 
 ## What failed
 

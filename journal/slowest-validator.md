@@ -40,3 +40,5 @@ rose from 8-52 to 54-108 a second in all. Finality went from 121-136 / 183-264 t
   the far validators to check batches that nobody waits for, and have not confirmed it.
 - **Losing 33% of stake at 150,000 orders/s,** in the fault run, stopped results for about 5 s although a quorum was up. My guess
   is the step delays, which grow with the median backlog, on batches whose checkers had just died.
+
+[verdict-latency.md](verdict-latency.md) and [degraded-committee.md](degraded-committee.md) follow these up.
