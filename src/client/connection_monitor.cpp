@@ -31,9 +31,14 @@ void ConnectionMonitor::on_frame(Instant time) {
   }
 }
 
+void ConnectionMonitor::on_preconfirmation(Instant now) {
+  first_refusal_time_.reset();
+  answer_time_ = now;
+}
+
 void ConnectionMonitor::on_refusal(Instant now) {
   if (!first_refusal_time_) first_refusal_time_ = now;
-  last_refusal_time_ = now;
+  last_refusal_time_ = answer_time_ = now;
   // Under overload the idle standby always answers sooner, and a move only adds load.
   comparison_.reset();
 }
@@ -77,9 +82,13 @@ ConnectionMonitor::Deadline ConnectionMonitor::find_earliest_deadline(const Dema
     earliest = {probe_time_ + scale(timeout), MonitorAction::leave_silent};
   }
   if (send_time) {
-    earliest = std::min(earliest, {*send_time + scale(timeouts_.confirmation), MonitorAction::leave_unconfirmed});
+    // A validator that is still answering earlier orders is draining a backlog, and a move would add to it.
+    const Instant start_time = std::clamp(answer_time_, *send_time, *send_time + timeouts_.confirmation);
+    earliest = std::min(earliest, {start_time + scale(timeouts_.confirmation), MonitorAction::leave_unconfirmed});
   }
-  if (send_time && standby_reply_time_ && demand.has_usable_standby) {
+  // Under overload replies pause often, and a move leaves one validator's link idle.
+  const bool is_overloaded = send_time && last_refusal_time_ + max_refusal_streak > *send_time;
+  if (send_time && standby_reply_time_ && demand.has_usable_standby && !is_overloaded) {
     const Instant start = std::max(*standby_reply_time_, get_silence_limit(*send_time));
     earliest = std::min(earliest, {start + comparison_.get_silence_timeout() + round_trip_, MonitorAction::leave_slow});
   }

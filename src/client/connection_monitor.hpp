@@ -25,7 +25,7 @@ class ConnectionMonitor {
 
   void on_connected(Duration round_trip, Instant now);
   void on_frame(Instant time);
-  void on_preconfirmation() { first_refusal_time_.reset(); }
+  void on_preconfirmation(Instant now);
   void on_refusal(Instant now);
   void on_saved() { first_drop_time_.reset(); }
   // For an order that was not refused.
@@ -65,10 +65,11 @@ class ConnectionMonitor {
   Instant connect_time_;
   Instant frame_time_;
   Instant probe_time_;
+  Instant answer_time_;  // of the last pre-confirmation or refusal
   bool is_probe_unanswered_ = false;
   std::optional<Instant> work_start_time_;  // Since then the client has had unresolved work.
   std::optional<Instant> first_refusal_time_;
-  Instant last_refusal_time_;
+  Instant last_refusal_time_ = Instant::min();
   std::optional<Instant> first_drop_time_;
   Instant last_drop_time_;
   std::optional<Instant> standby_reply_time_;  // The first since the unanswered probe.

@@ -124,7 +124,7 @@ Result<> Session::handle(Link& link, protocol::Preconfirmation& message) {
   for (const protocol::OrderId& id : preconfirmed->message.order_ids) {
     Order* order = orders_.find(id);
     if (order == nullptr || std::exchange(order->is_preconfirmed, true)) continue;
-    monitor_.on_preconfirmation();
+    monitor_.on_preconfirmation(context_.get_now());
     context_.get_listener().on_preconfirmed(make_ref(*order), preconfirmed);
   }
   return {};

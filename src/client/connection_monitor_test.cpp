@@ -1,0 +1,47 @@
+#include "client/connection_monitor.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tuvalo::client {
+namespace {
+
+// One order stays unanswered from `start_time` on.
+class ConnectionMonitorTest : public testing::Test {
+ protected:
+  ConnectionMonitorTest() { monitor.on_connected(0ms, start_time); }
+
+  // Calls `on_tick` every millisecond, and returns when the monitor decides to leave.
+  Duration measure_time_to_leave(const std::function<void(Instant)>& on_tick) {
+    for (Instant now = start_time;; now += 1ms) {
+      on_tick(now);
+      const Demand demand{.oldest_unanswered_send_time = start_time,
+                          .has_unresolved_work = true,
+                          .head_time = now,
+                          .has_usable_standby = true};
+      if (monitor.poll(demand, now) > MonitorAction::send_probe) return now - start_time;
+    }
+  }
+
+  const Instant start_time{1h};
+  ConnectionMonitor monitor{Timeouts()};
+};
+
+TEST_F(ConnectionMonitorTest, LeavesAValidatorThatAnswersNoOrder) {
+  EXPECT_EQ(measure_time_to_leave([this](Instant now) { monitor.on_frame(now); }), 202ms);
+}
+
+TEST_F(ConnectionMonitorTest, WaitsTwiceAsLongWhileEarlierOrdersArePreconfirmed) {
+  const auto preconfirm_order = [this](Instant now) {
+    monitor.on_frame(now);
+    monitor.on_preconfirmation(now);
+  };
+  EXPECT_EQ(measure_time_to_leave(preconfirm_order), 402ms);
+}
+
+TEST_F(ConnectionMonitorTest, StandbyDoesNotShortenTheProbeTimeoutAfterARefusal) {
+  monitor.on_refusal(start_time);
+  EXPECT_EQ(measure_time_to_leave([this](Instant now) { monitor.on_standby_reply(now); }), 62ms);
+}
+
+}  // namespace
+}  // namespace tuvalo::client
