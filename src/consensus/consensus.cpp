@@ -101,7 +101,7 @@ bool Consensus::is_suspected(ValidatorIndex validator) const {
 
 bool Consensus::is_silent(ValidatorIndex peer) const { return replica_->detector_.is_silent(peer); }
 
-bool Consensus::is_inactive(ValidatorIndex peer) const { return replica_->detector_.is_inactive(replica_->now_, peer); }
+Duration Consensus::get_quorum_round_trip() const { return replica_->detector_.get_quorum_round_trip(); }
 
 uint32_t Consensus::get_node_value(ValidatorIndex peer) const { return replica_->detector_.get_node_value(peer); }
 

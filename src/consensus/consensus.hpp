@@ -86,8 +86,8 @@ class Consensus {
   bool is_suspected(ValidatorIndex validator) const;
   // Whether `peer` is disconnected, or has sent nothing for longer than its heartbeats allow.
   bool is_silent(ValidatorIndex peer) const;
-  // Whether `peer` has sent nothing for half of a leader's silence timeout, which is normal only for an idle one.
-  bool is_inactive(ValidatorIndex peer) const;
+  // The time in which a quorum answers this validator, at best over the last half second.
+  Duration get_quorum_round_trip() const;
   // Zero before the peer's first heartbeat.
   uint32_t get_node_value(ValidatorIndex peer) const;
 

@@ -211,11 +211,6 @@ bool FailureDetector::is_silent(ValidatorIndex peer) const {
   return state != nullptr && state->is_silent;
 }
 
-bool FailureDetector::is_inactive(Instant now, ValidatorIndex peer) const {
-  const Peer* state = find_peer(peer);
-  return state != nullptr && now - state->last_heard_at >= leader_silence_timeout_.get_timeout(quorum_round_trip_) / 2;
-}
-
 bool FailureDetector::is_suspected(ValidatorIndex peer) const {
   const Peer* state = find_peer(peer);
   return state != nullptr ? state->is_suspected : peer != own_index_;

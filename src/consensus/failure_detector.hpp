@@ -39,7 +39,6 @@ class FailureDetector {
   Instant get_next_silence_deadline() const { return next_silence_deadline_; }
 
   bool is_silent(ValidatorIndex peer) const;
-  bool is_inactive(Instant now, ValidatorIndex peer) const;
   bool is_suspected(ValidatorIndex peer) const;
   bool is_suspected_by_quorum(ValidatorIndex validator) const;
   // False if `peer` is silent, or its execution is too far behind.

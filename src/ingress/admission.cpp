@@ -32,12 +32,9 @@ bool is_risk_reducing(const protocol::Action& action) {
 
 std::optional<AdmissionRefusal> Admission::admit(const protocol::Action& action, ConnectionUsage& connection,
                                                  TokenBucket& account_orders, Instant now) {
-  // An order that would expire before its block is refused rather than pre-confirmed and then dropped.
+  // It is refused rather than pre-confirmed and then dropped.
+  if (is_expiring(action.expiry)) return AdmissionRefusal::expired;
   const protocol::Height height = std::max(last_block_.height, budget_.ordered_height);
-  if (action.expiry.height < std::max(last_block_.height + 1, budget_.ordered_height + inclusion_blocks) ||
-      action.expiry.time_ms < last_block_.time_ms) {
-    return AdmissionRefusal::expired;
-  }
   if (action.expiry.height > height + protocol::max_expiry_blocks + result_lag_blocks) {
     // During a halt this validator may be the one that is behind.
     return is_stalled_ ? AdmissionRefusal::stalled : AdmissionRefusal::expiry_too_far;
@@ -53,15 +50,27 @@ std::optional<AdmissionRefusal> Admission::admit(const protocol::Action& action,
 
   const int64_t remaining_count = budget_.order_count + (is_priority ? budget_.reserve_count : 0) -
                                   static_cast<int64_t>(admitted_count_ - budget_.counted_through.value);
-  if (connection.unfinalized_count >= fair_share_factor * remaining_count) {
-    return is_stalled_ ? AdmissionRefusal::stalled : AdmissionRefusal::overloaded;
-  }
+  if (connection.unfinalized_count >= fair_share_factor * remaining_count) return get_capacity_refusal();
 
   connection.orders.take(connection_quota_, now);
   account_orders.take(account_quota_, now);
   ++connection.unfinalized_count;
   ++admitted_count_;
   return std::nullopt;
+}
+
+void Admission::refund(ConnectionUsage* connection) {
+  if (connection != nullptr) --connection->unfinalized_count;
+  --admitted_count_;
+}
+
+bool Admission::is_expiring(const protocol::Expiry& expiry) const {
+  return expiry.height < std::max(last_block_.height + 1, budget_.ordered_height + inclusion_blocks) ||
+         expiry.time_ms < last_block_.time_ms;
+}
+
+AdmissionRefusal Admission::get_capacity_refusal() const {
+  return is_stalled_ ? AdmissionRefusal::stalled : AdmissionRefusal::overloaded;
 }
 
 }  // namespace tuvalo::ingress

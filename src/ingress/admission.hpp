@@ -18,6 +18,8 @@ struct Budget {
   protocol::Height ordered_height;
   // Multiplies the batch interval.
   double batch_interval_factor = 1;
+  // Admitted orders wait at the ingress while the lane's batches would pass this token.
+  BatchToken window_end{UINT64_MAX};
 };
 
 struct ChainStatus {
@@ -47,6 +49,13 @@ class Admission {
   // Returns nothing, and charges the budget and the quotas, if the order is admitted.
   std::optional<protocol::AdmissionRefusal> admit(const protocol::Action& action, ConnectionUsage& connection,
                                                   TokenBucket& account_orders, Instant now);
+  // Returns an admitted order's charge to the budget. `connection` is null if it has closed.
+  void refund(ConnectionUsage* connection);
+  // Whether an order would expire before its block.
+  bool is_expiring(const protocol::Expiry& expiry) const;
+  // The refusal for lack of capacity.
+  protocol::AdmissionRefusal get_capacity_refusal() const;
+  BatchToken get_window_end() const { return budget_.window_end; }
 
  private:
   Quota connection_quota_;

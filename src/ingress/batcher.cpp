@@ -6,6 +6,9 @@
 
 namespace tuvalo::ingress {
 
+// One relay forwards a whole batch to every peer, so a larger one would stall that relay in a burst.
+constexpr size_t full_envelope_count = 256;
+static_assert(full_envelope_count <= protocol::max_batch_envelope_count);
 constexpr size_t max_batch_count_without_verdict = 2048;
 
 SealedBatch::SealedBatch(std::vector<protocol::OrderId> order_ids, std::vector<SessionId> sessions)
@@ -35,7 +38,7 @@ void Batcher::add(const crypto::Envelope& envelope, SessionId session) {
   open_sessions_.push_back(session);
 }
 
-bool Batcher::is_full() const { return open_sessions_.size() >= protocol::max_batch_envelope_count; }
+bool Batcher::is_full() const { return open_sessions_.size() >= full_envelope_count; }
 
 std::optional<Instant> Batcher::get_deadline() const {
   return open_sessions_.empty() ? std::nullopt : std::optional(next_seal_time_);
@@ -43,7 +46,7 @@ std::optional<Instant> Batcher::get_deadline() const {
 
 OutgoingBatch Batcher::seal(Instant now) {
   next_seal_time_ = now + batch_interval_;
-  last_token_ = last_token_ + open_sessions_.size();
+  last_token_ = get_open_token();
   sealed_.try_emplace(last_token_, open_body_.get_order_ids(), open_sessions_);
   // The copy has the exact size, and the open batch keeps its capacity.
   OutgoingBatch batch{last_token_, open_body_};

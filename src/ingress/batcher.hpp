@@ -50,6 +50,8 @@ class Batcher {
   // Requires !is_full().
   void add(const crypto::Envelope& envelope, SessionId session);
   bool is_full() const;
+  // The token that the open batch would get now.
+  BatchToken get_open_token() const { return last_token_ + open_sessions_.size(); }
   // When the open batch is due. Nothing if it is empty.
   std::optional<Instant> get_deadline() const;
   // Requires an open batch that is not empty.

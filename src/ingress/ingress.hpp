@@ -24,6 +24,7 @@ struct Environment {
 struct Statistics {
   size_t connection_count = 0;
   size_t login_count = 0;
+  size_t waiting_order_count = 0;
   uint64_t admitted_count = 0;
   uint64_t preconfirmed_count = 0;
   uint64_t batch_count = 0;
@@ -45,7 +46,7 @@ class Ingress {
   virtual void set_keys(const execution::KeyRing& keys) = 0;
   // While the state is catching_up, as it is at first, traders are sent to other validators. The age grows by itself.
   virtual void set_status(const ChainStatus& status) = 0;
-  // The first budget is zero.
+  // The first budget is zero. Call it every few milliseconds, because waiting orders leave or time out only here.
   virtual void set_budget(const Budget& budget) = 0;
 
   // `promise` is valid and lists the batch. It may come again, with a new header, if the lane was rebuilt.

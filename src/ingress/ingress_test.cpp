@@ -105,13 +105,20 @@ TEST_F(IngressTest, SendsOneMessagePerBatchAndPerBlockAndOnlyToTheOwner) {
   trader.log_in();
   other.log_in();
   Submit submit;
-  for (int i = 0; i < 300; ++i) submit.envelopes.push_back(trader.sealer.seal(trader.sign()));
+  for (int i = 0; i < 250; ++i) submit.envelopes.push_back(trader.sealer.seal(trader.sign()));
   trader.send(submit);
   const auto updates = trader.collect<ProvenUpdates>(500ms);
   ASSERT_THAT(updates, SizeIs(1));
-  EXPECT_THAT(updates[0].updates.at(0).outcomes, SizeIs(300));
+  EXPECT_THAT(updates[0].updates.at(0).outcomes, SizeIs(250));
   EXPECT_THAT(trader.collect<Preconfirmation>(), SizeIs(1));
   EXPECT_THAT(other.received, SizeIs(2)) << "a status and a login reply";
+}
+
+TEST_F(IngressTest, SplitsABurstIntoBatchesThatOneRelayForwardsQuickly) {
+  trader.log_in();
+  trader.submit(trader.sign(), 600);
+  chain.loop.run_for(10ms);
+  EXPECT_THAT(validator.batch_sizes, ElementsAre(256, 256, 88));
 }
 
 TEST_F(IngressTest, SpreadsABlocksUpdatesOverTasksAndKeepsEachConnectionsOrder) {
@@ -281,6 +288,35 @@ TEST_F(IngressTest, RefusesCancelsAndReduceOnlyOrdersLast) {
   trader.submit(trader.sign(PlaceOrder{.reduce_only = true}));
   EXPECT_THAT(trader.collect_refusals(), ElementsAre(AdmissionRefusal::overloaded));
   EXPECT_EQ(validator.ingress->get_statistics().admitted_count, 2);
+}
+
+TEST_F(IngressTest, OrdersWaitForTheWindowAndEnterTheLaneInTheirOrder) {
+  validator.budget.window_end = BatchToken(1);
+  validator.ingress->set_budget(validator.budget);
+  trader.log_in();
+  std::vector<OrderId> order_ids;
+  for (int i = 0; i < 3; ++i) {
+    const crypto::Envelope envelope = trader.sealer.seal(trader.sign(PlaceOrder{}, 20));
+    order_ids.push_back(crypto::get_commitment(envelope));
+    trader.send(Submit{{envelope}});
+  }
+  EXPECT_THAT(trader.collect<Preconfirmation>(300ms), SizeIs(1));
+  EXPECT_EQ(validator.ingress->get_statistics().waiting_order_count, 2);
+  validator.budget.window_end = BatchToken(3);
+  const auto preconfirmations = trader.collect<Preconfirmation>(100ms);
+  ASSERT_THAT(preconfirmations, SizeIs(2));
+  EXPECT_THAT(preconfirmations[1].order_ids, ElementsAre(order_ids[1], order_ids[2]));
+  EXPECT_THAT(trader.collect_refusals(), IsEmpty());
+}
+
+TEST_F(IngressTest, WaitingOrderIsRefusedBeforeItExpires) {
+  validator.budget.window_end = {};
+  validator.ingress->set_budget(validator.budget);
+  trader.log_in();
+  trader.submit(trader.sign(PlaceOrder{}, 3));
+  chain.loop.run_for(250ms);
+  EXPECT_THAT(trader.collect_refusals(), ElementsAre(AdmissionRefusal::overloaded));
+  EXPECT_THAT(validator.batch_sizes, IsEmpty());
 }
 
 TEST_F(IngressTest, AFloodLeavesPartOfTheBudgetToOtherConnections) {

@@ -59,6 +59,7 @@ Statistics Server::get_statistics() const {
   Statistics statistics = statistics_;
   statistics.connection_count = sessions_.get_session_count();
   statistics.login_count = sessions_.get_login_count();
+  statistics.waiting_order_count = wait_queue_.get_order_count();
   return statistics;
 }
 
@@ -83,6 +84,7 @@ void Server::set_keys(const execution::KeyRing& keys) {
 void Server::set_budget(const Budget& budget) {
   admission_.set_budget(budget);
   batcher_.set_interval(std::chrono::round<Duration>(options_.batch_interval * budget.batch_interval_factor));
+  release_waiting_orders();
 }
 
 void Server::set_status(const ChainStatus& status) {

@@ -7,6 +7,7 @@
 
 #include "ingress/ingress.hpp"
 #include "ingress/sessions.hpp"
+#include "ingress/wait_queue.hpp"
 
 namespace tuvalo::ingress {
 
@@ -74,7 +75,11 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   Handled handle(Session& session, protocol::Submit& submit);
   Result<crypto::SignedAction, protocol::Disconnect> mask_and_open(Session& session, crypto::Envelope& envelope,
                                                                    Instant now);
-  std::optional<protocol::AdmissionRefusal> admit(Session& session, const crypto::SignedAction& opened, Instant now);
+  std::optional<protocol::AdmissionRefusal> admit(Session& session, const crypto::Envelope& envelope,
+                                                  const crypto::SignedAction& opened, Instant now);
+  bool is_window_open() const { return batcher_.get_open_token() < admission_.get_window_end(); }
+  void add_to_batch(const crypto::Envelope& envelope, SessionId session);
+  void release_waiting_orders();
   void seal_batch();
   void seal_batch_when_due();
   void on_batch_timer();
@@ -115,6 +120,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
 
   Sessions sessions_;
   Admission admission_;
+  WaitQueue wait_queue_;
   Batcher batcher_;
   bool is_batch_timer_set_ = false;
   std::shared_ptr<std::atomic<size_t>> pending_read_count_ = std::make_shared<std::atomic<size_t>>(0);

@@ -45,14 +45,10 @@ Server::Handled Server::handle(Session& session, protocol::Submit& submit) {
       handled = tl::unexpected(opened.error());
       break;
     }
-    if (const auto refusal = admit(session, *opened, now)) {
+    if (const auto refusal = admit(session, envelope, *opened, now)) {
       ++statistics_.refusal_counts.at(static_cast<size_t>(*refusal));
       refusals.orders.push_back({crypto::get_commitment(envelope), *refusal});
-      continue;
     }
-    ++statistics_.admitted_count;
-    batcher_.add(envelope, session.id);
-    if (batcher_.is_full()) seal_batch();
   }
   if (!refusals.orders.empty()) send(session, std::move(refusals));
   seal_batch_when_due();
@@ -78,14 +74,52 @@ Result<crypto::SignedAction, protocol::Disconnect> Server::mask_and_open(Session
   return *opened;
 }
 
-std::optional<AdmissionRefusal> Server::admit(Session& session, const crypto::SignedAction& opened, Instant now) {
+std::optional<AdmissionRefusal> Server::admit(Session& session, const crypto::Envelope& envelope,
+                                              const crypto::SignedAction& opened, Instant now) {
   const std::optional<protocol::Action> action = protocol::decode_action(opened.action);
   if (!action) return AdmissionRefusal::malformed_action;
   const auto* account_action = std::get_if<protocol::AccountAction>(&action->body);
   const auto login = session.logins.find(account_action != nullptr ? account_action->account
                                                                    : crypto::derive_account_id(opened.signer));
   if (login == session.logins.end() || login->second.key != opened.signer) return AdmissionRefusal::not_logged_in;
-  return admission_.admit(*action, session.usage, login->second.account->orders, now);
+  if (const auto refusal = admission_.admit(*action, session.usage, login->second.account->orders, now)) return refusal;
+  if (wait_queue_.get_order_count() == 0 && is_window_open()) {
+    add_to_batch(envelope, session.id);
+  } else {
+    wait_queue_.push({envelope, session.id, action->expiry, is_risk_reducing(*action), now});
+  }
+  return std::nullopt;
+}
+
+void Server::add_to_batch(const crypto::Envelope& envelope, SessionId session) {
+  ++statistics_.admitted_count;
+  batcher_.add(envelope, session);
+  if (batcher_.is_full()) seal_batch();
+}
+
+void Server::release_waiting_orders() {
+  const Instant now = get_now();
+  std::map<SessionId, protocol::Refusals> refusals;
+  for (; wait_queue_.get_order_count() > 0; wait_queue_.pop_oldest()) {
+    const WaitingOrder& order = wait_queue_.get_oldest();
+    Session* session = sessions_.find(order.session);
+    const bool has_timed_out = wait_queue_.check_timeout(now);
+    if (session == nullptr) {
+      // Its trader sends it again elsewhere.
+      admission_.refund(nullptr);
+    } else if (has_timed_out || admission_.is_expiring(order.expiry)) {
+      admission_.refund(&session->usage);
+      const AdmissionRefusal reason = admission_.get_capacity_refusal();
+      ++statistics_.refusal_counts.at(static_cast<size_t>(reason));
+      refusals[order.session].orders.push_back({crypto::get_commitment(order.envelope), reason});
+    } else if (is_window_open()) {
+      add_to_batch(order.envelope, order.session);
+    } else {
+      break;
+    }
+  }
+  for (auto& [id, message] : refusals) send(*sessions_.find(id), std::move(message));
+  seal_batch_when_due();
 }
 
 void Server::seal_batch() {

@@ -8,7 +8,8 @@
 namespace tuvalo::lanes {
 
 struct LaneOptions {
-  // How long a voter waits for a proposed batch before it fetches it. It must exceed the transport's deferral.
+  // Without congestion, a missing batch is fetched after a quarter of this, and counts as withheld after all of it. It
+  // must exceed the transport's deferral.
   Duration fetch_delay = 40ms;
   // Part of a lane is relayed while sending it to every peer would take more than this and more than the mean lane.
   uint64_t max_direct_bytes_per_second = 20'000'000;
@@ -22,7 +23,6 @@ struct LeaderView {
   std::optional<protocol::Round> promise_round;  // the round for which this validator may make promises
   std::vector<ValidatorIndex> suspected;         // ascending
   std::vector<ValidatorIndex> silent;            // ascending
-  std::vector<ValidatorIndex> inactive;          // ascending
   bool operator==(const LeaderView&) const = default;
 };
 
@@ -35,11 +35,12 @@ struct Context {
   LaneTips finalized_tips;
   LeaderView view;
   Instant now;
+  // From sending a batch of this lane until a leader acknowledges it, smoothed.
+  Duration batch_round_trip{};
   std::vector<Command> commands;
 
   bool is_suspected(ValidatorIndex index) const { return std::ranges::binary_search(view.suspected, index); }
   bool is_silent(ValidatorIndex index) const { return std::ranges::binary_search(view.silent, index); }
-  bool is_inactive(ValidatorIndex index) const { return std::ranges::binary_search(view.inactive, index); }
 
   void send(ValidatorIndex recipient, Message message) {
     commands.emplace_back(SendMessage{{recipient}, std::move(message)});

@@ -20,9 +20,11 @@ constexpr size_t max_served_bytes_per_window = protocol::max_lane_bytes;
 constexpr size_t batch_overhead_bytes = 256;
 constexpr size_t max_load_count_per_peer = max_served_bytes_per_window / max_reply_bytes;
 
-// If more than one lane in this many is late, the cause is this validator or the network, and fetching would add load.
-constexpr size_t late_lane_divisor = 5;
+constexpr int fetch_delay_round_trip_count = 3;
+constexpr Duration max_fetch_delay = 200ms;
 
+// A lane withholds a batch if its own copy has not come after this many fetch delays.
+constexpr int withholding_delay_factor = 4;
 constexpr size_t withholding_fetch_count = 4;
 constexpr Duration withholding_window = 1s;
 
@@ -33,10 +35,6 @@ size_t get_served_byte_count(const BatchPtr& batch) { return batch->body.get_byt
 Chain Fetcher::require_chain(const LaneTip& from, const LaneTip& to, ValidatorIndex holder, Origin origin) {
   Chain chain = context_.pool.find_chain(from, to);
   if (chain.status != Chain::Status::incomplete) return chain;
-  Duration delay = context_.options.fetch_delay;
-  // A batch from a suspected validator may still be on its way, but is not waited for as long.
-  if (context_.is_suspected(to.lane)) delay /= 3;
-  if (to.lane == context_.own_index || context_.is_silent(to.lane)) delay = 0ms;
   if (const auto found = requests_.find(chain.missing.digest); found != requests_.end()) {
     Request& request = found->second;
     const bool replaces_holder = context_.is_silent(request.holder) && !context_.is_silent(holder);
@@ -46,16 +44,16 @@ Chain Fetcher::require_chain(const LaneTip& from, const LaneTip& to, ValidatorIn
       request.message = {chain.missing, from.sequence};
       request.holder = holder;
       request.attempt_count = 0;
-      request.due_time = std::min(request.due_time, context_.now + delay);
+      request.due_time = std::min(request.due_time, context_.now);
       load_batches(request);
     }
     return chain;
   }
   if (origin == Origin::announced && count_announced_requests(to.lane) >= max_announced_request_count) return chain;
   Request& request = requests_[chain.missing.digest];
-  request = {{chain.missing, from.sequence}, holder, origin, context_.now + delay, context_.now};
+  request = {{chain.missing, from.sequence}, holder, origin, context_.now, context_.now};
   load_batches(request);
-  if (delay == 0ms) send_request(request);
+  if (is_due(request)) send_request(request);
   return chain;
 }
 
@@ -147,7 +145,7 @@ void Fetcher::on_reply(ValidatorIndex sender, const BatchReply& reply) {
   if (found == requests_.end() || std::ranges::count(found->second.recipients, sender) == 0) return;
   const Request& request = found->second;
   fetched_batches_.insert(
-      {found->first, {request.message.tip.lane, request.start_time + context_.options.fetch_delay}});
+      {found->first, {request.message.tip.lane, request.start_time + withholding_delay_factor * get_fetch_delay()}});
   store_batches(request, sender, reply);
   count_withheld_batches();
 }
@@ -179,25 +177,25 @@ void Fetcher::store_batches(const Request& answered, std::optional<ValidatorInde
   }
 }
 
-bool Fetcher::is_due(const Request& request, bool are_few_lanes_late) const {
-  if (request.attempt_count > 0) return request.due_time <= context_.now;
+// A missing batch is probably in flight for as long as this validator's own batches take. Fetching it sooner would add
+// load just when there is most.
+Duration Fetcher::get_fetch_delay() const {
+  return std::max(context_.options.fetch_delay / withholding_delay_factor,
+                  std::min(fetch_delay_round_trip_count * context_.batch_round_trip, max_fetch_delay));
+}
+
+bool Fetcher::is_due(const Request& request) const {
   const ValidatorIndex lane = request.message.tip.lane;
-  // Validators send their deferred batches when a proposal is due, so one that is slow or stalled stands out early.
-  const bool is_owner_late = request.origin == Origin::requested && (are_few_lanes_late || context_.is_inactive(lane));
-  const Duration advance = is_owner_late ? context_.options.fetch_delay * 3 / 4 : 0ms;
-  return request.due_time - advance <= context_.now || context_.is_silent(lane);
+  const bool may_be_in_flight = request.attempt_count == 0 && lane != context_.own_index && !context_.is_silent(lane);
+  return request.due_time + (may_be_in_flight ? get_fetch_delay() : 0ms) <= context_.now;
 }
 
 void Fetcher::on_tick() {
   has_progress_ |= std::erase_if(requests_, [this](const auto& entry) {
                      return entry.second.start_time + request_lifetime <= context_.now;
                    }) > 0;
-  const size_t late_lane_count =
-      std::ranges::count(requests_, Origin::requested, [](const auto& entry) { return entry.second.origin; });
-  const size_t max_late_lane_count =
-      std::max<size_t>(1, context_.committee->get_validators().size() / late_lane_divisor);
   for (auto& [digest, request] : requests_) {
-    if (is_due(request, late_lane_count <= max_late_lane_count)) send_request(request);
+    if (is_due(request)) send_request(request);
   }
   count_withheld_batches();
 }

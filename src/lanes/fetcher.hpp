@@ -52,7 +52,8 @@ class Fetcher {
   // Leaves out the older batches that are in the pool.
   BatchRequest narrow_request(BatchRequest request) const;
   void load_batches(const Request& request);
-  bool is_due(const Request& request, bool are_few_lanes_late) const;
+  Duration get_fetch_delay() const;
+  bool is_due(const Request& request) const;
   void count_withheld_batches();
   void send_request(Request& request);
   // `sender` is absent for batches from the log.

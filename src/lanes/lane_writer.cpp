@@ -6,6 +6,7 @@ namespace tuvalo::lanes {
 namespace {
 
 constexpr Duration request_retry_interval = 200ms;
+constexpr Duration min_pause_duration = 10ms;
 
 }  // namespace
 
@@ -115,7 +116,22 @@ void LaneWriter::on_promise(const std::shared_ptr<const protocol::SignedPromise>
   }
 }
 
+void LaneWriter::acknowledge_batches(const std::vector<LaneTip>& tips) {
+  for (const LaneTip& tip : tips) {
+    const auto index = find_outstanding(tip);
+    if (!index || std::exchange(outstanding_[*index].is_acknowledged, true)) continue;
+    add_round_trip(context_.now - outstanding_[*index].send_time);
+    context_.commands.emplace_back(AcknowledgeToken{outstanding_[*index].token});
+  }
+}
+
+void LaneWriter::add_round_trip(Duration round_trip) {
+  context_.batch_round_trip += (round_trip - context_.batch_round_trip) / 4;
+}
+
 void LaneWriter::on_tips_finalized() {
+  // An idle lane forgets past congestion.
+  if (outstanding_.empty()) add_round_trip(0us);
   const LaneTip finalized = protocol::get_lane_tip(context_.finalized_tips, context_.own_index);
   if (const auto index = find_outstanding(finalized)) {
     for (size_t count = *index + 1; count > 0; --count, outstanding_.pop_front()) {
@@ -139,6 +155,11 @@ void LaneWriter::rebuild() {
   outstanding_byte_count_ = 0;
   leaders_.clear();
   append_submissions();
+}
+
+bool LaneWriter::is_paused() const {
+  return !outstanding_.empty() && !outstanding_.back().is_acknowledged &&
+         outstanding_.back().send_time + min_pause_duration < context_.now;
 }
 
 size_t LaneWriter::get_free_order_count() const {

@@ -21,11 +21,15 @@ class LaneWriter {
   void on_promise(const std::shared_ptr<const protocol::SignedPromise>& promise);
   // Whether the promise would be the first for one of the outstanding batches.
   bool is_useful(const protocol::Promise& promise) const;
+  // A peer has named these batches, which may be of any lanes, so it holds them.
+  void acknowledge_batches(const std::vector<LaneTip>& tips);
   void on_tips_finalized();
   // Signs the outstanding bodies again, on top of the finalized tip.
   void rebuild();
 
   LaneTip get_tip() const;
+  // Whether the lane has stopped sending while its newest batch awaits an acknowledgement.
+  bool is_paused() const;
   // How many more envelopes fit among the outstanding batches.
   size_t get_free_order_count() const;
   std::optional<BatchToken> find_token(const LaneTip& tip) const;
@@ -43,6 +47,7 @@ class LaneWriter {
     // For a relayed batch: the leaders that have got it from this validator.
     std::optional<std::vector<ValidatorIndex>> direct_recipients;
     bool is_promised = false;
+    bool is_acknowledged = false;
   };
   struct LeaderState {
     LaneTip requested_tip;
@@ -50,6 +55,7 @@ class LaneWriter {
   };
 
   void append_submissions();
+  void add_round_trip(Duration round_trip);
   void disseminate(Outstanding& entry);
   void send_relayed_batches(ValidatorIndex leader);
   std::optional<size_t> find_outstanding(const LaneTip& tip) const;

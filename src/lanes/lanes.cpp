@@ -73,10 +73,9 @@ void Lanes::on_batch(ValidatorIndex sender, const BatchMessage& message) {
 void Lanes::on_promise(ValidatorIndex sender, protocol::SignedPromise promise) {
   const protocol::Committee& committee = *context_.committee;
   const protocol::Promise& statement = promise.promise;
-  if (statement.epoch != committee.get_epoch() || committee.get_leader(statement.round) != sender ||
-      !writer_.is_useful(statement)) {
-    return;
-  }
+  if (statement.epoch != committee.get_epoch() || committee.get_leader(statement.round) != sender) return;
+  writer_.acknowledge_batches(statement.batches);
+  if (!writer_.is_useful(statement)) return;
   // Unchecked, a faulty leader's promise would displace the other leader's and get this validator blamed by traders.
   if (!crypto::verify_signature(committee.find_validator(sender)->consensus_key,
                                 compute_signing_hash(committee.get_chain_id(), statement), promise.signature)) {
@@ -88,7 +87,8 @@ void Lanes::on_promise(ValidatorIndex sender, protocol::SignedPromise promise) {
 void Lanes::on_tick(Instant now) {
   context_.now = now;
   fetcher_.on_tick();
-  relay_planner_.on_tick();
+  // Measured as quiet, a paused lane would send its whole backlog to every peer.
+  if (!writer_.is_paused()) relay_planner_.on_tick();
   keeper_.check_proposed_tips();
 }
 

@@ -18,6 +18,7 @@ class LanesTest : public testing::Test {
   struct Node {
     std::unique_ptr<Lanes> lanes;
     std::vector<DeliverPromise> promises;
+    std::vector<BatchToken> acknowledged_tokens;
     std::vector<BatchToken> released_tokens;
     std::vector<BlockPtr> accepted_blocks;
     std::map<protocol::Hash, BatchPtr> log;
@@ -71,6 +72,7 @@ class LanesTest : public testing::Test {
                                 [&](const FlushMessages&) { ++node.flush_count; },
                                 [&](const LoadBatches& load) { load_batches(node, load); },
                                 [&](const DeliverPromise& promise) { node.promises.push_back(promise); },
+                                [&](const AcknowledgeToken& ack) { node.acknowledged_tokens.push_back(ack.token); },
                                 [&](const ReleaseToken& release) { node.released_tokens.push_back(release.token); },
                                 [&](const AcceptPayload& accept) { node.accepted_blocks.push_back(accept.block); },
                                 [](const auto&) {}},
@@ -182,17 +184,36 @@ TEST_F(LanesTest, VoterFetchesWithheldBatchesFromTheProposer) {
   EXPECT_EQ(nodes[5].stored_batch_count, 3);
 }
 
-TEST_F(LanesTest, VoterFetchesEarlyOnlyIfFewLanesAreLate) {
-  is_lost = [](auto sender, auto recipient) {
-    return (sender == 0 && recipient >= 4) || (sender == 3 && recipient == 5);
-  };
+TEST_F(LanesTest, VoterWaitsLongerForBatchesWhileItsOwnAreAcknowledgedLate) {
+  is_lost = [](auto sender, auto recipient) { return sender == 5 || (sender == 0 && recipient >= 4); };
+  submit(5, 1);
+  now += 80ms;
+  is_lost = [](auto sender, auto recipient) { return sender == 0 && recipient >= 4; };
+  inject_message(5, 2, BatchMessage{nodes[5].log.begin()->second});
+  inject_message(5, 2, PromiseRequest{nodes[5].log.begin()->second->get_tip()});
   submit(0, 1);
-  submit(3, 1);
   const BlockPtr block = propose(1, genesis);
   for (const ValidatorIndex voter : {4, 5}) nodes[voter].lanes->check_payload(now, block, genesis);
-  advance(options.fetch_delay / 4);
+  advance(options.fetch_delay / 4 - 1ms);
+  EXPECT_EQ(nodes[4].lanes->get_fetch_count(), 0);
+  advance(1ms);
   EXPECT_EQ(nodes[4].accepted_blocks.size(), 1);
+  advance(options.fetch_delay);
   EXPECT_EQ(nodes[5].lanes->get_fetch_count(), 0);
+  advance(options.fetch_delay);
+  EXPECT_EQ(nodes[5].accepted_blocks.size(), 1);
+}
+
+TEST_F(LanesTest, OnlyAPeersPromiseAcknowledgesABatch) {
+  is_lost = [](auto sender, auto) { return sender == 1; };
+  submit(1, 1);
+  EXPECT_EQ(nodes[1].promises.size(), 1);
+  EXPECT_TRUE(nodes[1].acknowledged_tokens.empty());
+  for (const ValidatorIndex lane : {0, 2}) submit(lane, 2);
+  is_lost = [](auto, auto) { return false; };
+  for (const ValidatorIndex lane : {0, 2}) submit(lane, 3);
+  EXPECT_EQ(nodes[0].acknowledged_tokens, (std::vector<BatchToken>{2, 3}));
+  EXPECT_EQ(nodes[2].acknowledged_tokens, std::vector<BatchToken>{3});
 }
 
 TEST_F(LanesTest, LaneLosesPromisesOnlyIfItsOwnCopiesMissTheFetchDelay) {
@@ -388,18 +409,16 @@ TEST_F(LanesTest, VoterDoesNotWaitForTheBatchOfASilentValidator) {
   EXPECT_EQ(nodes[5].accepted_blocks.size(), 1);
 }
 
-TEST_F(LanesTest, VoterWaitsBrieflyForTheBatchesOfInactiveValidators) {
+TEST_F(LanesTest, VoterWaitsBrieflyForTheBatchesOfSeveralLanes) {
   is_lost = [](auto sender, auto recipient) { return (sender == 0 || sender == 3) && recipient != 1; };
   submit(0, 1);
   submit(3, 1);
   const BlockPtr block = propose(1, genesis);
-  nodes[4].lanes->set_leader_view({.upcoming_leaders = {1, 2}, .inactive = {0, 3}});
-  for (const ValidatorIndex voter : {4, 5}) nodes[voter].lanes->check_payload(now, block, genesis);
+  nodes[4].lanes->check_payload(now, block, genesis);
   advance(options.fetch_delay / 4 - 1ms);
   EXPECT_EQ(nodes[4].accepted_blocks.size(), 0);
   advance(1ms);
   EXPECT_EQ(nodes[4].accepted_blocks.size(), 1);
-  EXPECT_EQ(nodes[5].accepted_blocks.size(), 0);
 }
 
 TEST_F(LanesTest, VoterAsksTheNewestProposerThatIsNotSilent) {
@@ -445,6 +464,18 @@ TEST_F(LanesTest, HotLaneIsRelayed) {
   EXPECT_EQ(nodes[0].sent_batch_count, 3);
   for (const Node& node : nodes) EXPECT_EQ(node.stored_batch_count, 2);
   EXPECT_EQ(nodes[0].promises.size(), 2);
+}
+
+TEST_F(LanesTest, HotLaneIsStillRelayedAfterAPause) {
+  options.max_direct_bytes_per_second = 1000;
+  restart(0);
+  advance(25ms);
+  submit(0, 1, 100);
+  advance(25ms);
+  is_lost = [](auto, auto recipient) { return recipient == 0; };
+  submit(0, 2, 100);
+  for (int count = 0; count < 40; ++count) advance(25ms);
+  EXPECT_EQ(nodes[0].lanes->get_relayed_share(), 1);
 }
 
 }  // namespace

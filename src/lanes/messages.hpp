@@ -68,6 +68,10 @@ struct DeliverPromise {
   protocol::BatchHeader header;
   std::shared_ptr<const protocol::SignedPromise> promise;
 };
+// A peer holds this validator's lane up to this batch.
+struct AcknowledgeToken {
+  BatchToken token = 0;
+};
 // A batch of this validator's lane is final.
 struct ReleaseToken {
   BatchToken token = 0;
@@ -81,7 +85,7 @@ struct AcceptPayload {
 // A batch that collect_batches() lacked has arrived.
 struct RetryCollection {};
 
-using Command = std::variant<SendMessage, FlushMessages, StoreBatch, LoadBatches, DeliverPromise, ReleaseToken,
-                             AcceptPayload, RetryCollection>;
+using Command = std::variant<SendMessage, FlushMessages, StoreBatch, LoadBatches, DeliverPromise, AcknowledgeToken,
+                             ReleaseToken, AcceptPayload, RetryCollection>;
 
 }  // namespace tuvalo::lanes

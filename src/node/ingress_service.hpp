@@ -15,6 +15,7 @@ class IngressService final : private ingress::Backend {
       : context_(context), loop_(loop), on_batch_(std::move(on_batch)) {}
 
   [[nodiscard]] Result<> start(WorkerPool& login_pool, const crypto::SigningKey& key, size_t validator_count);
+  Duration get_batch_interval() const { return batch_interval_; }
 
   // Calls `function` with the ingress, on its loop.
   template <class Function>
@@ -39,6 +40,7 @@ class IngressService final : private ingress::Backend {
   ValidatorContext& context_;
   net::Loop& loop_;
   BatchHandler on_batch_;
+  Duration batch_interval_{};
   std::shared_ptr<ingress::Ingress> ingress_;
 };
 

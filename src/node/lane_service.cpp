@@ -27,8 +27,12 @@ LaneService::LaneService(ValidatorContext& context, IngressService& ingress, con
 void LaneService::submit_batch(ingress::BatchToken token, protocol::BatchBody body,
                                const protocol::BodyDigest& digest) {
   submitted_token_ = token;
-  if (!identity_.is_member()) return ingress_.post([token](ingress::Ingress& ingress) { ingress.on_abandoned(token); });
   const Instant now = context_.clock.get_now();
+  congestion_.on_batch_sent(now, token);
+  if (!identity_.is_member()) {
+    congestion_.on_finalized(now, token);
+    return ingress_.post([token](ingress::Ingress& ingress) { ingress.on_abandoned(token); });
+  }
   own_batches_.push_back({token, now});
   lanes_.submit_batch(now, token.value, std::move(body), digest);
   drain_.request();
@@ -53,17 +57,17 @@ void LaneService::on_tick(Instant now, consensus::Consensus& consensus) {
   drain_.request();
   verification_.on_tick(now, consensus);
   if (now - finalized_time_ < halt_age) halt_token_ = submitted_token_;
-  send_budget(now, consensus.get_committee()->get_validators().size());
+  send_budget(now, consensus);
 }
 
-void LaneService::send_budget(Instant now, size_t lane_count) {
+void LaneService::send_budget(Instant now, const consensus::Consensus& consensus) {
   const uint64_t executed_height = context_.ledger.get_status().executed_height.value;
   const Backlog backlog{
       .capacity_per_second = verification_.estimate_capacity(),
       .undecided_order_count = verification_.get_scheduler().get_undecided_order_count(),
       .own_pending_order_count = own_batches_.empty() ? 0 : (submitted_token_ - executed_token_).value,
       .free_lane_order_count = identity_.is_member() ? lanes_.get_free_order_count() : 0,
-      .lane_count = lane_count,
+      .lane_count = consensus.get_committee()->get_validators().size(),
       .unexecuted_block_count = finalized_height_.value - std::min(finalized_height_.value, executed_height),
       .local_check_delay = verification_.get_dispatcher().get_connected_verifier_count() == 0
                                ? verification_.get_scheduler().get_typical_backlog()
@@ -72,6 +76,12 @@ void LaneService::send_budget(Instant now, size_t lane_count) {
       .own_halted_order_count = (submitted_token_ - halt_token_).value};
   ingress::Budget budget = compute_budget(backlog, submitted_token_);
   budget.ordered_height = finalized_height_;
+  budget.window_end = congestion_.advance_window(
+      now,
+      {.finalized_height = finalized_height_,
+       .block_interval = std::chrono::milliseconds(context_.config.genesis.block_interval_ms),
+       .batch_interval = std::chrono::round<Duration>(ingress_.get_batch_interval() * budget.batch_interval_factor),
+       .quorum_round_trip = consensus.get_quorum_round_trip()});
   ingress_.post([budget](ingress::Ingress& ingress) { ingress.set_budget(budget); });
 }
 
@@ -90,7 +100,6 @@ void LaneService::update_leader_view(const consensus::Consensus& consensus) {
     if (validator.index != identity_.index && consensus.is_suspected(validator.index))
       view.suspected.push_back(validator.index);
     if (consensus.is_silent(validator.index)) view.silent.push_back(validator.index);
-    if (consensus.is_inactive(validator.index)) view.inactive.push_back(validator.index);
   }
   suspected_count_ = view.suspected.size();
   lanes_.set_leader_view(std::move(view));
@@ -205,6 +214,8 @@ void LaneService::on_rejection(const verification::RejectEnvelopes& rejection) {
 void LaneService::run_commands() {
   const Instant now = context_.clock.get_now();
   std::vector<lanes::DeliverPromise> promises;
+  // One acknowledgement of all batches gives a better rate sample than one of each.
+  ingress::BatchToken finalized_token;
   const Overloaded run_command{
       [&](lanes::SendMessage& send) {
         context_.transport.send(std::move(send.recipients), std::move(send.message), send.is_deferrable);
@@ -221,10 +232,12 @@ void LaneService::run_commands() {
         context_.metrics.observe(Stage::promise, now - batch->submit_time);
         promises.push_back(std::move(promise));
       },
+      [&](lanes::AcknowledgeToken& ack) { congestion_.on_promised(now, ingress::BatchToken(ack.token)); },
       [&](lanes::ReleaseToken& release) {
         if (OwnBatch* batch = find_own_batch(release.token)) {
           batch->digest = release.digest;
           batch->finalized_height = finalized_height_;
+          finalized_token = batch->token;
         }
       },
       [&](lanes::AcceptPayload& accept) {
@@ -234,6 +247,7 @@ void LaneService::run_commands() {
       [&](lanes::RetryCollection& /*retry*/) { context_.ledger.retry_collection(); },
   };
   for (lanes::Command& command : lanes_.take_commands(now)) std::visit(run_command, command);
+  congestion_.on_finalized(now, finalized_token);
   if (promises.empty()) return;
   ingress_.post([promises = std::move(promises)](ingress::Ingress& ingress) {
     for (const auto& [token, header, promise] : promises)
@@ -247,6 +261,8 @@ void LaneService::export_metrics() const {
   metrics.set_value("batch_pool_bytes", "Order bodies held in memory", lanes_.get_pool_byte_count());
   metrics.set_value("batch_fetches_total", "Requests for missing batches", lanes_.get_fetch_count());
   metrics.set_value("lane_free_orders", "Room left in this validator's lane", lanes_.get_free_order_count());
+  metrics.set_value("lane_congested", "1 while congestion control paces this lane",
+                    congestion_.is_congested(context_.clock.get_now()) ? 1 : 0);
   metrics.set_value("lane_relayed_ratio", "Share of this lane's bytes that peers relay", lanes_.get_relayed_share());
   metrics.set_value("undecided_orders", "Orders of all lanes without a verdict", scheduler.get_undecided_order_count());
   metrics.set_value("verification_backlog_seconds", "Age of the oldest unfinished check",

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lanes/lanes.hpp"
+#include "node/congestion_control.hpp"
 #include "node/ingress_service.hpp"
 #include "node/verification_service.hpp"
 
@@ -48,7 +49,7 @@ class LaneService {
   void sync_payload(const protocol::BlockPtr& block);
   void on_rejection(const verification::RejectEnvelopes& rejection);
   OwnBatch* find_own_batch(lanes::BatchToken token);
-  void send_budget(Instant now, size_t lane_count);
+  void send_budget(Instant now, const consensus::Consensus& consensus);
 
   ValidatorContext& context_;
   IngressService& ingress_;
@@ -58,6 +59,7 @@ class LaneService {
   VerificationService verification_;
   CoalescedTask drain_{context_.core, [this] { run_commands(); }};
 
+  CongestionControl congestion_;
   std::deque<OwnBatch> own_batches_;
   ingress::BatchToken submitted_token_;
   ingress::BatchToken executed_token_;

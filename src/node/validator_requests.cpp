@@ -6,6 +6,7 @@ namespace {
 
 void export_ingress_metrics(Metrics& metrics, const ingress::Statistics& statistics) {
   metrics.set_value("trader_connections", "Open connections of traders", statistics.connection_count);
+  metrics.set_value("waiting_orders", "Orders that wait for the congestion window", statistics.waiting_order_count);
   metrics.set_value("admitted_orders_total", "Orders admitted to this lane", statistics.admitted_count);
   metrics.set_value("preconfirmed_orders_total", "Orders of this lane with a promise", statistics.preconfirmed_count);
   metrics.set_value("batches_total", "Batches of orders in this lane", statistics.batch_count);
