@@ -8,7 +8,7 @@ target_include_directories(swarm PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(swarm PUBLIC tuvalo_consensus spdlog::spdlog)
 
 add_library(simulator STATIC byzantine.cpp checker.cpp cluster.cpp endpoint.cpp log.cpp network.cpp operators.cpp
-                             process.cpp scenario.cpp scheduler.cpp trader.cpp)
+                             process.cpp scenario.cpp scheduler.cpp trader.cpp uplink.cpp)
 target_include_directories(simulator PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(simulator PUBLIC tuvalo_node tuvalo_client spdlog::spdlog)
 
@@ -27,7 +27,7 @@ add_test(NAME sim.seed_is_reproducible
          COMMAND bash -c "for seed in 1 2 5; do diff <($0 --seed $seed) <($0 --seed $seed) || exit 1; done"
                  $<TARGET_FILE:simulate>)
 
-add_executable(sim_test cluster_test.cpp peer_mesh_test.cpp)
+add_executable(sim_test cluster_test.cpp load_generator.cpp overload_test.cpp peer_mesh_test.cpp)
 target_link_libraries(sim_test PRIVATE simulator swarm GTest::gmock GTest::gtest_main)
 gtest_discover_tests(sim_test DISCOVERY_MODE PRE_TEST TEST_PREFIX sim. PROPERTIES TIMEOUT 900)
 

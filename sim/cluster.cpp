@@ -67,7 +67,8 @@ Cluster::Cluster(const ClusterOptions& options)
       fabric(scheduler, options.max_network_delay),
       checker(scheduler, genesis),
       has_network_threads_(options.has_network_threads),
-      max_pool_bytes_(options.max_pool_bytes) {
+      lane_options_{.max_direct_bytes_per_second = options.max_direct_bytes_per_second,
+                    .max_pool_bytes = options.max_pool_bytes} {
   set_log_source(&scheduler);
   for (size_t index = 0; index < genesis.validators.size(); ++index) add_host(index);
   check_statuses();
@@ -101,7 +102,7 @@ node::ValidatorConfig Cluster::make_config(const Host& host) const {
           .max_body_bytes = 1 << 20,
           .listen = {make_address(index, peer_port), make_address(index, sync_port), make_address(index, client_port)},
           .threads = {.has_network_threads = has_network_threads_},
-          .lanes = {.max_pool_bytes = max_pool_bytes_}};
+          .lanes = lane_options_};
 }
 
 void Cluster::start(Host& host) {

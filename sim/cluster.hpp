@@ -30,6 +30,7 @@ struct ClusterOptions {
   Duration max_network_delay = 1500us;
   bool has_network_threads = true;
   size_t max_pool_bytes = lanes::LaneOptions().max_pool_bytes;
+  uint64_t max_direct_bytes_per_second = lanes::LaneOptions().max_direct_bytes_per_second;
 };
 
 struct Host {
@@ -85,7 +86,7 @@ class Cluster {
   void check_statuses();
 
   bool has_network_threads_;
-  size_t max_pool_bytes_;
+  lanes::LaneOptions lane_options_;
   std::vector<protocol::Deposit> deposits_;
   std::vector<std::unique_ptr<Process>> processes_;
 };

@@ -22,10 +22,20 @@ void Endpoint::send(net::SharedFrame frame) {
     frame = filter(identity_.peer_host, identity_.server_port, std::move(frame));
     if (!frame) return;
   }
-  peer->receive(std::move(frame));
+  transmit(std::move(frame));
   if (get_queued_bytes() <= limits_.max_queued_bytes) return;
   reset({}, net::CloseReason::send_queue_full);
   peer->reset({});
+}
+
+void Endpoint::transmit(net::SharedFrame frame) {
+  const size_t byte_count = frame ? frame->size() : 0;
+  auto on_sent = [weak = peer_, frame = std::move(frame)] {
+    if (const std::shared_ptr<Endpoint> peer = weak.lock()) peer->receive(frame);
+  };
+  const auto uplink = fabric_.uplinks_.find(identity_.socket.host);
+  if (uplink == fabric_.uplinks_.end()) return on_sent();
+  uplink->second.send(this, byte_count, std::move(on_sent));
 }
 
 size_t Endpoint::get_queued_bytes() const {
@@ -91,7 +101,7 @@ void Endpoint::fail(net::CloseReason reason) {
 
 void Endpoint::close() {
   if (std::exchange(is_closed_, true)) return;
-  if (const std::shared_ptr<Endpoint> peer = peer_.lock()) peer->receive(nullptr);
+  transmit(nullptr);
   arrivals_.clear();
   handlers_.reset();
 }

@@ -46,6 +46,7 @@ class Endpoint final : public net::Connection, public std::enable_shared_from_th
     net::SharedFrame frame;  // null for the end of the stream
   };
 
+  void transmit(net::SharedFrame frame);
   void receive(net::SharedFrame frame);
   void schedule_delivery(Instant time);
   void deliver();

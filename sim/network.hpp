@@ -6,7 +6,7 @@
 #include <set>
 
 #include "net/network.hpp"
-#include "sim/scheduler.hpp"
+#include "sim/uplink.hpp"
 
 namespace tuvalo::sim {
 
@@ -34,6 +34,10 @@ class Fabric {
   Fabric(Scheduler& scheduler, Duration max_delay) : scheduler_(scheduler), max_delay_(max_delay) {}
 
   HostConditions& edit_conditions(HostId host) { return conditions_[host]; }
+  // Limits all that `host` sends from now on. Call it at most once for each host.
+  void limit_bandwidth(HostId host, uint64_t bytes_per_second) {
+    uplinks_.try_emplace(host, scheduler_, bytes_per_second);
+  }
   // Holds back what `sender` sends to `receiver`.
   void cut_link(HostId sender, HostId receiver) { cut_links_.emplace(sender, receiver); }
   void heal_links() { cut_links_.clear(); }
@@ -61,6 +65,7 @@ class Fabric {
   Scheduler& scheduler_;
   Duration max_delay_;
   std::map<HostId, HostConditions> conditions_;
+  std::map<HostId, Uplink> uplinks_;
   std::set<std::pair<HostId, HostId>> cut_links_;
   std::set<std::pair<HostId, HostId>> hidden_links_;
   std::vector<std::weak_ptr<Server>> servers_;

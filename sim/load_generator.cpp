@@ -1,0 +1,53 @@
+#include "sim/load_generator.hpp"
+
+#include "util/assert.hpp"
+
+namespace tuvalo::sim {
+
+constexpr Duration send_interval = 1ms;
+constexpr uint64_t cancel_percent = 30;
+
+LoadGenerator::LoadGenerator(Cluster& cluster, HostId host, protocol::ValidatorIndex preferred_validator)
+    : scheduler_(cluster.scheduler),
+      keys_(crypto::TraderKeys::from_seed(crypto::hash_encoded("sim/trader", host))),
+      process_(cluster.create_process(host, conditions_)),
+      loop_(process_.create_loop("client", net::Priority::latency_critical)),
+      client_(client::start_client({.verifier = client::ChainVerifier::create(cluster.genesis).value(),
+                                    .preferred_validator = preferred_validator},
+                                   {loop_, process_, process_.get_random(), *this})
+                  .value()) {
+  cluster.add_deposit(protocol::DepositTarget::account, keys_.get_account_id(), 1'000'000);
+  loop_.post([this] {
+    TUVALO_ASSERT(client_->add_account({keys_.account_key}));
+    on_tick();
+  });
+}
+
+void LoadGenerator::on_tick() {
+  if (!is_registered_ && get_unresolved_count() == 0) std::ignore = client_->register_account(keys_);
+  for (due_order_count_ += orders_per_second_ * (send_interval / 1.0s); due_order_count_ >= 1; --due_order_count_) {
+    submit_order();
+  }
+  loop_.post_after(send_interval, [this] { on_tick(); });
+}
+
+void LoadGenerator::submit_order() {
+  const uint64_t tag = records_.size();
+  const LoadRecord& record = records_.emplace_back(scheduler_.get_now(), scheduler_.draw_chance(cancel_percent));
+  protocol::TradingAction action = protocol::CancelOrder{tag};
+  if (!record.is_cancel) {
+    action = protocol::PlaceOrder{.client_order_id = tag + 1, .price = oracle_price, .size = protocol::Size(1)};
+  }
+  TUVALO_ASSERT(client_->submit(keys_.get_account_id(), action, {.tag = tag}));
+}
+
+void LoadGenerator::on_refused(const client::OrderRef& order, protocol::AdmissionRefusal /*reason*/) {
+  if (is_registered_) records_[order.tag].is_refused = true;
+}
+
+void LoadGenerator::on_saved(const client::OrderRef& order, const client::Saved& saved) {
+  if (is_registered_) records_[order.tag].finality_delay = scheduler_.get_now() - records_[order.tag].send_time;
+  is_registered_ |= saved.update.is_registered;
+}
+
+}  // namespace tuvalo::sim

@@ -1,0 +1,48 @@
+// An open-loop flow of orders and cancels from one account on the production SDK, with a record of each order.
+#pragma once
+
+#include "client/client.hpp"
+#include "sim/cluster.hpp"
+
+namespace tuvalo::sim {
+
+struct LoadRecord {
+  Instant send_time;
+  bool is_cancel = false;
+  bool is_refused = false;
+  std::optional<Duration> finality_delay;
+};
+
+class LoadGenerator final : client::Listener {
+ public:
+  // `host` is an id that no other host has. The generator must be destroyed before the cluster.
+  LoadGenerator(Cluster& cluster, HostId host, protocol::ValidatorIndex preferred_validator);
+  ~LoadGenerator() override { process_.stop(); }
+
+  bool is_registered() const { return is_registered_; }
+  // Requires is_registered().
+  void set_rate(double orders_per_second) { orders_per_second_ = orders_per_second; }
+
+  const std::vector<LoadRecord>& get_records() const { return records_; }
+  size_t get_unresolved_count() const { return client_->get_unresolved_count(); }
+
+ private:
+  void on_tick();
+  void submit_order();
+
+  void on_refused(const client::OrderRef& order, protocol::AdmissionRefusal reason) override;
+  void on_saved(const client::OrderRef& order, const client::Saved& saved) override;
+
+  Scheduler& scheduler_;
+  MachineConditions conditions_;
+  crypto::TraderKeys keys_;
+  Process& process_;
+  net::Loop& loop_;
+  std::shared_ptr<client::Client> client_;
+  bool is_registered_ = false;
+  double orders_per_second_ = 0;
+  double due_order_count_ = 0;
+  std::vector<LoadRecord> records_;  // by tag
+};
+
+}  // namespace tuvalo::sim
