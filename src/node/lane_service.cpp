@@ -223,7 +223,7 @@ void LaneService::run_commands() {
       [&](lanes::FlushMessages& /*flush*/) { context_.transport.flush_deferred(); },
       [&](lanes::StoreBatch& store) {
         verification_.edit_scheduler().on_batch(now, store.batch);
-        context_.ledger.append_batch(std::move(store.batch));
+        context_.ledger.append_batch(store.batch);
       },
       [&](lanes::LoadBatches& load) { load_batches(load); },
       [&](lanes::DeliverPromise& promise) {
