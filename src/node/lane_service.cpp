@@ -218,12 +218,12 @@ void LaneService::run_commands() {
   ingress::BatchToken finalized_token;
   const Overloaded run_command{
       [&](lanes::SendMessage& send) {
-        context_.transport.send(std::move(send.recipients), std::move(send.message), send.is_deferrable);
+        context_.transport.send(send.recipients, std::move(send.message), send.is_deferrable);
       },
       [&](lanes::FlushMessages& /*flush*/) { context_.transport.flush_deferred(); },
       [&](lanes::StoreBatch& store) {
         verification_.edit_scheduler().on_batch(now, store.batch);
-        context_.ledger.append_batch(store.batch);
+        context_.ledger.append_batch(std::move(store.batch));
       },
       [&](lanes::LoadBatches& load) { load_batches(load); },
       [&](lanes::DeliverPromise& promise) {
