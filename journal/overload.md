@@ -48,3 +48,5 @@ All of these together, with signatures verified eight at a time, on an idle 32-v
 |---|---|---|
 | 21 validators, 14,000 orders/s | 4,400; 4,100; 4,900 | 7,100; 8,400; 9,100 |
 | 4 validators, 70,000 orders/s | 25,800; 21,700; 24,100 | 30,900; 37,000; 33,900 |
+
+Overload of any other resource is in [congestion-control.md](congestion-control.md).

@@ -1,7 +1,7 @@
 // Holds admitted orders, in their order, while the lane's congestion window is closed. A pure state machine.
 //
 // It tells a burst from overload as CoDel does, by how long the delay lasts: orders may wait until the queue has been
-// slow for longer than a burst takes to drain, and from then on only briefly. See journal/overload.md.
+// slow for longer than a burst takes to drain, and from then on only briefly. See journal/congestion-control.md.
 #pragma once
 
 #include <deque>

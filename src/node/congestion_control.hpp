@@ -2,7 +2,7 @@
 // the network, the disks or the core threads, where it would delay votes. A pure state machine.
 //
 // One window counts orders until either of two leaders promises them, and one until they are final, so no single peer
-// can close either. See journal/overload.md.
+// can close either. See journal/congestion-control.md.
 #pragma once
 
 #include "node/congestion_window.hpp"
