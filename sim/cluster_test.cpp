@@ -155,6 +155,15 @@ TEST_F(CatchUp, PeersDoNotWaitForTheVerdictsOfAValidatorThatDoesNotVoteYet) {
   EXPECT_EQ(read_counter(0, "stepped_in_orders_total"), stepped_in_count);
 }
 
+TEST_F(CatchUp, PausedValidatorIsStalledBeforeItsNextTick) {
+  start();
+  get_host(3).conditions.paused_until = cluster->scheduler.get_now() + 4s;
+  run_for(1s);
+  EXPECT_EQ(get_host(3).validator->get_status().state, protocol::ChainState::live);
+  run_for(2s);
+  EXPECT_EQ(get_host(3).validator->get_status().state, protocol::ChainState::stalled);
+}
+
 TEST_F(Verification, DistantValidatorChecksNothing) {
   start({.epoch_blocks = 10'000});
   cluster->fabric.edit_conditions(3).extra_delay = 100ms;

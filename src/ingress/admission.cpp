@@ -30,6 +30,11 @@ bool is_risk_reducing(const protocol::Action& action) {
       *trading);
 }
 
+protocol::ChainState get_state_at_age(protocol::ChainState state, Duration age) {
+  constexpr Duration stall_age = 1500ms;
+  return state == protocol::ChainState::live && age > stall_age ? protocol::ChainState::stalled : state;
+}
+
 std::optional<AdmissionRefusal> Admission::admit(const protocol::Action& action, ConnectionUsage& connection,
                                                  TokenBucket& account_orders, Instant now) {
   // It is refused rather than pre-confirmed and then dropped.

@@ -22,6 +22,10 @@ struct Budget {
   BatchToken window_end{UINT64_MAX};
 };
 
+// `live` becomes `stalled` once the newest certified block is too old. Readers apply it to the current age, because the
+// thread that sets the state may be paused or blocked.
+protocol::ChainState get_state_at_age(protocol::ChainState state, Duration age);
+
 struct ChainStatus {
   protocol::ChainState state = protocol::ChainState::catching_up;
   protocol::Height finalized_height;

@@ -10,8 +10,6 @@ using protocol::ChainState;
 
 constexpr Duration tick_interval = 4ms;
 static_assert(tick_interval <= consensus::max_tick_interval);
-// With no certified block for this long, reads and refusals say `stalled`.
-constexpr Duration stall_age = 1500ms;
 
 void ValidatorCore::on_peer_message(protocol::ValidatorIndex sender, PeerMessage message) {
   const Overloaded route{
@@ -51,7 +49,7 @@ void ValidatorCore::update_status() {
                          consensus.get_current_slot().leader,
                          consensus.is_voting(),
                          committees_.back()->get_epoch()};
-  if (status.age > stall_age) status.state = ChainState::stalled;
+  status.state = ingress::get_state_at_age(status.state, status.age);
   // A validator that has left the set hears nothing more, so it must not pass its last height off as a halt.
   if (!ledger.is_caught_up || !consensus.get_own_index()) status.state = ChainState::catching_up;
 

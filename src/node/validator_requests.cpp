@@ -59,6 +59,7 @@ ValidatorStatus ValidatorCore::get_status() const {
   const std::lock_guard lock(status_mutex_);
   ValidatorStatus status = status_;
   status.age += clock_.get_now() - status_time_;
+  status.state = ingress::get_state_at_age(status.state, status.age);
   return status;
 }
 
