@@ -78,7 +78,7 @@ void ValidatorCore::update_peers() {
   peers.reserve(validators.size());
   for (auto& [index, validator] : validators) peers.push_back(std::move(validator));
   live_transport_->set_peers(peers);
-  bulk_transport_->set_peers(std::move(peers));
+  bulk_transport_->set_peers(peers);
 }
 
 void ValidatorCore::on_finalized(const protocol::BlockPtr& block) {
