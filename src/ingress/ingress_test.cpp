@@ -145,6 +145,18 @@ TEST_F(IngressTest, SpreadsABlocksUpdatesOverTasksAndKeepsEachConnectionsOrder) 
   }
 }
 
+TEST_F(IngressTest, ReportsAStallWithoutWaitingForANewStatus) {
+  trader.log_in();
+  chain.is_halted = true;
+  trader.collect<Status>();
+  validator.ingress->set_status({ChainState::live, chain.get_height(), 1500ms});
+  trader.send(StatusRequest{});
+  const auto statuses = trader.collect<Status>();
+  ASSERT_THAT(statuses, SizeIs(2));
+  EXPECT_EQ(statuses[0].state, ChainState::live);
+  EXPECT_EQ(statuses[1].state, ChainState::stalled);
+}
+
 TEST_F(IngressTest, NamesWhatIsWrongWithTheFirstMessage) {
   const auto get_reason = [&](const Bytes& frame) {
     RawTrader sender(chain, 1);
