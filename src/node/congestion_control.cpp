@@ -7,11 +7,11 @@ namespace {
 
 using ingress::BatchToken;
 
-// A late promise may also come from a starved host, which sending less would not cure. So the target is generous while
-// blocks are on time, and falls to the minimum as they lag by up to max_block_lag.
+// A late promise may also come from a starved host or a hot lane, which sending less would not cure. So the target is
+// generous while blocks are on time, and falls to the minimum as they lag by up to max_block_lag.
 constexpr Duration min_queue_target = 12ms;
-constexpr Duration max_queue_target = 35ms;
-constexpr Duration max_block_lag = 160ms;
+constexpr Duration max_queue_target = 75ms;
+constexpr Duration max_block_lag = 400ms;
 // Blocks that are this much slower than their interval still count as on time, as with a distant minority.
 constexpr double block_interval_tolerance = 1.06;
 constexpr Duration min_finality_target = 400ms;

@@ -91,6 +91,16 @@ TEST_F(CongestionControlTest, SlowPromisesDoNotLimitALaneWhileBlocksAreOnTime) {
   EXPECT_EQ(offer_load(40'000, 5s), 40'000);
 }
 
+// A hot lane's large batches take 12 to 24 ms to be promised, and twice that while its host is starved.
+TEST_F(CongestionControlTest, HotLaneIsNotLimitedAfterAGapBetweenBlocks) {
+  promise.delay = 24ms;
+  offer_load(40'000, 1s);
+  next_block_time += 200ms;
+  EXPECT_EQ(offer_load(40'000, 5s), 40'000);
+  promise.delay = 48ms;
+  EXPECT_EQ(offer_load(40'000, 5s), 40'000);
+}
+
 TEST_F(CongestionControlTest, QuietLaneIsNotLimitedByTheQueuesOfOthers) {
   promise.delay = 25ms;
   block_gap = 100ms;
