@@ -21,7 +21,7 @@ those fetches as withholding and stop promising, and clients move and send every
 | Two signals | A peer's promise; finality | The first is fast and sees links and core threads. The second also sees disks |
 | Queue | The excess waits at the ingress. After 500 ms of delay, orders time out at 40 ms and cancels at 140 | No estimate of capacity is needed, and a refusal still precedes any pre-confirmation |
 | Bursts | The window applies only once the mean delay nears the target | See the failures below |
-| Target | 75 ms, falling to 12 ms as blocks lag by up to 400 ms; first 35 and 160 ms (below) | A starved host has late promises too, and sending less does not cure it |
+| Target | 65 ms, falling to 12 ms as blocks lag by up to 400 ms; first 35 and 160 ms (below) | A starved host has late promises too, and sending less does not cure it |
 | Fetch | After three promise delays, from 10 to 200 ms; at once if the lane is silent | It replaces four rules. Withholding scales with it |
 
 ## Results

@@ -10,7 +10,7 @@ using ingress::BatchToken;
 // A late promise may also come from a starved host or a hot lane, which sending less would not cure. So the target is
 // generous while blocks are on time, and falls to the minimum as they lag by up to max_block_lag.
 constexpr Duration min_queue_target = 12ms;
-constexpr Duration max_queue_target = 75ms;
+constexpr Duration max_queue_target = 65ms;
 constexpr Duration max_block_lag = 400ms;
 // Blocks that are this much slower than their interval still count as on time, as with a distant minority.
 constexpr double block_interval_tolerance = 1.06;
