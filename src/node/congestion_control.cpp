@@ -62,7 +62,8 @@ Duration CongestionControl::update_queue_target(Instant now, const ChainPace& pa
 
 BatchToken CongestionControl::advance_window(Instant now, const ChainPace& pace) {
   const Duration path_delay = update_base_round_trip(now, pace.quorum_round_trip) * 5 / 4;
-  const Duration queue_target = update_queue_target(now, pace);
+  // The batch interval grows with a leader's work for all lanes, and so does a promise's delay at any load.
+  const Duration queue_target = std::max(update_queue_target(now, pace), 2 * pace.batch_interval);
   // A batch, its proposal, the votes and the commit votes each cross the network, and may wait for a round.
   const Duration finality_target = min_finality_target + 4 * pace.quorum_round_trip;
   promise_window_.set_target_delay(has_promises_ ? path_delay + queue_target : finality_target);

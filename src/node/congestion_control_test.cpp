@@ -101,6 +101,15 @@ TEST_F(CongestionControlTest, HotLaneIsNotLimitedAfterAGapBetweenBlocks) {
   EXPECT_EQ(offer_load(40'000, 5s), 40'000);
 }
 
+// As with 100 validators, whose blocks lag at any load.
+TEST_F(CongestionControlTest, SlowPromisesOfALargeCommitteeDoNotLimitALane) {
+  pace.batch_interval = 19ms;
+  promise.delay = 50ms;
+  block_gap = 70ms;
+  offer_load(5'000, 3s);
+  EXPECT_EQ(offer_load(5'000, 5s), 5'000);
+}
+
 TEST_F(CongestionControlTest, QuietLaneIsNotLimitedByTheQueuesOfOthers) {
   promise.delay = 25ms;
   block_gap = 100ms;
