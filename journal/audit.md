@@ -114,3 +114,13 @@ An overloaded single validator later did break P3: see "Busy is not pruned" in a
 because setting a data directory aside as an old disk took that long. 16,872 orders executed after a later order of their
 trader with no refusal reaching the client, and 1,061 with one. The promise allows that after a failover, of which there were
 thousands; the audit cannot tell whether each had that cause.
+
+## After speculation and congestion control
+
+Seven validators in network namespaces, with overlapping kills, pauses, cuts and replaced disks; the counts are in the performance page.
+
+- **A rehearsal failed P4 three times.** Just after a pause, `/v1/status` said `live` with a block over 3 s old. The age was computed at the read, but the
+  state came from the core thread's last tick. 0.2.0 did the same in 32 of 32 direct attempts. The state is now derived from the age.
+- **`check` failed on a correct chain.** A validator that lagged during funding sent `load` its traders' registrations, which no history held.
+- **Orders that execute after a later one** were unexplained before. In an instrumented run, some validator had refused all 1,014 of those whose client
+  saw no refusal, and a run without refusals had none.

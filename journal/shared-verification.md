@@ -30,4 +30,4 @@ the result. Opening is about 0.7 µs of an order's 2.2 µs in execution. Its own
 
 **Speculative execution** was not built. At 150,000 orders/s the last verdict arrives 22 ms after finality, so executing
 before finality would also mean executing before the verdicts, and rolling back for one bad signature, which any trader can
-send. It could save at most the 24 ms of execution.
+send. It could save at most the 24 ms of execution. It was later built without a rollback ([speculative-execution.md](speculative-execution.md)).

@@ -34,3 +34,14 @@ rounds. Finality follows the proposal by only 4 ms there, which bounds the gain.
 |---|---|---|---|
 | Final only | 44.8 / 75.8; 47.4 / 76.8 | 11.5; 14.0 | 338; 342 |
 | Speculative | 39.9 / 67.6; 43.8 / 72.7 | 8.7; 9.2 | 375; 372 |
+
+21 validators on separate hosts, proof `none`, 150,000 orders/s, 8 s runs in sequence on the same hosts:
+
+| | Finality p50 / p99, ms | Last verdict to result, ms | Validator process, vCPUs |
+|---|---|---|---|
+| Release 0.2.0 | 89.6 / 141; 88.1 / 137 | 14.9; 14.9 | 3.1 |
+| Switched off | 87.6 / 136; 90.6 / 151 | 14.4; 15.1 | 3.0-3.1 |
+| Speculative | 79.9 / 134; 76.3 / 131 | 2.2; 1.9 | 3.3-3.4 |
+
+So it gains about 11 ms for 0.25 vCPUs. It does nothing for a cascade, whose blocks take longer than their interval: the crash's second is
+at 406 ms, against 393 before. On hosts whose memory had never been touched, that second was at 893.
