@@ -84,3 +84,16 @@ quorum. Longest gap between results at the resume, equal stakes, in ms:
 | Shared processors, pauses of 8 s | 221, 243, 291 | 301, 400, 431; with extra logging 172, 197 |
 
 The last row is worse in the alternating runs, and I did not establish why. The logged run showed only the third cause.
+
+## Leader faults again, on a machine that was losing its processors
+
+`measure-leader-faults` with 21 validators on one 32-vCPU machine at 3,000 orders/s, release 0.3.0. Kills gave gaps of 54-86 ms, and a new
+pre-confirmation within 31 ms. Then each scenario was worse than the last: pauses up to 125 ms, cut links up to 193, and 7-15 blocks/s with six validators down. I suspected
+state that accumulates. Fresh devnets right afterwards showed other tenants taking 10 vCPUs:
+
+| Six down: blocks/s, killed; paused | 10 vCPUs stolen | 1-2 stolen |
+|---|---|---|
+| 0.3.0 | 18.9; 10.6, with 875 of 39,000 refused | 20.0; 19.6 |
+| 0.2.0 | 11.8; 18.5, nothing refused | 19.9; 19.4 |
+
+So the slowdown was the machine's. The refusals are probably congestion control's, which takes lagging blocks for overload.
