@@ -90,8 +90,7 @@ Server::Handled Server::handle(Session& session, protocol::LoginRequest& request
     if (are_valid) return authorize_logins(open, std::move(logins));
     disconnect(open, {DisconnectReason::invalid_login, "a login's signature does not match its key and connection"});
   });
-  static InlinePool inline_pool;
-  WorkerPool& pool = is_small ? inline_pool : environment_.login_pool;
+  WorkerPool& pool = is_small ? get_inline_pool() : environment_.login_pool;
   pool.post(
       [&pool, on_verified, chain_id = chain_id_, binding = session.connection->get_channel_binding(),
        logins = std::move(request.logins)] { on_verified(verify_logins(chain_id, binding, logins, pool), logins); });
