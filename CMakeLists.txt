@@ -8,7 +8,7 @@ include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
-file(GLOB library_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt)
+file(GLOB library_lists CONFIGURE_DEPENDS src/*/*/CMakeLists.txt)
 if(TUVALO_TESTS)
   enable_testing()
   add_custom_target(unit_tests)

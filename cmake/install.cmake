@@ -19,8 +19,9 @@ function(tuvalo_install_library name)
   set_target_properties(tuvalo_${name} PROPERTIES EXPORT_NAME ${name})
   install(TARGETS tuvalo_${name} EXPORT tuvalo-targets ARCHIVE DESTINATION lib COMPONENT sdk
           INCLUDES DESTINATION include/tuvalo)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${name})
-    install(DIRECTORY src/${name} DESTINATION include/tuvalo COMPONENT sdk
+  get_target_property(source_directory tuvalo_${name} SOURCE_DIR)
+  if(NOT source_directory STREQUAL PROJECT_SOURCE_DIR)
+    install(DIRECTORY ${source_directory} DESTINATION include/tuvalo COMPONENT sdk
             FILES_MATCHING PATTERN "*.hpp" PATTERN "*_testing.hpp" EXCLUDE)
   endif()
   get_target_property(libraries tuvalo_${name} INTERFACE_LINK_LIBRARIES)

@@ -10,7 +10,9 @@ function(tuvalo_add_library name)
   list(FILTER sources EXCLUDE REGEX "(_test|_testing|_bench|_fuzz|/main)\\.cpp$")
 
   add_library(tuvalo_${name} STATIC ${sources})
-  target_include_directories(tuvalo_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  # Headers are included as "LIBRARY/FILE.hpp", whichever group holds the library.
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH group_directory)
+  target_include_directories(tuvalo_${name} PUBLIC $<BUILD_INTERFACE:${group_directory}>)
   target_link_libraries(tuvalo_${name} PUBLIC ${arg_PUBLIC} PRIVATE ${arg_PRIVATE})
   if(NOT TUVALO_TESTS)
     return()

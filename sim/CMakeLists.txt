@@ -2,7 +2,7 @@
 # signatures and weakened safety rules without a switch in the production code.
 include(weakenings.cmake)
 
-file(GLOB swarm_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/consensus/*_testing.cpp)
+file(GLOB swarm_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/validator/consensus/*_testing.cpp)
 add_library(swarm OBJECT ${swarm_sources} substitute_signature.cpp)
 target_include_directories(swarm PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(swarm PUBLIC tuvalo_consensus spdlog::spdlog)

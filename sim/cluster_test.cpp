@@ -1,5 +1,5 @@
 // Directed scenarios on whole validators. The ShippedFault tests each reproduce a fault that another chain released;
-// those of consensus alone are in src/consensus/recovery_test.cpp.
+// those of consensus alone are in src/validator/consensus/recovery_test.cpp.
 #include <gmock/gmock.h>
 
 #include "node/peer_transport.hpp"

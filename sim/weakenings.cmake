@@ -1,7 +1,7 @@
 # Writes a copy of the safety rules in which each of seven weakenings can be turned on at run time. A test program that
 # links the copy shows that the simulators detect each one, and the production file needs no switch.
 function(tuvalo_write_weakened_rules output)
-  set(input ${PROJECT_SOURCE_DIR}/src/consensus/safety_rules.cpp)
+  set(input ${PROJECT_SOURCE_DIR}/src/validator/consensus/safety_rules.cpp)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${input})
   file(READ ${input} text)
 

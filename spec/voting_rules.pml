@@ -1,5 +1,5 @@
 /*
- * The voting rules of src/consensus/safety_rules.cpp, checked for agreement over every schedule of ROUNDS rounds.
+ * The voting rules of src/validator/consensus/safety_rules.cpp, checked for agreement over every schedule of ROUNDS rounds.
  *
  * Four validators have equal stake. BYZANTINE of them sign everything, so a quorum needs only QUORUM honest ones. The
  * adversary also leads every round and owns the network: an honest validator may act on any certificate that can be

@@ -17,17 +17,24 @@ std::vector<std::string> find_matches(const std::string& text, const std::regex&
   return {std::sregex_token_iterator(text.begin(), text.end(), pattern, 1), {}};
 }
 
-// From each library to its row, counted from the top.
-std::map<std::string, int> read_library_rows() {
+struct Library {
+  std::string group;
+  int row = 0;  // counted from the top
+};
+
+std::map<std::string, Library> read_libraries() {
   std::ifstream document(source_directory / "docs/architecture.md");
   std::string line;
-  while (std::getline(document, line) && line != "| Libraries | Job |") continue;
+  while (std::getline(document, line) && line != "| Group | Libraries | Job |") continue;
+  const std::regex row_pattern(R"(^\| (\w+) \|([^|]+)\|)");
   const std::regex name_pattern("`(\\w+)`");
-  std::map<std::string, int> rows;
+  std::map<std::string, Library> libraries;
   for (int row = 0; std::getline(document, line) && !line.empty(); ++row) {
-    for (const std::string& name : find_matches(line.substr(0, line.find('|', 1)), name_pattern)) rows[name] = row;
+    std::smatch cells;
+    if (!std::regex_search(line, cells, row_pattern)) continue;
+    for (const std::string& name : find_matches(cells[2], name_pattern)) libraries[name] = {cells[1], row};
   }
-  return rows;
+  return libraries;
 }
 
 // From each directory that the production code under `directory` includes from, to one file that does so.
@@ -47,21 +54,32 @@ std::map<std::string, path> find_included_directories(const path& directory) {
 }
 
 TEST(ArchitectureTest, DocumentNamesEveryLibrary) {
-  std::map<std::string, int> rows = read_library_rows();
-  for (const path& directory : std::filesystem::directory_iterator(source_directory / "src"))
-    EXPECT_EQ(rows.erase(directory.filename()), 1) << directory;
-  EXPECT_THAT(rows, testing::IsEmpty());
+  std::vector<path> documented;
+  for (const auto& [name, library] : read_libraries()) documented.push_back(path(library.group) / name);
+  std::vector<path> existing;
+  for (const path& group : std::filesystem::directory_iterator(source_directory / "src")) {
+    for (const path& library : std::filesystem::directory_iterator(group))
+      existing.push_back(group.filename() / library.filename());
+  }
+  EXPECT_THAT(documented, testing::UnorderedElementsAreArray(existing));
 }
 
 TEST(ArchitectureTest, LibrariesIncludeOnlyFromLowerRows) {
-  const std::map<std::string, int> rows = read_library_rows();
-  ASSERT_FALSE(rows.empty());
-  for (const auto& [library, row] : rows) {
-    for (const auto& [included, file] : find_included_directories(source_directory / "src" / library)) {
-      EXPECT_TRUE(included == library || (rows.contains(included) && rows.at(included) > row))
+  const std::map<std::string, Library> libraries = read_libraries();
+  ASSERT_FALSE(libraries.empty());
+  for (const auto& [name, library] : libraries) {
+    for (const auto& [included, file] : find_included_directories(source_directory / "src" / library.group / name)) {
+      EXPECT_TRUE(included == name || (libraries.contains(included) && libraries.at(included).row > library.row))
           << file << " includes from " << included;
     }
   }
+}
+
+// The order of the rows rules out the opposite direction.
+TEST(ArchitectureTest, ValidatorIncludesNothingOfTheTrader) {
+  const std::map<std::string, Library> libraries = read_libraries();
+  for (const auto& [included, file] : find_included_directories(source_directory / "src/validator"))
+    EXPECT_NE(libraries.at(included).group, "trader") << file << " includes from " << included;
 }
 
 TEST(ArchitectureTest, AuditorIncludesNothingOfTheNode) {

@@ -1,4 +1,4 @@
-// tests/samples holds version 1 of each format that src/storage/samples and src/wallet/samples do not cover. Every
+// tests/samples holds version 1 of each format that src/chain/storage/samples and src/trader/wallet/samples do not cover. Every
 // release must open them, so a change that fails this test needs a new format version. Before the first release only,
 // TUVALO_UPDATE_SAMPLES=1 writes the samples again.
 #include <gmock/gmock.h>

@@ -1,4 +1,4 @@
-// src/storage/samples holds files of format version 1, which every release must open. A change that fails this test
+// src/chain/storage/samples holds files of format version 1, which every release must open. A change that fails this test
 // needs a new format version. Before the first release only, TUVALO_UPDATE_SAMPLES=1 writes the samples again.
 #include <gmock/gmock.h>
 
@@ -13,7 +13,7 @@ namespace {
 
 using protocol::Height;
 
-const Path sample_directory = "src/storage/samples";
+const Path sample_directory = "src/chain/storage/samples";
 
 struct SampleValues {
   const protocol::FullBlock block{make_test_block(1), {{make_test_batch(0, 1, 1), {{0}}}}};

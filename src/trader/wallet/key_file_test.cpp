@@ -51,7 +51,7 @@ TEST_F(KeyFileTest, APassphraseEncryptsTheFile) {
 TEST_F(KeyFileTest, ReadsFilesOfFormatVersion1) {
   const Path passphrase_path = write_file("passphrase", "sample\n");
   for (const std::string name : {"plain.sample", "encrypted.sample"}) {
-    const Path copy = write_file(name, require_value(launch::read_text_file("src/wallet/samples/" + name)));
+    const Path copy = write_file(name, require_value(launch::read_text_file("src/trader/wallet/samples/" + name)));
     EXPECT_EQ(require_value(read_trader_keys(copy, passphrase_path)).viewer_key, keys.viewer_key);
   }
 }
