@@ -22,16 +22,27 @@
 
 #include "util/bytes.hpp"
 
-// Lists the encoded fields of a struct. Without arguments it marks a struct that has none.
-#define TUVALO_FIELDS(...)                            \
-  auto get_fields() { return std::tie(__VA_ARGS__); } \
-  auto get_fields() const { return std::tie(__VA_ARGS__); }
+// Lists the encoded fields of a struct. Without arguments it marks a struct that has none. The accessors are templates,
+// so a translation unit instantiates a tuple only for the structs that it encodes.
+#define TUVALO_FIELDS(...)                           \
+  template <class Tie = ::tuvalo::codec_detail::Tie> \
+  auto get_fields() {                                \
+    return Tie()(__VA_ARGS__);                       \
+  }                                                  \
+  template <class Tie = ::tuvalo::codec_detail::Tie> \
+  auto get_fields() const {                          \
+    return Tie()(__VA_ARGS__);                       \
+  }
 
 namespace tuvalo {
 
 static_assert(std::endian::native == std::endian::little);
 
 namespace codec_detail {
+
+struct Tie {
+  auto operator()(auto&... fields) const { return std::tie(fields...); }
+};
 
 template <class T, template <class...> class Template>
 inline constexpr bool is_instance = false;

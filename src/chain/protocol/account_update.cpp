@@ -11,6 +11,8 @@ std::span<const TradingEvent> AccountUpdate::get_events(const OrderOutcome& outc
   return std::span(events).subspan(outcome.first_event_index, outcome.event_count);
 }
 
+Hash AccountUpdate::compute_leaf_hash() const { return compute_hash(*this); }
+
 bool ProvenUpdate::is_under_root(const Hash& update_root) const {
   return crypto::compute_root_from_path(update.compute_leaf_hash(), path) == update_root;
 }

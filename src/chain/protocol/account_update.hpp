@@ -58,7 +58,7 @@ struct AccountUpdate {
 
   // Empty if the outcome's range lies outside `events`.
   std::span<const TradingEvent> get_events(const OrderOutcome& outcome) const;
-  Hash compute_leaf_hash() const { return compute_hash(*this); }
+  Hash compute_leaf_hash() const;
 };
 
 struct ProvenUpdate {

@@ -47,10 +47,21 @@ struct Withdraw {
 // Only the account key may sign anything but a TradingAction.
 using AccountOperation = std::variant<TradingAction, AuthorizeKey, RevokeKey, Withdraw>;
 
+// A stream is an account, a signer and a random id that a client draws when it starts. Its actions execute in ascending
+// sequence, whichever lanes and blocks carry them.
+struct StreamPosition {
+  uint64_t id = 0;
+  uint64_t sequence = 0;              // From 1. With 0, the action is in no stream.
+  bool requires_predecessor = false;  // Refuse the action unless the previous one of its stream took effect.
+  TUVALO_FIELDS(id, sequence, requires_predecessor)
+  bool operator==(const StreamPosition&) const = default;
+};
+
 struct AccountAction {
   AccountId account{};
   AccountOperation operation;
-  TUVALO_FIELDS(account, operation)
+  StreamPosition stream{};  // All zero in protocol version 1, where these bytes are padding.
+  TUVALO_FIELDS(account, operation, stream)
   bool operator==(const AccountAction&) const = default;
 };
 

@@ -35,13 +35,25 @@ class ExecutionOrder {
 
 }  // namespace
 
+void Block::encode_to(Encoder& encoder) const {
+  const auto flags = static_cast<uint8_t>((version - 1) << 1 | (is_epoch_tail ? 1 : 0));
+  encoder.write(epoch, round, height, flags, proposer, time_ms, parent, payload);
+}
+
+void Block::decode_from(Decoder& decoder) {
+  uint8_t flags = 0;
+  decoder.read(epoch, round, height, flags, proposer, time_ms, parent, payload);
+  is_epoch_tail = (flags & 1) == 1;
+  version = static_cast<ProtocolVersion>((flags >> 1) + 1);
+}
+
 std::optional<EpochProof> Block::get_epoch_proof() const {
   if (!payload.next_epoch || !payload.result_certificate) return std::nullopt;
   return EpochProof{*payload.result_certificate, *payload.next_epoch};
 }
 
 BlockPtr make_genesis_block(const ChainId& chain_id) {
-  Block block;
+  Block block{.version = first_protocol_version};
   block.parent.statement.block_hash = chain_id;
   return std::make_shared<Hashed<Block>>(std::move(block));
 }

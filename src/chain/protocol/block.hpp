@@ -54,7 +54,11 @@ struct Block {
   uint64_t time_ms = 0;
   QuorumCertificate parent;
   Payload payload;
-  TUVALO_FIELDS(epoch, round, height, is_epoch_tail, proposer, time_ms, parent, payload)
+  ProtocolVersion version = latest_protocol_version;  // that of its epoch
+
+  // One byte holds `is_epoch_tail` in its lowest bit and `version` - 1 in the others.
+  void encode_to(Encoder& encoder) const;
+  void decode_from(Decoder& decoder);
 
   const Hash& get_parent_hash() const { return parent.statement.block_hash; }
   // Present for a boundary block.

@@ -25,6 +25,16 @@ std::vector<ValidatorIndex> build_leader_cycle(const std::vector<ValidatorInfo>&
 
 }  // namespace
 
+void EpochInfo::encode_to(Encoder& encoder) const {
+  encoder.write(epoch, validators, keys ? version : ProtocolVersion{0});
+  if (keys) encoder.write(*keys);
+}
+
+void EpochInfo::decode_from(Decoder& decoder) {
+  decoder.read(epoch, validators, version);
+  keys = version == 0 ? std::nullopt : std::optional(decoder.read<crypto::EpochPublicKeys>());
+}
+
 Result<CommitteePtr> Committee::create(const ChainId& chain_id, EpochInfo info) {
   const auto& validators = info.validators;
   if (validators.empty() || validators.size() > max_validator_count) {

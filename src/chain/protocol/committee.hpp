@@ -36,7 +36,13 @@ struct EpochInfo {
   Epoch epoch;
   std::vector<ValidatorInfo> validators;        // ascending by index
   std::optional<crypto::EpochPublicKeys> keys;  // absent in epoch 0, which takes no orders
-  TUVALO_FIELDS(epoch, validators, keys)
+  ProtocolVersion version = latest_protocol_version;  // ignored without `keys`
+
+  ProtocolVersion get_version() const { return keys ? version : first_protocol_version; }
+
+  // The byte before `keys` is 0 if they are absent, and otherwise the version.
+  void encode_to(Encoder& encoder) const;
+  void decode_from(Decoder& decoder);
 };
 
 struct ValidatorSignature {
@@ -62,6 +68,7 @@ class Committee {
   const ChainId& get_chain_id() const { return chain_id_; }
   const Hashed<EpochInfo>& get_info() const { return info_; }
   Epoch get_epoch() const { return info_.epoch; }
+  ProtocolVersion get_version() const { return info_.get_version(); }
   const std::vector<ValidatorInfo>& get_validators() const { return info_.validators; }
   // Null for a non-member.
   const ValidatorInfo* find_validator(ValidatorIndex index) const;

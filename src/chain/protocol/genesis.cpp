@@ -55,6 +55,8 @@ Result<> validate_fields(const Genesis& genesis) {
 
 }  // namespace
 
+ChainId Genesis::compute_chain_id() const { return compute_hash(*this); }
+
 Result<> validate_parameters(const ChainParameters& parameters) {
   TUVALO_TRY(check_range("epoch_blocks", parameters.epoch_blocks, min_epoch_blocks, max_period_blocks));
   TUVALO_TRY(check_range("min_bond", parameters.min_bond, Stake(1), max_bond));

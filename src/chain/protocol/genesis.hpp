@@ -65,7 +65,7 @@ struct Genesis {
                 insurance_fund, markets, validators)
   bool operator==(const Genesis&) const = default;
 
-  ChainId compute_chain_id() const { return compute_hash(*this); }
+  ChainId compute_chain_id() const;
 };
 
 // Each names the first invalid field. execution::State::create() also checks the markets' parameters.

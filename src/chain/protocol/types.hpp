@@ -5,6 +5,7 @@
 
 #include "crypto/hash.hpp"
 #include "crypto/signature.hpp"
+#include "protocol/version.hpp"
 #include "util/codec.hpp"
 #include "util/strong_int.hpp"
 

@@ -253,7 +253,7 @@ void Replica::propose(protocol::Payload payload) {
                                                             .proposer = *epoch_->own_index,
                                                             .time_ms = pacemaker_.choose_block_time_ms(*parent, now_),
                                                             .parent = std::move(qc),
-                                                            .payload = std::move(payload)});
+                                                            .payload = std::move(payload), .version = get_committee().get_version()});
   // The synced leader_round_limit already covers this round.
   held_messages_.push_back(
       {Proposal{block, epoch_->highest.tc, sign(protocol::ProposalStatement{get_block_ref(*block)})}});

@@ -1,0 +1,15 @@
+// Protocol versions. Each epoch has one, which fixes the format and the execution rules of its blocks.
+#pragma once
+
+#include <cstdint>
+
+namespace tuvalo::protocol {
+
+using ProtocolVersion = uint8_t;
+
+// The version of epoch 0 of every chain. Later releases replay and finalize its blocks with identical hashes.
+inline constexpr ProtocolVersion first_protocol_version = 1;
+// The highest version that this release executes.
+inline constexpr ProtocolVersion latest_protocol_version = 2;
+
+}  // namespace tuvalo::protocol
