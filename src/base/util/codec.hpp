@@ -9,6 +9,8 @@
 //
 // An enum needs `constexpr E get_last_value(E)` in its namespace; its values are 0 to that value without gaps.
 // A class with private state defines `void encode_to(Encoder&) const` and `void decode_from(Decoder&)`.
+// A stored struct gains fields with `TUVALO_FIELDS(old_field, since_format<2>, new_field)`. Encoding writes them all.
+// Decoding skips those after the marker, which keep their values, if the Decoder's format version is lower.
 #pragma once
 
 #include <bit>
@@ -62,6 +64,13 @@ template <class T>
 concept Sorted = requires { typename T::key_compare; };
 
 }  // namespace codec_detail
+
+struct FormatMarker {
+  uint32_t version = 0;
+  TUVALO_FIELDS()
+};
+template <uint32_t Version>
+inline constexpr FormatMarker since_format{Version};
 
 class Encoder {
  public:
@@ -142,6 +151,10 @@ class Decoder {
   const char* get_failure() const { return failure_; }
   ByteView get_remaining() const { return input_; }
 
+  // Of the stored value that is being read. It is the newest until that value's decode_from() sets it.
+  uint32_t get_format_version() const { return format_version_; }
+  void set_format_version(uint32_t version) { format_version_ = version; }
+
   void fail(const char* cause) {
     if (is_valid()) failure_ = cause;
     input_ = {};
@@ -178,6 +191,14 @@ class Decoder {
     return T{};
   }
 
+  // Returns whether the input holds the struct's later fields.
+  template <class T>
+  bool read_field(T& field) {
+    read_value(field);
+    if constexpr (std::is_same_v<T, const FormatMarker>) return format_version_ >= field.version;
+    return true;
+  }
+
   template <class T>
   void read_value(T& value) {
     using namespace codec_detail;
@@ -191,7 +212,7 @@ class Decoder {
     } else if constexpr (requires { value.decode_from(*this); }) {
       value.decode_from(*this);
     } else if constexpr (requires { value.get_fields(); }) {
-      std::apply([&](auto&... fields) { read(fields...); }, value.get_fields());
+      std::apply([&](auto&... fields) { static_cast<void>((read_field(fields) && ...)); }, value.get_fields());
     } else if constexpr (is_instance<T, std::optional>) {
       value.reset();
       if (read<bool>()) value = read<typename T::value_type>();
@@ -255,6 +276,7 @@ class Decoder {
 
   ByteView input_;
   const char* failure_ = nullptr;
+  uint32_t format_version_ = UINT32_MAX;
 };
 
 template <class... Ts>

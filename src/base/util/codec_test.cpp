@@ -30,6 +30,25 @@ Bytes encode_sample() {
   return encode(Sample{decltype(Sample::number)(258), Color::green, true, {Empty{}, "a"}, {{1, {2, 3}}, {4, {5, 6}}}});
 }
 
+struct Extended {
+  uint8_t old_field = 0;
+  uint8_t new_field = 7;
+  TUVALO_FIELDS(old_field, since_format<2>, new_field)
+};
+
+TEST(Codec, SkipsFieldsThatAnOlderFormatLacks) {
+  const Bytes bytes = encode(Extended{1, 2});
+  EXPECT_EQ(bytes, (Bytes{1, 2}));
+  EXPECT_EQ(decode<Extended>(bytes)->new_field, 2);
+
+  Decoder decoder(bytes);
+  decoder.set_format_version(1);
+  const auto value = decoder.read<Extended>();
+  EXPECT_EQ(value.old_field, 1);
+  EXPECT_EQ(value.new_field, 7);
+  EXPECT_EQ(decoder.get_remaining().size(), 1U);
+}
+
 TEST(Codec, MatchesTheDocumentedLayout) {
   EXPECT_EQ(to_hex(encode_sample()), "0201010101020000000001010000006102000000010203040506");
 }

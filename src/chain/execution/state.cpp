@@ -8,7 +8,7 @@ using namespace protocol;
 
 namespace {
 
-constexpr uint32_t state_format_version = 1;
+constexpr uint32_t state_format_version = 2;
 
 std::vector<uint64_t> get_funding_times_ms(const exchange::Exchange& exchange) {
   std::vector<uint64_t> times_ms(exchange.get_market_count());
@@ -142,10 +142,14 @@ void State::encode_to(Encoder& encoder) const {
 }
 
 void State::decode_from(Decoder& decoder) {
-  if (decoder.read<uint32_t>() != state_format_version) return decoder.fail("the state's format version is unknown");
+  const auto version = decoder.read<uint32_t>();
+  if (version == 0 || version > state_format_version) return decoder.fail("the state's format version is unknown");
+  const uint32_t outer_version = decoder.get_format_version();
+  decoder.set_format_version(version);
   auto info = decoder.read<EpochInfo>();
   data_ = std::make_unique<StateData>();
   decoder.read(*data_);
+  decoder.set_format_version(outer_version);
   auto committee = Committee::create(data_->chain_id, std::move(info));
   if (!committee) return decoder.fail("the validator set is invalid");
   data_->committee = std::move(*committee);
