@@ -10,14 +10,17 @@ namespace tuvalo::protocol {
 // Why an action was refused before it reached the exchange.
 TUVALO_NAMED_ENUM(ActionRefusal, expired, malformed_action, not_registered, unauthorized_key, trade_only_key,
                   already_registered, invalid_possession_proof, deposit_required, too_many_keys, unknown_key,
-                  invalid_key_expiry, below_min_withdrawal, withdrawal_queue_full)
+                  invalid_key_expiry, below_min_withdrawal, withdrawal_queue_full, skipped, predecessor_failed,
+                  too_many_streams)
 
 using Refusal = std::variant<TradingRefusal, ActionRefusal>;
 std::string_view get_name(const Refusal& refusal);
+// Whether this outcome of an action other than a named cancel shows that its stream has passed the action's sequence.
+bool has_advanced_stream(const std::optional<Refusal>& refusal);
 
 struct OrderOutcome {
   OrderId order_id{};
-  uint32_t position = 0;           // among all envelopes of the block, in execution order
+  uint32_t position = 0;           // among the block's outcomes; in version 1, among its envelopes
   std::optional<Refusal> refusal;  // absent if the action took effect
   uint32_t first_event_index = 0;  // into AccountUpdate::events
   uint32_t event_count = 0;

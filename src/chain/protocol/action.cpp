@@ -19,6 +19,9 @@ std::optional<Action> decode_action(const crypto::ActionBytes& bytes) {
   const auto action = decoder.read<Action>();
   const ByteView padding = decoder.get_remaining();
   if (!decoder.is_valid() || !std::equal(padding.begin(), padding.end(), zeros.begin())) return std::nullopt;
+  if (const auto* body = std::get_if<AccountAction>(&action.body)) {
+    if (body->stream.awaited_count >= body->stream.sequence && body->stream != StreamPosition{}) return std::nullopt;
+  }
   return action;
 }
 

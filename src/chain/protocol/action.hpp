@@ -47,13 +47,19 @@ struct Withdraw {
 // Only the account key may sign anything but a TradingAction.
 using AccountOperation = std::variant<TradingAction, AuthorizeKey, RevokeKey, Withdraw>;
 
+// An action after a gap in its stream executes at most this many blocks after the one that carries it.
+inline constexpr uint64_t max_stream_wait_blocks = 3;
+
 // A stream is an account, a signer and a random id that a client draws when it starts. Its actions execute in ascending
 // sequence, whichever lanes and blocks carry them.
 struct StreamPosition {
   uint64_t id = 0;
   uint64_t sequence = 0;              // From 1. With 0, the action is in no stream.
   bool requires_predecessor = false;  // Refuse the action unless the previous one of its stream took effect.
-  TUVALO_FIELDS(id, sequence, requires_predecessor)
+  // How many actions directly before this one may still arrive; less than `sequence`. The stream stops waiting for all
+  // earlier ones, so neither a refused action nor a stream that the chain has forgotten delays this one.
+  uint16_t awaited_count = 0;
+  TUVALO_FIELDS(id, sequence, requires_predecessor, awaited_count)
   bool operator==(const StreamPosition&) const = default;
 };
 
@@ -64,6 +70,12 @@ struct AccountAction {
   TUVALO_FIELDS(account, operation, stream)
   bool operator==(const AccountAction&) const = default;
 };
+
+// A cancel of one order. It executes on arrival, whatever its position in its stream.
+inline bool is_named_cancel(const AccountOperation& operation) {
+  const auto* action = std::get_if<TradingAction>(&operation);
+  return action != nullptr && std::holds_alternative<CancelOrder>(*action);
+}
 
 // An action executes only in a block with height <= `height` <= the block's height + max_expiry_blocks. In any other
 // block it is skipped and has no outcome. In a block later than `time_ms` it is refused.

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "client/action_stream.hpp"
 #include "client/client.hpp"
 #include "client/head_tracker.hpp"
 #include "client/order_queue.hpp"
@@ -15,6 +16,7 @@ struct Account {
   crypto::SigningKey key;
   std::optional<UpdateStream> stream;  // Empty until the client has a height.
   std::optional<bool> is_authorized;   // The last answer of the client's validator.
+  ActionStream actions;
 };
 
 struct Context {

@@ -67,6 +67,8 @@ struct SubmitOptions {
   uint64_t tag = 0;
   // 1 to protocol::max_expiry_blocks, counted from the estimate of the height at which the order leaves.
   uint64_t expiry_blocks = protocol::default_expiry_blocks;
+  // The chain refuses the action as `predecessor_failed` unless this client's previous one for the account took effect.
+  bool requires_predecessor = false;
 };
 
 }  // namespace tuvalo::client

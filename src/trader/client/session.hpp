@@ -22,6 +22,8 @@ class Session final : public Client,
   SubmitResult register_account(const crypto::TraderKeys& keys, const SubmitOptions& options) override;
   SubmitResult submit_signed(const protocol::AccountId& account, const crypto::SignedAction& action,
                              uint64_t tag) override;
+  std::optional<protocol::StreamPosition> take_stream_position(const protocol::AccountId& account,
+                                                               bool requires_predecessor) override;
   std::optional<protocol::Expiry> get_expiry(uint64_t expiry_blocks) const override;
   void read_account(const protocol::AccountId& account,
                     std::function<void(Result<protocol::AccountSnapshot>)> on_read) override;

@@ -63,6 +63,7 @@ Result<AccountId> Session::add_account(AccountOptions options) {
   const auto index = static_cast<AccountIndex>(context_.accounts.size());
   Account& account = context_.accounts.emplace_back(Account{id, options.key});
   context_.account_indexes.emplace(id, index);
+  account.actions = ActionStream(std::bit_cast<uint64_t>(context_.environment.random.generate_bytes<8>()));
   if (!options.resume_after) options.resume_after = find_resume_height(options.unresolved_actions);
   if (options.resume_after || context_.head.has_head()) {
     account.stream.emplace(options.resume_after.value_or(context_.head.get_height()));
@@ -82,6 +83,13 @@ Result<AccountId> Session::add_account(AccountOptions options) {
 std::optional<protocol::Expiry> Session::get_expiry(uint64_t expiry_blocks) const {
   if (state_ == ClientState::connecting) return std::nullopt;
   return context_.head.estimate_expiry(expiry_blocks, block_interval_, context_.get_now());
+}
+
+std::optional<protocol::StreamPosition> Session::take_stream_position(const AccountId& account,
+                                                                      bool requires_predecessor) {
+  const std::optional<AccountIndex> index = context_.find_account_index(account);
+  if (!index) return std::nullopt;
+  return context_.accounts[*index].actions.take_position(requires_predecessor);
 }
 
 SubmitResult Session::submit(const AccountId& account, const protocol::AccountOperation& operation,

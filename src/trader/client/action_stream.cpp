@@ -1,0 +1,33 @@
+#include "client/action_stream.hpp"
+
+#include <algorithm>
+
+namespace tuvalo::client {
+
+protocol::StreamPosition ActionStream::take_position(bool requires_predecessor) {
+  // The chain may have forgotten a predecessor that is known to have taken effect.
+  const bool is_conditional = requires_predecessor && effective_sequence_ != last_sequence_;
+  const uint64_t sequence = ++last_sequence_;
+  const auto awaited_count = static_cast<uint16_t>(std::min<uint64_t>(sequence - first_awaited_, UINT16_MAX));
+  return {id_, sequence, is_conditional, awaited_count};
+}
+
+void ActionStream::stop_waiting_for(uint64_t sequence) {
+  first_awaited_ = std::max(first_awaited_, std::min(sequence, last_sequence_) + 1);
+  while (!early_outcomes_.empty() && *early_outcomes_.begin() <= first_awaited_) {
+    if (early_outcomes_.extract(early_outcomes_.begin()).value() == first_awaited_) ++first_awaited_;
+  }
+}
+
+void ActionStream::record_outcome(uint64_t sequence, bool has_taken_effect, bool is_ordered) {
+  if (sequence > last_sequence_) return;
+  if (has_taken_effect) effective_sequence_ = std::max(effective_sequence_, sequence);
+  if (is_ordered) passed_sequence_ = std::max(passed_sequence_, sequence);
+  if (is_ordered || sequence <= first_awaited_) {
+    stop_waiting_for(sequence);
+  } else {
+    early_outcomes_.insert(sequence);
+  }
+}
+
+}  // namespace tuvalo::client

@@ -1,0 +1,34 @@
+// Numbers one account's actions, and knows which of them a later one should still wait for. A pure state machine.
+#pragma once
+
+#include <set>
+
+#include "protocol/action.hpp"
+
+namespace tuvalo::client {
+
+class ActionStream {
+ public:
+  ActionStream() = default;
+  explicit ActionStream(uint64_t id) : id_(id) {}
+
+  uint64_t get_id() const { return id_; }
+  protocol::StreamPosition take_position(bool requires_predecessor);
+
+  // The action at `sequence` will probably never arrive, so later ones wait neither for it nor for those before it.
+  void stop_waiting_for(uint64_t sequence);
+  // `is_ordered`: the outcome shows that the chain's stream has passed `sequence`.
+  void record_outcome(uint64_t sequence, bool has_taken_effect, bool is_ordered);
+  // Whether a later outcome proves that the action at `sequence` can no longer execute, unless it is a named cancel.
+  bool is_skipped(uint64_t sequence) const { return sequence != 0 && sequence < passed_sequence_; }
+
+ private:
+  uint64_t id_;
+  uint64_t last_sequence_ = 0;
+  uint64_t passed_sequence_ = 0;
+  uint64_t effective_sequence_ = 0;  // The highest that is known to have taken effect.
+  uint64_t first_awaited_ = 1;
+  std::set<uint64_t> early_outcomes_;  // Above `first_awaited_`.
+};
+
+}  // namespace tuvalo::client
