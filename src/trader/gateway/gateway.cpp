@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/page_routes.hpp"
 #include "gateway/request_guard.hpp"
 #include "gateway/routes.hpp"
 #include "gateway/statement_service.hpp"
@@ -59,6 +60,7 @@ class Dispatcher {
     add_order_routes(routes_);
     add_query_routes(routes_);
     add_account_routes(routes_);
+    add_page_routes(routes_);
   }
 
   void set_ready() { is_ready_ = true; }
@@ -142,6 +144,8 @@ Result<> run_gateway(const Config& config, const Options& options) {
   const wallet::TradeKey signer = wallet::get_signer(key_file);
   const std::optional<crypto::ViewerKey> viewer_key = TUVALO_TRY(find_viewer_key(config, key_file));
   const Credentials credentials = TUVALO_TRY(read_or_create_credentials(config.data_directory));
+  AccountIdentity identity{signer.account, client_options.verifier->get_chain_id(), {}, config.genesis_file};
+  if (std::holds_alternative<crypto::TraderKeys>(key_file)) identity.account_key_file = config.key_file;
 
   net::ShutdownSignal shutdown;
   net::SystemRuntime runtime;
@@ -166,7 +170,7 @@ Result<> run_gateway(const Config& config, const Options& options) {
   AccountService account(
       {loop, runtime.create_loop("journal", net::Priority::normal), clock, stream, on_ready, on_failure},
       config.request_timeout);
-  dispatcher.emplace(options, credentials, Services{account, stream, statement}, loop, clock);
+  dispatcher.emplace(options, credentials, Services{account, stream, statement, identity}, loop, clock);
   server = TUVALO_TRY(net::start_http_server(
       make_server_options(config),
       [&](const net::HttpRequest& request, const ResponderPtr& responder) { dispatcher->handle(request, responder); }));

@@ -6,6 +6,7 @@
 namespace tuvalo::gateway {
 
 class StatementService;
+struct AccountIdentity;
 
 using Reply = std::function<void(ApiResult<json::value>)>;
 
@@ -13,6 +14,7 @@ struct Services {
   AccountService& account;
   UserStream& stream;
   StatementService& statement;
+  const AccountIdentity& identity;
 };
 
 // Either it fails, or it calls `reply` exactly once, now or later.

@@ -9,6 +9,12 @@ namespace tuvalo::gateway {
 constexpr size_t max_queued_count = 8;
 
 ApiResult<> StatementService::read(std::function<void(ApiResult<json::value>)> on_read) {
+  return read_summary({}, [on_read = std::move(on_read)](ApiResult<json::value> summary) {
+    on_read(summary.map([](json::value& value) { return std::move(value.as_object().at("entries")); }));
+  });
+}
+
+ApiResult<> StatementService::read_summary(StatementQuery query, std::function<void(ApiResult<json::value>)> on_read) {
   if (!observer_url_ || !viewer_key_) {
     return make_api_error(ErrorCode::unsupported, "The statement needs {} in the gateway's configuration.",
                           observer_url_ ? "viewer_key_file" : "observer_url");
@@ -17,18 +23,26 @@ ApiResult<> StatementService::read(std::function<void(ApiResult<json::value>)> o
     return make_api_error(ErrorCode::too_many_requests, "{} statement requests are waiting.", max_queued_count);
   }
   ++queued_count_;
-  runner_.post([this, on_read = std::move(on_read)] {
-    on_read(update());
+  runner_.post([this, query, on_read = std::move(on_read)] {
+    on_read(update(query));
     --queued_count_;
   });
   return {};
 }
 
-ApiResult<json::value> StatementService::update() {
+ApiResult<json::value> StatementService::update(const StatementQuery& query) {
   api::ApiClient observer(*observer_url_);
-  const Result<> updated = statement::update_statement(statement_, *viewer_key_, observer, {.chain_id = chain_id_});
+  statement::Statement& current = query.proves_completeness ? proven_statement_ : statement_;
+  const Result<> updated = statement::update_statement(
+      current, *viewer_key_, observer, {.chain_id = chain_id_, .proves_completeness = query.proves_completeness});
   if (!updated) return make_api_error(ErrorCode::unavailable, "{}", updated.error().message);
-  return json::parse(statement::format_entries(statement_.entries, *statement_.genesis, statement::Format::json));
+  const auto entries =
+      std::span(current.entries).last(std::min<uint64_t>(current.entries.size(), query.max_entry_count));
+  return json::object{
+      {"height", current.height.value},
+      {"isProvenComplete", current.is_proven_complete},
+      {"entryCount", current.entries.size()},
+      {"entries", json::parse(statement::format_entries(entries, *current.genesis, statement::Format::json))}};
 }
 
 }  // namespace tuvalo::gateway

@@ -9,6 +9,11 @@
 
 namespace tuvalo::gateway {
 
+struct StatementQuery {
+  uint64_t max_entry_count = UINT64_MAX;  // The newest are returned.
+  bool proves_completeness = false;
+};
+
 class StatementService {
  public:
   // `runner` blocks while the observer answers, so it must serve nothing else.
@@ -19,11 +24,13 @@ class StatementService {
         observer_url_(std::move(observer_url)),
         viewer_key_(std::move(viewer_key)) {}
 
-  // Thread-safe. Unless it fails, calls `on_read` on the runner.
+  // Both are thread-safe and, unless they fail, call `on_read` on the runner. The first gives the array of all entries,
+  // and the second an object that also says how far the entries reach and whether they are proven complete.
   [[nodiscard]] ApiResult<> read(std::function<void(ApiResult<json::value>)> on_read);
+  [[nodiscard]] ApiResult<> read_summary(StatementQuery query, std::function<void(ApiResult<json::value>)> on_read);
 
  private:
-  ApiResult<json::value> update();
+  ApiResult<json::value> update(const StatementQuery& query);
 
   TaskRunner& runner_;
   protocol::ChainId chain_id_;
@@ -31,6 +38,8 @@ class StatementService {
   std::optional<crypto::ViewerKey> viewer_key_;
   std::atomic<size_t> queued_count_ = 0;
   statement::Statement statement_;
+  // Separate, because an update without a proof of completeness would discard the proof so far.
+  statement::Statement proven_statement_;
 };
 
 }  // namespace tuvalo::gateway

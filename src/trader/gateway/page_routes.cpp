@@ -1,0 +1,34 @@
+#include "gateway/page_routes.hpp"
+
+#include "gateway/statement_service.hpp"
+
+namespace tuvalo::gateway {
+namespace {
+
+json::value describe_path(const std::optional<Path>& path) {
+  std::error_code error;
+  const Path absolute_path = path ? std::filesystem::canonical(*path, error) : Path();
+  return absolute_path.empty() ? json::value() : json::value(absolute_path.string());
+}
+
+ApiResult<json::value> get_identity(Services& services, const Parameters& /*parameters*/) {
+  const AccountIdentity& identity = services.identity;
+  return json::object{{"accountId", to_hex(identity.account)},
+                      {"chainId", to_hex(identity.chain_id)},
+                      {"accountKeyFile", describe_path(identity.account_key_file)},
+                      {"genesisFile", describe_path(identity.genesis_file)}};
+}
+
+ApiResult<> get_statement_summary(Services& services, const Parameters& parameters, const Reply& reply) {
+  const uint64_t max_entry_count = TUVALO_TRY(parameters.get_integer("limit", UINT64_MAX, UINT64_MAX));
+  return services.statement.read_summary({max_entry_count, TUVALO_TRY(parameters.get_flag("proveComplete"))}, reply);
+}
+
+}  // namespace
+
+void add_page_routes(Routes& routes) {
+  routes.insert({{"GET /tuvalo/v1/account", {Access::signature, make_query_handler(get_identity)}},
+                 {"GET /tuvalo/v2/statement", {Access::signature, get_statement_summary}}});
+}
+
+}  // namespace tuvalo::gateway
