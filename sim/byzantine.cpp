@@ -99,7 +99,7 @@ class Rewriter {
     return true;
   }
 
-  bool rewrite(sync::ResultVote& vote) {
+  bool rewrite(catch_up::ResultVote& vote) {
     if (!has(Misbehavior::sign_false_results) || !is_victim_) return true;
     vote.statement.result_root[0] ^= 1U;
     vote.signature = sign(vote.statement);
@@ -108,25 +108,25 @@ class Rewriter {
 
   Height draw_false_height() { return Height(scheduler_.draw_chance(50) ? scheduler_.draw(1'000'000) : 0); }
 
-  bool rewrite(sync::PeerStatus& status) {
+  bool rewrite(catch_up::PeerStatus& status) {
     if (!has(Misbehavior::lie_about_progress)) return true;
     status.executed_height = status.stored_height = draw_false_height();
     status.snapshots.insert(status.snapshots.begin(), {status.stored_height, crypto::hash_encoded("sim/false", 0)});
-    status.snapshots.resize(std::min(status.snapshots.size(), sync::max_snapshot_offer_count));
+    status.snapshots.resize(std::min(status.snapshots.size(), catch_up::max_snapshot_offer_count));
     return true;
   }
 
-  bool rewrite(sync::ChunkReply& reply) {
+  bool rewrite(catch_up::ChunkReply& reply) {
     if (has(Misbehavior::corrupt_sync)) flip_bit(reply.chunk);
     return true;
   }
 
-  bool rewrite(sync::HistoryReply& reply) {
+  bool rewrite(catch_up::HistoryReply& reply) {
     if (has(Misbehavior::corrupt_sync)) flip_bit(reply.slice);
     return true;
   }
 
-  bool rewrite(sync::BlockReply& reply) {
+  bool rewrite(catch_up::BlockReply& reply) {
     if (!has(Misbehavior::corrupt_sync)) return true;
     if (reply.head && !reply.head->verdicts.empty() && scheduler_.draw_chance(50)) {
       reply.head->verdicts.back().invalid_indexes = {0};

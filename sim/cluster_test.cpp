@@ -300,7 +300,7 @@ TEST_F(ShippedFault, SnapshotTransferSurvivesTheDeathOfEitherSide) {
     empty_disk(6);
     bool has_killed = false;
     for (HostId server = 0; server < 6; ++server) {
-      run_after_first<sync::Message, sync::ChunkReply>(server, [&, server] {
+      run_after_first<catch_up::Message, catch_up::ChunkReply>(server, [&, server] {
         if (!std::exchange(has_killed, true)) cluster->cut_power(get_host(is_receiver_killed ? 6 : server));
       });
     }

@@ -1,6 +1,6 @@
-// tests/samples holds version 1 of each format that src/chain/storage/samples and src/trader/wallet/samples do not cover. Every
-// release must open them, so a change that fails this test needs a new format version. Before the first release only,
-// TUVALO_UPDATE_SAMPLES=1 writes the samples again.
+// tests/samples holds version 1 of each format that src/chain/storage/samples and src/trader/wallet/samples do not
+// cover. Every release must open them, so a change that fails this test needs a new format version. Before the first
+// release only, TUVALO_UPDATE_SAMPLES=1 writes the samples again.
 #include <gmock/gmock.h>
 
 #include "api/chain_testing.hpp"
@@ -13,14 +13,14 @@
 #include "harness/process.hpp"
 #include "launch/genesis_file.hpp"
 #include "launch/key_files.hpp"
+#include "ledger/executor.hpp"
+#include "ledger/signed_results.hpp"
 #include "load/history.hpp"
 #include "observer/archive.hpp"
 #include "statement/disclosure.hpp"
 #include "statement/statement_file.hpp"
 #include "storage/format.hpp"
 #include "storage/record_journal.hpp"
-#include "sync/executor.hpp"
-#include "sync/signed_results.hpp"
 
 namespace tuvalo {
 namespace {
@@ -73,7 +73,7 @@ Bytes make_snapshot() {
 
 TEST_F(FormatSamplesTest, SnapshotOpens) {
   const Bytes bytes = read_sample("snapshot", make_snapshot);
-  const auto checkpoint = require_value(decode<std::shared_ptr<sync::Checkpoint>>(bytes));
+  const auto checkpoint = require_value(decode<std::shared_ptr<ledger::Checkpoint>>(bytes));
   EXPECT_EQ(checkpoint->state.get_height(), checkpoint->block->height);
   EXPECT_EQ(checkpoint->settler.get_height(), checkpoint->block->height);
   const auto seller = checkpoint->state.get_account_view(execution::make_trader(0).get_account_id()).value();
@@ -93,11 +93,11 @@ TEST_F(FormatSamplesTest, SafetyRecordOpens) {
 
 TEST_F(FormatSamplesTest, SignedResultsOpen) {
   const Bytes bytes = read_sample("signed-results", [] {
-    sync::SignedResults results;
+    ledger::SignedResults results;
     results.try_record(Height(9), {1});
     return encode(results);
   });
-  auto results = require_value(decode<sync::SignedResults>(bytes));
+  auto results = require_value(decode<ledger::SignedResults>(bytes));
   EXPECT_FALSE(results.try_record(Height(9), {2}));
   EXPECT_TRUE(results.try_record(Height(9), {1}));
 }

@@ -1,7 +1,7 @@
 // The public HTTP API: its requests, and the replies and backfilled history that a reader checks.
 #include "api/chain_testing.hpp"
 #include "fuzz/decoder_target.hpp"
-#include "sync/history.hpp"
+#include "ledger/history.hpp"
 
 namespace tuvalo::fuzz {
 namespace {
@@ -19,13 +19,13 @@ struct ReplyChecker {
   void operator()(const protocol::FullBlock& block) const { std::ignore = protocol::check_batches(block, {}); }
   void operator()(const protocol::Genesis& genesis) const { std::ignore = protocol::create_genesis_committee(genesis); }
   void operator()(const protocol::EpochInfo& info) const { std::ignore = protocol::Committee::create({}, info); }
-  void operator()(const sync::HeightHistory& history) const {
-    std::ignore = sync::check_history(history, {history.certificate.header.height, history.certificate.header.hash});
+  void operator()(const ledger::HeightHistory& history) const {
+    std::ignore = ledger::check_history(history, {history.certificate.header.height, history.certificate.header.hash});
   }
 };
 
 using Body = std::variant<PublishedResult, CompleteBuckets, IndexSummary, LookupRequest, LookupReply,
-                          protocol::FullBlock, protocol::EpochProof, protocol::Genesis, sync::HeightHistory>;
+                          protocol::FullBlock, protocol::EpochProof, protocol::Genesis, ledger::HeightHistory>;
 
 const TestChain& get_chain() {
   static TestChain chain;

@@ -3,6 +3,7 @@
 #include "consensus/safety_record.hpp"
 #include "fuzz/decoder_target.hpp"
 #include "gateway/order_store.hpp"
+#include "ledger/signed_results.hpp"
 #include "load/history.hpp"
 #include "load/report.hpp"
 #include "statement/statement.hpp"
@@ -12,7 +13,6 @@
 #include "storage/secret_store.hpp"
 #include "storage/snapshot_store.hpp"
 #include "storage/storage_testing.hpp"
-#include "sync/signed_results.hpp"
 
 namespace tuvalo::fuzz {
 
@@ -116,7 +116,7 @@ std::vector<Bytes> make_file_seeds() {
 }
 
 // What the files hold once their framing and encryption are removed.
-using StoredValue = std::variant<consensus::SafetyRecord, sync::SignedResults, gateway::OrderStore, gateway::Record,
+using StoredValue = std::variant<consensus::SafetyRecord, ledger::SignedResults, gateway::OrderStore, gateway::Record,
                                  statement::Statement, load::HistoryRecord, load::RunSummary, load::Report>;
 
 const Registration registrations[] = {

@@ -17,7 +17,7 @@ protocol::Evidence make_evidence(const consensus::EquivocationFound& found) {
 
 storage::Path get_safety_path(const storage::Path& data_directory) { return data_directory / "safety"; }
 
-Result<> ConsensusService::open(const protocol::CommitteePtr& committee, const sync::RecoveredLedger& recovered,
+Result<> ConsensusService::open(const protocol::CommitteePtr& committee, const ledger::RecoveredLedger& recovered,
                                 protocol::SignatureChecker& checker) {
   const ValidatorConfig& config = context_.config;
   consensus::StartState state{.committee = committee,

@@ -22,7 +22,7 @@ class ConsensusService {
 
   // Reads the safety record on the calling thread. A missing or damaged one is no error: consensus then waits until
   // it has caught up with a moving chain.
-  [[nodiscard]] Result<> open(const protocol::CommitteePtr& committee, const sync::RecoveredLedger& recovered,
+  [[nodiscard]] Result<> open(const protocol::CommitteePtr& committee, const ledger::RecoveredLedger& recovered,
                               protocol::SignatureChecker& checker);
 
   void on_tick();

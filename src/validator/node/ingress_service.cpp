@@ -56,8 +56,8 @@ void IngressService::read_update_heights(std::vector<protocol::AccountId> accoun
 
 void IngressService::read_updates(const protocol::AccountId& account, protocol::Height after, size_t max_count,
                                   ingress::ReadHandler<ingress::UpdatesResult> on_read) {
-  auto on_stored = [on_read = std::move(on_read)](sync::UpdatesPage stored) {
-    if (!stored && stored.error() == sync::UpdatesFailure::busy) return on_read(std::nullopt);
+  auto on_stored = [on_read = std::move(on_read)](ledger::UpdatesPage stored) {
+    if (!stored && stored.error() == ledger::UpdatesFailure::busy) return on_read(std::nullopt);
     if (!stored) return on_read(tl::unexpected(ReadFailure::unavailable));
     std::vector<ingress::CertifiedUpdate> updates;
     for (auto& [certificate, update] : *stored) updates.push_back({std::move(certificate), std::move(update)});

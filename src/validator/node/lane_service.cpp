@@ -14,7 +14,7 @@ constexpr Duration halt_age = 250ms;
 }  // namespace
 
 LaneService::LaneService(ValidatorContext& context, IngressService& ingress, const protocol::CommitteePtr& committee,
-                         const sync::RecoveredLedger& recovered,
+                         const ledger::RecoveredLedger& recovered,
                          std::function<void(const protocol::BlockPtr&)> on_payload_synced)
     : context_(context),
       ingress_(ingress),

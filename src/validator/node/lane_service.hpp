@@ -12,7 +12,8 @@ class LaneService {
  public:
   // `on_payload_synced` receives a block of require_payload() once it and its batches are durable.
   LaneService(ValidatorContext& context, IngressService& ingress, const protocol::CommitteePtr& committee,
-              const sync::RecoveredLedger& recovered, std::function<void(const protocol::BlockPtr&)> on_payload_synced);
+              const ledger::RecoveredLedger& recovered,
+              std::function<void(const protocol::BlockPtr&)> on_payload_synced);
 
   void submit_batch(ingress::BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest);
   // Returns false if the lane has no room, as during a halt, or this validator has no lane.

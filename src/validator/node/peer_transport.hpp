@@ -7,17 +7,17 @@
 
 #include <deque>
 
+#include "catch_up/messages.hpp"
 #include "consensus/messages.hpp"
 #include "epochs/key_dealer.hpp"
 #include "lanes/messages.hpp"
 #include "node/peer_mesh.hpp"
-#include "sync/messages.hpp"
 #include "verification/scheduler.hpp"
 
 namespace tuvalo::node {
 
 using PeerMessage =
-    std::variant<consensus::Message, lanes::Message, verification::Message, sync::Message, epochs::Message>;
+    std::variant<consensus::Message, lanes::Message, verification::Message, catch_up::Message, epochs::Message>;
 
 // Apart from start() and the counters, it must be used on the core loop.
 class PeerTransport {

@@ -5,10 +5,10 @@
 #include <csignal>
 
 #include "api/api_client.hpp"
+#include "catch_up/messages.hpp"
 #include "net/system_runtime.hpp"
 #include "node/consensus_service.hpp"
 #include "node/validator_http.hpp"
-#include "sync/messages.hpp"
 
 namespace tuvalo::node {
 
@@ -26,7 +26,7 @@ void bootstrap_until_shutdown(Validator& validator, const std::string& url, net:
   while (!shutdown.wait_for(bootstrap_interval)) {
     const ValidatorStatus status = validator.get_status();
     if (status.state == protocol::ChainState::live) continue;
-    auto proofs = client.get_epoch_proofs(status.newest_known_epoch + 1, sync::max_epoch_proof_count);
+    auto proofs = client.get_epoch_proofs(status.newest_known_epoch + 1, catch_up::max_epoch_proof_count);
     if (!proofs && !has_failed) spdlog::warn("cannot read bootstrap_url {}: {}", url, proofs.error().message);
     has_failed = !proofs;
     if (proofs && !proofs->empty()) validator.add_epoch_proofs(std::move(*proofs));

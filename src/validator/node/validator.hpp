@@ -59,7 +59,7 @@ class Validator {
   virtual void count_queued_deposits(std::function<void(size_t)> on_done) = 0;
   // Puts a signed operator request or evidence into the lane, if the current state would accept it.
   virtual void submit_record(Bytes record, Completion on_done) = 0;
-  // Takes untrusted proofs of consecutive epochs, at most sync::max_epoch_proof_count.
+  // Takes untrusted proofs of consecutive epochs, at most catch_up::max_epoch_proof_count.
   virtual void add_epoch_proofs(std::vector<protocol::EpochProof> proofs) = 0;
 };
 

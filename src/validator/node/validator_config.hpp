@@ -5,9 +5,9 @@
 
 #include "lanes/context.hpp"
 #include "launch/log_level.hpp"
+#include "ledger/ledger.hpp"
 #include "node/check_dispatcher.hpp"
 #include "protocol/genesis.hpp"
-#include "sync/ledger.hpp"
 #include "verification/scheduler.hpp"
 
 namespace tuvalo::node {
@@ -43,8 +43,8 @@ struct ValidatorConfig {
   std::filesystem::path data_directory;
   std::filesystem::path body_directory;  // empty: inside the data directory
   uint64_t max_body_bytes = uint64_t{64} << 30;
-  uint64_t update_retention_blocks = sync::LedgerOptions().update_retention_blocks;
-  uint64_t max_served_bytes_per_second = sync::LedgerOptions().max_served_bytes_per_second;
+  uint64_t update_retention_blocks = ledger::LedgerOptions().update_retention_blocks;
+  uint64_t max_served_bytes_per_second = ledger::LedgerOptions().max_served_bytes_per_second;
 
   launch::LogLevel log_level;
 

@@ -1,10 +1,10 @@
 // What the services of one validator share. Unless stated otherwise, a service is used on the core loop alone.
 #pragma once
 
+#include "ledger/ledger.hpp"
 #include "node/metrics.hpp"
 #include "node/peer_transport.hpp"
 #include "node/validator_config.hpp"
-#include "sync/ledger.hpp"
 
 namespace tuvalo::node {
 
@@ -35,7 +35,7 @@ struct ValidatorContext {
   net::Loop& core;
   WorkerPool& compute;
   PeerTransport& transport;
-  sync::Ledger& ledger;
+  ledger::Ledger& ledger;
   Metrics& metrics;
   // Stops the validator. Thread-safe.
   std::function<void(const Error&)> fail;

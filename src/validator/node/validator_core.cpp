@@ -16,10 +16,10 @@ void ValidatorCore::on_peer_message(protocol::ValidatorIndex sender, PeerMessage
       [&](consensus::Message& inner) { consensus_->on_message(sender, inner); },
       [&](lanes::Message& inner) { lanes_->on_message(sender, std::move(inner)); },
       [&](verification::Message& inner) { lanes_->get_verification().edit_scheduler().on_message(sender, inner); },
-      [&](sync::Message& inner) {
+      [&](catch_up::Message& inner) {
         const bool is_member =
             committee_->find_validator(sender) != nullptr || committees_.back()->find_validator(sender) != nullptr;
-        if (is_member || !sync::is_for_members_only(inner)) ledger_->on_message(sender, std::move(inner));
+        if (is_member || !catch_up::is_for_members_only(inner)) ledger_->on_message(sender, std::move(inner));
       },
       [&](epochs::Message& inner) { keys_->on_message(sender, inner); },
   };
@@ -39,7 +39,7 @@ void ValidatorCore::on_tick(Instant due_time) {
 }
 
 void ValidatorCore::update_status() {
-  const sync::LedgerStatus ledger = ledger_->get_status();
+  const ledger::LedgerStatus ledger = ledger_->get_status();
   timeline_.set_newest_readable(ledger.readable_height, ledger.readable_time_ms);
   const consensus::Consensus& consensus = consensus_->get_consensus();
   ValidatorStatus status{ChainState::live,
@@ -127,18 +127,18 @@ void ValidatorCore::submit_evidence(const protocol::Evidence& evidence) {
   lanes_->submit_record(protocol::sign_record(committee_->get_chain_id(), evidence, config_.consensus_keys.front()));
 }
 
-void ValidatorCore::send_message(protocol::ValidatorIndex peer, sync::Message message) {
-  const bool is_deferrable = sync::is_deferrable(message);
+void ValidatorCore::send_message(protocol::ValidatorIndex peer, catch_up::Message message) {
+  const bool is_deferrable = catch_up::is_deferrable(message);
   get_transport(message).send({peer}, std::move(message), is_deferrable);
 }
 
-void ValidatorCore::broadcast_message(sync::Message message) {
-  const bool is_deferrable = sync::is_deferrable(message);
+void ValidatorCore::broadcast_message(catch_up::Message message) {
+  const bool is_deferrable = catch_up::is_deferrable(message);
   get_transport(message).broadcast(std::move(message), is_deferrable);
 }
 
-PeerTransport& ValidatorCore::get_transport(const sync::Message& message) {
-  return sync::is_bulk(message) ? *bulk_transport_ : *live_transport_;
+PeerTransport& ValidatorCore::get_transport(const catch_up::Message& message) {
+  return catch_up::is_bulk(message) ? *bulk_transport_ : *live_transport_;
 }
 
 std::optional<protocol::FullBlock> ValidatorCore::collect_block(const protocol::LaneTips& parent_tips,
@@ -148,13 +148,13 @@ std::optional<protocol::FullBlock> ValidatorCore::collect_block(const protocol::
   return full_block;
 }
 
-void ValidatorCore::advance_execution(const sync::LoadedState& state) {
+void ValidatorCore::advance_execution(const ledger::LoadedState& state) {
   lanes_->on_block_executed(state.block->height);
   keys_->on_pending_epoch(state.pending_epoch);
   consensus_->on_block_executed(state.block->height, state.next_epoch);
 }
 
-void ValidatorCore::on_state_loaded(const sync::LoadedState& state) {
+void ValidatorCore::on_state_loaded(const ledger::LoadedState& state) {
   spdlog::info("loaded the state of height {}", state.block->height);
   // With the chain halted, no later block would set the age.
   if (state.block->height > protocol::Height(0))

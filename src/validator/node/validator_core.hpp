@@ -11,7 +11,7 @@
 
 namespace tuvalo::node {
 
-class ValidatorCore final : public Validator, private sync::Host {
+class ValidatorCore final : public Validator, private ledger::Host {
  public:
   ValidatorCore(ValidatorConfig config, ValidatorEnvironment environment);
 
@@ -31,16 +31,16 @@ class ValidatorCore final : public Validator, private sync::Host {
   void add_epoch_proofs(std::vector<protocol::EpochProof> proofs) override;
 
  private:
-  Result<sync::RecoveredLedger> open_ledger();
-  Result<> create_services(const sync::RecoveredLedger& recovered);
+  Result<ledger::RecoveredLedger> open_ledger();
+  Result<> create_services(const ledger::RecoveredLedger& recovered);
   net::Loop& create_network_loop(std::string_view name);
   void export_metrics();
 
-  void send_message(protocol::ValidatorIndex peer, sync::Message message) override;
-  void broadcast_message(sync::Message message) override;
+  void send_message(protocol::ValidatorIndex peer, catch_up::Message message) override;
+  void broadcast_message(catch_up::Message message) override;
   std::optional<protocol::FullBlock> collect_block(const protocol::LaneTips& parent_tips,
                                                    const protocol::BlockPtr& block, bool may_fetch) override;
-  void on_state_loaded(const sync::LoadedState& state) override;
+  void on_state_loaded(const ledger::LoadedState& state) override;
   void on_executed(const protocol::BlockPtr& block, const execution::BlockResultPtr& result) override;
   void on_readable(const execution::BlockResultPtr& result, const protocol::ResultCertificate& certificate) override;
   void on_certified(const protocol::ResultCertificate& certificate) override { consensus_->on_certified(certificate); }
@@ -53,12 +53,12 @@ class ValidatorCore final : public Validator, private sync::Host {
   void on_peer_message(protocol::ValidatorIndex sender, PeerMessage message);
   void on_tick(Instant due_time);
   void on_finalized(const protocol::BlockPtr& block);
-  void advance_execution(const sync::LoadedState& state);
+  void advance_execution(const ledger::LoadedState& state);
   void on_epoch_started(const protocol::CommitteePtr& committee);
   void announce_epochs();
   void on_keys(const execution::KeyRing& keys);
   void submit_evidence(const protocol::Evidence& evidence);
-  PeerTransport& get_transport(const sync::Message& message);
+  PeerTransport& get_transport(const catch_up::Message& message);
   void update_peers();
   void update_status();
 
@@ -76,7 +76,7 @@ class ValidatorCore final : public Validator, private sync::Host {
   std::unique_ptr<storage::DirectoryLock> directory_lock_;
   std::optional<PeerTransport> live_transport_;
   std::optional<PeerTransport> bulk_transport_;
-  std::unique_ptr<sync::Ledger> ledger_;
+  std::unique_ptr<ledger::Ledger> ledger_;
   std::optional<ValidatorContext> context_;
   std::optional<IngressService> ingress_;
   std::optional<LaneService> lanes_;

@@ -21,9 +21,9 @@ void export_ingress_metrics(Metrics& metrics, const ingress::Statistics& statist
   }
 }
 
-void export_ledger_metrics(Metrics& metrics, const sync::Ledger& ledger) {
-  const sync::LedgerStatus status = ledger.get_status();
-  const sync::LedgerCounters& counters = ledger.get_counters();
+void export_ledger_metrics(Metrics& metrics, const ledger::Ledger& ledger) {
+  const ledger::LedgerStatus status = ledger.get_status();
+  const ledger::LedgerCounters& counters = ledger.get_counters();
   metrics.set_value("execution_backlog_blocks", "Finalized blocks that are not yet executed",
                     (std::max(status.finalized_height, status.executed_height) - status.executed_height).value);
   metrics.set_value("executed_height", "The last block executed", status.executed_height.value);
@@ -124,8 +124,9 @@ void ValidatorCore::submit_record(Bytes record, Completion on_done) {
 }
 
 void ValidatorCore::add_epoch_proofs(std::vector<protocol::EpochProof> proofs) {
-  core_.post(
-      [this, proofs = std::move(proofs)] { ledger_->on_message(Identity::no_index, sync::EpochProofReply{proofs}); });
+  core_.post([this, proofs = std::move(proofs)] {
+    ledger_->on_message(Identity::no_index, catch_up::EpochProofReply{proofs});
+  });
 }
 
 }  // namespace tuvalo::node

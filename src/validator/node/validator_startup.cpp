@@ -28,27 +28,27 @@ net::Loop& ValidatorCore::create_network_loop(std::string_view name) {
                                              : core_;
 }
 
-Result<sync::RecoveredLedger> ValidatorCore::open_ledger() {
+Result<ledger::RecoveredLedger> ValidatorCore::open_ledger() {
   net::Runtime& runtime = environment_.runtime;
-  sync::LedgerOptions options{.directory = config_.data_directory, .keys = config_.consensus_keys};
+  ledger::LedgerOptions options{.directory = config_.data_directory, .keys = config_.consensus_keys};
   options.log.directory = config_.body_directory.empty() ? config_.data_directory / "bodies" : config_.body_directory;
   options.log.max_bytes = config_.max_body_bytes;
   options.update_retention_blocks = config_.update_retention_blocks;
   options.max_served_bytes_per_second = config_.max_served_bytes_per_second;
   options.executes_speculatively = config_.threads.has_speculation_thread;
-  const sync::Runners runners{core_,
-                              execution_,
-                              runtime.create_loop("speculation", Priority::normal),
-                              runtime.create_loop("snapshot", Priority::normal),
-                              runtime.create_loop("log", Priority::latency_critical),
-                              runtime.create_loop("archive", Priority::normal),
-                              compute_};
-  return sync::Ledger::open(
+  const ledger::Runners runners{core_,
+                                execution_,
+                                runtime.create_loop("speculation", Priority::normal),
+                                runtime.create_loop("snapshot", Priority::normal),
+                                runtime.create_loop("log", Priority::latency_critical),
+                                runtime.create_loop("archive", Priority::normal),
+                                compute_};
+  return ledger::Ledger::open(
       config_.genesis, std::move(options),
       {runners, clock_, environment_.file_system, {config_.storage_key, environment_.random}, checker_, *this});
 }
 
-Result<> ValidatorCore::create_services(const sync::RecoveredLedger& recovered) {
+Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered) {
   net::Runtime& runtime = environment_.runtime;
   const auto on_message = std::bind_front(&ValidatorCore::on_peer_message, this);
   const auto submit_record = [this](Bytes record) { lanes_->submit_record(std::move(record)); };
@@ -97,7 +97,7 @@ Result<> ValidatorCore::create_services(const sync::RecoveredLedger& recovered) 
 
 Result<> ValidatorCore::start() {
   directory_lock_ = TUVALO_TRY(environment_.file_system.lock_directory(config_.data_directory));
-  sync::RecoveredLedger recovered = TUVALO_TRY(open_ledger());
+  ledger::RecoveredLedger recovered = TUVALO_TRY(open_ledger());
   ledger_ = std::move(recovered.ledger);
   committees_ = std::move(recovered.committees);
   epoch_proofs_ = std::move(recovered.epoch_proofs);

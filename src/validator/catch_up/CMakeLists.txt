@@ -1,0 +1,1 @@
+tuvalo_add_library(catch_up PUBLIC tuvalo_protocol)

@@ -1,0 +1,87 @@
+#include "catch_up/backfill.hpp"
+
+namespace tuvalo::catch_up {
+
+using namespace protocol;
+
+// A gap is skipped when its highest range has made no progress for this long.
+constexpr Duration range_timeout = 15s;
+
+void Backfill::start_pass(std::vector<HeightRange> gaps, Height first_update_height) {
+  gaps_ = std::move(gaps);
+  first_update_height_ = first_update_height;
+}
+
+void Backfill::request_missing(Instant now, Outbox& outbox) {
+  if (is_idle() || is_checking_) return;
+  give_up_at_ = std::min(give_up_at_, now + range_timeout);
+  const HeightRange gap = gaps_.back();
+  const auto is_untried = [&](ValidatorIndex peer, uint64_t /*item*/) {
+    return !std::ranges::count(tried_peers_, peer);
+  };
+  const bool has_option = std::ranges::any_of(peers_.get_peers(), [&](ValidatorIndex peer) {
+    return is_untried(peer, 0) || scheduler_.is_pending({peer, gap.last.value});
+  });
+  if (!has_option || now >= give_up_at_) return advance((gap.last - gap.first).value + 1);
+
+  const std::array items{gap.last.value};
+  for (const ScheduledRequest request : scheduler_.schedule(items, peers_.get_peers(), is_untried, now)) {
+    tried_peers_.push_back(request.peer);
+    outbox.push_back({request.peer, make_request(0)});
+  }
+}
+
+std::optional<FetchedHistory> Backfill::on_reply(ValidatorIndex peer, const HistoryReply& reply, Instant now,
+                                                 Outbox& outbox) {
+  const ScheduledRequest request{peer, reply.request.last_height.value};
+  if (!scheduler_.is_pending(request)) return std::nullopt;
+  Bytes& encoding = partial_replies_[peer];
+  if (is_checking_ || reply.request != make_request(encoding.size())) return std::nullopt;
+  const size_t byte_count = encoding.size() + reply.slice.size();
+  const bool is_last = byte_count == reply.total_bytes;
+  if (reply.total_bytes == 0) {
+    scheduler_.finish(request, RequestOutcome::unavailable, now);
+    return std::nullopt;
+  }
+  if (reply.total_bytes > max_history_bytes || byte_count > reply.total_bytes ||
+      (!is_last && reply.slice.size() < reply_bytes)) {
+    scheduler_.finish(request, RequestOutcome::failed, now);
+    return std::nullopt;
+  }
+  encoding.insert(encoding.end(), reply.slice.begin(), reply.slice.end());
+  if (!is_last) {
+    scheduler_.record_progress(request, now);
+    outbox.push_back({peer, make_request(byte_count)});
+    return std::nullopt;
+  }
+  scheduler_.finish(request, RequestOutcome::succeeded, now);
+  is_checking_ = true;
+  return FetchedHistory{make_request(0), std::move(encoding)};
+}
+
+void Backfill::on_history_checked(ValidatorIndex peer, size_t height_count, Instant now) {
+  is_checking_ = false;
+  if (height_count == 0) return scheduler_.penalize(peer, now);
+  advance(height_count);
+}
+
+HistoryRequest Backfill::make_request(size_t offset) const {
+  const HeightRange gap = gaps_.back();
+  const uint64_t height_count = std::min<uint64_t>((gap.last - gap.first).value + 1, max_history_height_count);
+  return {gap.last, static_cast<uint32_t>(height_count), first_update_height_, static_cast<uint32_t>(offset)};
+}
+
+void Backfill::advance(uint64_t height_count) {
+  HeightRange& gap = gaps_.back();
+  if (gap.first + height_count > gap.last) {
+    gaps_.pop_back();
+  } else {
+    gap.last = gap.last - height_count;
+  }
+  scheduler_.forget_requests();
+  partial_replies_.clear();
+  tried_peers_.clear();
+  give_up_at_ = Instant::max();
+}
+
+}  // namespace tuvalo::catch_up

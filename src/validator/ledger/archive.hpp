@@ -1,0 +1,61 @@
+// The ledger's work on the archive runner: storing readable blocks, reading them back for replay, syncing and pruning,
+// scrubbing and backfill.
+#pragma once
+
+#include "ledger/history.hpp"
+#include "ledger/signed_results.hpp"
+#include "storage/safety_file.hpp"
+
+namespace tuvalo::ledger {
+
+class Archive {
+ public:
+  // `stored_height` is that of RecoveredLedger::finalized_block.
+  Archive(Context& context, storage::SafetyFile signed_results_file, protocol::Height stored_height);
+
+  void store_block(const ExecutedBlockPtr& block, const protocol::ResultCertificate& certificate, Task on_stored);
+  void store_certificate(const protocol::ResultCertificate& certificate);
+  void store_epoch_proof(const protocol::EpochProof& proof);
+  size_t get_backlog_block_count() const { return backlog_block_count_; }
+  protocol::Height get_stored_height() const { return stored_height_; }
+
+  // Whether the block was stored before the restart and has not been read yet.
+  bool is_replayable(protocol::Height height) const { return replayable_heights_.contains(height.value); }
+  // Reads one replayable block, unless a read is in progress. `on_read` gets nothing if it is pruned or damaged.
+  void replay_block(protocol::Height height, std::function<void(std::optional<ReadyBlock>)> on_read);
+  void cancel_replay() { replayable_heights_ = {}; }
+
+  bool try_record_signature(protocol::Height height, const protocol::Hash& root);
+  // Makes everything stored durable, and prunes bodies up to `snapshot_height`. It runs at most once a second unless
+  // it is urgent.
+  void maintain(protocol::Height snapshot_height, bool is_urgent);
+
+  // Continues or starts backfill of the heights up to `newest`, which is the readable height.
+  void backfill_history(const TrustedRoot& newest);
+  void on_history_reply(protocol::ValidatorIndex peer, const catch_up::HistoryReply& reply);
+
+ private:
+  storage::StorageResult<> sync_and_prune(const protocol::BlockPtr& stored_block, protocol::Height snapshot_height,
+                                          const std::optional<Bytes>& signed_results);
+  void request_history();
+
+  Context& context_;
+  storage::SafetyFile signed_results_file_;  // belongs to the archive runner
+  SignedResults signed_results_;
+  bool has_unsaved_signatures_ = false;
+
+  protocol::Height stored_height_;
+  protocol::BlockPtr stored_block_;  // the newest, once one above the recovered height is stored
+  size_t backlog_block_count_ = 0;
+  RangeSet replayable_heights_;
+  bool is_replaying_ = false;
+  Instant maintain_at_{};
+  size_t maintenance_task_count_ = 0;
+
+  catch_up::Backfill backfill_{context_.peers};
+  TrustedRoot backfill_root_;
+  Instant backfill_at_{};
+  protocol::Height scrub_height_;  // it descends, and starts again from the readable height
+};
+
+}  // namespace tuvalo::ledger

@@ -1,0 +1,223 @@
+// The part of LedgerService that decides where the state and the next blocks come from.
+#include <spdlog/spdlog.h>
+
+#include "ledger/ledger_service.hpp"
+
+namespace tuvalo::ledger {
+
+using namespace catch_up;
+using namespace protocol;
+
+constexpr Duration status_interval = 500ms;
+constexpr Duration status_poll_interval = 60ms;
+// After waiting this long for the next block, it is fetched from a peer that has executed it.
+constexpr Duration fetch_delay = 100ms;
+// After waiting this long, its body is taken to be pruned or its key to be gone, and a snapshot is downloaded.
+constexpr Duration snapshot_delay = 1s;
+// Far behind, blocks would only compete with the download. If that is slow, they may still be the faster way.
+constexpr Duration replay_pause = 3s;
+// The next snapshot often appears while the last is loading. It is worth another download only from this far ahead.
+constexpr uint64_t repeat_interval_count = 3;
+// A block this far below the target is fetched at once, which also skips its verification.
+constexpr uint64_t fetch_lag_blocks = 8;
+// Peers have evicted the batches of a block this far below their executed height from memory.
+constexpr uint64_t max_collection_lag_blocks = 16;
+// The validator is caught up once it is within the first lag of a quorum, and until it exceeds the second.
+constexpr uint64_t caught_up_lag_blocks = 4;
+constexpr uint64_t max_lag_blocks = 64;
+constexpr ValidatorIndex no_validator = UINT16_MAX;
+
+void LedgerService::load_local_state() { load_state(get_snapshot_height()); }
+
+void LedgerService::load_state(Height height, Snapshotter::Origin origin) {
+  discard_state();
+  is_loading_ = true;
+  snapshotter_.load(height, origin, [this](const std::shared_ptr<Checkpoint>& checkpoint) {
+    is_loading_ = false;
+    if (checkpoint == nullptr) return load_local_state();
+    on_state_loaded(*checkpoint);
+  });
+}
+
+void LedgerService::on_state_loaded(Checkpoint& checkpoint) {
+  const LoadedState loaded{checkpoint.block, checkpoint.state.get_next_epoch(), checkpoint.state.get_pending_epoch()};
+  const Height height = loaded.block->height;
+  executed_block_ = loaded.block;
+  readable_root_ = {height, checkpoint.settler.get_last_root()};
+  readable_time_ms_ = loaded.block->time_ms;
+  progress_at_ = context_.clock.get_now();
+  queue_.reset(loaded.block);
+  certifier_.reset(height);
+  executor_.reset(&checkpoint);
+  if (const std::optional<EpochProof> proof = loaded.block->get_epoch_proof()) add_epoch_proof(*proof);
+  if (height > reported_executed_height_) {
+    reported_executed_height_ = height;
+    context_.host.on_state_loaded(loaded);
+  }
+  advance();
+}
+
+void LedgerService::discard_state() {
+  ++generation_;
+  is_caught_up_ = false;
+  required_height_.reset();
+  progress_at_ = context_.clock.get_now();
+  executor_.reset(nullptr);
+  certifier_.reset(readable_root_.height);
+  unreadable_blocks_.clear();
+}
+
+void LedgerService::choose_state() {
+  if (is_loading_ || snapshot_fetcher_.is_active()) return;
+  const std::vector<SnapshotOffer> offers = context_.peers.get_trusted_snapshots(context_.committees.get_newest());
+  const bool is_stalled = get_wait_duration() >= snapshot_delay;
+  if (!executor_.has_state()) {
+    if (!offers.empty()) return snapshot_fetcher_.start(offers.front());
+    if (is_stalled) load_state(Height(0));
+    return;
+  }
+  if (offers.empty()) return;
+  const Height height = offers.front().height;
+  const Height tip_height = queue_.get_tip()->height;
+  const uint64_t min_gain_blocks = context_.genesis.snapshot_blocks * (has_downloaded_ ? repeat_interval_count : 1);
+  const bool is_far_behind = height >= std::max(tip_height, recovered_height_) + min_gain_blocks;
+  // Peers that took a snapshot themselves may hold no certificate for a height that was executed here.
+  const bool is_unreadable = unreadable_blocks_.size() >= max_lag_blocks && height > executed_block_->height;
+  if (is_far_behind) replay_resumes_at_ = context_.clock.get_now() + replay_pause;
+  if (is_far_behind || is_unreadable || (is_stalled && height > tip_height)) snapshot_fetcher_.start(offers.front());
+}
+
+void LedgerService::on_snapshot_stored(const SnapshotOffer& offer) {
+  snapshotter_.add_offer(offer);
+  has_downloaded_ = true;
+  if (offer.height > get_state_height()) load_state(offer.height, Snapshotter::Origin::peers);
+}
+
+std::optional<Height> LedgerService::get_state_height() const {
+  return executor_.has_state() ? std::optional(executed_block_->height) : std::nullopt;
+}
+
+void LedgerService::acquire_blocks() {
+  const Instant now = context_.clock.get_now();
+  const Duration wait_duration = get_wait_duration();
+  std::vector<uint64_t> fetched_heights;
+  for (const uint64_t value : queue_.get_missing_heights()) {
+    const Height height(value);
+    if (archive_.is_replayable(height)) {
+      archive_.replay_block(height, [this](std::optional<ReadyBlock> block) {
+        if (block) add_ready_block(std::move(*block));
+        advance();
+      });
+      continue;
+    }
+    const BlockPtr parent = queue_.find_finalized(height - 1);
+    const BlockPtr block = queue_.find_finalized(height);
+    const bool is_known = parent != nullptr && block != nullptr && height > mismatch_height_;
+    const bool may_fetch = height + max_collection_lag_blocks > trusted_height_ || wait_duration >= snapshot_delay;
+    if (is_known) {
+      if (auto full_block = context_.host.collect_block(parent->payload.lane_tips, block, may_fetch)) {
+        add_ready_block({std::move(*full_block)});
+        continue;
+      }
+    }
+    const Height target_height = get_target_height();
+    if (wait_duration >= fetch_delay || height + (is_known ? fetch_lag_blocks : 0) <= target_height) {
+      fetched_heights.push_back(value);
+    }
+  }
+  Outbox outbox;
+  block_fetcher_.request_blocks(std::move(fetched_heights), queue_.get_next_epoch(), now, outbox);
+  context_.send_messages(std::move(outbox));
+
+  // After a power loss on many validators, a block can be final and yet certified nowhere.
+  const std::optional<AncestorRequest> ancestor = queue_.find_missing_ancestor();
+  if (ancestor && wait_duration >= 2 * fetch_delay && now - ancestor_requested_at_ >= 2 * fetch_delay) {
+    ancestor_requested_at_ = now;
+    context_.host.broadcast_message(*ancestor);
+  }
+}
+
+void LedgerService::add_ready_block(ReadyBlock block) {
+  if (const std::optional<EpochProof> proof = block.block.block->get_epoch_proof()) add_epoch_proof(*proof);
+  queue_.add_ready(std::move(block));
+}
+
+void LedgerService::exchange_statuses() {
+  const Instant now = context_.clock.get_now();
+  context_.peers.expire_statuses(now);
+  trusted_height_ = std::max(trusted_height_, context_.peers.get_trusted_height(context_.committees.get_newest()));
+  const Height tip_height = queue_.get_tip()->height;
+  const bool is_behind = !is_caught_up_ || tip_height + fetch_lag_blocks <= get_target_height() ||
+                         (tip_height < get_target_height() && get_wait_duration() >= fetch_delay);
+  if (now - status_sent_at_ < (is_behind ? status_poll_interval : status_interval)) return;
+  status_sent_at_ = now;
+  context_.host.broadcast_message(make_peer_status(is_behind));
+}
+
+void LedgerService::update_caught_up() {
+  const bool is_close = executor_.has_state() && executed_block_->height + max_lag_blocks >= get_target_height();
+  const bool is_caught_up = is_close && (is_caught_up_ || has_reached_quorum());
+  if (is_caught_up == std::exchange(is_caught_up_, is_caught_up)) return;
+  required_height_.reset();
+  has_downloaded_ = false;
+  spdlog::info("{} at height {}", is_caught_up ? "caught up" : "catching up", executed_block_->height);
+}
+
+bool LedgerService::has_reached_quorum() {
+  const Committee& committee = context_.committees.get_newest();
+  const ValidatorIndex self = find_member(committee).value_or(Member{no_validator}).index;
+  const auto finalized_height = context_.peers.find_quorum_height(committee, self, &PeerStatus::finalized_height);
+  const auto executed_height = context_.peers.find_quorum_height(committee, self, &PeerStatus::executed_height);
+  if (!finalized_height || !executed_height) return false;
+  // Execution always trails finality, so the finalized height is a fixed goal and the executed height a moving one.
+  const Height goal = std::max(*finalized_height, queue_.get_finalized_height());
+  required_height_ = std::min(required_height_.value_or(goal), goal);
+  return readable_root_.height >= std::max(*required_height_, reported_readable_height_) &&
+         executed_block_->height + caught_up_lag_blocks >= *executed_height;
+}
+
+void LedgerService::on_status(ValidatorIndex peer, PeerStatus status) {
+  if (status.is_reply_expected) context_.host.send_message(peer, make_peer_status(false));
+  if (status.epoch > context_.committees.get_newest().get_epoch()) request_epoch_proofs(peer);
+  context_.peers.on_status(peer, std::move(status), context_.clock.get_now());
+}
+
+void LedgerService::request_epoch_proofs(ValidatorIndex peer) {
+  context_.runners.core.post([this, peer] {
+    context_.host.send_message(peer, EpochProofRequest{context_.committees.get_newest().get_epoch() + 1});
+  });
+}
+
+void LedgerService::on_epoch_proofs(ValidatorIndex peer, const EpochProofReply& reply) {
+  if (reply.proofs.size() > max_epoch_proof_count) return;
+  bool is_extended = false;
+  for (const EpochProof& proof : reply.proofs) {
+    if (proof.info.epoch <= context_.committees.get_newest().get_epoch()) continue;
+    if (!add_epoch_proof(proof)) return;
+    is_extended = true;
+  }
+  if (is_extended && reply.proofs.size() == max_epoch_proof_count) request_epoch_proofs(peer);
+}
+
+void LedgerService::on_block_reply(ValidatorIndex peer, BlockReply reply) {
+  Outbox outbox;
+  std::optional<FetchedBlock> fetched =
+      block_fetcher_.on_reply(peer, std::move(reply), context_.clock.get_now(), outbox);
+  context_.send_messages(std::move(outbox));
+  if (fetched) {
+    ++context_.counters.fetched_block_count;
+    add_ready_block({std::move(fetched->block), std::move(fetched->certificate), peer});
+  }
+  schedule_advance();
+}
+
+PeerStatus LedgerService::make_peer_status(bool is_reply_expected) const {
+  return {context_.committees.get_newest().get_epoch(),
+          queue_.get_finalized_height(),
+          executed_block_->height,
+          archive_.get_stored_height(),
+          snapshotter_.get_offers(),
+          is_reply_expected};
+}
+
+}  // namespace tuvalo::ledger

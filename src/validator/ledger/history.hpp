@@ -1,0 +1,46 @@
+// The stored history of heights, as it is written after execution, sent to a peer and checked on backfill. These
+// functions do per-order work and touch the disk, so they run on the archive runner.
+#pragma once
+
+#include "catch_up/backfill.hpp"
+#include "ledger/executor.hpp"
+
+namespace tuvalo::ledger {
+
+struct HeightHistory {
+  protocol::BlockPtr block;
+  protocol::ResultCertificate certificate;
+  storage::StoredOutputs outputs;
+  std::optional<std::vector<storage::StoredUpdate>> updates;
+  TUVALO_FIELDS(block, certificate, outputs, updates)
+};
+
+// A result root that this validator trusts.
+struct TrustedRoot {
+  protocol::Height height;
+  protocol::Hash root{};
+};
+
+// For a block that was replayed from the store, it writes only the missing parts.
+[[nodiscard]] storage::StorageResult<> store_executed_block(Context& context, const ExecutedBlock& block,
+                                                            const protocol::ResultCertificate& certificate);
+
+// Encodes HeightHistory values from the request's last height downwards, up to the first that is not stored.
+Bytes read_history(Context& context, const catch_up::HistoryRequest& request);
+
+// Checks everything but the signatures: `history` must be exactly what `expected` commits to.
+[[nodiscard]] Result<> check_history(const HeightHistory& history, const TrustedRoot& expected);
+
+// Stores a peer's history up to the first invalid height, and returns how many heights it stored. The history must
+// chain to a stored certificate or to `newest`, so the keys of former validators cannot forge it.
+size_t store_fetched_history(Context& context, const catch_up::FetchedHistory& fetched, const TrustedRoot& newest,
+                             const catch_up::CommitteeChain& committees);
+
+// Reads the permanent parts of `heights`, so that the store notices damage and reports it as a gap.
+void scrub_history(Context& context, catch_up::HeightRange heights);
+
+// The heights up to `last_height` of which a part is not stored, ascending.
+std::vector<catch_up::HeightRange> find_history_gaps(const storage::ResultStore& store, protocol::Height last_height,
+                                                     protocol::Height first_update_height);
+
+}  // namespace tuvalo::ledger

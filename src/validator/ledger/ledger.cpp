@@ -1,0 +1,158 @@
+#include "ledger/ledger.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "ledger/ledger_service.hpp"
+
+namespace tuvalo::ledger {
+
+using namespace catch_up;
+using namespace protocol;
+using storage::ErrorKind;
+
+namespace {
+
+// A missing or damaged proof ends the chain. The rest comes from peers again.
+Result<> recover_committees(Context& context, RecoveredLedger& recovered) {
+  while (true) {
+    auto proof = context.results->get_epoch_proof(context.committees.get_newest().get_epoch() + 1);
+    if (storage::has_error(proof, ErrorKind::fatal)) return tl::unexpected(proof.error());
+    if (!proof) return {};
+    if (!recovered.epoch_proofs.empty()) {
+      if (!context.committees.extend_with_stored(*proof)) return {};
+    } else if (!context.committees.extend(*proof, context.checker)) {
+      return make_error("data directory {} belongs to a chain with another genesis",
+                        context.options.directory.string());
+    }
+    recovered.epoch_proofs.push_back(std::move(*proof));
+  }
+}
+
+// The end of the run of stored blocks that follows the newest snapshot. A block above a gap does not count, because
+// the log must still return the gap's batches.
+Result<BlockPtr> recover_finalized_block(Context& context, RecoveredLedger& recovered) {
+  constexpr uint64_t max_attempt_count = 64;
+  const std::vector<Height> snapshot_heights = context.snapshots->get_complete_heights();
+  const uint64_t snapshot_height = snapshot_heights.empty() ? 0 : snapshot_heights.front().value;
+  const uint64_t end = context.results->get_heights(storage::ResultPart::block).find_next_absent(snapshot_height + 1);
+  for (uint64_t height = end - 1; height > 0 && end - height <= max_attempt_count; --height) {
+    const auto stored = context.results->get_block(Height(height));
+    if (storage::has_error(stored, ErrorKind::fatal)) return tl::unexpected(stored.error());
+    if (!stored) continue;
+    const std::optional<EpochProof> proof = stored->block->get_epoch_proof();
+    if (proof && context.committees.extend(*proof, context.checker)) {
+      TUVALO_TRY(context.results->put_epoch_proof(*proof));
+      recovered.epoch_proofs.push_back(*proof);
+    }
+    if (context.committees.find_committee(stored->block->epoch + (proof ? 1 : 0)) != nullptr) return stored->block;
+  }
+  return make_genesis_block(context.committees.get_newest().get_chain_id());
+}
+
+storage::StorageResult<storage::SafetyFile> open_signed_results(Context& context) {
+  const storage::Path path = context.options.directory / "signed-results";
+  auto file = storage::SafetyFile::open(context.file_system, path);
+  if (file || file.error().kind == ErrorKind::fatal) return file;
+  return storage::SafetyFile::create(context.file_system, path, encode(SignedResults()));
+}
+
+std::vector<BatchPtr> read_pending_chain(Context& context, Hash digest, uint64_t after_sequence,
+                                         size_t max_byte_count) {
+  std::vector<BatchPtr> batches;
+  for (size_t byte_count = 0; byte_count < max_byte_count;) {
+    const std::optional<storage::LogLocation> location = context.log->find_pending_batch(digest);
+    const std::optional<BatchPtr> batch =
+        location ? context.check_read(context.log->read_batch(*location)) : std::nullopt;
+    if (!batch || (*batch)->header.sequence <= after_sequence) break;
+    byte_count += location->size;
+    digest = (*batch)->header.previous_digest;
+    batches.push_back(*batch);
+  }
+  return batches;
+}
+
+}  // namespace
+
+Result<RecoveredLedger> Ledger::open(const Genesis& genesis, LedgerOptions options,
+                                     const LedgerEnvironment& environment) {
+  if (options.max_served_bytes_per_second == 0) return make_error("max_served_bytes_per_second must be positive");
+  if (options.update_retention_blocks < 2 * max_expiry_blocks) {
+    return make_error("update_retention_blocks is {}, but proving a dropped order takes at least {}",
+                      options.update_retention_blocks, 2 * max_expiry_blocks);
+  }
+  const CommitteePtr genesis_committee = TUVALO_TRY(execution::State::create(genesis)).get_committee();
+  storage::FileSystem& file_system = environment.file_system;
+  auto results = TUVALO_TRY(storage::ResultStore::open(
+      file_system, {options.directory / "results", environment.storage_key, options.heights_per_file}));
+  auto snapshots =
+      TUVALO_TRY(storage::SnapshotStore::open(file_system, options.directory / "snapshots", environment.storage_key));
+  Context context{environment,
+                  genesis,
+                  std::move(options),
+                  nullptr,
+                  std::move(results),
+                  std::move(snapshots),
+                  CommitteeChain(genesis_committee)};
+
+  RecoveredLedger recovered;
+  TUVALO_TRY(recover_committees(context, recovered));
+  recovered.finalized_block = TUVALO_TRY(recover_finalized_block(context, recovered));
+  recovered.committees = context.committees.get_committees();
+
+  auto log = TUVALO_TRY(storage::BatchLog::open(file_system, context.options.log, *recovered.finalized_block));
+  if (log.lost_record_count > 0) spdlog::warn("the batch log has {} torn or damaged records", log.lost_record_count);
+  context.log = std::move(log.log);
+  recovered.blocks = std::move(log.blocks);
+
+  storage::SafetyFile signed_results_file = TUVALO_TRY(open_signed_results(context));
+  recovered.ledger.reset(
+      new Ledger(std::make_unique<LedgerService>(std::move(context), std::move(signed_results_file), recovered)));
+  return recovered;
+}
+
+Ledger::Ledger(std::unique_ptr<LedgerService> service) : service_(std::move(service)) {}
+Ledger::~Ledger() = default;
+
+void Ledger::on_tick() { service_->on_tick(); }
+void Ledger::on_message(ValidatorIndex sender, Message message) { service_->on_message(sender, std::move(message)); }
+void Ledger::on_block_proposed(BlockPtr block, const std::vector<BatchPtr>& batches) {
+  service_->on_block_proposed(std::move(block), batches);
+}
+void Ledger::on_block_finalized(const BlockPtr& block) { service_->on_block_finalized(block); }
+void Ledger::retry_collection() { service_->schedule_advance(); }
+void Ledger::set_key_ring(execution::KeyRing keys) { service_->set_key_ring(std::move(keys)); }
+void Ledger::request_epoch_proofs(ValidatorIndex peer) { service_->request_epoch_proofs(peer); }
+
+void Ledger::append_batch(BatchPtr batch) { service_->get_log_writer().append(std::move(batch)); }
+void Ledger::append_block(BlockPtr block) { service_->append_block(std::move(block)); }
+void Ledger::sync_log(Task on_synced) { service_->get_log_writer().sync(std::move(on_synced)); }
+
+void Ledger::read_pending_batches(const Hash& digest, uint64_t after_sequence, size_t max_byte_count,
+                                  BatchesHandler on_read) {
+  Context& context = service_->get_context();
+  // Most missing batches are still in transit, and are not worth waking another thread for.
+  if (!context.log->find_pending_batch(digest)) return context.runners.core.post([on_read] { on_read({}); });
+  context.run_task(
+      context.runners.archive,
+      [=, &context] { return read_pending_chain(context, digest, after_sequence, max_byte_count); },
+      std::move(on_read));
+}
+
+void Ledger::read_state(std::function<void(const execution::State*)> read) {
+  service_->get_executor().read_state(std::move(read));
+}
+
+void Ledger::read_updates(const AccountId& account, Height after, size_t max_count, UpdatesHandler on_read) {
+  service_->get_account_reader().read_updates(account, after, max_count, std::move(on_read));
+}
+
+void Ledger::read_update_heights(std::vector<AccountId> accounts, Height height, UpdateHeightsHandler on_read) {
+  service_->get_account_reader().read_update_heights(std::move(accounts), height, std::move(on_read));
+}
+
+LedgerStatus Ledger::get_status() const { return service_->get_status(); }
+const LedgerCounters& Ledger::get_counters() const { return service_->get_context().counters; }
+const storage::ResultStore& Ledger::get_result_store() const { return *service_->get_context().results; }
+const storage::BatchLog& Ledger::get_batch_log() const { return *service_->get_context().log; }
+
+}  // namespace tuvalo::ledger

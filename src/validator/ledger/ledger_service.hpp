@@ -1,0 +1,119 @@
+// The ledger's control flow on the core runner. ledger_service.cpp has the path of a block from the queue to the store,
+// and catch_up.cpp decides where blocks and states come from.
+#pragma once
+
+#include "catch_up/block_fetcher.hpp"
+#include "ledger/account_reader.hpp"
+#include "ledger/archive.hpp"
+#include "ledger/log_writer.hpp"
+#include "ledger/result_certifier.hpp"
+#include "ledger/server.hpp"
+#include "ledger/snapshot_fetcher.hpp"
+
+namespace tuvalo::ledger {
+
+class LedgerService {
+ public:
+  LedgerService(Context context, storage::SafetyFile signed_results_file, const RecoveredLedger& recovered);
+
+  void on_tick();
+  void on_message(protocol::ValidatorIndex sender, catch_up::Message message);
+  void on_block_finalized(const protocol::BlockPtr& block);
+  void on_block_proposed(protocol::BlockPtr block, const std::vector<protocol::BatchPtr>& batches);
+  void append_block(protocol::BlockPtr block);
+  void set_key_ring(execution::KeyRing keys);
+  void request_epoch_proofs(protocol::ValidatorIndex peer);
+  // Posts advance(), unless it is already posted.
+  void schedule_advance();
+  LedgerStatus get_status() const;
+
+  Context& get_context() { return context_; }
+  LogWriter& get_log_writer() { return log_writer_; }
+  Executor& get_executor() { return executor_; }
+  AccountReader& get_account_reader() { return account_reader_; }
+
+ private:
+  struct Member {
+    protocol::ValidatorIndex index = 0;
+    const crypto::SigningKey* key = nullptr;
+  };
+
+  void advance();
+  void submit_block();
+  bool try_speculate();
+  void on_executed(const ExecutedBlockPtr& block);
+  std::optional<protocol::ValidatorSignature> sign_result(const ExecutedBlock& block,
+                                                          const protocol::Committee& committee);
+  std::optional<Member> find_member(const protocol::Committee& committee) const;
+  void handle_certifier_output();
+  void on_readable(const protocol::ResultCertificate& certificate);
+  void on_mismatch(const protocol::ResultStatement& certified);
+  bool add_epoch_proof(const protocol::EpochProof& proof);
+  protocol::Height get_snapshot_height() const;
+
+  // In catch_up.cpp.
+  void load_state(protocol::Height height, Snapshotter::Origin origin = Snapshotter::Origin::local);
+  void load_local_state();
+  void on_state_loaded(Checkpoint& checkpoint);
+  void discard_state();
+  void choose_state();
+  void on_snapshot_stored(const catch_up::SnapshotOffer& offer);
+  // Empty while no state is loaded.
+  std::optional<protocol::Height> get_state_height() const;
+  void acquire_blocks();
+  void add_ready_block(ReadyBlock block);
+  void exchange_statuses();
+  void update_caught_up();
+  bool has_reached_quorum();
+  void on_status(protocol::ValidatorIndex peer, catch_up::PeerStatus status);
+  void on_epoch_proofs(protocol::ValidatorIndex peer, const catch_up::EpochProofReply& reply);
+  void on_block_reply(protocol::ValidatorIndex peer, catch_up::BlockReply reply);
+  catch_up::PeerStatus make_peer_status(bool is_reply_expected) const;
+  // The highest height that is known to be final.
+  protocol::Height get_target_height() const { return std::max(queue_.get_finalized_height(), trusted_height_); }
+  // For how long the next block or its key has been lacking.
+  Duration get_wait_duration() const { return context_.clock.get_now() - progress_at_; }
+
+  Context context_;
+  LogWriter log_writer_{context_};
+  Executor executor_;
+  Snapshotter snapshotter_{context_};
+  Archive archive_;
+  Server server_{context_, snapshotter_};
+  AccountReader account_reader_{context_, executor_};
+  ResultCertifier certifier_{context_.checker};
+  BlockQueue queue_;
+  catch_up::BlockFetcher block_fetcher_{context_.committees, context_.peers, context_.checker};
+  SnapshotFetcher snapshot_fetcher_;
+
+  execution::KeyRing keys_{context_.committees.get_newest().get_chain_id()};
+  bool is_started_ = false;
+  bool is_loading_ = false;
+  bool is_advance_scheduled_ = false;
+  bool is_caught_up_ = false;
+  bool has_downloaded_ = false;  // a snapshot, since it was last caught up
+  // Counts discarded states, so that a late handler of an earlier one is ignored.
+  uint64_t generation_ = 0;
+
+  std::optional<protocol::FullBlock> proposed_block_;  // the newest, with every envelope presumed valid
+  protocol::BlockPtr executed_block_;
+  std::deque<ExecutedBlockPtr> unreadable_blocks_;
+  TrustedRoot readable_root_;
+  uint64_t readable_time_ms_ = 0;
+  // What the host has been told. These exceed the heights above while a mismatch is repaired.
+  std::optional<protocol::Height> reported_executed_height_;
+  protocol::Height reported_readable_height_;
+
+  protocol::Height recovered_height_;
+  protocol::Height trusted_height_;
+  std::optional<protocol::Height> required_height_;  // to count as caught up
+  // Blocks up to it are taken only with a certificate, because a wrong verdict may have caused the mismatch.
+  protocol::Height mismatch_height_;
+  Instant progress_at_{};
+  Instant advanced_at_{};
+  Instant replay_resumes_at_{};
+  Instant status_sent_at_{};
+  Instant ancestor_requested_at_{};
+};
+
+}  // namespace tuvalo::ledger

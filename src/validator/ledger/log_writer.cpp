@@ -1,0 +1,60 @@
+#include "ledger/log_writer.hpp"
+
+namespace tuvalo::ledger {
+
+// Over 20 s of bodies at 400,000 orders/s.
+constexpr size_t max_queued_bytes = size_t{4} << 30;
+constexpr size_t record_overhead_bytes = 4 << 10;
+constexpr size_t large_queue_bytes = 128 << 10;
+
+void LogWriter::append(std::variant<protocol::BatchPtr, protocol::BlockPtr> record) {
+  const auto* batch = std::get_if<protocol::BatchPtr>(&record);
+  queued_bytes_ += record_overhead_bytes + (batch != nullptr ? (*batch)->body.get_byte_count() : 0);
+  records_.push_back(std::move(record));
+  if (queued_bytes_ <= max_queued_bytes) return;
+  context_.report_fatal_error({fmt::format("a write to {} has not finished while {} more bytes arrived",
+                                           context_.options.log.directory.string(), queued_bytes_)});
+}
+
+void LogWriter::sync(Task on_synced) {
+  sync_handlers_.push_back(std::move(on_synced));
+  flush();
+}
+
+void LogWriter::flush() {
+  if (is_writing_ || (records_.empty() && sync_handlers_.empty())) return;
+  is_writing_ = true;
+  queued_bytes_ = 0;
+  const bool is_synced = !sync_handlers_.empty();
+  context_.run_task(
+      context_.runners.log,
+      [this, is_synced, records = std::exchange(records_, {})] {
+        return context_.check_write(write_records(records, is_synced));
+      },
+      [this, handlers = std::exchange(sync_handlers_, {})](bool is_written) {
+        if (!is_written || context_.has_failed) return;
+        is_writing_ = false;
+        if (!sync_handlers_.empty()) flush();
+        for (const Task& handler : handlers) handler();
+      });
+}
+
+void LogWriter::flush_if_large() {
+  if (queued_bytes_ >= large_queue_bytes) flush();
+}
+
+storage::StorageResult<> LogWriter::write_records(const Records& records, bool is_synced) const {
+  std::vector<protocol::BatchPtr> batches;
+  for (const auto& record : records) {
+    if (const auto* batch = std::get_if<protocol::BatchPtr>(&record)) {
+      batches.push_back(*batch);
+    } else {
+      TUVALO_TRY(context_.log->append_block(*std::get<protocol::BlockPtr>(record)));
+    }
+  }
+  TUVALO_TRY(context_.log->append_batches(batches));
+  if (is_synced) return context_.log->sync();
+  return {};
+}
+
+}  // namespace tuvalo::ledger

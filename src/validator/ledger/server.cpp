@@ -1,0 +1,133 @@
+#include "ledger/server.hpp"
+
+#include "ledger/history.hpp"
+
+namespace tuvalo::ledger {
+
+using namespace catch_up;
+using namespace protocol;
+
+namespace {
+
+constexpr size_t max_queued_request_count = 48;
+// Idle time that may be used for a burst. It also covers the wait for the next tick.
+constexpr Duration burst_duration = 20ms;
+// What a reply costs at least, for its reads and its packet.
+constexpr size_t min_reply_bytes = 16 << 10;
+
+struct Answer {
+  std::optional<Message> reply;
+  size_t byte_count = 0;
+  std::optional<Height> damaged_snapshot;
+};
+
+Answer answer_request(Context& context, const CertificateRequest& request) {
+  auto certificate = context.check_read(context.results->get_certificate(request.height));
+  if (!certificate) return {};
+  return {CertificateReply{std::move(*certificate)}};
+}
+
+Answer answer_request(Context& context, const EpochProofRequest& request) {
+  EpochProofReply reply;
+  size_t byte_count = 0;
+  for (Epoch epoch = request.first_epoch; reply.proofs.size() < max_epoch_proof_count; ++epoch) {
+    auto proof = context.check_read(context.results->get_epoch_proof(epoch));
+    if (!proof) break;
+    byte_count += encode(*proof).size();
+    reply.proofs.push_back(std::move(*proof));
+  }
+  if (reply.proofs.empty()) return {};
+  return {std::move(reply), byte_count};
+}
+
+Answer answer_request(Context& context, const AncestorRequest& request) {
+  const auto stored = context.check_read(context.results->get_block(request.height));
+  if (!stored || stored->block->hash != request.block_hash) return {};
+  return {AncestorReply{stored->block}};
+}
+
+Answer answer_request(Context& context, const BlockRequest& request) {
+  Answer unavailable{BlockReply{request}};
+  auto stored = context.check_read(context.results->get_block(request.height));
+  if (!stored || request.received_batch_count > stored->locations.size()) return unavailable;
+
+  BlockReply reply{request};
+  if (request.received_batch_count == 0) {
+    auto certificate = context.check_read(context.results->get_certificate(request.height));
+    if (!certificate) return unavailable;
+    reply.head = BlockHead{std::move(*certificate), stored->block, std::move(stored->verdicts)};
+    // A backfilled block has no verdicts and no bodies.
+    if (!reply.head->has_certified_verdicts()) return unavailable;
+  }
+  size_t byte_count = 0;
+  for (size_t end = stored->locations.size() - request.received_batch_count; end > 0 && byte_count < reply_bytes;
+       --end) {
+    auto batch = context.check_read(context.log->read_batch(stored->locations[end - 1]));
+    if (!batch) return unavailable;
+    byte_count += stored->locations[end - 1].size;
+    reply.batches.push_back(std::move(*batch));
+  }
+  return {std::move(reply), byte_count};
+}
+
+Answer answer_request(Context& context, const ManifestRequest& request) {
+  const ManifestPtr manifest = read_manifest(context, request.height);
+  if (manifest == nullptr) return {ManifestReply{request.height}};
+  return {ManifestReply{request.height, manifest}, manifest->chunk_hashes.size() * sizeof(Hash)};
+}
+
+Answer answer_request(Context& context, const ChunkRequest& request) {
+  auto stored = context.snapshots->get_chunk(request.height, request.index);
+  Answer answer;
+  if (storage::has_error(stored, storage::ErrorKind::damaged)) answer.damaged_snapshot = request.height;
+  Bytes chunk = context.check_read(std::move(stored)).value_or(Bytes());
+  answer.byte_count = chunk.size();
+  answer.reply = ChunkReply{request, std::move(chunk)};
+  return answer;
+}
+
+Answer answer_request(Context& context, const HistoryRequest& request) {
+  const Bytes encoding = read_history(context, request);
+  if (request.offset >= encoding.size() || encoding.size() > max_history_bytes) {
+    return {HistoryReply{request}, encoding.size()};
+  }
+  const auto first = encoding.begin() + request.offset;
+  Bytes slice(first, first + std::min<ptrdiff_t>(reply_bytes, encoding.end() - first));
+  return {HistoryReply{request, static_cast<uint32_t>(encoding.size()), std::move(slice)}, encoding.size()};
+}
+
+}  // namespace
+
+void Server::on_request(ValidatorIndex peer, const Request& request) {
+  std::deque<Request>& queue = queues_[peer];
+  if (queue.size() < max_queued_request_count) queue.push_back(request);
+  serve_next();
+}
+
+void Server::serve_next() {
+  const Instant now = context_.clock.get_now();
+  if (is_serving_ || queues_.empty() || now < serve_at_) return;
+  auto position = queues_.upper_bound(last_peer_);
+  if (position == queues_.end()) position = queues_.begin();
+  last_peer_ = position->first;
+  const Request request = position->second.front();
+  position->second.pop_front();
+  if (position->second.empty()) queues_.erase(position);
+
+  is_serving_ = true;
+  const auto answer = [this, request] {
+    return std::visit([&](const auto& alternative) { return answer_request(context_, alternative); }, request);
+  };
+  context_.run_task(context_.runners.archive, answer, [this, peer = last_peer_, now](Answer answer) {
+    is_serving_ = false;
+    context_.counters.served_bytes += answer.byte_count;
+    const Duration cost(std::max(answer.byte_count, min_reply_bytes) * 1'000'000 /
+                        context_.options.max_served_bytes_per_second);
+    serve_at_ = std::max(serve_at_, now - burst_duration) + cost;
+    if (answer.damaged_snapshot) snapshotter_.withdraw_offer(*answer.damaged_snapshot);
+    if (answer.reply) context_.host.send_message(peer, std::move(*answer.reply));
+    serve_next();
+  });
+}
+
+}  // namespace tuvalo::ledger

@@ -1,0 +1,34 @@
+// Answers peers' requests from the stores. One request is read at a time, so the validator's own work on the archive
+// runner waits for at most one; peers take turns, each has a bounded queue, and replies are limited in bytes per
+// second.
+#pragma once
+
+#include <deque>
+
+#include "ledger/snapshotter.hpp"
+
+namespace tuvalo::ledger {
+
+class Server {
+ public:
+  using Request =
+      std::variant<catch_up::CertificateRequest, catch_up::EpochProofRequest, catch_up::AncestorRequest,
+                   catch_up::BlockRequest, catch_up::ManifestRequest, catch_up::ChunkRequest, catch_up::HistoryRequest>;
+
+  Server(Context& context, Snapshotter& snapshotter) : context_(context), snapshotter_(snapshotter) {}
+
+  // A request past the peer's limit is dropped, and times out at the peer.
+  void on_request(protocol::ValidatorIndex peer, const Request& request);
+  // Call it on each tick.
+  void serve_next();
+
+ private:
+  Context& context_;
+  Snapshotter& snapshotter_;
+  std::map<protocol::ValidatorIndex, std::deque<Request>> queues_;  // none is empty
+  protocol::ValidatorIndex last_peer_ = 0;
+  Instant serve_at_{};
+  bool is_serving_ = false;
+};
+
+}  // namespace tuvalo::ledger

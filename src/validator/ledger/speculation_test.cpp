@@ -1,0 +1,98 @@
+// Speculative execution. TestValidator compares every readable result with the chain's.
+#include <gtest/gtest.h>
+
+#include "ledger/cluster_testing.hpp"
+#include "ledger/speculative_state.hpp"
+
+namespace tuvalo::ledger {
+namespace {
+
+using namespace protocol;
+
+constexpr uint64_t idle_block_count = SpeculativeState::idle_block_count;
+
+class SpeculationTest : public testing::Test {
+ protected:
+  uint64_t get_confirmed_count() const { return validator.get_counters().confirmed_speculation_count; }
+
+  // One wrong guess at height 30 costs no result, and speculation resumes after the pause.
+  void expect_recovery_from_wrong_guess() {
+    cluster.run_to_height(29);
+    const uint64_t confirmed_count = get_confirmed_count();
+    EXPECT_GT(confirmed_count, 20);
+    cluster.run_to_height(29 + idle_block_count);
+    EXPECT_TRUE(validator.is_current());
+    EXPECT_EQ(get_confirmed_count(), confirmed_count);
+    cluster.run_to_height(50 + idle_block_count);
+    EXPECT_TRUE(validator.is_current());
+    EXPECT_GE(get_confirmed_count(), confirmed_count + 18);
+    EXPECT_EQ(validator.get_counters().discarded_speculation_count, 1);
+    EXPECT_EQ(validator.get_counters().result_mismatch_count, 0);
+  }
+
+  TestCluster cluster;
+  TestValidator& validator = cluster.validators[3];
+};
+
+TEST_F(SpeculationTest, GivesNearlyEveryResultAcrossEpochsAndTheSnapshotsLoad) {
+  cluster.run_to_height(250);
+  EXPECT_GE(get_confirmed_count(), 245);
+  EXPECT_EQ(validator.get_counters().discarded_speculation_count, 0);
+  validator.kill();
+  validator.start();
+  cluster.run_to_height(280);
+  EXPECT_TRUE(validator.is_current());
+  EXPECT_GE(get_confirmed_count(), 10);
+  EXPECT_EQ(validator.get_counters().downloaded_snapshot_count, 0);
+}
+
+TEST_F(SpeculationTest, ResultIsDiscardedWhenAVerdictRejectsAnOrder) {
+  cluster.chain.invalid_order_height = Height(30);
+  expect_recovery_from_wrong_guess();
+}
+
+TEST_F(SpeculationTest, ResultIsDiscardedWhenARivalBlockBecomesFinal) {
+  validator.make_proposal = [](FullBlock block) {
+    Block rival = *block.block;
+    ++rival.time_ms;
+    if (rival.height == Height(30)) block.block = std::make_shared<Hashed<Block>>(rival);
+    return block;
+  };
+  expect_recovery_from_wrong_guess();
+}
+
+TEST_F(SpeculationTest, StateFollowsBlocksWhoseProposalWasNotSeen) {
+  validator.make_proposal = [&](const FullBlock& block) {
+    return block.block->height.value % 3 == 0 ? block : cluster.chain.get_block(Height(1));
+  };
+  cluster.run_to_height(150);
+  EXPECT_TRUE(validator.is_current());
+  EXPECT_GE(get_confirmed_count(), 47);
+  EXPECT_LE(get_confirmed_count(), 50);
+  EXPECT_EQ(validator.get_counters().result_mismatch_count, 0);
+}
+
+TEST_F(SpeculationTest, NothingShowsAProposedBlockUntilItIsFinal) {
+  cluster.run_to_height(30);
+  cluster.is_halted = true;
+  cluster.chain.add_block();
+  const FullBlock& block = cluster.chain.get_block(Height(31));
+  const size_t sent_vote_count = validator.sent_vote_count;
+  const uint64_t confirmed_count = get_confirmed_count();
+  validator.ledger->on_block_proposed(block.block, {block.batches[0].batch});
+  cluster.run_for(1s);
+
+  std::optional<Height> read_height;
+  validator.ledger->read_state([&](const execution::State* state) { read_height = state->get_height(); });
+  ASSERT_TRUE(cluster.run_until([&] { return read_height.has_value(); }));
+  EXPECT_EQ(read_height, Height(30));
+  EXPECT_EQ(validator.ledger->get_status().executed_height, Height(30));
+  EXPECT_EQ(validator.sent_vote_count, sent_vote_count);
+
+  for (TestValidator& each : cluster.validators) each.receive_block(block);
+  EXPECT_TRUE(cluster.run_until([&] { return validator.is_current(); }));
+  EXPECT_EQ(get_confirmed_count(), confirmed_count + 1);
+}
+
+}  // namespace
+}  // namespace tuvalo::ledger
