@@ -108,6 +108,8 @@ struct alignas(64) Account {
   Wide cash = 0;                            // Cross cash. It is negative after unrealized profit was withdrawn.
   int64_t liquidation_priority = no_level;  // This account's key in the liquidation queue.
   uint64_t discovery_block = 0;             // Prevents a second valuation in one block. Not encoded.
+  uint64_t work_block = 0;
+  uint32_t work = 0;
   uint32_t trigger_count = 0;
   bool is_liquidating = false;  // For the cross positions.
   bool is_in_review_queue = false;

@@ -70,7 +70,18 @@ Result<> Exchange::update_market(MarketId market, const protocol::MarketParamete
   return {};
 }
 
-void Exchange::begin_block(uint64_t height, uint64_t time_ms) {
+Result<> Exchange::set_market_state(MarketId market, protocol::MarketState market_state, Price settlement_price) {
+  return check_market_state(market, market_state, settlement_price);
+}
+
+Result<> Exchange::check_market_state(MarketId market, protocol::MarketState market_state,
+                                      Price settlement_price) const {
+  if (!has_market(*state_, market)) return make_error("market {} does not exist", market);
+  return make_error("state {} at price {} is not supported", get_name(market_state), settlement_price.value);
+}
+
+void Exchange::begin_block(uint64_t height, uint64_t time_ms, protocol::ProtocolVersion version) {
+  state_->version = version;
   TUVALO_ASSERT(height >= state_->height && time_ms >= state_->time_ms);
   state_->height = height;
   state_->time_ms = time_ms;
@@ -139,6 +150,9 @@ TradingResult Exchange::deposit_to_insurance_fund(Money amount) {
 
 TradingResult Exchange::apply(AccountIndex account, const protocol::TradingAction& action) {
   if (account >= get_account_count()) return refuse(TradingRefusal::unknown_account);
+  Account& owner = state_->accounts[account];
+  owner.work = get_block_work(account) + 1;
+  owner.work_block = state_->block_count;
   return std::visit(
       [&](const auto& alternative) -> TradingResult {
         if (!has_market(*state_, alternative.market)) return refuse(TradingRefusal::unknown_market);
@@ -168,7 +182,9 @@ const protocol::MarketParameters& Exchange::get_market_parameters(MarketId marke
 
 protocol::MarketStatus Exchange::get_market_status(MarketId market) const {
   TUVALO_ASSERT(has_market(*state_, market));
-  return state_->markets[market].status;
+  protocol::MarketStatus status = state_->markets[market].status;
+  status.is_mark_stale = !state_->markets[market].is_fresh(state_->time_ms);
+  return status;
 }
 
 Money Exchange::get_balance(AccountIndex account) const {
@@ -187,6 +203,16 @@ protocol::AccountView Exchange::get_account_view(AccountIndex account) const {
   return view;
 }
 
+Money Exchange::get_collateral(AccountIndex account) const { return std::max(get_balance(account), Money(0)); }
+
+uint32_t Exchange::get_block_work(AccountIndex account) const {
+  TUVALO_ASSERT(account < get_account_count());
+  const Account& owner = state_->accounts[account];
+  return owner.work_block == state_->block_count ? owner.work : 0;
+}
+
+Money Exchange::get_insurance_fund() const { return saturate_money(state_->treasury.insurance_fund); }
+Money Exchange::get_bad_debt() const { return saturate_money(state_->treasury.bad_debt); }
 uint64_t Exchange::get_resting_order_count() const { return state_->books.get_order_count(); }
 
 Totals Exchange::compute_totals() const { return exchange::compute_totals(*state_); }

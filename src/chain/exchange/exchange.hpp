@@ -59,9 +59,18 @@ class Exchange {
   [[nodiscard]] Result<protocol::MarketId> add_market(const protocol::MarketParameters& parameters);
   // The name, tick and lot cannot change. The market's insurance budget starts anew.
   [[nodiscard]] Result<> update_market(protocol::MarketId market, const protocol::MarketParameters& parameters);
+  // Call it inside a block of version 2 or later. `settled` is final, and closes every position at `settlement_price`,
+  // or at the last mark if that is zero. The other states require a `settlement_price` of zero.
+  [[nodiscard]] Result<> set_market_state(protocol::MarketId market, protocol::MarketState market_state,
+                                          protocol::Price settlement_price = {});
+  // The error that set_market_state() would return.
+  [[nodiscard]] Result<> check_market_state(protocol::MarketId market, protocol::MarketState market_state,
+                                            protocol::Price settlement_price) const;
 
-  // Discards the previous block's events and fires expired dead-man switches. `time_ms` must not decrease.
-  void begin_block(uint64_t height, uint64_t time_ms);
+  // Discards the previous block's events and fires expired dead-man switches. `version` selects the rules and must
+  // not decrease. From version 2 `time_ms` may step back, which counts as no elapsed time for marks and switches.
+  void begin_block(uint64_t height, uint64_t time_ms,
+                   protocol::ProtocolVersion version = protocol::latest_protocol_version);
   // Does a bounded amount of funding, liquidation and trigger work. The rest waits for the next block.
   void end_block();
 
@@ -90,7 +99,15 @@ class Exchange {
   // The view without `open_orders`, whose cost does not depend on the number of orders.
   protocol::AccountView get_account_summary(AccountIndex account) const;
   protocol::AccountView get_account_view(AccountIndex account) const;
+  // Cross equity plus isolated margin, never negative. It backs the account's state and its share of a block's work.
+  protocol::Money get_collateral(AccountIndex account) const;
+  // The work that the account's actions caused since begin_block(), refused or not. A plain action costs 1, and so does
+  // each resting order that it visits or cancels in bulk.
+  uint32_t get_block_work(AccountIndex account) const;
+
   uint64_t get_resting_order_count() const;
+  protocol::Money get_insurance_fund() const;
+  protocol::Money get_bad_debt() const;
   // Visits every account.
   Totals compute_totals() const;
 

@@ -45,8 +45,8 @@ struct Market {
   int64_t premium_sample_count = 0;
   int64_t insurance_drawn = 0;  // Net of this market's liquidation fees, never negative.
   BySide<DeleverageRanking> rankings;
-  TUVALO_FIELDS(status, parameters, funding_index, funding_drift, premium_sum_ppb, premium_sample_count,
-                insurance_drawn, rankings)
+  TUVALO_FIELDS(status.oracle_price, status.oracle_time_ms, status.funding_rate_ppb, status.funding_time_ms, parameters,
+                funding_index, funding_drift, premium_sum_ppb, premium_sample_count, insurance_drawn, rankings)
 
   // Derived from the accounts. `Side::buy` holds the longs.
   MarketId id = 0;

@@ -216,6 +216,24 @@ Refusal Model::act(AccountIndex account, const ModifyOrder& action) {
   return refusal;
 }
 
+Refusal Model::act(AccountIndex account, const AmendOrder& action) {
+  const ClientOrderId id = action.client_order_id;
+  const OpenOrder* open = find_order(account, id);
+  if (open == nullptr || open->order.market != action.market || open->order.trigger != TriggerType::none)
+    return TradingRefusal::unknown_order;
+  const int64_t total = action.total_size.value_or(open->order.size + open->filled).value;
+  if (total <= 0) return TradingRefusal::invalid_size;
+  if (total <= open->filled) {
+    cancel_where(account, CancelReason::total_size_filled,
+                 [&](const PlaceOrder& order) { return order.client_order_id == id; });
+    return std::nullopt;
+  }
+  const ModifyOrder modify{id, action.market, action.price.value_or(open->order.price), Size(total - open->filled)};
+  if (modify.price != open->order.price || modify.size != open->order.size) return act(account, modify);
+  events.push_back({account, OrderModifiedEvent{id, action.market, modify.price, modify.size}});
+  return std::nullopt;
+}
+
 Refusal Model::act(AccountIndex account, const CancelAll& action) {
   cancel_where(account, CancelReason::cancel_all, [&](const PlaceOrder& order) {
     const CancelScope scope = order.trigger == TriggerType::none ? CancelScope::resting : CancelScope::triggers;

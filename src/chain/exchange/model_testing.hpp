@@ -137,6 +137,7 @@ class Model {
   Refusal act(AccountIndex account, const PlaceOrder& action);
   Refusal act(AccountIndex account, const protocol::CancelOrder& action);
   Refusal act(AccountIndex account, const protocol::ModifyOrder& action);
+  Refusal act(AccountIndex account, const protocol::AmendOrder& action);
   Refusal act(AccountIndex account, const protocol::CancelAll& action);
   Refusal act(AccountIndex account, const protocol::SetDeadManSwitch& action);
   Refusal act(AccountIndex account, const protocol::SetLeverage& action);

@@ -248,6 +248,23 @@ TradingResult check_order_fields(const Market& market, const PlaceOrder& order) 
   return {};
 }
 
+TradingResult apply_action(State& state, AccountIndex account, const protocol::AmendOrder& action) {
+  const OrderIndex index = state.books.find_order({account, action.client_order_id});
+  if (index == no_index || state.books[index].market != action.market) return refuse(TradingRefusal::unknown_order);
+  const Order& order = state.books[index];
+  if (action.total_size && action.total_size->value <= 0) return refuse(TradingRefusal::invalid_size);
+  const Price price = action.price.value_or(Price(order.price));
+  const Size size(action.total_size ? action.total_size->value - order.filled_size : order.size);
+  if (size.value <= 0) {
+    cancel_resting_order(state, index, CancelReason::total_size_filled);
+  } else if (price.value == order.price && size.value == order.size) {
+    state.emit(account, protocol::OrderModifiedEvent{action.client_order_id, action.market, price, size});
+  } else {
+    return apply_action(state, account, protocol::ModifyOrder{action.client_order_id, action.market, price, size});
+  }
+  return {};
+}
+
 [[gnu::flatten]] TradingResult apply_action(State& state, AccountIndex account, const protocol::CancelOrder& action) {
   const OrderKey key{account, action.client_order_id};
   if (const OrderIndex index = state.books.find_order(key); index != no_index) {

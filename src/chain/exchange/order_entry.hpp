@@ -12,6 +12,7 @@ namespace tuvalo::exchange {
 // These require an existing account and market.
 [[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::PlaceOrder& action);
 [[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::ModifyOrder& action);
+[[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::AmendOrder& action);
 [[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::CancelOrder& action);
 [[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::CancelAll& action);
 

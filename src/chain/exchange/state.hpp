@@ -52,6 +52,7 @@ struct Treasury {
 };
 
 struct State {
+  protocol::ProtocolVersion version = protocol::first_protocol_version;
   uint64_t height = 0;
   uint64_t time_ms = 0;
   uint64_t funding_sample_time_ms = 0;

@@ -11,6 +11,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/version.hpp"
 #include "util/codec.hpp"
 #include "util/strong_int.hpp"
 
@@ -90,7 +91,10 @@ TUVALO_NAMED_ENUM(OrderType, limit, market)
 // the mark moves there in the other direction.
 TUVALO_NAMED_ENUM(TriggerType, none, stop, take_profit)
 TUVALO_NAMED_ENUM(MarginMode, cross, isolated)
-TUVALO_NAMED_ENUM(FillType, maker, taker, liquidation, auto_deleverage)
+TUVALO_NAMED_ENUM(FillType, maker, taker, liquidation, auto_deleverage, settlement)
+// Set by the validators. A paused market takes only cancels and size reductions, and a delisted one only orders that
+// close a position. A settled market has a final price, at which the exchange closes every position.
+TUVALO_NAMED_ENUM(MarketState, trading, paused, delisted, settled)
 
 // Why the exchange refused an action. A refused action changes no balance, position or order.
 TUVALO_NAMED_ENUM(TradingRefusal, unknown_account, unknown_market, unknown_order, duplicate_client_order_id,
@@ -98,11 +102,13 @@ TUVALO_NAMED_ENUM(TradingRefusal, unknown_account, unknown_market, unknown_order
                   invalid_leverage, invalid_timeout, overflow, below_min_notional, outside_price_band, stale_oracle,
                   insufficient_margin, reduce_only_would_increase, post_only_would_cross, fill_or_kill_unfilled,
                   would_trigger_immediately, too_many_orders, position_or_orders_open, no_isolated_position,
-                  withdrawals_gated)
+                  withdrawals_gated, market_paused, market_delisted, market_settled, insufficient_collateral,
+                  dead_man_switch_fired, work_limit)
 
 // Why an accepted order ended before it was filled.
 TUVALO_NAMED_ENUM(CancelReason, requested, cancel_all, dead_man_switch, immediate_or_cancel, self_trade, reduce_only,
-                  insufficient_margin, liquidation, match_limit, trigger_refused)
+                  insufficient_margin, liquidation, match_limit, trigger_refused, total_size_filled, market_settled,
+                  insufficient_collateral)
 
 constexpr Side get_opposite(Side side) { return side == Side::buy ? Side::sell : Side::buy; }
 
@@ -113,7 +119,7 @@ struct PlaceOrder {
   MarketId market = 0;
   Side side = Side::buy;
   Price price;  // The limit. Zero for a market order.
-  Size size;
+  Size size;    // Zero in a reduce-only stop or take-profit order: the whole position when the order fires.
   TimeInForce time_in_force = TimeInForce::gtc;  // A market order is `fok` if this says so, and otherwise `ioc`.
   bool reduce_only = false;
   OrderType type = OrderType::limit;
@@ -125,6 +131,10 @@ struct PlaceOrder {
   bool operator==(const PlaceOrder&) const = default;
 };
 
+constexpr bool closes_whole_position(const PlaceOrder& order) {
+  return order.size.value == 0 && order.reduce_only && order.trigger != TriggerType::none;
+}
+
 struct CancelOrder {
   ClientOrderId client_order_id = 0;
   MarketId market = 0;
@@ -132,7 +142,7 @@ struct CancelOrder {
   bool operator==(const CancelOrder&) const = default;
 };
 
-// Sets the price and the remaining size of a resting order.
+// Sets the price and the remaining size of a resting order, whatever has filled. AmendOrder bounds the total instead.
 struct ModifyOrder {
   ClientOrderId client_order_id = 0;
   MarketId market = 0;
@@ -140,6 +150,17 @@ struct ModifyOrder {
   Size size;
   TUVALO_FIELDS(client_order_id, market, price, size)
   bool operator==(const ModifyOrder&) const = default;
+};
+
+// Changes a resting order so that it never fills more than its total size, even if a fill precedes the change.
+struct AmendOrder {
+  ClientOrderId client_order_id = 0;
+  MarketId market = 0;
+  std::optional<Price> price{};  // Empty keeps the price.
+  // Filled plus remaining size. Empty keeps it. A value at or below the filled size cancels the order.
+  std::optional<Size> total_size{};
+  TUVALO_FIELDS(client_order_id, market, price, total_size)
+  bool operator==(const AmendOrder&) const = default;
 };
 
 TUVALO_NAMED_ENUM(CancelScope, all, resting, triggers)
@@ -181,8 +202,13 @@ struct TransferIsolatedMargin {
 };
 
 using TradingAction = std::variant<PlaceOrder, CancelOrder, ModifyOrder, CancelAll, SetDeadManSwitch, SetLeverage,
-                                   SetMarginMode, TransferIsolatedMargin>;
+                                   SetMarginMode, TransferIsolatedMargin, AmendOrder>;
 inline constexpr size_t max_trading_action_bytes = 42;
+
+// In a block of an earlier version than this, `action` is malformed.
+constexpr ProtocolVersion get_first_version(const TradingAction& action) {
+  return std::holds_alternative<AmendOrder>(action) ? 2 : first_protocol_version;
+}
 
 // Events. A field named `amount` is the signed change of the account's balance.
 
@@ -343,7 +369,9 @@ struct MarketStatus {
   uint64_t oracle_time_ms = 0;
   int64_t funding_rate_ppb = 0;  // The last settled hourly rate, in parts per billion. Longs pay a positive rate.
   uint64_t funding_time_ms = 0;  // When that rate was settled.
-  TUVALO_FIELDS(oracle_price, oracle_time_ms, funding_rate_ppb, funding_time_ms)
+  MarketState state = MarketState::trading;
+  bool is_mark_stale = false;  // The feed is late, so the market takes only orders that close a position.
+  TUVALO_FIELDS(oracle_price, oracle_time_ms, funding_rate_ppb, funding_time_ms, state, is_mark_stale)
   bool operator==(const MarketStatus&) const = default;
 };
 

@@ -40,7 +40,7 @@ export const MarketParameters = struct({
 export type MarketParameters = Infer<typeof MarketParameters>;
 
 export const Side = enumeration("buy", "sell");
-export const FillType = enumeration("maker", "taker", "liquidation", "auto_deleverage");
+export const FillType = enumeration("maker", "taker", "liquidation", "auto_deleverage", "settlement");
 const MarginMode = enumeration("cross", "isolated");
 const orderReference = { clientOrderId: u64, market: u16 };
 
@@ -67,6 +67,7 @@ export const TradingAction = union({
   setLeverage: struct({ market: u16, leverage: u16 }),
   setMarginMode: struct({ market: u16, mode: MarginMode }),
   transferIsolatedMargin: struct({ market: u16, amount: i64 }),
+  amendOrder: struct({ ...orderReference, price: option(i64), totalSize: option(i64) }),
 });
 export type TradingAction = Infer<typeof TradingAction>;
 
@@ -112,6 +113,12 @@ const TradingRefusal = enumeration(
   "position_or_orders_open",
   "no_isolated_position",
   "withdrawals_gated",
+  "market_paused",
+  "market_delisted",
+  "market_settled",
+  "insufficient_collateral",
+  "dead_man_switch_fired",
+  "work_limit",
 );
 const ActionRefusal = enumeration(
   "expired",
@@ -142,6 +149,9 @@ const CancelReason = enumeration(
   "liquidation",
   "match_limit",
   "trigger_refused",
+  "total_size_filled",
+  "market_settled",
+  "insufficient_collateral",
 );
 
 export const TradingEvent = union({
@@ -237,6 +247,8 @@ const MarketView = struct({
   oracleTimeMs: u64,
   fundingRatePpb: i64,
   fundingTimeMs: u64,
+  state: enumeration("trading", "paused", "delisted", "settled"),
+  isMarkStale: bool,
 });
 
 export const MarketsSnapshot = struct({ height: u64, markets: list(MarketView) });
