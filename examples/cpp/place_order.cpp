@@ -3,6 +3,7 @@
 #include "client/trader.hpp"
 #include "exchange/decimal.hpp"
 #include "wallet/key_file.hpp"
+#include "wallet/order_id_counter.hpp"
 
 namespace {
 
@@ -21,12 +22,11 @@ Result<> place_order(const std::vector<std::string_view>& arguments) {
 
   const protocol::MarketsSnapshot snapshot = TUVALO_TRY(trader->read_markets());
   const protocol::MarketView& market = snapshot.markets.at(0);
-  const protocol::PlaceOrder order{
-      .client_order_id = static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch().count()),
-      .market = 0,
-      .side = arguments[3] == "buy" ? protocol::Side::buy : protocol::Side::sell,
-      .price = market.status.oracle_price,
-      .size = TUVALO_TRY(exchange::parse_size(arguments[4], market.parameters))};
+  const protocol::PlaceOrder order{.client_order_id = wallet::reserve_order_id(chain_id, signer.account),
+                                   .market = 0,
+                                   .side = arguments[3] == "buy" ? protocol::Side::buy : protocol::Side::sell,
+                                   .price = market.status.oracle_price,
+                                   .size = TUVALO_TRY(exchange::parse_size(arguments[4], market.parameters))};
   const client::OrderHandle handle = trader->submit(order, protocol::max_expiry_blocks);
   fmt::print("{}\n", get_name(TUVALO_TRY(handle.wait_for_preconfirmation()).state));
 

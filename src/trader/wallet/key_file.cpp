@@ -2,9 +2,12 @@
 
 #include <termios.h>
 #include <unistd.h>
+#include <utf8proc.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/trim.hpp>
+#include <memory>
+#include <set>
 
 namespace tuvalo::wallet {
 namespace {
@@ -55,12 +58,41 @@ std::string format_line(std::string_view prefix, ByteView payload) {
   return std::string(prefix) + to_hex(payload) + to_hex(checksum);
 }
 
+enum class NormalForm : uint8_t {
+  nfc = UTF8PROC_COMPOSE,
+  nfd = UTF8PROC_DECOMPOSE,
+  nfkc = UTF8PROC_COMPOSE | UTF8PROC_COMPAT,
+};
+
+// Text that is not UTF-8 stays as it is.
+std::string normalize_text(std::string_view text, NormalForm form) {
+  uint8_t* output = nullptr;
+  const auto options = static_cast<utf8proc_option_t>(UTF8PROC_STABLE | static_cast<int>(form));
+  const utf8proc_ssize_t size = utf8proc_map(to_bytes(text).data(), std::ssize(text), &output, options);
+  const std::unique_ptr<uint8_t, void (*)(void*)> owner(output, std::free);
+  return std::string(size < 0 ? text : to_text(ByteView(output, size)));
+}
+
+// Files are sealed under the NFKC form. Releases before 0.4.0 used whichever form was typed.
+Result<Bytes> open_with_any_normal_form(const std::string& passphrase, ByteView payload) {
+  std::set<std::string> tried_forms;
+  Result<Bytes> plaintext;
+  for (const std::string& form :
+       {normalize_text(passphrase, NormalForm::nfkc), passphrase, normalize_text(passphrase, NormalForm::nfc),
+        normalize_text(passphrase, NormalForm::nfd)}) {
+    if (!tried_forms.insert(form).second) continue;
+    plaintext = crypto::open_with_passphrase(form, payload);
+    if (plaintext) break;
+  }
+  return plaintext;
+}
+
 Result<Bytes> decrypt_payload(const Path& path, ByteView payload, const Path& passphrase_path) {
   const Result<std::string> passphrase = passphrase_path.empty()
                                              ? prompt_for_secret(fmt::format("Passphrase of {}: ", path.string()))
                                              : read_passphrase_file(passphrase_path);
   if (!passphrase) return make_error("{} needs a passphrase: {}", path.string(), passphrase.error().message);
-  Result<Bytes> plaintext = crypto::open_with_passphrase(*passphrase, payload);
+  Result<Bytes> plaintext = open_with_any_normal_form(*passphrase, payload);
   if (!plaintext) return make_error("cannot decrypt {}: {}", path.string(), plaintext.error().message);
   return plaintext;
 }
@@ -76,7 +108,8 @@ Result<> create_key_file(const Path& path, const KeyFile& key_file, std::string_
                          crypto::PassphraseCost cost) {
   Bytes payload = encode(get_secrets(key_file));
   if (!passphrase.empty()) {
-    Bytes sealed = TUVALO_TRY(crypto::seal_with_passphrase(passphrase, payload, crypto::get_system_random(), cost));
+    Bytes sealed = TUVALO_TRY(crypto::seal_with_passphrase(normalize_text(passphrase, NormalForm::nfkc), payload,
+                                                           crypto::get_system_random(), cost));
     crypto::wipe_bytes(payload);
     payload = std::move(sealed);
   }

@@ -56,6 +56,23 @@ TEST_F(KeyFileTest, ReadsFilesOfFormatVersion1) {
   }
 }
 
+TEST_F(KeyFileTest, APassphraseMatchesInEveryUnicodeNormalForm) {
+  require_value(create_key_file(path, keys, "cafe\u0301 \uFF21", {1, 64}));
+  for (const std::string form : {"caf\u00E9 \uFF21", "cafe\u0301 \uFF21", "caf\u00E9 A", "cafe\u0301 A"}) {
+    EXPECT_EQ(require_value(read_trader_keys(path, write_file("passphrase", form))).viewer_key, keys.viewer_key);
+  }
+  EXPECT_FALSE(read_key_file(path, write_file("passphrase", "cafe A")));
+}
+
+// Release 0.3.0 wrote the sample, under the decomposed form.
+TEST_F(KeyFileTest, OpensAFileWhosePassphraseWasNotNormalized) {
+  const Path copy =
+      write_file("sample", require_value(launch::read_text_file("src/trader/wallet/samples/unnormalized.sample")));
+  for (const std::string form : {"cafe\u0301", "caf\u00E9"}) {
+    EXPECT_TRUE(read_key_file(copy, write_file("passphrase", form)));
+  }
+}
+
 TEST_F(KeyFileTest, NamesATypingErrorAViewerKeyAndOpenPermissions) {
   require_value(create_key_file(path, keys));
   std::string text = require_value(launch::read_text_file(path));
