@@ -1,9 +1,11 @@
 #include <iostream>
 
 #include "cli/commands.hpp"
+#include "cli/session_options.hpp"
 #include "devnet/control.hpp"
 #include "devnet/funding.hpp"
 #include "devnet/trader_gateway.hpp"
+#include "exchange/decimal.hpp"
 #include "wallet/key_file.hpp"
 
 namespace tuvalo::cli {
@@ -85,14 +87,37 @@ void add_trader_key_command(Command& group) {
 
 void add_trader_gateway_command(Command& group) {
   Command& command = group.add_command("gateway", "Start a trader's gateway, and print its address and credentials");
-  auto& trader_index = command.create_state<uint32_t>();
+  auto& trader_index = command.create_state<std::optional<uint32_t>>();
   auto& port = command.create_state<uint16_t>();
   set_devnet_action(command, [&](const Devnet& devnet) -> Result<> {
     std::cout << TUVALO_TRY(devnet::start_gateway(devnet, trader_index, port)) << '\n';
     return {};
   });
-  command.add_option("--trader", trader_index, "The trader's index, from 0").require();
+  command.add_option("--trader", trader_index, "The trader's index, from 0; by default an account that no load uses");
   command.add_option("--port", port, "The port on 127.0.0.1; by default a free one");
+}
+
+void add_deposit_command(Command& group) {
+  Command& command = group.add_command("deposit", "Credit an account, and return once the deposit is final");
+  auto& amount = command.create_state<protocol::Money>();
+  auto& account = command.create_state<std::optional<crypto::AccountId>>();
+  auto& trader_index = command.create_state<std::optional<uint32_t>>();
+  command.add_option("amount", "USD", amount, parse_positive_usd, "Such as 2500.50").require();
+  set_devnet_action(command, [&](const Devnet& devnet) -> Result<> {
+    if (account.has_value() == trader_index.has_value()) {
+      command.failure_exit_code = usage_exit_code;
+      return make_error("expected exactly one of --account and --trader");
+    }
+    if (trader_index) {
+      TUVALO_TRY(devnet.check_trader_index(*trader_index));
+      account = devnet.derive_trader_keys(*trader_index).get_account_id();
+    }
+    TUVALO_TRY(devnet::deposit_collateral(devnet, *account, amount));
+    std::cout << fmt::format("deposited {} USD to account {}\n", exchange::format_money(amount), to_hex(*account));
+    return {};
+  });
+  command.add_option("--account", "HEX", account, parse_fixed_hex<16>, "Any account's id, as `key show` prints it");
+  command.add_option("--trader", trader_index, "A devnet trader's index, in place of --account");
 }
 
 // `devnet start` runs it in the background for each validator that it restarts.
@@ -138,6 +163,7 @@ void add_devnet_commands(Command& root) {
   add_creating_command(group, "create", "Create a chain's directory and start nothing", false);
   set_devnet_action(group.add_command("fund", "Set the oracle prices, and fund and register the traders"),
                     [](const Devnet& devnet) { return devnet::fund_traders(devnet, std::cerr); });
+  add_deposit_command(group);
   add_viewer_key_command(group);
   add_trader_key_command(group);
   add_trader_gateway_command(group);

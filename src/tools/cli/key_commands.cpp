@@ -1,6 +1,7 @@
 #include <iostream>
 
 #include "cli/commands.hpp"
+#include "cli/trader_options.hpp"
 #include "client/trader.hpp"
 #include "wallet/key_file.hpp"
 
@@ -60,25 +61,11 @@ struct KeyOptions {
   Path key_file;
   Path passphrase_file;
   Path output;
-  protocol::ChainId chain_id{};
-  std::vector<net::Address> validators;
-  crypto::PublicKey public_key{};
-  uint16_t lifetime_hours = 720;
 };
 
 KeyOptions& add_key_options(Command& command) {
   auto& options = command.create_state<KeyOptions>();
-  command.add_option("--key-file", options.key_file, "The trader's key file").require();
-  command.add_option("--passphrase-file", options.passphrase_file, "Holds the key file's passphrase");
-  return options;
-}
-
-KeyOptions& add_chain_options(Command& command) {
-  KeyOptions& options = add_key_options(command);
-  command.add_option("--chain-id", "HEX", options.chain_id, parse_fixed_hex<32>, "The chain to act on").require();
-  command
-      .add_option("--validator", "HOST:PORT", options.validators, net::parse_address, "Any validator's client address")
-      .require();
+  add_key_file_options(command, options.key_file, options.passphrase_file).require();
   return options;
 }
 
@@ -99,12 +86,20 @@ Result<> export_viewer_key(const KeyOptions& options) {
 }
 
 // Sends one action as the account key, and returns once a final block has applied it.
-Result<> execute_action(const KeyOptions& options,
+Result<> execute_action(Command& command, const terminal::SessionOptions& options,
                         const std::function<client::OrderHandle(client::Trader&, const crypto::TraderKeys&)>& submit) {
-  const crypto::TraderKeys keys = TUVALO_TRY(wallet::read_trader_keys(options.key_file, options.passphrase_file));
-  const auto trader = TUVALO_TRY(client::Trader::connect(
-      {{std::make_shared<client::ChainVerifier>(options.chain_id), options.validators}, {keys.account_key}}));
-  const client::OrderProgress progress = TUVALO_TRY(submit(*trader, keys).wait_until_final());
+  if (Result<> valid = validate_session_options(options); !valid) {
+    command.failure_exit_code = usage_exit_code;
+    return valid;
+  }
+  const client::ClientOptions client_options = TUVALO_TRY(terminal::make_client_options(options));
+  const wallet::KeyFile key_file = TUVALO_TRY(terminal::read_keys(options));
+  const auto* keys = std::get_if<crypto::TraderKeys>(&key_file);
+  if (keys == nullptr) return make_error("--key-file holds a trade-only key, expected the account's key file");
+  const Duration timeout = options.timeout_s * 1s;
+  const auto trader = TUVALO_TRY(
+      client::Trader::connect({.client = client_options, .account = {keys->account_key}, .connect_timeout = timeout}));
+  const client::OrderProgress progress = TUVALO_TRY(submit(*trader, *keys).wait_until_final(timeout));
   if (!progress.outcome) {
     return make_error("the action ended as {}{}", get_name(progress.state),
                       progress.admission_refusal ? fmt::format(": {}", get_name(*progress.admission_refusal)) : "");
@@ -148,32 +143,32 @@ void add_offline_commands(Command& group) {
   };
 }
 
+crypto::PublicKey& add_public_key_option(Command& command) {
+  auto& key = command.create_state<crypto::PublicKey>();
+  command.add_option("--public-key", "HEX", key, parse_fixed_hex<32>, "The trade-only key").require();
+  return key;
+}
+
 void add_chain_commands(Command& group) {
   Command& open = group.add_command("register", "Open the account on a chain");
-  open.run = [&options = add_chain_options(open)] {
-    return execute_action(options, &client::Trader::register_account);
+  open.run = [&open, &options = add_account_options(open)] {
+    return execute_action(open, options, &client::Trader::register_account);
   };
 
   Command& authorize = group.add_command("authorize", "Let a trade-only key trade for the account");
-  KeyOptions& authorized = add_chain_options(authorize);
-  authorize.add_option("--public-key", "HEX", authorized.public_key, parse_fixed_hex<32>, "The trade-only key")
-      .require();
-  authorize.add_option("--hours", authorized.lifetime_hours, "The time until the authorization expires");
-  authorize.run = [&authorized] {
-    return execute_action(authorized, [&](client::Trader& trader, const crypto::TraderKeys&) {
-      const auto now =
-          std::chrono::duration_cast<std::chrono::milliseconds>(std::chrono::system_clock::now().time_since_epoch());
-      return trader.submit(
-          protocol::AuthorizeKey{authorized.public_key, now.count() + authorized.lifetime_hours * hour_ms});
+  auto& lifetime_hours = authorize.create_state<uint16_t>() = 720;
+  authorize.run = [&, &key = add_public_key_option(authorize), &options = add_account_options(authorize)] {
+    return execute_action(authorize, options, [&](client::Trader& trader, const crypto::TraderKeys&) {
+      const uint64_t now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+      return trader.submit(protocol::AuthorizeKey{key, now_ms + lifetime_hours * hour_ms});
     });
   };
+  authorize.add_option("--hours", lifetime_hours, "The time until the authorization expires");
 
   Command& revoke = group.add_command("revoke", "End a trade-only key's authorization");
-  KeyOptions& revoked = add_chain_options(revoke);
-  revoke.add_option("--public-key", "HEX", revoked.public_key, parse_fixed_hex<32>, "The trade-only key").require();
-  revoke.run = [&revoked] {
-    return execute_action(revoked, [&](client::Trader& trader, const crypto::TraderKeys&) {
-      return trader.submit(protocol::RevokeKey{revoked.public_key});
+  revoke.run = [&, &key = add_public_key_option(revoke), &options = add_account_options(revoke)] {
+    return execute_action(revoke, options, [&](client::Trader& trader, const crypto::TraderKeys&) {
+      return trader.submit(protocol::RevokeKey{key});
     });
   };
 }

@@ -4,6 +4,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/session_options.hpp"
+#include "cli/trader_options.hpp"
 #include "terminal/actions.hpp"
 
 namespace tuvalo::cli {
@@ -13,24 +14,6 @@ using terminal::Report;
 using terminal::Session;
 
 constexpr int unknown_outcome_exit_code = 3;
-
-terminal::SessionOptions& add_account_options(Command& command) {
-  auto& options = command.create_state<terminal::SessionOptions>();
-  command.add_option("--key-file", options.key_file, "The account's key file, or a trade-only one")
-      .read_environment("TUVALO_KEY_FILE");
-  command.add_option("--passphrase-file", options.passphrase_file, "Holds the key file's passphrase")
-      .read_environment("TUVALO_PASSPHRASE_FILE");
-  command.add_option("--genesis", options.genesis_file, "The chain's genesis file").read_environment("TUVALO_GENESIS");
-  command.add_option("--chain-id", "HEX", options.chain_id, parse_fixed_hex<32>, "With --validator, replaces --genesis")
-      .read_environment("TUVALO_CHAIN_ID");
-  command.add_option("--validator", "HOST:PORT", options.validator, net::parse_address, "A validator's client address")
-      .read_environment("TUVALO_VALIDATOR");
-  command.add_option("--devnet", options.devnet_directory, "With --trader, replaces the key file and the genesis")
-      .read_environment("TUVALO_DEVNET");
-  command.add_option("--trader", options.trader_index, "A devnet trader's index").read_environment("TUVALO_TRADER");
-  command.add_option("--timeout", options.timeout_s, "Seconds to wait for the login, and again for the outcome");
-  return options;
-}
 
 // Makes `command` connect, call `make_report` and print the report.
 void set_report(Command& command, std::string_view example, std::function<Result<Report>(Session&)> make_report) {
@@ -81,7 +64,7 @@ void add_place_command(Command& group) {
   command.add_option(
       "--max-slippage-bps", request.max_slippage_bps,
       fmt::format("A market order's limit, from the mark (default {})", protocol::PlaceOrder().max_slippage_bps));
-  command.add_option("--id", request.id, "The order's id, which executes once (default: the time in microseconds)");
+  command.add_option("--id", request.id, "The order's id, which executes once (default: one above the last)");
   set_report(command, "order place buy 0.01 BTCUSDC --price 65000",
              [&request](Session& session) { return place_order(session, request); });
 }

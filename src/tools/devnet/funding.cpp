@@ -1,6 +1,7 @@
 #include "devnet/funding.hpp"
 
 #include <condition_variable>
+#include <sstream>
 
 #include "client/client.hpp"
 #include "devnet/feeder.hpp"
@@ -120,24 +121,19 @@ class Registrar final : public client::Listener {
   std::string last_problem_ = "the chain has not answered";
 };
 
-std::vector<crypto::TraderKeys> derive_all_keys(const Devnet& devnet, WorkerPool& pool) {
-  std::vector keys(devnet.header.trader_count, devnet.derive_trader_keys(0));
-  pool.run_for_each(keys.size(), 256, [&](size_t index) { keys[index] = devnet.derive_trader_keys(index); });
-  return keys;
-}
-
-}  // namespace
-
-Result<> fund_traders(const Devnet& devnet, std::ostream& progress) {
+// Funds and registers the `count` accounts from `first_index`, and applies what `feeder` already holds.
+Result<> open_accounts(const Devnet& devnet, Feeder& feeder, uint32_t first_index, uint32_t count,
+                       std::ostream& progress) {
   net::SystemRuntime runtime;
   WorkerPool& pool =
       runtime.create_pool("signing", std::min<size_t>(net::get_available_core_count(), 8), net::Priority::normal);
-  const std::vector<crypto::TraderKeys> keys = derive_all_keys(devnet, pool);
+  std::vector keys(count, devnet.derive_trader_keys(first_index));
+  pool.run_for_each(count, 256, [&](size_t index) { keys[index] = devnet.derive_trader_keys(first_index + index); });
 
-  const std::unique_ptr<Feeder> feeder = TUVALO_TRY(Feeder::create(devnet));
-  feeder->set_prices({});
-  for (size_t index = 0; index < keys.size(); ++index) feeder->add_initial_deposit(index, keys[index].get_account_id());
-  TUVALO_TRY(feeder->wait_until_applied(progress_timeout));
+  for (uint32_t index = 0; index < count; ++index) {
+    feeder.add_initial_deposit(first_index + index, keys[index].get_account_id());
+  }
+  TUVALO_TRY(feeder.wait_until_applied(progress_timeout));
 
   // A group takes longer to admit than one order, which must not look like a failed validator.
   const client::ClientOptions options{.verifier = TUVALO_TRY(client::ChainVerifier::create(devnet.genesis)),
@@ -149,6 +145,29 @@ Result<> fund_traders(const Devnet& devnet, std::ostream& progress) {
   runtime.stop();
   if (result) progress << fmt::format("funded and registered {} traders\n", keys.size());
   return result;
+}
+
+}  // namespace
+
+Result<> fund_traders(const Devnet& devnet, std::ostream& progress) {
+  const std::unique_ptr<Feeder> feeder = TUVALO_TRY(Feeder::create(devnet));
+  feeder->set_prices({});
+  return open_accounts(devnet, *feeder, 0, devnet.header.trader_count, progress);
+}
+
+Result<crypto::TraderKeys> fund_personal_account(const Devnet& devnet) {
+  const std::unique_ptr<Feeder> feeder = TUVALO_TRY(Feeder::create(devnet));
+  std::ostringstream progress;
+  TUVALO_TRY(open_accounts(devnet, *feeder, devnet.header.trader_count, 1, progress));
+  return devnet.derive_trader_keys(devnet.header.trader_count);
+}
+
+Result<> deposit_collateral(const Devnet& devnet, const crypto::AccountId& account, protocol::Money amount) {
+  const std::unique_ptr<Feeder> feeder = TUVALO_TRY(Feeder::create(devnet));
+  feeder->add_deposit(account, amount);
+  const Result<> applied = feeder->wait_until_applied(progress_timeout);
+  if (!applied) return make_error("{}. The deposit may still be credited", applied.error().message);
+  return {};
 }
 
 }  // namespace tuvalo::devnet

@@ -2,6 +2,7 @@
 
 #include <boost/json.hpp>
 
+#include "devnet/funding.hpp"
 #include "devnet/wait.hpp"
 #include "gateway/config.hpp"
 #include "launch/toml_schema.hpp"
@@ -32,9 +33,12 @@ Result<net::Address> find_free_address(uint16_t port) {
       ->get_address();
 }
 
-Result<ProcessId> launch_gateway(const Devnet& devnet, const Path& directory, uint32_t trader_index, uint16_t port) {
+Result<ProcessId> launch_gateway(const Devnet& devnet, const Path& directory, std::optional<uint32_t> trader_index,
+                                 uint16_t port) {
   if (!std::filesystem::exists(directory / "trader.key")) {
-    TUVALO_TRY(wallet::create_key_file(directory / "trader.key", devnet.derive_trader_keys(trader_index)));
+    const crypto::TraderKeys keys =
+        trader_index ? devnet.derive_trader_keys(*trader_index) : TUVALO_TRY(fund_personal_account(devnet));
+    TUVALO_TRY(wallet::create_key_file(directory / "trader.key", keys));
   }
   gateway::Config config{.genesis_file = "../genesis.toml", .key_file = "trader.key", .data_directory = "data"};
   config.listen = TUVALO_TRY(find_free_address(port));
@@ -51,16 +55,16 @@ Result<ProcessId> launch_gateway(const Devnet& devnet, const Path& directory, ui
 
 }  // namespace
 
-Result<std::string> start_gateway(const Devnet& devnet, uint32_t trader_index, uint16_t port) {
-  TUVALO_TRY(devnet.check_trader_index(trader_index));
-  const Path directory = devnet.directory / fmt::format("{}{}", directory_prefix, trader_index);
+Result<std::string> start_gateway(const Devnet& devnet, std::optional<uint32_t> trader_index, uint16_t port) {
+  if (trader_index) TUVALO_TRY(devnet.check_trader_index(*trader_index));
+  const Path directory = devnet.directory / fmt::format("{}{}", directory_prefix,
+                                                        trader_index ? std::to_string(*trader_index) : "personal");
   const gateway::Credentials credentials = TUVALO_TRY(gateway::read_or_create_credentials(directory / "data"));
   std::optional<ProcessId> process = TUVALO_TRY(find_running_process(directory));
   if (!process) process = TUVALO_TRY(launch_gateway(devnet, directory, trader_index, port));
   const net::Address address = TUVALO_TRY(gateway::read_config(directory / "config.toml")).listen;
   if (port != 0 && port != address.port) {
-    return make_error("the gateway of trader {} is running on port {}, as process {}", trader_index, address.port,
-                      process->pid);
+    return make_error("that account's gateway is running on port {}, as process {}", address.port, process->pid);
   }
 
   const std::string url = "http://" + net::to_string(address);

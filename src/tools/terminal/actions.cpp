@@ -1,6 +1,7 @@
 #include "terminal/actions.hpp"
 
 #include "exchange/decimal.hpp"
+#include "wallet/order_id_counter.hpp"
 
 namespace tuvalo::terminal {
 
@@ -12,8 +13,8 @@ Result<std::optional<MarketId>> find_market_filter(const Session& session, const
 }
 
 Result<Report> place_order(Session& session, const OrderRequest& request) {
-  const ClientOrderId time_us = std::chrono::system_clock::now().time_since_epoch() / 1us;
-  const PlaceOrder order = TUVALO_TRY(make_order(request, session.get_markets(), time_us));
+  PlaceOrder order = TUVALO_TRY(make_order(request, session.get_markets()));
+  if (!request.id) order.client_order_id = wallet::reserve_order_id(session.get_chain_id(), session.get_account_id());
   const Result<client::OrderProgress> progress = session.execute(order);
   if (progress) return describe_placed_order(order, *progress, session.get_markets());
   if (!session.is_outcome_unknown()) return tl::unexpected(progress.error());

@@ -67,9 +67,9 @@ Result<const gateway::Market*> find_market(const gateway::Markets& markets, std:
   return make_error("there is no market \"{}\"; `tuvalo markets` lists them", name);
 }
 
-Result<PlaceOrder> make_order(const OrderRequest& request, const gateway::Markets& markets, ClientOrderId default_id) {
+Result<PlaceOrder> make_order(const OrderRequest& request, const gateway::Markets& markets) {
   const gateway::Market& market = *TUVALO_TRY(find_market(markets, request.market));
-  PlaceOrder order{.client_order_id = request.id.value_or(default_id),
+  PlaceOrder order{.client_order_id = request.id.value_or(0),
                    .market = market.id,
                    .side = request.side,
                    .reduce_only = request.reduce_only};

@@ -23,7 +23,7 @@ struct OrderRequest {
 [[nodiscard]] Result<protocol::TimeInForce> parse_time_in_force(const std::string& text);
 [[nodiscard]] Result<const gateway::Market*> find_market(const gateway::Markets& markets, std::string_view name);
 
-[[nodiscard]] Result<protocol::PlaceOrder> make_order(const OrderRequest& request, const gateway::Markets& markets,
-                                                      protocol::ClientOrderId default_id);
+// The order's id is 0 if the request has none.
+[[nodiscard]] Result<protocol::PlaceOrder> make_order(const OrderRequest& request, const gateway::Markets& markets);
 
 }  // namespace tuvalo::terminal

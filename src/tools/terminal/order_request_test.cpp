@@ -10,12 +10,12 @@ using namespace protocol;
 // Both markets have a tick of 0.1 and a lot of 0.001.
 Result<PlaceOrder> parse_request(const OrderRequest& request) {
   const auto markets = gateway::Markets::create_from_genesis({.markets = {{.name = "BTCUSDC"}, {.name = "ETHUSDC"}}});
-  return make_order(request, *markets.value(), 77);
+  return make_order(request, *markets.value());
 }
 
 TEST(OrderRequestTest, ConvertsDecimalsToTicksAndLots) {
   EXPECT_EQ(parse_request({Side::sell, "0.25", "ethusdc", "3000.10"}).value(),
-            (PlaceOrder{77, 1, Side::sell, Price(30'001), Size(250)}));
+            (PlaceOrder{0, 1, Side::sell, Price(30'001), Size(250)}));
 }
 
 TEST(OrderRequestTest, MakesAStopMarketOrder) {

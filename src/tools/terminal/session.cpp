@@ -2,7 +2,6 @@
 
 #include "devnet/devnet.hpp"
 #include "launch/genesis_file.hpp"
-#include "wallet/key_file.hpp"
 
 namespace tuvalo::terminal {
 namespace {
@@ -10,25 +9,26 @@ namespace {
 using client::ChainVerifier;
 using client::OrderState;
 
-Result<client::TraderOptions> make_devnet_options(const SessionOptions& options) {
-  const devnet::Devnet devnet = TUVALO_TRY(devnet::open_devnet(*options.devnet_directory));
-  TUVALO_TRY(devnet.check_trader_index(*options.trader_index));
-  return client::TraderOptions{{TUVALO_TRY(ChainVerifier::create(devnet.genesis))},
-                               {devnet.derive_trader_keys(*options.trader_index).account_key}};
-}
-
-Result<client::TraderOptions> make_key_file_options(const SessionOptions& options) {
-  const auto verifier =
-      options.genesis_file
-          ? TUVALO_TRY(
-                launch::read_genesis_file(*options.genesis_file, options.chain_id).and_then(ChainVerifier::create))
-          : std::make_shared<ChainVerifier>(*options.chain_id);
-  const wallet::TradeKey signer =
-      wallet::get_signer(TUVALO_TRY(wallet::read_key_file(*options.key_file, options.passphrase_file)));
-  return client::TraderOptions{{verifier}, {signer.key, signer.account}};
+Result<std::shared_ptr<ChainVerifier>> create_verifier(const SessionOptions& options) {
+  if (options.devnet_directory) {
+    return ChainVerifier::create(TUVALO_TRY(devnet::open_devnet(*options.devnet_directory)).genesis);
+  }
+  if (!options.genesis_file) return std::make_shared<ChainVerifier>(*options.chain_id);
+  return launch::read_genesis_file(*options.genesis_file, options.chain_id).and_then(ChainVerifier::create);
 }
 
 }  // namespace
+
+Result<client::ClientOptions> make_client_options(const SessionOptions& options) {
+  return client::ClientOptions{.verifier = TUVALO_TRY(create_verifier(options)), .seeds = options.validators};
+}
+
+Result<wallet::KeyFile> read_keys(const SessionOptions& options) {
+  if (!options.devnet_directory) return wallet::read_key_file(*options.key_file, options.passphrase_file);
+  const devnet::Devnet devnet = TUVALO_TRY(devnet::open_devnet(*options.devnet_directory));
+  TUVALO_TRY(devnet.check_trader_index(*options.trader_index));
+  return devnet.derive_trader_keys(*options.trader_index);
+}
 
 Result<> validate_session_options(const SessionOptions& options) {
   if (options.timeout_s == 0) return make_error("--timeout is 0, expected at least 1");
@@ -40,15 +40,16 @@ Result<> validate_session_options(const SessionOptions& options) {
     return make_error("--devnet excludes --key-file, --genesis and --chain-id; also check the TUVALO_ variables");
   }
   if (!options.key_file) return make_error("expected --key-file, or --devnet with --trader");
-  if (options.genesis_file || (options.chain_id && options.validator)) return {};
+  if (options.genesis_file || (options.chain_id && !options.validators.empty())) return {};
   return make_error("expected --genesis, or --chain-id with --validator");
 }
 
 Result<std::unique_ptr<Session>> Session::open(const SessionOptions& options) {
   std::unique_ptr<Session> session(new Session(options.timeout_s * 1s));
-  client::TraderOptions trader_options =
-      TUVALO_TRY(options.devnet_directory ? make_devnet_options(options) : make_key_file_options(options));
-  if (options.validator) trader_options.client.seeds.push_back(*options.validator);
+  const client::ClientOptions client_options = TUVALO_TRY(make_client_options(options));
+  const wallet::TradeKey signer = wallet::get_signer(TUVALO_TRY(read_keys(options)));
+  session->chain_id_ = client_options.verifier->get_chain_id();
+  client::TraderOptions trader_options{client_options, {signer.key, signer.account}};
   trader_options.listener = session.get();
   trader_options.connect_timeout = session->timeout_;
   session->trader_ = TUVALO_TRY(client::Trader::connect(trader_options));

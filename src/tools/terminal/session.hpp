@@ -6,6 +6,7 @@
 #include "client/trader.hpp"
 #include "gateway/markets.hpp"
 #include "launch/text_file.hpp"
+#include "wallet/key_file.hpp"
 
 namespace tuvalo::terminal {
 
@@ -21,18 +22,23 @@ struct SessionOptions {
   Path passphrase_file;
   std::optional<Path> genesis_file;
   std::optional<protocol::ChainId> chain_id;
-  std::optional<net::Address> validator;
+  std::vector<net::Address> validators;
   uint16_t timeout_s = 30;
 };
 
 // Fails, naming the options, unless `options` selects exactly one chain and one key.
 [[nodiscard]] Result<> validate_session_options(const SessionOptions& options);
 
+// Both require valid `options`.
+[[nodiscard]] Result<client::ClientOptions> make_client_options(const SessionOptions& options);
+[[nodiscard]] Result<wallet::KeyFile> read_keys(const SessionOptions& options);
+
 class Session : private client::Listener {
  public:
   // Requires valid `options`.
   [[nodiscard]] static Result<std::unique_ptr<Session>> open(const SessionOptions& options);
 
+  const protocol::ChainId& get_chain_id() const { return chain_id_; }
   const protocol::AccountId& get_account_id() const { return trader_->get_account_id(); }
   client::ClientStatus get_status() { return trader_->get_status(); }
   // The name, tick and lot of a genesis market are checked against the genesis.
@@ -51,6 +57,7 @@ class Session : private client::Listener {
   void on_saved(const client::OrderRef& order, const client::Saved& saved) override;
 
   Duration timeout_;
+  protocol::ChainId chain_id_{};
   bool is_outcome_unknown_ = false;
   gateway::MarketsPtr markets_;
   mutable std::mutex withdrawal_mutex_;
