@@ -1,6 +1,6 @@
 #include "sim/byzantine.hpp"
 
-#include "node/peer_transport.hpp"
+#include "transport/peer_transport.hpp"
 
 namespace tuvalo::sim {
 namespace {
@@ -22,8 +22,8 @@ class Rewriter {
   net::SharedFrame operator()(HostId receiver, uint16_t server_port, net::SharedFrame frame) {
     if (frame->empty()) return frame;
     is_victim_ = (victims_ >> receiver % 64 & 1) != 0;
-    std::optional<Bytes> bytes =
-        server_port == client_port ? rewrite_frame<ValidatorMessage>(*frame) : rewrite_frame<node::PeerMessage>(*frame);
+    std::optional<Bytes> bytes = server_port == client_port ? rewrite_frame<ValidatorMessage>(*frame)
+                                                            : rewrite_frame<transport::PeerMessage>(*frame);
     if (!bytes) return nullptr;
     if (has(Misbehavior::flip_bits) && scheduler_.draw_chance(10)) flip_bit(*bytes);
     return std::make_shared<const Bytes>(std::move(*bytes));

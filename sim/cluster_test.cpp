@@ -2,10 +2,10 @@
 // those of consensus alone are in src/validator/consensus/recovery_test.cpp.
 #include <gmock/gmock.h>
 
-#include "node/peer_transport.hpp"
 #include "sim/byzantine.hpp"
 #include "sim/operators.hpp"
 #include "sim/trader.hpp"
+#include "transport/peer_transport.hpp"
 
 namespace tuvalo::sim {
 namespace {
@@ -16,7 +16,7 @@ using protocol::Height;
 template <class Group, class Message>
 bool holds_message(const Bytes& frame, uint16_t server_port) {
   if (server_port == client_port || frame.empty()) return false;
-  const node::PeerMessage message = decode<node::PeerMessage>(frame).value();
+  const transport::PeerMessage message = decode<transport::PeerMessage>(frame).value();
   return std::holds_alternative<Group>(message) && std::holds_alternative<Message>(std::get<Group>(message));
 }
 

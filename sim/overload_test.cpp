@@ -3,8 +3,8 @@
 
 #include <ranges>
 
-#include "node/peer_transport.hpp"
 #include "sim/load_generator.hpp"
+#include "transport/peer_transport.hpp"
 
 namespace tuvalo::sim {
 namespace {
@@ -152,7 +152,7 @@ TEST_F(Overload, ConsecutiveLeadersThatPromiseNothingCauseNoRefusal) {
   for (const HostId host : {5, 6}) {
     cluster->fabric.edit_conditions(host).filter = [](HostId, uint16_t server_port, net::SharedFrame frame) {
       if (server_port != peer_port || frame->empty()) return frame;
-      const node::PeerMessage message = decode<node::PeerMessage>(*frame).value();
+      const transport::PeerMessage message = decode<transport::PeerMessage>(*frame).value();
       const auto* inner = std::get_if<lanes::Message>(&message);
       return inner != nullptr && std::holds_alternative<protocol::SignedPromise>(*inner) ? nullptr : frame;
     };

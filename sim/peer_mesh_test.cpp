@@ -1,4 +1,4 @@
-#include "node/peer_mesh.hpp"
+#include "transport/peer_mesh.hpp"
 
 #include <gmock/gmock.h>
 
@@ -23,16 +23,18 @@ class PeerMeshTest : public testing::Test {
       validators.push_back({.index = index, .tls_key = identity.public_key, .addresses = {net::to_string(address)}});
       Process& process = processes.emplace_back(scheduler, fabric, index, conditions);
       net::Loop& loop = process.create_loop("peer", net::Priority::latency_critical);
-      node::PeerMesh& mesh = meshes.emplace_back(loop, process,
-                                                 node::MeshOptions{.listen_address = address,
-                                                                   .identity = identity,
-                                                                   .deferral_interval = deferral_interval,
-                                                                   .silence_timeout = 6s},
-                                                 [](protocol::ValidatorIndex, ByteView, node::FrameCharge) {});
+      transport::PeerMesh& mesh =
+          meshes.emplace_back(loop, process,
+                              transport::MeshOptions{.listen_address = address,
+                                                     .identity = identity,
+                                                     .deferral_interval = deferral_interval,
+                                                     .silence_timeout = 6s},
+                              [](protocol::ValidatorIndex, ByteView, transport::FrameCharge) {});
       const net::ListenOptions options{address, identity, [](const net::TlsPublicKey&) { return true; }};
-      listeners.push_back(loop.get_network().listen(options, std::bind_front(&node::PeerMesh::accept, &mesh)).value());
+      listeners.push_back(
+          loop.get_network().listen(options, std::bind_front(&transport::PeerMesh::accept, &mesh)).value());
     }
-    for (node::PeerMesh& mesh : meshes) mesh.set_peers(validators);
+    for (transport::PeerMesh& mesh : meshes) mesh.set_peers(validators);
     scheduler.run_for(3s);
     fabric.edit_conditions(0).filter = [this](HostId, uint16_t, net::SharedFrame frame) {
       (frame->empty() ? keepalive_times : send_times).push_back(scheduler.get_now());
@@ -54,7 +56,7 @@ class PeerMeshTest : public testing::Test {
   Fabric fabric{scheduler, 1ms};
   MachineConditions conditions;
   std::deque<Process> processes;
-  std::deque<node::PeerMesh> meshes;
+  std::deque<transport::PeerMesh> meshes;
   std::vector<std::unique_ptr<net::Listener>> listeners;
   std::vector<Instant> send_times;
   std::vector<Instant> keepalive_times;

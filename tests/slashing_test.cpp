@@ -4,7 +4,7 @@
 #include "api/api_client.hpp"
 #include "harness/staking.hpp"
 #include "net/system_runtime.hpp"
-#include "node/peer_transport.hpp"
+#include "transport/peer_transport.hpp"
 
 namespace tuvalo::harness {
 namespace {
@@ -51,8 +51,8 @@ TEST(SlashingTest, AProcessThatVotesTwiceIsDetectedAndSlashed) {
   const ChainId chain_id = cluster.get_devnet().genesis.compute_chain_id();
   net::SystemRuntime runtime;
   net::Loop& loop = runtime.create_loop("double-signer", net::Priority::normal);
-  std::optional<node::PeerTransport> transport;
-  const auto on_message = [&](ValidatorIndex sender, const node::PeerMessage& message) {
+  std::optional<transport::PeerTransport> transport;
+  const auto on_message = [&](ValidatorIndex sender, const transport::PeerMessage& message) {
     const auto* inner = std::get_if<consensus::Message>(&message);
     const auto* vote = inner != nullptr ? std::get_if<consensus::Vote>(inner) : nullptr;
     if (vote == nullptr || sender != 0) return;
@@ -63,7 +63,7 @@ TEST(SlashingTest, AProcessThatVotesTwiceIsDetectedAndSlashed) {
     }
   };
   const net::Address address = require_value(net::parse_address(view.epoch.validators.at(4).addresses.peer));
-  transport.emplace(loop, std::vector{&loop}, runtime.get_clock(), node::MeshOptions{address, keys.tls_identity},
+  transport.emplace(loop, std::vector{&loop}, runtime.get_clock(), transport::MeshOptions{address, keys.tls_identity},
                     on_message);
   require_value(transport->start());
   loop.post([&] { transport->set_peers(view.epoch.validators); });

@@ -1,7 +1,7 @@
 // Peers' messages: their decoder, and whole simulated validators and SDK clients that receive mutated ones.
 #include "fuzz/decoder_target.hpp"
-#include "node/peer_transport.hpp"
 #include "sim/trader.hpp"
+#include "transport/peer_transport.hpp"
 
 namespace tuvalo::fuzz {
 namespace {
@@ -47,7 +47,7 @@ class FrameMutator {
     if (choices_.draw_chance(20)) frame = sent_frames[choices_.draw(sent_frames.size())];
     if (is_trader_) return mutate_frame<TraderMessage>(*frame);
     if (server_port == sim::client_port) return mutate_frame<ValidatorMessage>(*frame);
-    return mutate_frame<node::PeerMessage>(*frame);
+    return mutate_frame<transport::PeerMessage>(*frame);
   }
 
  private:
@@ -102,7 +102,7 @@ void run_cluster(ByteView input) {
 }
 
 const Registration registrations[] = {
-    {"peer_message", make_decoder_target<node::PeerMessage>()},
+    {"peer_message", make_decoder_target<transport::PeerMessage>()},
     {"cluster", {run_cluster, [] { return make_random_seeds(4, 64); }, 12}},
 };
 

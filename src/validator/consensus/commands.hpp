@@ -22,8 +22,9 @@ struct PersistSafetyRecord {
   Bytes record;
 };
 
-// Call on_payload_built() before any other event. The payload must extend the lane tips of `parent` and keep every
-// promise made for `round`.
+// Call on_payload_built(), at once or after other events; peers time the round out if that takes over about 25 ms. The
+// payload must extend the lane tips of `parent` and keep every promise made for `round` up to that call. A later
+// request replaces this one.
 struct BuildPayload {
   Round round;
   BlockPtr parent;

@@ -49,10 +49,9 @@ void Consensus::on_safety_record_synced(Instant now) {
   replica_->on_safety_record_synced();
 }
 
-void Consensus::on_payload_built(Instant now, protocol::Payload payload) {
+void Consensus::on_payload_built(Instant now, Round round, const Hash& parent_hash, protocol::Payload payload) {
   replica_->set_time(now);
-  replica_->propose(std::move(payload));
-  replica_->advance();
+  replica_->on_payload_built(round, parent_hash, std::move(payload));
 }
 
 void Consensus::on_payload_available(Instant now, const Hash& block_hash) {
@@ -111,7 +110,7 @@ std::optional<ValidatorIndex> Consensus::get_own_index() const { return replica_
 
 LeaderSlot Consensus::get_current_slot() const {
   const Round round = replica_->get_round();
-  return {round, replica_->get_committee().get_leader(round)};
+  return {round, replica_->get_committee().get_leader(round), replica_->pacemaker_.get_proposal_time()};
 }
 
 const BlockPtr& Consensus::get_finalized_block() const { return replica_->finalizer_.get_newest_block(); }

@@ -32,7 +32,7 @@ struct StartState {
 struct LeaderSlot {
   Round round;
   ValidatorIndex leader = 0;
-  bool operator==(const LeaderSlot&) const = default;
+  Instant proposal_time;  // expected, on this validator's monotonic clock; in the past if the leader is late
 };
 
 struct Counters {
@@ -59,7 +59,8 @@ class Consensus {
   // The connection to `peer` was closed or reset. It counts as silent until its next message.
   void on_connection_lost(Instant now, ValidatorIndex peer);
   void on_safety_record_synced(Instant now);
-  void on_payload_built(Instant now, protocol::Payload payload);
+  // Answers a BuildPayload. Ignored if `round` has ended, has a proposal, or no longer builds on `parent_hash`.
+  void on_payload_built(Instant now, Round round, const Hash& parent_hash, protocol::Payload payload);
   void on_payload_available(Instant now, const Hash& block_hash);
   void on_block_executed(Instant now, Height height);
   // Makes a later epoch's committee known; pass each one that an epoch proof yields. The epoch starts here once a peer
@@ -76,6 +77,7 @@ class Consensus {
   std::optional<Instant> get_next_deadline() const;
 
   // The next `count` distinct leaders that have not yet proposed and are not suspected, this validator included.
+  // A leader that will be skipped takes no time: the next one proposes in its slot.
   std::vector<LeaderSlot> get_upcoming_leaders(size_t count) const;
   // The round for which this validator may sign promises now: its next one, if it is among the next few live leaders.
   std::optional<Round> get_promise_round() const;

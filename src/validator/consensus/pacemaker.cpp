@@ -65,17 +65,28 @@ void Pacemaker::on_proposal(Instant now, Duration round_trip) {
 
 void Pacemaker::on_block_certified(Instant now, std::optional<Instant> proposed_at) {
   parent_proposed_at_ = proposed_at.value_or(now);
-  // Counting from each arrival would add every proposal's delay to the interval, and counting on the wall clock would
-  // depend on skew. So each validator keeps its own schedule, which follows the earliest arrivals.
-  parent_scheduled_at_ =
-      std::clamp(parent_scheduled_at_ + block_interval_, parent_proposed_at_ - max_schedule_lag, parent_proposed_at_);
+  parent_scheduled_at_ = get_scheduled_time(parent_proposed_at_);
   const Duration latency = std::min(now - parent_proposed_at_, max_certification_latency);
   certification_latency_ = std::max(latency, certification_latency_ * 3 / 4);
 }
 
-Instant Pacemaker::get_proposal_time() const {
+// Counting from each arrival would add every proposal's delay to the interval, and counting on the wall clock would
+// depend on skew. So each validator keeps its own schedule, which follows the earliest arrivals.
+Instant Pacemaker::get_scheduled_time(Instant proposed_at) const {
+  return std::clamp(parent_scheduled_at_ + block_interval_, proposed_at - max_schedule_lag, proposed_at);
+}
+
+Instant Pacemaker::get_child_proposal_time(Instant scheduled_at, Instant proposed_at) const {
   const Duration catch_up = std::min(max_catch_up_per_block, block_interval_ / 2);
-  return std::max(parent_scheduled_at_, parent_proposed_at_ - catch_up) + block_interval_;
+  return std::max(scheduled_at, proposed_at - catch_up) + block_interval_;
+}
+
+Instant Pacemaker::get_proposal_time() const {
+  return get_child_proposal_time(parent_scheduled_at_, parent_proposed_at_);
+}
+
+Instant Pacemaker::get_next_proposal_time(Instant proposed_at) const {
+  return get_child_proposal_time(get_scheduled_time(proposed_at), proposed_at);
 }
 
 uint64_t Pacemaker::choose_block_time_ms(const Block& parent, Instant now) const {

@@ -25,6 +25,8 @@ class Pacemaker {
 
   // When the leader proposes a child of the newest certified block.
   Instant get_proposal_time() const;
+  // When the child of the current round's block is due, if that block is proposed at `proposed_at` and certified.
+  Instant get_next_proposal_time(Instant proposed_at) const;
   uint64_t choose_block_time_ms(const Block& parent, Instant now) const;
   bool is_block_time_acceptable(const Block& block, const Block& parent, Instant now, Duration round_trip) const;
 
@@ -37,6 +39,8 @@ class Pacemaker {
 
  private:
   uint64_t get_wall_time_ms(Instant now) const;
+  Instant get_scheduled_time(Instant proposed_at) const;
+  Instant get_child_proposal_time(Instant scheduled_at, Instant proposed_at) const;
   Instant get_slot_start() const { return std::max(round_entered_at_, parent_proposed_at_ + block_interval_); }
 
   Duration block_interval_;

@@ -159,6 +159,41 @@ TEST(BlockRate, UniformlySlowNetworkStaysLive) {
   }
 }
 
+TEST(BlockRate, HoldsWhenPayloadsAreBuiltLate) {
+  Swarm swarm({.max_build_latency = 15ms});
+  swarm.start_and_settle();
+  const uint64_t failed_before = count_failed_rounds(swarm, 0);
+  EXPECT_NEAR(measure_blocks(swarm, 0, 10s).blocks_per_second, 20, 0.11);
+  EXPECT_EQ(count_failed_rounds(swarm, 0), failed_before);
+}
+
+TEST(BlockRate, PayloadOfAnEndedRoundIsIgnored) {
+  Swarm swarm({.max_build_latency = 400ms});
+  swarm.start_and_settle();
+  EXPECT_EQ(swarm.auditor.get_violation(), "");
+  EXPECT_GT(swarm.nodes[0].consensus->get_counters().timed_out_round_count, 10U);
+  EXPECT_EQ(swarm.nodes[0].consensus->get_counters().invalid_message_count, 0U);
+}
+
+TEST(UpcomingLeaders, ProposeAtTheExpectedTimesWhenALeaderIsSkipped) {
+  Swarm swarm(make_options(7));
+  swarm.start_and_settle();
+  swarm.crash(3);
+  swarm.run_for(1s);
+  std::map<Round, Instant> proposal_times;
+  swarm.on_broadcast = [&](size_t, const Message& message) {
+    if (const auto* proposal = std::get_if<Proposal>(&message))
+      proposal_times[proposal->block->round] = swarm.get_now();
+  };
+  std::vector<LeaderSlot> slots;
+  for (int i = 0; i < 200; ++i) {
+    swarm.run_for(7ms);
+    std::ranges::copy(swarm.nodes[0].consensus->get_upcoming_leaders(3), std::back_inserter(slots));
+  }
+  swarm.run_for(1s);
+  for (const LeaderSlot& slot : slots) EXPECT_LE(abs(proposal_times.at(slot.round) - slot.proposal_time), 3ms);
+}
+
 TEST(BlockRate, SlowDisksStayLive) {
   SwarmOptions options = make_options(4);
   options.sync_latency = 200ms;

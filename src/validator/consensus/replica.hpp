@@ -46,6 +46,7 @@ class Replica {
     std::optional<Instant> timeout_sent_at;
     std::optional<std::pair<ValidatorIndex, Hash>> unknown_vote;  // a vote that arrived without its proposal
     Instant next_proposal_request;
+    std::optional<Hash> payload_request;  // the parent's hash in the outstanding BuildPayload
     bool has_proposed = false;
   };
 
@@ -102,7 +103,8 @@ class Replica {
   void try_timeout();
   void try_propose();
   BlockPtr find_proposal_parent() const;
-  void propose(protocol::Payload payload);
+  void on_payload_built(Round round, const Hash& parent_hash, protocol::Payload payload);
+  void propose(const BlockPtr& parent, protocol::Payload payload);
   void on_payload_available(const Hash& block_hash);
   bool is_in_window(Round round) const;
 
@@ -173,7 +175,6 @@ class Replica {
   Instant executed_at_;
   bool is_ready_to_lead_ = true;
   uint32_t node_value_ = 0;
-  std::optional<BlockRef> payload_request_;  // the round and the parent's hash of the outstanding BuildPayload
   boost::container::flat_map<ValidatorIndex, LatestSignatures> latest_signatures_;
   boost::container::flat_map<ValidatorIndex, Instant> response_budgets_;
   Instant next_inquiry_at_;

@@ -1,9 +1,6 @@
 #include <spdlog/spdlog.h>
 
-#include <boost/container/small_vector.hpp>
-
 #include "consensus/replica.hpp"
-#include "protocol/limits.hpp"
 
 namespace tuvalo::consensus {
 namespace {
@@ -203,20 +200,23 @@ bool Replica::should_skip_leader() const {
 
 std::vector<LeaderSlot> Replica::get_upcoming_leaders(size_t count) const {
   const RoundState& state = epoch_->round;
-  const bool is_round_spent = state.has_proposed || state.timeout_sent_at || epoch_->proposals.contains(get_round());
-  const Round first_round = is_round_spent ? get_round() + 1 : get_round();
+  const auto proposal = epoch_->proposals.find(get_round());
+  const bool has_proposal = proposal != epoch_->proposals.end();
+  const Round first_round = state.has_proposed || state.timeout_sent_at || has_proposal ? get_round() + 1 : get_round();
+  Instant proposal_time = has_proposal && !state.timeout_sent_at
+                              ? pacemaker_.get_next_proposal_time(proposal->second.proposed_at)
+                              : pacemaker_.get_proposal_time();
+  count = std::min(count, get_committee().get_validators().size());
   std::vector<LeaderSlot> slots;
-  slots.reserve(std::min(count, protocol::max_validator_count));
-  boost::container::small_vector<ValidatorIndex, 32> seen_leaders;
-  for (Round round = first_round; round < first_round + max_leader_search_rounds; ++round) {
-    if (slots.size() == count || seen_leaders.size() == get_committee().get_validators().size()) break;
+  slots.reserve(count);
+  for (Round round = first_round; round < first_round + max_leader_search_rounds && slots.size() < count; ++round) {
     const ValidatorIndex leader = get_committee().get_leader(round);
-    if (std::ranges::find(seen_leaders, leader) != seen_leaders.end()) continue;
     const bool is_own = leader == epoch_->own_index;
     const bool is_suspected = is_own ? detector_.is_suspected_by_quorum(leader) : detector_.is_suspected(leader);
-    if (!is_suspected && is_abstaining(round)) continue;
-    seen_leaders.push_back(leader);
-    if (!is_suspected) slots.push_back({round, leader});
+    if (is_suspected || is_abstaining(round)) continue;
+    if (std::ranges::find(slots, leader, &LeaderSlot::leader) == slots.end())
+      slots.push_back({round, leader, proposal_time});
+    proposal_time = std::max(proposal_time, now_) + block_interval_;
   }
   return slots;
 }

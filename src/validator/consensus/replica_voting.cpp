@@ -230,20 +230,24 @@ BlockPtr Replica::find_proposal_parent() const {
 void Replica::try_propose() {
   const BlockPtr parent = find_proposal_parent();
   if (!parent || now_ < pacemaker_.get_proposal_time()) return;
-  epoch_->round.has_proposed = true;
-  payload_request_ = BlockRef{get_epoch(), get_round(), parent->hash};
   if (is_epoch_tail_parent(*parent, get_epoch())) {
-    propose({});
-  } else {
+    propose(parent, {});
+  } else if (std::exchange(epoch_->round.payload_request, parent->hash) != parent->hash) {
     commands_.emplace_back(BuildPayload{get_round(), parent});
   }
 }
 
-void Replica::propose(protocol::Payload payload) {
+void Replica::on_payload_built(Round round, const Hash& parent_hash, protocol::Payload payload) {
+  if (round != get_round() || epoch_->round.payload_request != parent_hash) return;
+  epoch_->round.payload_request.reset();
+  const BlockPtr parent = find_proposal_parent();
+  if (parent && parent->hash == parent_hash) propose(parent, std::move(payload));
+  advance();
+}
+
+void Replica::propose(const BlockPtr& parent, protocol::Payload payload) {
+  epoch_->round.has_proposed = true;
   QuorumCertificate qc = epoch_->highest.qc;
-  const BlockRef current{get_epoch(), get_round(), qc.statement.block_hash};
-  if (std::exchange(payload_request_, std::nullopt) != current) return;
-  const BlockPtr parent = tree_.find(qc.statement.block_hash);
   if (qc.statement.round > Round()) epoch_->votes.add_late_signatures(qc.statement, qc.signatures);
   const auto block =
       std::make_shared<const protocol::Hashed<Block>>(Block{.epoch = get_epoch(),
@@ -253,7 +257,8 @@ void Replica::propose(protocol::Payload payload) {
                                                             .proposer = *epoch_->own_index,
                                                             .time_ms = pacemaker_.choose_block_time_ms(*parent, now_),
                                                             .parent = std::move(qc),
-                                                            .payload = std::move(payload), .version = get_committee().get_version()});
+                                                            .payload = std::move(payload),
+                                                            .version = get_committee().get_version()});
   // The synced leader_round_limit already covers this round.
   held_messages_.push_back(
       {Proposal{block, epoch_->highest.tc, sign(protocol::ProposalStatement{get_block_ref(*block)})}});

@@ -232,7 +232,10 @@ void Swarm::run(size_t node_index, const BuildPayload& command) {
     payload.result_certificate = announce_next_epoch(*command.parent, epoch);
     payload.next_epoch = get_committee(epoch + 1)->get_info();
   }
-  node.consensus->on_payload_built(now_, std::move(payload));
+  schedule(node_index, options_.max_build_latency > 0us ? draw({}, options_.max_build_latency) : 0us,
+           [this, command, payload](Node& leader) {
+             leader.consensus->on_payload_built(now_, command.round, command.parent->hash, payload);
+           });
 }
 
 void Swarm::run(size_t node_index, const RequirePayload& command) {

@@ -19,6 +19,7 @@ struct SwarmOptions {
   Duration min_delay = 500us;
   Duration max_delay = 1500us;
   Duration sync_latency = 500us;
+  Duration max_build_latency{};  // from BuildPayload to its answer
 };
 
 class Swarm {

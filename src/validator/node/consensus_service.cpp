@@ -87,7 +87,10 @@ void ConsensusService::run_command(consensus::Command& command) {
       [&](SendMessage& send) { context_.transport.send({send.peer}, std::move(send.message), send.is_deferrable); },
       [&](BroadcastMessage& broadcast) { context_.transport.broadcast(std::move(broadcast.message)); },
       [&](PersistSafetyRecord& persist) { persist_safety_record(std::move(persist.record)); },
-      [&](BuildPayload& request) { consensus_->on_payload_built(context_.clock.get_now(), build_payload(request)); },
+      [&](BuildPayload& request) {
+        consensus_->on_payload_built(context_.clock.get_now(), request.round, request.parent->hash,
+                                     build_payload(request));
+      },
       [&](RequirePayload& request) {
         handlers_.on_proposal(request.block);
         lanes_.require_payload(request.block, request.parent);

@@ -36,7 +36,7 @@ class KeyService {
   std::optional<Identity> identity_;
   std::unique_ptr<epochs::KeyDealer> dealer_;
   uint64_t dealer_generation_ = 0;
-  CoalescedTask drain_{context_.core, [this] { run_commands(); }};
+  net::CoalescedTask drain_{context_.core, [this] { run_commands(); }};
 };
 
 }  // namespace tuvalo::node

@@ -58,7 +58,7 @@ class LaneService {
   Identity identity_;
   lanes::Lanes lanes_;
   VerificationService verification_;
-  CoalescedTask drain_{context_.core, [this] { run_commands(); }};
+  net::CoalescedTask drain_{context_.core, [this] { run_commands(); }};
 
   CongestionControl congestion_;
   std::deque<OwnBatch> own_batches_;

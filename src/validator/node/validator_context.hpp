@@ -3,8 +3,8 @@
 
 #include "ledger/ledger.hpp"
 #include "node/metrics.hpp"
-#include "node/peer_transport.hpp"
 #include "node/validator_config.hpp"
+#include "transport/peer_transport.hpp"
 
 namespace tuvalo::node {
 
@@ -34,7 +34,7 @@ struct ValidatorContext {
   crypto::RandomSource& random;
   net::Loop& core;
   WorkerPool& compute;
-  PeerTransport& transport;
+  transport::PeerTransport& transport;
   ledger::Ledger& ledger;
   Metrics& metrics;
   // Stops the validator. Thread-safe.

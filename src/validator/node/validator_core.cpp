@@ -11,7 +11,7 @@ using protocol::ChainState;
 constexpr Duration tick_interval = 4ms;
 static_assert(tick_interval <= consensus::max_tick_interval);
 
-void ValidatorCore::on_peer_message(protocol::ValidatorIndex sender, PeerMessage message) {
+void ValidatorCore::on_peer_message(protocol::ValidatorIndex sender, transport::PeerMessage message) {
   const Overloaded route{
       [&](consensus::Message& inner) { consensus_->on_message(sender, inner); },
       [&](lanes::Message& inner) { lanes_->on_message(sender, std::move(inner)); },
@@ -137,7 +137,7 @@ void ValidatorCore::broadcast_message(catch_up::Message message) {
   get_transport(message).broadcast(std::move(message), is_deferrable);
 }
 
-PeerTransport& ValidatorCore::get_transport(const catch_up::Message& message) {
+transport::PeerTransport& ValidatorCore::get_transport(const catch_up::Message& message) {
   return catch_up::is_bulk(message) ? *bulk_transport_ : *live_transport_;
 }
 

@@ -50,7 +50,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   }
   void on_fatal_error(const Error& error) override { environment_.on_fatal_error(error); }
 
-  void on_peer_message(protocol::ValidatorIndex sender, PeerMessage message);
+  void on_peer_message(protocol::ValidatorIndex sender, transport::PeerMessage message);
   void on_tick(Instant due_time);
   void on_finalized(const protocol::BlockPtr& block);
   void advance_execution(const ledger::LoadedState& state);
@@ -58,7 +58,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   void announce_epochs();
   void on_keys(const execution::KeyRing& keys);
   void submit_evidence(const protocol::Evidence& evidence);
-  PeerTransport& get_transport(const catch_up::Message& message);
+  transport::PeerTransport& get_transport(const catch_up::Message& message);
   void update_peers();
   void update_status();
 
@@ -74,8 +74,8 @@ class ValidatorCore final : public Validator, private ledger::Host {
   protocol::SignatureChecker checker_;
 
   std::unique_ptr<storage::DirectoryLock> directory_lock_;
-  std::optional<PeerTransport> live_transport_;
-  std::optional<PeerTransport> bulk_transport_;
+  std::optional<transport::PeerTransport> live_transport_;
+  std::optional<transport::PeerTransport> bulk_transport_;
   std::unique_ptr<ledger::Ledger> ledger_;
   std::optional<ValidatorContext> context_;
   std::optional<IngressService> ingress_;

@@ -56,19 +56,19 @@ Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered
 
   std::vector<net::Loop*> peer_loops(config_.threads.has_network_threads ? config_.threads.peer : 1);
   for (net::Loop*& loop : peer_loops) loop = &create_network_loop("peer");
-  MeshOptions live_options{config_.listen.peer, config_.tls_identity, &protocol::ValidatorAddresses::peer,
-                           config_.deferral_interval};
+  transport::MeshOptions live_options{config_.listen.peer, config_.tls_identity, &protocol::ValidatorAddresses::peer,
+                                      config_.deferral_interval};
   live_options.on_connection_lost = [this](protocol::ValidatorIndex peer) { consensus_->on_connection_lost(peer); };
   live_transport_.emplace(core_, peer_loops, clock_, std::move(live_options),
-                          [this](protocol::ValidatorIndex sender, PeerMessage message) {
+                          [this](protocol::ValidatorIndex sender, transport::PeerMessage message) {
                             consensus_->get_consensus().on_peer_activity(clock_.get_now(), sender);
                             on_peer_message(sender, std::move(message));
                           });
   bulk_transport_.emplace(core_, std::vector{&runtime.create_loop("sync", Priority::normal)}, clock_,
-                          MeshOptions{.listen_address = config_.listen.sync,
-                                      .identity = config_.tls_identity,
-                                      .address_field = &protocol::ValidatorAddresses::sync,
-                                      .silence_timeout = bulk_silence_timeout},
+                          transport::MeshOptions{.listen_address = config_.listen.sync,
+                                                 .identity = config_.tls_identity,
+                                                 .address_field = &protocol::ValidatorAddresses::sync,
+                                                 .silence_timeout = bulk_silence_timeout},
                           on_message);
   context_.emplace(config_, runtime, clock_, environment_.file_system, environment_.random, core_, compute_,
                    *live_transport_, *ledger_, metrics_, environment_.on_fatal_error);

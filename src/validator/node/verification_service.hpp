@@ -39,7 +39,7 @@ class VerificationService {
   execution::KeyRing keys_;
   net::Loop& loop_;
   CheckDispatcher dispatcher_;
-  CoalescedTask drain_{context_.core, [this] { run_commands(); }};
+  net::CoalescedTask drain_{context_.core, [this] { run_commands(); }};
 };
 
 }  // namespace tuvalo::node

@@ -1,8 +1,8 @@
-#include "node/peer_transport.hpp"
+#include "transport/peer_transport.hpp"
 
 #include <spdlog/spdlog.h>
 
-namespace tuvalo::node {
+namespace tuvalo::transport {
 namespace {
 
 // Such a message does not wait for the other peers' sockets to be read.
@@ -128,4 +128,4 @@ void PeerTransport::on_frame(protocol::ValidatorIndex sender, ByteView frame, Fr
   shard.inbox->push_back({sender, std::move(*message), std::move(charge)});
 }
 
-}  // namespace tuvalo::node
+}  // namespace tuvalo::transport

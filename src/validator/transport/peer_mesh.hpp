@@ -7,12 +7,12 @@
 #include <atomic>
 #include <map>
 
+#include "net/coalesced_task.hpp"
 #include "net/runtime.hpp"
-#include "node/coalesced_task.hpp"
 #include "protocol/committee.hpp"
 #include "protocol/limits.hpp"
 
-namespace tuvalo::node {
+namespace tuvalo::transport {
 
 inline constexpr net::ConnectionLimits peer_connection_limits{protocol::max_peer_frame_bytes, size_t{96} << 20};
 
@@ -110,10 +110,10 @@ class PeerMesh {
   FrameHandler on_frame_;
   // Entries are never erased, because handlers refer to them.
   std::map<protocol::ValidatorIndex, Peer> peers_;
-  CoalescedTask flush_check_;
+  net::CoalescedTask flush_check_;
   Instant timer_deadline_ = Instant::max();
   std::atomic<size_t> connected_count_ = 0;
   std::atomic<uint64_t> sent_byte_count_ = 0;
 };
 
-}  // namespace tuvalo::node
+}  // namespace tuvalo::transport

@@ -5,11 +5,11 @@
 
 #include "net/runtime.hpp"
 
-namespace tuvalo::node {
+namespace tuvalo::net {
 
 class CoalescedTask {
  public:
-  CoalescedTask(net::Loop& loop, Task task) : loop_(loop), task_(std::move(task)) {}
+  CoalescedTask(Loop& loop, Task task) : loop_(loop), task_(std::move(task)) {}
 
   void request() {
     if (std::exchange(is_requested_, true)) return;
@@ -20,9 +20,9 @@ class CoalescedTask {
   }
 
  private:
-  net::Loop& loop_;
+  Loop& loop_;
   Task task_;
   bool is_requested_ = false;
 };
 
-}  // namespace tuvalo::node
+}  // namespace tuvalo::net

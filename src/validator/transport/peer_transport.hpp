@@ -11,10 +11,10 @@
 #include "consensus/messages.hpp"
 #include "epochs/key_dealer.hpp"
 #include "lanes/messages.hpp"
-#include "node/peer_mesh.hpp"
+#include "transport/peer_mesh.hpp"
 #include "verification/scheduler.hpp"
 
-namespace tuvalo::node {
+namespace tuvalo::transport {
 
 using PeerMessage =
     std::variant<consensus::Message, lanes::Message, verification::Message, catch_up::Message, epochs::Message>;
@@ -77,4 +77,4 @@ class PeerTransport {
   std::map<net::TlsPublicKey, protocol::ValidatorIndex> peer_indexes_;
 };
 
-}  // namespace tuvalo::node
+}  // namespace tuvalo::transport

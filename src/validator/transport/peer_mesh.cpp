@@ -1,8 +1,8 @@
-#include "node/peer_mesh.hpp"
+#include "transport/peer_mesh.hpp"
 
 #include <spdlog/spdlog.h>
 
-namespace tuvalo::node {
+namespace tuvalo::transport {
 namespace {
 
 constexpr size_t max_charged_bytes = size_t{32} << 20;
@@ -221,4 +221,4 @@ void PeerMesh::maintain(Instant now, Peer& peer) {
   }
 }
 
-}  // namespace tuvalo::node
+}  // namespace tuvalo::transport
