@@ -23,6 +23,8 @@ void visit_parts(T& value, Visitor& visitor) {
     visit_all(value.header, value.signature, value.body);
   } else if constexpr (std::is_same_v<T, protocol::OracleReport>) {
     visit_all(value.time_ms, value.prices);
+  } else if constexpr (std::is_same_v<T, protocol::PublicResult>) {
+    std::apply(visit_all, std::tuple_cat(value.get_fields(), std::tie(value.is_epoch_start, value.market_states)));
   } else if constexpr (requires { value.get_fields(); }) {
     std::apply(visit_all, value.get_fields());
   } else if constexpr (is_instance<T, std::optional>) {

@@ -50,17 +50,38 @@ void set_market(exchange::Exchange& exchange, const MarketParameters& parameters
   if (is_applied) result.market_changes.push_back({*market, parameters});
 }
 
+void set_market_state(exchange::Exchange& exchange, SetMarketState change, PublicResult& result) {
+  if (!exchange.set_market_state(change.market, change.state, change.settlement_price)) return;
+  if (change.state == MarketState::settled)
+    change.settlement_price = exchange.get_market_status(change.market).oracle_price;
+  result.market_states.push_back(change);
+}
+
 void enact_proposals(StateData& state, PublicResult& result) {
   Governance& governance = state.operators.governance;
   governance.remove_void_votes(*state.committee, state.cursor.height);
-  for (const Proposal& proposal : governance.take_due_proposals(state.cursor.height)) {
+  const std::vector<Proposal> proposals = governance.take_due_proposals(state.cursor.height);
+  for (const Proposal& proposal : proposals) {
     if (const auto* market = std::get_if<SetMarket>(&proposal)) set_market(state.exchange, market->parameters, result);
     if (const auto* parameters = std::get_if<ChainParameters>(&proposal))
       result.parameters = state.parameters = *parameters;
+    if (const auto* upgrade = std::get_if<UpgradeProtocol>(&proposal))
+      state.operators.upgrades.approve_version(upgrade->version);
+  }
+  for (const Proposal& proposal : proposals) {
+    if (const auto* change = std::get_if<SetMarketState>(&proposal)) set_market_state(state.exchange, *change, result);
   }
 }
 
-// An epoch ends on schedule, or as soon as the previous key is out of use if that removes a slashed validator.
+// Version 1 must fix validator sets at the heights at which release 0.3.0 did. find_pending_epoch() ends its epochs.
+bool is_upgrade_due(const StateData& state) {
+  const Committee& committee = *state.committee;
+  return committee.get_version() > first_protocol_version &&
+         state.operators.upgrades.choose_next_version(committee, committee.get_validators()) > committee.get_version();
+}
+
+// An epoch ends on schedule, or as soon as the previous key is out of use if that starts a protocol version or
+// removes a slashed validator.
 bool is_selection_due(const StateData& state, const StakingContext& context) {
   if (state.next_epoch) return false;
   if (state.pending_epoch) {
@@ -69,13 +90,14 @@ bool is_selection_due(const StateData& state, const StakingContext& context) {
   }
   const uint64_t block_count = get_epoch_block_count(state.cursor) + epoch_change_blocks;
   if (block_count >= state.parameters.epoch_blocks) return true;
+  if (block_count < min_epoch_blocks) return false;
+  if (is_upgrade_due(state)) return true;
   const Staking& staking = state.operators.staking;
   const auto count_slashed = [&](const std::vector<ValidatorInfo>& validators) {
     return std::ranges::count_if(validators, [&](const ValidatorInfo& info) { return staking.is_slashed(info.index); });
   };
   const auto slashed_count = count_slashed(state.committee->get_validators());
-  return block_count >= min_epoch_blocks && slashed_count > 0 &&
-         count_slashed(staking.select_next_validators(context)) < slashed_count;
+  return slashed_count > 0 && count_slashed(staking.select_next_validators(context)) < slashed_count;
 }
 
 void select_pending_epoch(StateData& state, StakingContext& context) {
@@ -87,6 +109,14 @@ void select_pending_epoch(StateData& state, StakingContext& context) {
 }
 
 }  // namespace
+
+std::optional<PendingEpoch> find_pending_epoch(const StateData& state) {
+  if (state.pending_epoch || state.next_epoch || state.committee->get_version() > first_protocol_version ||
+      get_epoch_block_count(state.cursor) + epoch_change_blocks < min_epoch_blocks) {
+    return state.pending_epoch;
+  }
+  return PendingEpoch{state.cursor.epoch + 1, state.cursor.epoch_first_height, state.committee->get_validators()};
+}
 
 void begin_block(StateData& state, Effects& effects) {
   const Hashed<Block>& block = *effects.block->block;
@@ -114,7 +144,7 @@ void end_block(StateData& state, Effects& effects) {
   StakingContext context = make_context(state, height, effects);
   state.operators.staking.count_presence(context);
   if (is_selection_due(state, context)) select_pending_epoch(state, context);
-  effects.pending_epoch = state.pending_epoch;
+  effects.pending_epoch = find_pending_epoch(state);
   effects.next_epoch = state.next_epoch;
   effects.is_snapshot_height = state.cursor.is_snapshot_height(state.snapshot_blocks);
 }

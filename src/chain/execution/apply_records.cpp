@@ -24,6 +24,7 @@ class RecordApplier {
                           [&](const DepositAttestation&) { apply_attestation(signer, opened.deposits); },
                           [&](const KeyAnnouncement& announcement) { apply_announcement(announcement); },
                           [&](const Evidence& evidence) { apply_evidence(evidence); },
+                          [&](const VersionReport& report) { apply_version_report(signer, report); },
                           [&](const OperatorRequest& request) {
                             std::ignore = apply_request(state_.operators, signer, request, state_.exchange, context_);
                           }},
@@ -39,6 +40,8 @@ class RecordApplier {
   }
 
  private:
+  bool is_version_1() const { return context_.committee.get_version() == first_protocol_version; }
+
   std::optional<ValidatorIndex> find_member(const PublicKey& consensus_key) const {
     const auto& members = context_.committee.get_validators();
     const auto found = std::ranges::find(members, consensus_key, &ValidatorInfo::consensus_key);
@@ -54,7 +57,7 @@ class RecordApplier {
 
   void apply_attestation(const PublicKey& signer, const std::vector<Deposit>& deposits) {
     const auto member = find_member(signer);
-    if (!member) return;
+    if (!member || (is_version_1() && std::ranges::any_of(deposits, &Deposit::is_retraction))) return;
     for (const Deposit& deposit : deposits) {
       if (!state_.deposits.add_attestation(context_.committee, *member, deposit)) continue;
       switch (deposit.target) {
@@ -71,19 +74,36 @@ class RecordApplier {
     }
   }
 
+  void apply_version_report(const PublicKey& signer, const VersionReport& report) {
+    const auto member = find_member(signer);
+    if (member && !is_version_1()) state_.operators.upgrades.add_report(*member, report, context_.height);
+  }
+
+  // Returns nothing unless `pending_hash` names `pending`.
+  std::optional<ProtocolVersion> find_announced_version(const PendingEpoch& pending, const Hash& pending_hash) const {
+    if (pending_hash == compute_hash(pending)) {
+      return state_.operators.upgrades.choose_next_version(context_.committee, pending.validators);
+    }
+    if (is_version_1() && pending_hash == crypto::hash_encoded(PendingEpoch::version_1_tag, pending)) {
+      return first_protocol_version;
+    }
+    return std::nullopt;
+  }
+
   void apply_announcement(const KeyAnnouncement& announcement) {
-    if (!state_.pending_epoch) return;
-    PendingEpoch& pending = *state_.pending_epoch;
+    std::optional<PendingEpoch> pending = find_pending_epoch(state_);
+    if (!pending) return;
+    const auto version = find_announced_version(*pending, announcement.statement.pending_hash);
     const auto is_valid = [&](const ValidatorSignature& signature) {
-      return is_valid_acknowledgement(context_.committee, pending, announcement.statement, signature);
+      return is_valid_acknowledgement(context_.committee, *pending, announcement.statement, signature);
     };
-    if (announcement.statement.pending_hash != compute_hash(pending) ||
-        announcement.signatures.size() > pending.validators.size() ||
-        !has_pending_quorum(pending, announcement.signatures) ||
+    if (!version || announcement.signatures.size() > pending->validators.size() ||
+        !has_pending_quorum(*pending, announcement.signatures) ||
         !std::ranges::all_of(announcement.signatures, is_valid)) {
       return;
     }
-    state_.next_epoch = EpochInfo{pending.epoch, std::move(pending.validators), announcement.statement.keys};
+    state_.next_epoch =
+        EpochInfo{pending->epoch, std::move(pending->validators), announcement.statement.keys, *version};
     state_.pending_epoch.reset();
   }
 

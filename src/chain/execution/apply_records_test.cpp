@@ -18,9 +18,17 @@ class RecordsTest : public testing::Test {
   void report(ValidatorIndex validator, int64_t price) {
     chain.submit_record(OracleReport{chain.time_ms, {Price(price)}}, make_consensus_key(validator));
   }
+  DepositQueueStatus run_attester(int block_count) {
+    for (int block = 0; block < block_count; ++block) {
+      if (auto record = attester.poll_attestation(chain.state, chain.keys)) chain.submit_record(std::move(*record));
+      chain.run_block();
+    }
+    return attester.apply_request({}, &chain.state).value();
+  }
 
   TestChain chain{make_test_genesis({3'000, 2'000, 1'667, 3'333})};
   crypto::TraderKeys alice = chain.add_trader(0, to_usd(1));
+  DepositAttester attester{make_consensus_key(0), chain.random};
 };
 
 TEST_F(RecordsTest, WildReportsFromUnderAThirdKeepTheMarkInTheHonestRange) {
@@ -91,7 +99,7 @@ TEST_F(RecordsTest, ACopiedAttestationDoesNotCount) {
   for (ValidatorIndex validator = 0; validator < 4; ++validator)
     chain.submit_record(sealed, make_consensus_key(validator));
   chain.run_block();
-  EXPECT_FALSE(chain.state.is_deposit_credited(7));
+  EXPECT_FALSE(chain.state.get_deposits().is_credited(7));
 }
 
 TEST_F(RecordsTest, DepositsAreHeldUntilTheAccountRegisters) {
@@ -119,22 +127,60 @@ TEST_F(RecordsTest, MalformedRecordsAreSkipped) {
 }
 
 TEST_F(RecordsTest, TheAttesterRepeatsADepositUntilItIsCredited) {
-  DepositAttester attester(make_consensus_key(0), chain.random);
   Deposit deposit{7, DepositTarget::account, alice.get_account_id(), to_usd(10)};
-  ASSERT_TRUE(attester.add_deposits({{deposit, deposit}}));
+  ASSERT_TRUE(attester.apply_request({{deposit, deposit}}, &chain.state));
   EXPECT_TRUE(attester.poll_attestation(chain.state, chain.keys));  // It is lost.
   EXPECT_FALSE(attester.poll_attestation(chain.state, chain.keys));
   chain.attest(1, {deposit});
   chain.attest(2, {deposit});
   deposit.amount = to_usd(11);
-  EXPECT_FALSE(attester.add_deposits({{deposit}}));
-  EXPECT_FALSE(attester.add_deposits({{Deposit{8}}}));
-  for (int block = 0; block < 130; ++block) {
-    if (auto record = attester.poll_attestation(chain.state, chain.keys)) chain.submit_record(std::move(*record));
-    chain.run_block();
-  }
+  EXPECT_FALSE(attester.apply_request({{deposit}}, &chain.state));
+  EXPECT_FALSE(attester.apply_request({{Deposit{8}}}, &chain.state));
+  EXPECT_EQ(run_attester(130).queued_count, 0);
   EXPECT_EQ(get_balance(), to_usd(11));
-  EXPECT_EQ(attester.get_queued_count(), 0);
+}
+
+TEST_F(RecordsTest, ACreditedIdIsRefusedWithOtherContents) {
+  Deposit deposit{7, DepositTarget::account, alice.get_account_id(), to_usd(10)};
+  chain.attest_by_all({deposit});
+  chain.run_block();
+  chain.state = decode<State>(encode(chain.state)).value();
+  EXPECT_EQ(attester.apply_request({{deposit}}, &chain.state).value().queued_count, 0);
+  deposit.amount = to_usd(11);
+  EXPECT_EQ(attester.apply_request({{deposit}}, &chain.state).error().message,
+            "deposit 7 is already credited with other contents");
+  EXPECT_EQ(attester.apply_request({{}, {7}}, &chain.state).error().message,
+            "deposit 7 is already credited and cannot be retracted");
+}
+
+TEST_F(RecordsTest, AQueuedIdThatAQuorumCreditsWithOtherContentsIsReported) {
+  Deposit deposit{7, DepositTarget::account, alice.get_account_id(), to_usd(10)};
+  ASSERT_TRUE(attester.apply_request({{deposit}}, &chain.state));
+  deposit.amount = to_usd(11);
+  for (const ValidatorIndex validator : {1, 2, 3}) chain.attest(validator, {deposit});
+  const DepositQueueStatus status = run_attester(50);
+  EXPECT_EQ(status.queued_count, 0);
+  EXPECT_EQ(status.conflicting_ids, std::deque<uint64_t>{7});
+}
+
+TEST_F(RecordsTest, ACorrectedOrRetractedAttestationNoLongerCounts) {
+  const Deposit wrong{7, DepositTarget::account, alice.get_account_id(), to_usd(1'000)};
+  const Deposit corrected{7, DepositTarget::account, alice.get_account_id(), to_usd(10)};
+  const Deposit retracted{8, DepositTarget::account, alice.get_account_id(), to_usd(500)};
+  ASSERT_TRUE(attester.apply_request({{wrong, retracted}}, &chain.state));
+  run_attester(1);
+  ASSERT_TRUE(attester.apply_request({{corrected}, {7, 8}}, &chain.state));
+  run_attester(1);
+  chain.attest(1, {wrong, retracted});
+  chain.attest(2, {wrong, retracted});
+  chain.run_block();
+  EXPECT_EQ(get_balance(), to_usd(1));
+  chain.attest(1, {corrected});
+  chain.attest(2, {corrected});
+  const DepositQueueStatus status = run_attester(50);
+  EXPECT_EQ(get_balance(), to_usd(11));
+  EXPECT_EQ(status.queued_count, 0);
+  EXPECT_TRUE(status.conflicting_ids.empty());
 }
 
 TEST_F(RecordsTest, TheReporterStopsReportingAPriceThatIsNotRepeated) {
@@ -163,7 +209,7 @@ TEST_F(RecordsTest, CreditedIdsMatchANaiveSet) {
     }
     ASSERT_EQ(is_credited, expected.insert(id).second);
   }
-  EXPECT_LT(encode(tracker).size(), 100);
+  EXPECT_LT(encode(tracker).size(), 100 + 5 * expected.size()) << "a credited id keeps only its checksum";
 }
 
 }  // namespace

@@ -46,13 +46,14 @@ inline Genesis make_test_genesis(const std::vector<uint64_t>& stakes_usd = {10'0
 
 class TestChain {
  public:
-  // Runs until epoch 1 has begun.
-  explicit TestChain(const Genesis& genesis = make_test_genesis())
+  // Runs until epoch 1 has begun, in protocol `version`.
+  explicit TestChain(const Genesis& genesis = make_test_genesis(), ProtocolVersion version = latest_protocol_version)
       : state(State::create(genesis).value()),
         chain_id(state.get_chain_id()),
         settler(chain_id),
         keys(chain_id),
         prices(genesis.markets.size(), test_price),
+        is_dealing_version_1(version == first_protocol_version),
         last_block(make_genesis_block(chain_id)) {
     run_to_next_epoch();
   }
@@ -134,6 +135,7 @@ class TestChain {
     Block block{
         .epoch = epoch, .round = last_block->round + 1, .height = last_block->height + 1, .time_ms = time_ms += 50};
     block.payload.lane_tips = lane_tips;
+    block.version = state.get_next_epoch() ? state.get_next_epoch()->version : state.get_committee()->get_version();
     full.block = last_block = std::make_shared<Hashed<Block>>(std::move(block));
     return full;
   }
@@ -176,8 +178,10 @@ class TestChain {
   }
 
   KeyAnnouncement make_announcement() const {
-    const PendingEpoch& pending = *state.get_pending_epoch();
+    const PendingEpoch pending = *state.get_pending_epoch();
     KeyAnnouncement announcement{{compute_hash(pending), get_secret(pending.epoch).derive_public_keys()}};
+    if (is_dealing_version_1)
+      announcement.statement.pending_hash = crypto::hash_encoded(PendingEpoch::version_1_tag, pending);
     for (const ValidatorInfo& member : pending.validators) {
       if (absent.contains(member.index) || state.get_committee()->find_validator(member.index) == nullptr) continue;
       const Hash message = compute_signing_hash(chain_id, announcement.statement);
@@ -198,9 +202,10 @@ class TestChain {
   std::vector<Price> prices;        // what validators report, every 20 blocks
   std::set<ValidatorIndex> absent;  // they neither report nor acknowledge keys. Validator 0 proposes every block.
   bool is_dealing = true;
-  BatchBody body;      // the next block's envelopes
-  Verdict verdict;     // on `body`
-  LaneTips lane_tips;  // of the next block
+  bool is_dealing_version_1 = false;  // as release 0.3.0 did
+  BatchBody body;                     // the next block's envelopes
+  Verdict verdict;                    // on `body`
+  LaneTips lane_tips;                 // of the next block
 
   BlockPtr last_block;
   std::vector<FullBlock> blocks;
@@ -208,7 +213,10 @@ class TestChain {
 
  private:
   void add_validator_records() {
-    if (state.get_pending_epoch() && is_dealing) submit_record(make_announcement(), make_consensus_key(0));
+    const auto pending = state.get_pending_epoch();
+    const bool is_unknown_to_dealer =
+        is_dealing_version_1 && pending && pending->height == state.get_cursor().epoch_first_height;
+    if (pending && is_dealing && !is_unknown_to_dealer) submit_record(make_announcement(), make_consensus_key(0));
     if (last_block->height.value % 20 != 0) return;
     for (const ValidatorInfo& member : state.get_committee()->get_validators()) {
       if (!absent.contains(member.index))

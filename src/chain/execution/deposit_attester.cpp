@@ -1,6 +1,9 @@
 #include "execution/deposit_attester.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "execution/deposit_seal.hpp"
+#include "execution/deposit_tracker.hpp"
 
 namespace tuvalo::execution {
 
@@ -13,24 +16,72 @@ constexpr uint64_t max_retry_blocks = 1'280;
 // Bounds the time that one poll takes from execution.
 constexpr size_t max_examined_count = 4 * max_attestation_deposit_count;
 
+// By id. A retraction is replaced by the request's deposit with its id.
+Result<std::map<uint64_t, Deposit>> merge_request(const DepositRequest& request) {
+  std::map<uint64_t, Deposit> merged;
+  for (const Deposit& deposit : request.deposits) {
+    TUVALO_TRY(validate_deposit(deposit));
+    if (merged.try_emplace(deposit.id, deposit).first->second != deposit) {
+      return make_error("deposit {} appears twice with different contents", deposit.id);
+    }
+  }
+  for (const uint64_t id : request.retracted_ids) merged.try_emplace(id, Deposit{id});
+  return merged;
+}
+
 }  // namespace
 
-Result<> DepositAttester::add_deposits(std::span<const Deposit> deposits) {
-  std::map<uint64_t, Entry> added;
-  for (const Deposit& deposit : deposits) {
-    TUVALO_TRY(validate_deposit(deposit));
-    const auto queued = entries_.find(deposit.id);
-    const Entry& entry = queued != entries_.end()
-                             ? queued->second
-                             : added.try_emplace(deposit.id, Entry{deposit, min_retry_blocks}).first->second;
-    if (entry.deposit != deposit) return make_error("deposit {} is already queued with other contents", deposit.id);
+Result<DepositQueueStatus> DepositAttester::apply_request(const DepositRequest& request, const State* state) {
+  const std::set<uint64_t> retracted_ids(request.retracted_ids.begin(), request.retracted_ids.end());
+  const std::map<uint64_t, Deposit> merged = TUVALO_TRY(merge_request(request));
+  std::vector<Deposit> changes;
+  std::vector<uint64_t> unverified_ids;
+  size_t queued_count = entries_.size();
+  for (const auto& [id, deposit] : merged) {
+    const auto queued = entries_.find(id);
+    if (state != nullptr && state->get_deposits().is_credited(id)) {
+      if (deposit.is_retraction()) return make_error("deposit {} is already credited and cannot be retracted", id);
+      const std::optional<bool> is_match = state->get_deposits().matches_credited(deposit);
+      if (!is_match.value_or(true)) return make_error("deposit {} is already credited with other contents", id);
+      if (!is_match.has_value()) unverified_ids.push_back(id);
+    } else if (queued == entries_.end()) {
+      ++queued_count;
+      changes.push_back(deposit);
+    } else if (queued->second.deposit != deposit) {
+      if (!retracted_ids.contains(id) && !queued->second.deposit.is_retraction()) {
+        return make_error("deposit {} is already queued with other contents; to correct it, list it in retracted_ids",
+                          id);
+      }
+      changes.push_back(deposit);
+    }
   }
-  if (entries_.size() + added.size() > max_queued_deposit_count) {
+  if (queued_count > max_queued_deposit_count) {
     return make_error("the limit of {} queued deposits is reached", max_queued_deposit_count);
   }
-  for (const auto& [id, entry] : added) schedule_.emplace(Height(), id);
-  entries_.merge(added);
-  return {};
+  for (const Deposit& deposit : changes) {
+    Entry& entry = entries_[deposit.id];
+    schedule_.erase({entry.due_height, deposit.id});
+    entry = {deposit, min_retry_blocks};
+    schedule_.emplace(entry.due_height, deposit.id);
+  }
+  return DepositQueueStatus{queued_count, conflicting_ids_, std::move(unverified_ids)};
+}
+
+bool DepositAttester::check_finished(const Entry& entry, const State& state) {
+  const Deposit& deposit = entry.deposit;
+  const DepositTracker& tracker = state.get_deposits();
+  if (tracker.is_credited(deposit.id)) {
+    if (tracker.matches_credited(deposit).value_or(!deposit.is_retraction())) return true;
+    spdlog::error("a quorum credited deposit {} with other contents than this validator was given", deposit.id);
+    conflicting_ids_.push_back(deposit.id);
+    if (conflicting_ids_.size() > max_conflicting_id_count) conflicting_ids_.pop_front();
+    return true;
+  }
+  // A retraction is sent at least once, because the attestation may still be in the lane.
+  if (!deposit.is_retraction() || entry.due_height == Height()) return false;
+  const auto& members = state.get_committee()->get_validators();
+  const auto member = std::ranges::find(members, key_.get_public_key(), &ValidatorInfo::consensus_key);
+  return member == members.end() || !tracker.has_open_attestation(member->index, deposit.id);
 }
 
 std::optional<Bytes> DepositAttester::poll_attestation(const State& state, const KeyRing& keys) {
@@ -41,13 +92,14 @@ std::optional<Bytes> DepositAttester::poll_attestation(const State& state, const
   for (size_t count = 0; count < max_examined_count && deposits.size() < max_attestation_deposit_count; ++count) {
     if (schedule_.empty() || schedule_.begin()->first > height) break;
     const uint64_t id = schedule_.extract(schedule_.begin()).value().second;
-    if (state.is_deposit_credited(id)) {
+    Entry& entry = entries_.at(id);
+    if (check_finished(entry, state)) {
       entries_.erase(id);
       continue;
     }
-    Entry& entry = entries_.at(id);
     deposits.push_back(entry.deposit);
-    schedule_.emplace(height + entry.retry_blocks, id);
+    entry.due_height = height + entry.retry_blocks;
+    schedule_.emplace(entry.due_height, id);
     entry.retry_blocks = std::min(2 * entry.retry_blocks, max_retry_blocks);
   }
   if (deposits.empty()) return std::nullopt;

@@ -2,37 +2,56 @@
 // until it is credited. It holds them in memory only: after a restart the operator's feed submits them again.
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "execution/state.hpp"
 
 namespace tuvalo::execution {
 
+struct DepositRequest {
+  std::vector<protocol::Deposit> deposits;
+  std::vector<uint64_t> retracted_ids{};  // An id that is also in `deposits` gets those contents instead.
+};
+
+struct DepositQueueStatus {
+  size_t queued_count = 0;  // deposits and retractions that are not yet known to have taken effect
+  // The latest queued ids that a quorum then credited with other contents, or despite their retraction.
+  std::deque<uint64_t> conflicting_ids{};
+  // The request's ids that were credited in version 1, so that their contents cannot be compared.
+  std::vector<uint64_t> unverified_ids{};
+};
+
 // Not thread-safe. It reads the State, so it runs between blocks on the thread that applies them.
 class DepositAttester {
  public:
   static constexpr size_t max_queued_deposit_count = size_t{1} << 19;
+  static constexpr size_t max_conflicting_id_count = 1024;
 
   DepositAttester(const crypto::SigningKey& consensus_key, crypto::RandomSource& random)
       : key_(consensus_key), random_(random) {}
 
-  // Takes all of `deposits` or none. Fails on an invalid deposit, a full queue, or an id queued with other contents.
-  [[nodiscard]] Result<> add_deposits(std::span<const protocol::Deposit> deposits);
+  // Takes all of `request` or nothing. Fails on an invalid deposit, a full queue, an id that is queued or credited with
+  // other contents, or the retraction of a credited id. `state` is null while none is loaded.
+  [[nodiscard]] Result<DepositQueueStatus> apply_request(const DepositRequest& request, const State* state);
   // Returns a record for this validator's lane if deposits are due. Call it after each block.
   std::optional<Bytes> poll_attestation(const State& state, const KeyRing& keys);
-  // The deposits not yet known to be credited.
-  size_t get_queued_count() const { return entries_.size(); }
 
  private:
   struct Entry {
     protocol::Deposit deposit;
     uint64_t retry_blocks = 0;
+    protocol::Height due_height{};  // zero until it is first sent
   };
+
+  // Whether the chain needs no further record of `entry`. Reports a conflict.
+  bool check_finished(const Entry& entry, const State& state);
 
   crypto::SigningKey key_;
   crypto::RandomSource& random_;
   std::map<uint64_t, Entry> entries_;
   std::set<std::pair<protocol::Height, uint64_t>> schedule_;  // due height and deposit id
+  std::deque<uint64_t> conflicting_ids_;
 };
 
 }  // namespace tuvalo::execution

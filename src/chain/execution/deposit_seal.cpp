@@ -42,7 +42,9 @@ Result<std::vector<Deposit>> open_deposits(const EpochKey& key, const PublicKey&
   auto deposits = decoder.read<std::vector<Deposit>>();
   if (deposits.size() > max_attestation_deposit_count) decoder.fail("the deposit count exceeds the limit");
   if (!decoder.is_valid()) return make_error("malformed attestation: {}", decoder.get_failure());
-  for (const Deposit& deposit : deposits) TUVALO_TRY(validate_deposit(deposit));
+  for (const Deposit& deposit : deposits) {
+    if (!deposit.is_retraction()) TUVALO_TRY(validate_deposit(deposit));
+  }
   return deposits;
 }
 

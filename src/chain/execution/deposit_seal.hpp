@@ -12,7 +12,7 @@ namespace tuvalo::execution {
 protocol::DepositAttestation seal_deposits(const EpochKey& key, const protocol::PublicKey& attester,
                                            const std::vector<protocol::Deposit>& deposits,
                                            crypto::RandomSource& random);
-// Fails unless every deposit is valid.
+// Fails unless every deposit is valid or a retraction.
 [[nodiscard]] Result<std::vector<protocol::Deposit>> open_deposits(const EpochKey& key,
                                                                    const protocol::PublicKey& attester,
                                                                    const protocol::DepositAttestation& attestation);

@@ -4,8 +4,22 @@ namespace tuvalo::execution {
 
 using namespace protocol;
 
+namespace {
+
+constexpr uint64_t page_id_count = 256;
+
+uint32_t compute_checksum(const Deposit& deposit) {
+  return std::bit_cast<uint32_t>(
+      crypto::truncate_bytes<sizeof(uint32_t)>(crypto::hash_encoded("tuvalo/deposit", deposit)));
+}
+
+}  // namespace
+
 bool DepositTracker::add_attestation(const Committee& committee, ValidatorIndex validator, const Deposit& deposit) {
   if (is_credited(deposit.id)) return false;
+  const bool is_version_1 = committee.get_version() == first_protocol_version;
+  if (!is_version_1) remove_other_attestations(validator, deposit);
+  if (deposit.is_retraction()) return false;
   uint32_t& open_count = open_counts_[validator];
   if (open_count >= max_open_attestation_count && !attesters_.contains(deposit)) return false;
   auto& attesters = attesters_[deposit];
@@ -25,7 +39,31 @@ bool DepositTracker::add_attestation(const Committee& committee, ValidatorIndex 
     entry = attesters_.erase(entry);
   }
   credited_ids_.insert(deposit.id);
+  if (!is_version_1)
+    checksum_pages_[deposit.id / page_id_count][deposit.id % page_id_count] = compute_checksum(deposit);
   return true;
+}
+
+void DepositTracker::remove_other_attestations(ValidatorIndex validator, const Deposit& kept) {
+  for (auto entry = attesters_.lower_bound(Deposit{kept.id});
+       entry != attesters_.end() && entry->first.id == kept.id;) {
+    if (entry->first != kept && std::erase(entry->second, validator) > 0) --open_counts_[validator];
+    entry = entry->second.empty() ? attesters_.erase(entry) : std::next(entry);
+  }
+}
+
+std::optional<bool> DepositTracker::matches_credited(const Deposit& deposit) const {
+  const auto page = checksum_pages_.find(deposit.id / page_id_count);
+  if (page == checksum_pages_.end()) return std::nullopt;
+  const auto entry = page->second.find(deposit.id % page_id_count);
+  return entry != page->second.end() ? std::optional(entry->second == compute_checksum(deposit)) : std::nullopt;
+}
+
+bool DepositTracker::has_open_attestation(ValidatorIndex validator, uint64_t id) const {
+  for (auto entry = attesters_.lower_bound(Deposit{id}); entry != attesters_.end() && entry->first.id == id; ++entry) {
+    if (std::ranges::count(entry->second, validator) > 0) return true;
+  }
+  return false;
 }
 
 void DepositTracker::remove_non_members(const Committee& committee) {

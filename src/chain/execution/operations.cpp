@@ -8,10 +8,30 @@ using namespace protocol;
 
 namespace {
 
-Result<> check_proposal(const Staking& staking, const exchange::Exchange& exchange, const Proposal& proposal) {
+Result<> check_upgrade(const UpgradeProtocol& upgrade, ProtocolVersion current_version) {
+  if (upgrade.version == current_version + 1) return {};
+  return make_error("the proposed protocol version is {}, expected {}", upgrade.version, current_version + 1);
+}
+
+uint64_t get_delay_blocks(const Proposal& proposal, const ChainParameters& parameters) {
+  const auto* change = std::get_if<SetMarketState>(&proposal);
+  const bool is_immediate =
+      change != nullptr && (change->state == MarketState::paused || change->state == MarketState::trading);
+  return is_immediate ? 1 : parameters.governance_delay_blocks;
+}
+
+Result<> check_proposal(const Staking& staking, const exchange::Exchange& exchange, const Proposal& proposal,
+                        ProtocolVersion version) {
+  if (version == first_protocol_version && proposal.index() >= version_1_proposal_kind_count) {
+    return make_error("protocol version {} has no such proposal", version);
+  }
   return std::visit(
       Overloaded{[&](const AdmitValidator& admission) { return staking.check_admission(admission.operator_key); },
                  [&](const ChainParameters& parameters) { return validate_parameters(parameters); },
+                 [&](const UpgradeProtocol& upgrade) { return check_upgrade(upgrade, version); },
+                 [&](const SetMarketState& change) {
+                   return exchange.check_market_state(change.market, change.state, change.settlement_price);
+                 },
                  [&](const SetMarket& market) -> Result<> {
                    TUVALO_TRY(resolve_market(exchange, market.parameters));
                    return {};
@@ -33,7 +53,7 @@ Result<> cast_vote(OperatorState& state, const Operator& voter, const Proposal& 
   if (const auto* admission = std::get_if<AdmitValidator>(&proposal)) {
     state.staking.admit(admission->operator_key, context);
   } else {
-    passed.effective_height = context.height + context.parameters.governance_delay_blocks;
+    passed.effective_height = context.height + get_delay_blocks(proposal, context.parameters);
     state.governance.schedule_proposal(passed);
   }
   context.result.passed_proposals.push_back(std::move(passed));
@@ -55,12 +75,16 @@ Result<> apply_request(OperatorState& state, const PublicKey& operator_key, cons
   if (request.expiry_height < context.height) {
     return make_error("the request expired at height {}, before height {}", request.expiry_height, context.height);
   }
+  const ProtocolVersion version = context.committee.get_version();
   const auto visitor = Overloaded{
       [&](const CastVote& vote) -> Result<> {
-        TUVALO_TRY(check_proposal(state.staking, exchange, vote.proposal));
+        TUVALO_TRY(check_proposal(state.staking, exchange, vote.proposal, version));
         return cast_vote(state, *entry, vote.proposal, request.expiry_height, context);
       },
       [&](const Withdraw& withdraw) -> Result<> {
+        if (version > first_protocol_version && withdraw.destination == ExternalAddress{}) {
+          return make_error("the destination is the zero address");
+        }
         if (state.withdrawals.is_full()) return make_error("the withdrawal queue is full; retry in a few seconds");
         TUVALO_TRY(state.staking.apply(operator_key, withdraw, context));
         state.withdrawals.add(

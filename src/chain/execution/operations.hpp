@@ -28,7 +28,8 @@ struct OperatorState {
   Staking staking;
   Governance governance;
   WithdrawalQueue withdrawals;
-  TUVALO_FIELDS(staking, governance, withdrawals)
+  Upgrades upgrades;
+  TUVALO_FIELDS(staking, governance, withdrawals, since_format<2>, upgrades)
 };
 
 // A request that fails changes nothing.

@@ -22,6 +22,8 @@ Genesis make_staking_genesis() {
 
 class StakingTest : public testing::Test {
  protected:
+  explicit StakingTest(ProtocolVersion version = latest_protocol_version) : chain(make_staking_genesis(), version) {}
+
   static AccountId get_id(uint64_t index) {
     return crypto::derive_account_id(make_operator_key(index).get_public_key());
   }
@@ -85,7 +87,7 @@ class StakingTest : public testing::Test {
   }
   void TearDown() override { expect_conservation(); }
 
-  TestChain chain{make_staking_genesis()};
+  TestChain chain;
 };
 
 TEST_F(StakingTest, JoiningNeedsABondAndAQuorumAndRampsUp) {
@@ -131,7 +133,7 @@ TEST_F(StakingTest, UnbondedStakeIsWithdrawableOnlyAfterItsEvidenceHasExpired) {
   EXPECT_EQ(run_request(1, Unbond{to_stake(4'000)}), "ok");
   chain.run_to_next_epoch();
   EXPECT_EQ(get_voting_stake(1), to_stake(6'000));
-  EXPECT_THAT(run_request(1, Withdraw{to_usd(4'000)}), HasSubstr("balance of 0"));
+  EXPECT_THAT(run_request(1, Withdraw{to_usd(4'000), {7}}), HasSubstr("balance of 0"));
   while (get_operator(1).balance == Stake()) chain.run_block();
   EXPECT_THAT(run_evidence(evidence), HasSubstr("expired"));
   EXPECT_EQ(run_request(1, Withdraw{to_usd(4'000), {7}}), "ok");
@@ -243,6 +245,67 @@ TEST_F(StakingTest, AVoteListsOrChangesAMarket) {
   chain.run_blocks(30);
   EXPECT_EQ(chain.state.get_markets().at(1).parameters.name, "ETHUSDC");
   EXPECT_EQ(chain.state.get_markets().at(0).parameters.taker_fee_ppm, 900);
+}
+
+TEST_F(StakingTest, AWithdrawalToTheZeroAddressIsRefused) {
+  fund(0, 100);
+  EXPECT_EQ(run_request(0, Withdraw{to_usd(50)}), "the destination is the zero address");
+  EXPECT_EQ(get_operator(0).balance, to_stake(100));
+}
+
+TEST_F(StakingTest, AVersionStartsOnceItIsVotedInAndAQuorumReportsSupport) {
+  const auto report = [&](ValidatorIndex validator, ProtocolVersion version, uint64_t age_blocks = 0) {
+    run_record(VersionReport{chain.state.get_height() - age_blocks, version}, make_consensus_key(validator));
+  };
+  const auto get_next_version = [&] {
+    chain.run_to_next_epoch();
+    return chain.state.get_committee()->get_version();
+  };
+  for (const ValidatorIndex validator : {0, 1, 2, 3}) report(validator, 3);
+  EXPECT_EQ(get_next_version(), 2) << "reports are no vote";
+
+  report(3, 2);
+  report(3, 3, 10);
+  report(9, 3);
+  EXPECT_THAT(run_request(0, CastVote{UpgradeProtocol{4}}), HasSubstr("expected 3"));
+  pass_proposal(UpgradeProtocol{3});
+  EXPECT_EQ(get_next_version(), 2) << "three of five validators are no quorum";
+
+  const Height first_height = chain.state.get_height();
+  report(4, 3);
+  EXPECT_EQ(get_next_version(), 3);
+  EXPECT_LE(chain.state.get_height(), first_height + min_epoch_blocks);
+  EXPECT_EQ(get_next_version(), 3);
+}
+
+class Version1StakingTest : public StakingTest {
+ protected:
+  Version1StakingTest() : StakingTest(first_protocol_version) {}
+};
+
+TEST_F(Version1StakingTest, TheRecordsOfVersion2HaveNoEffect) {
+  EXPECT_THAT(run_request(0, CastVote{UpgradeProtocol{2}}), HasSubstr("no such proposal"));
+  EXPECT_THAT(run_request(0, CastVote{SetMarketState{0, MarketState::paused}}), HasSubstr("no such proposal"));
+  run_record(VersionReport{Height(1), 9}, make_consensus_key(0));
+  EXPECT_EQ(encode(chain.state.get_staking_view().upgrades), encode(Upgrades()));
+  chain.attest_by_all({{1, DepositTarget::operator_balance, get_id(0), to_usd(5)}, Deposit{2}});
+  chain.run_block();
+  EXPECT_EQ(get_operator(0).balance, Stake());
+}
+
+TEST_F(Version1StakingTest, TheEpochEndsAsSoonAsAQuorumDealsForVersion2) {
+  chain.run_to_next_epoch();
+  EXPECT_EQ(chain.state.get_committee()->get_version(), 1);
+  EXPECT_GT(chain.state.get_height(), Height(90));
+
+  chain.run_blocks(min_epoch_blocks);
+  chain.is_dealing_version_1 = false;
+  chain.run_blocks(2);
+  EXPECT_EQ(chain.state.get_committee()->get_version(), 2);
+
+  chain.is_dealing_version_1 = true;
+  chain.run_blocks(150);
+  EXPECT_EQ(chain.get_epoch(), Epoch(3)) << "no announcement returns to version 1";
 }
 
 TEST_F(StakingTest, FeesArePaidByStakeAndPresence) {
@@ -360,7 +423,7 @@ TEST_F(StakingTest, RandomOperationsConserveStakeAndSurviveSnapshots) {
                                             AddStake{to_stake(usd)},
                                             Unbond{to_stake(usd)},
                                             Unjail{},
-                                            Withdraw{to_usd(static_cast<int64_t>(usd))},
+                                            Withdraw{to_usd(static_cast<int64_t>(usd)), {7}},
                                             CastVote{AdmitValidator{make_operator_key(candidate).get_public_key()}}};
     if (step % 20 == 0) fund(index, 3'000);
     if (step == 700) run_evidence(make_double_signature(2));

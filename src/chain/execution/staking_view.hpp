@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "execution/upgrades.hpp"
 #include "protocol/public_result.hpp"
 
 namespace tuvalo::execution {
@@ -59,7 +60,8 @@ struct StakingView {
   std::vector<OpenProposal> open_proposals;
   std::vector<protocol::ScheduledProposal> scheduled_proposals;
   StakingTotals totals;
-  TUVALO_FIELDS(height, epoch, parameters, operators, open_proposals, scheduled_proposals, totals)
+  Upgrades upgrades;
+  TUVALO_FIELDS(height, epoch, parameters, operators, open_proposals, scheduled_proposals, totals, upgrades)
 
   // In this epoch; zero for a non-member.
   protocol::Stake get_voting_stake(const Operator& entry) const {

@@ -73,8 +73,8 @@ const ChainId& State::get_chain_id() const { return data_->chain_id; }
 const EpochCursor& State::get_cursor() const { return data_->cursor; }
 const CommitteePtr& State::get_committee() const { return data_->committee; }
 const std::optional<EpochInfo>& State::get_next_epoch() const { return data_->next_epoch; }
-const std::optional<PendingEpoch>& State::get_pending_epoch() const { return data_->pending_epoch; }
-bool State::is_deposit_credited(uint64_t deposit_id) const { return data_->deposits.is_credited(deposit_id); }
+std::optional<PendingEpoch> State::get_pending_epoch() const { return find_pending_epoch(*data_); }
+const DepositTracker& State::get_deposits() const { return data_->deposits; }
 const exchange::Exchange& State::get_exchange() const { return data_->exchange; }
 
 std::optional<AccountView> State::get_account_view(const AccountId& account) const {
@@ -120,7 +120,8 @@ StakingView State::get_staking_view() const {
           operators.staking.get_operators(),
           operators.governance.get_open_proposals(),
           operators.governance.get_scheduled_proposals(),
-          operators.staking.get_totals()};
+          operators.staking.get_totals(),
+          operators.upgrades};
 }
 
 Result<> State::check_public_record(const SignedRecord& record) const {

@@ -8,6 +8,7 @@
 
 namespace tuvalo::execution {
 
+class DepositTracker;
 struct StateData;
 
 // Const functions may run concurrently with each other, but not with apply().
@@ -32,7 +33,7 @@ class State {
   const protocol::CommitteePtr& get_committee() const;
   // As in the last BlockResult.
   const std::optional<protocol::EpochInfo>& get_next_epoch() const;
-  const std::optional<protocol::PendingEpoch>& get_pending_epoch() const;
+  std::optional<protocol::PendingEpoch> get_pending_epoch() const;
 
   // Private reads. The first two return nothing for an unregistered account.
   std::optional<protocol::AccountView> get_account_view(const protocol::AccountId& account) const;
@@ -45,7 +46,7 @@ class State {
   }
   // Zero for an unregistered account.
   protocol::Height get_latest_update_height(const protocol::AccountId& account) const;
-  bool is_deposit_credited(uint64_t deposit_id) const;
+  const DepositTracker& get_deposits() const;
   const exchange::Exchange& get_exchange() const;
 
   // Public reads.

@@ -35,6 +35,10 @@ struct StateData {
                 evidence_window, oracle, deposits, unpaid_fees, insurance_deposits, replay_window, accounts, exchange)
 };
 
+// The validator set that waits for its key. A version 1 epoch that has fixed none is followed by its own validators, so
+// it ends as soon as a quorum runs a release that deals them a key.
+std::optional<protocol::PendingEpoch> find_pending_epoch(const StateData& state);
+
 // The steps of one block, in this order. Each reports to `effects`, whose `block` is set.
 
 // Moves to the block's height and epoch, pays fees and enacts due proposals.

@@ -3,6 +3,31 @@
 #include "protocol/signature_checker.hpp"
 
 namespace tuvalo::protocol {
+namespace {
+
+constexpr uint8_t epoch_start_flag = 1;
+constexpr uint8_t market_states_flag = 2;
+
+}  // namespace
+
+void PublicResult::encode_to(Encoder& encoder) const {
+  encoder.write(
+      static_cast<uint8_t>((is_epoch_start ? epoch_start_flag : 0) | (market_states.empty() ? 0 : market_states_flag)));
+  encoder.write(get_fields());
+  if (!market_states.empty()) encoder.write(market_states);
+}
+
+void PublicResult::decode_from(Decoder& decoder) {
+  const auto flags = decoder.read<uint8_t>();
+  if (flags > (epoch_start_flag | market_states_flag)) decoder.fail("a public result has an unknown flag");
+  is_epoch_start = (flags & epoch_start_flag) != 0;
+  auto fields = get_fields();
+  decoder.read(fields);
+  market_states.clear();
+  if ((flags & market_states_flag) == 0) return;
+  decoder.read(market_states);
+  if (market_states.empty()) decoder.fail("a public result flags an empty list of market states");
+}
 
 Result<> verify_withdrawal_proof(CommitteePtr trusted, const WithdrawalProof& proof) {
   SignatureChecker checker;

@@ -1,8 +1,9 @@
 // The public effects of one block, whose hash is ResultHeader::public_hash.
 //
 // With the traders' own records it is enough to replay a block on an exchange::Exchange, in this order: begin_block();
-// take_collected_fees() if `is_epoch_start`; `market_changes`; `insurance_deposit`; `oracle_prices`; deposits to
-// registered accounts; actions by position (a Register adds the account and credits its held deposits); end_block().
+// take_collected_fees() if `is_epoch_start`; `market_changes`; `market_states`; `insurance_deposit`; `oracle_prices`;
+// deposits to registered accounts; actions by position (a Register adds the account and credits its held deposits);
+// end_block().
 #pragma once
 
 #include "protocol/records.hpp"
@@ -63,12 +64,18 @@ struct PublicResult {
   std::vector<ScheduledProposal> passed_proposals;
   std::optional<PendingEpoch> pending_epoch;  // only at the height that fixes it
   std::vector<Hash> withdrawal_hashes;        // of WithdrawalAuthorization, ascending
-  TUVALO_FIELDS(is_epoch_start, oracle_prices, funding_rates, market_changes, parameters, insurance_deposit,
-                staking_events, passed_proposals, pending_epoch, withdrawal_hashes)
+  std::vector<SetMarketState> market_states;  // enacted in this block, with the final price of a settlement
+  TUVALO_FIELDS(oracle_prices, funding_rates, market_changes, parameters, insurance_deposit, staking_events,
+                passed_proposals, pending_epoch, withdrawal_hashes)
   bool operator==(const PublicResult&) const = default;
+
+  // A byte of flags precedes those fields. Bit 0 is `is_epoch_start`, and bit 1 says that a non-empty `market_states`
+  // follows them.
+  void encode_to(Encoder& encoder) const;
+  void decode_from(Decoder& decoder);
 };
 
-// Shows offline, to someone who holds only the genesis, that a quorum authorized a withdrawal.
+// Shows offline, to someone who holds only the genesis or a later validator set, that a quorum authorized a withdrawal.
 struct WithdrawalProof {
   WithdrawalAuthorization authorization;
   PublicResult public_result;
@@ -76,7 +83,7 @@ struct WithdrawalProof {
   // certificate serves where that height's own was stored with less than a quorum.
   std::vector<ResultHeader> headers;
   ResultCertificate certificate;
-  std::vector<EpochProof> epoch_proofs;  // from epoch 1 to the certificate's epoch
+  std::vector<EpochProof> epoch_proofs;  // from the epoch after the verifier's to the certificate's epoch
   TUVALO_FIELDS(authorization, public_result, headers, certificate, epoch_proofs)
 
   const ResultHeader& get_publication_header() const { return headers.empty() ? certificate.header : headers.front(); }

@@ -59,16 +59,20 @@ bool is_valid_acknowledgement(const Committee& current, const PendingEpoch& pend
          crypto::verify_signature(member->consensus_key, message, signature.signature);
 }
 
-bool has_pending_quorum(const PendingEpoch& pending, const SignatureSet& signatures) {
+bool has_quorum(std::span<const ValidatorInfo> validators, const std::function<bool(ValidatorIndex)>& is_counted) {
   Stake total_stake;
-  Stake signed_stake;
-  for (const ValidatorInfo& validator : pending.validators) {
+  Stake counted_stake;
+  for (const ValidatorInfo& validator : validators) {
     total_stake += validator.stake;
-    if (std::ranges::find(signatures, validator.index, &ValidatorSignature::signer) != signatures.end()) {
-      signed_stake += validator.stake;
-    }
+    if (is_counted(validator.index)) counted_stake += validator.stake;
   }
-  return 3 * signed_stake.value > 2 * total_stake.value;
+  return 3 * counted_stake.value > 2 * total_stake.value;
+}
+
+bool has_pending_quorum(const PendingEpoch& pending, const SignatureSet& signatures) {
+  return has_quorum(pending.validators, [&](ValidatorIndex index) {
+    return std::ranges::find(signatures, index, &ValidatorSignature::signer) != signatures.end();
+  });
 }
 
 Bytes sign_record(const ChainId& chain_id, const Record& record, const crypto::SigningKey& key) {

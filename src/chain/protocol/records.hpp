@@ -2,6 +2,8 @@
 // Executing a record a second time changes nothing, so any of them may be resent.
 #pragma once
 
+#include <functional>
+
 #include "protocol/action.hpp"
 #include "protocol/evidence.hpp"
 #include "protocol/genesis.hpp"
@@ -28,6 +30,9 @@ struct Deposit {
   Money amount;
   TUVALO_FIELDS(id, target, account, amount)
   auto operator<=>(const Deposit&) const = default;
+
+  // From version 2, attesting an id alone retracts the attester's attestation of that id.
+  bool is_retraction() const { return *this == Deposit{id}; }
 };
 inline constexpr size_t max_attestation_deposit_count = 2048;
 
@@ -40,7 +45,9 @@ struct DepositAttestation {
 
 // The validator set of the next epoch, which waits for its key.
 struct PendingEpoch {
-  static constexpr std::string_view tag = "tuvalo/pending-epoch";
+  static constexpr std::string_view tag = "tuvalo/pending-epoch-2";
+  // Release 0.3.0 acknowledged the hash under this tag, so an announcement that names it starts an epoch of version 1.
+  static constexpr std::string_view version_1_tag = "tuvalo/pending-epoch";
   Epoch epoch;
   Height height;  // where it was fixed. A set that deals no key in time is replaced by a newer one.
   std::vector<ValidatorInfo> validators;
@@ -66,6 +73,8 @@ struct KeyAnnouncement {
 // A member of the pending set acknowledges with its consensus key in that set or, while it rotates keys, in `current`.
 bool is_valid_acknowledgement(const Committee& current, const PendingEpoch& pending,
                               const KeyAcknowledgement& statement, const ValidatorSignature& signature);
+// Whether those of `validators` for which `is_counted` holds have more than two-thirds of their stake.
+bool has_quorum(std::span<const ValidatorInfo> validators, const std::function<bool(ValidatorIndex)>& is_counted);
 // Whether the signers, taken as valid and distinct, hold more than two-thirds of the pending set's stake.
 bool has_pending_quorum(const PendingEpoch& pending, const SignatureSet& signatures);
 
@@ -84,7 +93,25 @@ struct SetMarket {
   bool operator==(const SetMarket&) const = default;
 };
 
-using Proposal = std::variant<AdmitValidator, SetMarket, ChainParameters>;
+// Moves the chain to `version`, the one after the current, at the first epoch boundary at which a quorum supports it.
+struct UpgradeProtocol {
+  ProtocolVersion version = 0;
+  TUVALO_FIELDS(version)
+  bool operator==(const UpgradeProtocol&) const = default;
+};
+
+// Pauses, resumes, delists or finally settles a market. Pausing and resuming have no governance delay.
+struct SetMarketState {
+  MarketId market = 0;
+  MarketState state = MarketState::trading;
+  Price settlement_price;  // Zero unless `state` is `settled`. In a proposal, zero also means the last mark.
+  TUVALO_FIELDS(market, state, settlement_price)
+  bool operator==(const SetMarketState&) const = default;
+};
+
+using Proposal = std::variant<AdmitValidator, SetMarket, ChainParameters, UpgradeProtocol, SetMarketState>;
+// Version 1 has only this many of the alternatives.
+inline constexpr size_t version_1_proposal_kind_count = 3;
 
 // Operations, signed by an operator key. Those that change the validator set take effect at an epoch boundary.
 
@@ -131,8 +158,16 @@ struct OperatorRequest {
   TUVALO_FIELDS(nonce, expiry_height, operation)
 };
 
+// Signed by a member's consensus key: "at `height` my node supports up to `version`". Ignored in version 1.
+struct VersionReport {
+  Height height;
+  ProtocolVersion version = 0;
+  TUVALO_FIELDS(height, version)
+};
+
 // Any key may sign a KeyAnnouncement or Evidence.
-using Record = std::variant<OracleReport, DepositAttestation, KeyAnnouncement, OperatorRequest, Evidence>;
+using Record =
+    std::variant<OracleReport, DepositAttestation, KeyAnnouncement, OperatorRequest, Evidence, VersionReport>;
 
 struct SignedRecord {
   Record record;

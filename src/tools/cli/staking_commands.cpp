@@ -57,9 +57,14 @@ std::string format_stake(Stake stake) { return exchange::format_money(Money(stat
 
 std::string describe_proposal(const Proposal& proposal) {
   return std::visit(
-      Overloaded{[](const AdmitValidator& admission) { return "admit " + to_hex(admission.operator_key); },
-                 [](const SetMarket& market) { return "set market " + market.parameters.name; },
-                 [](const ChainParameters&) { return std::string("set the chain's parameters"); }},
+      Overloaded{
+          [](const AdmitValidator& admission) { return "admit " + to_hex(admission.operator_key); },
+          [](const SetMarket& market) { return "set market " + market.parameters.name; },
+          [](const UpgradeProtocol& upgrade) { return fmt::format("upgrade to protocol version {}", upgrade.version); },
+          [](const SetMarketState& change) {
+            return fmt::format("set market {} to {}", change.market, get_name(change.state));
+          },
+          [](const ChainParameters&) { return std::string("set the chain's parameters"); }},
       proposal);
 }
 

@@ -52,6 +52,9 @@ Height get_child_height(const Block& parent, Epoch epoch) {
 Result<> check_block(const Committee& committee, const Block& block, const Block& parent, SignatureChecker& checker) {
   const Height expected_height = get_child_height(parent, block.epoch);
   if (block.height != expected_height) return make_error("height is {}, expected {}", block.height, expected_height);
+  if (block.version != committee.get_version()) {
+    return make_error("protocol version is {}, expected {}", block.version, committee.get_version());
+  }
   if (block.time_ms <= parent.time_ms) {
     return make_error("time_ms {} is not after the parent's {}", block.time_ms, parent.time_ms);
   }

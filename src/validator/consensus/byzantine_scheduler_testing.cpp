@@ -165,7 +165,8 @@ class ByzantineScheduler {
     const BlockPtr parent = swarm_.auditor.find_block(qc.statement.block_hash);
     const auto block = std::make_shared<const protocol::Hashed<Block>>(
         Block{Epoch(), round, parent->height + 1, false, leader,
-              std::max(swarm_.get_wall_time_ms() + swarm_.draw(50), parent->time_ms + 1), qc, parent->payload});
+              std::max(swarm_.get_wall_time_ms() + swarm_.draw(50), parent->time_ms + 1), qc, parent->payload,
+              parent->version});
     add_proposal({block, tc, swarm_.sign(protocol::ProposalStatement{get_block_ref(*block)}, leader)});
   }
 

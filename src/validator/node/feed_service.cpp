@@ -27,13 +27,16 @@ Result<> FeedService::set_prices(const std::vector<protocol::OraclePrice>& price
 }
 
 void FeedService::add_deposits(std::vector<protocol::Deposit> deposits, std::function<void(Result<>)> on_done) {
-  execution_.post([attester = attester_, deposits = std::move(deposits), on_done = std::move(on_done)] {
-    on_done(attester->add_deposits(deposits));
+  context_.ledger.read_state([attester = attester_, deposits = std::move(deposits),
+                              on_done = std::move(on_done)](const execution::State* state) {
+    on_done(attester->apply_request({deposits}, state).map([](const auto&) {}));
   });
 }
 
 void FeedService::count_queued_deposits(std::function<void(size_t)> on_done) {
-  execution_.post([attester = attester_, on_done = std::move(on_done)] { on_done(attester->get_queued_count()); });
+  execution_.post([attester = attester_, on_done = std::move(on_done)] {
+    on_done(attester->apply_request({}, nullptr)->queued_count);
+  });
 }
 
 void FeedService::on_tick(Instant now) {

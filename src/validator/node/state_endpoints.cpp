@@ -58,6 +58,8 @@ json::object describe_markets(std::span<const MarketView> markets) {
   for (const auto& [parameters, status] : markets) {
     json::object entry = describe_market(parameters);
     entry.insert({{"market", entries.size()},
+                  {"state", get_name(status.state)},
+                  {"is_mark_stale", status.is_mark_stale},
                   {"oracle_price_ticks", status.oracle_price.value},
                   {"oracle_time_ms", status.oracle_time_ms},
                   {"funding_rate_ppb", status.funding_rate_ppb},
@@ -72,6 +74,13 @@ json::object describe_proposal(const Proposal& proposal) {
       Overloaded{
           [](const AdmitValidator& admission) { return json::object{{"admit", to_hex(admission.operator_key)}}; },
           [](const SetMarket& market) { return json::object{{"market", describe_market(market.parameters)}}; },
+          [](const UpgradeProtocol& upgrade) { return json::object{{"protocol_version", upgrade.version}}; },
+          [](const SetMarketState& change) {
+            return json::object{
+                {"market_state", json::object{{"market", change.market},
+                                              {"state", get_name(change.state)},
+                                              {"settlement_price_ticks", change.settlement_price.value}}}};
+          },
           [](const ChainParameters& parameters) {
             return json::object{{"parameters", describe_parameters(parameters)}};
           }},
@@ -96,6 +105,8 @@ json::object describe_operator(const AccountId& id, const execution::Operator& e
           {"bond_micro_usd", entry.bond.value},
           {"balance_micro_usd", entry.balance.value},
           {"unbonding", std::move(unbonding)},
+          {"supported_protocol_version",
+           entry.index ? json::value(view.upgrades.get_reported_version(*entry.index)) : nullptr},
           {"last_seen_height", entry.last_seen_height.value},
           {"consensus_key", to_hex(entry.descriptor.consensus_key)},
           {"tls_key", to_hex(entry.descriptor.tls_key)},
@@ -120,6 +131,8 @@ json::object describe_staking(const execution::StakingView& view) {
   const execution::StakingTotals& totals = view.totals;
   return {{"height", view.height.value},
           {"epoch", view.epoch.epoch.value},
+          {"protocol_version", view.epoch.get_version()},
+          {"approved_protocol_version", view.upgrades.get_approved_version()},
           {"parameters", describe_parameters(view.parameters)},
           {"operators", std::move(operators)},
           {"proposals", std::move(proposals)},
