@@ -1,16 +1,15 @@
 # Tests of real processes, through the command line, HTTP and the SDK.
-add_subdirectory(audit)
 add_subdirectory(fuzz)
 add_subdirectory(path_probe)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *_test.cpp harness/*.cpp)
 add_executable(system_test ${sources})
-add_dependencies(system_test tuvalo-audit tuvalo)
+add_dependencies(system_test tuvalo)
 target_include_directories(system_test PRIVATE .)
 target_compile_definitions(system_test PRIVATE TUVALO_PROGRAM="$<TARGET_FILE:tuvalo>"
                                                TUVALO_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 target_link_libraries(
   system_test
-  PRIVATE audit tuvalo_api tuvalo_exchange tuvalo_client tuvalo_devnet tuvalo_gateway tuvalo_load tuvalo_node
+  PRIVATE tuvalo_api tuvalo_exchange tuvalo_client tuvalo_devnet tuvalo_gateway tuvalo_load tuvalo_node
           tuvalo_observer tuvalo_operator_tools tuvalo_statement tuvalo_storage tuvalo_wallet Boost::json GTest::gmock
           GTest::gtest_main)
 # PROCESSORS keeps ctest from running more clusters at once than the machine can carry.

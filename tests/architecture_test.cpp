@@ -83,7 +83,8 @@ TEST(ArchitectureTest, ValidatorIncludesNothingOfTheTrader) {
 }
 
 TEST(ArchitectureTest, AuditorIncludesNothingOfTheNode) {
-  EXPECT_THAT(find_included_directories(source_directory / "tests/audit"), testing::ElementsAre(testing::Key("audit")));
+  EXPECT_THAT(find_included_directories(source_directory / "src/tools/audit"),
+              testing::ElementsAre(testing::Key("audit")));
 }
 
 }  // namespace

@@ -15,7 +15,6 @@
 #include "launch/key_files.hpp"
 #include "ledger/executor.hpp"
 #include "ledger/signed_results.hpp"
-#include "load/history.hpp"
 #include "observer/archive.hpp"
 #include "statement/disclosure.hpp"
 #include "statement/statement_file.hpp"
@@ -177,7 +176,7 @@ TEST_F(FormatSamplesTest, ObserverIndexOpens) {
   EXPECT_EQ(require_value(index->read_output_counts()), (observer::OutputCounts{{Epoch(1), 1}}));
 }
 
-// From a devnet of one validator and four traders, after a load of eight orders.
+// From a devnet of one validator and four traders.
 TEST_F(FormatSamplesTest, FilesOfDevnetAndLoadRunOpen) {
   const Path path = directory.get_path() / "devnet";
   std::filesystem::copy(Path(TUVALO_SOURCE_DIRECTORY) / "tests/samples/devnet", path);
@@ -186,20 +185,23 @@ TEST_F(FormatSamplesTest, FilesOfDevnetAndLoadRunOpen) {
   EXPECT_EQ(devnet.header.trader_count, 4);
   require_value(launch::read_descriptor_file(path / "descriptor.toml"));
 
-  load::HistoryReader history = require_value(load::HistoryReader::open(path / "history"));
-  EXPECT_EQ(history.get_summary().chain_id, devnet.genesis.compute_chain_id());
-  size_t order_count = 0;
-  require_value(history.read_until(history.get_summary().last_height, [&](const load::HistoryRecord& record) {
-    order_count += std::holds_alternative<load::OrderRecord>(record);
-  }));
-  EXPECT_EQ(order_count, 8);
-  EXPECT_EQ(audit::HistoryFile(path / "history").read_records(audit::summary_frame_height).orders.size(), 8);
-
   const size_t read_count = audit::load_read_log(path / "reads").size();
   std::filesystem::resize_file(path / "reads", std::filesystem::file_size(path / "reads") - 1);
   const std::vector<audit::ReadRecord> reads = audit::load_read_log(path / "reads");
   EXPECT_EQ(reads.size(), read_count - 1);
   EXPECT_TRUE(reads.at(0).status.is_live());
+}
+
+// From a load of eight orders by release 0.3.0.
+TEST_F(FormatSamplesTest, HistoryOfVersionTwoOpens) {
+  const audit::HeightRecords records =
+      audit::HistoryFile(Path(TUVALO_SOURCE_DIRECTORY) / "tests/samples/load-history-2")
+          .read_records(audit::summary_frame_height);
+  EXPECT_EQ(to_hex(records.run.chain_id), "7279eb4f928b170b792f63d45ea771a0e1e3ca70eb40acc833e8a6ff7e9aab69");
+  EXPECT_THAT(records.orders,
+              testing::Each(testing::Field(&audit::OrderRecord::resolution, audit::Resolution::finalized)));
+  EXPECT_EQ(records.orders.size(), 8);
+  EXPECT_EQ(records.updates.size(), 10);
 }
 
 TEST_F(FormatSamplesTest, SavedStatementOpens) {

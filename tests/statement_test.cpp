@@ -6,9 +6,9 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <csignal>
 
+#include "audit/history.hpp"
 #include "devnet/feeder.hpp"
 #include "harness/cluster.hpp"
-#include "load/history.hpp"
 #include "wallet/key_file.hpp"
 
 namespace tuvalo::harness {
@@ -75,12 +75,11 @@ TEST(StatementTest, AfterACascadeEveryStatementEqualsWhatTheSdkSaw) {
   cluster.finish_load(*load);
   cluster.run_command("start");
 
-  auto history = require_value(load::HistoryReader::open(cluster.get_path("history")));
+  audit::HistoryFile history(cluster.get_path("history"));
   std::map<uint32_t, std::vector<protocol::AccountUpdate>> updates;
-  require_value(history.read_until(Height(UINT64_MAX), [&](load::HistoryRecord&& record) {
-    if (const auto* seen = std::get_if<load::UpdateRecord>(&record)) updates[seen->trader].push_back(seen->update);
-  }));
-  wait_for_block(get_observer_url(cluster), history.get_summary().last_height.value);
+  for (const auto& [trader, update] : history.read_records(audit::summary_frame_height).updates)
+    updates[trader].push_back(require_value(decode<protocol::AccountUpdate>(to_bytes(audit::encode_values(update)))));
+  wait_for_block(get_observer_url(cluster), history.get_summary().last_height);
   for (const char* index : {"0", "1", "2", "3"}) cluster.run_command("down", {"--validator", index});
 
   api::ApiClient observer(get_observer_url(cluster), default_timeout);
@@ -101,7 +100,7 @@ TEST(StatementTest, AfterACascadeEveryStatementEqualsWhatTheSdkSaw) {
   EXPECT_GT(updates.size(), 50);
   EXPECT_GT(epochs.size(), 1);
   EXPECT_TRUE(fill_types.contains(protocol::FillType::liquidation));
-  expect_unique_outputs(observer, history.get_summary().last_height);
+  expect_unique_outputs(observer, Height(history.get_summary().last_height));
 }
 
 class TraderCommandsTest : public testing::Test {

@@ -1,4 +1,4 @@
-// Cascade load under seeded random faults, across many epochs, followed by the audit. docs/promises.md lists the
+// Cascade load under seeded random faults, across many epochs, followed by the audit. docs/audit.md lists the
 // environment variables that make the run longer or larger.
 #include <gtest/gtest.h>
 
@@ -173,8 +173,9 @@ TEST(FaultTest, RandomFaultsUnderCascadeLoadBreakNoPromise) {
                          "--markets", "8", "--epoch-blocks", "80", "--snapshot-blocks", "50", "--set",
                          "max_body_bytes=33554432", "--set", "observer:max_body_bytes=33554432"});
   const std::string start_time_ms = std::to_string((std::chrono::system_clock::now() + 15s).time_since_epoch() / 1ms);
-  Arguments audit{"tuvalo-audit", "--devnet", cluster.get_devnet().directory};
-  auto recorder = std::make_unique<Process>(join_arguments(audit, {"--record-reads", cluster.get_path("reads")}));
+  Arguments audit{"tuvalo", "check", "--strict", "--devnet", cluster.get_devnet().directory};
+  auto recorder = std::make_unique<Process>(Arguments{
+      "tuvalo", "record-reads", "--devnet", cluster.get_devnet().directory, "--output", cluster.get_path("reads")});
   // All nodes share one clock. A node says `live` for 1.5 s, and may date a block up to 0.5 s late.
   audit = join_arguments(audit, {"--reads", cluster.get_path("reads"), "--clock-tolerance-ms", "2500"});
   std::vector<std::unique_ptr<Process>> loads;

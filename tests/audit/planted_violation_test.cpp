@@ -4,6 +4,7 @@
 #include "audit/audit.hpp"
 #include "audit/privacy.hpp"
 #include "harness/cluster.hpp"
+#include "load/check.hpp"
 
 namespace tuvalo::audit {
 namespace {
@@ -49,7 +50,8 @@ class RecordedRun {
   RecordedRun() : cluster_({"--observers", "0", "--traders", "300", "--epoch-blocks", "50"}) {
     cluster_.finish_load(*cluster_.start_load({"--profile", "cascade", "--rate", "500", "--duration", "10"}));
     records_ = HistoryFile(cluster_.get_path("history")).read_records(summary_frame_height);
-    for (size_t index = 0; index < 2; ++index) fetchers_.push_back(make_http_fetcher(cluster_.get_url(index)));
+    for (size_t index = 0; index < 2; ++index)
+      fetchers_.push_back(load::make_http_fetcher(cluster_.get_url(index), harness::default_timeout));
     // A result is stored a moment after it is readable.
     EXPECT_TRUE(harness::wait_until(harness::default_timeout,
                                     [&] { return (read_ = read_node_tip(get_node()).value()).header.has_value(); }));
@@ -157,8 +159,9 @@ void expect_determinism_violations(const RecordedRun& run) {
     std::vector<OrderOutcome>& outcomes = evidence.get_order_update().outcomes;
     outcomes.push_back(outcomes.front());
   });
-  expect_violation(run, "P2 .*outside its expiry window",
-                   [](Evidence& evidence) { evidence.get_saved_order().expiry_height = 1; });
+  expect_violation(run, "P2 .*outside its expiry window", [](Evidence& evidence) {
+    evidence.get_saved_order().expiry_height = evidence.get_saved_order().saved_height - 1;
+  });
   expect_violation(run, "P2 .*no history deposited", [](Evidence& evidence) { evidence.records.deposits.pop_back(); });
   for (const bool has_bodies : {true, false}) {
     expect_violation(run, "P2 .*expected event", [&](Evidence& evidence) {

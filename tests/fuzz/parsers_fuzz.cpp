@@ -1,6 +1,7 @@
 // The parsers of text that users write or send.
 #include <fstream>
 
+#include "audit/history.hpp"
 #include "crypto/mnemonic.hpp"
 #include "devnet/host_list.hpp"
 #include "exchange/decimal.hpp"
@@ -167,8 +168,10 @@ void run_line_file(ByteView input) {
   std::ignore = launch::read_signing_key(path, launch::KeyKind::consensus);
   std::ignore = launch::read_token_file(path);
   std::ignore = wallet::read_key_file(path, path);
-  if (auto history = load::HistoryReader::open(path)) {
-    std::ignore = history->read_until(protocol::Height(UINT64_MAX), [](load::HistoryRecord&&) {});
+  try {
+    audit::HistoryFile(path).read_records(audit::summary_frame_height);
+  } catch (const std::runtime_error&) {
+    return;
   }
 }
 

@@ -1,9 +1,9 @@
 #include <atomic>
 #include <iostream>
 
-#include "check/check.hpp"
 #include "cli/commands.hpp"
 #include "devnet/temporary_devnet.hpp"
+#include "load/check.hpp"
 #include "load/load.hpp"
 #include "net/system_runtime.hpp"
 
@@ -83,13 +83,26 @@ void add_merge_command(Command& root) {
 }
 
 void add_check_command(Command& root) {
-  Command& command = root.add_command("check", "Check clients' histories and the nodes against the promises P1 to P4");
-  auto& options = command.create_state<check::Options>();
+  Command& command = root.add_command("check", "Check clients' histories and the nodes against the promises P1 to P5");
+  auto& options = command.create_state<load::CheckOptions>();
   command.add_option("--devnet", options.devnet_directory, "The devnet's directory").require();
   command.add_option("--history", options.history_paths, "The history of each load run and shard on this chain")
       .require();
   command.add_option("--strict", options.is_strict, "Fail if the histories do not suffice to recompute every fill");
-  command.run = [&] { return check::run_check(options, std::cout); };
+  command.add_option("--reads", options.reads_path, "The file that record-reads wrote during the run");
+  command.add_option("--catch-up-timeout", options.catch_up_timeout_seconds,
+                     "Seconds to wait for nodes that are behind");
+  command.add_option("--clock-tolerance-ms", options.clock_tolerance_ms, "The allowed error of a reported block age");
+  command.run = [&] { return load::run_check(options, std::cout, std::cerr); };
+}
+
+void add_record_reads_command(Command& root) {
+  Command& command = root.add_command("record-reads", "Record every node's status for `check --reads`, until killed");
+  auto& directory = command.create_state<std::filesystem::path>();
+  auto& path = command.create_state<std::filesystem::path>();
+  command.add_option("--devnet", directory, "The devnet's directory").require();
+  command.add_option("--output", path, "A new file").require();
+  command.run = [&] { return load::record_reads(directory, path); };
 }
 
 // The report is printed even if the check fails, and is the last line of standard output.
@@ -100,7 +113,7 @@ Result<> run_bench(const devnet::CreateOptions& devnet_options, load::Options lo
     load_options.trace_path = devnet_options.trace_path;
     load_options.history_path = load_options.history_path.value_or(devnet.directory / "history");
     report = TUVALO_TRY(load::run_load(load_options, std::cout, std::cerr));
-    return check::run_check({devnet.directory, {*load_options.history_path}, /*is_strict=*/true}, std::cerr);
+    return load::run_check({devnet.directory, {*load_options.history_path}, /*is_strict=*/true}, std::cerr, std::cerr);
   });
   if (report) std::cout << load::format_report(*report) << '\n';
   return result;
@@ -123,6 +136,7 @@ void add_load_commands(Command& root) {
   add_bench_command(root);
   add_load_command(root);
   add_check_command(root);
+  add_record_reads_command(root);
   add_merge_command(root);
 }
 

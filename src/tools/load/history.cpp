@@ -10,9 +10,8 @@ namespace {
 
 using protocol::Height;
 
-// The digit is the format version. Version 1 differs only in having no PromiseRecord.
+// The digit is the format version.
 constexpr std::string_view file_magic = "tuvalo-history-2";
-constexpr std::string_view first_file_magic = "tuvalo-history-1";
 constexpr size_t target_frame_bytes = 256 << 10;
 constexpr size_t max_queued_frame_count = 2048;
 // No record concerns this height, so it marks the frame that holds the RunSummary.
@@ -27,12 +26,6 @@ struct FrameHeader {
 uint32_t compute_checksum(uint64_t first_height, ByteView records) {
   const uLong seed = crc32_z(0, std::bit_cast<FixedBytes<8>>(first_height).data(), sizeof first_height);
   return crc32_z(seed, records.data(), records.size());
-}
-
-std::optional<FrameHeader> read_header(std::ifstream& file, uint64_t offset) {
-  FrameHeader header;
-  if (!file.seekg(static_cast<std::streamoff>(offset)).read(reinterpret_cast<char*>(&header), sizeof header)) return {};
-  return header;
 }
 
 }  // namespace
@@ -117,55 +110,6 @@ void HistoryBuffer::add_record(const HistoryRecord& record) {
 
 void HistoryBuffer::flush() {
   if (!frame_.records.empty()) writer_->write_frame(std::exchange(frame_, {}));
-}
-
-Result<HistoryReader> HistoryReader::open(const std::filesystem::path& path) {
-  HistoryReader reader;
-  reader.path_ = path;
-  reader.file_.open(path, std::ios::binary);
-  if (!reader.file_) return make_error("cannot read the history {}: {}", path.string(), std::strerror(errno));
-  std::string magic(file_magic.size(), '\0');
-  reader.file_.read(magic.data(), file_magic.size());
-  if (magic != file_magic && magic != first_file_magic)
-    return make_error("{} is not a history: it does not start with '{}'", path.string(), file_magic);
-
-  for (uint64_t offset = file_magic.size();;) {
-    const auto header = read_header(reader.file_, offset);
-    if (!header)
-      return make_error("the history {} is incomplete: it is truncated, or its run did not end", path.string());
-    if (Height(header->first_height) == summary_frame_height) {
-      reader.summary_ = TUVALO_TRY(reader.read_frame(offset).and_then(decode<RunSummary>));
-      break;
-    }
-    reader.unread_frames_.push_back({Height(header->first_height), offset});
-    offset += sizeof(FrameHeader) + header->size;
-  }
-  std::ranges::sort(reader.unread_frames_, std::greater(), &FrameLocation::first_height);
-  return reader;
-}
-
-Result<Bytes> HistoryReader::read_frame(uint64_t offset) {
-  const auto header = read_header(file_, offset);
-  std::error_code error;
-  if (header && header->size <= std::filesystem::file_size(path_, error)) {
-    Bytes records(header->size);
-    file_.read(reinterpret_cast<char*>(records.data()), header->size);
-    if (file_ && compute_checksum(header->first_height, records) == header->checksum) return records;
-  }
-  return make_error("the history {} is damaged: the frame at offset {} fails its checksum", path_.string(), offset);
-}
-
-Result<> HistoryReader::read_until(Height height, const std::function<void(HistoryRecord&&)>& on_record) {
-  for (; !unread_frames_.empty() && unread_frames_.back().first_height <= height; unread_frames_.pop_back()) {
-    const Bytes records = TUVALO_TRY(read_frame(unread_frames_.back().offset));
-    for (Decoder decoder(records); !decoder.get_remaining().empty();) {
-      auto record = decoder.read<HistoryRecord>();
-      if (!decoder.is_valid())
-        return make_error("the history {} has a malformed record: {}", path_.string(), decoder.get_failure());
-      on_record(std::move(record));
-    }
-  }
-  return {};
 }
 
 }  // namespace tuvalo::load

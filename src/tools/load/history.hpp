@@ -1,5 +1,6 @@
 // The file in which a load run records what its clients sent and received. It is a sequence of checksummed frames, each
 // naming the lowest height that its records concern, so a reader can follow the chain without holding the whole file.
+// The reader is the auditor's, in audit/history.hpp.
 #pragma once
 
 #include <condition_variable>
@@ -142,30 +143,6 @@ class HistoryBuffer {
  private:
   HistoryWriter* writer_;
   HistoryFrame frame_;
-};
-
-class HistoryReader {
- public:
-  // Fails if the file is not a complete history.
-  [[nodiscard]] static Result<HistoryReader> open(const std::filesystem::path& path);
-
-  const std::filesystem::path& get_path() const { return path_; }
-  const RunSummary& get_summary() const { return summary_; }
-  // Passes on every record that concerns a height up to `height`, and perhaps some later ones, each record once.
-  [[nodiscard]] Result<> read_until(protocol::Height height, const std::function<void(HistoryRecord&&)>& on_record);
-
- private:
-  struct FrameLocation {
-    protocol::Height first_height;
-    uint64_t offset = 0;
-  };
-
-  Result<Bytes> read_frame(uint64_t offset);
-
-  std::filesystem::path path_;
-  std::ifstream file_;
-  RunSummary summary_;
-  std::vector<FrameLocation> unread_frames_;  // Descending by first height.
 };
 
 }  // namespace tuvalo::load

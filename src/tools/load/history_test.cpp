@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "audit/history.hpp"
 #include "storage/storage_testing.hpp"
 
 namespace tuvalo::load {
@@ -24,7 +25,12 @@ struct History : testing::Test {
   }
 
   Result<> read_all() const {
-    return TUVALO_TRY(HistoryReader::open(path)).read_until(Height(UINT64_MAX), [](HistoryRecord&&) {});
+    try {
+      audit::HistoryFile(path).read_records(audit::summary_frame_height);
+    } catch (const std::runtime_error& error) {
+      return make_error("{}", error.what());
+    }
+    return {};
   }
 
   storage::TemporaryDirectory directory;
@@ -32,16 +38,11 @@ struct History : testing::Test {
 };
 
 TEST_F(History, ReadsFramesInHeightOrderAndOnlyAsFarAsAsked) {
-  HistoryReader reader = require_value(HistoryReader::open(path));
-  EXPECT_EQ(reader.get_summary().last_height, Height(30));
-  std::vector<uint64_t> heights;
-  const auto add_height = [&](HistoryRecord&& record) {
-    heights.push_back(std::get<ResultRecord>(record).height.value);
-  };
-  require_value(reader.read_until(Height(25), add_height));
-  EXPECT_THAT(heights, testing::ElementsAre(10, 20));
-  require_value(reader.read_until(Height(30), add_height));
-  EXPECT_THAT(heights, testing::ElementsAre(10, 20, 30));
+  audit::HistoryFile reader(path);
+  EXPECT_EQ(reader.get_summary().last_height, 30);
+  const auto has_height = [](uint64_t height) { return testing::Field(&audit::ResultRecord::height, height); };
+  EXPECT_THAT(reader.read_records(25).results, testing::ElementsAre(has_height(10), has_height(20)));
+  EXPECT_THAT(reader.read_records(30).results, testing::ElementsAre(has_height(30)));
 }
 
 TEST_F(History, DetectsEveryChangedByte) {

@@ -1,0 +1,241 @@
+// What the public binary endpoints return, as docs/protocol.md and docs/http-api.md define it.
+#pragma once
+
+#include "audit/trading_types.hpp"
+
+namespace tuvalo::audit {
+
+using Signature = ByteArray<64>;
+
+struct Decimal {
+  int64_t mantissa;
+  uint8_t scale;
+};
+
+struct MarginTier {
+  int64_t notional_floor;
+  uint16_t initial_margin_bps;
+  uint16_t maintenance_margin_bps;
+};
+
+struct MarketParameters {
+  std::string name;
+  Decimal tick;
+  Decimal lot;
+  int64_t tick_lot_value;
+  std::vector<MarginTier> tiers;
+  int64_t min_notional;
+  uint32_t maker_fee_ppm;
+  uint32_t taker_fee_ppm;
+  uint32_t price_band_bps;
+  uint32_t oracle_max_age_ms;
+  int64_t impact_notional;
+  uint32_t max_funding_rate_ppm;
+  int64_t liquidation_slice_notional;
+  int64_t insurance_budget;
+};
+
+using ChainParameters = ByteArray<68>;  // No check reads its fields.
+
+struct ValidatorAddresses {
+  std::string peer;
+  std::string sync;
+  std::string client;
+  std::string http;
+};
+
+struct GenesisValidator {
+  std::string name;
+  Hash consensus_key;
+  Hash tls_key;
+  ValidatorAddresses addresses;
+  Hash operator_key;
+  uint64_t stake;
+};
+
+struct Genesis {
+  std::string name;
+  uint8_t proof_profile;
+  uint32_t proof_iteration_count;
+  uint32_t block_interval_ms;
+  uint64_t snapshot_blocks;
+  ChainParameters parameters;
+  int64_t insurance_fund;
+  std::vector<MarketParameters> markets;
+  std::vector<GenesisValidator> validators;
+};
+
+struct ValidatorInfo {
+  uint16_t index;
+  std::string name;
+  uint64_t stake;
+  Hash consensus_key;
+  Hash tls_key;
+  ValidatorAddresses addresses;
+};
+
+struct EpochInfo {
+  uint32_t epoch;
+  std::vector<ValidatorInfo> validators;
+  uint8_t version;  // Zero in epoch 0, which has no keys.
+  ByteArray<64> keys;
+
+  static void visit_fields(auto& self, const auto& visit) {
+    visit(self.epoch, self.validators, self.version);
+    if (self.version != 0) visit(self.keys);
+  }
+};
+
+struct ValidatorSignature {
+  uint16_t signer;
+  Signature signature;
+};
+
+struct ResultHeader {
+  uint32_t epoch;
+  Height height;
+  Hash block_hash;
+  uint64_t time_ms;
+  Hash previous_root;
+  Hash history_root;
+  uint32_t order_count;
+  Hash verdict_hash;
+  Hash update_root;
+  uint32_t output_count;
+  Hash output_root;
+  Hash public_hash;
+  std::optional<Hash> next_epoch_hash;
+};
+
+struct ResultCertificate {
+  ResultHeader header;
+  std::vector<ValidatorSignature> signatures;
+};
+
+struct EpochProof {
+  ResultCertificate certificate;
+  EpochInfo info;
+};
+
+struct QuorumCertificate {
+  uint32_t epoch;
+  uint64_t round;
+  Hash block_hash;
+  std::vector<ValidatorSignature> signatures;
+};
+
+struct LaneTip {
+  uint16_t lane;
+  uint64_t sequence;
+  Hash digest;
+};
+
+struct Block {
+  uint32_t epoch;
+  uint64_t round;
+  Height height;
+  uint8_t flags;
+  uint16_t proposer;
+  uint64_t time_ms;
+  QuorumCertificate parent;
+  std::vector<LaneTip> lane_tips;
+  std::optional<ResultCertificate> result_certificate;
+  std::optional<EpochInfo> next_epoch;
+
+  int get_version() const { return (flags >> 1) + 1; }
+};
+
+struct OraclePrice {
+  MarketId market;
+  int64_t price;
+};
+
+struct FundingRate {
+  MarketId market;
+  int64_t rate_ppb;
+  bool operator==(const FundingRate&) const = default;
+};
+
+struct MarketChange {
+  MarketId market;
+  MarketParameters parameters;
+};
+
+struct StakingEvent {
+  uint8_t kind;
+  AccountId operator_id;
+  std::optional<uint16_t> validator;
+  uint64_t amount;
+};
+
+struct ScheduledProposal {
+  Height effective_height;
+  std::variant<Hash, MarketParameters, ChainParameters> proposal;
+};
+
+struct PendingEpoch {
+  uint32_t epoch;
+  Height height;
+  std::vector<ValidatorInfo> validators;
+};
+
+struct PublicResult {
+  bool is_epoch_start;
+  std::vector<OraclePrice> oracle_prices;
+  std::vector<FundingRate> funding_rates;
+  std::vector<MarketChange> market_changes;
+  std::optional<ChainParameters> parameters;
+  int64_t insurance_deposit;
+  std::vector<StakingEvent> staking_events;
+  std::vector<ScheduledProposal> passed_proposals;
+  std::optional<PendingEpoch> pending_epoch;
+  std::vector<Hash> withdrawal_hashes;
+};
+
+struct StealthOutput {
+  ByteArray<16> tag;
+  Hash address;
+  ByteArray<112> sealed_note;
+};
+
+struct PublishedResult {
+  Block block;
+  ResultCertificate certificate;
+  PublicResult public_result;
+  std::vector<StealthOutput> outputs;
+};
+
+struct Envelope {
+  uint32_t key_epoch;
+  ByteArray<16> mask_tag;
+  Hash masked_key;
+  uint64_t masked_sequence;
+  Hash commitment;
+  ByteArray<228> ciphertext;
+  ByteArray<128> proof;
+};
+
+struct BatchHeader {
+  uint32_t epoch;
+  uint16_t lane;
+  uint64_t sequence;
+  Hash previous_digest;
+  uint32_t order_count;
+  Hash order_root;
+  Hash content_hash;
+};
+
+struct VerifiedBatch {
+  BatchHeader header;
+  Signature signature;
+  std::vector<Envelope> envelopes;
+  std::vector<std::string> records;
+  std::vector<uint16_t> invalid_indexes;
+};
+
+struct FullBlock {
+  Block block;
+  std::vector<VerifiedBatch> batches;
+};
+
+}  // namespace tuvalo::audit

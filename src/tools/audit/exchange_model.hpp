@@ -1,0 +1,96 @@
+// The books and accounts that the auditor recomputes, with the operations that orders and liquidations share. Each
+// operation appends the events that the account must be told to that account's expected update.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <boost/container/flat_map.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "audit/margin_model.hpp"
+
+namespace tuvalo::audit {
+
+// The price, negated for a bid, and the time of arrival. The lowest trades first.
+using Priority = std::pair<int64_t, uint64_t>;
+
+struct RestingOrder {
+  uint64_t id = 0;
+  MarketId market = 0;
+  Side side = Side::buy;
+  bool is_post_only = false;
+  bool is_reduce_only = false;
+  int64_t price = 0;
+  int64_t size = 0;
+  uint64_t sequence = 0;
+
+  Priority get_priority() const { return {-get_sign(side) * price, sequence}; }
+};
+
+struct Account {
+  TraderIndex trader = 0;
+  int64_t cash = 0;
+  Margin margin;  // Valid while `mark_version` is the model's.
+  uint64_t mark_version = 0;
+  boost::container::flat_map<MarketId, Position> positions;
+  boost::unordered_flat_map<uint64_t, RestingOrder> orders;
+  size_t reduce_only_count = 0;
+  absl::btree_map<uint64_t, uint64_t> used_id_runs;  // From the first id of a run to its last.
+  boost::unordered_flat_set<uint64_t> blocked_ids;
+  Height update_height = 0;    // Of the last block that touched it.
+  Height received_height = 0;  // Of the last update in a history.
+  Height covered_height = 0;   // A history must hold its updates up to this height. Zero before it appears in one.
+
+  // Of the current block.
+  bool is_touched = false;
+  std::vector<OrderOutcome> outcomes;
+  std::vector<TradingEvent> events;
+};
+
+struct Market : MarketRisk {
+  std::array<absl::btree_map<Priority, std::pair<TraderIndex, uint64_t>>, 2> books;  // By side.
+  Int128 premium_sum_ppb = 0;
+  int64_t premium_count = 0;
+};
+
+// One side of a trade, computed but not yet applied.
+struct PlannedFill {
+  Exposure exposure;
+  FillEvent fill{};
+  std::optional<FundingEvent> funding;
+};
+
+struct ExchangeModel {
+  std::vector<Market> markets;
+  std::vector<Account> accounts;
+  std::vector<TraderIndex> touched_traders;
+  Height height = 0;
+  uint64_t time_ms = 0;
+  uint64_t mark_version = 1;  // Rises when a mark or a funding index changes.
+  uint64_t next_sequence = 0;
+
+  void touch_account(Account& account);
+  void emit_event(Account& account, const TradingEvent& event);
+  void add_cash(Account& account, int64_t amount);
+  // It may erase the account's empty positions.
+  const Margin& get_margin(Account& account) const;
+  Exposure get_exposure(Account& account, MarketId market) const;
+
+  void insert_order(Account& account, RestingOrder order);
+  // Removes the order if `size` is all that remains of it.
+  void reduce_order(Account& account, uint64_t id, int64_t size);
+  void cancel_order(Account& account, uint64_t id, CancelReason reason);
+  // In ascending order of id.
+  void cancel_orders(Account& account, std::optional<MarketId> market, CancelReason reason);
+
+  PlannedFill plan_fill(Exposure exposure, FillEvent terms) const;
+  PlannedFill plan_maker_fill(Exposure exposure, const RestingOrder& order, int64_t size) const;
+  // Also cancels reduce-only orders and writes off a deficit if the position ends.
+  void apply_fill(Account& account, const PlannedFill& planned);
+
+  // Samples the premiums if a new 5 s interval began, and returns the rates that a new hour settles.
+  std::vector<FundingRate> update_funding(uint64_t previous_time_ms);
+};
+
+}  // namespace tuvalo::audit

@@ -1,0 +1,273 @@
+#include "audit/fill_checker.hpp"
+
+#include <algorithm>
+
+#include "audit/parallel.hpp"
+
+namespace tuvalo::audit {
+namespace {
+
+// A client may miss the updates of its run's last blocks.
+constexpr Height run_end_blocks = 60;
+constexpr Height solvency_scan_blocks = 50;
+// An account below two-thirds of maintenance margin must be traded out within this many blocks.
+constexpr Height max_insolvent_blocks = 200;
+
+constexpr size_t scan_thread_count = 4;
+constexpr size_t prefetch_distance = 4;
+
+void prefetch_bytes(const void* data, size_t size) {
+  constexpr size_t cache_line_size = 64;
+  constexpr size_t max_size = 8 * cache_line_size;
+  for (size_t offset = 0; offset < std::min(size, max_size); offset += cache_line_size)
+    __builtin_prefetch(static_cast<const char*>(data) + offset);
+}
+
+// The recomputation waits mostly for memory, so accounts are fetched in two steps before their orders.
+void prefetch_accounts(const std::vector<Account>& accounts, std::span<const ExecutedOrder> orders) {
+  if (orders.size() <= 2 * prefetch_distance) return;
+  const auto get_account = [&](size_t index) -> const Account& {
+    return accounts[std::min<size_t>(orders[index].trader, accounts.size() - 1)];
+  };
+  prefetch_bytes(&get_account(2 * prefetch_distance), sizeof(Account));
+  const Account& account = get_account(prefetch_distance);
+  if (account.is_touched) return;
+  if (!account.positions.empty())
+    prefetch_bytes(&*account.positions.begin(), account.positions.size() * sizeof(*account.positions.begin()));
+  prefetch_bytes(account.outcomes.data(), 2 * sizeof(OrderOutcome));
+  prefetch_bytes(account.events.data(), 2 * sizeof(TradingEvent));
+}
+
+void extend_coverage(Account& account, Height run_last_height) {
+  account.covered_height =
+      std::max(account.covered_height, std::max(run_last_height, run_end_blocks + 1) - run_end_blocks);
+}
+
+template <class T>
+std::optional<std::string> find_difference(std::string_view name, const std::vector<T>& expected,
+                                           const std::vector<T>& actual) {
+  if (expected == actual) return {};
+  const auto [left, right] = std::ranges::mismatch(expected, actual);
+  return fmt::format("expected {} {} to be {}, got {}", name, left - expected.begin(),
+                     left == expected.end() ? "absent" : format_value(*left),
+                     right == actual.end() ? "none" : format_value(*right));
+}
+
+}  // namespace
+
+FillChecker::FillChecker(const Genesis& genesis, InitialAccounts accounts, Findings& findings) : findings_(findings) {
+  for (const MarketParameters& parameters : genesis.markets) model_.markets.push_back({{parameters}});
+  for (TraderIndex trader = 0; trader < accounts.trader_count; ++trader)
+    model_.accounts.push_back({trader, accounts.balance});
+}
+
+Account& FillChecker::get_account(TraderIndex trader) {
+  if (trader >= model_.accounts.size()) throw std::runtime_error(fmt::format("the devnet has no trader {}", trader));
+  return model_.accounts[trader];
+}
+
+void FillChecker::apply_public_result(const PublishedResult& result) {
+  for (const auto& [market, parameters] : result.public_result.market_changes) {
+    if (market == model_.markets.size()) model_.markets.emplace_back();
+    model_.markets.at(market).parameters = parameters;
+    ++model_.mark_version;
+  }
+  for (const auto& [id, price] : result.public_result.oracle_prices) {
+    Market& market = model_.markets.at(id);
+    if (std::exchange(market.mark, price) != price) ++model_.mark_version;
+    market.mark_time_ms = model_.time_ms;
+  }
+}
+
+// Attestations are encrypted, so only the updates show in which block a deposit is credited.
+FillChecker::Objection FillChecker::apply_deposits(std::span<const UpdateRecord* const> updates) {
+  for (const UpdateRecord* record : updates) {
+    for (const TradingEvent& event : record->update.events) {
+      const auto* deposit = std::get_if<DepositEvent>(&event);
+      if (deposit == nullptr) break;
+      if (requested_deposits_.extract({record->trader, deposit->amount}).empty())
+        return fmt::format("trader {} was credited {}, which no history deposited", record->trader, deposit->amount);
+      model_.add_cash(get_account(record->trader), deposit->amount);
+      model_.emit_event(get_account(record->trader), event);
+    }
+  }
+  return {};
+}
+
+void FillChecker::apply_orders(std::span<const ExecutedOrder> orders) {
+  matcher_.begin_block();
+  for (; !orders.empty(); orders = orders.subspan(1)) {
+    const ExecutedOrder& order = orders.front();
+    Account& account = get_account(order.trader);
+    prefetch_accounts(model_.accounts, orders);
+    model_.touch_account(account);
+    extend_coverage(account, order.run_last_height);
+    OrderOutcome outcome{order.id, order.position, std::nullopt, static_cast<uint32_t>(account.events.size())};
+    if (model_.time_ms > order.expiry_time_ms) {
+      outcome.refusal = ActionRefusal::expired;
+    } else if (const Matcher::Decision refusal = matcher_.apply_action(account, order.action)) {
+      outcome.refusal = *refusal;
+    }
+    outcome.event_count = account.events.size() - outcome.first_event_index;
+    account.outcomes.push_back(outcome);
+  }
+}
+
+FillChecker::Objection FillChecker::compare_update(Account& account, const AccountUpdate& update,
+                                                   LiquidationChecker& liquidations) {
+  if (Objection difference = find_difference("outcome", account.outcomes, update.outcomes)) return difference;
+  if (std::ranges::mismatch(account.events, update.events).in1 == account.events.end()) {
+    if (Objection objection = liquidations.apply_events(account, update.events)) return objection;
+  }
+  if (Objection difference = find_difference("event", account.events, update.events)) return difference;
+  if (account.cash != update.balance)
+    return fmt::format("expected the balance {}, got {}", account.cash, update.balance);
+
+  boost::container::flat_map<MarketId, PositionUpdate> changes;
+  for (const TradingEvent& event : account.events) {
+    const auto* fill = std::get_if<FillEvent>(&event);
+    if (fill == nullptr) continue;
+    ++fill_counts_.at(static_cast<size_t>(fill->type));
+    changes[fill->market] = {fill->market, fill->position_size, fill->entry_notional};
+  }
+  std::vector<PositionUpdate> positions;
+  for (const auto& [market, position] : changes) positions.push_back(position);
+  account.is_touched = false;
+  return find_difference("position", positions, update.positions);
+}
+
+FillChecker::Objection FillChecker::find_neglected_account() {
+  run_parallel(scan_thread_count, scan_thread_count, [&](size_t part) {
+    const size_t count = model_.accounts.size();
+    for (size_t index = count * part / scan_thread_count; index < count * (part + 1) / scan_thread_count; ++index)
+      model_.get_margin(model_.accounts[index]);
+  });
+  std::map<TraderIndex, Height> insolvent_since;
+  for (Account& account : model_.accounts) {
+    const Margin& margin = model_.get_margin(account);
+    const auto is_tradable = [&](const auto& entry) {
+      return entry.second.size != 0 && model_.markets[entry.first].is_fresh(model_.time_ms);
+    };
+    if (3 * margin.equity >= 2 * margin.maintenance || std::ranges::none_of(account.positions, is_tradable)) continue;
+    const Height since = insolvent_since_.try_emplace(account.trader, model_.height).first->second;
+    if (model_.height > since + max_insolvent_blocks)
+      return fmt::format("trader {} has been due for auto-deleveraging since height {}", account.trader, since);
+    insolvent_since.emplace(account.trader, since);
+  }
+  insolvent_since_ = std::move(insolvent_since);
+  return {};
+}
+
+FillChecker::Objection FillChecker::recompute_block(const PublishedResult& result,
+                                                    std::span<const ExecutedOrder> orders,
+                                                    std::span<const UpdateRecord* const> updates) {
+  const uint64_t previous_time_ms = std::exchange(model_.time_ms, result.block.time_ms);
+  apply_public_result(result);
+  if (Objection objection = apply_deposits(updates)) return objection;
+  apply_orders(orders);
+
+  const std::vector<FundingRate> rates = model_.update_funding(previous_time_ms);
+  funding_rate_count_ += rates.size();
+  if (Objection difference = find_difference("funding rate", rates, result.public_result.funding_rates))
+    return difference;
+
+  LiquidationChecker liquidations(model_);
+  for (const UpdateRecord* record : updates) {
+    if (const Objection objection = compare_update(get_account(record->trader), record->update, liquidations))
+      return fmt::format("for trader {}, {}", record->trader, *objection);
+  }
+  if (Objection objection = liquidations.check_counterparties()) {
+    if (missing_input_.empty() && !is_every_account_covered()) missing_input_ = "a run had ended for some traders";
+    return objection;
+  }
+  if (Objection objection = liquidations.check_priority()) return objection;
+  const bool is_scan_due = model_.height % solvency_scan_blocks == 0 && is_every_account_covered();
+  return is_scan_due ? find_neglected_account() : Objection();
+}
+
+void FillChecker::end_block() {
+  for (const TraderIndex trader : std::exchange(model_.touched_traders, {})) {
+    Account& account = model_.accounts[trader];
+    account.update_height = model_.height;
+    if (std::exchange(account.is_touched, false) && stop_cause_.empty() && missing_input_.empty() &&
+        model_.height <= account.covered_height) {
+      findings_.add_violation(Promise::no_silence, "trader {} never got its update of height {}", trader,
+                              model_.height);
+    }
+    account.outcomes.clear();
+    account.events.clear();
+  }
+}
+
+bool FillChecker::is_every_account_covered() const {
+  return std::ranges::all_of(model_.accounts, [&](const Account& account) {
+    return account.covered_height == 0 || account.covered_height >= model_.height;
+  });
+}
+
+std::vector<const UpdateRecord*> FillChecker::collect_records(std::span<const HeightRecords> records) {
+  std::vector<const UpdateRecord*> updates;
+  for (const HeightRecords& history : records) {
+    for (const DepositRecord& deposit : history.deposits) requested_deposits_.emplace(deposit.trader, deposit.amount);
+    for (const UpdateRecord& record : history.updates) {
+      Account& account = get_account(record.trader);
+      extend_coverage(account, history.run.last_height);
+      // Runs that overlap get the same update. An account's first one credits the initial balance.
+      if (std::exchange(account.received_height, model_.height) != model_.height && record.update.previous_height != 0)
+        updates.push_back(&record);
+    }
+  }
+  return updates;
+}
+
+void FillChecker::find_missing_inputs(uint64_t unknown_envelope_count, std::span<const UpdateRecord* const> updates) {
+  if (!missing_input_.empty()) return;
+  // One envelope per trader, before any trading, is the devnet's registration.
+  if (update_count_ == 0) setup_envelope_count_ += std::exchange(unknown_envelope_count, 0);
+  if (unknown_envelope_count > 0 || setup_envelope_count_ > model_.accounts.size())
+    missing_input_ = fmt::format("block {} holds orders that are in none of the histories", model_.height);
+  for (const UpdateRecord* record : updates) {
+    const Height expected_height = get_account(record->trader).update_height;
+    if (expected_height == 0 || record->update.previous_height <= expected_height) continue;
+    missing_input_ = fmt::format("no history holds the update of trader {} at height {}", record->trader,
+                                 record->update.previous_height);
+  }
+}
+
+void FillChecker::check_block(const PublishedResult& result, const BlockOrders& orders,
+                              std::span<const HeightRecords> records) {
+  model_.height = result.block.height;
+  const std::vector<const UpdateRecord*> updates = collect_records(records);
+  if (stop_cause_.empty()) {
+    const uint64_t envelope_count = result.certificate.header.order_count;
+    find_missing_inputs(envelope_count - std::min(envelope_count, orders.known_envelope_count), updates);
+    if (const Objection objection = recompute_block(result, orders.executed, updates)) {
+      if (missing_input_.empty())
+        findings_.add_violation(Promise::determinism, "wrong result at height {}: {}", model_.height, *objection);
+      stop_cause_ = fmt::format(
+          "from height {} on, because {}", model_.height,
+          missing_input_.empty() ? "its result is wrong" : fmt::format("{} ({})", missing_input_, *objection));
+    }
+    end_block();
+  }
+  (stop_cause_.empty() ? update_count_ : skipped_update_count_) += updates.size();
+}
+
+void FillChecker::finish(bool is_strict) {
+  if (skipped_update_count_ > 0) {
+    findings_.add_count("updates_not_recomputed", skipped_update_count_);
+    const std::string text = fmt::format("fills were not recomputed {}", stop_cause_);
+    if (is_strict) {
+      findings_.add_violation(Promise::unverified, "{}", text);
+    } else {
+      findings_.add_note(text);
+    }
+  }
+  findings_.add_count("updates_recomputed", update_count_);
+  findings_.add_count("funding_rates_recomputed", funding_rate_count_);
+  findings_.add_count("taker_fills", fill_counts_[static_cast<size_t>(FillType::taker)]);
+  findings_.add_count("liquidation_fills", fill_counts_[static_cast<size_t>(FillType::liquidation)]);
+  findings_.add_count("auto_deleverage_fills", fill_counts_[static_cast<size_t>(FillType::auto_deleverage)]);
+}
+
+}  // namespace tuvalo::audit

@@ -1,0 +1,167 @@
+// Runs the auditor's trading rules against the node's exchange, on what a devnet's load does not reach: fees, margin
+// tiers, fill-or-kill and reduce-only orders, stale marks and funding hours. Values cross over as encoded bytes only.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "audit/fill_checker.hpp"
+#include "exchange/exchange.hpp"
+#include "protocol/genesis.hpp"
+#include "storage/storage_testing.hpp"
+
+namespace tuvalo::audit {
+namespace {
+
+using storage::require_value;
+
+constexpr uint32_t trader_count = 60;
+constexpr MarketId market_count = 3;
+constexpr int64_t initial_balance = 1'000'000'000;
+
+template <class Target, class Source>
+Target convert_to_audit(const Source& value) {
+  return decode_value<Target>(to_text(encode(value)));
+}
+
+// Makes random blocks, and the updates that the node's exchange gives for them.
+class RandomChain {
+ public:
+  explicit RandomChain(uint64_t seed) : random_(seed) {
+    for (MarketId market = 0; market < market_count; ++market) {
+      genesis_.markets.push_back(
+          {.name = fmt::format("M{}", market),
+           .tiers = {{protocol::Money(0), 500, 250}, {protocol::Money(5'000'000'000), 1000, 500}},
+           .impact_notional = protocol::Money(100'000'000),
+           .liquidation_slice_notional = protocol::Money(1'000'000'000)});
+      require_value(exchange_.add_market(genesis_.markets.back()));
+    }
+    EXPECT_TRUE(exchange_.deposit_to_insurance_fund(protocol::Money(initial_balance / 10)));
+    for (uint32_t trader = 0; trader < trader_count; ++trader)
+      EXPECT_TRUE(exchange_.deposit(exchange_.add_account(), protocol::Money(initial_balance)));
+  }
+
+  Genesis get_genesis() const { return convert_to_audit<Genesis>(genesis_); }
+
+  void check_next_block(FillChecker& checker) {
+    ++result_.block.height;
+    result_.block.time_ms += draw(0, 20) == 0 ? 600'000 : 1'000;
+    result_.public_result = {};
+    updates_.clear();
+    collected_count_ = 0;
+    exchange_.begin_block(result_.block.height, result_.block.time_ms);
+    move_prices();
+    std::vector<ExecutedOrder> orders(50);
+    for (uint32_t position = 0; position < orders.size(); ++position) orders[position] = apply_random_order(position);
+    exchange_.end_block();
+    collect_events();
+    for (MarketId market = 0; market < market_count; ++market) {
+      const protocol::MarketStatus status = exchange_.get_market_status(market);
+      if (std::exchange(funding_times_ms_[market], status.funding_time_ms) != status.funding_time_ms)
+        result_.public_result.funding_rates.push_back({market, status.funding_rate_ppb});
+    }
+    HeightRecords history;
+    for (auto& [trader, update] : updates_) history.updates.push_back({trader, complete_update(trader, update)});
+    checker.check_block(result_, {orders}, {&history, 1});
+  }
+
+ private:
+  int64_t draw(int64_t low, int64_t high) { return low + static_cast<int64_t>(random_() % (high - low + 1)); }
+
+  void move_prices() {
+    for (MarketId market = 0; market < market_count; ++market) {
+      if (draw(0, 3) == 0) continue;
+      prices_[market] += prices_[market] * (draw(0, 40) == 0 ? draw(-900, 1000) : draw(-20, 20)) / 10'000;
+      EXPECT_TRUE(exchange_.set_oracle_price(market, protocol::Price(prices_[market])));
+      result_.public_result.oracle_prices.push_back({market, prices_[market]});
+    }
+  }
+
+  TradingAction draw_action(TraderIndex trader) {
+    const auto market = static_cast<MarketId>(draw(0, market_count - 1));
+    const int64_t price = prices_[market] * (draw(0, 30) == 0 ? draw(8'500, 11'500) : draw(9'950, 10'050)) / 10'000;
+    const int64_t size = draw(0, 5) == 0 ? draw(0, 20) : draw(1, 4'000);
+    const uint64_t recent_id = next_ids_[trader] - draw(-1, 4);
+    const int64_t kind = draw(0, 40);
+    if (kind == 0) return CancelAll{draw(0, 1) == 0 ? std::optional(market) : std::nullopt};
+    if (kind < 6) return CancelOrder{recent_id, market};
+    if (kind < 14) return ModifyOrder{recent_id, market, price, size};
+    return PlaceOrder{kind == 14 ? recent_id : ++next_ids_[trader],
+                      market,
+                      static_cast<Side>(draw(0, 1)),
+                      price,
+                      size,
+                      static_cast<TimeInForce>(std::max<int64_t>(draw(-2, 3), 0)),
+                      draw(0, 7) == 0};
+  }
+
+  ExecutedOrder apply_random_order(uint32_t position) {
+    const auto trader = static_cast<TraderIndex>(draw(0, trader_count - 1));
+    const ExecutedOrder record{position, trader, {}, UINT64_MAX, draw_action(trader)};
+    AccountUpdate& update = updates_[trader];
+    OrderOutcome outcome{record.id, position, std::nullopt, static_cast<uint32_t>(update.events.size())};
+    const auto action = require_value(decode<protocol::TradingAction>(to_bytes(encode_values(record.action))));
+    if (const auto applied = exchange_.apply(trader, action); !applied)
+      outcome.refusal = convert_to_audit<TradingRefusal>(applied.error());
+    collect_events();
+    outcome.event_count = update.events.size() - outcome.first_event_index;
+    update.outcomes.push_back(outcome);
+    return record;
+  }
+
+  void collect_events() {
+    for (const auto& [trader, event] : exchange_.get_events().subspan(collected_count_))
+      updates_[trader].events.push_back(convert_to_audit<TradingEvent>(event));
+    collected_count_ = exchange_.get_events().size();
+  }
+
+  AccountUpdate complete_update(TraderIndex trader, AccountUpdate update) const {
+    update.previous_height = 1;
+    update.balance = exchange_.get_balance(trader).value;
+    std::map<MarketId, PositionUpdate> positions;
+    for (const TradingEvent& event : update.events) {
+      if (const auto* fill = std::get_if<FillEvent>(&event))
+        positions[fill->market] = {fill->market, fill->position_size, fill->entry_notional};
+    }
+    for (const auto& [market, position] : positions) update.positions.push_back(position);
+    return update;
+  }
+
+  std::mt19937_64 random_;
+  protocol::Genesis genesis_;
+  exchange::Exchange exchange_;
+  PublishedResult result_{};
+  std::map<TraderIndex, AccountUpdate> updates_;
+  size_t collected_count_ = 0;
+  std::vector<int64_t> prices_ = std::vector<int64_t>(market_count, 20'000);
+  std::array<uint64_t, market_count> funding_times_ms_{};
+  std::vector<uint64_t> next_ids_ = std::vector<uint64_t>(trader_count, 10);
+};
+
+TEST(AuditTest, TradingRulesAgreeWithExchangeOnRandomBlocks) {
+  Findings findings;
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    RandomChain chain(seed);
+    FillChecker checker(chain.get_genesis(), {trader_count, initial_balance}, findings);
+    for (int count = 0; count < 500; ++count) chain.check_next_block(checker);
+    checker.finish(true);
+    ASSERT_THAT(findings.get_messages(), testing::IsEmpty()) << "seed " << seed;
+  }
+  for (const auto& [name, count] : findings.get_counts()) EXPECT_GT(count, 100) << name;
+}
+
+// Two asks at different prices, and a liquidation that buys from the worse one.
+TEST(AuditTest, LiquidationThatPassesOverBetterOrderIsFound) {
+  ExchangeModel model{.markets = {{{{.tick_lot_value = 1, .tiers = {{0, 500, 250}}, .oracle_max_age_ms = 1}, 100}}},
+                      .accounts = {{0, initial_balance}}};
+  Account& maker = model.accounts[0];
+  model.insert_order(maker, {.id = 1, .side = Side::sell, .price = 100, .size = 5});
+  model.insert_order(maker, {.id = 2, .side = Side::sell, .price = 101, .size = 5});
+  LiquidationChecker checker(model);
+  const std::vector<TradingEvent> events{FillEvent{2, 0, Side::sell, FillType::maker, 101, 5}};
+  EXPECT_EQ(checker.apply_events(maker, events), std::nullopt);
+  EXPECT_THAT(checker.check_priority().value_or(""), testing::HasSubstr("passed over order 1"));
+  EXPECT_THAT(checker.check_counterparties().value_or(""), testing::HasSubstr("lacks a side"));
+}
+
+}  // namespace
+}  // namespace tuvalo::audit

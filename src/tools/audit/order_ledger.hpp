@@ -1,0 +1,74 @@
+// Follows each order of one history from the first height at which it may execute to its expiry, and compares what the
+// chain did with what the client was told. It holds the orders of about 40 blocks.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <span>
+
+#include "audit/cluster_reader.hpp"
+#include "audit/preconfirmation_counter.hpp"
+
+namespace tuvalo::audit {
+
+struct ExecutedOrder {
+  uint32_t position = 0;
+  TraderIndex trader = 0;
+  Hash id{};
+  uint64_t expiry_time_ms = 0;
+  TradingAction action;
+  int64_t intended_time_us = 0;
+  bool was_refused = false;
+  Height run_last_height = 0;
+};
+
+// What the histories together know of one block.
+struct BlockOrders {
+  std::vector<ExecutedOrder> executed;
+  uint64_t known_envelope_count = 0;  // Copies and late orders included.
+};
+
+class OrderLedger {
+ public:
+  explicit OrderLedger(Findings& findings) : findings_(findings) {}
+
+  // Adds the history's orders of the block to `orders`.
+  void add_block(const CertifiedBlock& block, const HeightRecords& records, BlockOrders& orders);
+  // `records` are those of heights above the chain's last.
+  void finish(const HeightRecords& records, const std::vector<ChainEntry>& chain);
+
+ private:
+  struct Order {
+    OrderRecord record;
+    Height executed_height = 0;
+    Height outcome_height = 0;
+  };
+  struct IdHash {
+    using is_avalanching = void;  // NOLINT(readability-identifier-naming): Boost looks for this name.
+    size_t operator()(const Hash& id) const { return decode_value<uint64_t>(view_bytes(id).substr(0, 8)); }
+  };
+
+  void add_orders(const HeightRecords& records);
+  std::vector<ExecutedOrder> find_orders_in_bodies(const FullBlock& bodies, uint64_t& known_envelope_count);
+  bool has_expired(const Hash& id) const;
+  void check_outcomes(const UpdateRecord& record, bool has_bodies, std::vector<ExecutedOrder>& executed);
+  void check_update_link(const UpdateRecord& record);
+  void retire_orders(Height last_expiry_height);
+  void check_resolution(const Order& order);
+  void count_reordered_orders(std::span<const ExecutedOrder> executed);
+
+  Findings& findings_;
+  Height height_ = 0;
+  Height epoch_first_height_ = 0;
+  std::map<Height, std::deque<Order>> orders_by_expiry_;
+  boost::unordered_flat_map<Hash, Order*, IdHash> orders_by_id_;
+  std::vector<Order> unresolved_orders_;
+  PreconfirmationCounter preconfirmations_{findings_};
+  boost::unordered_flat_map<TraderIndex, int64_t> newest_executed_times_us_;
+  // Hashes of the ids of orders that expired lately, in two generations.
+  std::array<boost::unordered_flat_set<size_t>, 2> expired_ids_;
+  boost::unordered_flat_map<TraderIndex, std::pair<Height, int64_t>> last_balances_;
+  std::map<std::string_view, uint64_t> counts_;
+};
+
+}  // namespace tuvalo::audit

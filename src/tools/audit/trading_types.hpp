@@ -1,0 +1,213 @@
+// Actions, events and account updates, as docs/protocol.md defines them. Enums list only the values that are used.
+#pragma once
+
+#include "audit/codec.hpp"
+
+namespace tuvalo::audit {
+
+using Hash = ByteArray<32>;
+using AccountId = ByteArray<16>;
+using Height = uint64_t;
+using MarketId = uint16_t;
+using TraderIndex = uint32_t;
+
+// An action executes in a block of height h with h <= expiry height <= h + this.
+inline constexpr Height max_expiry_blocks = 40;
+
+enum class Side : uint8_t { buy, sell };
+enum class TimeInForce : uint8_t { gtc, ioc, fok, post_only };
+enum class FillType : uint8_t { maker, taker, liquidation, auto_deleverage };
+enum class CancelScope : uint8_t { all, resting, triggers };
+enum class ActionRefusal : uint8_t { expired };
+enum class CancelReason : uint8_t {
+  requested,
+  cancel_all,
+  immediate_or_cancel = 3,
+  self_trade,
+  reduce_only,
+  insufficient_margin,
+  liquidation,
+  match_limit
+};
+enum class TradingRefusal : uint8_t {
+  unknown_market = 1,
+  unknown_order,
+  duplicate_client_order_id,
+  cancelled_before_arrival,
+  invalid_price,
+  invalid_size,
+  overflow = 11,
+  below_min_notional,
+  outside_price_band,
+  stale_oracle,
+  insufficient_margin,
+  reduce_only_would_increase,
+  post_only_would_cross,
+  fill_or_kill_unfilled,
+  too_many_orders = 20
+};
+
+struct PlaceOrder {
+  uint64_t client_order_id;
+  MarketId market;
+  Side side;
+  int64_t price;
+  int64_t size;
+  TimeInForce time_in_force;
+  bool reduce_only;
+  uint8_t type;
+  uint16_t max_slippage_bps;
+  uint8_t trigger;
+  int64_t trigger_price;
+  bool operator==(const PlaceOrder&) const = default;
+};
+
+struct CancelOrder {
+  uint64_t client_order_id;
+  MarketId market;
+};
+
+struct ModifyOrder {
+  uint64_t client_order_id;
+  MarketId market;
+  int64_t price;
+  int64_t size;
+};
+
+struct CancelAll {
+  std::optional<MarketId> market;
+  CancelScope scope;
+};
+
+// The actions that a trace can hold.
+using TradingAction = std::variant<PlaceOrder, CancelOrder, ModifyOrder, CancelAll>;
+
+struct OrderAcceptedEvent {
+  PlaceOrder order;
+  bool operator==(const OrderAcceptedEvent&) const = default;
+};
+
+struct OrderModifiedEvent {
+  uint64_t client_order_id;
+  MarketId market;
+  int64_t price;
+  int64_t remaining_size;
+  bool operator==(const OrderModifiedEvent&) const = default;
+};
+
+struct OrderCancelledEvent {
+  uint64_t client_order_id;
+  MarketId market;
+  CancelReason reason;
+  int64_t remaining_size;
+  std::optional<TradingRefusal> refusal;
+  bool operator==(const OrderCancelledEvent&) const = default;
+};
+
+struct OrderTriggeredEvent {
+  uint64_t client_order_id;
+  MarketId market;
+  bool operator==(const OrderTriggeredEvent&) const = default;
+};
+
+struct FillEvent {
+  std::optional<uint64_t> client_order_id;
+  MarketId market;
+  Side side;
+  FillType type;
+  int64_t price;
+  int64_t size;
+  int64_t remaining_size;
+  int64_t realized_pnl;
+  int64_t fee;
+  int64_t amount;
+  int64_t position_size;
+  int64_t entry_notional;
+  bool operator==(const FillEvent&) const = default;
+};
+
+struct LiquidationEvent {
+  std::optional<MarketId> isolated_market;
+  int64_t equity;
+  int64_t maintenance_margin;
+  bool operator==(const LiquidationEvent&) const = default;
+};
+
+struct FundingEvent {
+  MarketId market;
+  int64_t amount;
+  bool operator==(const FundingEvent&) const = default;
+};
+
+struct DepositEvent {
+  int64_t amount;
+  bool operator==(const DepositEvent&) const = default;
+};
+
+struct WithdrawalEvent {
+  int64_t amount;
+  bool operator==(const WithdrawalEvent&) const = default;
+};
+
+struct WriteOffEvent {
+  int64_t amount;
+  bool operator==(const WriteOffEvent&) const = default;
+};
+
+using TradingEvent =
+    std::variant<OrderAcceptedEvent, OrderModifiedEvent, OrderCancelledEvent, OrderTriggeredEvent, FillEvent,
+                 LiquidationEvent, FundingEvent, DepositEvent, WithdrawalEvent, WriteOffEvent>;
+
+// Empty for an event that does not settle.
+inline std::optional<int64_t> get_cash_change(const TradingEvent& event) {
+  std::optional<int64_t> change;
+  std::visit(
+      [&](const auto& value) {
+        if constexpr (requires { value.amount; }) change = value.amount;
+      },
+      event);
+  return change;
+}
+
+using Refusal = std::variant<TradingRefusal, ActionRefusal>;
+
+struct OrderOutcome {
+  Hash order_id;
+  uint32_t position;
+  std::optional<Refusal> refusal;
+  uint32_t first_event_index;
+  uint32_t event_count;
+  bool operator==(const OrderOutcome&) const = default;
+};
+
+struct PositionUpdate {
+  MarketId market;
+  int64_t size;
+  int64_t entry_notional;
+  bool operator==(const PositionUpdate&) const = default;
+};
+
+struct WithdrawalAuthorization {
+  ByteArray<16> id;
+  int64_t amount;
+  Hash destination;
+  bool operator==(const WithdrawalAuthorization&) const = default;
+};
+
+struct AccountUpdate {
+  AccountId account;
+  Height height;
+  bool is_registered;
+  Height previous_height;
+  ByteArray<16> salt;
+  std::vector<OrderOutcome> outcomes;
+  std::vector<TradingEvent> events;
+  int64_t balance;
+  std::vector<PositionUpdate> positions;
+  uint64_t first_note_index;
+  std::vector<Hash> stealth_addresses;
+  std::vector<WithdrawalAuthorization> withdrawals;
+  bool operator==(const AccountUpdate&) const = default;
+};
+
+}  // namespace tuvalo::audit
