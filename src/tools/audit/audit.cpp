@@ -154,6 +154,7 @@ class Auditor {
       check_published_data(data.block, data.records, findings_);
       data.block.bodies.reset();
       std::ranges::stable_sort(data.orders.executed, {}, &ExecutedOrder::position);
+      check_block_order(data.orders.executed, findings_);
     }
     checking_promises_.run_in_order(index, [&] {
       for (const HeightData& data : chunk) promises_.add_block(data.block.result.block, data.records);

@@ -168,9 +168,15 @@ struct StakingEvent {
   uint64_t amount;
 };
 
+struct SetMarketState {
+  MarketId market;
+  MarketState state;
+  int64_t settlement_price;
+};
+
 struct ScheduledProposal {
   Height effective_height;
-  std::variant<Hash, MarketParameters, ChainParameters> proposal;
+  std::variant<Hash, MarketParameters, ChainParameters, uint8_t, SetMarketState> proposal;
 };
 
 struct PendingEpoch {
@@ -180,7 +186,7 @@ struct PendingEpoch {
 };
 
 struct PublicResult {
-  bool is_epoch_start;
+  uint8_t flags;
   std::vector<OraclePrice> oracle_prices;
   std::vector<FundingRate> funding_rates;
   std::vector<MarketChange> market_changes;
@@ -190,6 +196,14 @@ struct PublicResult {
   std::vector<ScheduledProposal> passed_proposals;
   std::optional<PendingEpoch> pending_epoch;
   std::vector<Hash> withdrawal_hashes;
+  std::vector<SetMarketState> market_states;
+
+  static void visit_fields(auto& self, const auto& visit) {
+    visit(self.flags, self.oracle_prices, self.funding_rates, self.market_changes, self.parameters,
+          self.insurance_deposit, self.staking_events, self.passed_proposals, self.pending_epoch,
+          self.withdrawal_hashes);
+    if ((self.flags & 2) != 0) visit(self.market_states);
+  }
 };
 
 struct StealthOutput {

@@ -106,15 +106,43 @@ void ExchangeModel::cancel_order(Account& account, uint64_t id, CancelReason rea
   reduce_order(account, id, order.size);
 }
 
-void ExchangeModel::cancel_orders(Account& account, std::optional<MarketId> market, CancelReason reason) {
-  const bool is_reduce_only = reason == CancelReason::reduce_only;
-  if (is_reduce_only && account.reduce_only_count == 0) return;
+void ExchangeModel::cancel_orders(Account& account, std::optional<MarketId> market, CancelReason reason,
+                                  CancelScope scope) {
+  const auto is_selected = [&](MarketId order_market, bool is_reduce_only) {
+    return market.value_or(order_market) == order_market && (is_reduce_only || reason != CancelReason::reduce_only);
+  };
   std::vector<uint64_t> ids;
-  for (const auto& [id, order] : account.orders) {
-    if (market.value_or(order.market) == order.market && (order.is_reduce_only || !is_reduce_only)) ids.push_back(id);
+  if (scope != CancelScope::triggers && (reason != CancelReason::reduce_only || account.reduce_only_count > 0)) {
+    for (const auto& [id, order] : account.orders) {
+      if (is_selected(order.market, order.is_reduce_only)) ids.push_back(id);
+    }
   }
   std::ranges::sort(ids);
-  for (const uint64_t id : ids) cancel_order(account, id, reason);
+  for (const uint64_t id : std::exchange(ids, {})) cancel_order(account, id, reason);
+  if (scope == CancelScope::resting) return;
+  for (const auto& [id, trigger] : account.triggers) {
+    if (is_selected(trigger.order.market, trigger.order.reduce_only)) ids.push_back(id);
+  }
+  for (const uint64_t id : ids) cancel_trigger(account, id, reason);
+}
+
+void ExchangeModel::insert_trigger(Account& account, const PlaceOrder& order) {
+  const TriggerOrder trigger{order, next_sequence++};
+  account.triggers.emplace(order.client_order_id, trigger);
+  markets[order.market].triggers[get_index(trigger.get_direction())].emplace(
+      trigger.get_priority(), std::pair(account.trader, order.client_order_id));
+}
+
+PlaceOrder ExchangeModel::remove_trigger(Account& account, uint64_t id) {
+  const TriggerOrder trigger = account.triggers.at(id);
+  account.triggers.erase(id);
+  markets[trigger.order.market].triggers[get_index(trigger.get_direction())].erase(trigger.get_priority());
+  return trigger.order;
+}
+
+void ExchangeModel::cancel_trigger(Account& account, uint64_t id, CancelReason reason) {
+  const PlaceOrder order = remove_trigger(account, id);
+  emit_event(account, OrderCancelledEvent{id, order.market, reason, order.size});
 }
 
 PlannedFill ExchangeModel::plan_fill(Exposure exposure, FillEvent terms) const {

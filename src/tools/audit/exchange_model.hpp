@@ -28,6 +28,16 @@ struct RestingOrder {
   Priority get_priority() const { return {-get_sign(side) * price, sequence}; }
 };
 
+struct TriggerOrder {
+  PlaceOrder order;
+  uint64_t sequence = 0;
+
+  // A trigger with the direction `buy` fires when the mark rises to it.
+  Side get_direction() const { return order.trigger == TriggerType::stop ? order.side : get_opposite(order.side); }
+  Priority get_priority() const { return {get_sign(get_direction()) * order.trigger_price, sequence}; }
+  bool is_reached(int64_t mark) const { return get_sign(get_direction()) * (mark - order.trigger_price) >= 0; }
+};
+
 struct Account {
   TraderIndex trader = 0;
   int64_t cash = 0;
@@ -36,6 +46,7 @@ struct Account {
   boost::container::flat_map<MarketId, Position> positions;
   boost::unordered_flat_map<uint64_t, RestingOrder> orders;
   size_t reduce_only_count = 0;
+  boost::container::flat_map<uint64_t, TriggerOrder> triggers;
   absl::btree_map<uint64_t, uint64_t> used_id_runs;  // From the first id of a run to its last.
   boost::unordered_flat_set<uint64_t> blocked_ids;
   Height update_height = 0;    // Of the last block that touched it.
@@ -46,10 +57,14 @@ struct Account {
   bool is_touched = false;
   std::vector<OrderOutcome> outcomes;
   std::vector<TradingEvent> events;
+  std::vector<Withdraw> withdrawals;
 };
 
 struct Market : MarketRisk {
-  std::array<absl::btree_map<Priority, std::pair<TraderIndex, uint64_t>>, 2> books;  // By side.
+  using Queue = absl::btree_map<Priority, std::pair<TraderIndex, uint64_t>>;
+
+  std::array<Queue, 2> books;     // By side.
+  std::array<Queue, 2> triggers;  // By direction.
   Int128 premium_sum_ppb = 0;
   int64_t premium_count = 0;
 };
@@ -65,6 +80,7 @@ struct ExchangeModel {
   std::vector<Market> markets;
   std::vector<Account> accounts;
   std::vector<TraderIndex> touched_traders;
+  int version = 1;
   Height height = 0;
   uint64_t time_ms = 0;
   uint64_t mark_version = 1;  // Rises when a mark or a funding index changes.
@@ -81,8 +97,12 @@ struct ExchangeModel {
   // Removes the order if `size` is all that remains of it.
   void reduce_order(Account& account, uint64_t id, int64_t size);
   void cancel_order(Account& account, uint64_t id, CancelReason reason);
-  // In ascending order of id.
-  void cancel_orders(Account& account, std::optional<MarketId> market, CancelReason reason);
+  // Resting orders and then trigger orders, each in ascending order of id.
+  void cancel_orders(Account& account, std::optional<MarketId> market, CancelReason reason,
+                     CancelScope scope = CancelScope::all);
+  void insert_trigger(Account& account, const PlaceOrder& order);
+  PlaceOrder remove_trigger(Account& account, uint64_t id);
+  void cancel_trigger(Account& account, uint64_t id, CancelReason reason);
 
   PlannedFill plan_fill(Exposure exposure, FillEvent terms) const;
   PlannedFill plan_maker_fill(Exposure exposure, const RestingOrder& order, int64_t size) const;

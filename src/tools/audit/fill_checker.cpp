@@ -13,6 +13,8 @@ constexpr Height solvency_scan_blocks = 50;
 // An account below two-thirds of maintenance margin must be traded out within this many blocks.
 constexpr Height max_insolvent_blocks = 200;
 
+constexpr int64_t min_withdrawal = 1'000'000;
+
 constexpr size_t scan_thread_count = 4;
 constexpr size_t prefetch_distance = 4;
 
@@ -84,7 +86,7 @@ FillChecker::Objection FillChecker::apply_deposits(std::span<const UpdateRecord*
   for (const UpdateRecord* record : updates) {
     for (const TradingEvent& event : record->update.events) {
       const auto* deposit = std::get_if<DepositEvent>(&event);
-      if (deposit == nullptr) break;
+      if (deposit == nullptr) continue;
       if (requested_deposits_.extract({record->trader, deposit->amount}).empty())
         return fmt::format("trader {} was credited {}, which no history deposited", record->trader, deposit->amount);
       model_.add_cash(get_account(record->trader), deposit->amount);
@@ -94,8 +96,39 @@ FillChecker::Objection FillChecker::apply_deposits(std::span<const UpdateRecord*
   return {};
 }
 
+// Bad debt and the queue of withdrawals are not modelled, so those two refusals are taken from the update.
+std::optional<Refusal> FillChecker::apply_withdrawal(Account& account, const Withdraw& request,
+                                                     std::optional<Refusal> reported_refusal) {
+  if (request.amount < min_withdrawal) return ActionRefusal::below_min_withdrawal;
+  if (reported_refusal == Refusal(ActionRefusal::withdrawal_queue_full) ||
+      reported_refusal == Refusal(TradingRefusal::withdrawals_gated))
+    return reported_refusal;
+  const Margin margin = model_.get_margin(account);
+  Int128 notional = 0;
+  for (const auto& [id, position] : account.positions) {
+    const Market& market = model_.markets[id];
+    if (position.size != 0 && !market.is_fresh(model_.time_ms)) return TradingRefusal::stale_oracle;
+    notional += market.compute_notional(market.mark, std::abs(position.size));
+  }
+  if (margin.equity - request.amount < std::max(margin.initial, divide_ceiling(notional, 10)))
+    return TradingRefusal::insufficient_margin;
+  model_.add_cash(account, -request.amount);
+  model_.emit_event(account, WithdrawalEvent{-request.amount});
+  account.withdrawals.push_back(request);
+  return {};
+}
+
+std::optional<Refusal> FillChecker::apply_order(Account& account, const ExecutedOrder& order) {
+  if (order.reported_refusal == Refusal(ActionRefusal::skipped)) return order.reported_refusal;  // See StreamChecker.
+  if (model_.time_ms > order.expiry_time_ms) return ActionRefusal::expired;
+  if (const auto* request = std::get_if<Withdraw>(&order.action))
+    return apply_withdrawal(account, *request, order.reported_refusal);
+  const auto* action = std::get_if<TradingAction>(&order.action);
+  if (action == nullptr) throw std::runtime_error("a history holds a change of keys, which is not modelled");
+  return matcher_.apply_action(account, *action);
+}
+
 void FillChecker::apply_orders(std::span<const ExecutedOrder> orders) {
-  matcher_.begin_block();
   for (; !orders.empty(); orders = orders.subspan(1)) {
     const ExecutedOrder& order = orders.front();
     Account& account = get_account(order.trader);
@@ -103,11 +136,7 @@ void FillChecker::apply_orders(std::span<const ExecutedOrder> orders) {
     model_.touch_account(account);
     extend_coverage(account, order.run_last_height);
     OrderOutcome outcome{order.id, order.position, std::nullopt, static_cast<uint32_t>(account.events.size())};
-    if (model_.time_ms > order.expiry_time_ms) {
-      outcome.refusal = ActionRefusal::expired;
-    } else if (const Matcher::Decision refusal = matcher_.apply_action(account, order.action)) {
-      outcome.refusal = *refusal;
-    }
+    outcome.refusal = apply_order(account, order);
     outcome.event_count = account.events.size() - outcome.first_event_index;
     account.outcomes.push_back(outcome);
   }
@@ -120,11 +149,16 @@ FillChecker::Objection FillChecker::compare_update(Account& account, const Accou
     if (Objection objection = liquidations.apply_events(account, update.events)) return objection;
   }
   if (Objection difference = find_difference("event", account.events, update.events)) return difference;
+  std::vector<Withdraw> withdrawals;
+  std::ranges::transform(update.withdrawals, std::back_inserter(withdrawals), &WithdrawalAuthorization::request);
+  if (Objection difference = find_difference("withdrawal", account.withdrawals, withdrawals)) return difference;
   if (account.cash != update.balance)
     return fmt::format("expected the balance {}, got {}", account.cash, update.balance);
 
   boost::container::flat_map<MarketId, PositionUpdate> changes;
   for (const TradingEvent& event : account.events) {
+    fired_trigger_count_ += std::holds_alternative<OrderTriggeredEvent>(event);
+    withdrawal_count_ += std::holds_alternative<WithdrawalEvent>(event);
     const auto* fill = std::get_if<FillEvent>(&event);
     if (fill == nullptr) continue;
     ++fill_counts_.at(static_cast<size_t>(fill->type));
@@ -162,6 +196,8 @@ FillChecker::Objection FillChecker::recompute_block(const PublishedResult& resul
                                                     std::span<const ExecutedOrder> orders,
                                                     std::span<const UpdateRecord* const> updates) {
   const uint64_t previous_time_ms = std::exchange(model_.time_ms, result.block.time_ms);
+  model_.version = result.block.get_version();
+  matcher_.begin_block();
   apply_public_result(result);
   if (Objection objection = apply_deposits(updates)) return objection;
   apply_orders(orders);
@@ -171,6 +207,7 @@ FillChecker::Objection FillChecker::recompute_block(const PublishedResult& resul
   if (Objection difference = find_difference("funding rate", rates, result.public_result.funding_rates))
     return difference;
 
+  matcher_.fire_triggers();
   LiquidationChecker liquidations(model_);
   for (const UpdateRecord* record : updates) {
     if (const Objection objection = compare_update(get_account(record->trader), record->update, liquidations))
@@ -196,6 +233,7 @@ void FillChecker::end_block() {
     }
     account.outcomes.clear();
     account.events.clear();
+    account.withdrawals.clear();
   }
 }
 
@@ -265,6 +303,8 @@ void FillChecker::finish(bool is_strict) {
   }
   findings_.add_count("updates_recomputed", update_count_);
   findings_.add_count("funding_rates_recomputed", funding_rate_count_);
+  findings_.add_count("triggers_fired", fired_trigger_count_);
+  findings_.add_count("withdrawals", withdrawal_count_);
   findings_.add_count("taker_fills", fill_counts_[static_cast<size_t>(FillType::taker)]);
   findings_.add_count("liquidation_fills", fill_counts_[static_cast<size_t>(FillType::liquidation)]);
   findings_.add_count("auto_deleverage_fills", fill_counts_[static_cast<size_t>(FillType::auto_deleverage)]);

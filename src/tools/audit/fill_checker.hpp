@@ -30,6 +30,9 @@ class FillChecker {
   Account& get_account(TraderIndex trader);
   void apply_public_result(const PublishedResult& result);
   Objection apply_deposits(std::span<const UpdateRecord* const> updates);
+  std::optional<Refusal> apply_withdrawal(Account& account, const Withdraw& request,
+                                          std::optional<Refusal> reported_refusal);
+  std::optional<Refusal> apply_order(Account& account, const ExecutedOrder& order);
   void apply_orders(std::span<const ExecutedOrder> orders);
   Objection compare_update(Account& account, const AccountUpdate& update, LiquidationChecker& liquidations);
   Objection recompute_block(const PublishedResult& result, std::span<const ExecutedOrder> orders,
@@ -51,7 +54,9 @@ class FillChecker {
   uint64_t update_count_ = 0;
   uint64_t skipped_update_count_ = 0;
   uint64_t funding_rate_count_ = 0;
-  std::array<uint64_t, 4> fill_counts_{};  // By FillType.
+  uint64_t fired_trigger_count_ = 0;
+  uint64_t withdrawal_count_ = 0;
+  std::array<uint64_t, 5> fill_counts_{};  // By FillType.
 };
 
 }  // namespace tuvalo::audit

@@ -25,6 +25,16 @@ void add_record(RecordsByHeight& records, const PromiseRecord& promise) {
   records[promise.height].promises.push_back(promise);
 }
 
+OrderRecord read_version_2_order(std::string_view& input) {
+  const auto read_values = [&](auto&... values) { (read_value(input, values), ...); };
+  uint8_t record_index = 0;
+  OrderRecord order{};
+  read_values(record_index, order.id, order.trader, order.expiry_height, order.expiry_time_ms,
+              std::get<TradingAction>(order.action), order.intended_time_us, order.preconfirmation, order.refusal,
+              order.resolution, order.resolution_time_us, order.saved_height);
+  return order;
+}
+
 template <class T>
 void append_elements(std::vector<T>& target, std::vector<T>& source) {
   if (target.empty()) return target.swap(source);
@@ -41,10 +51,11 @@ uint32_t compute_frame_checksum(Height first_height, std::string_view records) {
 HistoryFile::HistoryFile(const std::filesystem::path& path) : path_(path), file_(path, std::ios::binary) {
   if (!file_) throw std::runtime_error(fmt::format("cannot read {}: {}", path.string(), std::strerror(errno)));
   std::string magic(history_magic.size(), '\0');
-  if (!file_.read(magic.data(), std::ssize(magic)) || magic != history_magic) {
+  if (!file_.read(magic.data(), std::ssize(magic)) || (magic != history_magic && magic != second_history_magic)) {
     throw std::runtime_error(
         fmt::format("{} is not a history: it does not start with '{}'", path.string(), history_magic));
   }
+  is_version_2_ = magic == second_history_magic;
   uint64_t offset = magic.size();
   for (FrameHeader header = read_header(offset); header.first_height != summary_frame_height;
        header = read_header(offset)) {
@@ -76,7 +87,11 @@ HeightRecords HistoryFile::read_records(Height height) {
     const std::string frame = read_frame(unread_offsets_.extract(unread_offsets_.begin()).mapped());
     for (std::string_view input = frame; !input.empty();) {
       HistoryRecord record;
-      read_value(input, record);
+      if (is_version_2_ && input.front() == 0) {
+        record = read_version_2_order(input);
+      } else {
+        read_value(input, record);
+      }
       std::visit([this](auto& alternative) { add_record(records_, alternative); }, record);
     }
   }

@@ -9,7 +9,9 @@
 
 namespace tuvalo::audit {
 
-inline constexpr std::string_view history_magic = "tuvalo-history-2";
+inline constexpr std::string_view history_magic = "tuvalo-history-3";
+// Its orders have a TradingAction and no stream position.
+inline constexpr std::string_view second_history_magic = "tuvalo-history-2";
 inline constexpr Height summary_frame_height = UINT64_MAX;
 
 enum class Resolution : uint8_t { unresolved, finalized, dropped, unknown, not_sent };
@@ -31,7 +33,8 @@ struct OrderRecord {
   TraderIndex trader;
   Height expiry_height;
   uint64_t expiry_time_ms;
-  TradingAction action;
+  AccountOperation action;
+  StreamPosition stream;
   int64_t intended_time_us;
   std::optional<Preconfirmation> preconfirmation;
   std::optional<uint8_t> refusal;
@@ -63,6 +66,7 @@ struct StallRecord {
   bool was_reported;
 };
 
+// A promise of a whole batch, as protocol version 1 made them.
 struct PromiseRecord {
   Height height;
   uint32_t epoch;
@@ -107,6 +111,7 @@ class HistoryFile {
 
   std::filesystem::path path_;
   std::ifstream file_;
+  bool is_version_2_ = false;
   RunSummary summary_{};
   std::multimap<Height, uint64_t> unread_offsets_;
   std::map<Height, HeightRecords> records_;

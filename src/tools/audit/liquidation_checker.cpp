@@ -42,14 +42,16 @@ LiquidationChecker::Objection LiquidationChecker::apply_event(Account& account, 
 }
 
 LiquidationChecker::Objection LiquidationChecker::apply_cancel(Account& account, const OrderCancelledEvent& event) {
-  const auto entry = account.orders.find(event.client_order_id);
-  if (entry == account.orders.end()) return "that order is not in the book";
-  const Exposure exposure = model_.get_exposure(account, entry->second.market);
   if (event.reason == CancelReason::liquidation) {
-    if (exposure.margin.equity >= exposure.margin.maintenance) return "the account has its maintenance margin";
+    const Margin& margin = model_.get_margin(account);
+    if (margin.equity >= margin.maintenance) return "the account has its maintenance margin";
+    if (account.orders.empty() && account.triggers.empty()) return "the account has no order";
     model_.cancel_orders(account, std::nullopt, event.reason);
     return {};
   }
+  const auto entry = account.orders.find(event.client_order_id);
+  if (entry == account.orders.end()) return "that order is not in the book";
+  const Exposure exposure = model_.get_exposure(account, entry->second.market);
   const bool is_unable_to_reduce =
       entry->second.is_reduce_only && exposure.position.get_closable_size(entry->second.side) == 0;
   if (event.reason != (is_unable_to_reduce ? CancelReason::reduce_only : CancelReason::insufficient_margin))
@@ -76,7 +78,7 @@ LiquidationChecker::Objection LiquidationChecker::apply_maker_fill(Account& acco
 LiquidationChecker::Objection LiquidationChecker::check_liquidation_terms(Account& account, const FillEvent& fill) {
   const Market& market = model_.markets[fill.market];
   const Exposure exposure = model_.get_exposure(account, fill.market);
-  if (!account.orders.empty()) return "the account's orders were not cancelled first";
+  if (!account.orders.empty() || !account.triggers.empty()) return "the account's orders were not cancelled first";
   const auto has_fee_for = [&](int64_t bankruptcy_price) {
     const Int128 surplus = get_sign(fill.side) * market.compute_notional(bankruptcy_price - fill.price, fill.size);
     return fill.fee == std::min<Int128>(market.compute_fee(fill.price, fill.size, liquidation_fee_ppm), surplus);

@@ -13,6 +13,9 @@ constexpr size_t max_account_order_count = 131'072;
 constexpr size_t max_account_blocked_count = 65'536;
 constexpr int64_t max_block_step_count = 65'536;
 constexpr int64_t min_order_step_count = 64;
+constexpr size_t max_account_trigger_count = 256;
+constexpr int max_block_trigger_count = 4'096;
+constexpr uint32_t min_switch_timeout_ms = 100;
 constexpr Height blocked_id_blocks = 40;
 
 bool is_id_used(const Account& account, uint64_t id) {
@@ -41,6 +44,11 @@ void Matcher::begin_block() {
        blocked_ids_.pop_front()) {
     model_.accounts[blocked_ids_.front().trader].blocked_ids.erase(blocked_ids_.front().id);
   }
+  while (!switch_queue_.empty() && switch_queue_.begin()->first <= model_.time_ms) {
+    const SwitchKey key = switch_queue_.extract(switch_queue_.begin()).value().second;
+    switch_deadlines_ms_.erase(key);
+    model_.cancel_orders(model_.accounts[key.first], key.second, CancelReason::dead_man_switch, CancelScope::resting);
+  }
 }
 
 Matcher::Decision Matcher::apply_action(Account& account, const TradingAction& action) {
@@ -53,12 +61,26 @@ Matcher::Decision Matcher::apply_action(Account& account, const TradingAction& a
       action);
 }
 
-Matcher::Decision Matcher::check_fields(const RestingOrder& order) const {
+Matcher::Decision Matcher::check_fields(const PlaceOrder& order) const {
+  const auto check_price = [&](int64_t price) -> Decision {
+    if (price <= 0) return TradingRefusal::invalid_price;
+    return model_.markets[order.market].compute_notional(price, 1) > max_lot_value ? TradingRefusal::overflow
+                                                                                   : Decision();
+  };
   if (order.size <= 0) return TradingRefusal::invalid_size;
   if (order.size > max_size) return TradingRefusal::overflow;
-  if (order.price <= 0) return TradingRefusal::invalid_price;
-  if (model_.markets[order.market].compute_notional(order.price, 1) > max_lot_value) return TradingRefusal::overflow;
-  return {};
+  if (order.type == OrderType::market && (order.price != 0 || order.time_in_force == TimeInForce::post_only))
+    return TradingRefusal::invalid_order_type;
+  if (const Decision refusal = order.type == OrderType::limit ? check_price(order.price) : Decision()) return refusal;
+  if (order.trigger != TriggerType::none) return check_price(order.trigger_price);
+  return order.trigger_price == 0 ? Decision() : TradingRefusal::invalid_order_type;
+}
+
+int64_t Matcher::compute_limit_price(const PlaceOrder& order) const {
+  if (order.type == OrderType::limit) return order.price;
+  const Market& market = model_.markets[order.market];
+  const int64_t distance_bps = std::min<int64_t>(order.max_slippage_bps, market.parameters.price_band_bps);
+  return std::max<int64_t>(market.mark + get_sign(order.side) * (market.mark * distance_bps / bps_scale), 1);
 }
 
 Matcher::Decision Matcher::check_margin(Account& account, const RestingOrder& order, int64_t replaced_size) const {
@@ -175,24 +197,43 @@ void Matcher::execute_order(Account& account, RestingOrder order, bool can_rest,
   model_.insert_order(account, order);
 }
 
-Matcher::Decision Matcher::apply(Account& account, const PlaceOrder& action) {
-  if (action.type != 0 || action.trigger != 0) throw std::runtime_error("market and trigger orders are not modelled");
+// `action` is a new order without a trigger, or one whose trigger has fired.
+Matcher::Decision Matcher::enter_order(Account& account, const PlaceOrder& action) {
   const bool is_post_only = action.time_in_force == TimeInForce::post_only;
-  const bool can_rest = is_post_only || action.time_in_force == TimeInForce::gtc;
-  const RestingOrder order{action.client_order_id, action.market, action.side, is_post_only,
-                           action.reduce_only,     action.price,  action.size};
-  if (const Decision refusal = check_fields(order)) return refusal;
-  if (is_id_used(account, order.id)) return TradingRefusal::duplicate_client_order_id;
-  if (account.blocked_ids.contains(order.id)) return TradingRefusal::cancelled_before_arrival;
+  const bool can_rest = action.type == OrderType::limit && (is_post_only || action.time_in_force == TimeInForce::gtc);
+  const RestingOrder order{action.client_order_id,      action.market, action.side, is_post_only, action.reduce_only,
+                           compute_limit_price(action), action.size};
   if (can_rest && account.orders.size() >= max_account_order_count) return TradingRefusal::too_many_orders;
   if (const Decision refusal = check_entry(account, order, 0)) return refusal;
   const int64_t step_budget = get_step_budget();
   if (action.time_in_force == TimeInForce::fok && !can_fill_completely(account, order))
     return TradingRefusal::fill_or_kill_unfilled;
-  add_used_id(account, order.id);
-  model_.emit_event(account, OrderAcceptedEvent{action});
+  if (action.trigger == TriggerType::none) model_.emit_event(account, OrderAcceptedEvent{action});
   execute_order(account, order, can_rest, step_budget);
   return {};
+}
+
+Matcher::Decision Matcher::place_trigger(Account& account, const PlaceOrder& action) {
+  const Market& market = model_.markets[action.market];
+  if (account.triggers.size() >= max_account_trigger_count) return TradingRefusal::too_many_orders;
+  if (!market.is_fresh(model_.time_ms)) return TradingRefusal::stale_oracle;
+  if (TriggerOrder{action}.is_reached(market.mark)) return TradingRefusal::would_trigger_immediately;
+  const Exposure exposure = model_.get_exposure(account, action.market);
+  if (exposure.margin.equity <= 0 && (!action.reduce_only || exposure.position.size == 0))
+    return TradingRefusal::insufficient_margin;
+  model_.insert_trigger(account, action);
+  model_.emit_event(account, OrderAcceptedEvent{action});
+  return {};
+}
+
+Matcher::Decision Matcher::apply(Account& account, const PlaceOrder& action) {
+  if (const Decision refusal = check_fields(action)) return refusal;
+  if (is_id_used(account, action.client_order_id)) return TradingRefusal::duplicate_client_order_id;
+  if (account.blocked_ids.contains(action.client_order_id)) return TradingRefusal::cancelled_before_arrival;
+  const Decision refusal =
+      action.trigger == TriggerType::none ? enter_order(account, action) : place_trigger(account, action);
+  if (!refusal) add_used_id(account, action.client_order_id);
+  return refusal;
 }
 
 Matcher::Decision Matcher::apply(Account& account, const ModifyOrder& action) {
@@ -202,7 +243,8 @@ Matcher::Decision Matcher::apply(Account& account, const ModifyOrder& action) {
   RestingOrder order = old_order;
   order.price = action.price;
   order.size = action.size;
-  if (const Decision refusal = check_fields(order)) return refusal;
+  if (const Decision refusal = check_fields({order.id, order.market, order.side, order.price, order.size}))
+    return refusal;
   const bool keeps_priority = order.price == old_order.price && order.size < old_order.size;
   if (const Decision refusal = keeps_priority ? Decision() : check_entry(account, order, old_order.size))
     return refusal;
@@ -219,6 +261,11 @@ Matcher::Decision Matcher::apply(Account& account, const CancelOrder& action) {
     model_.cancel_order(account, id, CancelReason::requested);
     return {};
   }
+  if (const auto entry = account.triggers.find(id);
+      entry != account.triggers.end() && entry->second.order.market == action.market) {
+    model_.cancel_trigger(account, id, CancelReason::requested);
+    return {};
+  }
   if (!is_id_used(account, id) && account.blocked_ids.size() < max_account_blocked_count &&
       account.blocked_ids.insert(id).second) {
     blocked_ids_.push_back({model_.height, account.trader, id});
@@ -227,8 +274,41 @@ Matcher::Decision Matcher::apply(Account& account, const CancelOrder& action) {
 }
 
 Matcher::Decision Matcher::apply(Account& account, const CancelAll& action) {
-  if (action.scope != CancelScope::triggers) model_.cancel_orders(account, action.market, CancelReason::cancel_all);
+  model_.cancel_orders(account, action.market, CancelReason::cancel_all, action.scope);
   return {};
+}
+
+Matcher::Decision Matcher::apply(Account& account, const SetDeadManSwitch& action) {
+  if (action.timeout_ms != 0 && action.timeout_ms < min_switch_timeout_ms) return TradingRefusal::invalid_timeout;
+  const SwitchKey key{account.trader, action.market};
+  if (const auto armed = switch_deadlines_ms_.extract(key)) switch_queue_.erase({armed.mapped(), key});
+  if (action.timeout_ms != 0)
+    switch_queue_.emplace(switch_deadlines_ms_[key] = model_.time_ms + action.timeout_ms, key);
+  return {};
+}
+
+void Matcher::fire_trigger(Account& account, uint64_t id) {
+  const PlaceOrder order = model_.remove_trigger(account, id);
+  model_.emit_event(account, OrderTriggeredEvent{id, order.market});
+  if (const Decision refusal = enter_order(account, order))
+    model_.emit_event(account,
+                      OrderCancelledEvent{id, order.market, CancelReason::trigger_refused, order.size, refusal});
+}
+
+void Matcher::fire_triggers() {
+  int fired_count = 0;
+  for (size_t offset = 0; offset < model_.markets.size(); ++offset) {
+    const Market& market = model_.markets[(model_.height + offset) % model_.markets.size()];
+    if (!market.is_fresh(model_.time_ms)) continue;
+    for (const Side direction : {Side::buy, Side::sell}) {
+      const Market::Queue& queue = market.triggers[get_index(direction)];
+      while (!queue.empty() && queue.begin()->first.first <= get_sign(direction) * market.mark) {
+        if (fired_count++ == max_block_trigger_count || block_step_count_ >= max_block_step_count) return;
+        const auto [trader, id] = queue.begin()->second;
+        fire_trigger(model_.accounts[trader], id);
+      }
+    }
+  }
 }
 
 }  // namespace tuvalo::audit

@@ -1,7 +1,9 @@
-// Recomputes what an action does: limit orders with every time in force, reduce-only, modify, cancel and cancel-all.
+// Recomputes what an action does: limit, market and trigger orders, modify, cancel, cancel-all and the dead-man switch.
 #pragma once
 
 #include <deque>
+#include <map>
+#include <set>
 
 #include "audit/exchange_model.hpp"
 
@@ -14,10 +16,11 @@ class Matcher {
   explicit Matcher(ExchangeModel& model) : model_(model) {}
 
   void begin_block();
-  // Throws std::runtime_error for a market or trigger order, which no history holds.
   Decision apply_action(Account& account, const TradingAction& action);
+  void fire_triggers();
 
  private:
+  using SwitchKey = std::pair<TraderIndex, std::optional<MarketId>>;
   struct BlockedId {
     Height height = 0;
     TraderIndex trader = 0;
@@ -35,8 +38,13 @@ class Matcher {
   Decision apply(Account& account, const ModifyOrder& action);
   Decision apply(Account& account, const CancelOrder& action);
   Decision apply(Account& account, const CancelAll& action);
+  Decision apply(Account& account, const SetDeadManSwitch& action);
+  Decision place_trigger(Account& account, const PlaceOrder& action);
+  Decision enter_order(Account& account, const PlaceOrder& action);
+  void fire_trigger(Account& account, uint64_t id);
 
-  Decision check_fields(const RestingOrder& order) const;
+  Decision check_fields(const PlaceOrder& order) const;
+  int64_t compute_limit_price(const PlaceOrder& order) const;
   Decision check_margin(Account& account, const RestingOrder& order, int64_t replaced_size) const;
   Decision check_entry(Account& account, const RestingOrder& order, int64_t replaced_size) const;
   bool is_crossing(const RestingOrder& order) const;
@@ -49,6 +57,8 @@ class Matcher {
   ExchangeModel& model_;
   int64_t block_step_count_ = 0;
   std::deque<BlockedId> blocked_ids_;
+  std::map<SwitchKey, uint64_t> switch_deadlines_ms_;
+  std::set<std::pair<uint64_t, SwitchKey>> switch_queue_;
 };
 
 }  // namespace tuvalo::audit

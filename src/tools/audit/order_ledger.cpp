@@ -16,16 +16,6 @@ std::string describe_order(const OrderRecord& record) {
                      record.refusal ? ", refused" : "");
 }
 
-ExecutedOrder make_executed_order(uint32_t position, const OrderRecord& record) {
-  return {position,
-          record.trader,
-          record.id,
-          record.expiry_time_ms,
-          record.action,
-          record.intended_time_us,
-          record.refusal.has_value()};
-}
-
 }  // namespace
 
 void OrderLedger::add_orders(const HeightRecords& records) {
@@ -35,59 +25,60 @@ void OrderLedger::add_orders(const HeightRecords& records) {
       throw std::runtime_error(fmt::format("the history holds {} twice", describe_order(record)));
     }
     preconfirmations_.add_order(record);
+    streams_.add_sent_order(record);
   }
 }
 
-std::vector<ExecutedOrder> OrderLedger::find_orders_in_bodies(const FullBlock& bodies, uint64_t& known_envelope_count) {
+uint64_t OrderLedger::find_orders_in_bodies(const FullBlock& bodies) {
   const uint32_t epoch = bodies.block.epoch;
   const bool is_previous_key_usable = height_ < epoch_first_height_ + previous_key_blocks;
-  std::vector<ExecutedOrder> executed;
+  uint64_t known_count = 0;
   uint32_t position = 0;
   for (const VerifiedBatch& batch : bodies.batches) {
     for (size_t index = 0; index < batch.envelopes.size(); ++index, ++position) {
       const Envelope& envelope = batch.envelopes[index];
       const auto entry = orders_by_id_.find(envelope.commitment);
-      if (entry != orders_by_id_.end() || has_expired(envelope.commitment)) ++known_envelope_count;
+      known_count += entry == orders_by_id_.end() ? has_expired(envelope.commitment)
+                                                  : entry->second->record.resolution != Resolution::unresolved;
       const bool has_usable_key =
           envelope.key_epoch == epoch || (is_previous_key_usable && envelope.key_epoch + 1 == epoch);
       if (!has_usable_key || std::ranges::binary_search(batch.invalid_indexes, index)) continue;
-      if (entry == orders_by_id_.end() || entry->second->executed_height != 0) continue;
-      entry->second->executed_height = height_;
-      executed.push_back(make_executed_order(position, entry->second->record));
+      if (entry != orders_by_id_.end() && entry->second->arrival.height == 0)
+        entry->second->arrival = {height_, position};
     }
   }
-  return executed;
+  return known_count;
 }
 
 bool OrderLedger::has_expired(const Hash& id) const {
   return std::ranges::any_of(expired_ids_, [&](const auto& ids) { return ids.contains(IdHash()(id)); });
 }
 
-void OrderLedger::check_outcomes(const UpdateRecord& record, bool has_bodies, std::vector<ExecutedOrder>& executed) {
-  for (const OrderOutcome& outcome : record.update.outcomes) {
-    const auto entry = orders_by_id_.find(outcome.order_id);
-    // Another run or client may have sent it. The recomputation finds an outcome that nobody's order explains.
-    if (entry == orders_by_id_.end() && !has_expired(outcome.order_id)) continue;
-    if (entry == orders_by_id_.end() || entry->second->record.trader != record.trader) {
-      findings_.add_violation(Promise::determinism,
-                              "order {} executed for trader {} at height {}, outside its expiry window or unsent",
-                              format_value(outcome.order_id), record.trader, height_);
-      continue;
-    }
-    Order& order = *entry->second;
-    if (!has_bodies && order.executed_height == 0) {
-      order.executed_height = height_;
-      executed.push_back(make_executed_order(outcome.position, order.record));
-    }
-    if (order.executed_height == 0) {
-      findings_.add_violation(Promise::finality, "{} was saved at height {}, but that block does not hold it",
-                              describe_order(order.record), height_);
-    } else if (order.outcome_height != 0 || order.executed_height != height_) {
-      findings_.add_violation(Promise::determinism, "{} executed twice, at heights {} and {}",
-                              describe_order(order.record), order.executed_height, height_);
-    }
-    if (order.outcome_height == 0) order.outcome_height = height_;
+// Returns null unless this is the first outcome of one of the history's orders.
+OrderLedger::Order* OrderLedger::accept_outcome(TraderIndex trader, const OrderOutcome& outcome) {
+  const auto entry = orders_by_id_.find(outcome.order_id);
+  // Another run or client may have sent it. The recomputation finds an outcome that nobody's order explains.
+  if (entry == orders_by_id_.end() && !has_expired(outcome.order_id)) return nullptr;
+  if (entry == orders_by_id_.end() || entry->second->record.trader != trader) {
+    findings_.add_violation(Promise::determinism,
+                            "order {} executed for trader {} at height {}, outside its expiry window or unsent",
+                            format_value(outcome.order_id), trader, height_);
+    return nullptr;
   }
+  Order& order = *entry->second;
+  if (order.outcome_height != 0) {
+    findings_.add_violation(Promise::determinism, "{} executed twice, at heights {} and {}",
+                            describe_order(order.record), order.outcome_height, height_);
+    return nullptr;
+  }
+  if (order.arrival.height == 0 &&
+      (pruned_height_ == 0 || pruned_height_ + max_expiry_blocks < order.record.expiry_height)) {
+    findings_.add_violation(Promise::finality, "{} was saved at height {}, but no block holds it",
+                            describe_order(order.record), height_);
+  }
+  order.outcome_height = height_;
+  order.was_skipped = outcome.refusal == Refusal(ActionRefusal::skipped);
+  return &order;
 }
 
 void OrderLedger::check_update_link(const UpdateRecord& record) {
@@ -107,16 +98,6 @@ void OrderLedger::check_update_link(const UpdateRecord& record) {
   }
 }
 
-// docs/promises.md allows this after a failover, which a history does not show, so it is counted and no violation.
-void OrderLedger::count_reordered_orders(std::span<const ExecutedOrder> executed) {
-  for (const ExecutedOrder& order : executed) {
-    int64_t& newest_time_us = newest_executed_times_us_.try_emplace(order.trader, INT64_MIN).first->second;
-    if (order.intended_time_us < newest_time_us)
-      ++counts_[order.was_refused ? "refused_orders_executed_after_later_order" : "orders_executed_after_later_order"];
-    newest_time_us = std::max(newest_time_us, order.intended_time_us);
-  }
-}
-
 void OrderLedger::add_block(const CertifiedBlock& block, const HeightRecords& records, BlockOrders& orders) {
   const Block& header = block.result.block;
   height_ = header.height;
@@ -129,40 +110,49 @@ void OrderLedger::add_block(const CertifiedBlock& block, const HeightRecords& re
   }
   retire_orders(height_ - 1);
 
-  std::vector<ExecutedOrder> executed;
-  if (block.bodies) executed = find_orders_in_bodies(*block.bodies, orders.known_envelope_count);
-  const bool has_bodies = block.bodies || block.result.certificate.header.order_count == 0;
+  if (block.bodies) {
+    orders.known_envelope_count += find_orders_in_bodies(*block.bodies);
+  } else if (block.result.certificate.header.order_count > 0) {
+    pruned_height_ = height_;
+  }
+  std::vector<std::pair<const OrderOutcome*, const Order*>> outcomes;
   for (const UpdateRecord& record : records.updates) {
     check_update_link(record);
-    // An account's first update is its registration, which no history holds as an order.
-    if (record.update.previous_height != 0) check_outcomes(record, has_bodies, executed);
+    for (const OrderOutcome& outcome : record.update.outcomes) {
+      if (const Order* order = accept_outcome(record.trader, outcome)) outcomes.emplace_back(&outcome, order);
+    }
   }
-  if (!has_bodies) std::ranges::sort(executed, {}, &ExecutedOrder::position);
-  if (!has_bodies) orders.known_envelope_count += executed.size();
-  count_reordered_orders(executed);
-  for (ExecutedOrder& order : executed) order.run_last_height = records.run.last_height;
-  orders.executed.insert(orders.executed.end(), executed.begin(), executed.end());
+  if (pruned_height_ == height_) orders.known_envelope_count += outcomes.size();
+  std::ranges::sort(outcomes, {}, [](const auto& entry) { return entry.first->position; });
+  for (const auto& [outcome, order] : outcomes) {
+    const OrderRecord& record = order->record;
+    orders.executed.push_back({outcome->position, record.trader, record.id, record.expiry_time_ms, record.action,
+                               outcome->refusal, records.run.last_height, order->arrival});
+    streams_.add_executed_order(record, height_, orders.executed.back());
+  }
 }
 
 void OrderLedger::check_resolution(const Order& order) {
   const OrderRecord& record = order.record;
+  const Height carried_height = order.arrival.height != 0 ? order.arrival.height : order.outcome_height;
   switch (record.resolution) {
     case Resolution::finalized:
-      preconfirmations_.count_order(record, order.executed_height);
+      preconfirmations_.count_order(record, carried_height);
       if (order.outcome_height == record.saved_height) return;
       return findings_.add_violation(Promise::finality, "{} was saved at height {}, but did not execute there",
                                      describe_order(record), record.saved_height);
     case Resolution::dropped:
-      preconfirmations_.count_order(record, order.executed_height);
-      if (record.expiry_height > height_) {
+      preconfirmations_.count_order(record, carried_height);
+      if (record.expiry_height > height_ && !streams_.can_skip(record)) {
         findings_.add_violation(Promise::no_silence, "{} was dropped before its expiry", describe_order(record));
       }
       [[fallthrough]];
     case Resolution::not_sent:
       ++counts_[record.refusal || record.resolution == Resolution::not_sent ? "orders_refused" : "orders_dropped"];
-      if (order.executed_height == 0) return;
+      // A run may end before the outcome of an action that it already knows to be skipped.
+      if (carried_height == 0 || order.was_skipped || (order.outcome_height == 0 && streams_.can_skip(record))) return;
       return findings_.add_violation(Promise::no_silence, "{} was reported as dropped, but executed at height {}",
-                                     describe_order(record), order.executed_height);
+                                     describe_order(record), std::max(carried_height, order.outcome_height));
     case Resolution::unknown:
       return findings_.add_violation(Promise::no_silence, "the SDK gave up on {}", describe_order(record));
     case Resolution::unresolved:
@@ -194,7 +184,6 @@ void OrderLedger::finish(const HeightRecords& records, const std::vector<ChainEn
     }
   }
   preconfirmations_.finish();
-  counts_.try_emplace("orders_executed_after_later_order");
   counts_["orders_unresolved"] = unresolved_orders_.size();
   for (const auto& [name, count] : counts_) findings_.add_count(std::string(name), count);
 }

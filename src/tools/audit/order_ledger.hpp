@@ -8,24 +8,14 @@
 
 #include "audit/cluster_reader.hpp"
 #include "audit/preconfirmation_counter.hpp"
+#include "audit/stream_checker.hpp"
 
 namespace tuvalo::audit {
-
-struct ExecutedOrder {
-  uint32_t position = 0;
-  TraderIndex trader = 0;
-  Hash id{};
-  uint64_t expiry_time_ms = 0;
-  TradingAction action;
-  int64_t intended_time_us = 0;
-  bool was_refused = false;
-  Height run_last_height = 0;
-};
 
 // What the histories together know of one block.
 struct BlockOrders {
   std::vector<ExecutedOrder> executed;
-  uint64_t known_envelope_count = 0;  // Copies and late orders included.
+  uint64_t known_envelope_count = 0;  // Copies and late orders included, but not those without a known outcome.
 };
 
 class OrderLedger {
@@ -40,8 +30,9 @@ class OrderLedger {
  private:
   struct Order {
     OrderRecord record;
-    Height executed_height = 0;
+    Arrival arrival{};  // Of its first valid copy. Zero if no stored body holds one.
     Height outcome_height = 0;
+    bool was_skipped = false;
   };
   struct IdHash {
     using is_avalanching = void;  // NOLINT(readability-identifier-naming): Boost looks for this name.
@@ -49,22 +40,23 @@ class OrderLedger {
   };
 
   void add_orders(const HeightRecords& records);
-  std::vector<ExecutedOrder> find_orders_in_bodies(const FullBlock& bodies, uint64_t& known_envelope_count);
+  // Returns the number of envelopes that the history explains.
+  uint64_t find_orders_in_bodies(const FullBlock& bodies);
   bool has_expired(const Hash& id) const;
-  void check_outcomes(const UpdateRecord& record, bool has_bodies, std::vector<ExecutedOrder>& executed);
+  Order* accept_outcome(TraderIndex trader, const OrderOutcome& outcome);
   void check_update_link(const UpdateRecord& record);
   void retire_orders(Height last_expiry_height);
   void check_resolution(const Order& order);
-  void count_reordered_orders(std::span<const ExecutedOrder> executed);
 
   Findings& findings_;
   Height height_ = 0;
   Height epoch_first_height_ = 0;
+  Height pruned_height_ = 0;  // The last whose bodies no node holds.
   std::map<Height, std::deque<Order>> orders_by_expiry_;
   boost::unordered_flat_map<Hash, Order*, IdHash> orders_by_id_;
   std::vector<Order> unresolved_orders_;
   PreconfirmationCounter preconfirmations_{findings_};
-  boost::unordered_flat_map<TraderIndex, int64_t> newest_executed_times_us_;
+  StreamChecker streams_{findings_};
   // Hashes of the ids of orders that expired lately, in two generations.
   std::array<boost::unordered_flat_set<size_t>, 2> expired_ids_;
   boost::unordered_flat_map<TraderIndex, std::pair<Height, int64_t>> last_balances_;

@@ -16,18 +16,32 @@ inline constexpr Height max_expiry_blocks = 40;
 
 enum class Side : uint8_t { buy, sell };
 enum class TimeInForce : uint8_t { gtc, ioc, fok, post_only };
-enum class FillType : uint8_t { maker, taker, liquidation, auto_deleverage };
+enum class FillType : uint8_t { maker, taker, liquidation, auto_deleverage, settlement };
+enum class OrderType : uint8_t { limit, market };
+enum class TriggerType : uint8_t { none, stop, take_profit };
+enum class MarketState : uint8_t { trading, paused, delisted, settled };
 enum class CancelScope : uint8_t { all, resting, triggers };
-enum class ActionRefusal : uint8_t { expired };
+enum class ActionRefusal : uint8_t {
+  expired,
+  below_min_withdrawal = 11,
+  withdrawal_queue_full,
+  skipped,
+  predecessor_failed
+};
 enum class CancelReason : uint8_t {
   requested,
   cancel_all,
-  immediate_or_cancel = 3,
+  dead_man_switch,
+  immediate_or_cancel,
   self_trade,
   reduce_only,
   insufficient_margin,
   liquidation,
-  match_limit
+  match_limit,
+  trigger_refused,
+  total_size_filled,
+  market_settled,
+  insufficient_collateral
 };
 enum class TradingRefusal : uint8_t {
   unknown_market = 1,
@@ -36,7 +50,11 @@ enum class TradingRefusal : uint8_t {
   cancelled_before_arrival,
   invalid_price,
   invalid_size,
-  overflow = 11,
+  invalid_amount,
+  invalid_order_type,
+  invalid_leverage,
+  invalid_timeout,
+  overflow,
   below_min_notional,
   outside_price_band,
   stale_oracle,
@@ -44,7 +62,15 @@ enum class TradingRefusal : uint8_t {
   reduce_only_would_increase,
   post_only_would_cross,
   fill_or_kill_unfilled,
-  too_many_orders = 20
+  would_trigger_immediately,
+  too_many_orders,
+  withdrawals_gated = 23,
+  market_paused,
+  market_delisted,
+  market_settled,
+  insufficient_collateral,
+  dead_man_switch_fired,
+  work_limit
 };
 
 struct PlaceOrder {
@@ -55,9 +81,9 @@ struct PlaceOrder {
   int64_t size;
   TimeInForce time_in_force;
   bool reduce_only;
-  uint8_t type;
+  OrderType type;
   uint16_t max_slippage_bps;
-  uint8_t trigger;
+  TriggerType trigger;
   int64_t trigger_price;
   bool operator==(const PlaceOrder&) const = default;
 };
@@ -79,8 +105,37 @@ struct CancelAll {
   CancelScope scope;
 };
 
+struct SetDeadManSwitch {
+  std::optional<MarketId> market;
+  uint32_t timeout_ms;
+};
+
 // The actions that a trace can hold.
-using TradingAction = std::variant<PlaceOrder, CancelOrder, ModifyOrder, CancelAll>;
+using TradingAction = std::variant<PlaceOrder, CancelOrder, ModifyOrder, CancelAll, SetDeadManSwitch>;
+
+struct AuthorizeKey {
+  Hash key;
+  uint64_t expiry_time_ms;
+};
+
+struct RevokeKey {
+  Hash key;
+};
+
+struct Withdraw {
+  int64_t amount;
+  Hash destination;
+  bool operator==(const Withdraw&) const = default;
+};
+
+using AccountOperation = std::variant<TradingAction, AuthorizeKey, RevokeKey, Withdraw>;
+
+struct StreamPosition {
+  uint64_t id;
+  uint64_t sequence;  // Zero for an action in no stream.
+  bool requires_predecessor;
+  uint16_t awaited_count;
+};
 
 struct OrderAcceptedEvent {
   PlaceOrder order;
@@ -189,8 +244,7 @@ struct PositionUpdate {
 
 struct WithdrawalAuthorization {
   ByteArray<16> id;
-  int64_t amount;
-  Hash destination;
+  Withdraw request;
   bool operator==(const WithdrawalAuthorization&) const = default;
 };
 

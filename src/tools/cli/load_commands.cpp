@@ -35,11 +35,15 @@ void add_workload_options(Command& command, load::Options& options) {
                      "The least share of orders that trader 0 sends");
   command.add_option("--top-market-percent", options.top_market_percent,
                      "The least share of orders that market 0 takes");
+  command.add_option("--cancel-all-rate", options.extra_rates.cancel_alls, "Makers' cancel-alls per second");
+  command.add_option("--dead-man-rate", options.extra_rates.dead_man_switches, "Dead-man switches set per second");
+  command.add_option("--deposit-rate", options.extra_rates.deposits, "Deposits per second");
+  command.add_option("--withdrawal-rate", options.extra_rates.withdrawals, "Withdrawals per second");
   command.add_option("--connections", options.connection_count,
-                     "Connections; by default one per validator, and at least one per thread");
+                     "SDK clients of this shard; by default all shards together have at least 64");
   command.add_option("--send-interval-us", options.send_interval_us, "Orders due within this time share a packet");
   command.add_option("--independent-probes", options.has_independent_probes,
-                     "Each connection sends its own status requests, as in a process of its own");
+                     "Each light client sends its own status requests, as in a process of its own");
   command.add_option("--connection-threads", options.connection_thread_count, "By default sized to the rate");
   command.add_option("--signing-threads", options.signing_thread_count, "By default one per core, at most 16");
   command

@@ -27,6 +27,8 @@ void bind_manifest(TomlSchema& schema, Devnet& devnet) {
     table.require("initial_margin_bps", market.initial_margin_bps);
     table.require("maintenance_margin_bps", market.maintenance_margin_bps);
     table.require("price_band_bps", market.price_band_bps);
+    table.bind("maker_fee_ppm", market.maker_fee_ppm);
+    table.bind("taker_fee_ppm", market.taker_fee_ppm);
   });
 }
 

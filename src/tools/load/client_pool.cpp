@@ -1,5 +1,7 @@
 #include "load/client_pool.hpp"
 
+#include "load/client_plan.hpp"
+
 namespace tuvalo::load {
 namespace {
 
@@ -16,8 +18,8 @@ ClientPool::ClientPool(net::Runtime& runtime, const SenderContext& context, cons
   }
 }
 
-Result<> ClientPool::connect(const devnet::Devnet& devnet, uint32_t trader_count) {
-  traders_.resize((uint64_t{trader_count} + options_.shard_count - 1 - options_.shard_index) / options_.shard_count);
+Result<> ClientPool::connect(const devnet::Devnet& devnet, std::span<const uint64_t> action_counts) {
+  traders_.resize((action_counts.size() + options_.shard_count - 1 - options_.shard_index) / options_.shard_count);
   context_.signing_pool.run_parallel(traders_.size(), 64, [&](size_t begin, size_t end) {
     for (size_t position = begin; position < end; ++position) {
       const auto index = static_cast<uint32_t>(position * options_.shard_count + options_.shard_index);
@@ -27,24 +29,33 @@ Result<> ClientPool::connect(const devnet::Devnet& devnet, uint32_t trader_count
   });
 
   const size_t validator_count = devnet.genesis.validators.size();
-  const size_t requested_count =
-      options_.connection_count > 0 ? options_.connection_count : std::max(validator_count, senders_.size());
-  connection_count_ = std::min(requested_count, traders_.size());
-  // The busiest traders have the lowest indexes. Consecutive ones get different validators and threads, and each shard
-  // starts at another validator.
-  const size_t first_validator = options_.shard_index * validator_count / options_.shard_count;
-  for (size_t connection = 0; connection < connection_count_; ++connection) {
-    const size_t sender_index = connection % senders_.size();
-    Sender& sender = *senders_[sender_index];
+  // Clients of similar load get different validators, and each shard starts at another validator.
+  size_t next_validator = options_.shard_index * validator_count / options_.shard_count;
+  const auto shared_activity = options_.has_independent_probes ? nullptr : std::make_shared<client::SharedActivity>();
+  for (const PlannedClient& planned : plan_clients(options_, action_counts, senders_.size())) {
+    Sender& sender = *senders_[planned.thread_index];
     std::vector<const Trader*> members;
-    for (size_t position = connection; position < traders_.size(); position += connection_count_) {
-      traders_[position]->sender_index = sender_index;
-      traders_[position]->client_index = sender.get_client_count();
-      members.push_back(&*traders_[position]);
+    for (const uint32_t index : planned.traders) {
+      Trader& trader = *traders_[index / options_.shard_count];
+      trader.sender_index = planned.thread_index;
+      trader.client_index = sender.get_client_count();
+      trader.origin = {planned.traders.front(), planned.is_light};
+      members.push_back(&trader);
     }
-    TUVALO_TRY(sender.add_client((first_validator + connection) % validator_count, {}, members));
+    client::ClientOptions options{
+        .verifier = context_.verifier,
+        .preferred_validator = static_cast<protocol::ValidatorIndex>(next_validator++ % validator_count)};
+    if (planned.is_light) {
+      options.shared_activity = shared_activity;
+    } else {
+      // A verifier caches checked signatures, which clients in separate processes could not share.
+      options.verifier = TUVALO_TRY(client::ChainVerifier::create(devnet.genesis));
+    }
+    TUVALO_TRY(sender.add_client(std::move(options), members));
+    ++client_counts_[planned.is_light];
   }
-  return senders_.front()->add_client(first_validator, {.idle_probe_delay = block_poll_interval}, {});
+  return senders_.front()->add_client(
+      {.verifier = context_.verifier, .timeouts = {.idle_probe_delay = block_poll_interval}}, {});
 }
 
 PoolProgress ClientPool::get_progress() const {
@@ -70,6 +81,7 @@ PoolProgress ClientPool::get_progress() const {
 Statistics ClientPool::finish() {
   Statistics total;
   for (const auto& sender : senders_) total.merge(sender->finish());
+  for (const bool is_light : {false, true}) total.groups[is_light].client_count = client_counts_[is_light];
   return total;
 }
 

@@ -23,11 +23,10 @@ class ClientPool {
  public:
   ClientPool(net::Runtime& runtime, const SenderContext& context, const Options& options, size_t thread_count);
 
-  // Derives the keys of the shard's traders below `trader_count`, and starts connecting and logging in.
-  [[nodiscard]] Result<> connect(const devnet::Devnet& devnet, uint32_t trader_count);
+  // Derives the keys of the shard's traders, and starts connecting and logging in. See plan_clients().
+  [[nodiscard]] Result<> connect(const devnet::Devnet& devnet, std::span<const uint64_t> action_counts);
 
   size_t get_trader_count() const { return traders_.size(); }
-  size_t get_connection_count() const { return connection_count_; }
   // `index` must belong to the shard.
   const Trader& get_trader(uint32_t index) const { return *traders_.at(index / options_.shard_count); }
   const std::vector<std::unique_ptr<Sender>>& get_senders() const { return senders_; }
@@ -41,7 +40,7 @@ class ClientPool {
   const Options& options_;
   std::vector<std::optional<Trader>> traders_;
   std::vector<std::unique_ptr<Sender>> senders_;
-  size_t connection_count_ = 0;
+  std::array<uint64_t, 2> client_counts_{};  // Direct, then light.
 };
 
 }  // namespace tuvalo::load

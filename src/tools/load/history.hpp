@@ -30,15 +30,16 @@ struct OrderRecord {
   protocol::OrderId id{};
   uint32_t trader = 0;
   protocol::Expiry expiry;
-  protocol::TradingAction action;
+  protocol::AccountOperation action;
+  protocol::StreamPosition stream;
   Duration intended_time{};
   std::optional<PreconfirmationRecord> preconfirmation;
   std::optional<protocol::AdmissionRefusal> refusal;
   Resolution resolution = Resolution::unresolved;
   Duration resolution_time{};
   protocol::Height saved_height;  // If `resolution` is finalized.
-  TUVALO_FIELDS(id, trader, expiry, action, intended_time, preconfirmation, refusal, resolution, resolution_time,
-                saved_height)
+  TUVALO_FIELDS(id, trader, expiry, action, stream, intended_time, preconfirmation, refusal, resolution,
+                resolution_time, saved_height)
 
   // The lowest height at which the order may execute.
   protocol::Height get_first_height() const;
@@ -75,17 +76,7 @@ struct StallRecord {
   TUVALO_FIELDS(height, duration, was_reported)
 };
 
-// The batch that one pre-confirmation names. Its client had verified `height`.
-struct PromiseRecord {
-  protocol::Height height;
-  protocol::Epoch epoch;
-  protocol::Round round;
-  protocol::LaneTip batch;
-  protocol::Hash previous_digest{};
-  TUVALO_FIELDS(height, epoch, round, batch, previous_digest)
-};
-
-using HistoryRecord = std::variant<OrderRecord, UpdateRecord, ResultRecord, DepositRecord, StallRecord, PromiseRecord>;
+using HistoryRecord = std::variant<OrderRecord, UpdateRecord, ResultRecord, DepositRecord, StallRecord>;
 
 // The last frame of a complete history.
 struct RunSummary {

@@ -17,6 +17,8 @@ constexpr Duration setup_timeout = 30s;
 // A chain that is still stalled after this long is not merely restarting, and the run measures it as it is.
 constexpr Duration max_initial_stall = 10s;
 constexpr Duration progress_interval = 2s;
+// Outside a halt, every order has its outcome this long after it was sent.
+constexpr Duration priority_pairing_delay = 5s;
 
 // Orders are handed to the senders in chunks of this size or this span of intended times, whichever is smaller.
 constexpr size_t max_chunk_size = 64;
@@ -56,7 +58,13 @@ Duration choose_signing_lead(const Options& options, size_t signing_thread_count
   return std::min(lead, max_signing_lead);
 }
 
-protocol::TradingAction add_id_offset(protocol::TradingAction action, protocol::ClientOrderId offset) {
+protocol::AccountOperation make_operation(const trace::TraceEvent& event, protocol::ClientOrderId offset) {
+  if (const auto* withdrawal = std::get_if<trace::Withdrawal>(&event.payload)) {
+    protocol::ExternalAddress destination = crypto::hash_encoded("tuvalo/load-destination", event.trader);
+    std::fill_n(destination.begin(), 12, 0);  // An address has 20 bytes.
+    return protocol::Withdraw{withdrawal->amount, destination};
+  }
+  auto action = std::get<protocol::TradingAction>(event.payload);
   const auto add_offset = [offset](auto& alternative) {
     if constexpr (requires { alternative.client_order_id; }) alternative.client_order_id += offset;
   };
@@ -78,11 +86,11 @@ class LoadRun {
         signing_pool_(runtime_.create_pool("signing", choose_signing_thread_count(options), net::Priority::normal)),
         thread_count_(choose_connection_thread_count(options, workload_)),
         signing_lead_(choose_signing_lead(options, signing_pool_.get_thread_count())),
-        clients_(runtime_,
-                 {clock_, signing_pool_, std::move(verifier), monitor_, history, max_unresolved_count / thread_count_,
-                  std::chrono::microseconds(std::max(options.send_interval_us, 1U)),
-                  options.has_independent_probes ? nullptr : std::make_shared<client::SharedActivity>()},
-                 options, thread_count_) {}
+        clients_(
+            runtime_,
+            {clock_, signing_pool_, std::move(verifier), monitor_, priority_, history,
+             max_unresolved_count / thread_count_, std::chrono::microseconds(std::max(options.send_interval_us, 1U))},
+            options, thread_count_) {}
   ~LoadRun() { runtime_.stop(); }
 
   Result<Report> run(std::ostream& output) {
@@ -103,13 +111,13 @@ class LoadRun {
                   .validator_count = static_cast<uint32_t>(devnet_.genesis.validators.size()),
                   .shard_count = options_.shard_count,
                   .shard_indexes = {options_.shard_index},
-                  .connection_count = clients_.get_connection_count(),
                   .duration = send_end_time - start_time_,
                   .cpu_time = cpu_time,
                   .block_count = blocks.block_count,
                   .max_block_gap = blocks.max_gap,
                   .block_intervals = blocks.intervals,
                   .statistics = clients_.finish()};
+    report.statistics.priority = priority_.count_pairs_until(Duration::max());
     finish_history();
     return report;
   }
@@ -150,7 +158,7 @@ class LoadRun {
 
   Result<> log_in() {
     progress_ << "logging traders in\n" << std::flush;
-    TUVALO_TRY(clients_.connect(devnet_, workload_.get_trader_count()));
+    TUVALO_TRY(clients_.connect(devnet_, workload_.get_action_counts()));
     const auto get_login_count = [&] { return clients_.get_progress().login_count; };
     for (uint64_t count = get_login_count(); count < clients_.get_trader_count(); count = get_login_count()) {
       if (!wait_until([&] { return get_login_count() > count; }, setup_timeout)) {
@@ -247,15 +255,15 @@ class LoadRun {
         for (size_t index = 0; index < chunks.size(); ++index) flush_chunk(index);
         if (!wait_for_turn(time)) break;
         chunk_end_time = time + max_chunk_span;
+        priority_.count_pairs_until(time - priority_pairing_delay);
       }
-      const auto* action = std::get_if<protocol::TradingAction>(&event.payload);
-      if (action == nullptr) {
+      if (!is_sent_by_trader(event)) {
         const Duration delay = std::max(Duration::zero(), start_time_ + time - clock_.get_now());
         control_loop_.post_after(delay, [this, event] { feed_event(event); });
         continue;
       }
       const Trader& trader = clients_.get_trader(event.trader);
-      chunks[trader.sender_index].push_back({&trader, time, add_id_offset(*action, id_offset)});
+      chunks[trader.sender_index].push_back({&trader, time, make_operation(event, id_offset)});
       if (chunks[trader.sender_index].size() < max_chunk_size) continue;
       flush_chunk(trader.sender_index);
       if (!wait_for_turn(time)) break;
@@ -298,6 +306,7 @@ class LoadRun {
   size_t thread_count_;
   Duration signing_lead_;
   BlockMonitor monitor_;
+  PriorityMonitor priority_;
   ClientPool clients_;
 
   Instant start_time_;

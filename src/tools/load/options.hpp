@@ -32,6 +32,7 @@ struct Options {
   uint64_t seed = 1;
   uint32_t top_trader_percent = 0;
   uint32_t top_market_percent = 0;
+  trace::ExtraRates extra_rates{};
 
   // A shard sends the actions of traders with `trader % shard_count == shard_index`. Shard 0 also feeds prices.
   uint32_t shard_index = 0;
@@ -42,12 +43,12 @@ struct Options {
   // Zero derives each from the rate and the available cores.
   uint32_t connection_thread_count = 0;
   uint32_t signing_thread_count = 0;
-  // Of this shard, at most one per trader. Zero is one per validator and connection thread.
+  // SDK clients of this shard, at most one per trader. Zero is at least 64 over all shards; see client_plan.hpp.
   uint32_t connection_count = 0;
   // A connection's orders that are due within this time share a packet. The wait counts toward their latency, and shows
   // as send lag.
   uint32_t send_interval_us = 250;
-  // Each connection sends its own status requests, as it would in a process of its own. Off by default, because with
+  // Each light client sends its own status requests, as it would in a process of its own. Off by default, because with
   // thousands of connections those are most of a load host's packets. See journal/many-connections.md.
   bool has_independent_probes = false;
   // How long to wait for outcomes after the last send. Orders without one by then are unresolved.

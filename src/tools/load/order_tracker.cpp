@@ -8,20 +8,23 @@ constexpr size_t max_task_order_count = 64;
 namespace {
 
 bool is_cancel(const OrderRecord& order) {
-  return std::holds_alternative<protocol::CancelOrder>(order.action) ||
-         std::holds_alternative<protocol::CancelAll>(order.action);
+  const auto* action = std::get_if<protocol::TradingAction>(&order.action);
+  return action != nullptr && (std::holds_alternative<protocol::CancelOrder>(*action) ||
+                               std::holds_alternative<protocol::CancelAll>(*action));
 }
 
 }  // namespace
 
-uint64_t OrderTracker::add_order(const OrderRecord& order) {
+uint64_t OrderTracker::add_order(const OrderRecord& order, OrderOrigin origin) {
+  const Duration send_time = get_elapsed();
+  ++statistics_.groups[origin.is_light].orders.sent_count;
   statistics_.sent_cancel_count += is_cancel(order);
   ++statistics_.get_interval(order.intended_time).sent_count;
-  statistics_.send_lag.record(get_elapsed() - order.intended_time);
+  statistics_.send_lag.record(send_time - order.intended_time);
   ++progress_.sent_count;
   const uint64_t tag = find_free_tag();
   ++used_slot_count_;
-  slots_[tag] = order;
+  slots_[tag] = Order{order, origin, send_time};
   return tag;
 }
 
@@ -54,11 +57,17 @@ Statistics OrderTracker::finish() {
 }
 
 void OrderTracker::resolve_saved_orders(size_t max_count) {
+  std::vector<ExecutionSample> samples;
+  samples.reserve(std::min(max_count, saved_orders_.size()));
   for (size_t count = 0; count < max_count && !saved_orders_.empty(); ++count, saved_orders_.pop_front()) {
-    const auto& [tag, height, time] = saved_orders_.front();
-    get_order(tag).saved_height = height;
+    const auto& [tag, height, position, time] = saved_orders_.front();
+    Order& order = get_order(tag);
+    order.saved_height = height;
+    samples.push_back({order.send_time, height, position, order.origin.client_id,
+                       order.preconfirmation && protocol::is_named_cancel(order.action)});
     resolve_order(tag, Resolution::finalized, time);
   }
+  priority_.add_samples(std::move(samples));
 }
 
 void OrderTracker::post_saved_orders() {
@@ -69,7 +78,7 @@ void OrderTracker::post_saved_orders() {
 }
 
 void OrderTracker::resolve_order(uint64_t tag, Resolution resolution, Duration time) {
-  OrderRecord& order = get_order(tag);
+  Order& order = get_order(tag);
   order.resolution = resolution;
   order.resolution_time = time;
   if (resolution == Resolution::finalized) {
@@ -85,19 +94,21 @@ void OrderTracker::resolve_order(uint64_t tag, Resolution resolution, Duration t
       ++interval.dropped_count;
     }
   }
-  history_.add_record(order);
+  history_.add_record(static_cast<const OrderRecord&>(order));
   slots_[tag].reset();
   --used_slot_count_;
 }
 
-void OrderTracker::count_finalized(const OrderRecord& order) {
+void OrderTracker::count_finalized(const Order& order) {
   ++progress_.finalized_count;
   if (order.preconfirmation) ++statistics_.preconfirmed_finalized_count;
   // An outcome that arrives without a pre-confirmation is the first confirmation that the trader gets.
   const Duration confirmation_time = order.preconfirmation ? order.preconfirmation->time : order.resolution_time;
-  Interval& interval = statistics_.get_interval(order.intended_time);
-  interval.preconfirmation.record(confirmation_time - order.intended_time);
-  interval.finality.record(order.resolution_time - order.intended_time);
+  for (Interval* interval :
+       {&statistics_.get_interval(order.intended_time), &statistics_.groups[order.origin.is_light].orders}) {
+    interval->preconfirmation.record(confirmation_time - order.intended_time);
+    interval->finality.record(order.resolution_time - order.intended_time);
+  }
   statistics_.first_outcome_time = std::min(statistics_.first_outcome_time, order.resolution_time);
   statistics_.last_outcome_time = order.resolution_time;
 }
@@ -106,14 +117,6 @@ void OrderTracker::on_preconfirmed(const client::OrderRef& order, const client::
   const protocol::Promise& promise = preconfirmed->message.promise.promise;
   get_order(order.tag).preconfirmation = {get_elapsed(), promise.epoch, promise.round};
   ++statistics_.preconfirmed_count;
-  if (!history_.is_enabled() || preconfirmed == last_preconfirmed_) return;
-  last_preconfirmed_ = preconfirmed;
-  const protocol::BatchHeader& header = preconfirmed->message.header;
-  history_.add_record(PromiseRecord{last_result_.height,
-                                    promise.epoch,
-                                    promise.round,
-                                    {header.lane, header.sequence, compute_hash(header)},
-                                    header.previous_digest});
 }
 
 void OrderTracker::on_connection_error(const Error& error) {
@@ -129,7 +132,7 @@ void OrderTracker::on_refused(const client::OrderRef& order, protocol::Admission
 
 void OrderTracker::on_saved(const client::OrderRef& order, const client::Saved& saved) {
   if (saved_orders_.empty()) post_saved_orders();
-  saved_orders_.push_back({order.tag, saved.header.height, get_elapsed()});
+  saved_orders_.push_back({order.tag, saved.header.height, saved.outcome.position, get_elapsed()});
 }
 
 void OrderTracker::on_dropped(const client::OrderRef& order) {

@@ -20,17 +20,23 @@ struct TrackerProgress {
   std::atomic<uint64_t> failed_count = 0;  // Resolved without executing.
 };
 
+struct OrderOrigin {
+  uint32_t client_id = 0;  // Unique in the run.
+  bool is_light = false;
+};
+
 class OrderTracker final : public client::Listener {
  public:
   // Call it only from tasks of `runner`, which must not run a task after the tracker's destruction.
-  OrderTracker(TaskRunner& runner, const Clock& clock, BlockMonitor& monitor, HistoryWriter* history)
-      : runner_(runner), clock_(clock), monitor_(monitor), history_(history) {}
+  OrderTracker(TaskRunner& runner, const Clock& clock, BlockMonitor& monitor, PriorityMonitor& priority,
+               HistoryWriter* history)
+      : runner_(runner), clock_(clock), monitor_(monitor), priority_(priority), history_(history) {}
 
   void add_trader(const protocol::AccountId& account, uint32_t trader) { traders_[account] = {.index = trader}; }
   void set_start_time(Instant start_time) { start_time_ = start_time; }
 
   // Counts the order as sent now, and returns the tag to submit it with.
-  uint64_t add_order(const OrderRecord& order);
+  uint64_t add_order(const OrderRecord& order, OrderOrigin origin = {});
   // The order never left this process.
   void reject_order(uint64_t tag, std::string_view reason);
   size_t get_unresolved_count() const { return used_slot_count_ - saved_orders_.size(); }
@@ -57,32 +63,38 @@ class OrderTracker final : public client::Listener {
     bool has_update = false;
   };
 
+  struct Order : OrderRecord {
+    OrderOrigin origin;
+    Duration send_time{};
+  };
+
   struct SavedOrder {
     uint64_t tag = 0;
     protocol::Height height;
+    uint32_t position = 0;
     Duration time{};
   };
 
   Duration get_elapsed() const { return clock_.get_now() - start_time_; }
-  OrderRecord& get_order(uint64_t tag) { return slots_.at(tag).value(); }
+  Order& get_order(uint64_t tag) { return slots_.at(tag).value(); }
   uint64_t find_free_tag();
   void resolve_saved_orders(size_t max_count);
   void post_saved_orders();
   void resolve_order(uint64_t tag, Resolution resolution, Duration time);
-  void count_finalized(const OrderRecord& order);
+  void count_finalized(const Order& order);
 
   TaskRunner& runner_;
   const Clock& clock_;
   BlockMonitor& monitor_;
+  PriorityMonitor& priority_;
   HistoryBuffer history_;
   Instant start_time_;
   boost::unordered_flat_map<protocol::AccountId, Trader, FixedBytesHash> traders_;
-  std::deque<std::optional<OrderRecord>> slots_;  // By tag.
+  std::deque<std::optional<Order>> slots_;  // By tag.
   size_t used_slot_count_ = 0;
   uint64_t next_tag_ = 0;
   std::deque<SavedOrder> saved_orders_;  // Not recorded yet. While there are any, a task is posted.
   ResultRecord last_result_;
-  client::PreconfirmedPtr last_preconfirmed_;  // The orders of one batch share it.
   Statistics statistics_;
   TrackerProgress progress_;
 };

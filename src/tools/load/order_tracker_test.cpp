@@ -35,7 +35,8 @@ struct Tracker : testing::Test {
   ManualRunner runner;
   ManualClock clock;
   BlockMonitor monitor;
-  OrderTracker tracker{runner, clock, monitor, nullptr};
+  PriorityMonitor priority;
+  OrderTracker tracker{runner, clock, monitor, priority, nullptr};
 };
 
 TEST_F(Tracker, MeasuresFromIntendedTimeNotFromLateSend) {
@@ -49,6 +50,19 @@ TEST_F(Tracker, MeasuresFromIntendedTimeNotFromLateSend) {
   EXPECT_EQ(statistics.send_lag.compute_quantile(1000, 1), 30ms);
   EXPECT_EQ(statistics.intervals[0].preconfirmation.compute_quantile(1000, 1), 32ms);
   EXPECT_EQ(statistics.intervals[0].finality.compute_quantile(1000, 1), 132ms);
+}
+
+TEST_F(Tracker, MeasuresDirectAndLightClientsSeparately) {
+  const client::OrderRef direct = send_order();
+  const client::OrderRef light{.tag = tracker.add_order({}, {.is_light = true})};
+  for (const client::OrderRef& order : {direct, light}) {
+    clock.now += 2ms;
+    preconfirm_order(order);
+    save_order(order);
+  }
+  const Statistics statistics = tracker.finish();
+  EXPECT_EQ(statistics.groups[0].orders.preconfirmation.compute_quantile(1000, 1), 2ms);
+  EXPECT_EQ(statistics.groups[1].orders.preconfirmation.compute_quantile(1000, 1), 4ms);
 }
 
 TEST_F(Tracker, IgnoresTheRegistrationOnlyAsATradersFirstUpdate) {

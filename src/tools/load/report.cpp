@@ -12,9 +12,7 @@ namespace {
 namespace json = boost::json;
 
 // The suffix is the format version of the encoded Report.
-constexpr std::string_view merge_data_key = "merge_data_2";
-constexpr std::string_view sent_cancels_key = "sent_cancels";
-constexpr std::string_view refused_cancels_key = "refused_cancels";
+constexpr std::string_view merge_data_key = "merge_data_3";
 
 // Boost.JSON writes every double with an exponent, which is hard to read, so objects are formatted here.
 class ObjectWriter {
@@ -91,11 +89,21 @@ std::string format_timeline(const std::vector<Interval>& intervals, const std::v
       .finish();
 }
 
-// Zero if `object` has no such count.
-uint64_t read_count(const json::object& object, std::string_view key) {
-  const json::value* value = object.if_contains(key);
-  json::error_code error;
-  return value != nullptr ? value->to_number<uint64_t>(error) : 0;
+std::string format_group(const ClientGroup& group) {
+  return ObjectWriter()
+      .add("client_count", group.client_count)
+      .add("sent", group.orders.sent_count)
+      .add("preconfirmation_ms", format_quantiles(group.orders.preconfirmation, group.orders.sent_count))
+      .add("finality_ms", format_quantiles(group.orders.finality, group.orders.sent_count))
+      .finish();
+}
+
+std::string format_priority(const PriorityCounts& counts) {
+  const auto [pair_count, inverted_count] = counts;
+  const std::string share =
+      pair_count == 0 ? "null"
+                      : fmt::format("{:.6f}", static_cast<double>(inverted_count) / static_cast<double>(pair_count));
+  return ObjectWriter().add("pairs", pair_count).add("inverted", inverted_count).add("inverted_share", share).finish();
 }
 
 Result<Report> read_shard_report(const std::filesystem::path& path) {
@@ -111,14 +119,11 @@ Result<Report> read_shard_report(const std::filesystem::path& path) {
   }
   auto report = parse_hex(data->get_string()).and_then(decode<Report>);
   if (!report) return make_error("the report {} is damaged: {}", path.string(), report.error().message);
-  report->statistics.sent_cancel_count = read_count(document.get_object(), sent_cancels_key);
-  report->statistics.refused_cancel_count = read_count(document.get_object(), refused_cancels_key);
   return report;
 }
 
 void merge_shard(Report& merged, const Report& shard) {
   merged.shard_indexes.insert(merged.shard_indexes.end(), shard.shard_indexes.begin(), shard.shard_indexes.end());
-  merged.connection_count += shard.connection_count;
   merged.duration = std::max(merged.duration, shard.duration);
   merged.cpu_time += shard.cpu_time;
   // Every shard watches the same chain, so take the worst view of it.
@@ -167,6 +172,12 @@ void Statistics::merge(const Statistics& other) {
   for (const auto& [reason, count] : other.refusal_counts) refusal_counts[reason] += count;
   for (const auto& [cause, count] : other.failover_counts) failover_counts[cause] += count;
   send_lag.merge(other.send_lag);
+  for (size_t index = 0; index < groups.size(); ++index) {
+    groups[index].client_count += other.groups[index].client_count;
+    groups[index].orders.merge(other.groups[index].orders);
+  }
+  priority.pair_count += other.priority.pair_count;
+  priority.inverted_count += other.priority.inverted_count;
   first_outcome_time = std::min(first_outcome_time, other.first_outcome_time);
   last_outcome_time = std::max(last_outcome_time, other.last_outcome_time);
 }
@@ -186,8 +197,8 @@ std::string format_report(const Report& report) {
       .add("dropped", total.dropped_count)
       .add("unresolved", total.sent_count - total.refused_count - finalized_count - total.dropped_count)
       .add("preconfirmed_and_finalized", statistics.preconfirmed_finalized_count)
-      .add(sent_cancels_key, statistics.sent_cancel_count)
-      .add(refused_cancels_key, statistics.refused_cancel_count)
+      .add("sent_cancels", statistics.sent_cancel_count)
+      .add("refused_cancels", statistics.refused_cancel_count)
       .add("fills", statistics.fill_count)
       .add("liquidations", statistics.liquidation_count)
       .add("finalized_per_second", format_rate(finalized_count, outcome_period))
@@ -199,12 +210,15 @@ std::string format_report(const Report& report) {
       .add("proof_profile", json::serialize(get_name(report.proof_profile)))
       .add("validator_count", report.validator_count)
       .add("duration_ms", format_ms(report.duration))
-      .add("connection_count", report.connection_count)
+      .add("connection_count", statistics.groups[0].client_count + statistics.groups[1].client_count)
       .add("shard_count", report.shard_count)
       .add("send_lag_ms", format_quantiles(statistics.send_lag, statistics.send_lag.get_count()))
       .add("generator_cpu_ms", format_ms(report.cpu_time))
       .add("refusals", json::serialize(json::value_from(statistics.refusal_counts)))
       .add("failovers", json::serialize(json::value_from(statistics.failover_counts)))
+      .add("direct_clients", format_group(statistics.groups[0]))
+      .add("light_clients", format_group(statistics.groups[1]))
+      .add("cancel_priority", format_priority(statistics.priority))
       .add("timeline", format_timeline(statistics.intervals, report.block_intervals));
   if (report.shard_indexes.size() < report.shard_count) {
     object.add(merge_data_key, json::serialize(std::string_view(to_hex(encode(report)))));

@@ -7,6 +7,7 @@
 
 #include "crypto/proof.hpp"
 #include "load/histogram.hpp"
+#include "load/priority_monitor.hpp"
 
 namespace tuvalo::load {
 
@@ -30,6 +31,12 @@ struct BlockInterval {
   TUVALO_FIELDS(block_count, max_gap)
 };
 
+struct ClientGroup {
+  uint64_t client_count = 0;
+  Interval orders;  // Of the whole run, without the counts of refusals and drops.
+  TUVALO_FIELDS(client_count, orders)
+};
+
 struct Statistics {
   std::vector<Interval> intervals;
   uint64_t preconfirmed_count = 0;
@@ -43,11 +50,13 @@ struct Statistics {
   // Both count from the start of the run.
   Duration first_outcome_time = Duration::max();
   Duration last_outcome_time{};
-  TUVALO_FIELDS(intervals, preconfirmed_count, preconfirmed_finalized_count, fill_count, liquidation_count,
-                refusal_counts, failover_counts, send_lag, first_outcome_time, last_outcome_time)
-  // Not encoded: merging reads them from a shard's JSON fields.
   uint64_t sent_cancel_count = 0;
   uint64_t refused_cancel_count = 0;
+  std::array<ClientGroup, 2> groups;  // Direct, then light.
+  PriorityCounts priority;
+  TUVALO_FIELDS(intervals, preconfirmed_count, preconfirmed_finalized_count, fill_count, liquidation_count,
+                refusal_counts, failover_counts, send_lag, first_outcome_time, last_outcome_time, sent_cancel_count,
+                refused_cancel_count, groups[0], groups[1], priority)
 
   // `intended_time` counts from the start of the run.
   Interval& get_interval(Duration intended_time);
@@ -61,15 +70,14 @@ struct Report {
   uint32_t validator_count = 0;
   uint32_t shard_count = 1;
   std::vector<uint32_t> shard_indexes;  // Of the shards that this report covers, ascending.
-  uint64_t connection_count = 0;
   Duration duration{};
   Duration cpu_time{};  // Of the generator.
   uint64_t block_count = 0;
   Duration max_block_gap{};
   std::vector<BlockInterval> block_intervals;
   Statistics statistics;
-  TUVALO_FIELDS(run_id, proof_profile, validator_count, shard_count, shard_indexes, connection_count, duration,
-                cpu_time, block_count, max_block_gap, block_intervals, statistics)
+  TUVALO_FIELDS(run_id, proof_profile, validator_count, shard_count, shard_indexes, duration, cpu_time, block_count,
+                max_block_gap, block_intervals, statistics)
 };
 
 // One line of JSON, without a line end. A report that lacks shards also carries the data that merging needs.

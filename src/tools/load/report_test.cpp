@@ -107,21 +107,23 @@ TEST(Report, MergesExactlyTheShardsOfOneRun) {
   EXPECT_THAT(merge_reports(paths).error().message, HasSubstr("cannot read"));
 }
 
-TEST(Report, MergesTheCancelCountsOfTheShardsThatHaveThem) {
+TEST(Report, MergesTheCountsOfCancelsClientsAndPriorityPairs) {
   std::vector<std::filesystem::path> paths;
   for (uint32_t index = 0; index < 3; ++index) {
-    auto json = parse_report({.shard_count = 3,
-                              .shard_indexes = {index},
-                              .statistics = {.sent_cancel_count = 10, .refused_cancel_count = 3}});
-    if (index == 0) {
-      for (const char* key : {"sent_cancels", "refused_cancels"}) json.as_object().erase(key);
-    }
+    const auto json = parse_report(
+        {.shard_count = 3,
+         .shard_indexes = {index},
+         .statistics = {
+             .sent_cancel_count = 10, .refused_cancel_count = 3, .groups = {{{2}, {5}}}, .priority = {8, index}}});
     paths.push_back(std::filesystem::path(testing::TempDir()) / fmt::format("cancels-{}-{}", getpid(), index));
     std::ofstream(paths.back()) << json;
   }
   const auto json = parse_report(merge_reports(paths).value());
-  EXPECT_EQ(json.at("sent_cancels"), 20);
-  EXPECT_EQ(json.at("refused_cancels"), 6);
+  EXPECT_EQ(json.at("sent_cancels"), 30);
+  EXPECT_EQ(json.at("refused_cancels"), 9);
+  EXPECT_EQ(json.at("connection_count"), 21);
+  EXPECT_EQ(json.at("light_clients").at("client_count"), 15);
+  EXPECT_EQ(json.at("cancel_priority").at("inverted_share"), 0.125);
   for (const auto& path : paths) std::filesystem::remove(path);
 }
 

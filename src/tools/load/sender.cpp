@@ -16,6 +16,7 @@ constexpr size_t max_orders_per_task = 256;
 struct Sender::Chunk {
   struct Order {
     protocol::Expiry expiry;
+    protocol::StreamPosition stream;
     crypto::SignedAction signed_action;
     protocol::OrderId id{};
   };
@@ -25,14 +26,9 @@ struct Sender::Chunk {
   std::atomic<bool> is_signed = false;
 };
 
-Result<> Sender::add_client(protocol::ValidatorIndex validator, const client::Timeouts& timeouts,
-                            const std::vector<const Trader*>& traders) {
-  const client::ClientOptions options{.verifier = context_.verifier,
-                                      .preferred_validator = validator,
-                                      .timeouts = timeouts,
-                                      .max_pending_order_count = context_.max_unresolved_count,
-                                      .signing_pool = &context_.signing_pool,
-                                      .shared_activity = traders.empty() ? nullptr : context_.shared_activity};
+Result<> Sender::add_client(client::ClientOptions options, const std::vector<const Trader*>& traders) {
+  options.max_pending_order_count = context_.max_unresolved_count;
+  options.signing_pool = &context_.signing_pool;
   auto client =
       TUVALO_TRY(client::start_client(options, {loop_, context_.clock, crypto::get_system_random(), tracker_}));
   loop_.post([this, client = std::move(client), traders] {
@@ -79,7 +75,9 @@ void Sender::start_signing(const std::shared_ptr<Chunk>& chunk) {
   const uint64_t lead_blocks = (std::max(lead_time, Duration::zero()) + block_interval - 1us) / block_interval;
   const uint64_t expiry_blocks = std::min(protocol::default_expiry_blocks + lead_blocks, protocol::max_expiry_blocks);
   for (size_t index = 0; index < chunk->actions.size(); ++index) {
-    const client::Client& client = *clients_[chunk->actions[index].trader->client_index];
+    const Trader& trader = *chunk->actions[index].trader;
+    client::Client& client = *clients_[trader.client_index];
+    chunk->orders[index].stream = client.take_stream_position(trader.account).value();
     // A client without an expiry rejects the order when it is submitted.
     chunk->orders[index].expiry = client.get_expiry(expiry_blocks).value_or(protocol::Expiry{});
   }
@@ -95,7 +93,8 @@ void Sender::sign_chunk(Chunk& chunk) {
   for (size_t index = 0; index < chunk.actions.size(); ++index) {
     const auto& [trader, intended_time, action] = chunk.actions[index];
     Chunk::Order& order = chunk.orders[index];
-    const auto bytes = protocol::encode_action({order.expiry, protocol::AccountAction{trader->account, action}});
+    const auto bytes =
+        protocol::encode_action({order.expiry, protocol::AccountAction{trader->account, action, order.stream}});
     order.signed_action = {.action = bytes, .signer = trader->key.get_public_key(), .salt = salts.generate_bytes<16>()};
     order.id = crypto::compute_commitment(chain_id, order.signed_action);
     batch.add(trader->key, order.id, order.signed_action.signature);
@@ -130,7 +129,9 @@ void Sender::send_order(const Chunk& chunk, size_t index) {
                                            .trader = trader->index,
                                            .expiry = order.expiry,
                                            .action = action,
-                                           .intended_time = intended_time});
+                                           .stream = order.stream,
+                                           .intended_time = intended_time},
+                                          trader->origin);
   const client::SubmitResult submitted =
       tracker_.get_unresolved_count() > context_.max_unresolved_count
           ? tl::unexpected(client::SubmitError::too_many_pending_orders)

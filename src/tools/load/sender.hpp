@@ -15,12 +15,13 @@ struct Trader {
   protocol::AccountId account{};
   size_t sender_index = 0;
   size_t client_index = 0;  // Among the sender's clients.
+  OrderOrigin origin{};
 };
 
 struct ScheduledAction {
   const Trader* trader = nullptr;
   Duration intended_time{};
-  protocol::TradingAction action;
+  protocol::AccountOperation action;
 };
 
 struct SenderContext {
@@ -28,21 +29,22 @@ struct SenderContext {
   WorkerPool& signing_pool;
   std::shared_ptr<client::ChainVerifier> verifier;
   BlockMonitor& monitor;
+  PriorityMonitor& priority;
   HistoryWriter* history = nullptr;
   size_t max_unresolved_count = 0;  // Further orders are rejected without being sent.
   Duration send_interval{};
-  std::shared_ptr<client::SharedActivity> shared_activity;
 };
 
 // Call it from one thread other than its loop's. Destroy it after the runtime has stopped.
 class Sender {
  public:
   Sender(net::Loop& loop, const SenderContext& context)
-      : loop_(loop), context_(context), tracker_(loop, context.clock, context.monitor, context.history) {}
+      : loop_(loop),
+        context_(context),
+        tracker_(loop, context.clock, context.monitor, context.priority, context.history) {}
 
-  // Opens a connection and logs `traders` in. Their `client_index` is get_client_count() before the call.
-  [[nodiscard]] Result<> add_client(protocol::ValidatorIndex validator, const client::Timeouts& timeouts,
-                                    const std::vector<const Trader*>& traders);
+  // Starts a client and logs `traders` in. Their `client_index` is get_client_count() before the call.
+  [[nodiscard]] Result<> add_client(client::ClientOptions options, const std::vector<const Trader*>& traders);
   size_t get_client_count() const { return client_count_; }
   // Blocks until the first client has an answer.
   [[nodiscard]] Result<protocol::MarketsSnapshot> read_markets();

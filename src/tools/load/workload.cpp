@@ -8,6 +8,11 @@ namespace {
 // A report keeps two histograms per second.
 constexpr Duration max_duration = 24h;
 
+trace::TraceMarket remove_fees(trace::TraceMarket market) {
+  market.maker_fee_ppm = market.taker_fee_ppm = 0;
+  return market;
+}
+
 }  // namespace
 
 Result<Workload> Workload::open(const Options& options, const trace::TraceHeader& chain_header) {
@@ -26,7 +31,7 @@ Result<Workload> Workload::open(const Options& options, const trace::TraceHeader
                       header.trader_count, header.markets.size(), chain_header.trader_count,
                       chain_header.markets.size());
   }
-  if (!options.trace_path && header.markets != chain_header.markets) {
+  if (!options.trace_path && !std::ranges::equal(header.markets, chain_header.markets, {}, remove_fees, remove_fees)) {
     return make_error(
         "the devnet's markets come from a trace, so a generated workload does not fit them: pass --trace");
   }
@@ -37,7 +42,10 @@ Result<Workload> Workload::open(const Options& options, const trace::TraceHeader
 Result<> Workload::open_trace(const std::filesystem::path& path) {
   source_ = TUVALO_TRY(trace::open_trace(path));
   uint64_t count_in_second = 0;
-  for (trace::TraceEvent event; TUVALO_TRY(read_shard_event(event));) {
+  action_counts_.resize(get_trader_count());
+  for (trace::TraceEvent event; TUVALO_TRY(source_->read_event(event));) {
+    action_counts_[event.trader] += is_sent_by_trader(event);
+    if (event.trader % shard_count_ != shard_index_) continue;
     if (event.time_us > static_cast<uint64_t>(max_duration.count())) {
       return make_error("the trace {} has time_us {}, above the limit of 24 hours", path.string(), event.time_us);
     }
@@ -54,20 +62,34 @@ Result<> Workload::open_generator(const Options& options, const trace::TraceHead
   if (options.duration <= Duration::zero() || options.duration > max_duration) {
     return make_error("the duration of {} s is not between 0 and 24 hours", options.duration / 1.0s);
   }
-  source_ = TUVALO_TRY(trace::make_workload({.profile = options.profile,
-                                             .trader_count = chain_header.trader_count,
-                                             .market_count = static_cast<uint32_t>(chain_header.markets.size()),
-                                             .seed = options.seed,
-                                             .duration_us = static_cast<uint64_t>(options.duration.count()),
-                                             .rate_schedule = add_bursts(options.rate_schedule, options.bursts),
-                                             .top_trader_percent = options.top_trader_percent,
-                                             .top_market_percent = options.top_market_percent,
-                                             .shard_index = shard_index_,
-                                             .shard_count = shard_count_}));
+  const trace::WorkloadOptions workload{.profile = options.profile,
+                                        .trader_count = chain_header.trader_count,
+                                        .market_count = static_cast<uint32_t>(chain_header.markets.size()),
+                                        .seed = options.seed,
+                                        .duration_us = static_cast<uint64_t>(options.duration.count()),
+                                        .rate_schedule = add_bursts(options.rate_schedule, options.bursts),
+                                        .top_trader_percent = options.top_trader_percent,
+                                        .top_market_percent = options.top_market_percent,
+                                        .shard_index = shard_index_,
+                                        .shard_count = shard_count_,
+                                        .extra_rates = options.extra_rates};
+  source_ = TUVALO_TRY(trace::make_workload(workload));
+  TUVALO_TRY(sample_action_counts(workload));
   for (const trace::RateStep& step : options.rate_schedule) {
     peak_rate_ = std::max(peak_rate_, step.actions_per_second / shard_count_);
   }
   duration_ = options.duration;
+  return {};
+}
+
+Result<> Workload::sample_action_counts(const trace::WorkloadOptions& options) {
+  const auto sample = TUVALO_TRY(trace::make_workload({.trader_count = options.trader_count,
+                                                       .market_count = 1,
+                                                       .duration_us = 1'000'000,
+                                                       .top_trader_percent = options.top_trader_percent}));
+  action_counts_.resize(options.trader_count);
+  for (trace::TraceEvent event; TUVALO_TRY(sample->read_event(event));)
+    action_counts_[event.trader] += is_sent_by_trader(event);
   return {};
 }
 
@@ -86,7 +108,7 @@ Result<> Workload::read_setup_events() {
         {.payload = trace::OraclePrice{static_cast<protocol::MarketId>(market), markets[market].initial_price}});
   }
   for (trace::TraceEvent event; TUVALO_TRY(read_shard_event(event));) {
-    if (event.time_us == 0 && !std::holds_alternative<protocol::TradingAction>(event.payload)) {
+    if (event.time_us == 0 && !is_sent_by_trader(event)) {
       setup_events_.push_back(event);
       continue;
     }

@@ -72,6 +72,41 @@ TEST(Generator, FollowsTheRateSchedule) {
   EXPECT_THAT(counts, testing::ElementsAre(1'000, 0, 60'019));
 }
 
+TEST(Generator, MakersRequoteTogetherInBatchesAfterEachPriceUpdate) {
+  std::array<int, 100> window_counts{};  // 50 ms each, with a mean of 3,000.
+  std::map<std::pair<uint32_t, uint64_t>, int> batch_sizes;
+  int maker_action_count = 0;
+  for (const TraceEvent& event : generate({.duration_us = 5'000'000})) {
+    if (!std::holds_alternative<TradingAction>(event.payload)) continue;
+    ++window_counts.at(event.time_us / 50'000);
+    if (event.trader >= 50) continue;
+    ++batch_sizes[{event.trader, event.time_us}];
+    ++maker_action_count;
+  }
+  for (size_t index = 0; index < window_counts.size(); index += 10) EXPECT_NEAR(window_counts[index], 7'500, 1'500);
+  EXPECT_GT(maker_action_count, 8 * batch_sizes.size());
+}
+
+TEST(Generator, SendsMarketOrdersStopsAndTheRequestedExtraEvents) {
+  std::map<std::string_view, int> counts;
+  for (const TraceEvent& event : generate({.duration_us = 2'000'000, .extra_rates = {10, 20, 30, 40}})) {
+    counts["deposit"] += event.trader >= 50 && std::holds_alternative<Deposit>(event.payload);
+    counts["withdrawal"] += std::holds_alternative<Withdrawal>(event.payload);
+    const auto* action = std::get_if<TradingAction>(&event.payload);
+    if (action == nullptr) continue;
+    ++counts["action"];
+    counts["cancel_all"] += event.trader < 50 && std::holds_alternative<protocol::CancelAll>(*action);
+    counts["switch"] += std::holds_alternative<protocol::SetDeadManSwitch>(*action);
+    if (const auto* order = std::get_if<PlaceOrder>(action))
+      ++counts[order->trigger == protocol::TriggerType::none ? get_name(order->type) : get_name(order->trigger)];
+  }
+  EXPECT_THAT((std::array{counts["cancel_all"], counts["switch"], counts["withdrawal"], counts["deposit"]}),
+              testing::ElementsAre(20, 40, 60, 80));
+  EXPECT_EQ(counts["action"] + counts["withdrawal"], 120'000);
+  EXPECT_GT(counts["market"], 300);
+  EXPECT_GT(counts["stop"], 300);
+}
+
 TEST(Generator, ShardsPartitionTheWorkload) {
   WorkloadOptions options{.profile = Profile::cascade, .trader_count = 500, .rate_schedule = {{0, 1'000}}};
   const std::vector<TraceEvent> whole = generate(options);
@@ -89,7 +124,8 @@ TEST(Generator, CascadeLiquidatesAndDeleveragesAtEverySize) {
   for (const auto& [trader_count, market_count, rate] :
        {std::tuple(20U, 1U, 100U), {200U, 4U, 10'000U}, {4'000U, 120U, 5'000U}}) {
     const ReplayReport report = replay({Profile::cascade, trader_count, market_count, 7, 10'000'000, {{0, rate}}});
-    EXPECT_NEAR(static_cast<double>(report.liquidation_count) / trader_count, 0.275, 0.03) << trader_count;
+    const uint32_t retail_count = trader_count - std::min(trader_count / 4, 50U);
+    EXPECT_NEAR(static_cast<double>(report.liquidation_count) / retail_count, 0.5, 0.04) << trader_count;
     EXPECT_GT(report.auto_deleverage_count, 0) << trader_count;
   }
 }
@@ -98,7 +134,7 @@ TEST(Generator, CascadeLiquidatesAndDeleveragesAtEverySize) {
 TEST(Generator, CascadeHasTheSameStateHashEverywhere) {
   const ReplayReport report = replay({Profile::cascade, 2'000, 20, 1, 10'000'000, {{0, 10'000}}});
   EXPECT_GE(report.refusal_counts.size(), 3);
-  EXPECT_EQ(to_hex(report.state_hash), "076d92e192fd1f89fe70e7ce2ce5346d25909288390d321ffbaaa889ea3c63bf");
+  EXPECT_EQ(to_hex(report.state_hash), "dacdcfd0ff5d64d6b45bb42f3d0cb0837b61cb9e085fb12c7799e26d3381f363");
 }
 
 TEST(Generator, InvalidOptionsAreNamed) {

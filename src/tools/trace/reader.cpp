@@ -20,7 +20,7 @@ using protocol::Money;
 using protocol::Price;
 using protocol::Size;
 
-TUVALO_NAMED_ENUM(LineType, order, cancel, modify, cancel_all, oracle_price, deposit)
+TUVALO_NAMED_ENUM(LineType, order, cancel, modify, cancel_all, oracle_price, deposit, withdrawal, dead_man_switch)
 
 // Reads the fields of one JSON object. After the first error every read yields a default, so callers check once.
 class Fields {
@@ -102,6 +102,8 @@ Result<> add_market(const json::value& value, TraceHeader& header) {
   market.initial_margin_bps = fields.get_integer<uint16_t>("initial_margin_bps");
   market.maintenance_margin_bps = fields.get_integer<uint16_t>("maintenance_margin_bps");
   if (fields.contains("price_band_bps")) market.price_band_bps = fields.get_integer<uint32_t>("price_band_bps");
+  if (fields.contains("maker_fee_ppm")) market.maker_fee_ppm = fields.get_integer<uint32_t>("maker_fee_ppm");
+  if (fields.contains("taker_fee_ppm")) market.taker_fee_ppm = fields.get_integer<uint32_t>("taker_fee_ppm");
   fields.refuse_unread_fields();
   if (!fields.get_result()) return fields.get_result();
   return exchange::validate_market_parameters(make_market_parameters(header, id));
@@ -127,9 +129,10 @@ Result<TraceHeader> parse_header(Fields& fields) {
 }
 
 protocol::TradingAction parse_action(LineType type, Fields& fields) {
-  if (type == LineType::cancel_all) {
-    return protocol::CancelAll{fields.contains("market") ? std::optional(fields.get_integer<MarketId>("market"))
-                                                         : std::nullopt};
+  if (type == LineType::cancel_all || type == LineType::dead_man_switch) {
+    const auto scope = fields.contains("market") ? std::optional(fields.get_integer<MarketId>("market")) : std::nullopt;
+    if (type == LineType::cancel_all) return protocol::CancelAll{scope};
+    return protocol::SetDeadManSwitch{scope, fields.get_integer<uint32_t>("timeout_ms")};
   }
   const auto id = fields.get_integer<protocol::ClientOrderId>("client_order_id");
   const auto market = fields.get_integer<MarketId>("market");
@@ -137,13 +140,20 @@ protocol::TradingAction parse_action(LineType type, Fields& fields) {
   const Price price(fields.get_integer<int64_t>("price"));
   const Size size(fields.get_integer<int64_t>("size"));
   if (type == LineType::modify) return protocol::ModifyOrder{id, market, price, size};
-  return protocol::PlaceOrder{id,
-                              market,
-                              fields.get_enum<protocol::Side>("side"),
-                              price,
-                              size,
-                              fields.get_enum<protocol::TimeInForce>("time_in_force"),
-                              fields.contains("reduce_only") && fields.get_bool("reduce_only")};
+  protocol::PlaceOrder order{id,
+                             market,
+                             fields.get_enum<protocol::Side>("side"),
+                             price,
+                             size,
+                             fields.get_enum<protocol::TimeInForce>("time_in_force"),
+                             fields.contains("reduce_only") && fields.get_bool("reduce_only")};
+  if (fields.contains("order_type")) order.type = fields.get_enum<protocol::OrderType>("order_type");
+  if (fields.contains("max_slippage_bps")) order.max_slippage_bps = fields.get_integer<uint16_t>("max_slippage_bps");
+  if (fields.contains("trigger")) {
+    order.trigger = fields.get_enum<protocol::TriggerType>("trigger");
+    order.trigger_price = Price(fields.get_integer<int64_t>("trigger_price"));
+  }
+  return order;
 }
 
 class FileSource final : public TraceSource {
@@ -200,6 +210,8 @@ class FileSource final : public TraceSource {
                                   Price(fields.get_integer<int64_t>("price"))};
     } else if (type == LineType::deposit) {
       event.payload = Deposit{Money(fields.get_integer<int64_t>("amount"))};
+    } else if (type == LineType::withdrawal) {
+      event.payload = Withdrawal{Money(fields.get_integer<int64_t>("amount"))};
     } else {
       event.payload = parse_action(type, fields);
     }

@@ -126,7 +126,8 @@ class Replayer {
     return std::visit(
         Overloaded{[&](const protocol::TradingAction& action) { return exchange_.apply(event.trader, action); },
                    [&](const OraclePrice& price) { return exchange_.set_oracle_price(price.market, price.price); },
-                   [&](const Deposit& deposit) { return exchange_.deposit(event.trader, deposit.amount); }},
+                   [&](const Deposit& deposit) { return exchange_.deposit(event.trader, deposit.amount); },
+                   [&](const Withdrawal& withdrawal) { return exchange_.withdraw(event.trader, withdrawal.amount); }},
         event.payload);
   }
 

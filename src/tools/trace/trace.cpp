@@ -17,8 +17,8 @@ protocol::MarketParameters make_market_parameters(const TraceHeader& header, pro
   parameters.tick_lot_value = source.tick_lot_value;
   parameters.tiers = {{protocol::Money(0), source.initial_margin_bps, source.maintenance_margin_bps}};
   parameters.min_notional = protocol::Money(0);
-  parameters.maker_fee_ppm = 0;
-  parameters.taker_fee_ppm = 0;
+  parameters.maker_fee_ppm = source.maker_fee_ppm;
+  parameters.taker_fee_ppm = source.taker_fee_ppm;
   parameters.price_band_bps = source.price_band_bps;
   return parameters;
 }

@@ -15,6 +15,8 @@ struct TraceMarket {
   uint16_t initial_margin_bps = 0;
   uint16_t maintenance_margin_bps = 0;
   uint32_t price_band_bps = 1'000;
+  uint32_t maker_fee_ppm = 0;
+  uint32_t taker_fee_ppm = 0;
   bool operator==(const TraceMarket&) const = default;
 };
 
@@ -37,11 +39,16 @@ struct Deposit {
   bool operator==(const Deposit&) const = default;
 };
 
+struct Withdrawal {
+  protocol::Money amount;
+  bool operator==(const Withdrawal&) const = default;
+};
+
 struct TraceEvent {
   uint64_t time_us = 0;
   uint32_t trader = 0;  // Zero for an OraclePrice.
-  // An action is a limit PlaceOrder, a CancelOrder, a ModifyOrder or a CancelAll.
-  std::variant<protocol::TradingAction, OraclePrice, Deposit> payload;
+  // An action is a PlaceOrder, a CancelOrder, a ModifyOrder, a CancelAll or a SetDeadManSwitch.
+  std::variant<protocol::TradingAction, OraclePrice, Deposit, Withdrawal> payload;
   bool operator==(const TraceEvent&) const = default;
 };
 
@@ -54,7 +61,7 @@ class TraceSource {
   [[nodiscard]] virtual Result<bool> read_event(TraceEvent& event) = 0;
 };
 
-// The parameters under which a trace runs, offline or on a chain: one tier, no minimum notional and no trading fees.
+// The parameters under which a trace runs, offline or on a chain: one tier and no minimum notional.
 // Markets are named BTCUSDC, ETHUSDC, SOLUSDC and so on.
 protocol::MarketParameters make_market_parameters(const TraceHeader& header, protocol::MarketId market);
 
