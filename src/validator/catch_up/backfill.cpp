@@ -7,22 +7,26 @@ using namespace protocol;
 // A gap is skipped when its highest range has made no progress for this long.
 constexpr Duration range_timeout = 15s;
 
-void Backfill::start_pass(std::vector<HeightRange> gaps, Height first_update_height) {
+void Backfill::start_pass(std::vector<HistoryGap> gaps, std::vector<ValidatorIndex> members) {
   gaps_ = std::move(gaps);
-  first_update_height_ = first_update_height;
+  members_ = std::move(members);
+  const auto previous_lost_gaps = std::exchange(lost_gaps_, {});
+  for (const HistoryGap& gap : gaps_) {
+    if (previous_lost_gaps.contains({gap.part, gap.last})) lost_gaps_.emplace(gap.part, gap.last);
+  }
 }
 
 void Backfill::request_missing(Instant now, Outbox& outbox) {
   if (is_idle() || is_checking_) return;
   give_up_at_ = std::min(give_up_at_, now + range_timeout);
-  const HeightRange gap = gaps_.back();
+  const HistoryGap gap = gaps_.back();
   const auto is_untried = [&](ValidatorIndex peer, uint64_t /*item*/) {
     return !std::ranges::count(tried_peers_, peer);
   };
   const bool has_option = std::ranges::any_of(peers_.get_peers(), [&](ValidatorIndex peer) {
     return is_untried(peer, 0) || scheduler_.is_pending({peer, gap.last.value});
   });
-  if (!has_option || now >= give_up_at_) return advance((gap.last - gap.first).value + 1);
+  if (!has_option || now >= give_up_at_) return skip_gap();
 
   const std::array items{gap.last.value};
   for (const ScheduledRequest request : scheduler_.schedule(items, peers_.get_peers(), is_untried, now)) {
@@ -40,6 +44,7 @@ std::optional<FetchedHistory> Backfill::on_reply(ValidatorIndex peer, const Hist
   const size_t byte_count = encoding.size() + reply.slice.size();
   const bool is_last = byte_count == reply.total_bytes;
   if (reply.total_bytes == 0) {
+    peers_without_range_.insert(peer);
     scheduler_.finish(request, RequestOutcome::unavailable, now);
     return std::nullopt;
   }
@@ -65,10 +70,18 @@ void Backfill::on_history_checked(ValidatorIndex peer, size_t height_count, Inst
   advance(height_count);
 }
 
+void Backfill::skip_gap() {
+  const HistoryGap gap = gaps_.back();
+  if (std::ranges::all_of(members_, [&](ValidatorIndex member) { return peers_without_range_.contains(member); })) {
+    lost_gaps_.emplace(gap.part, gap.last);
+  }
+  advance((gap.last - gap.first).value + 1);
+}
+
 HistoryRequest Backfill::make_request(size_t offset) const {
-  const HeightRange gap = gaps_.back();
+  const HistoryGap gap = gaps_.back();
   const uint64_t height_count = std::min<uint64_t>((gap.last - gap.first).value + 1, max_history_height_count);
-  return {gap.last, static_cast<uint32_t>(height_count), first_update_height_, static_cast<uint32_t>(offset)};
+  return {gap.part, gap.last, static_cast<uint32_t>(height_count), static_cast<uint32_t>(offset)};
 }
 
 void Backfill::advance(uint64_t height_count) {

@@ -2,6 +2,8 @@
 // task: one request is outstanding at a time. The owner checks and stores replies off the core runner and reports back.
 #pragma once
 
+#include <set>
+
 #include "catch_up/peer_table.hpp"
 #include "catch_up/request_scheduler.hpp"
 
@@ -14,6 +16,10 @@ struct HeightRange {
   bool operator==(const HeightRange&) const = default;
 };
 
+struct HistoryGap : HeightRange {
+  HistoryPart part = HistoryPart::results;
+};
+
 struct FetchedHistory {
   HistoryRequest request;
   Bytes encoding;
@@ -24,8 +30,11 @@ class Backfill {
   explicit Backfill(const PeerTable& peers) : peers_(peers) {}
 
   bool is_idle() const { return gaps_.empty(); }
-  // Requires is_idle(). `gaps` are ascending. A gap that no peer can fill is left to the next pass.
-  void start_pass(std::vector<HeightRange> gaps, protocol::Height first_update_height);
+  // Requires is_idle(). The last of `gaps` is filled first. A gap that no peer can fill is left to the next pass.
+  // `members` are all other validators of the committee, whether they are reachable or not.
+  void start_pass(std::vector<HistoryGap> gaps, std::vector<protocol::ValidatorIndex> members);
+  // Whether every member has answered without the gap's last height. A silent member may still hold it.
+  bool is_lost(const HistoryGap& gap) const { return lost_gaps_.contains({gap.part, gap.last}); }
 
   // Call it after each event and on each tick.
   void request_missing(Instant now, Outbox& outbox);
@@ -37,14 +46,18 @@ class Backfill {
 
  private:
   HistoryRequest make_request(size_t offset) const;
+  void skip_gap();
   void advance(uint64_t height_count);
 
   const PeerTable& peers_;
   RequestScheduler scheduler_{{.max_requests_per_peer = 1, .hedge_delay = 2s, .min_timeout = 3s}};
-  std::vector<HeightRange> gaps_;
-  protocol::Height first_update_height_;
+  std::vector<HistoryGap> gaps_;
+  std::vector<protocol::ValidatorIndex> members_;
+  std::set<std::pair<HistoryPart, protocol::Height>> lost_gaps_;
   std::map<protocol::ValidatorIndex, Bytes> partial_replies_;
-  std::vector<protocol::ValidatorIndex> tried_peers_;  // for the current range
+  // Both concern the current range.
+  std::vector<protocol::ValidatorIndex> tried_peers_;
+  std::set<protocol::ValidatorIndex> peers_without_range_;
   Instant give_up_at_ = Instant::max();
   bool is_checking_ = false;
 };

@@ -24,6 +24,15 @@ class CommitteeChain {
     return {};
   }
 
+  // Fails unless more than a third of the stake of the certificate's epoch signed it.
+  [[nodiscard]] Result<> check_certificate(const protocol::ResultCertificate& certificate,
+                                           protocol::SignatureChecker& checker) const {
+    const protocol::CommitteePtr committee = find_committee(certificate.header.epoch);
+    if (committee == nullptr) return make_error("epoch {} is unknown", certificate.header.epoch);
+    return checker.check(*committee, certificate.get_statement(), certificate.signatures,
+                         protocol::Threshold::one_honest);
+  }
+
   // Null for an epoch after the newest one.
   protocol::CommitteePtr find_committee(protocol::Epoch epoch) const {
     const uint32_t index = (epoch - committees_.front()->get_epoch()).value;

@@ -3,6 +3,7 @@
 
 #include "protocol/block.hpp"
 #include "protocol/limits.hpp"
+#include "protocol/trading.hpp"
 
 namespace tuvalo::catch_up {
 
@@ -130,14 +131,17 @@ struct ChunkReply {
   TUVALO_FIELDS(request, chunk)
 };
 
-// Asks for the history of up to `height_count` heights, from `last_height` downwards. One height's history can exceed
-// a frame, so the reply is a slice of the encoding.
+// `results` is what is kept for ever: the block, its certificate, its public result and its outputs.
+TUVALO_NAMED_ENUM(HistoryPart, results, updates)
+
+// Asks for one part of up to `height_count` heights, from `last_height` downwards. One height's part can exceed a
+// frame, so the reply is a slice of the encoding.
 struct HistoryRequest {
+  HistoryPart part = HistoryPart::results;
   protocol::Height last_height;
   uint32_t height_count = 0;
-  protocol::Height first_update_height;  // account updates are left out below it
   uint32_t offset = 0;
-  TUVALO_FIELDS(last_height, height_count, first_update_height, offset)
+  TUVALO_FIELDS(part, last_height, height_count, offset)
   bool operator==(const HistoryRequest&) const = default;
 };
 struct HistoryReply {
@@ -146,12 +150,24 @@ struct HistoryReply {
   Bytes slice;
   TUVALO_FIELDS(request, total_bytes, slice)
 };
-inline constexpr uint32_t max_history_height_count = 32;
+inline constexpr uint32_t max_history_height_count = 512;
 inline constexpr uint32_t max_history_bytes = 512 << 20;
 
-using Message = std::variant<ResultVote, CertificateRequest, CertificateReply, PeerStatus, EpochProofRequest,
-                             EpochProofReply, AncestorRequest, AncestorReply, BlockRequest, BlockReply, ManifestRequest,
-                             ManifestReply, ChunkRequest, ChunkReply, HistoryRequest, HistoryReply>;
+// Asks which result is final at `height`, so that the sender can compare it with its own.
+struct ForkCheckRequest {
+  protocol::Height height;
+  TUVALO_FIELDS(height)
+};
+struct ForkCheckReply {
+  protocol::Height height;
+  std::optional<protocol::ResultCertificate> certificate;  // empty if the sender does not store that height
+  TUVALO_FIELDS(height, certificate)
+};
+
+using Message =
+    std::variant<ResultVote, CertificateRequest, CertificateReply, PeerStatus, EpochProofRequest, EpochProofReply,
+                 AncestorRequest, AncestorReply, BlockRequest, BlockReply, ManifestRequest, ManifestReply, ChunkRequest,
+                 ChunkReply, HistoryRequest, HistoryReply, ForkCheckRequest, ForkCheckReply>;
 
 // A validator that has left the set may still sign the last results of its epoch, but is served nothing private.
 inline bool is_for_members_only(const Message& message) {

@@ -71,6 +71,8 @@ struct LaterEpochSeen {
 // Two different blocks are provably final at `height`, so more than a third of stake is faulty. The node must stop.
 struct ForkDetected {
   Height height;
+  Hash own_hash{};
+  BlockPtr other_block;  // final too; of `height`, or the child of another block of `height`
 };
 
 using Command = std::variant<SendMessage, BroadcastMessage, PersistSafetyRecord, BuildPayload, RequirePayload,

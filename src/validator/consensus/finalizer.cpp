@@ -44,7 +44,7 @@ std::optional<ProvenBlock> find_finalized_block(const QuorumCertificate& certifi
 bool Finalizer::add(const ProvenBlock& proven, std::vector<Command>& commands) {
   const Height height = proven.block->height;
   if (height == newest_->height && proven.block->hash != newest_->hash) {
-    commands.emplace_back(ForkDetected{height});
+    commands.emplace_back(ForkDetected{height, newest_->hash, proven.block});
     return false;
   }
   if (!proven_ || height > proven_->block->height) proven_ = proven;
@@ -76,7 +76,7 @@ void Finalizer::report(BlockTree& tree, Instant now, Height executed_height, Hei
   }
   gap_found_at_.reset();
   if (parent_height == reported_->height && chain.back()->get_parent_hash() != reported_->hash) {
-    commands.emplace_back(ForkDetected{parent_height});
+    commands.emplace_back(ForkDetected{parent_height, reported_->hash, chain.back()});
     reported_ = newest_;
     return;
   }

@@ -2,23 +2,10 @@
 
 namespace tuvalo::ledger {
 
-using namespace catch_up;
 using namespace protocol;
 using storage::StorageResult;
 
-namespace {
-
 constexpr Duration maintenance_interval = 1s;
-constexpr Duration backfill_pass_interval = 1s;
-// Per pass. It is three times the rate at which history grows.
-constexpr uint64_t scrub_height_count = 64;
-
-// The first of the last `block_count` heights up to `height`.
-Height get_first_of_last(Height height, uint64_t block_count) {
-  return height.value > block_count ? height - block_count + 1 : Height(1);
-}
-
-}  // namespace
 
 Archive::Archive(Context& context, storage::SafetyFile signed_results_file, Height stored_height)
     : context_(context),
@@ -96,58 +83,9 @@ StorageResult<> Archive::sync_and_prune(const BlockPtr& stored_block, Height sna
   TUVALO_TRY(context_.results->sync());
   if (stored_block != nullptr) {
     context_.log->release(*stored_block);
-    TUVALO_TRY(context_.results->prune_updates(
-        get_first_of_last(stored_block->height, context_.options.update_retention_blocks)));
+    TUVALO_TRY(context_.results->prune_updates(context_.get_first_update_height(stored_block->height)));
   }
   return context_.log->prune(snapshot_height);
-}
-
-void Archive::backfill_history(const TrustedRoot& newest) {
-  const Instant now = context_.clock.get_now();
-  if (backfill_.is_idle() && now >= backfill_at_) {
-    backfill_at_ = Instant::max();
-    const LedgerOptions& options = context_.options;
-    const Height first_update_height =
-        get_first_of_last(newest.height, std::min(options.update_backfill_blocks, options.update_retention_blocks));
-    if (scrub_height_ == Height(0)) scrub_height_ = newest.height;
-    const HeightRange scrubbed{get_first_of_last(scrub_height_, scrub_height_count), scrub_height_};
-    scrub_height_ = scrubbed.first - 1;
-    // On the archive runner, so that every block up to `newest` has been stored first.
-    context_.run_task(
-        context_.runners.archive,
-        [=, this] {
-          scrub_history(context_, scrubbed);
-          return find_history_gaps(*context_.results, newest.height, first_update_height);
-        },
-        [=, this](std::vector<HeightRange> gaps) {
-          backfill_at_ = context_.clock.get_now() + backfill_pass_interval;
-          backfill_root_ = newest;
-          backfill_.start_pass(std::move(gaps), first_update_height);
-        });
-  }
-  request_history();
-}
-
-void Archive::on_history_reply(ValidatorIndex peer, const HistoryReply& reply) {
-  Outbox outbox;
-  std::optional<FetchedHistory> fetched = backfill_.on_reply(peer, reply, context_.clock.get_now(), outbox);
-  context_.send_messages(std::move(outbox));
-  if (!fetched) return;
-  context_.run_task(
-      context_.runners.archive,
-      [this, fetched = std::move(*fetched), root = backfill_root_, committees = context_.committees] {
-        return store_fetched_history(context_, fetched, root, committees);
-      },
-      [this, peer](size_t height_count) {
-        context_.counters.backfilled_height_count += height_count;
-        backfill_.on_history_checked(peer, height_count, context_.clock.get_now());
-      });
-}
-
-void Archive::request_history() {
-  Outbox outbox;
-  backfill_.request_missing(context_.clock.get_now(), outbox);
-  context_.send_messages(std::move(outbox));
 }
 
 }  // namespace tuvalo::ledger

@@ -1,5 +1,4 @@
-// The ledger's work on the archive runner: storing readable blocks, reading them back for replay, syncing and pruning,
-// scrubbing and backfill.
+// The ledger's work on the archive runner: storing readable blocks, reading them back for replay, syncing and pruning.
 #pragma once
 
 #include "ledger/history.hpp"
@@ -30,14 +29,9 @@ class Archive {
   // it is urgent.
   void maintain(protocol::Height snapshot_height, bool is_urgent);
 
-  // Continues or starts backfill of the heights up to `newest`, which is the readable height.
-  void backfill_history(const TrustedRoot& newest);
-  void on_history_reply(protocol::ValidatorIndex peer, const catch_up::HistoryReply& reply);
-
  private:
   storage::StorageResult<> sync_and_prune(const protocol::BlockPtr& stored_block, protocol::Height snapshot_height,
                                           const std::optional<Bytes>& signed_results);
-  void request_history();
 
   Context& context_;
   storage::SafetyFile signed_results_file_;  // belongs to the archive runner
@@ -51,11 +45,6 @@ class Archive {
   bool is_replaying_ = false;
   Instant maintain_at_{};
   size_t maintenance_task_count_ = 0;
-
-  catch_up::Backfill backfill_{context_.peers};
-  TrustedRoot backfill_root_;
-  Instant backfill_at_{};
-  protocol::Height scrub_height_;  // it descends, and starts again from the readable height
 };
 
 }  // namespace tuvalo::ledger

@@ -42,6 +42,9 @@ void LedgerService::load_state(Height height, Snapshotter::Origin origin) {
 void LedgerService::on_state_loaded(Checkpoint& checkpoint) {
   const LoadedState loaded{checkpoint.block, checkpoint.state.get_next_epoch(), checkpoint.state.get_pending_epoch()};
   const Height height = loaded.block->height;
+  const ResultStatement result{loaded.block->epoch, height, loaded.block->hash, checkpoint.settler.get_last_root()};
+  if (!fork_detector_.add_block(*loaded.block) || !fork_detector_.add_readable_result(result)) return;
+  history_repairer_.invalidate_status();
   executed_block_ = loaded.block;
   readable_root_ = {height, checkpoint.settler.get_last_root()};
   readable_time_ms_ = loaded.block->time_ms;
@@ -72,7 +75,7 @@ void LedgerService::choose_state() {
   const std::vector<SnapshotOffer> offers = context_.peers.get_trusted_snapshots(context_.committees.get_newest());
   const bool is_stalled = get_wait_duration() >= snapshot_delay;
   if (!executor_.has_state()) {
-    if (!offers.empty()) return snapshot_fetcher_.start(offers.front());
+    if (!offers.empty()) return start_download(offers.front());
     if (is_stalled) load_state(Height(0));
     return;
   }
@@ -84,7 +87,11 @@ void LedgerService::choose_state() {
   // Peers that took a snapshot themselves may hold no certificate for a height that was executed here.
   const bool is_unreadable = unreadable_blocks_.size() >= max_lag_blocks && height > executed_block_->height;
   if (is_far_behind) replay_resumes_at_ = context_.clock.get_now() + replay_pause;
-  if (is_far_behind || is_unreadable || (is_stalled && height > tip_height)) snapshot_fetcher_.start(offers.front());
+  if (is_far_behind || is_unreadable || (is_stalled && height > tip_height)) start_download(offers.front());
+}
+
+void LedgerService::start_download(const SnapshotOffer& offer) {
+  if (fork_detector_.try_confirm_snapshot(offer)) snapshot_fetcher_.start(offer);
 }
 
 void LedgerService::on_snapshot_stored(const SnapshotOffer& offer) {
@@ -138,6 +145,7 @@ void LedgerService::acquire_blocks() {
 }
 
 void LedgerService::add_ready_block(ReadyBlock block) {
+  if (!fork_detector_.add_block(*block.block.block)) return;
   if (const std::optional<EpochProof> proof = block.block.block->get_epoch_proof()) add_epoch_proof(*proof);
   queue_.add_ready(std::move(block));
 }
@@ -165,7 +173,7 @@ void LedgerService::update_caught_up() {
 
 bool LedgerService::has_reached_quorum() {
   const Committee& committee = context_.committees.get_newest();
-  const ValidatorIndex self = find_member(committee).value_or(Member{no_validator}).index;
+  const ValidatorIndex self = context_.find_member(committee).value_or(Member{no_validator}).index;
   const auto finalized_height = context_.peers.find_quorum_height(committee, self, &PeerStatus::finalized_height);
   const auto executed_height = context_.peers.find_quorum_height(committee, self, &PeerStatus::executed_height);
   if (!finalized_height || !executed_height) return false;
@@ -192,7 +200,10 @@ void LedgerService::on_epoch_proofs(ValidatorIndex peer, const EpochProofReply& 
   if (reply.proofs.size() > max_epoch_proof_count) return;
   bool is_extended = false;
   for (const EpochProof& proof : reply.proofs) {
-    if (proof.info.epoch <= context_.committees.get_newest().get_epoch()) continue;
+    if (proof.info.epoch <= context_.committees.get_newest().get_epoch()) {
+      fork_detector_.check_known_epoch(proof);
+      continue;
+    }
     if (!add_epoch_proof(proof)) return;
     is_extended = true;
   }

@@ -43,7 +43,7 @@ void TestChain::add_block(size_t extra_order_count) {
   Block block{.epoch = parent->epoch + (parent->payload.next_epoch ? 1 : 0),
               .round = parent->round + 1,
               .height = parent->height + 1,
-              .time_ms = parent->time_ms + 50,
+              .time_ms = parent->time_ms + (parent->height + 1 == late_block_height ? 51 : 50),
               .parent = {{{parent->epoch, parent->round, parent->hash}}},
               .payload = {parent->payload.lane_tips}};
   if (!parent->payload.next_epoch && state_.get_next_epoch()) {

@@ -33,6 +33,7 @@ class TestChain {
   execution::KeyRing epoch_keys;
   protocol::Height first_trading_height;                 // below it, traders only register
   std::optional<protocol::Height> invalid_order_height;  // the verdict on that block's first envelope rejects it
+  std::optional<protocol::Height> late_block_height;     // that block's time is 1 ms later, which changes its hash
 
  private:
   template <class Statement>

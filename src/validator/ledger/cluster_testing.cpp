@@ -13,7 +13,8 @@ using namespace protocol;
 using storage::require_value;
 
 TestValidator::TestValidator(TestCluster& cluster, ValidatorIndex index)
-    : options{.directory = "/data",
+    : chain(&cluster.chain),
+      options{.directory = "/data",
               .log = {.directory = "/data/bodies", .segment_bytes = 1 << 20},
               .keys = {cluster.chain.validator_keys[index]},
               .snapshot_chunk_bytes = 256,
@@ -25,7 +26,7 @@ void TestValidator::start() {
   if (disk->get_used_bytes() == 0) finalized_block_ = nullptr;
   const LedgerEnvironment environment{
       {*this, *this, *this, *this, *this, *this, *this}, cluster_, *disk, storage::make_test_key(), checker_, *this};
-  RecoveredLedger recovered = require_value(Ledger::open(cluster_.chain.genesis, options, environment));
+  RecoveredLedger recovered = require_value(Ledger::open(chain->genesis, options, environment));
   ledger = std::move(recovered.ledger);
   newest_epoch = recovered.committees.back()->get_epoch();
   certified_height = {};
@@ -59,11 +60,11 @@ void TestValidator::receive_block(const FullBlock& block) {
 
 bool TestValidator::is_current() const {
   return is_running() && ledger->get_status().is_caught_up &&
-         ledger->get_status().readable_height == cluster_.chain.get_height();
+         ledger->get_status().readable_height == chain->get_height();
 }
 
 bool TestValidator::has_all_history() const {
-  return find_history_gaps(ledger->get_result_store(), cluster_.chain.get_height(), Height(1)).empty();
+  return find_history_gaps(ledger->get_result_store(), chain->get_height(), Height(1)).empty();
 }
 
 void TestValidator::post_after(Duration delay, Task task) {
@@ -95,7 +96,7 @@ void TestValidator::broadcast_message(Message message) {
 
 std::optional<FullBlock> TestValidator::collect_block(const LaneTips& parent_tips, const BlockPtr& block,
                                                       bool /*may_fetch*/) {
-  FullBlock full_block = cluster_.chain.get_block(block->height);
+  FullBlock full_block = chain->get_block(block->height);
   EXPECT_TRUE(check_batches(full_block, parent_tips));
   for (const VerifiedBatch& entry : full_block.batches) {
     const Hash& digest = entry.batch->header.hash;
@@ -117,7 +118,7 @@ void TestValidator::on_executed(const BlockPtr& block, const execution::BlockRes
 }
 
 void TestValidator::on_readable(const execution::BlockResultPtr& result, const ResultCertificate& certificate) {
-  EXPECT_EQ(result->header.hash, cluster_.chain.get_result(result->header.height).header.hash);
+  EXPECT_EQ(result->header.hash, chain->get_result(result->header.height).header.hash);
   EXPECT_EQ(certificate.header.hash, result->header.hash);
   EXPECT_GE(certificate.signatures.size(), 2);
 }
@@ -142,9 +143,7 @@ void TestValidator::tick() {
   post_after(5ms, [this] { tick(); });
 }
 
-void TestValidator::publish_keys() {
-  ledger->set_key_ring(cluster_.chain.epoch_keys.without_epochs_before(first_key_epoch));
-}
+void TestValidator::publish_keys() { ledger->set_key_ring(chain->epoch_keys.without_epochs_before(first_key_epoch)); }
 
 TestCluster::TestCluster(uint64_t epoch_blocks) : chain(epoch_blocks) {
   spdlog::set_level(spdlog::level::off);
@@ -178,7 +177,7 @@ void TestCluster::run_to_height(uint64_t height) {
 void TestCluster::add_block(size_t extra_order_count) {
   chain.add_block(extra_order_count);
   for (TestValidator& validator : validators) {
-    if (validator.is_running()) validator.receive_block(chain.get_block(chain.get_height()));
+    if (validator.is_running() && validator.has_consensus) validator.receive_block(chain.get_block(chain.get_height()));
   }
 }
 

@@ -27,6 +27,8 @@ class TestValidator final : Host, TaskRunner, WorkerPool {
   bool is_current() const;
   bool has_all_history() const;
 
+  const TestChain* chain;     // the branch that this validator is expected to follow
+  bool has_consensus = true;  // whether it receives the cluster's new blocks
   LedgerOptions options;
   std::unique_ptr<storage::MemoryFileSystem> disk = std::make_unique<storage::MemoryFileSystem>();
   std::unique_ptr<Ledger> ledger;

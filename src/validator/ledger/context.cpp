@@ -10,6 +10,16 @@ void Context::report_fatal_error(const Error& error) {
   });
 }
 
+void Context::stop_at_fork(const ForkEvidence& evidence) {
+  if (std::exchange(has_found_fork, true)) return;
+  const Error error = write_fork_evidence(file_system, options.directory, evidence);
+  if (!std::exchange(has_failed, true)) runners.core.post([this, error] { host.on_fatal_error(error); });
+}
+
+void Context::report_fork(ForkEvidence evidence) {
+  runners.core.post([this, evidence = std::move(evidence)] { stop_at_fork(evidence); });
+}
+
 void Context::report_read_error(const storage::StorageError& error) {
   if (error.kind == storage::ErrorKind::fatal) report_fatal_error(error);
   if (error.kind == storage::ErrorKind::damaged) spdlog::warn("ignoring damaged data: {}", error.message);
@@ -17,6 +27,15 @@ void Context::report_read_error(const storage::StorageError& error) {
 
 void Context::send_messages(catch_up::Outbox outbox) {
   for (auto& [peer, message] : outbox) host.send_message(peer, std::move(message));
+}
+
+std::optional<Member> Context::find_member(const protocol::Committee& committee) const {
+  for (const crypto::SigningKey& key : options.keys) {
+    const auto found =
+        std::ranges::find(committee.get_validators(), key.get_public_key(), &protocol::ValidatorInfo::consensus_key);
+    if (found != committee.get_validators().end()) return Member{found->index, &key};
+  }
+  return std::nullopt;
 }
 
 }  // namespace tuvalo::ledger

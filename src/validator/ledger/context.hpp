@@ -4,10 +4,17 @@
 
 #include "catch_up/committee_chain.hpp"
 #include "catch_up/peer_table.hpp"
+#include "ledger/fork_evidence.hpp"
 #include "ledger/ledger.hpp"
 #include "storage/snapshot_store.hpp"
 
 namespace tuvalo::ledger {
+
+// This validator in one committee.
+struct Member {
+  protocol::ValidatorIndex index = 0;
+  const crypto::SigningKey* key = nullptr;
+};
 
 struct Context : LedgerEnvironment {
   protocol::Genesis genesis;
@@ -20,6 +27,7 @@ struct Context : LedgerEnvironment {
   catch_up::PeerTable peers;
   LedgerCounters counters;
   bool has_failed = false;
+  bool has_found_fork = false;
 
   // Runs `work` on `runner`, then passes its result to `on_done` on the core runner.
   template <class Runner, class Work, class OnDone>
@@ -45,8 +53,18 @@ struct Context : LedgerEnvironment {
   }
 
   void report_fatal_error(const Error& error);
+  // Blocks the core runner until the evidence is durable, so that nothing is signed in between.
+  void stop_at_fork(const ForkEvidence& evidence);
+  // The same from another runner.
+  void report_fork(ForkEvidence evidence);
   void report_read_error(const storage::StorageError& error);
   void send_messages(catch_up::Outbox outbox);
+
+  std::optional<Member> find_member(const protocol::Committee& committee) const;
+  // The first height of the retention period of account updates that ends at `height`. Thread-safe.
+  protocol::Height get_first_update_height(protocol::Height height) const {
+    return height - std::min(height.value, options.update_retention_blocks) + 1;
+  }
 };
 
 }  // namespace tuvalo::ledger

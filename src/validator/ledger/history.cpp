@@ -34,13 +34,22 @@ std::vector<StoredUpdate> make_stored_updates(const execution::AccountUpdates& u
   return stored;
 }
 
-std::optional<HeightHistory> read_height(Context& context, Height height, bool has_updates) {
+std::optional<HeightHistory> read_height(Context& context, Height height) {
   auto block = context.check_read(context.results->get_block(height));
   auto certificate = context.check_read(context.results->get_certificate(height));
   auto outputs = context.check_read(context.results->get_outputs(height));
   if (!block || !certificate || !outputs) return std::nullopt;
-  return HeightHistory{block->block, std::move(*certificate), std::move(*outputs),
-                       has_updates ? context.check_read(context.results->get_updates(height)) : std::nullopt};
+  return HeightHistory{block->block, std::move(*certificate), std::move(*outputs)};
+}
+
+// Returns false if the part is not stored.
+bool append_part(Context& context, HistoryPart part, Height height, Bytes& encoding) {
+  const auto append = [&](const auto& value) {
+    if (value) Encoder(encoding).write(*value);
+    return value.has_value();
+  };
+  if (part == HistoryPart::results) return append(read_height(context, height));
+  return append(context.check_read(context.results->get_updates(height)));
 }
 
 // A peer can pass an update off as a dummy. Readers follow each account's links, so that makes a read fail, not lie.
@@ -66,9 +75,6 @@ StorageResult<> store_missing_parts(Context& context, const HeightHistory& histo
   if (!is_stored(context, ResultPart::outputs, height)) {
     TUVALO_TRY(store.put_outputs(height, history.outputs.public_result, history.outputs.outputs));
   }
-  if (history.updates && !is_stored(context, ResultPart::updates, height)) {
-    TUVALO_TRY(store.put_updates(height, *history.updates));
-  }
   if (!is_stored(context, ResultPart::certificate, height)) TUVALO_TRY(store.put_certificate(history.certificate));
   return {};
 }
@@ -78,6 +84,90 @@ std::optional<TrustedRoot> find_trusted_root(Context& context, Height height, co
   const auto certificate = context.check_read(context.results->get_certificate(height + 1));
   if (!certificate) return std::nullopt;
   return TrustedRoot{height, certificate->header.previous_root};
+}
+
+// Returns false, and stops the validator, if the store holds another root at `expected.height`. `certificate` commits
+// to `expected`.
+bool check_stored_root(Context& context, const TrustedRoot& expected, const ResultCertificate& certificate) {
+  if (!is_stored(context, ResultPart::certificate, expected.height)) return true;
+  const auto stored = context.check_read(context.results->get_certificate(expected.height));
+  if (!stored || stored->header.hash == expected.root) return true;
+  context.report_fork(
+      {{expected.height, stored->header.hash, expected.root}, "result certificate", encode(certificate)});
+  return false;
+}
+
+template <class Part>
+std::vector<Part> decode_parts(const FetchedHistory& fetched) {
+  Decoder decoder(fetched.encoding);
+  std::vector<Part> parts;
+  while (parts.size() < fetched.request.height_count && !decoder.get_remaining().empty()) {
+    auto part = decoder.read<Part>();
+    if (decoder.is_valid()) parts.push_back(std::move(part));
+  }
+  return parts;
+}
+
+// Checks `count` heights from `last_height` downwards in parallel, and returns how many precede the first failure.
+size_t count_valid_heights(Context& context, Height last_height, size_t count,
+                           const std::function<Result<>(size_t)>& check_index) {
+  constexpr size_t task_height_count = 4;
+  std::vector<Result<>> outcomes(count);
+  context.runners.compute.run_for_each(count, task_height_count,
+                                       [&](size_t index) { outcomes[index] = check_index(index); });
+  const size_t valid_count = std::ranges::find(outcomes, false, &Result<>::has_value) - outcomes.begin();
+  if (valid_count < count) {
+    spdlog::warn("a peer sent invalid history for height {}: {}", last_height - valid_count,
+                 outcomes[valid_count].error().message);
+  }
+  return valid_count;
+}
+
+size_t store_fetched_results(Context& context, const FetchedHistory& fetched, const TrustedRoot& newest,
+                             const CommitteeChain& committees) {
+  const std::optional<TrustedRoot> last = find_trusted_root(context, fetched.request.last_height, newest);
+  if (!last) return 0;
+  auto histories = decode_parts<HeightHistory>(fetched);
+  histories.resize(count_valid_heights(context, last->height, histories.size(), [&](size_t index) -> Result<> {
+    const Hash& root = index == 0 ? last->root : histories[index - 1].certificate.header.previous_root;
+    TUVALO_TRY(check_history(histories[index], {last->height - index, root}));
+    SignatureChecker checker;
+    return committees.check_certificate(histories[index].certificate, checker);
+  }));
+  // All are compared first: a stored height hides its gap, and with it the fork, from every later pass.
+  for (const HeightHistory& history : histories) {
+    const Hashed<ResultHeader>& header = history.certificate.header;
+    if (!check_stored_root(context, {header.height - 1, header.previous_root}, history.certificate)) return 0;
+  }
+  for (const HeightHistory& history : histories) {
+    if (!context.check_write(store_missing_parts(context, history))) return 0;
+  }
+  return histories.size();
+}
+
+size_t store_fetched_updates(Context& context, const FetchedHistory& fetched) {
+  const Height last_height = fetched.request.last_height;
+  const auto parts = decode_parts<std::vector<StoredUpdate>>(fetched);
+  const size_t valid_count = count_valid_heights(context, last_height, parts.size(), [&](size_t index) -> Result<> {
+    const ResultCertificate certificate = TUVALO_TRY(context.results->get_certificate(last_height - index));
+    return check_updates(parts[index], certificate.header.update_root);
+  });
+  for (size_t index = 0; index < valid_count; ++index) {
+    if (!context.check_write(context.results->put_updates(last_height - index, parts[index]))) return 0;
+  }
+  return valid_count;
+}
+
+// The heights of `range` that `heights` lacks, ascending.
+std::vector<HeightRange> find_absent_ranges(const RangeSet& heights, HeightRange range) {
+  std::vector<HeightRange> absent;
+  for (uint64_t first = heights.find_next_absent(range.first.value); first <= range.last.value;) {
+    const auto next = heights.get_ranges().upper_bound(first);
+    const Height last = next == heights.get_ranges().end() ? range.last : std::min(range.last, Height(next->first - 1));
+    absent.push_back({Height(first), last});
+    first = heights.find_next_absent(last.value + 1);
+  }
+  return absent;
 }
 
 }  // namespace
@@ -91,6 +181,9 @@ StorageResult<> store_executed_block(Context& context, const ExecutedBlock& exec
   const auto is_needed = [&](ResultPart part) {
     return !executed.source.is_stored || !is_stored(context, part, height);
   };
+  if (!check_stored_root(context, {height, certificate.header.hash}, certificate)) {
+    return storage::make_storage_error(storage::ErrorKind::fatal, "another result of height {} is stored", height);
+  }
   if (is_needed(ResultPart::block)) {
     TUVALO_TRY(store.put_block(TUVALO_TRY(storage::log_batches(*context.log, block.block, block.batches))));
   }
@@ -107,11 +200,8 @@ Bytes read_history(Context& context, const HistoryRequest& request) {
   const uint64_t height_count =
       std::min<uint64_t>({request.height_count, max_history_height_count, request.last_height.value});
   for (uint64_t index = 0; index < height_count && encoding.size() < reply_bytes; ++index) {
-    const Height height = request.last_height - index;
-    const std::optional<HeightHistory> history = read_height(context, height, height >= request.first_update_height);
-    if (!history) break;
     const size_t old_size = encoding.size();
-    Encoder(encoding).write(*history);
+    if (!append_part(context, request.part, request.last_height - index, encoding)) break;
     // Only a single height is sent in slices, because each slice reads all of it again.
     if (index > 0 && encoding.size() > reply_bytes) {
       encoding.resize(old_size);
@@ -131,61 +221,38 @@ Result<> check_history(const HeightHistory& history, const TrustedRoot& expected
   if (compute_output_root(history.outputs.outputs) != header.output_root) {
     return make_error("the outputs do not match output_root");
   }
-  if (history.updates) return check_updates(*history.updates, header.update_root);
   return {};
 }
 
 size_t store_fetched_history(Context& context, const FetchedHistory& fetched, const TrustedRoot& newest,
                              const CommitteeChain& committees) {
-  std::optional<TrustedRoot> expected = find_trusted_root(context, fetched.request.last_height, newest);
-  SignatureChecker checker;
-  const auto check_all = [&](const HeightHistory& history) -> Result<> {
-    TUVALO_TRY(check_history(history, *expected));
-    const ResultCertificate& certificate = history.certificate;
-    const CommitteePtr committee = committees.find_committee(certificate.header.epoch);
-    if (committee == nullptr) return make_error("epoch {} is unknown", certificate.header.epoch);
-    return checker.check(*committee, certificate.get_statement(), certificate.signatures, Threshold::one_honest);
-  };
-
-  Decoder decoder(fetched.encoding);
-  size_t height_count = 0;
-  for (; expected && height_count < fetched.request.height_count && !decoder.get_remaining().empty(); ++height_count) {
-    const auto history = decoder.read<HeightHistory>();
-    if (!decoder.is_valid()) break;
-    if (const Result<> checked = check_all(history); !checked) {
-      spdlog::warn("a peer sent invalid history for height {}: {}", expected->height, checked.error().message);
-      break;
-    }
-    if (!context.check_write(store_missing_parts(context, history))) break;
-    expected = TrustedRoot{expected->height - 1, history.certificate.header.previous_root};
-  }
-  return height_count;
+  if (fetched.request.part == HistoryPart::updates) return store_fetched_updates(context, fetched);
+  return store_fetched_results(context, fetched, newest, committees);
 }
 
 void scrub_history(Context& context, HeightRange heights) {
-  for (Height height = heights.first; height <= heights.last; ++height) read_height(context, height, false);
+  for (Height height = heights.first; height <= heights.last; ++height) read_height(context, height);
 }
 
-std::vector<HeightRange> find_history_gaps(const storage::ResultStore& store, Height last_height,
-                                           Height first_update_height) {
-  std::vector<HeightRange> gaps;
-  for (const ResultPart part : {ResultPart::block, ResultPart::certificate, ResultPart::outputs, ResultPart::updates}) {
-    Height next = part == ResultPart::updates ? std::max(first_update_height, Height(1)) : Height(1);
-    const RangeSet heights = store.get_heights(part);
-    for (const auto& [first, last] : heights.get_ranges()) {
-      if (first > last_height.value) break;
-      if (first > next.value) gaps.push_back({next, Height(first - 1)});
-      next = std::max(next, Height(last + 1));
+std::vector<HistoryGap> find_history_gaps(const storage::ResultStore& store, Height last_height,
+                                          Height first_update_height) {
+  const HeightRange all_heights{Height(1), last_height};
+  RangeSet result_heights = store.get_heights(ResultPart::block);
+  for (const ResultPart part : {ResultPart::certificate, ResultPart::outputs}) {
+    for (const auto [first, last] : find_absent_ranges(store.get_heights(part), all_heights)) {
+      result_heights.erase(first.value, last.value);
     }
-    if (next <= last_height) gaps.push_back({next, last_height});
   }
-  std::ranges::sort(gaps, {}, &HeightRange::first);
-  std::vector<HeightRange> merged;
-  for (const HeightRange& gap : gaps) {
-    if (merged.empty() || merged.back().last + 1 < gap.first) merged.push_back(gap);
-    merged.back().last = std::max(merged.back().last, gap.last);
+  std::vector<HistoryGap> gaps;
+  const RangeSet update_heights = store.get_heights(ResultPart::updates);
+  for (const auto& [first, last] : result_heights.get_ranges()) {
+    const HeightRange retained{std::max(Height(first), first_update_height), std::min(Height(last), last_height)};
+    for (const HeightRange range : find_absent_ranges(update_heights, retained))
+      gaps.push_back({range, HistoryPart::updates});
   }
-  return merged;
+  for (const HeightRange range : find_absent_ranges(result_heights, all_heights))
+    gaps.push_back({range, HistoryPart::results});
+  return gaps;
 }
 
 }  // namespace tuvalo::ledger

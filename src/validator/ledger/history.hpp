@@ -11,8 +11,7 @@ struct HeightHistory {
   protocol::BlockPtr block;
   protocol::ResultCertificate certificate;
   storage::StoredOutputs outputs;
-  std::optional<std::vector<storage::StoredUpdate>> updates;
-  TUVALO_FIELDS(block, certificate, outputs, updates)
+  TUVALO_FIELDS(block, certificate, outputs)
 };
 
 // A result root that this validator trusts.
@@ -25,7 +24,8 @@ struct TrustedRoot {
 [[nodiscard]] storage::StorageResult<> store_executed_block(Context& context, const ExecutedBlock& block,
                                                             const protocol::ResultCertificate& certificate);
 
-// Encodes HeightHistory values from the request's last height downwards, up to the first that is not stored.
+// Encodes a HeightHistory or the account updates of each height from the request's last height downwards, up to the
+// first that is not stored.
 Bytes read_history(Context& context, const catch_up::HistoryRequest& request);
 
 // Checks everything but the signatures: `history` must be exactly what `expected` commits to.
@@ -39,8 +39,9 @@ size_t store_fetched_history(Context& context, const catch_up::FetchedHistory& f
 // Reads the permanent parts of `heights`, so that the store notices damage and reports it as a gap.
 void scrub_history(Context& context, catch_up::HeightRange heights);
 
-// The heights up to `last_height` of which a part is not stored, ascending.
-std::vector<catch_up::HeightRange> find_history_gaps(const storage::ResultStore& store, protocol::Height last_height,
-                                                     protocol::Height first_update_height);
+// The heights up to `last_height` of which a part is not stored: first those that lack only their updates, then those
+// that lack results, each ascending.
+std::vector<catch_up::HistoryGap> find_history_gaps(const storage::ResultStore& store, protocol::Height last_height,
+                                                    protocol::Height first_update_height);
 
 }  // namespace tuvalo::ledger

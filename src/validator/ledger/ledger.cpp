@@ -82,6 +82,7 @@ Result<RecoveredLedger> Ledger::open(const Genesis& genesis, LedgerOptions optio
   }
   const CommitteePtr genesis_committee = TUVALO_TRY(execution::State::create(genesis)).get_committee();
   storage::FileSystem& file_system = environment.file_system;
+  TUVALO_TRY(check_no_fork_evidence(file_system, options.directory));
   auto results = TUVALO_TRY(storage::ResultStore::open(
       file_system, {options.directory / "results", environment.storage_key, options.heights_per_file}));
   auto snapshots =
@@ -119,6 +120,10 @@ void Ledger::on_block_proposed(BlockPtr block, const std::vector<BatchPtr>& batc
   service_->on_block_proposed(std::move(block), batches);
 }
 void Ledger::on_block_finalized(const BlockPtr& block) { service_->on_block_finalized(block); }
+void Ledger::stop_at_fork(Height height, const Hash& own_hash, const Hashed<Block>& other_block) {
+  const Hash other_hash = other_block.height == height ? other_block.hash : other_block.get_parent_hash();
+  service_->get_context().stop_at_fork({{height, own_hash, other_hash}, "final block", encode(other_block)});
+}
 void Ledger::retry_collection() { service_->schedule_advance(); }
 void Ledger::set_key_ring(execution::KeyRing keys) { service_->set_key_ring(std::move(keys)); }
 void Ledger::request_epoch_proofs(ValidatorIndex peer) { service_->request_epoch_proofs(peer); }

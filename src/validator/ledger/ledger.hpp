@@ -6,6 +6,7 @@
 #pragma once
 
 #include "execution/state.hpp"
+#include "ledger/history_status.hpp"
 #include "ledger/host.hpp"
 #include "protocol/genesis.hpp"
 #include "protocol/signature_checker.hpp"
@@ -19,7 +20,6 @@ struct LedgerOptions {
   // This validator is the member of each committee whose consensus key is among these. If none is, it only follows.
   std::vector<crypto::SigningKey> keys;
   uint64_t update_retention_blocks = 8'192;
-  uint64_t update_backfill_blocks = 1'200;
   uint64_t max_served_bytes_per_second = 128 << 20;  // to all peers together
   bool executes_speculatively = true;
   // Validators that differ in it offer different manifests, so it is not part of a validator's configuration.
@@ -45,6 +45,7 @@ struct LedgerStatus {
   // False from the start until a quorum is known not to be ahead, while far behind, and after a result mismatch.
   // Reads are answered with `catching_up` while it is false.
   bool is_caught_up = false;
+  HistoryStatus history;
 };
 
 struct LedgerCounters {
@@ -87,8 +88,11 @@ class Ledger {
   void on_message(protocol::ValidatorIndex sender, catch_up::Message message);
   // A valid proposal with all its batches, in any order. Work on it starts early, but nothing of it is ever shown.
   void on_block_proposed(protocol::BlockPtr block, const std::vector<protocol::BatchPtr>& batches);
-  // Heights may skip and repeat.
+  // Heights may skip and repeat. A block that contradicts a final one stops the validator, also after a restart.
   void on_block_finalized(const protocol::BlockPtr& block);
+  // For a contradiction that consensus found. `other_block` is of `height` or of the next.
+  void stop_at_fork(protocol::Height height, const protocol::Hash& own_hash,
+                    const protocol::Hashed<protocol::Block>& other_block);
   // Something that Host::collect_block() lacked may have arrived. Calls are coalesced.
   void retry_collection();
   void set_key_ring(execution::KeyRing keys);

@@ -25,6 +25,7 @@ LedgerService::LedgerService(Context context, storage::SafetyFile signed_results
       snapshot_fetcher_(context_, [this](const SnapshotOffer& offer) { on_snapshot_stored(offer); }),
       executed_block_(queue_.get_tip()),
       recovered_height_(recovered.finalized_block->height) {
+  fork_detector_.add_block(*recovered.finalized_block);
   queue_.add_finalized(recovered.finalized_block);
   for (const BlockPtr& block : recovered.blocks) queue_.add_candidate(block);
 }
@@ -43,11 +44,12 @@ void LedgerService::on_tick() {
   account_reader_.resume_reads(readable_root_.height);
   archive_.maintain(get_snapshot_height(), false);
   exchange_statuses();
+  fork_detector_.on_tick();
   snapshot_fetcher_.on_tick(get_state_height());
   choose_state();
   advance();
   update_caught_up();
-  if (is_caught_up_) archive_.backfill_history(readable_root_);
+  if (is_caught_up_) history_repairer_.on_tick(readable_root_);
 }
 
 void LedgerService::on_message(ValidatorIndex sender, Message message) {
@@ -80,7 +82,8 @@ void LedgerService::on_message(ValidatorIndex sender, Message message) {
       [&](BlockReply& reply) { on_block_reply(sender, std::move(reply)); },
       [&](const ManifestReply& reply) { snapshot_fetcher_.on_manifest(sender, reply); },
       [&](ChunkReply& reply) { snapshot_fetcher_.on_chunk(sender, std::move(reply)); },
-      [&](const HistoryReply& reply) { archive_.on_history_reply(sender, reply); },
+      [&](const HistoryReply& reply) { history_repairer_.on_reply(sender, reply); },
+      [&](const ForkCheckReply& reply) { fork_detector_.on_reply(sender, reply); },
       [&]<class Request>(const Request& request)
         requires std::is_constructible_v<Server::Request, Request>
       { server_.on_request(sender, request); },
@@ -90,6 +93,7 @@ void LedgerService::on_message(ValidatorIndex sender, Message message) {
 }
 
 void LedgerService::on_block_finalized(const BlockPtr& block) {
+  if (!fork_detector_.add_block(*block)) return;
   // Without a vote there was no sync, and the archive would write the block's batches a second time.
   log_writer_.flush();
   queue_.add_finalized(block);
@@ -131,7 +135,12 @@ void LedgerService::schedule_advance() {
 }
 
 LedgerStatus LedgerService::get_status() const {
-  return {executed_block_->height, readable_root_.height, readable_time_ms_, get_target_height(), is_caught_up_};
+  return {executed_block_->height,
+          readable_root_.height,
+          readable_time_ms_,
+          get_target_height(),
+          is_caught_up_ && !context_.has_found_fork,
+          history_repairer_.get_status()};
 }
 
 void LedgerService::advance() {
@@ -200,19 +209,10 @@ std::optional<ValidatorSignature> LedgerService::sign_result(const ExecutedBlock
   const std::optional<ResultCertificate>& certificate = block.source.certificate;
   // A height that is already certified needs this signature only toward a quorum, which matters only at the tip.
   if (certificate && (!is_caught_up_ || certificate->header.hash != header.hash)) return std::nullopt;
-  const std::optional<Member> member = find_member(committee);
+  const std::optional<Member> member = context_.find_member(committee);
   if (!member || !archive_.try_record_signature(header.height, header.hash)) return std::nullopt;
   const ResultStatement statement = ResultCertificate{header, {}}.get_statement();
   return ValidatorSignature{member->index, context_.checker.sign(committee.get_chain_id(), statement, *member->key)};
-}
-
-std::optional<LedgerService::Member> LedgerService::find_member(const Committee& committee) const {
-  for (const crypto::SigningKey& key : context_.options.keys) {
-    const auto found =
-        std::ranges::find(committee.get_validators(), key.get_public_key(), &ValidatorInfo::consensus_key);
-    if (found != committee.get_validators().end()) return Member{found->index, &key};
-  }
-  return std::nullopt;
 }
 
 void LedgerService::handle_certifier_output() {
@@ -222,10 +222,12 @@ void LedgerService::handle_certifier_output() {
   for (const ResultCertificate& certificate : output.upgraded) archive_.store_certificate(certificate);
   if (output.certified) context_.host.on_certified(*output.certified);
   for (const auto& evidence : output.equivocations) context_.host.on_equivocation(evidence);
-  if (output.mismatch) on_mismatch(*output.mismatch);
+  if (output.mismatch && fork_detector_.check_result(*output.mismatch, output.mismatch_signatures))
+    on_mismatch(*output.mismatch);
 }
 
 void LedgerService::on_readable(const ResultCertificate& certificate) {
+  if (context_.has_found_fork || !fork_detector_.add_readable_result(certificate.get_statement())) return;
   const ExecutedBlockPtr block = std::move(unreadable_blocks_.front());
   unreadable_blocks_.pop_front();
   const Height height = certificate.header.height;
@@ -261,7 +263,8 @@ void LedgerService::on_mismatch(const ResultStatement& certified) {
 }
 
 bool LedgerService::add_epoch_proof(const EpochProof& proof) {
-  if (!context_.committees.extend(proof, context_.checker)) return false;
+  if (context_.has_found_fork || !context_.committees.extend(proof, context_.checker)) return false;
+  if (!fork_detector_.check_result(proof.certificate.get_statement(), proof.certificate.signatures)) return false;
   archive_.store_epoch_proof(proof);
   context_.host.on_committee(context_.committees.find_committee(proof.info.epoch), proof);
   return true;

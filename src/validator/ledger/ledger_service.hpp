@@ -5,6 +5,8 @@
 #include "catch_up/block_fetcher.hpp"
 #include "ledger/account_reader.hpp"
 #include "ledger/archive.hpp"
+#include "ledger/fork_detector.hpp"
+#include "ledger/history_repairer.hpp"
 #include "ledger/log_writer.hpp"
 #include "ledger/result_certifier.hpp"
 #include "ledger/server.hpp"
@@ -33,18 +35,12 @@ class LedgerService {
   AccountReader& get_account_reader() { return account_reader_; }
 
  private:
-  struct Member {
-    protocol::ValidatorIndex index = 0;
-    const crypto::SigningKey* key = nullptr;
-  };
-
   void advance();
   void submit_block();
   bool try_speculate();
   void on_executed(const ExecutedBlockPtr& block);
   std::optional<protocol::ValidatorSignature> sign_result(const ExecutedBlock& block,
                                                           const protocol::Committee& committee);
-  std::optional<Member> find_member(const protocol::Committee& committee) const;
   void handle_certifier_output();
   void on_readable(const protocol::ResultCertificate& certificate);
   void on_mismatch(const protocol::ResultStatement& certified);
@@ -57,6 +53,7 @@ class LedgerService {
   void on_state_loaded(Checkpoint& checkpoint);
   void discard_state();
   void choose_state();
+  void start_download(const catch_up::SnapshotOffer& offer);
   void on_snapshot_stored(const catch_up::SnapshotOffer& offer);
   // Empty while no state is loaded.
   std::optional<protocol::Height> get_state_height() const;
@@ -79,6 +76,8 @@ class LedgerService {
   Executor executor_;
   Snapshotter snapshotter_{context_};
   Archive archive_;
+  HistoryRepairer history_repairer_{context_};
+  ForkDetector fork_detector_{context_};
   Server server_{context_, snapshotter_};
   AccountReader account_reader_{context_, executor_};
   ResultCertifier certifier_{context_.checker};

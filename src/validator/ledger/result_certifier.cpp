@@ -74,6 +74,7 @@ void ResultCertifier::on_certificate(const ResultCertificate& certificate) {
   if (!is_reached(Threshold::one_honest)) return;
   if (certificate.header.hash != entry.header->hash) {
     output_.mismatch = certificate.get_statement();
+    output_.mismatch_signatures = certificate.signatures;
     return;
   }
   set_signatures(entry, certificate.signatures,
@@ -129,7 +130,9 @@ void ResultCertifier::find_mismatch(Entry& entry, const ResultStatement& own_sta
   for (const auto& [signer, vote] : entry.votes) {
     const ResultStatement& statement = vote.vote.statement;
     if (statement == own_statement || statement.epoch != own_statement.epoch) continue;
-    if (collect_signatures(entry, statement, Threshold::one_honest).empty()) continue;
+    SignatureSet signatures = collect_signatures(entry, statement, Threshold::one_honest);
+    if (signatures.empty()) continue;
+    output_.mismatch_signatures = std::move(signatures);
     output_.mismatch = statement;
     return;
   }

@@ -20,6 +20,7 @@ struct CertifierOutput {
   std::vector<protocol::Equivocation<protocol::ResultStatement>> equivocations;
   // More than a third of stake signed this statement, which differs from this validator's result.
   std::optional<protocol::ResultStatement> mismatch;
+  protocol::SignatureSet mismatch_signatures;
 };
 
 class ResultCertifier {

@@ -27,6 +27,10 @@ Answer answer_request(Context& context, const CertificateRequest& request) {
   return {CertificateReply{std::move(*certificate)}};
 }
 
+Answer answer_request(Context& context, const ForkCheckRequest& request) {
+  return {ForkCheckReply{request.height, context.check_read(context.results->get_certificate(request.height))}};
+}
+
 Answer answer_request(Context& context, const EpochProofRequest& request) {
   EpochProofReply reply;
   size_t byte_count = 0;

@@ -11,9 +11,9 @@ namespace tuvalo::ledger {
 
 class Server {
  public:
-  using Request =
-      std::variant<catch_up::CertificateRequest, catch_up::EpochProofRequest, catch_up::AncestorRequest,
-                   catch_up::BlockRequest, catch_up::ManifestRequest, catch_up::ChunkRequest, catch_up::HistoryRequest>;
+  using Request = std::variant<catch_up::CertificateRequest, catch_up::EpochProofRequest, catch_up::AncestorRequest,
+                               catch_up::BlockRequest, catch_up::ManifestRequest, catch_up::ChunkRequest,
+                               catch_up::HistoryRequest, catch_up::ForkCheckRequest>;
 
   Server(Context& context, Snapshotter& snapshotter) : context_(context), snapshotter_(snapshotter) {}
 

@@ -103,9 +103,7 @@ void ConsensusService::run_command(consensus::Command& command) {
                                   : make_evidence<protocol::VoteStatement>(found));
       },
       [&](LaterEpochSeen& seen) { context_.ledger.request_epoch_proofs(seen.peer); },
-      [&](ForkDetected& fork) {
-        context_.fail({fmt::format("two blocks are final at height {}: over a third of stake is faulty", fork.height)});
-      },
+      [&](ForkDetected& fork) { context_.ledger.stop_at_fork(fork.height, fork.own_hash, *fork.other_block); },
   };
   std::visit(visitor, command);
 }

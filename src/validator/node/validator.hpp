@@ -4,6 +4,7 @@
 
 #include "execution/settler.hpp"
 #include "execution/state.hpp"
+#include "ledger/history_status.hpp"
 #include "node/metrics.hpp"
 #include "node/validator_config.hpp"
 #include "protocol/client_messages.hpp"
@@ -19,6 +20,7 @@ struct ValidatorStatus {
   protocol::ValidatorIndex leader = 0;
   bool is_voting = false;
   protocol::Epoch newest_known_epoch;  // whose committee is proven
+  ledger::HistoryStatus history;
 };
 
 // The references must outlive the validator.

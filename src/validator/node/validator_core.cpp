@@ -49,6 +49,7 @@ void ValidatorCore::update_status() {
                          consensus.get_current_slot().leader,
                          consensus.is_voting(),
                          committees_.back()->get_epoch()};
+  status.history = ledger.history;
   status.state = ingress::get_state_at_age(status.state, status.age);
   // A validator that has left the set hears nothing more, so it must not pass its last height off as a halt.
   if (!ledger.is_caught_up || !consensus.get_own_index()) status.state = ChainState::catching_up;

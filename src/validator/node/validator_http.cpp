@@ -38,11 +38,16 @@ Result<> ValidatorHttp::start() {
 
 net::HttpResponse ValidatorHttp::make_status_response(bool is_health_check) const {
   const ValidatorStatus status = validator_.get_status();
-  const bool is_healthy = status.state == protocol::ChainState::live && status.is_voting;
+  const bool is_healthy =
+      status.state == protocol::ChainState::live && status.is_voting && !status.history.is_backfilling;
   return api_.make_json_response({{"state", get_name(status.state)},
                                   {"epoch", status.epoch.value},
                                   {"leader", status.leader},
-                                  {"is_voting", status.is_voting}},
+                                  {"is_voting", status.is_voting},
+                                  {"is_backfilling", status.history.is_backfilling},
+                                  {"history_start_height", status.history.start_height.value},
+                                  {"update_start_height", status.history.update_start_height.value},
+                                  {"missing_history_blocks", status.history.missing_block_count}},
                                  is_health_check && !is_healthy ? 503 : 200);
 }
 

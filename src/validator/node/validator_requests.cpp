@@ -30,6 +30,8 @@ void export_ledger_metrics(Metrics& metrics, const ledger::Ledger& ledger) {
   metrics.set_value("fetched_blocks_total", "Certified blocks fetched to catch up", counters.fetched_block_count);
   metrics.set_value("backfilled_heights_total", "Heights of history fetched after a snapshot",
                     counters.backfilled_height_count);
+  metrics.set_value("missing_history_blocks", "Heights that lack results or retained account updates",
+                    status.history.missing_block_count);
   metrics.set_value("replayed_blocks_total", "Blocks executed again from the local disk",
                     counters.replayed_block_count);
   metrics.set_value("served_bytes_total", "Blocks, snapshots and history sent to peers", counters.served_bytes);

@@ -1,0 +1,153 @@
+#include "ledger/fork_detector.hpp"
+
+#include <set>
+
+namespace tuvalo::ledger {
+
+using namespace catch_up;
+using namespace protocol;
+
+constexpr Duration poll_interval = 250ms;
+constexpr Duration retry_interval = 200ms;
+constexpr Duration query_lifetime = 60s;
+// A peer that lacks the height counts as agreeing after this delay, in which the peers that hold it can contradict.
+// Otherwise history that only this validator holds would keep it from ever catching up.
+constexpr Duration not_stored_delay = 2s;
+// Per snapshot and peer. It is far below the length of a peer's queue of requests.
+constexpr size_t max_pending_query_count = 8;
+
+ForkDetector::ForkDetector(Context& context) : context_(context) {
+  certified_height_ = Height(context.results->get_heights(storage::ResultPart::certificate).get_last().value_or(0));
+  if (const auto stored = context.results->get_certificate(certified_height_)) {
+    std::ignore = chain_.add_result(stored->get_statement());
+  }
+}
+
+bool ForkDetector::add_block(const Hashed<Block>& block) {
+  const std::optional<Conflict> conflict = chain_.add_block(block);
+  if (conflict) context_.stop_at_fork({*conflict, "final block", encode(block)});
+  return !conflict;
+}
+
+bool ForkDetector::add_readable_result(const ResultStatement& result) {
+  if (const std::optional<Conflict> conflict = chain_.add_result(result)) {
+    context_.stop_at_fork({*conflict, "result", encode(result)});
+    return false;
+  }
+  chain_.set_readable_height(result.height);
+  certified_height_ = std::max(certified_height_, result.height);
+  return true;
+}
+
+bool ForkDetector::check_result(const ResultStatement& result, const SignatureSet& signatures) {
+  const std::optional<Conflict> conflict = chain_.find_conflict(result);
+  if (conflict) context_.stop_at_fork({*conflict, "signed result", encode(result, signatures)});
+  return !conflict;
+}
+
+void ForkDetector::check_known_epoch(const EpochProof& proof) {
+  const Committee& own = context_.committees.get_newest();
+  // The signers of an earlier epoch may have no stake left to lose.
+  if (proof.info.epoch != own.get_epoch() || own.get_epoch() == Epoch(0)) return;
+  const Conflict conflict{proof.certificate.header.height, compute_hash(own.get_info()), compute_hash(proof.info)};
+  const ResultStatement result = proof.certificate.get_statement();
+  if (conflict.own_hash == conflict.other_hash && !chain_.find_conflict(result)) return;
+  if (!verify_epoch_proof(*context_.committees.find_committee(own.get_epoch() - 1), proof, context_.checker)) return;
+  if (check_result(result, proof.certificate.signatures))
+    context_.stop_at_fork({conflict, "epoch proof", encode(proof)});
+}
+
+bool ForkDetector::try_confirm_snapshot(const SnapshotOffer& offer) {
+  const std::vector<Height> heights =
+      offer.height <= certified_height_ ? std::vector{offer.height} : chain_.get_check_heights(offer.height);
+  const Committee& committee = context_.committees.get_newest();
+  Stake confirmed_stake;
+  for (const ValidatorIndex peer : context_.peers.get_peers()) {
+    size_t pending_count = 0;
+    for (const Height height : heights) {
+      if (!try_confirm_height(peer, height) && ++pending_count == max_pending_query_count) break;
+    }
+    if (pending_count == 0 && context_.peers.has_snapshot(peer, offer)) confirmed_stake += committee.get_stake(peer);
+  }
+  return committee.is_reached(Threshold::one_honest, confirmed_stake);
+}
+
+bool ForkDetector::try_confirm_height(ValidatorIndex peer, Height height) {
+  const auto found = queries_.find({peer, height});
+  if (found == queries_.end()) {
+    send_query(peer, height);
+    return false;
+  }
+  const Query& query = found->second;
+  if (query.answer == Answer::same) return true;
+  const Instant now = context_.clock.get_now();
+  if (now - query.sent_at >= retry_interval) send_query(peer, height);
+  return query.answer == Answer::not_stored && now - query.first_answered_at.value_or(now) >= not_stored_delay;
+}
+
+void ForkDetector::on_tick() {
+  const Instant now = context_.clock.get_now();
+  const std::vector<ValidatorIndex>& peers = context_.peers.get_peers();
+  if (now < poll_at_ || peers.empty()) return;
+  poll_at_ = now + poll_interval;
+  std::erase_if(queries_, [&](const auto& entry) { return now - entry.second.sent_at > query_lifetime; });
+  const ValidatorIndex peer = peers[poll_count_++ % peers.size()];
+  const Height height = std::min(certified_height_, context_.peers.find_status(peer)->stored_height);
+  if (height > Height(0)) send_query(peer, height);
+}
+
+void ForkDetector::send_query(ValidatorIndex peer, Height height) {
+  Query& query = queries_[{peer, height}];
+  query.sent_at = context_.clock.get_now();
+  query.is_pending = true;
+  context_.host.send_message(peer, ForkCheckRequest{height});
+}
+
+void ForkDetector::on_reply(ValidatorIndex peer, const ForkCheckReply& reply) {
+  const auto found = queries_.find({peer, reply.height});
+  if (found == queries_.end() || !std::exchange(found->second.is_pending, false)) return;
+  if (!reply.certificate) return set_answer(peer, reply.height, Answer::not_stored);
+  if (reply.certificate->header.height != reply.height) return;
+  context_.run_task(
+      context_.runners.archive,
+      [this, height = reply.height] { return context_.check_read(context_.results->get_certificate(height)); },
+      [this, peer, certificate = *reply.certificate](const std::optional<ResultCertificate>& stored) {
+        compare_certificate(peer, certificate, stored);
+      });
+}
+
+void ForkDetector::set_answer(ValidatorIndex peer, Height height, Answer answer) {
+  Query& query = queries_[{peer, height}];
+  query.answer = answer;
+  if (!query.first_answered_at) query.first_answered_at = context_.clock.get_now();
+}
+
+void ForkDetector::compare_certificate(ValidatorIndex peer, const ResultCertificate& certificate,
+                                       const std::optional<ResultCertificate>& stored) {
+  const Hashed<ResultHeader>& header = certificate.header;
+  std::optional<Conflict> conflict = chain_.find_conflict(certificate.get_statement());
+  if (!conflict && stored && stored->header.hash != header.hash)
+    conflict = {header.height, stored->header.hash, header.hash};
+  set_answer(peer, header.height, conflict ? Answer::different : Answer::same);
+  if (!conflict) return;
+  // One peer's certificate is enough only if its signers still have stake, or former keys could stop any validator.
+  const Epoch newest_epoch = context_.committees.get_newest().get_epoch();
+  const bool is_recent =
+      header.epoch + 1 >= newest_epoch && header.epoch >= chain_.find_epoch(header.height).value_or(newest_epoch);
+  if ((is_recent && context_.committees.check_certificate(certificate, context_.checker)) ||
+      is_contradicted_by_honest_peer()) {
+    context_.stop_at_fork({*conflict, "result certificate", encode(certificate)});
+  }
+}
+
+bool ForkDetector::is_contradicted_by_honest_peer() const {
+  const Committee& committee = context_.committees.get_newest();
+  std::set<ValidatorIndex> peers;
+  Stake stake;
+  for (const auto& [key, query] : queries_) {
+    if (query.answer == Answer::different && peers.insert(key.first).second) stake += committee.get_stake(key.first);
+  }
+  return committee.is_reached(Threshold::one_honest, stake);
+}
+
+}  // namespace tuvalo::ledger

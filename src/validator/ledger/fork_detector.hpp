@@ -1,0 +1,55 @@
+// Stops the validator when anything that it holds to be final contradicts its peers. That takes more than a third of
+// stake to be faulty or to have lost its disks, and this validator's disk may then be the only copy of confirmed
+// blocks.
+//
+// Blocks and results are compared as they arrive. A snapshot skips heights, so its peers are first asked for their
+// certificates of this validator's own last heights. Peers are also asked in rotation, which finds a fork whose other
+// branch is shorter or never sends a block.
+#pragma once
+
+#include "ledger/context.hpp"
+
+namespace tuvalo::ledger {
+
+class ForkDetector {
+ public:
+  // Reads the newest stored certificate on the calling thread.
+  explicit ForkDetector(Context& context);
+
+  // Their arguments must be proven final. Each returns false after it has reported a fork.
+  bool add_block(const protocol::Hashed<protocol::Block>& block);
+  bool add_readable_result(const protocol::ResultStatement& result);
+  bool check_result(const protocol::ResultStatement& result, const protocol::SignatureSet& signatures);
+  // `proof` is not verified, and describes an epoch whose committee is known.
+  void check_known_epoch(const protocol::EpochProof& proof);
+
+  // Whether more than a third of stake offers the snapshot and has answered without a contradiction. Asks if not.
+  bool try_confirm_snapshot(const catch_up::SnapshotOffer& offer);
+  void on_tick();
+  void on_reply(protocol::ValidatorIndex peer, const catch_up::ForkCheckReply& reply);
+
+ private:
+  enum class Answer : uint8_t { none, same, different, not_stored };
+  struct Query {
+    Instant sent_at;
+    bool is_pending = false;
+    Answer answer = Answer::none;
+    std::optional<Instant> first_answered_at;
+  };
+
+  void send_query(protocol::ValidatorIndex peer, protocol::Height height);
+  bool try_confirm_height(protocol::ValidatorIndex peer, protocol::Height height);
+  void set_answer(protocol::ValidatorIndex peer, protocol::Height height, Answer answer);
+  void compare_certificate(protocol::ValidatorIndex peer, const protocol::ResultCertificate& certificate,
+                           const std::optional<protocol::ResultCertificate>& stored);
+  bool is_contradicted_by_honest_peer() const;
+
+  Context& context_;
+  FinalChain chain_;
+  protocol::Height certified_height_;  // the highest whose certificate this validator has ever held
+  std::map<std::pair<protocol::ValidatorIndex, protocol::Height>, Query> queries_;
+  Instant poll_at_{};
+  size_t poll_count_ = 0;
+};
+
+}  // namespace tuvalo::ledger

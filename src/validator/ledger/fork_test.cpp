@@ -1,0 +1,176 @@
+// Validator 3 finalizes one branch and its peers another. On every path it must stop, and keep its branch on its disk.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "ledger/cluster_testing.hpp"
+
+namespace tuvalo::ledger {
+namespace {
+
+using namespace catch_up;
+using namespace protocol;
+using testing::HasSubstr;
+
+constexpr Height fork_height{20};
+constexpr Height branch_height{25};
+
+class ForkTest : public testing::Test {
+ protected:
+  ForkTest() {
+    branch.late_block_height = fork_height;
+    while (branch.get_height() < branch_height) branch.add_block();
+    cluster.run_to_height(fork_height.value - 1);
+    validator.chain = &branch;
+    validator.has_consensus = false;
+    cluster.filter_message = [](ValidatorIndex sender, ValidatorIndex recipient, Message&) {
+      return sender == 3 || recipient == 3 ? std::nullopt : std::optional<Duration>(1ms);
+    };
+  }
+
+  void finalize_branch(bool is_certified) {
+    cluster.is_halted = true;
+    for (Height height = fork_height; height <= branch.get_height(); ++height) {
+      validator.receive_block(branch.get_block(height));
+      cluster.run_for(20ms);
+      if (is_certified) validator.ledger->on_message(0, CertificateReply{branch.make_certificate(height, 3)});
+    }
+    cluster.run_for(3s);
+    cluster.is_halted = false;
+  }
+
+  template <class... Lost>
+  void reconnect_without() {
+    cluster.filter_message = [](ValidatorIndex sender, ValidatorIndex, Message& message) {
+      // The peers would otherwise stop too.
+      const bool is_lost = (sender == 3 && std::holds_alternative<ForkCheckReply>(message)) ||
+                           (std::holds_alternative<Lost>(message) || ...);
+      return is_lost ? std::nullopt : std::optional<Duration>(1ms);
+    };
+  }
+
+  void expect_permanent_stop(std::string_view source) {
+    const Height readable_height = validator.ledger->get_status().readable_height;
+    ASSERT_TRUE(cluster.run_until([&] { return validator.fatal_error.has_value(); }, 5s));
+    EXPECT_THAT(validator.fatal_error->message, HasSubstr("FORK at height"));
+    cluster.run_for(2s);
+    EXPECT_FALSE(validator.ledger->get_status().is_caught_up);
+    EXPECT_EQ(validator.get_counters().downloaded_snapshot_count, 0);
+    const storage::ResultStore& store = validator.ledger->get_result_store();
+    EXPECT_EQ(store.get_heights(storage::ResultPart::certificate).get_last(), readable_height.value);
+    EXPECT_EQ(store.get_certificate(readable_height).value().header.hash,
+              branch.get_result(readable_height).header.hash);
+
+    validator.kill();
+    validator.disk->lose_power(1);
+    const Bytes evidence = validator.disk->read_file("/data/fork-evidence").value();
+    EXPECT_THAT(std::string(evidence.begin(), evidence.end()), HasSubstr(source));
+    EXPECT_THAT([&] { validator.start(); },
+                testing::ThrowsMessage<std::runtime_error>(HasSubstr("/data/fork-evidence")));
+  }
+
+  static EpochProof find_newest_epoch_proof(const TestChain& chain) {
+    for (Height height = chain.get_height();; height = height - 1) {
+      if (auto proof = chain.get_block(height).block->get_epoch_proof()) return *proof;
+    }
+  }
+
+  TestChain branch;
+  TestCluster cluster;
+  TestValidator& validator = cluster.validators[3];
+};
+
+TEST_F(ForkTest, SnapshotOfAnotherBranchIsNotDownloaded) {
+  finalize_branch(true);
+  cluster.run_to_height(190);
+  reconnect_without<BlockReply>();
+  expect_permanent_stop("result certificate");
+}
+
+TEST_F(ForkTest, SnapshotDoesNotReplaceFinalBlocksThatHaveNoCertificate) {
+  finalize_branch(false);
+  cluster.run_to_height(190);
+  reconnect_without<BlockReply, CertificateReply>();
+  expect_permanent_stop("result certificate");
+}
+
+TEST_F(ForkTest, FetchedBlockWithAnotherParentStopsTheValidator) {
+  finalize_branch(true);
+  cluster.run_to_height(35);
+  reconnect_without<ForkCheckReply>();
+  expect_permanent_stop("final block");
+}
+
+TEST_F(ForkTest, FinalityProofOfAnotherBlockStopsTheValidator) {
+  finalize_branch(true);
+  cluster.run_to_height(35);
+  validator.ledger->on_block_finalized(cluster.chain.get_block(fork_height + 2).block);
+  expect_permanent_stop("final block");
+}
+
+TEST_F(ForkTest, ResultVotesOnAnotherBlockStopTheValidator) {
+  finalize_branch(false);
+  reconnect_without<ForkCheckReply, BlockReply>();
+  expect_permanent_stop("signed result");
+}
+
+TEST_F(ForkTest, EpochProofOfAnotherBranchStopsTheValidator) {
+  while (branch.get_height() < Height(130)) branch.add_block();
+  finalize_branch(true);
+  cluster.run_to_height(130);
+  validator.ledger->on_message(0, EpochProofReply{{find_newest_epoch_proof(branch)}});
+  cluster.run_for(100ms);
+  ASSERT_FALSE(validator.fatal_error);
+  validator.ledger->on_message(0, EpochProofReply{{find_newest_epoch_proof(cluster.chain)}});
+  expect_permanent_stop("signed result");
+}
+
+TEST_F(ForkTest, ShorterBranchOfPeersStopsTheValidator) {
+  finalize_branch(true);
+  cluster.run_to_height(fork_height.value + 1);
+  cluster.is_halted = true;
+  reconnect_without<BlockReply>();
+  expect_permanent_stop("result certificate");
+}
+
+TEST_F(ForkTest, BackfillFindsTheForkIfNoPeerAnsweredBeforeTheSnapshot) {
+  finalize_branch(true);
+  cluster.run_to_height(190);
+  validator.chain = &cluster.chain;
+  validator.has_consensus = true;
+  cluster.filter_message = [](ValidatorIndex, ValidatorIndex, Message& message) -> std::optional<Duration> {
+    if (auto* reply = std::get_if<ForkCheckReply>(&message)) reply->certificate.reset();
+    const auto* block = std::get_if<BlockReply>(&message);
+    if (std::holds_alternative<AncestorReply>(message) || (block != nullptr && block->request.height < Height(100)))
+      return std::nullopt;
+    return 1ms;
+  };
+  ASSERT_TRUE(cluster.run_until([&] { return validator.fatal_error.has_value(); }));
+  EXPECT_THAT(validator.fatal_error->message, HasSubstr("FORK at height 25"));
+}
+
+TEST_F(ForkTest, OnePeerCannotStopAValidatorWithoutACertificateOfCurrentStake) {
+  validator.kill();
+  cluster.run_to_height(330);
+  size_t forged_count = 0;
+  cluster.filter_message = [&](ValidatorIndex sender, ValidatorIndex, Message& message) {
+    if (sender != 0) return 1ms;
+    auto* status = std::get_if<PeerStatus>(&message);
+    if (status != nullptr && forged_count < 4) status->stored_height = branch_height;
+    if (auto* reply = std::get_if<ForkCheckReply>(&message)) {
+      ++forged_count;
+      // It is valid at `branch_height`, where former keys signed it, and invalid at any other.
+      reply->certificate = branch.make_certificate(branch_height, 3);
+      ResultHeader header = reply->certificate->header;
+      if (std::exchange(header.height, reply->height) != reply->height)
+        header.epoch = cluster.validators[0].newest_epoch;
+      reply->certificate->header = Hashed(header);
+    }
+    return 1ms;
+  };
+  ASSERT_TRUE(cluster.run_until([&] { return forged_count > 10; }));
+  EXPECT_FALSE(cluster.validators[1].fatal_error);
+  EXPECT_FALSE(cluster.validators[2].fatal_error);
+}
+
+}  // namespace
+}  // namespace tuvalo::ledger

@@ -1,0 +1,98 @@
+#include "ledger/history_repairer.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace tuvalo::ledger {
+
+using namespace catch_up;
+using namespace protocol;
+
+constexpr Duration scan_interval = 1s;
+// Per scan. It is three times the rate at which history grows.
+constexpr uint64_t scrub_height_count = 64;
+
+void HistoryRepairer::on_tick(const TrustedRoot& newest) {
+  const bool is_due = context_.clock.get_now() >= scan_at_ || (backfill_.is_idle() && has_pass_stored_heights_);
+  if (is_due && !is_scanning_) scan_store(newest);
+  request_missing();
+}
+
+void HistoryRepairer::invalidate_status() {
+  status_.is_backfilling = true;
+  is_scan_outdated_ = is_scanning_;
+  scan_at_ = {};
+}
+
+void HistoryRepairer::scan_store(const TrustedRoot& newest) {
+  is_scanning_ = true;
+  scan_at_ = context_.clock.get_now() + scan_interval;
+  const bool starts_pass = backfill_.is_idle();
+  // An operator may erase a peer's copy as soon as the status says that this one is complete.
+  const bool needs_sync = starts_pass && std::exchange(has_pass_stored_heights_, false);
+  if (scrub_height_ == Height(0)) scrub_height_ = newest.height;
+  const HeightRange scrubbed{scrub_height_ - std::min(scrub_height_.value, scrub_height_count) + 1, scrub_height_};
+  scrub_height_ = scrubbed.first - 1;
+  // On the archive runner, so that every block up to `newest` has been stored first.
+  context_.run_task(
+      context_.runners.archive,
+      [=, this] {
+        if (needs_sync) context_.check_write(context_.results->sync());
+        scrub_history(context_, scrubbed);
+        return find_history_gaps(*context_.results, newest.height, context_.get_first_update_height(newest.height));
+      },
+      [=, this](std::vector<HistoryGap> gaps) {
+        is_scanning_ = false;
+        if (!std::exchange(is_scan_outdated_, false) && !context_.has_failed)
+          on_scanned(newest, std::move(gaps), starts_pass);
+      });
+}
+
+void HistoryRepairer::on_scanned(const TrustedRoot& newest, std::vector<HistoryGap> gaps, bool starts_pass) {
+  HistoryStatus status{Height(1), context_.get_first_update_height(newest.height), 0, has_pass_stored_heights_};
+  for (const HistoryGap& gap : gaps) {
+    if (gap.part == HistoryPart::results) status.start_height = gap.last + 1;
+    status.update_start_height = std::max(status.update_start_height, gap.last + 1);
+    status.missing_block_count += (gap.last - gap.first).value + 1;
+    status.is_backfilling |= !backfill_.is_lost(gap);
+  }
+  if (status_.is_backfilling && !status.is_backfilling && status_.missing_block_count > 0) {
+    spdlog::log(gaps.empty() ? spdlog::level::info : spdlog::level::err,
+                "backfill has ended; {} heights are missing on every validator", status.missing_block_count);
+  }
+  status_ = status;
+  if (!starts_pass) return;
+
+  const Committee& committee = context_.committees.get_newest();
+  std::vector<ValidatorIndex> members;
+  std::ranges::transform(committee.get_validators(), std::back_inserter(members), &ValidatorInfo::index);
+  if (const std::optional<Member> self = context_.find_member(committee)) std::erase(members, self->index);
+  pass_root_ = newest;
+  backfill_.start_pass(std::move(gaps), std::move(members));
+  request_missing();
+}
+
+void HistoryRepairer::on_reply(ValidatorIndex peer, const HistoryReply& reply) {
+  Outbox outbox;
+  std::optional<FetchedHistory> fetched = backfill_.on_reply(peer, reply, context_.clock.get_now(), outbox);
+  context_.send_messages(std::move(outbox));
+  if (!fetched) return;
+  context_.run_task(
+      context_.runners.archive,
+      [this, fetched = std::move(*fetched), root = pass_root_, committees = context_.committees] {
+        return store_fetched_history(context_, fetched, root, committees);
+      },
+      [this, peer](size_t height_count) {
+        context_.counters.backfilled_height_count += height_count;
+        has_pass_stored_heights_ |= height_count > 0;
+        backfill_.on_history_checked(peer, height_count, context_.clock.get_now());
+        request_missing();
+      });
+}
+
+void HistoryRepairer::request_missing() {
+  Outbox outbox;
+  backfill_.request_missing(context_.clock.get_now(), outbox);
+  context_.send_messages(std::move(outbox));
+}
+
+}  // namespace tuvalo::ledger

@@ -1,0 +1,17 @@
+// How much of the promised history a validator stores. It is up to a second old.
+#pragma once
+
+#include "protocol/types.hpp"
+
+namespace tuvalo::ledger {
+
+struct HistoryStatus {
+  // Every block, certificate and output from this height on is stored. Both are zero before the first scan.
+  protocol::Height start_height;
+  protocol::Height update_start_height;  // the same for account updates
+  uint64_t missing_block_count = 0;      // heights that lack results, or updates within the retention period
+  // False once everything that any other validator may hold is durable here.
+  bool is_backfilling = true;
+};
+
+}  // namespace tuvalo::ledger

@@ -1,0 +1,98 @@
+// Backfill, and the status that tells an operator when the next disk may be replaced.
+#include <gtest/gtest.h>
+
+#include "ledger/cluster_testing.hpp"
+
+namespace tuvalo::ledger {
+namespace {
+
+using namespace catch_up;
+using namespace protocol;
+
+class HistoryTest : public testing::Test {
+ protected:
+  static void replace_disk(TestValidator& target) {
+    target.kill();
+    target.disk = std::make_unique<storage::MemoryFileSystem>();
+    target.start();
+  }
+
+  bool wait_until_healthy(const TestValidator& target) {
+    return cluster.run_until([&] { return target.is_current() && !target.ledger->get_status().history.is_backfilling; },
+                             8s);
+  }
+
+  // The peers below `peer_count` answer that they lack `part`.
+  void withhold_part(HistoryPart part, ValidatorIndex peer_count) {
+    cluster.filter_message = [=](ValidatorIndex sender, ValidatorIndex, Message& message) -> Duration {
+      auto* reply = std::get_if<HistoryReply>(&message);
+      if (reply != nullptr && reply->request.part == part && sender < peer_count) *reply = {reply->request};
+      return sender < peer_count ? 1ms : 3ms;
+    };
+  }
+
+  TestCluster cluster;
+  TestValidator& validator = cluster.validators[3];
+};
+
+TEST_F(HistoryTest, ReplacingEveryDiskInTurnLosesNoResultAndNoRetainedUpdate) {
+  cluster.run_to_height(1'500);
+  size_t request_count = 0;
+  cluster.filter_message = [&](ValidatorIndex, ValidatorIndex, Message& message) {
+    request_count += std::holds_alternative<HistoryRequest>(message);
+    return 1ms;
+  };
+  for (TestValidator& each : cluster.validators) {
+    replace_disk(each);
+    ASSERT_TRUE(wait_until_healthy(each));
+  }
+  EXPECT_LE(request_count, 4 * 20);
+  const HistoryStatus status = validator.ledger->get_status().history;
+  EXPECT_EQ(status.start_height, Height(1));
+  EXPECT_EQ(status.update_start_height, Height(1));
+  EXPECT_EQ(status.missing_block_count, 0);
+
+  validator.kill();
+  validator.disk->lose_power(1);
+  validator.start();
+  const storage::ResultStore& store = validator.ledger->get_result_store();
+  for (Height height(1); height <= Height(1'500); ++height) {
+    const execution::BlockResult& expected = cluster.chain.get_result(height);
+    ASSERT_EQ(store.get_block(height).value().block->hash, expected.header.block_hash);
+    ASSERT_EQ(store.get_outputs(height).value().outputs, expected.outputs);
+    for (const AccountUpdate& update : expected.updates.get_updates()) {
+      ASSERT_EQ(store.get_update(height, update.account).value().value().update, encode(update));
+    }
+  }
+}
+
+TEST_F(HistoryTest, UpdatesComeFromTheOnlyPeerThatRetainsThem) {
+  cluster.run_to_height(130);
+  withhold_part(HistoryPart::updates, 2);
+  replace_disk(validator);
+  ASSERT_TRUE(wait_until_healthy(validator));
+  EXPECT_EQ(validator.ledger->get_status().history.missing_block_count, 0);
+}
+
+TEST_F(HistoryTest, BackfillWaitsForAStoppedPeerThatMayHoldTheOnlyCopy) {
+  cluster.run_to_height(130);
+  withhold_part(HistoryPart::results, 2);
+  cluster.validators[2].kill();
+  replace_disk(validator);
+  EXPECT_FALSE(wait_until_healthy(validator));
+  EXPECT_EQ(validator.ledger->get_status().history.start_height, Height(121));
+  cluster.validators[2].start();
+  ASSERT_TRUE(wait_until_healthy(validator));
+  EXPECT_EQ(validator.ledger->get_status().history.start_height, Height(1));
+}
+
+TEST_F(HistoryTest, HeightsThatEveryPeerLacksAreReportedAndEndTheBackfill) {
+  cluster.run_to_height(130);
+  withhold_part(HistoryPart::results, 3);
+  replace_disk(validator);
+  ASSERT_TRUE(wait_until_healthy(validator));
+  EXPECT_EQ(validator.ledger->get_status().history.missing_block_count, 120);
+}
+
+}  // namespace
+}  // namespace tuvalo::ledger
