@@ -55,7 +55,8 @@ class WithdrawalListener : public client::Listener {
 };
 
 TEST(OutsideInputsTest, ATradersWithdrawalIsProvenFromAnObserver) {
-  const Cluster cluster;
+  const Cluster cluster({"--epoch-blocks", "50"});
+  wait_for_staking(cluster, [](const auto& view) { return view.epoch.epoch >= Epoch(2); });
   WithdrawalListener listener;
   const auto trader = cluster.connect_trader(0, &listener);
   const Withdraw withdraw{Money(7'500'000), {1, 2, 3}};
@@ -63,20 +64,29 @@ TEST(OutsideInputsTest, ATradersWithdrawalIsProvenFromAnObserver) {
       require_value(trader->submit(withdraw, max_expiry_blocks).wait_until_final(default_timeout)).outcome.value();
   ASSERT_FALSE(outcome.refusal);
   const std::string id = to_hex(listener.withdrawal.get_future().get().id);
-  const auto prove = [&](const std::string& amount) {
+  const auto prove = [&](const std::string& amount, const std::string& file_name = "proof") {
     return Arguments{"withdrawal",    "prove",
                      "--url",         cluster.get_devnet().get_nodes(devnet::Role::observer).at(0).http_url,
                      "--id",          id,
                      "--amount",      amount,
                      "--destination", to_hex(withdraw.destination),
                      "--height",      std::to_string(outcome.height.value),
-                     "--output",      cluster.get_path("proof")};
+                     "--output",      cluster.get_path(file_name)};
   };
   EXPECT_THAT(run_tuvalo_to_failure(prove("75")), HasSubstr("no withdrawal with this id"));
   run_tuvalo_to_success(prove("7.5"));
   const Arguments verify{"withdrawal", "verify", cluster.get_path("proof"), "--genesis",
                          cluster.get_devnet().get_genesis_path()};
   EXPECT_THAT(run_tuvalo_to_success(verify), HasSubstr(id));
+
+  run_tuvalo_to_success(join_arguments(prove("7.5", "short"), {"--from-epoch", "2"}));
+  EXPECT_LT(file_size(cluster.get_path("short")) + 2'000, file_size(cluster.get_path("proof")));
+  const Arguments epoch_option{"--epoch-dir", cluster.get_path("epochs")};
+  Arguments verify_short = join_arguments(verify, epoch_option);
+  verify_short[2] = cluster.get_path("short");
+  EXPECT_THAT(run_tuvalo_to_failure(verify_short), HasSubstr("from epoch 2, but the verifier knows only epoch 0"));
+  run_tuvalo_to_success(join_arguments(verify, epoch_option));
+  EXPECT_THAT(run_tuvalo_to_success(verify_short), HasSubstr(id));
 
   std::string altered = require_value(launch::read_text_file(cluster.get_path("proof")));
   altered[altered.find('\n') + 1 + sizeof(WithdrawalId)] ^= 1;
@@ -136,6 +146,15 @@ TEST(OutsideInputsTest, FeedersSetTheMarkToTheMedianOfTheirSources) {
                   write_feeder_config(cluster, index, format_sources({"text", "number", "wild", "down"}))});
   }
   EXPECT_TRUE(wait_until(default_timeout, [&] { return get_mark(cluster) == 1'003; }));
+
+  // Each configuration ends in the table of the source "wild". Once that is frozen, "number" alone sets the mark.
+  feeders.clear();
+  for (size_t index = 0; index < 3; ++index) {
+    const Path config =
+        write_feeder_config(cluster, index, format_sources({"number", "wild"}) + "max_unchanged_ms = 1\n");
+    feeders.emplace_back(Arguments{"tuvalo", "oracle-feeder", "--config", config});
+  }
+  EXPECT_TRUE(wait_until(default_timeout, [&] { return get_mark(cluster) == 990; }));
 }
 
 }  // namespace

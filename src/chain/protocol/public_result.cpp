@@ -30,6 +30,12 @@ void PublicResult::decode_from(Decoder& decoder) {
 }
 
 Result<> verify_withdrawal_proof(CommitteePtr trusted, const WithdrawalProof& proof) {
+  const Epoch first_epoch =
+      proof.epoch_proofs.empty() ? proof.certificate.header.epoch : proof.epoch_proofs.front().certificate.header.epoch;
+  if (first_epoch > trusted->get_epoch()) {
+    return make_error("the proof starts from epoch {}, but the verifier knows only epoch {}", first_epoch,
+                      trusted->get_epoch());
+  }
   SignatureChecker checker;
   for (const EpochProof& step : proof.epoch_proofs) {
     if (step.info.epoch > trusted->get_epoch()) trusted = TUVALO_TRY(verify_epoch_proof(*trusted, step, checker));

@@ -1,5 +1,6 @@
 // The commands that connect the chain to the outside: withdrawal proofs and the oracle feeder.
 #include <iostream>
+#include <ranges>
 
 #include "cli/commands.hpp"
 #include "cli/session_options.hpp"
@@ -15,12 +16,14 @@ using namespace protocol;
 using launch::Path;
 
 constexpr std::string_view proof_file_magic = "tuvalo-withdrawal-proof-1\n";
+constexpr std::string_view epoch_file_magic = "tuvalo-epoch-1\n";
 
 void print_authorization(const WithdrawalProof& proof) {
   const WithdrawalAuthorization& authorization = proof.authorization;
-  std::cout << fmt::format("id = \"{}\"\namount_usd = \"{}\"\ndestination = \"{}\"\nheight = {}\n",
+  std::cout << fmt::format("id = \"{}\"\namount_usd = \"{}\"\ndestination = \"{}\"\nheight = {}\nepoch = {}\n",
                            to_hex(authorization.id), exchange::format_money(authorization.amount),
-                           to_hex(authorization.destination), proof.get_publication_header().height);
+                           to_hex(authorization.destination), proof.get_publication_header().height,
+                           proof.certificate.header.epoch);
 }
 
 void add_prove_command(Command& group) {
@@ -33,19 +36,48 @@ void add_prove_command(Command& group) {
   command.add_option("--id", "HEX", authorization.id, parse_fixed_hex<sizeof(WithdrawalId)>, "The withdrawal's id")
       .require();
   command.add_option("--amount", "USD", authorization.amount, parse_positive_usd, "The amount").require();
-  command.add_option("--destination", "HEX", authorization.destination, parse_destination, "The payee's address")
+  command
+      .add_option("--destination", "HEX", authorization.destination, wallet::parse_external_address,
+                  "The payee's address")
       .require();
   command.add_option("--height", height, "The height at which it executed").require();
   command.add_option("--last-height", last_height,
                      "If the height is not known exactly, the end of the range to search");
   command.add_option("--output", output_path, "The proof file to create").require();
+  const Epoch& trusted_epoch = add_trusted_epoch_option(command);
   command.run = [&, &options = add_session_options(command)]() -> Result<> {
     if (height == 0) return make_error("--height is 0, expected at least 1");
     operator_tools::ChainSession session = TUVALO_TRY(options.open_session());
-    return save_withdrawal_proof(
-        output_path, TUVALO_TRY(operator_tools::build_withdrawal_proof(session, authorization, Height(height),
-                                                                       Height(std::max(height, last_height)))));
+    return save_withdrawal_proof(output_path, TUVALO_TRY(operator_tools::build_withdrawal_proof(
+                                                  session, authorization, Height(height),
+                                                  Height(std::max(height, last_height)), trusted_epoch)));
   };
+}
+
+// Starts from the newest stored validator set up to the proof's epoch, and stores those that the proof adds.
+Result<> verify_with_epoch_directory(const Path& directory, CommitteePtr trusted, const WithdrawalProof& proof) {
+  const ChainId chain_id = trusted->get_chain_id();
+  const auto get_path = [&](Epoch epoch) { return directory / to_hex(chain_id) / fmt::to_string(epoch); };
+  // Sets are stored in ascending order without gaps.
+  const auto epochs = std::views::iota(uint32_t{0}, proof.certificate.header.epoch.value);
+  const auto has_successor = [&](uint32_t epoch) {
+    std::error_code error;
+    return exists(get_path(Epoch(epoch + 1)), error);
+  };
+  if (const Epoch known(std::ranges::partition_point(epochs, has_successor) - epochs.begin()); known > Epoch(0)) {
+    EpochInfo info = TUVALO_TRY(read_encoded_file<EpochInfo>(get_path(known), epoch_file_magic));
+    trusted = TUVALO_TRY(Committee::create(chain_id, std::move(info)));
+  }
+  TUVALO_TRY(verify_withdrawal_proof(trusted, proof));
+  Epoch next_epoch = trusted->get_epoch() + 1;
+  for (const EpochProof& step : proof.epoch_proofs) {
+    // Verification skipped the other steps.
+    if (step.info.epoch != next_epoch) continue;
+    const std::string content = fmt::format("{}{}", epoch_file_magic, to_text(encode(step.info)));
+    TUVALO_TRY(launch::replace_text_file(get_path(next_epoch), content));
+    ++next_epoch;
+  }
+  return {};
 }
 
 void add_verify_command(Command& group) {
@@ -53,16 +85,21 @@ void add_verify_command(Command& group) {
     Path proof_file;
     Path genesis_file;
     std::optional<Path> spent_directory;
+    std::optional<Path> epoch_directory;
   };
   Command& command = group.add_command("verify", "Check a withdrawal proof offline, and print what it authorizes");
   auto& options = command.create_state<Options>();
   command.add_option("proof", options.proof_file, "The proof file").require();
   command.add_option("--genesis", options.genesis_file, "The genesis file").require();
   command.add_option("--spent-dir", options.spent_directory, "Record the id here, and refuse one that is recorded");
+  command.add_option("--epoch-dir", options.epoch_directory,
+                     "Keep verified validator sets here, so that proofs can start from them");
   command.run = [&]() -> Result<> {
     const Genesis genesis = TUVALO_TRY(launch::read_genesis_file(options.genesis_file));
     const auto proof = TUVALO_TRY(read_encoded_file<WithdrawalProof>(options.proof_file, proof_file_magic));
-    TUVALO_TRY(verify_withdrawal_proof(TUVALO_TRY(create_genesis_committee(genesis)), proof));
+    const CommitteePtr genesis_committee = TUVALO_TRY(create_genesis_committee(genesis));
+    TUVALO_TRY(options.epoch_directory ? verify_with_epoch_directory(*options.epoch_directory, genesis_committee, proof)
+                                       : verify_withdrawal_proof(genesis_committee, proof));
     if (options.spent_directory) {
       const Path marker = *options.spent_directory / to_hex(proof.authorization.id);
       if (std::error_code error; exists(marker, error))
@@ -102,14 +139,11 @@ Result<Money> parse_positive_usd(const std::string& text) {
   return amount;
 }
 
-Result<ExternalAddress> parse_destination(const std::string& text) {
-  const bool has_prefix = text.starts_with("0x") || text.starts_with("0X");
-  const Bytes bytes = TUVALO_TRY(parse_hex(std::string_view(text).substr(has_prefix ? 2 : 0)));
-  if (bytes.size() != 20 && bytes.size() != 32)
-    return make_error("the address has {} bytes, expected 20 or 32", bytes.size());
-  ExternalAddress address{};
-  std::ranges::copy_backward(bytes, address.end());
-  return address;
+const Epoch& add_trusted_epoch_option(Command& command) {
+  auto& epoch = command.create_state<Epoch>();
+  command.add_option("--from-epoch", epoch.value,
+                     "Leave out the validator sets up to this epoch, which the verifier knows");
+  return epoch;
 }
 
 Result<> save_withdrawal_proof(const Path& path, const WithdrawalProof& proof) {

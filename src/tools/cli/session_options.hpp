@@ -3,6 +3,7 @@
 
 #include "cli/command.hpp"
 #include "operator_tools/chain_session.hpp"
+#include "wallet/external_address.hpp"
 
 namespace tuvalo::cli {
 
@@ -37,8 +38,8 @@ template <class T>
 
 // Takes USD with up to six decimal places.
 [[nodiscard]] Result<protocol::Money> parse_positive_usd(const std::string& text);
-// Takes 20 or 32 bytes in hexadecimal, with or without "0x".
-[[nodiscard]] Result<protocol::ExternalAddress> parse_destination(const std::string& text);
+// The epoch whose validator set the proof's verifier holds.
+const protocol::Epoch& add_trusted_epoch_option(Command& command);
 // Writes the proof to a new file, and prints what it authorizes.
 [[nodiscard]] Result<> save_withdrawal_proof(const std::filesystem::path& path, const protocol::WithdrawalProof& proof);
 

@@ -7,7 +7,7 @@
 #include "launch/genesis_file.hpp"
 #include "launch/key_files.hpp"
 #include "operator_tools/proofs.hpp"
-#include "util/overloaded.hpp"
+#include "operator_tools/proposals.hpp"
 
 namespace tuvalo::cli {
 namespace {
@@ -55,21 +55,9 @@ RequestOptions& set_request(Command& command, OperationMaker make_operation) {
 
 std::string format_stake(Stake stake) { return exchange::format_money(Money(static_cast<int64_t>(stake.value))); }
 
-std::string describe_proposal(const Proposal& proposal) {
-  return std::visit(
-      Overloaded{
-          [](const AdmitValidator& admission) { return "admit " + to_hex(admission.operator_key); },
-          [](const SetMarket& market) { return "set market " + market.parameters.name; },
-          [](const UpgradeProtocol& upgrade) { return fmt::format("upgrade to protocol version {}", upgrade.version); },
-          [](const SetMarketState& change) {
-            return fmt::format("set market {} to {}", change.market, get_name(change.state));
-          },
-          [](const ChainParameters&) { return std::string("set the chain's parameters"); }},
-      proposal);
-}
-
 void print_staking_view(const execution::StakingView& view) {
-  std::cout << fmt::format("height {}, epoch {}; amounts in USD\n", view.height, view.epoch.epoch);
+  std::cout << fmt::format("height {}, epoch {}, protocol version {}; amounts in USD\n", view.height, view.epoch.epoch,
+                           view.epoch.get_version());
   constexpr auto row_format = "{:>5}  {:<20} {:<9} {:>18} {:>18} {:>18} {:>18}  {}\n";
   std::cout << fmt::format(row_format, "INDEX", "NAME", "STATUS", "VOTING", "BOND", "UNBONDING", "BALANCE",
                            "OPERATOR ID");
@@ -83,19 +71,16 @@ void print_staking_view(const execution::StakingView& view) {
                              format_stake(entry.bond), format_stake(unbonding), format_stake(entry.balance),
                              to_hex(id));
   }
-  for (const auto& [proposal, vote_expiries] : view.open_proposals) {
-    std::cout << fmt::format("open with {} votes: {}\n", vote_expiries.size(), describe_proposal(proposal));
-  }
-  for (const auto& [effective_height, proposal] : view.scheduled_proposals) {
-    std::cout << fmt::format("passed, effective at height {}: {}\n", effective_height, describe_proposal(proposal));
-  }
 }
 
 void add_read_commands(Command& group) {
   Command& show = group.add_command("show", "Print every operator's stake, and the open and passed proposals");
   show.run = [&options = add_session_options(show)]() -> Result<> {
     ChainSession session = TUVALO_TRY(options.open_session());
-    print_staking_view(TUVALO_TRY(session.fetch_staking_view()));
+    const execution::StakingView view = TUVALO_TRY(session.fetch_staking_view());
+    const std::vector<MarketView> markets = TUVALO_TRY(operator_tools::fetch_markets(session.get_client()));
+    print_staking_view(view);
+    std::cout << operator_tools::format_proposals(view, markets);
     return {};
   };
   Command& id = group.add_command("id", "Print the operator id, which a deposit to the operator's balance names");
@@ -164,10 +149,13 @@ void add_withdraw_command(Command& group) {
   auto& withdraw = command.create_state<Withdraw>();
   auto& output_path = command.create_state<Path>();
   command.add_option("--amount", "USD", withdraw.amount, parse_positive_usd, "The amount").require();
-  command.add_option("--destination", "HEX", withdraw.destination, parse_destination, "The payee's address").require();
+  command
+      .add_option("--destination", "HEX", withdraw.destination, wallet::parse_external_address, "The payee's address")
+      .require();
   command.add_option("--output", output_path, "The proof file to create").require();
   const SessionOptions& session_options = add_session_options(command);
   const RequestOptions& options = add_request_options(command);
+  const Epoch& trusted_epoch = add_trusted_epoch_option(command);
   command.run = [&]() -> Result<> {
     if (std::error_code error; exists(output_path, error)) return make_error("{} exists", output_path.string());
     const crypto::SigningKey key = TUVALO_TRY(options.read_key());
@@ -182,7 +170,7 @@ void add_withdraw_command(Command& group) {
               << std::flush;
     const Height last_height = TUVALO_TRY(session.submit_request(key, request));
     return save_withdrawal_proof(output_path, TUVALO_TRY(operator_tools::build_withdrawal_proof(
-                                                  session, authorization, first_height, last_height)));
+                                                  session, authorization, first_height, last_height, trusted_epoch)));
   };
 }
 
@@ -193,6 +181,23 @@ void set_vote(Command& command, std::function<Result<Proposal>(ChainSession&)> m
       });
   options.lifetime_blocks = default_vote_lifetime_blocks;
   command.add_option("--lifetime-blocks", options.lifetime_blocks, "How long the vote counts");
+}
+
+void add_market_state_command(Command& group, std::string name, MarketState state, std::string description) {
+  Command& command = group.add_command(std::move(name), std::move(description));
+  auto& market_name = command.create_state<std::string>();
+  auto& price = command.create_state<std::optional<std::string>>();
+  command.add_option("market", market_name, "Such as BTCUSDC").require();
+  if (state == MarketState::settled)
+    command.add_option("--price", price, "The final price; the default is the last mark");
+  set_vote(command, [&, state](ChainSession& session) -> Result<Proposal> {
+    const std::vector<MarketView> markets = TUVALO_TRY(operator_tools::fetch_markets(session.get_client()));
+    SetMarketState change{TUVALO_TRY(operator_tools::find_market(markets, market_name)), state};
+    if (!price) return change;
+    change.settlement_price = TUVALO_TRY(exchange::parse_price(*price, markets[change.market].parameters));
+    if (change.settlement_price.value <= 0) return make_error("--price is {}, expected a positive price", *price);
+    return change;
+  });
 }
 
 void add_vote_commands(Command& group) {
@@ -215,6 +220,17 @@ void add_vote_commands(Command& group) {
     TUVALO_TRY(launch::read_toml_file(market_path, bind));
     return SetMarket{parameters};
   });
+
+  add_market_state_command(group, "pause", MarketState::paused, "Vote to let a market take only cancels, at once");
+  add_market_state_command(group, "resume", MarketState::trading,
+                           "Vote to let a paused or delisted market trade, at once");
+  add_market_state_command(group, "delist", MarketState::delisted, "Vote to let a market take only closing orders");
+  add_market_state_command(group, "settle", MarketState::settled, "Vote to close a market and its positions for good");
+
+  Command& upgrade = group.add_command("upgrade", "Vote to move the chain to the next protocol version");
+  auto& next = upgrade.create_state<UpgradeProtocol>();
+  upgrade.add_option("--protocol-version", next.version, "The current version plus 1").require();
+  set_vote(upgrade, [&](ChainSession&) { return Proposal(next); });
 
   Command& chain = group.add_command("parameters", "Vote to change the chain's parameters");
   auto& chain_path = chain.create_state<Path>();
@@ -246,7 +262,7 @@ void add_staking_commands(Command& root) {
               [](auto&, const auto&) { return Operation(Unjail{}); });
   add_update_command(stake);
   add_withdraw_command(stake);
-  add_vote_commands(root.add_command("vote", "Vote on a candidate, a market or the chain's parameters"));
+  add_vote_commands(root.add_command("vote", "Vote on a candidate, a market, the chain's parameters or an upgrade"));
 }
 
 }  // namespace tuvalo::cli

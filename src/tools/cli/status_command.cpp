@@ -23,7 +23,7 @@ void add_status_command(Command& root) {
   Command& command = root.add_command("status", "Show the chain's health and the state of every validator");
   command.footer =
       "Exit codes: 0 healthy, 1 the URL did not answer, 2 wrong command line,\n"
-      "3 degraded (blocks finalize, but a validator is not live and voting), 4 halted.";
+      "3 degraded (blocks finalize, but a validator is not voting, lacks history or has a wrong clock), 4 halted.";
   auto& options = command.create_state<StatusOptions>();
   command.add_option("--url", options.url, "Any validator's or observer's HTTP address, such as http://HOST:PORT")
       .require();

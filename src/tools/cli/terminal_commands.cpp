@@ -117,7 +117,8 @@ void add_account_commands(Command& root) {
       root.add_command("withdraw", "Withdraw a trader's collateral; `withdrawal prove` makes the proof");
   auto& action = withdraw.create_state<protocol::Withdraw>();
   withdraw.add_option("amount", "USD", action.amount, parse_positive_usd, "At least 1").require();
-  withdraw.add_option("--destination", "HEX", action.destination, parse_destination, "The payee's address").require();
+  withdraw.add_option("--destination", "HEX", action.destination, wallet::parse_external_address, "The payee's address")
+      .require();
   set_report(withdraw, "withdraw 250.50 --destination ADDRESS",
              [&](Session& session) { return withdraw_collateral(session, action); });
 }

@@ -1,5 +1,6 @@
 #include "operator_tools/chain_session.hpp"
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <thread>
 
 #include "crypto/random.hpp"
@@ -36,6 +37,13 @@ ValidatorIndex get_accused(const Evidence& evidence) {
 
 Result<std::vector<MarketView>> fetch_markets(api::ApiClient& client) {
   return fetch_encoded<std::vector<MarketView>>(client, "/v1/raw/markets");
+}
+
+Result<MarketId> find_market(std::span<const MarketView> markets, std::string_view name) {
+  const auto has_name = [&](const MarketView& listed) { return boost::iequals(listed.parameters.name, name); };
+  const auto market = std::ranges::find_if(markets, has_name);
+  if (market == markets.end()) return make_error("the chain lists no market {}", name);
+  return static_cast<MarketId>(market - markets.begin());
 }
 
 Result<ChainSession> ChainSession::open(const std::string& url, const std::optional<ChainId>& expected_chain_id,

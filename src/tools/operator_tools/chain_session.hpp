@@ -49,5 +49,8 @@ class ChainSession {
 };
 
 [[nodiscard]] Result<std::vector<protocol::MarketView>> fetch_markets(api::ApiClient& client);
+// `name` may have any letter case.
+[[nodiscard]] Result<protocol::MarketId> find_market(std::span<const protocol::MarketView> markets,
+                                                     std::string_view name);
 
 }  // namespace tuvalo::operator_tools

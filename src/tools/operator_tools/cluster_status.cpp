@@ -29,10 +29,27 @@ T read_field(const json::value& object, std::string_view name) {
   return json::value_to<T>(object.at(name));
 }
 
+// Calls `visit` with the JSON name and the member of each field that has a default.
+void visit_optional_fields(auto& status, const auto& visit) {
+  visit("release", status.release);
+  visit("protocol_version", status.protocol_version);
+  visit("supported_protocol_version", status.supported_protocol_version);
+  visit("history_start_height", status.history_start_height);
+  visit("missing_history_blocks", status.missing_history_blocks);
+  visit("is_backfilling", status.is_backfilling);
+  visit("clock_offset_ms", status.clock_offset_ms);
+  visit("is_clock_synchronized", status.is_clock_synchronized);
+  visit("is_quorum_reachable", status.is_quorum_reachable);
+}
+
 NodeStatus read_node_status(const json::value& reply) {
-  return {read_field<std::string>(reply, "state"), read_field<uint64_t>(reply, "finalized_height"),
-          read_field<uint64_t>(reply, "age_ms"), read_field<uint64_t>(reply, "epoch"),
-          read_field<bool>(reply, "is_voting")};
+  NodeStatus status{read_field<std::string>(reply, "state"), read_field<uint64_t>(reply, "finalized_height"),
+                    read_field<uint64_t>(reply, "age_ms"), read_field<uint64_t>(reply, "epoch"),
+                    read_field<bool>(reply, "is_voting")};
+  visit_optional_fields(status, [&]<class T>(std::string_view name, T& field) {
+    if (reply.as_object().contains(name)) field = read_field<T>(reply, name);
+  });
+  return status;
 }
 
 ClusterStatus read_chain(const json::value& reply) {
@@ -61,15 +78,22 @@ std::string format_age(uint64_t age_ms) {
   return age_ms < 10'000 ? fmt::format("{} ms", age_ms) : fmt::format("{} s", age_ms / 1000);
 }
 
+std::string format_history(const NodeStatus& status) {
+  return status.history_start_height == 0 ? "-" : fmt::format("from {}", status.history_start_height);
+}
+
 TableRow make_row(const ClusterStatus& cluster, const ValidatorProbe& validator) {
   const double share = compute_stake_share(cluster, [&](const auto& other) { return &other == &validator; });
   TableRow row{fmt::to_string(validator.index), validator.name, validator.http_address,
                fmt::format("{:.1f}%", 100 * share)};
   if (const Result<NodeStatus>& status = validator.status) {
     row.insert(row.end(), {status->state, status->is_voting ? "yes" : "no", fmt::to_string(status->finalized_height),
-                           format_age(status->age_ms)});
+                           format_age(status->age_ms), status->release,
+                           fmt::to_string(status->supported_protocol_version), format_history(*status)});
+    if (const auto problems = status->list_problems(); !problems.empty())
+      row.push_back(fmt::format("{}", fmt::join(problems, "; ")));
   } else {
-    row.insert(row.end(), {"unreachable", "-", "-", "-", status.error().message});
+    row.insert(row.end(), {"unreachable", "-", "-", "-", "-", "-", "-", status.error().message});
   }
   return row;
 }
@@ -83,7 +107,9 @@ json::object describe_validator(const ValidatorProbe& validator) {
     object.insert({{"state", status->state},
                    {"is_voting", status->is_voting},
                    {"finalized_height", status->finalized_height},
-                   {"age_ms", status->age_ms}});
+                   {"age_ms", status->age_ms},
+                   {"problems", json::value_from(status->list_problems())}});
+    visit_optional_fields(*status, [&](std::string_view name, const auto& field) { object[name] = field; });
   } else {
     object.insert({{"state", "unreachable"}, {"error", status.error().message}});
   }
@@ -91,6 +117,17 @@ json::object describe_validator(const ValidatorProbe& validator) {
 }
 
 }  // namespace
+
+std::vector<std::string> NodeStatus::list_problems() const {
+  std::vector<std::string> problems;
+  if (!is_quorum_reachable) problems.emplace_back("cannot reach a quorum");
+  if (!is_clock_synchronized) problems.push_back(fmt::format("clock offset {:+} ms", clock_offset_ms));
+  if (is_backfilling || missing_history_blocks > 0) {
+    problems.push_back(
+        fmt::format("{} {} blocks of history", is_backfilling ? "fetching" : "lacks", missing_history_blocks));
+  }
+  return problems;
+}
 
 ClusterHealth ClusterStatus::get_health() const {
   if (std::ranges::all_of(validators, &ValidatorProbe::is_healthy)) return ClusterHealth::healthy;
@@ -128,18 +165,23 @@ Result<ClusterStatus> fetch_cluster_status(const std::string& url, Duration time
 
 std::string format_status_table(const ClusterStatus& cluster) {
   const NodeStatus& newest = cluster.get_newest_status();
+  const NodeStatus& entry = cluster.entry_status;
   const std::string summary = format_table(
       "<<", {{"chain", fmt::format("{} ({})", cluster.chain_name, cluster.chain_id)},
              {"health", std::string(get_name(cluster.get_health()))},
              {"height",
               fmt::format("{} in epoch {}, {} old", newest.finalized_height, newest.epoch, format_age(newest.age_ms))},
+             {"protocol", fmt::format("version {}", newest.protocol_version)},
+             {"queried node", fmt::format("release {}, protocol up to {}, history {}", entry.release,
+                                          entry.supported_protocol_version, format_history(entry))},
              {"voting",
               fmt::format("{} of {} validators, {:.1f}% of stake; a quorum is more than 66.7%",
                           std::ranges::count_if(cluster.validators, &ValidatorProbe::is_voting),
                           cluster.validators.size(), 100 * compute_stake_share(cluster, &ValidatorProbe::is_voting))}});
-  std::vector<TableRow> rows{{"INDEX", "NAME", "ADDRESS", "STAKE", "STATE", "VOTING", "HEIGHT", "AGE"}};
+  std::vector<TableRow> rows{
+      {"INDEX", "NAME", "ADDRESS", "STAKE", "STATE", "VOTING", "HEIGHT", "AGE", "RELEASE", "PROTOCOL", "HISTORY"}};
   for (const ValidatorProbe& validator : cluster.validators) rows.push_back(make_row(cluster, validator));
-  return summary + "\n" + format_table("><<><<>><", rows);
+  return summary + "\n" + format_table("><<><<>><><<", rows);
 }
 
 std::string format_status_json(const ClusterStatus& cluster) {
@@ -152,6 +194,7 @@ std::string format_status_json(const ClusterStatus& cluster) {
                             {"finalized_height", newest.finalized_height},
                             {"age_ms", newest.age_ms},
                             {"epoch", newest.epoch},
+                            {"protocol_version", newest.protocol_version},
                             {"voting_stake_share", compute_stake_share(cluster, &ValidatorProbe::is_voting)},
                             {"validators", std::move(validators)}};
   return json::serialize(object) + "\n";

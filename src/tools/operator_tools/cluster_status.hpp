@@ -17,6 +17,19 @@ struct NodeStatus {
   uint64_t age_ms = 0;
   uint64_t epoch = 0;
   bool is_voting = false;
+  // A node that does not report one of the following gets its default, as release 0.3.0 does for all.
+  std::string release = "-";
+  uint64_t protocol_version = 1;  // of `epoch`
+  uint64_t supported_protocol_version = 1;
+  uint64_t history_start_height = 0;  // zero if unknown
+  uint64_t missing_history_blocks = 0;
+  bool is_backfilling = false;
+  int64_t clock_offset_ms = 0;
+  bool is_clock_synchronized = true;
+  bool is_quorum_reachable = true;
+
+  // What is wrong besides `state` and `is_voting`.
+  std::vector<std::string> list_problems() const;
 };
 
 struct ValidatorProbe {
@@ -27,10 +40,10 @@ struct ValidatorProbe {
   Result<NodeStatus> status;
 
   bool is_voting() const { return status && status->is_voting; }
-  bool is_healthy() const { return is_voting() && status->state == "live"; }
+  bool is_healthy() const { return is_voting() && status->state == "live" && status->list_problems().empty(); }
 };
 
-// `halted`: no node that answered has a recent block. `degraded`: one has, but some validator is not live and voting.
+// `halted`: no node that answered has a recent block. `degraded`: one has, but some validator is not healthy.
 TUVALO_NAMED_ENUM(ClusterHealth, healthy, degraded, halted)
 
 struct ClusterStatus {

@@ -39,6 +39,8 @@ void bind_source(launch::TomlSchema& schema, PriceSource& source) {
   schema.bind_tables("prices", source.fields, [](launch::TomlSchema& table, PriceField& field) {
     table.require("market", field.market);
     table.require("pointer", field.pointer);
+    table.bind("time_pointer", field.time_pointer);
+    table.bind("max_unchanged_ms", field.max_unchanged_time);
   });
 }
 
@@ -72,11 +74,16 @@ Result<json::value> fetch_document(net::HttpClient& client, const PriceSource& s
   return document;
 }
 
-// Rounds to the nearest tick.
-Result<Price> read_price(const json::value& document, const std::string& pointer, Decimal tick) {
+Result<const json::value*> find_value(const json::value& document, const std::string& pointer) {
   json::error_code error;
   const json::value* value = document.find_pointer(pointer, error);
   if (value == nullptr) return make_error("the reply has nothing at \"{}\": {}", pointer, error.message());
+  return value;
+}
+
+// Rounds to the nearest tick.
+Result<Price> read_price(const json::value& document, const std::string& pointer, Decimal tick) {
+  const json::value* value = TUVALO_TRY(find_value(document, pointer));
   double usd = value->is_number() ? value->to_number<double>() : 0;
   if (const json::string* text = value->if_string()) {
     if (std::from_chars(text->begin(), text->end(), usd).ptr != text->end()) usd = 0;
@@ -87,12 +94,19 @@ Result<Price> read_price(const json::value& document, const std::string& pointer
 }
 
 Result<OraclePrice> read_field(const json::value& document, const PriceField& field,
-                               std::span<const MarketView> markets) {
-  const auto market = std::ranges::find_if(
-      markets, [&](const MarketView& listed) { return boost::iequals(listed.parameters.name, field.market); });
-  if (market == markets.end()) return make_error("the chain lists no such market");
-  const Price price = TUVALO_TRY(read_price(document, field.pointer, market->parameters.tick));
-  return OraclePrice{static_cast<MarketId>(market - markets.begin()), price};
+                               std::span<const MarketView> markets, FieldChange& last_change) {
+  const MarketId market = TUVALO_TRY(find_market(markets, field.market));
+  const Price price = TUVALO_TRY(read_price(document, field.pointer, markets[market].parameters.tick));
+
+  // The values are compared before rounding, so that a move of less than a tick counts.
+  std::string text = json::serialize(*TUVALO_TRY(find_value(document, field.pointer)));
+  if (field.time_pointer) text += json::serialize(*TUVALO_TRY(find_value(document, *field.time_pointer)));
+  const auto now = std::chrono::steady_clock::now();
+  if (text != last_change.text) last_change = {std::move(text), now};
+  if (field.max_unchanged_time > 0ms && now - last_change.time > field.max_unchanged_time) {
+    return make_error("frozen: no change within max_unchanged_ms {}", field.max_unchanged_time / 1ms);
+  }
+  return OraclePrice{market, price};
 }
 
 Price compute_median(std::vector<Price> prices) {
@@ -148,7 +162,7 @@ Result<FeedRound> OracleFeeder::run_round() {
       continue;
     }
     for (const PriceField& field : source.fields) {
-      if (const auto sample = read_field(*document, field, *markets)) {
+      if (const auto sample = read_field(*document, field, *markets, last_changes_[{i, field.market}])) {
         samples[sample->market].push_back(sample->price);
       } else {
         round.problems.push_back(

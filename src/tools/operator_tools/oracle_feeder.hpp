@@ -1,6 +1,9 @@
 // Reads prices from the HTTP JSON sources that an operator configures, and gives each market's median to the operator's
-// validator. It repeats nothing: a market whose sources fail is left out, and the validator soon stops reporting it.
+// validator. It repeats nothing: a market whose sources fail or freeze is left out, and the validator soon stops
+// reporting it.
 #pragma once
+
+#include <map>
 
 #include "api/api_client.hpp"
 #include "launch/text_file.hpp"
@@ -8,8 +11,17 @@
 namespace tuvalo::operator_tools {
 
 struct PriceField {
-  std::string market;   // its name, in any letter case
-  std::string pointer;  // a JSON Pointer (RFC 6901) to a number, or a string that holds one, in USD
+  std::string market;                       // its name, in any letter case
+  std::string pointer;                      // a JSON Pointer (RFC 6901) to a number, or a string that holds one, in USD
+  std::optional<std::string> time_pointer;  // to a timestamp or sequence number, in any format
+  // A field whose price and time stay the same for longer is frozen, and left out. Zero disables the check.
+  Duration max_unchanged_time = 60s;
+};
+
+// A field's values, and when they were first seen.
+struct FieldChange {
+  std::string text;
+  std::chrono::steady_clock::time_point time;
 };
 
 struct PriceSource {
@@ -51,6 +63,7 @@ class OracleFeeder {
   api::ApiClient validator_;
   net::HttpClient operator_;
   std::vector<net::HttpClient> source_clients_;
+  std::map<std::pair<size_t, std::string>, FieldChange> last_changes_;  // by source index and market name
 };
 
 // Runs rounds until SIGINT or SIGTERM, and logs each problem when it begins.

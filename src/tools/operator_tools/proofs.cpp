@@ -11,17 +11,27 @@ namespace {
 // How far to look past a height for the batches that it omitted, or for a certificate that covers it.
 constexpr uint64_t max_searched_block_count = 200;
 
-// Makes `proofs` those of the epochs from 1 to `last_epoch`.
-Result<> resize_epoch_proofs(api::ApiClient& client, std::vector<EpochProof>& proofs, Epoch last_epoch) {
-  while (proofs.size() < last_epoch.value) {
-    const Epoch first(proofs.size() + 1);
-    const uint64_t count = std::min<uint64_t>(last_epoch.value - proofs.size(), api::max_range_count);
+// Makes `proofs` those of the epochs after `trusted_epoch` up to `last_epoch`.
+Result<> resize_epoch_proofs(api::ApiClient& client, std::vector<EpochProof>& proofs, Epoch trusted_epoch,
+                             Epoch last_epoch) {
+  const size_t proof_count = (std::max(last_epoch, trusted_epoch) - trusted_epoch).value;
+  while (proofs.size() < proof_count) {
+    const Epoch first(trusted_epoch.value + proofs.size() + 1);
+    const uint64_t count = std::min<uint64_t>(proof_count - proofs.size(), api::max_range_count);
     const auto page = TUVALO_TRY(client.get_epoch_proofs(first, count));
     if (page.empty()) return make_error("{} lacks the proof of epoch {}", client.get_url(), first);
     proofs.insert(proofs.end(), page.begin(), page.end());
   }
-  proofs.resize(last_epoch.value);
+  proofs.resize(proof_count);
   return {};
+}
+
+// It is the server's word, which the proof's verifier checks against its own copy.
+Result<CommitteePtr> fetch_committee(ChainSession& session, Epoch epoch) {
+  if (epoch == Epoch(0)) return create_genesis_committee(session.get_genesis());
+  std::vector<EpochProof> proofs;
+  TUVALO_TRY(resize_epoch_proofs(session.get_client(), proofs, epoch - 1, epoch));
+  return Committee::create(session.get_chain_id(), proofs.front().info);
 }
 
 Result<api::PublishedResult> fetch_result(api::ApiClient& client, Height height) {
@@ -40,8 +50,10 @@ Result<api::PublishedResult> wait_for_result(ChainSession& session, Height heigh
 }
 
 // A node may hold a height with the signatures of only a third of stake, but later blocks record quorums' certificates.
-Result<WithdrawalProof> certify_withdrawal(ChainSession& session, WithdrawalProof proof, Height publication_height) {
-  const CommitteePtr genesis_committee = TUVALO_TRY(create_genesis_committee(session.get_genesis()));
+Result<WithdrawalProof> certify_withdrawal(ChainSession& session, WithdrawalProof proof, Height publication_height,
+                                           Epoch trusted_epoch) {
+  const Epoch publication_epoch = TUVALO_TRY(wait_for_result(session, publication_height)).block->epoch;
+  const CommitteePtr trusted = TUVALO_TRY(fetch_committee(session, std::min(trusted_epoch, publication_epoch)));
   std::vector<ResultHeader> headers;
   Error failure;
   for (Height height = publication_height; headers.size() < max_searched_block_count; ++height) {
@@ -52,8 +64,9 @@ Result<WithdrawalProof> certify_withdrawal(ChainSession& session, WithdrawalProo
       proof.certificate = *certificate;
       proof.headers = headers;
       proof.headers.resize((certificate->header.height - publication_height).value);
-      TUVALO_TRY(resize_epoch_proofs(session.get_client(), proof.epoch_proofs, certificate->header.epoch));
-      const Result<> verified = verify_withdrawal_proof(genesis_committee, proof);
+      TUVALO_TRY(resize_epoch_proofs(session.get_client(), proof.epoch_proofs, trusted->get_epoch(),
+                                     certificate->header.epoch));
+      const Result<> verified = verify_withdrawal_proof(trusted, proof);
       if (verified) return proof;
       failure = verified.error();
     }
@@ -104,13 +117,13 @@ Result<std::vector<BatchHeader>> fetch_headers(api::ApiClient& client, Height he
 }  // namespace
 
 Result<WithdrawalProof> build_withdrawal_proof(ChainSession& session, const WithdrawalAuthorization& authorization,
-                                               Height first_height, Height last_height) {
+                                               Height first_height, Height last_height, Epoch trusted_epoch) {
   const Height last_publication = get_withdrawal_publication_height(last_height);
   for (Height height = get_withdrawal_publication_height(first_height); height <= last_publication;
        height = height + withdrawal_batch_blocks) {
     const PublicResult published = TUVALO_TRY(wait_for_result(session, height)).public_result;
     if (std::ranges::count(published.withdrawal_hashes, compute_hash(authorization)) > 0) {
-      return certify_withdrawal(session, {authorization, published}, height);
+      return certify_withdrawal(session, {authorization, published}, height, trusted_epoch);
     }
   }
   return make_error("no withdrawal with this id, amount and destination is published up to height {}",

@@ -6,10 +6,10 @@
 namespace tuvalo::operator_tools {
 
 // The withdrawal executed at a height from `first_height` to `last_height`. Waits for its publication, and returns only
-// a proof that verifies.
+// a proof that verifies for someone who knows the validator sets up to `trusted_epoch`.
 [[nodiscard]] Result<protocol::WithdrawalProof> build_withdrawal_proof(
     ChainSession& session, const protocol::WithdrawalAuthorization& authorization, protocol::Height first_height,
-    protocol::Height last_height);
+    protocol::Height last_height, protocol::Epoch trusted_epoch);
 
 // `header` is that of a batch in `promise`. Fails, saying why, if the promise was kept or is void.
 [[nodiscard]] Result<protocol::BrokenPromise> build_broken_promise(api::ApiClient& client,

@@ -1,0 +1,95 @@
+#include "operator_tools/proposals.hpp"
+
+#include <sstream>
+
+#include "exchange/decimal.hpp"
+#include "launch/genesis_file.hpp"
+#include "util/overloaded.hpp"
+
+namespace tuvalo::operator_tools {
+
+using namespace protocol;
+
+namespace {
+
+// The values by their keys in a vote's file. A key in an array of tables reads "tiers[0].initial_margin_bps".
+using Settings = std::map<std::string, std::string>;
+
+template <class T>
+Settings list_settings(T value, void (*bind)(launch::TomlSchema&, T&)) {
+  std::istringstream lines(launch::format_toml([&](launch::TomlSchema& schema) { bind(schema, value); }));
+  Settings settings;
+  std::string prefix;
+  size_t table_count = 0;
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with("[[")) prefix = fmt::format("{}[{}].", line.substr(2, line.size() - 4), table_count++);
+    const size_t separator = line.find(" = ");
+    if (separator != std::string::npos) settings[prefix + line.substr(0, separator)] = line.substr(separator + 3);
+  }
+  return settings;
+}
+
+std::string format_changes(Settings current, Settings proposed) {
+  for (const auto& [key, value] : current) proposed.try_emplace(key, "none");
+  std::string text;
+  for (const auto& [key, value] : proposed) {
+    const std::string& old_value = current.try_emplace(key, "none").first->second;
+    if (old_value != value) text += fmt::format("\n  {}: {} -> {}", key, old_value, value);
+  }
+  return text.empty() ? "\n  no value changes" : text;
+}
+
+std::string describe_market(const MarketParameters& proposed, std::span<const MarketView> markets) {
+  const auto listed = std::ranges::find(markets, proposed.name, [](const auto& view) { return view.parameters.name; });
+  const bool is_new = listed == markets.end();
+  return fmt::format("{} market {}{}", is_new ? "list" : "set", proposed.name,
+                     format_changes(is_new ? Settings() : list_settings(listed->parameters, launch::bind_market),
+                                    list_settings(proposed, launch::bind_market)));
+}
+
+std::string describe_market_state(const SetMarketState& change, std::span<const MarketView> markets) {
+  if (change.market >= markets.size()) return fmt::format("set the state of unknown market {}", change.market);
+  const MarketView& market = markets[change.market];
+  std::string text = fmt::format("set the state of market {}\n  state: {} -> {}", market.parameters.name,
+                                 get_name(market.status.state), get_name(change.state));
+  if (change.state != MarketState::settled) return text;
+  const bool has_price = change.settlement_price.value > 0;
+  return text + " at " +
+         (has_price ? exchange::format_price(change.settlement_price, market.parameters) : "the last mark");
+}
+
+std::string describe_proposal(const Proposal& proposal, const ChainParameters& current,
+                              std::span<const MarketView> markets) {
+  const Overloaded describe{
+      [](const AdmitValidator& admission) { return "admit " + to_hex(admission.operator_key); },
+      [&](const SetMarket& market) { return describe_market(market.parameters, markets); },
+      [&](const ChainParameters& proposed) {
+        return "set the chain's parameters" + format_changes(list_settings(current, launch::bind_chain_parameters),
+                                                             list_settings(proposed, launch::bind_chain_parameters));
+      },
+      [](const UpgradeProtocol& upgrade) { return fmt::format("upgrade to protocol version {}", upgrade.version); },
+      [&](const SetMarketState& change) { return describe_market_state(change, markets); }};
+  return std::visit(describe, proposal);
+}
+
+}  // namespace
+
+std::string format_proposals(const execution::StakingView& view, std::span<const MarketView> markets) {
+  std::string text;
+  for (const auto& [proposal, vote_expiries] : view.open_proposals) {
+    std::string voters;
+    for (const auto& [voter, expiry] : vote_expiries) voters += fmt::format(" {}", voter);
+    text += fmt::format("open with {} votes (validators{}): {}\n", vote_expiries.size(), voters,
+                        describe_proposal(proposal, view.parameters, markets));
+  }
+  for (const auto& [effective_height, proposal] : view.scheduled_proposals) {
+    text += fmt::format("passed, effective at height {}: {}\n", effective_height,
+                        describe_proposal(proposal, view.parameters, markets));
+  }
+  if (const ProtocolVersion approved = view.upgrades.get_approved_version(); approved > view.epoch.get_version()) {
+    text += fmt::format("protocol version {} starts once a quorum of validators supports it\n", approved);
+  }
+  return text;
+}
+
+}  // namespace tuvalo::operator_tools
