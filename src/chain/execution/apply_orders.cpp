@@ -11,31 +11,52 @@ namespace {
 
 // Lets an account register once the chain holds its limit of unfunded accounts.
 constexpr Money min_first_deposit{micro_usd_per_usd};
+// From the block that carries an order to the one with its outcome.
+constexpr uint64_t max_outcome_delay_blocks = max_stream_wait_blocks;
 
 ActionResult to_action_result(const exchange::TradingResult& result) {
   return result ? ActionResult() : ActionResult(tl::unexpect, result.error());
 }
 
-class OrderApplier {
+bool exists_in_first_version(const AccountAction& action) {
+  const auto* trading = std::get_if<TradingAction>(&action.operation);
+  return action.stream.sequence == 0 && (trading == nullptr || get_first_version(*trading) == first_protocol_version);
+}
+
+class OrderApplier final : public ActionExecutor {
  public:
   OrderApplier(StateData& state, Effects& effects)
-      : state_(state), exchange_(state.exchange), effects_(effects), height_(state.cursor.height) {}
+      : state_(state),
+        exchange_(state.exchange),
+        effects_(effects),
+        height_(state.cursor.height),
+        is_first_version_(effects.block->block->version == first_protocol_version) {}
 
   void credit_deposit(const Deposit& deposit) {
     state_.accounts.hold_deposit(deposit.account, deposit.amount);
     if (const auto index = state_.accounts.find_index(deposit.account)) credit_held_deposits(*index);
   }
 
-  void apply_orders(std::span<const OpenedOrder> orders) {
+  void apply_orders(OrderSequence orders) {
     effects_.outcomes.reserve(orders.size());
-    for (uint32_t position = 0; position < orders.size(); ++position) {
-      if (position % exchange::prefetch_batch_size == 0) prefetch_actions(orders.subspan(position));
-      const OpenedOrder& order = orders[position];
+    event_count_ = get_event_count();
+    if (!is_first_version_) state_.streams.begin_block(height_);
+    for (uint32_t index = 0; index < orders.size(); ++index) {
+      if (index % exchange::prefetch_batch_size == 0) prefetch_actions(orders.subspan(index));
+      const OpenedOrder& order = *orders[index];
       const Height expiry = order.action.expiry.height;
       if (!order.is_valid || !ReplayWindow::is_in_window(expiry, height_)) continue;
-      if (state_.replay_window.insert(expiry, order.id)) apply_order(order, position);
+      if (is_first_version_) position_ = index;
+      if (state_.replay_window.insert(expiry, order.id)) apply_order(order);
     }
+    state_.streams.end_block(*this);
     state_.replay_window.end_block(height_);
+  }
+
+  void set_padding() {
+    const bool has_orders = !effects_.block->orders.empty();
+    if (has_orders && !is_first_version_) state_.last_padded_height = height_ + max_outcome_delay_blocks;
+    effects_.may_have_outcomes = has_orders || height_ <= state_.last_padded_height;
   }
 
   void collect_effects() {
@@ -62,60 +83,96 @@ class OrderApplier {
   };
 
   // Overlaps the cache misses of the next orders, which would otherwise follow one another.
-  void prefetch_actions(std::span<const OpenedOrder> orders) {
+  void prefetch_actions(OrderSequence orders) {
     std::array<exchange::PendingAction, exchange::prefetch_batch_size> actions;
     size_t count = 0;
-    for (const OpenedOrder& order : orders.first(std::min(orders.size(), actions.size()))) {
-      const auto* action = std::get_if<AccountAction>(&order.action.body);
+    for (const OpenedOrder* order : orders.first(std::min(orders.size(), actions.size()))) {
+      const auto* action = std::get_if<AccountAction>(&order->action.body);
       const auto* trading = action != nullptr ? std::get_if<TradingAction>(&action->operation) : nullptr;
       const auto index = trading != nullptr ? state_.accounts.find_index(action->account) : std::nullopt;
       if (!index) continue;
       __builtin_prefetch(&state_.accounts[*index]);
+      state_.streams.prefetch_account(*index);
       actions[count++] = {*index, trading};
     }
     exchange_.prefetch({actions.data(), count});
+    for (const auto& action : std::span(actions).first(count)) state_.streams.prefetch_streams(action.account);
   }
 
   uint32_t get_event_count() const { return static_cast<uint32_t>(exchange_.get_events().size()); }
 
-  void apply_order(const OpenedOrder& order, uint32_t position) {
-    const uint32_t event_begin = get_event_count();
-    const Decision decision = decide_order(order, position);
+  void apply_order(const OpenedOrder& order) {
+    const auto* body = std::get_if<AccountAction>(&order.action.body);
+    if (!order.is_well_formed || (is_first_version_ && body != nullptr && !exists_in_first_version(*body))) {
+      return add_outcome(order.id, refuse_signer(order.signer, ActionRefusal::malformed_action));
+    }
+    if (body == nullptr) return add_outcome(order.id, register_account(order));
+
+    const auto index = state_.accounts.find_index(body->account);
+    if (!index || !is_authorized(*index, order.signer)) {
+      // A stranger gets the same answer whether or not the account exists.
+      const bool is_own = crypto::derive_account_id(order.signer) == body->account;
+      const ActionRefusal refusal = is_own ? ActionRefusal::not_registered : ActionRefusal::unauthorized_key;
+      return add_outcome(order.id, refuse_signer(order.signer, refusal));
+    }
+    const ActionRef action{*index, order.id, order.signer, order.action.expiry, *body};
+    if (body->stream.sequence != 0) {
+      state_.streams.add_action(action, *this);
+    } else {
+      execute_action(action, false);
+    }
+  }
+
+  bool execute_action(const ActionRef& action, bool has_waited) override {
+    const Decision decision = has_waited && !is_authorized(action.account, action.signer)
+                                  ? refuse_signer(action.signer, ActionRefusal::unauthorized_key)
+                                  : Decision{touch_account(action.account), decide_action(action)};
+    add_outcome(action.id, decision);
+    return decision.result.has_value();
+  }
+
+  void refuse_action(const ActionRef& action, ActionRefusal refusal) override {
+    add_outcome(action.id, {touch_account(action.account), tl::unexpected(refusal)});
+  }
+
+  StreamLimits get_limits(const ActionRef& action) override {
+    const Account& account = state_.accounts[action.account];
+    return compute_stream_limits(account.key == action.signer, account.is_funded,
+                                 exchange_.get_balance(action.account));
+  }
+
+  // The outcome gets the events since the previous one.
+  void add_outcome(const OrderId& id, const Decision& decision) {
     ++effects_.accounts[decision.slot].outcome_count;
+    const uint32_t event_begin = std::exchange(event_count_, get_event_count());
     RawOutcome& outcome =
-        effects_.outcomes.emplace_back(RawOutcome{decision.slot, position, event_begin, get_event_count()});
+        effects_.outcomes.emplace_back(RawOutcome{id, decision.slot, position_++, event_begin, event_count_});
     if (!decision.result) outcome.refusal = decision.result.error();
   }
 
-  Decision decide_order(const OpenedOrder& order, uint32_t position) {
-    if (!order.is_well_formed) return refuse_signer(order, ActionRefusal::malformed_action);
-    const auto* action = std::get_if<AccountAction>(&order.action.body);
-    if (action == nullptr) return register_account(order);
-
-    const auto index = state_.accounts.find_index(action->account);
-    const bool is_account_key = index && state_.accounts[*index].key == order.signer;
-    if (!is_account_key && !(index && state_.accounts[*index].find_trade_key(order.signer, state_.time_ms))) {
-      // A stranger gets the same answer whether or not the account exists.
-      const bool is_own = crypto::derive_account_id(order.signer) == action->account;
-      return refuse_signer(order, is_own ? ActionRefusal::not_registered : ActionRefusal::unauthorized_key);
-    }
-    const uint32_t slot = touch_account(*index);
-    if (has_expired(order)) return {slot, tl::unexpected(ActionRefusal::expired)};
-    if (!is_account_key && !std::holds_alternative<TradingAction>(action->operation)) {
-      return {slot, tl::unexpected(ActionRefusal::trade_only_key)};
-    }
-    return {slot, apply_operation(*index, action->operation, position)};
+  bool is_authorized(AccountIndex index, const PublicKey& signer) const {
+    const Account& account = state_.accounts[index];
+    return account.key == signer || account.find_trade_key(signer, state_.time_ms) != nullptr;
   }
 
-  bool has_expired(const OpenedOrder& order) const { return order.action.expiry.time_ms < state_.time_ms; }
+  bool has_expired(const Expiry& expiry) const { return expiry.time_ms < state_.time_ms; }
 
-  ActionResult apply_operation(AccountIndex index, const AccountOperation& operation, uint32_t position) {
+  ActionResult decide_action(const ActionRef& action) {
+    if (has_expired(action.expiry)) return tl::unexpected(ActionRefusal::expired);
+    if (!std::holds_alternative<TradingAction>(action.body.operation) &&
+        state_.accounts[action.account].key != action.signer) {
+      return tl::unexpected(ActionRefusal::trade_only_key);
+    }
+    return apply_operation(action.account, action.body.operation);
+  }
+
+  ActionResult apply_operation(AccountIndex index, const AccountOperation& operation) {
     Account& account = state_.accounts[index];
     return std::visit(
         Overloaded{[&](const TradingAction& action) { return to_action_result(exchange_.apply(index, action)); },
                    [&](const AuthorizeKey& request) { return authorize_key(account, request); },
                    [&](const RevokeKey& request) { return revoke_key(account, request); },
-                   [&](const Withdraw& request) { return withdraw(index, request, position); }},
+                   [&](const Withdraw& request) { return withdraw(index, request); }},
         operation);
   }
 
@@ -134,11 +191,14 @@ class OrderApplier {
     return {};
   }
 
-  ActionResult withdraw(AccountIndex index, const Withdraw& request, uint32_t position) {
+  ActionResult withdraw(AccountIndex index, const Withdraw& request) {
     if (request.amount < min_withdrawal) return tl::unexpected(ActionRefusal::below_min_withdrawal);
+    if (!is_first_version_ && request.destination == ExternalAddress{}) {
+      return tl::unexpected(ActionRefusal::invalid_destination);
+    }
     if (state_.operators.withdrawals.is_full()) return tl::unexpected(ActionRefusal::withdrawal_queue_full);
     TUVALO_TRY(to_action_result(exchange_.withdraw(index, request.amount)));
-    const Hash id = effects_.block->key->get_secret().compute_prf("withdrawal-id", height_.value, position);
+    const Hash id = effects_.block->key->get_secret().compute_prf("withdrawal-id", height_.value, position_);
     const WithdrawalAuthorization authorization{crypto::truncate_bytes<sizeof(WithdrawalId)>(id), request.amount,
                                                 request.destination};
     state_.operators.withdrawals.add(authorization);
@@ -148,12 +208,12 @@ class OrderApplier {
 
   Decision register_account(const OpenedOrder& order) {
     const AccountId id = crypto::derive_account_id(order.signer);
-    if (has_expired(order)) return refuse_signer(order, ActionRefusal::expired);
-    if (state_.accounts.find_index(id)) return refuse_signer(order, ActionRefusal::already_registered);
-    if (!order.has_valid_possession_proof) return refuse_signer(order, ActionRefusal::invalid_possession_proof);
+    if (has_expired(order.action.expiry)) return refuse_signer(order.signer, ActionRefusal::expired);
+    if (state_.accounts.find_index(id)) return refuse_signer(order.signer, ActionRefusal::already_registered);
+    if (!order.has_valid_possession_proof) return refuse_signer(order.signer, ActionRefusal::invalid_possession_proof);
     if (state_.accounts.get_unfunded_count() >= state_.parameters.max_unfunded_account_count &&
         !state_.accounts.has_held_deposit(id, min_first_deposit)) {
-      return refuse_signer(order, ActionRefusal::deposit_required);
+      return refuse_signer(order.signer, ActionRefusal::deposit_required);
     }
     const AccountIndex index = state_.accounts.add_account(order.signer, std::get<Register>(order.action.body).keys);
     const AccountIndex exchange_index = exchange_.add_account();
@@ -178,8 +238,8 @@ class OrderApplier {
     }
   }
 
-  Decision refuse_signer(const OpenedOrder& order, ActionRefusal refusal) {
-    const AccountId id = crypto::derive_account_id(order.signer);
+  Decision refuse_signer(const PublicKey& signer, ActionRefusal refusal) {
+    const AccountId id = crypto::derive_account_id(signer);
     const auto index = state_.accounts.find_index(id);
     return {index ? touch_account(*index) : touch_unregistered(id), tl::unexpected(refusal)};
   }
@@ -210,17 +270,21 @@ class OrderApplier {
   exchange::Exchange& exchange_;
   Effects& effects_;
   Height height_;
+  bool is_first_version_;
+  uint32_t position_ = 0;     // of the next outcome
+  uint32_t event_count_ = 0;  // at the previous outcome
   boost::unordered_flat_map<AccountId, uint32_t, FixedBytesHash> unregistered_slots_;
 };
 
 }  // namespace
 
-void apply_orders(StateData& state, std::span<const Deposit> deposits, Effects& effects) {
+void apply_orders(StateData& state, std::span<const Deposit> deposits, OrderSequence orders, Effects& effects) {
   OrderApplier applier(state, effects);
   for (const Deposit& deposit : deposits) applier.credit_deposit(deposit);
-  applier.apply_orders(effects.block->orders);
+  applier.apply_orders(orders);
   state.exchange.end_block();
   applier.collect_effects();
+  applier.set_padding();
 }
 
 }  // namespace tuvalo::execution

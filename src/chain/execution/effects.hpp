@@ -31,6 +31,7 @@ struct TouchedAccount {
 
 // `slot` indexes Effects::accounts, and the event range indexes Effects::events.
 struct RawOutcome {
+  protocol::OrderId order_id{};
   uint32_t slot = 0;
   uint32_t position = 0;
   uint32_t event_begin = 0;
@@ -59,6 +60,8 @@ struct Effects {
   std::optional<protocol::PendingEpoch> pending_epoch;
   std::optional<protocol::EpochInfo> next_epoch;
   bool is_snapshot_height = false;
+  // Follows from the public order counts of this block and the last few, so padding by it shows no delayed action.
+  bool may_have_outcomes = false;
 };
 
 }  // namespace tuvalo::execution

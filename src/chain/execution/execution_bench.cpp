@@ -79,7 +79,8 @@ class Workload {
         chain.deposit(trader.get_account_id(), deposit->amount);
       if (const auto* action = std::get_if<TradingAction>(&event.payload)) {
         // Execution takes signatures from the verdict, so none is made.
-        const Action plaintext{chain.get_expiry(), AccountAction{trader.get_account_id(), *action}};
+        const StreamPosition position{.id = event.trader, .sequence = ++sequences_[event.trader]};
+        const Action plaintext{chain.get_expiry(), AccountAction{trader.get_account_id(), *action, position}};
         chain.submit(
             {encode_action(plaintext), trader.account_key.get_public_key(), {}, chain.random.generate_bytes<16>()});
       }
@@ -100,6 +101,7 @@ class Workload {
 
   std::unique_ptr<trace::TraceSource> source_;
   std::vector<crypto::TraderKeys> traders_;
+  std::map<uint64_t, uint64_t> sequences_;  // by trader
   uint64_t end_us_ = 0;
   uint64_t batch_count_ = 0;
 

@@ -109,8 +109,7 @@ class BlockSettlement {
   };
 
   size_t get_padded_count(size_t real_count, std::string_view purpose) const {
-    return compute_padded_count(real_count, !effects_.block->orders.empty(),
-                                secret_.compute_prf(purpose, height_.value));
+    return compute_padded_count(real_count, effects_.may_have_outcomes, secret_.compute_prf(purpose, height_.value));
   }
 
   void build_update(size_t index) {
@@ -151,10 +150,8 @@ class BlockSettlement {
       const RawOutcome& raw = effects_.outcomes[outcome_index];
       const uint32_t begin = skip_events_before(raw.event_begin);
       const uint32_t end = skip_events_before(raw.event_end);
-      update.outcomes.push_back({{}, raw.position, raw.refusal, begin, end - begin});
+      update.outcomes.push_back({raw.order_id, raw.position, raw.refusal, begin, end - begin});
     }
-    // Without a branch between them, these cache misses overlap.
-    for (OrderOutcome& outcome : update.outcomes) outcome.order_id = effects_.block->orders[outcome.position].id;
   }
 
   // Walks backwards from the final balance.

@@ -63,7 +63,10 @@ Effects State::apply(const OpenedBlockPtr& block) {
   const std::vector<uint64_t> funding_times_ms = get_funding_times_ms(data_->exchange);
   begin_block(*data_, effects);
   const std::vector<Deposit> deposits = apply_records(*data_, effects);
-  apply_orders(*data_, deposits, effects);
+  std::vector<const OpenedOrder*> orders;
+  orders.reserve(block->orders.size());
+  for (const OpenedOrder& order : block->orders) orders.push_back(&order);
+  apply_orders(*data_, deposits, orders, effects);
   report_funding(data_->exchange, funding_times_ms, effects.public_result);
   end_block(*data_, effects);
   return effects;
@@ -157,6 +160,7 @@ void State::decode_from(Decoder& decoder) {
   if (!validate_parameters(data_->parameters) || data_->snapshot_blocks == 0) decoder.fail("a parameter is invalid");
   if (!data_->operators.staking.is_conserved()) decoder.fail("stake is not conserved");
   if (data_->accounts.get_count() != data_->exchange.get_account_count()) decoder.fail("the account counts differ");
+  if (data_->streams.get_account_count() > data_->accounts.get_count()) decoder.fail("a stream has no account");
 }
 
 }  // namespace tuvalo::execution

@@ -8,6 +8,7 @@
 #include "execution/operations.hpp"
 #include "execution/oracle.hpp"
 #include "execution/replay_window.hpp"
+#include "execution/stream_table.hpp"
 
 namespace tuvalo::execution {
 
@@ -31,13 +32,19 @@ struct StateData {
   ReplayWindow replay_window;
   AccountTable accounts;
   exchange::Exchange exchange;
+  StreamTable streams;
+  protocol::Height last_padded_height;  // of the last block that can hold an outcome of an order carried so far
   TUVALO_FIELDS(chain_id, snapshot_blocks, parameters, cursor, time_ms, pending_epoch, next_epoch, operators,
-                evidence_window, oracle, deposits, unpaid_fees, insurance_deposits, replay_window, accounts, exchange)
+                evidence_window, oracle, deposits, unpaid_fees, insurance_deposits, replay_window, accounts, exchange,
+                since_format<2>, streams, last_padded_height)
 };
 
 // The validator set that waits for its key. A version 1 epoch that has fixed none is followed by its own validators, so
 // it ends as soon as a quorum runs a release that deals them a key.
 std::optional<protocol::PendingEpoch> find_pending_epoch(const StateData& state);
+
+// The orders that one block executes, in that order. In version 1: one for each of its envelopes.
+using OrderSequence = std::span<const OpenedOrder* const>;
 
 // The steps of one block, in this order. Each reports to `effects`, whose `block` is set.
 
@@ -46,7 +53,8 @@ void begin_block(StateData& state, Effects& effects);
 // Returns the deposits to traders' accounts that reached a quorum.
 std::vector<protocol::Deposit> apply_records(StateData& state, Effects& effects);
 // Applies the deposits and the orders, and ends the exchange's block.
-void apply_orders(StateData& state, std::span<const protocol::Deposit> deposits, Effects& effects);
+void apply_orders(StateData& state, std::span<const protocol::Deposit> deposits, OrderSequence orders,
+                  Effects& effects);
 // Publishes withdrawals, and fixes the next validator set when it is due.
 void end_block(StateData& state, Effects& effects);
 

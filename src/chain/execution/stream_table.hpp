@@ -1,0 +1,110 @@
+// Puts each stream's actions in ascending sequence, whichever lanes and blocks carry them. It only delays or refuses:
+// no action executes before its own first copy arrives. docs/execution.md has the rules.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "exchange/exchange.hpp"
+#include "protocol/account_update.hpp"
+
+namespace tuvalo::execution {
+
+// Over all accounts. It bounds the state, and the work that a block inherits from earlier ones.
+inline constexpr size_t max_waiting_action_count = 65'536;
+
+// What one account may hold.
+struct StreamLimits {
+  size_t stream_count = 0;
+  size_t waiting_action_count = 0;
+};
+
+// The account key may open twice as many streams, so trade keys cannot keep it from revoking them.
+StreamLimits compute_stream_limits(bool is_account_key, bool is_funded, protocol::Money balance);
+
+// An action whose signer was authorized for `account` on arrival.
+struct ActionRef {
+  exchange::AccountIndex account;
+  const protocol::OrderId& id;
+  const protocol::PublicKey& signer;
+  const protocol::Expiry& expiry;
+  const protocol::AccountAction& body;
+};
+
+// Each action that enters the table reaches exactly one of execute_action() and refuse_action().
+class ActionExecutor {
+ public:
+  virtual ~ActionExecutor() = default;
+  // Returns whether the action took effect.
+  virtual bool execute_action(const ActionRef& action, bool has_waited) = 0;
+  virtual void refuse_action(const ActionRef& action, protocol::ActionRefusal refusal) = 0;
+  // Called only when `action` opens a stream or must wait.
+  virtual StreamLimits get_limits(const ActionRef& action) = 0;
+};
+
+class StreamTable {
+ public:
+  void begin_block(protocol::Height height) { height_ = height; }
+  // Executes, refuses or keeps `action`, which must have a stream position, and executes the actions that it releases.
+  void add_action(const ActionRef& action, ActionExecutor& executor);
+  // Executes the actions whose wait ends with this block.
+  void end_block(ActionExecutor& executor);
+
+  // Call the first some time before the second, which follows the pointer that the first loads.
+  void prefetch_account(exchange::AccountIndex account) const {
+    if (account < accounts_.size()) __builtin_prefetch(&accounts_[account]);
+  }
+  void prefetch_streams(exchange::AccountIndex account) const;
+
+  void encode_to(Encoder& encoder) const;
+  void decode_from(Decoder& decoder);
+  size_t get_account_count() const { return accounts_.size(); }
+
+ private:
+  struct WaitingAction {
+    protocol::OrderId id{};
+    protocol::Expiry expiry;
+    protocol::AccountAction body;
+    protocol::Height deadline;
+    // Present for a named cancel, which has executed and only occupies its sequence: whether it took effect.
+    std::optional<bool> cancel_result;
+    TUVALO_FIELDS(id, expiry, body, deadline, cancel_result)
+  };
+
+  struct Stream {
+    uint64_t id = 0;
+    protocol::PublicKey signer{};
+    uint64_t passed_sequence = 0;   // No action up to it will execute, apart from named cancels.
+    bool has_taken_effect = false;  // The action at `passed_sequence`.
+    protocol::Height last_height;
+    std::map<uint64_t, WaitingAction> waiting;  // By sequence, all above `passed_sequence` + 1.
+    TUVALO_FIELDS(id, signer, passed_sequence, has_taken_effect, last_height, waiting)
+  };
+
+  struct AccountStreams {
+    // Ascending by id and signer. Expired ones are not part of the state, and are erased lazily.
+    std::vector<Stream> streams;
+    size_t waiting_count = 0;
+  };
+
+  bool has_expired(const Stream& stream) const;
+  void erase_expired_streams(AccountStreams& account) const;
+  // Null if the account is at its limit.
+  Stream* find_or_open_stream(const ActionRef& action, ActionExecutor& executor);
+  void execute_next(Stream& stream, const ActionRef& action, bool has_waited, ActionExecutor& executor);
+  void add_early_action(Stream& stream, const ActionRef& action, ActionExecutor& executor);
+  // Skips the gaps up to `sequence`, and executes the waiting actions that then follow no gap.
+  void advance_stream(exchange::AccountIndex account, Stream& stream, uint64_t sequence, ActionExecutor& executor);
+  void release_due_actions(exchange::AccountIndex account, Stream& stream, ActionExecutor& executor);
+  void subtract_waiting_count(exchange::AccountIndex account, size_t count);
+
+  protocol::Height height_;
+  std::vector<AccountStreams> accounts_;  // Up to the highest index that has had a stream.
+
+  // Derived from `accounts_`.
+  std::set<exchange::AccountIndex> waiting_accounts_;
+  size_t waiting_count_ = 0;
+};
+
+}  // namespace tuvalo::execution
