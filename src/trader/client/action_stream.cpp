@@ -12,15 +12,20 @@ protocol::StreamPosition ActionStream::take_position(bool requires_predecessor) 
   return {id_, sequence, is_conditional, awaited_count};
 }
 
+bool ActionStream::record_submission(uint64_t sequence) {
+  if (sequence <= submitted_sequence_ || sequence > last_sequence_) return false;
+  submitted_sequence_ = sequence;
+  return true;
+}
+
 void ActionStream::stop_waiting_for(uint64_t sequence) {
-  first_awaited_ = std::max(first_awaited_, std::min(sequence, last_sequence_) + 1);
+  first_awaited_ = std::max(first_awaited_, sequence + 1);
   while (!early_outcomes_.empty() && *early_outcomes_.begin() <= first_awaited_) {
     if (early_outcomes_.extract(early_outcomes_.begin()).value() == first_awaited_) ++first_awaited_;
   }
 }
 
 void ActionStream::record_outcome(uint64_t sequence, bool has_taken_effect, bool is_ordered) {
-  if (sequence > last_sequence_) return;
   if (has_taken_effect) effective_sequence_ = std::max(effective_sequence_, sequence);
   if (is_ordered) passed_sequence_ = std::max(passed_sequence_, sequence);
   if (is_ordered || sequence <= first_awaited_) {

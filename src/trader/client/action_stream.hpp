@@ -14,6 +14,8 @@ class ActionStream {
 
   uint64_t get_id() const { return id_; }
   protocol::StreamPosition take_position(bool requires_predecessor);
+  // Returns false unless `sequence` was taken and is above every one submitted so far.
+  bool record_submission(uint64_t sequence);
 
   // The action at `sequence` will probably never arrive, so later ones wait neither for it nor for those before it.
   void stop_waiting_for(uint64_t sequence);
@@ -23,8 +25,9 @@ class ActionStream {
   bool is_skipped(uint64_t sequence) const { return sequence != 0 && sequence < passed_sequence_; }
 
  private:
-  uint64_t id_;
+  uint64_t id_ = 0;
   uint64_t last_sequence_ = 0;
+  uint64_t submitted_sequence_ = 0;
   uint64_t passed_sequence_ = 0;
   uint64_t effective_sequence_ = 0;  // The highest that is known to have taken effect.
   uint64_t first_awaited_ = 1;

@@ -50,13 +50,13 @@ class Listener {
   virtual void on_signed(const OrderRef& /*order*/, const crypto::SignedAction& /*action*/) {}
   // At most once. It promises inclusion, not a fill. An order can be saved without it.
   virtual void on_preconfirmed(const OrderRef& /*order*/, const PreconfirmedPtr& /*preconfirmed*/) {}
-  // At most once, and never after on_preconfirmed(). The order is not sent again. It is provisional: the order still
-  // ends in one of the three calls below, almost always on_dropped().
+  // At most once, and never after on_preconfirmed(). The order is not sent again. This is one validator's word, and
+  // the order may still execute: wait for one of the three calls below before replacing it.
   virtual void on_refused(const OrderRef& /*order*/, protocol::AdmissionRefusal /*reason*/) {}
 
   // The order executed in a final block. `saved.outcome` says whether it took effect.
   virtual void on_saved(const OrderRef& /*order*/, const Saved& /*saved*/) {}
-  // The order had no effect and never will.
+  // The order had no effect and never will: it has expired, or a later action of its account has executed.
   virtual void on_dropped(const OrderRef& /*order*/) {}
   // The order has expired, and this client can never learn whether it executed.
   virtual void on_unknown(const OrderRef& /*order*/, UnknownCause /*cause*/) {}

@@ -59,7 +59,7 @@ struct AccountOptions {
   // added, or just below the earliest block that can hold one of `unresolved_actions`.
   std::optional<protocol::Height> resume_after{};
   // From Listener::on_signed() before a restart, in their order, without those resolved up to `resume_after`. Each
-  // gets its true outcome and executes at most once.
+  // gets its true outcome and executes at most once. New actions leave once these are resolved or have expired.
   std::vector<ResumedAction> unresolved_actions{};
 };
 

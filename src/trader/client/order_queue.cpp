@@ -11,7 +11,25 @@ bool OrderQueue::add(const Order& order) {
   if (!numbers_.try_emplace(get_prefix(order.id), get_end()).second) return false;
   if (orders_.full()) orders_.set_capacity(std::max<size_t>(4, 2 * orders_.capacity()));
   orders_.push_back(order);
+  orders_.back().is_held = apply_barriers(order);
   return true;
+}
+
+bool OrderQueue::apply_barriers(const Order& order) {
+  if (order.is_barrier) barriers_.try_emplace(order.account, order.stream_id);
+  const auto found = barriers_.find(order.account);
+  return found != barriers_.end() && found->second != order.stream_id;
+}
+
+void OrderQueue::release_held_orders(protocol::Height height) {
+  if (barriers_.empty()) return;
+  barriers_.clear();
+  for (OrderNumber number = begin_; number < get_end(); ++number) {
+    Order& order = orders_[number - begin_];
+    if (order.is_resolved || order.expiry_height <= height || apply_barriers(order)) continue;
+    if (std::exchange(order.is_held, false)) first_unsent_ = std::min(first_unsent_, number);
+  }
+  first_unanswered_ = std::min(first_unanswered_, first_unsent_);
 }
 
 Order* OrderQueue::find(const protocol::OrderId& id) {
@@ -37,20 +55,21 @@ void OrderQueue::resolve(Order& order) {
 Order* OrderQueue::find_next_to_send(protocol::Height height) {
   for (; first_unsent_ < get_end(); ++first_unsent_) {
     Order& order = orders_[first_unsent_ - begin_];
-    if (order.is_sendable(height)) return order.is_signed ? &order : nullptr;
+    if (order.is_sendable(height) && !order.is_sent) return order.is_signed ? &order : nullptr;
   }
   return nullptr;
 }
 
 void OrderQueue::mark_sent(protocol::Epoch key_epoch, Instant now) {
   Order& order = orders_[first_unsent_++ - begin_];
-  order.has_left = true;
+  order.has_left = order.is_sent = true;
   order.key_epoch = key_epoch;
   order.send_time = now;
 }
 
 void OrderQueue::rewind(OrderNumber number) {
   first_unsent_ = std::clamp(number, begin_, first_unsent_);
+  for (number = std::max(number, begin_); number < get_end(); ++number) orders_[number - begin_].is_sent = false;
   first_unanswered_ = std::min(first_unanswered_, first_unsent_);
 }
 

@@ -18,7 +18,15 @@ struct Order {
   uint64_t tag = 0;
   AccountIndex account = 0;
   protocol::Height expiry_height;
+  uint64_t stream_id = 0;
+  uint64_t sequence = 0;  // Zero unless it is in this client's stream for the account.
+  bool is_named_cancel = false;
+  // A Register or a resumed action. No stream orders it before the account's next actions, so those are held back
+  // while it can still execute.
+  bool is_barrier = false;
+  bool is_held = false;
   bool is_signed = false;
+  bool is_sent = false;  // On the current connection.
   bool has_left = false;
   bool is_preconfirmed = false;
   bool is_refused = false;
@@ -28,7 +36,9 @@ struct Order {
   crypto::SignedAction action;
 
   // Whether sending it, again if need be, can still make it execute.
-  bool is_sendable(protocol::Height height) const { return !is_resolved && !is_refused && expiry_height > height; }
+  bool is_sendable(protocol::Height height) const {
+    return !is_resolved && !is_refused && !is_held && expiry_height > height;
+  }
 };
 
 // add() invalidates pointers and references to orders.
@@ -52,11 +62,18 @@ class OrderQueue {
   void mark_sent(protocol::Epoch key_epoch, Instant now);
   // Sends every unresolved order from `number` on again.
   void rewind(OrderNumber number);
+  // Makes the orders sendable whose barriers are resolved, or have expired by `height`.
+  void release_held_orders(protocol::Height height);
   // Of the oldest order sent on the current connection with neither pre-confirmation nor refusal.
   std::optional<Instant> find_oldest_unanswered_send_time(protocol::Height height);
 
  private:
+  // Call it for the orders in sequence. Returns whether `order` must be held.
+  bool apply_barriers(const Order& order);
+
   boost::circular_buffer<Order> orders_;
+  // The stream id of each account's first barrier that can still execute.
+  boost::unordered_flat_map<AccountIndex, uint64_t> barriers_;
   // By the first eight bytes of the id, which keeps the table small enough for the cache.
   boost::unordered_flat_map<uint64_t, OrderNumber> numbers_;
   OrderNumber begin_ = 0;

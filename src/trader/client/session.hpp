@@ -52,7 +52,12 @@ class Session final : public Client,
   void report_status();
 
   SubmitResult submit_body(const protocol::AccountId& account, protocol::ActionBody body, const SubmitOptions& options);
-  SubmitResult add_order(AccountIndex account, const crypto::SignedAction& action, uint64_t tag, bool is_signed);
+  // `decoded` is the content of `action`; without it the action is malformed.
+  Order make_order(AccountIndex account, const crypto::SignedAction& action,
+                   const std::optional<protocol::Action>& decoded, uint64_t tag) const;
+  std::optional<SubmitError> check_signed_order(const Order& order) const;
+  SubmitResult add_order(const Order& order);
+  SubmitResult reject_order(const Order& order, SubmitError error);
   void sign_orders();
   void set_signature(OrderNumber number, const protocol::Signature& signature);
   void send_orders(Link& link);
@@ -72,6 +77,7 @@ class Session final : public Client,
   void deliver(AccountIndex account, const protocol::ResultHeader& header, const protocol::AccountUpdate& update);
   void deliver_kept_updates(AccountIndex account);
   void review_orders();
+  void drop_order(Order& order);
   OrderRef make_ref(const Order& order) const { return {context_.accounts[order.account].id, order.id, order.tag}; }
   OrderRef resolve(Order& order);
 

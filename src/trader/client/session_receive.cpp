@@ -135,6 +135,7 @@ Result<> Session::handle(Link& link, const protocol::Refusals& refusals) {
   for (const auto& [id, reason] : refusals.orders) {
     Order* order = orders_.find(id);
     if (order == nullptr || order->is_preconfirmed || std::exchange(order->is_refused, true)) continue;
+    context_.accounts[order->account].actions.stop_waiting_for(order->sequence);
     monitor_.on_refusal(context_.get_now());
     context_.get_listener().on_refused(make_ref(*order), reason);
   }
@@ -175,6 +176,8 @@ void Session::deliver(AccountIndex account, const protocol::ResultHeader& header
     Order* order = orders_.find(outcome.order_id);
     if (order == nullptr || order->account != account) continue;
     monitor_.on_saved();
+    context_.accounts[account].actions.record_outcome(
+        order->sequence, !outcome.refusal, !order->is_named_cancel && protocol::has_advanced_stream(outcome.refusal));
     listener.on_saved(resolve(*order), {header, update, outcome});
   }
 }
@@ -209,30 +212,35 @@ void Session::on_gap_unavailable(AccountIndex account) {
   request_poll();
 }
 
-// Ends the expired orders whose fate is proven, asks for proof of the others, and renews envelopes whose key runs out.
+// Ends the orders whose fate is proven, asks for proof of other expired ones, and renews envelopes whose key runs out.
 void Session::review_orders() {
   if (!context_.head.has_head()) return;
   const Height height = context_.head.get_height();
   const bool is_old_key_ending = sealer_ && height >= sealer_start_height_ + reseal_after_blocks;
   const std::map<AccountIndex, Height> unreadable_accounts = std::exchange(unreadable_accounts_, {});
   Listener& listener = context_.get_listener();
+  std::optional<OrderNumber> first_to_reseal;
   for (OrderNumber number = orders_.get_begin(), end = orders_.get_end(); number < end; ++number) {
     Order* order = orders_.find(number);
     if (order == nullptr) continue;
-    if (order->expiry_height > height) {
-      if (is_old_key_ending && order->is_sendable(height) && order->key_epoch.value < sealer_->get_key_epoch()) {
-        orders_.rewind(number);
-      }
+    const Account& account = context_.accounts[order->account];
+    const UpdateStream& stream = *account.stream;
+    if (account.actions.is_skipped(order->sequence) && !order->is_named_cancel &&
+        !stream.may_have_missed(order->expiry_height)) {
+      drop_order(*order);
       continue;
     }
-    const UpdateStream& stream = *context_.accounts[order->account].stream;
+    if (order->expiry_height > height) {
+      const bool is_key_ending = is_old_key_ending && order->key_epoch.value < sealer_->get_key_epoch();
+      if (is_key_ending && order->is_sent && order->is_sendable(height) && !first_to_reseal) first_to_reseal = number;
+      continue;
+    }
     const auto unreadable = unreadable_accounts.find(order->account);
     if (!order->has_left || order->expiry_height <= stream.get_delivered_height()) {
       if (order->has_left && stream.may_have_missed(order->expiry_height)) {
         listener.on_unknown(resolve(*order), UnknownCause::history_unavailable);
       } else {
-        if (order->has_left && !order->is_refused) monitor_.on_drop(context_.get_now());
-        listener.on_dropped(resolve(*order));
+        drop_order(*order);
       }
     } else if (unreadable != unreadable_accounts.end() && order->expiry_height <= unreadable->second) {
       listener.on_unknown(resolve(*order), UnknownCause::not_authorized);
@@ -240,6 +248,14 @@ void Session::review_orders() {
       recovery_.prove_drops(order->account);
     }
   }
+  if (first_to_reseal) orders_.rewind(*first_to_reseal);
+  orders_.release_held_orders(height);
+}
+
+void Session::drop_order(Order& order) {
+  if (order.has_left && !order.is_refused) monitor_.on_drop(context_.get_now());
+  context_.accounts[order.account].actions.stop_waiting_for(order.sequence);
+  context_.get_listener().on_dropped(resolve(order));
 }
 
 }  // namespace tuvalo::client

@@ -69,11 +69,11 @@ Result<AccountId> Session::add_account(AccountOptions options) {
     account.stream.emplace(options.resume_after.value_or(context_.head.get_height()));
   }
   for (const auto& [action, tag, is_refused] : options.unresolved_actions) {
-    if (const SubmitResult order_id = add_order(index, action, tag, true)) {
-      Order& order = *orders_.find(*order_id);
-      order.has_left = true;
-      order.is_refused = is_refused;
-    }
+    Order order = make_order(index, action, protocol::decode_action(action.action), tag);
+    order.sequence = 0;
+    order.is_barrier = order.is_signed = order.has_left = true;
+    order.is_refused = is_refused;
+    orders_.add(order);
   }
   is_review_due_ = is_review_due_ || !options.unresolved_actions.empty();
   request_poll();
@@ -120,41 +120,71 @@ SubmitResult Session::submit_body(const AccountId& account, protocol::ActionBody
   if (state_ == ClientState::connecting) return tl::unexpected(SubmitError::not_ready);
   // Otherwise the end of a large burst would expire while it waits to be signed.
   const Duration wait = assumed_signing_time * static_cast<int64_t>(orders_.get_unsent_count());
-  const std::optional<protocol::Expiry> expiry = get_expiry(options.expiry_blocks + wait / block_interval_);
-  const crypto::SignedAction action{.action = protocol::encode_action({*expiry, body}),
-                                    .signer = context_.accounts[*index].key.get_public_key(),
-                                    .salt = context_.environment.random.generate_bytes<sizeof(crypto::Salt)>()};
-  return add_order(*index, action, options.tag, false);
+  protocol::Action action{*get_expiry(options.expiry_blocks + wait / block_interval_), body};
+  if (auto* account_action = std::get_if<protocol::AccountAction>(&action.body)) {
+    account_action->stream = context_.accounts[*index].actions.take_position(options.requires_predecessor);
+  }
+  const crypto::SignedAction unsigned_action{
+      .action = protocol::encode_action(action),
+      .signer = context_.accounts[*index].key.get_public_key(),
+      .salt = context_.environment.random.generate_bytes<sizeof(crypto::Salt)>()};
+  return add_order(make_order(*index, unsigned_action, action, options.tag));
 }
 
 SubmitResult Session::submit_signed(const AccountId& account, const crypto::SignedAction& action, uint64_t tag) {
   const std::optional<AccountIndex> index = context_.find_account_index(account);
   if (!index) return tl::unexpected(SubmitError::unknown_account);
-  if (state_ == ClientState::connecting) return tl::unexpected(SubmitError::not_ready);
-  if (action.signer != context_.accounts[*index].key.get_public_key()) return tl::unexpected(SubmitError::wrong_signer);
-  // Such an order would stay unresolved, and hold its place in the queue, for as long as it names.
-  const protocol::Height expiry_height = protocol::decode_expiry(action.action).height;
-  if (expiry_height > context_.head.get_height() + 2 * protocol::max_expiry_blocks) {
-    return tl::unexpected(SubmitError::invalid_expiry);
-  }
-  is_review_due_ = is_review_due_ || expiry_height <= context_.head.get_height();
-  return add_order(*index, action, tag, true);
+  Order order = make_order(*index, action, protocol::decode_action(action.action), tag);
+  order.is_signed = true;
+  if (const std::optional<SubmitError> error = check_signed_order(order)) return reject_order(order, *error);
+  is_review_due_ = is_review_due_ || order.expiry_height <= context_.head.get_height();
+  return add_order(order);
 }
 
-SubmitResult Session::add_order(AccountIndex account, const crypto::SignedAction& action, uint64_t tag,
-                                bool is_signed) {
-  if (orders_.get_end() - orders_.get_begin() >= context_.options.max_pending_order_count) {
-    return tl::unexpected(SubmitError::too_many_pending_orders);
+std::optional<SubmitError> Session::check_signed_order(const Order& order) const {
+  if (state_ == ClientState::connecting) return SubmitError::not_ready;
+  if (order.action.signer != context_.accounts[order.account].key.get_public_key()) return SubmitError::wrong_signer;
+  // An order stays in the queue until it expires. One in a stream must also expire before the chain can forget that a
+  // later one has executed.
+  const uint64_t max_blocks = (order.sequence != 0 ? 1 : 2) * protocol::max_expiry_blocks;
+  if (order.expiry_height > context_.head.get_height() + max_blocks) return SubmitError::invalid_expiry;
+  return std::nullopt;
+}
+
+Order Session::make_order(AccountIndex account, const crypto::SignedAction& action,
+                          const std::optional<protocol::Action>& decoded, uint64_t tag) const {
+  Order order{.id = crypto::compute_commitment(context_.get_verifier().get_chain_id(), action),
+              .tag = tag,
+              .account = account,
+              .expiry_height = protocol::decode_expiry(action.action).height,
+              .is_barrier = decoded && std::holds_alternative<protocol::Register>(decoded->body),
+              .action = action};
+  if (const auto* body = decoded ? std::get_if<protocol::AccountAction>(&decoded->body) : nullptr) {
+    const Account& owner = context_.accounts[account];
+    order.stream_id = body->stream.id;
+    if (body->account == owner.id && order.stream_id == owner.actions.get_id()) order.sequence = body->stream.sequence;
+    order.is_named_cancel = protocol::is_named_cancel(body->operation);
   }
-  const Order order{.id = crypto::compute_commitment(context_.get_verifier().get_chain_id(), action),
-                    .tag = tag,
-                    .account = account,
-                    .expiry_height = protocol::decode_expiry(action.action).height,
-                    .is_signed = is_signed,
-                    .action = action};
-  if (!orders_.add(order)) return tl::unexpected(SubmitError::duplicate_order);
+  return order;
+}
+
+SubmitResult Session::add_order(const Order& order) {
+  if (orders_.get_end() - orders_.get_begin() >= context_.options.max_pending_order_count) {
+    return reject_order(order, SubmitError::too_many_pending_orders);
+  }
+  if (order.sequence != 0 && !context_.accounts[order.account].actions.record_submission(order.sequence)) {
+    return tl::unexpected(orders_.find(order.id) != nullptr ? SubmitError::duplicate_order
+                                                            : SubmitError::stream_position_out_of_order);
+  }
+  if (!orders_.add(order)) return reject_order(order, SubmitError::duplicate_order);
   request_poll();
   return order.id;
+}
+
+SubmitResult Session::reject_order(const Order& order, SubmitError error) {
+  ActionStream& actions = context_.accounts[order.account].actions;
+  if (actions.record_submission(order.sequence)) actions.stop_waiting_for(order.sequence);
+  return tl::unexpected(error);
 }
 
 void Session::sign_orders() {

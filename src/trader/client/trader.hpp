@@ -17,6 +17,8 @@ struct Outcome {
 
 Outcome make_outcome(const Saved& saved);
 
+// `refused` is one validator's word and is not final: the order may still execute. Only `dropped`, or `saved` with
+// Outcome::refusal, proves that it had no effect.
 TUVALO_NAMED_ENUM(OrderState, sent, preconfirmed, refused, saved, dropped, unknown)
 
 struct OrderProgress {
@@ -65,7 +67,7 @@ class Trader {
   virtual const protocol::AccountId& get_account_id() const = 0;
   virtual ClientStatus get_status() = 0;
 
-  // Neither waits. Actions of one thread execute in the order submitted.
+  // Neither waits. Actions of one thread execute in the order submitted or not at all; a CancelOrder never waits.
   virtual OrderHandle submit(const protocol::AccountOperation& operation,
                              uint64_t expiry_blocks = protocol::default_expiry_blocks) = 0;
   virtual OrderHandle register_account(const crypto::TraderKeys& keys) = 0;
