@@ -95,7 +95,7 @@ TEST_F(ClientStreamTest, ANewActionLeavesAfterTheResumedOnesAreResolved) {
 }
 
 TEST_F(ClientStreamTest, ARegistrationHoldsBackOnlyItsOwnAccount) {
-  const auto keys = crypto::TraderKeys::from_seed({1});
+  const auto keys = crypto::TraderKeys::from_seed(crypto::Hash{1});
   const protocol::AccountId newcomer = trader.add_account({keys.account_key});
   const protocol::OrderId registration = trader.client->register_account(keys).value();
   trader.submit(newcomer);
