@@ -2,7 +2,10 @@
 
 namespace tuvalo::client {
 
-constexpr size_t max_attempt_count = 3;
+constexpr size_t max_attempt_count = 5;
+// When this many attempts have no answer, the cause is more often overload than silence, so further ones wait longer.
+constexpr size_t prompt_attempt_count = 3;
+constexpr int64_t late_attempt_delay_factor = 3;
 constexpr Duration urgent_rival_delay = 25ms;
 constexpr Duration idle_rival_delay = 250ms;
 // When thousands of clients start at once, a short timeout discards their handshakes just before they finish.
@@ -36,7 +39,8 @@ Instant Connector::get_next_deadline(bool is_urgent) const {
   const Duration retry_delay = std::min(retry_delay_step * delayed_count, max_retry_delay);
   if (attempts_.empty()) return attempt_time_ + retry_delay;
   const Duration normal_delay = context_.head.has_head() ? idle_rival_delay : startup_rival_delay;
-  return attempt_time_ + std::max(retry_delay, is_urgent ? urgent_rival_delay : normal_delay);
+  const int64_t factor = attempts_.size() < prompt_attempt_count ? 1 : late_attempt_delay_factor;
+  return attempt_time_ + std::max(retry_delay, factor * (is_urgent ? urgent_rival_delay : normal_delay));
 }
 
 void Connector::poll(bool is_urgent, Duration connect_timeout) {
