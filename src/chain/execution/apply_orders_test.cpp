@@ -100,7 +100,7 @@ TEST_F(OrdersTest, AnUnregisteredSignerIsRefusedWithoutGrowingState) {
   EXPECT_EQ(chain.run_order(chain.submit(chain.sign(stranger.account_key, action))), "not_registered");
 
   FullBlock without_order = chain.blocks.back();
-  without_order.batches.erase(without_order.batches.begin());
+  without_order.batches.front().verdict.invalid_indexes = {0};
   untouched.apply(open_block(without_order, untouched.get_cursor(), chain.keys, chain.pool).value());
   EXPECT_EQ(encode(chain.state), encode(untouched));
 }

@@ -27,7 +27,7 @@ TEST(Determinism, ResultRootIsPinnedAcrossCompilers) {
                            .reduce_only = bits[6] % 8 == 0};
     const std::array<AccountOperation, 4> operations{TradingAction(order), TradingAction(order),
                                                      TradingAction(CancelOrder{number - bits[7] % 20}),
-                                                     Withdraw{to_usd(bits[7] % 4 * 300), {1}}};
+                                                     Withdraw{to_usd(bits[7] % 4 * 300)}};
     chain.submit(traders[bits[8] % traders.size()], operations[bits[9] % operations.size()]);
     if (number % 20 != 0) continue;
     for (const AccountUpdate& update : chain.run_block().updates.get_updates()) {

@@ -89,13 +89,18 @@ TEST_F(StreamsTest, AnActionNeverWaitsBeyondItsExpiryHeight) {
 TEST_F(StreamsTest, AForgottenStreamDelaysNothingAndLeavesNoState) {
   submit(CancelAll{}, make_position(1));
   chain.run_blocks(2 * max_expiry_blocks);
-  const size_t state_size = encode(chain.state).size();
+  State idle = chain.state;
+  chain.blocks.clear();
   const OrderId third = submit(CancelAll{}, {7, 3, false, 1});
   const OrderId second = submit(CancelAll{}, {7, 2, false, 0});
   const OrderId other = submit(CancelAll{}, {8, 1});
   EXPECT_THAT(run_block(), ElementsAre(second, third, other));
-  chain.run_blocks(2 * max_expiry_blocks - 1);
-  EXPECT_EQ(encode(chain.state).size(), state_size);
+  chain.run_blocks(max_expiry_blocks + 1);
+  for (FullBlock& block : chain.blocks) {
+    block.batches.erase(block.batches.begin());
+    idle.apply(open_block(block, idle.get_cursor(), chain.keys, chain.pool).value());
+  }
+  EXPECT_EQ(encode(chain.state).size(), encode(idle).size());
 }
 
 TEST_F(StreamsTest, AnActionThatNoLongerAwaitsAGapReleasesThoseBehindIt) {

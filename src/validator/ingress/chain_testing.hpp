@@ -227,6 +227,7 @@ class TestChain {
           key_epoch == get_epoch() || get_height() < epoch_start_height_ + protocol::previous_key_blocks;
       if (!is_key_usable || action.expiry.height <= get_height() || !used_ids_.insert(id).second) continue;
       const auto* account_action = std::get_if<protocol::AccountAction>(&action.body);
+      if (account_action != nullptr && is_skipped(*account_action)) continue;
       updates[account_action != nullptr ? account_action->account : crypto::derive_account_id(opened.signer)]
           .outcomes.push_back({id});
       executed_orders.push_back(id);
@@ -234,6 +235,13 @@ class TestChain {
     if (!batch.validator->ingress) return;
     batch.validator->ingress->on_verdict(batch.token, verdict);
     batch.validator->ingress->on_finalized(batch.token);
+  }
+
+  // As on the real chain, no action executes after a later one of its stream. Here none waits.
+  bool is_skipped(const protocol::AccountAction& action) {
+    if (action.stream.sequence == 0 || protocol::is_named_cancel(action.operation)) return false;
+    uint64_t& passed = passed_sequences_[{action.account, action.stream.id}];
+    return action.stream.sequence <= std::exchange(passed, std::max(passed, action.stream.sequence));
   }
 
   execution::AccountUpdates seal_updates(std::map<protocol::AccountId, protocol::AccountUpdate>& by_account) {
@@ -263,6 +271,7 @@ class TestChain {
   std::vector<std::pair<execution::BlockResultPtr, protocol::SignatureSet>> results_;
   std::map<protocol::AccountId, std::set<protocol::Height>> update_heights_;
   std::set<protocol::OrderId> used_ids_;
+  std::map<std::pair<protocol::AccountId, uint64_t>, uint64_t> passed_sequences_;
 };
 
 inline crypto::SigningKey make_test_key(size_t index) {
