@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "exchange/arithmetic.hpp"
+#include "exchange/limits.hpp"
 #include "exchange/order_books.hpp"
 #include "exchange/used_ids.hpp"
 
@@ -26,8 +27,9 @@ struct Position {
 
   // Derived from the books.
   BySide<int64_t> open_size;  // Without reduce-only orders, which need no margin.
-  OrderIndex plain_orders = no_index;
-  OrderIndex reduce_only_orders = no_index;
+  OrderList plain_orders;
+  OrderList reduce_only_orders;
+  uint32_t cancelled_list_count = 0;  // Lists that await removal. Their orders are compared with the generations above.
 
   bool is_isolated() const { return mode == protocol::MarginMode::isolated; }
   int64_t get_lots() const { return std::abs(size); }
@@ -37,11 +39,14 @@ struct Position {
   int64_t get_closable_lots(Side side) const { return std::max<int64_t>(-get_sign(side) * size, 0); }
   // The largest position that the open orders of one side can produce.
   int64_t get_exposure() const { return std::max(size + open_size[Side::buy], open_size[Side::sell] - size); }
-  OrderIndex& get_order_list(bool reduce_only) { return reduce_only ? reduce_only_orders : plain_orders; }
-  bool has_orders() const { return plain_orders != no_index || reduce_only_orders != no_index; }
-  bool has_encoded_state() const { return size != 0 || leverage != 0 || is_isolated(); }
+  OrderList& get_order_list(bool reduce_only) { return reduce_only ? reduce_only_orders : plain_orders; }
+  const OrderList& get_order_list(bool reduce_only) const { return reduce_only ? reduce_only_orders : plain_orders; }
+  bool has_orders() const { return plain_orders.count + reduce_only_orders.count > 0; }
+  bool has_settings() const { return leverage != 0 || is_isolated(); }
+  bool has_encoded_state() const { return size != 0 || has_settings(); }
   // An unused position is the same as an absent one: nothing observable may depend on whether it is stored.
   bool is_unused() const { return !has_encoded_state() && !has_orders(); }
+  bool is_erasable() const { return is_unused() && cancelled_list_count == 0; }
 };
 
 // The equity of a margin group (all cross positions, or one isolated position) and what is required of it.
@@ -95,6 +100,15 @@ class Positions {
   boost::container::small_vector<MarketId, 8> markets_;  // The same keys, packed so that a search reads few lines.
 };
 
+// What one account has cost in one block. Not encoded.
+struct BlockWork {
+  uint32_t block = 0;  // The other fields are valid while this equals State::block_count.
+  uint32_t total = 0;  // For admission control. No rule reads it.
+  uint16_t account_steps = 0;
+  bool is_discovered = false;
+  bool is_valuation_charged = false;
+};
+
 struct alignas(64) Account {
   // A cache, valid while `valuation_epoch` is the exchange's. It makes a margin check independent of the number of
   // positions.
@@ -105,14 +119,21 @@ struct alignas(64) Account {
   Positions positions;
   UsedIds used_ids;
 
-  Wide cash = 0;                            // Cross cash. It is negative after unrealized profit was withdrawn.
   int64_t liquidation_priority = no_level;  // This account's key in the liquidation queue.
-  uint64_t discovery_block = 0;             // Prevents a second valuation in one block. Not encoded.
-  uint64_t work_block = 0;
-  uint32_t work = 0;
-  uint32_t trigger_count = 0;
-  bool is_liquidating = false;  // For the cross positions.
+  Wide cash = 0;                            // Cross cash. It is negative after unrealized profit was withdrawn.
+  int64_t isolated_collateral = 0;          // Derived by set_isolated_margin().
+  BlockWork work;
+  uint16_t open_position_count = 0;
+  uint16_t trigger_count = 0;
+  uint16_t cancelled_trigger_count = 0;  // They await removal, and are not part of `trigger_count`.
+  bool is_liquidating = false;           // For the cross positions.
   bool is_in_review_queue = false;
+
+  void set_isolated_margin(Position& position, Wide margin) {
+    constexpr auto max_term = static_cast<int64_t>(max_money / max_market_count);
+    isolated_collateral += clamp_to(margin, 0, max_term) - clamp_to(position.isolated_margin, 0, max_term);
+    position.isolated_margin = margin;
+  }
 };
 
 }  // namespace tuvalo::exchange

@@ -1,16 +1,40 @@
 #include "exchange/deleveraging.hpp"
 
+#include <boost/container/static_vector.hpp>
+
+#include "exchange/collateral.hpp"
 #include "exchange/prefetch.hpp"
 #include "exchange/settlement.hpp"
-#include "util/assert.hpp"
 
 namespace tuvalo::exchange {
 namespace {
 
+// The rebuild for one position from which it closes at the mark.
+constexpr uint8_t last_rebuild = 2;
+
+bool has_expired(const State& state, const DeleverageRanking& ranking) {
+  return state.time_ms - ranking.time_ms >= deleverage_ranking_lifetime_ms;
+}
+
+// An account with many positions is valued once per cascade. Valuing it for each of its markets would be quadratic.
+Wide get_ranking_equity(State& state, AccountIndex index, const Position& position) {
+  Account& account = state.accounts[index];
+  if (account.open_position_count < positions_per_work_unit || position.is_isolated() || state.is_version_1()) {
+    return get_group_margins(state, account, position).equity;
+  }
+  if (index >= state.ranking_equities.size()) state.ranking_equities.resize(state.accounts.get_count(), no_level);
+  int64_t& equity = state.ranking_equities[index];
+  if (equity == no_level) {
+    charge_valuation(state, account);
+    equity = clamp_to(get_cross_margins(state, account).equity, 0, INT64_MAX);
+  }
+  return equity;
+}
+
 // Profit ratio x leverage in fixed point. An account without equity ranks last.
-Wide compute_score(const State& state, Account& account, const Market& market) {
-  const Position& position = *account.positions.find(market.id);
-  const Wide equity = get_group_margins(state, account, position).equity;
+Wide compute_score(State& state, AccountIndex index, const Market& market) {
+  const Position& position = *state.accounts[index].positions.find(market.id);
+  const Wide equity = get_ranking_equity(state, index, position);
   if (equity <= 0) return -multiply(max_money, max_money) - 1;
   const Wide profit_ratio =
       divide_down(compute_unrealized_pnl(market, position) * ratio_scale, std::abs(position.cost));
@@ -28,7 +52,7 @@ class Deleverager {
         side_(position.get_side()),
         ranking_(market_.rankings[get_opposite(side_)]) {}
 
-  int64_t close_position(int64_t bankruptcy_price) {
+  void close_position(int64_t bankruptcy_price) {
     const int64_t sign = get_sign(side_);
     const int64_t tick_lot_value = market_.parameters.tick_lot_value;
     const int64_t shortfall_ticks = std::max<int64_t>(sign * (bankruptcy_price - market_.get_mark()), 0);
@@ -36,34 +60,43 @@ class Deleverager {
         std::min(shortfall_ticks, get_available_insurance(state_, market_) / tick_lot_value / position_.get_lots());
     const int64_t price = bankruptcy_price - sign * covered_ticks;
 
-    // Ranking values every holder, so one ranking serves all liquidations of a cascade's second.
-    if (state_.time_ms - ranking_.time_ms >= deleverage_ranking_lifetime_ms) ranking_.accounts.clear();
-    if (close_against_ranking(price, covered_ticks * tick_lot_value)) return work_;
-    rank_holders();
-    if (close_against_ranking(price, covered_ticks * tick_lot_value)) return work_;
-    // Nobody can absorb more loss. The rest closes at the mark, which costs the other side nothing, and the deficit
-    // stays with this account to be written off.
-    rank_holders();
-    const bool has_enough_holders = close_against_ranking(market_.get_mark(), 0);
-    TUVALO_ASSERT(has_enough_holders);
-    return work_;
+    if (state_.is_version_1() && has_expired(state_, ranking_)) ranking_.heap.clear();
+    if (state_.is_version_1() || ranking_.requester != account_) ranking_.rebuild_count = 0;
+    ranking_.requester = account_;
+    while (score_holders()) {
+      // If a new ranking runs out too, nobody can absorb more loss. The rest closes at the mark, which costs the other
+      // side nothing, and the deficit stays with this account to be written off.
+      const bool has_holders = ranking_.rebuild_count < last_rebuild
+                                   ? close_against_ranking(price, covered_ticks * tick_lot_value)
+                                   : close_against_ranking(market_.get_mark(), 0);
+      if (has_holders) break;
+      ranking_.next_holder = 0;
+      if (ranking_.rebuild_count < last_rebuild) ++ranking_.rebuild_count;
+    }
+    if (position_.size == 0) ranking_.rebuild_count = 0;
   }
 
  private:
-  void rank_holders() {
-    std::vector<std::pair<Wide, AccountIndex>> scores;
-    const auto& holders = market_.holders[get_opposite(side_)];
-    scores.reserve(holders.size());
-    AccountPrefetcher prefetcher(state_, market_.id);
-    for (auto holder = holders.begin(); holder != holders.end(); ++holder) {
-      prefetcher.advance(holder, holders.end());
-      scores.emplace_back(-compute_score(state_, state_.accounts[*holder], market_), *holder);
+  // Continues an incomplete ranking. Returns false if the block's budget ran out first.
+  bool score_holders() {
+    const AccountSet& holders = market_.holders[get_opposite(side_)];
+    while (ranking_.next_holder != no_index) {
+      if (!state_.can_continue_liquidation()) return false;
+      boost::container::static_vector<AccountIndex, AccountPrefetcher::batch_size> batch;
+      AccountIndex& next = ranking_.next_holder;
+      for (next = holders.find_from(next); next != no_index && batch.size() < batch.capacity();
+           next = holders.find_from(next + 1)) {
+        batch.push_back(next);
+      }
+      AccountPrefetcher(state_, market_.id).advance(batch.begin(), batch.end());
+      for (const AccountIndex holder : batch) {
+        ranking_.heap.push_back({compute_score(state_, holder, market_), holder});
+        std::push_heap(ranking_.heap.begin(), ranking_.heap.end());
+      }
+      state_.budget.liquidation_work -= std::ssize(batch);
+      ranking_.time_ms = state_.time_ms;
     }
-    std::ranges::sort(scores, std::greater());
-    ranking_.accounts.resize(scores.size());
-    std::ranges::transform(scores, ranking_.accounts.begin(), &std::pair<Wide, AccountIndex>::second);
-    ranking_.time_ms = state_.time_ms;
-    work_ += std::ssize(scores);
+    return true;
   }
 
   // The lots that `holder` can close at `price` without falling below zero.
@@ -77,12 +110,16 @@ class Deleverager {
 
   // Returns false if the ranking ran out first.
   bool close_against_ranking(int64_t price, int64_t cover_per_lot) {
-    while (position_.size != 0 && state_.match_steps_left > 0) {
-      if (ranking_.accounts.empty()) return false;
-      ++work_;
-      const AccountIndex holder = ranking_.accounts.back();
+    while (position_.size != 0 && state_.can_continue_liquidation()) {
+      if (ranking_.heap.empty()) return false;
+      --state_.budget.liquidation_work;
+      const AccountIndex holder = ranking_.heap.front().account;
+      charge_valuation(state_, state_.accounts[holder]);
       const int64_t size = std::min(compute_capacity(state_.accounts[holder], price), position_.get_lots());
-      if (size < position_.get_lots()) ranking_.accounts.pop_back();
+      if (size < position_.get_lots()) {
+        std::pop_heap(ranking_.heap.begin(), ranking_.heap.end());
+        ranking_.heap.pop_back();
+      }
       prefetch_next_holders();
       if (size > 0) trade_with(holder, price, size, cover_per_lot);
     }
@@ -91,14 +128,15 @@ class Deleverager {
 
   // The next liquidation in this market continues down the same ranking.
   void prefetch_next_holders() const {
-    const std::vector<AccountIndex>& holders = ranking_.accounts;
-    if (holders.size() < 3) return;
-    prefetch_objects(std::span(&std::as_const(state_).accounts[holders.end()[-3]], 1));
-    prefetch_positions(state_.accounts[holders.end()[-2]], market_.id);
+    const std::vector<ScoredAccount>& heap = ranking_.heap;
+    if (heap.size() < 3) return;
+    prefetch_positions(state_.accounts[heap[0].account], market_.id);
+    for (const size_t child : {1, 2})
+      prefetch_objects(std::span(&std::as_const(state_).accounts[heap[child].account], 1));
   }
 
   void trade_with(AccountIndex index, int64_t price, int64_t size, int64_t cover_per_lot) {
-    --state_.match_steps_left;
+    --state_.budget.match_steps;
     Account& holder = state_.accounts[index];
     const FillOutcome holder_outcome =
         compute_fill(market_, copy_ledger(state_, holder, *holder.positions.find(market_.id)), {side_, price, size});
@@ -114,13 +152,21 @@ class Deleverager {
   Position& position_;
   Side side_;
   DeleverageRanking& ranking_;
-  int64_t work_ = 0;
 };
 
 }  // namespace
 
-int64_t deleverage_position(State& state, AccountIndex account, Position& position, int64_t bankruptcy_price) {
-  return Deleverager(state, account, position).close_position(bankruptcy_price);
+void deleverage_position(State& state, AccountIndex account, Position& position, int64_t bankruptcy_price) {
+  Deleverager(state, account, position).close_position(bankruptcy_price);
+}
+
+void expire_rankings(State& state) {
+  state.ranking_equities.clear();
+  for (Market& market : state.markets) {
+    for (DeleverageRanking& ranking : market.rankings.values) {
+      if (has_expired(state, ranking) || ranking.rebuild_count > 0 || ranking.next_holder != no_index) ranking = {};
+    }
+  }
 }
 
 }  // namespace tuvalo::exchange

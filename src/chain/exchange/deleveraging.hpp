@@ -5,7 +5,11 @@
 
 namespace tuvalo::exchange {
 
-// Closes `position`, or as much of it as the block's match steps allow. Returns the number of positions valued.
-int64_t deleverage_position(State& state, AccountIndex account, Position& position, int64_t bankruptcy_price);
+// Closes `position`, or as much of it as the block's budget allows.
+void deleverage_position(State& state, AccountIndex account, Position& position, int64_t bankruptcy_price);
+
+// Discards old and unfinished rankings. Call it only while no account waits for deleveraging, so that a cascade ranks
+// each side of a market once however long it lasts.
+void expire_rankings(State& state);
 
 }  // namespace tuvalo::exchange

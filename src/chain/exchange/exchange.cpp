@@ -1,13 +1,17 @@
 #include "exchange/exchange.hpp"
 
 #include "crypto/hash.hpp"
+#include "exchange/bulk_cancel.hpp"
+#include "exchange/collateral.hpp"
+#include "exchange/dead_man_switch.hpp"
 #include "exchange/funding.hpp"
 #include "exchange/liquidation.hpp"
-#include "exchange/margin.hpp"
+#include "exchange/market_state.hpp"
 #include "exchange/order_entry.hpp"
 #include "exchange/prefetch.hpp"
 #include "exchange/settings.hpp"
 #include "exchange/snapshot.hpp"
+#include "exchange/triggers.hpp"
 #include "exchange/views.hpp"
 #include "util/assert.hpp"
 
@@ -22,6 +26,21 @@ TradingResult add_net_deposit(State& state, Money amount) {
   if (state.treasury.net_deposits + amount.value > max_money) return refuse(TradingRefusal::overflow);
   state.treasury.net_deposits += amount.value;
   return {};
+}
+
+// Resets what version 1 does not encode, which differs between validators that started from different snapshots.
+void leave_version_1(State& state) {
+  normalize_order_lists(state);
+  for (Market& market : state.markets) market.rankings = {};
+}
+
+void set_height(State& state, uint64_t height) {
+  const uint64_t period_count =
+      height / recent_period_blocks - std::exchange(state.height, height) / recent_period_blocks;
+  if (period_count == 0) return;
+  for (Market& market : state.markets) {
+    market.recent_marks = {MarkRange(), period_count == 1 ? market.recent_marks.front() : MarkRange()};
+  }
 }
 
 }  // namespace
@@ -71,22 +90,25 @@ Result<> Exchange::update_market(MarketId market, const protocol::MarketParamete
 }
 
 Result<> Exchange::set_market_state(MarketId market, protocol::MarketState market_state, Price settlement_price) {
-  return check_market_state(market, market_state, settlement_price);
+  TUVALO_TRY(check_market_state(market, market_state, settlement_price));
+  change_state(*state_, state_->markets[market], market_state, settlement_price);
+  return {};
 }
 
 Result<> Exchange::check_market_state(MarketId market, protocol::MarketState market_state,
                                       Price settlement_price) const {
   if (!has_market(*state_, market)) return make_error("market {} does not exist", market);
-  return make_error("state {} at price {} is not supported", get_name(market_state), settlement_price.value);
+  return check_state_change(*state_, state_->markets[market], market_state, settlement_price);
 }
 
 void Exchange::begin_block(uint64_t height, uint64_t time_ms, protocol::ProtocolVersion version) {
+  TUVALO_ASSERT(height >= state_->height && time_ms >= state_->time_ms && version >= state_->version);
+  if (state_->is_version_1() && version > state_->version) leave_version_1(*state_);
   state_->version = version;
-  TUVALO_ASSERT(height >= state_->height && time_ms >= state_->time_ms);
-  state_->height = height;
+  set_height(*state_, height);
   state_->time_ms = time_ms;
   ++state_->block_count;
-  state_->match_steps_left = order_match_steps_per_block;
+  state_->budget = {};
   state_->events.clear();
   // Room for the largest sweep. Untouched pages cost nothing, while growing would copy megabytes inside a block.
   state_->events.reserve(2 * order_match_steps_per_block);
@@ -98,24 +120,13 @@ void Exchange::end_block() {
   update_funding(*state_);
   // Triggers go first, so that a stop can close a position that the same mark would liquidate.
   fire_triggers(*state_);
-  run_liquidations(*state_);
+  if (run_liquidations(*state_)) close_settled_markets(*state_);
+  remove_cancelled_orders(*state_);
 }
 
 TradingResult Exchange::set_oracle_price(MarketId market, Price price) {
   if (!has_market(*state_, market)) return refuse(TradingRefusal::unknown_market);
-  Market& target = state_->markets[market];
-  if (price.value <= 0) return refuse(TradingRefusal::invalid_price);
-  if (price != target.status.oracle_price) {
-    if (price.value > target.max_price ||
-        target.get_notional(price.value, 1) * target.open_interest > max_open_notional) {
-      return refuse(TradingRefusal::overflow);
-    }
-    target.status.oracle_price = price;
-    target.derive_values();
-    ++state_->valuation_epoch;
-  }
-  target.status.oracle_time_ms = state_->time_ms;
-  return {};
+  return set_mark(*state_, state_->markets[market], price);
 }
 
 TradingResult Exchange::deposit(AccountIndex account, Money amount) {
@@ -130,9 +141,8 @@ TradingResult Exchange::withdraw(AccountIndex account, Money amount) {
   if (account >= get_account_count()) return refuse(TradingRefusal::unknown_account);
   if (amount.value <= 0) return refuse(TradingRefusal::invalid_amount);
   if (state_->treasury.bad_debt > 0) return refuse(TradingRefusal::withdrawals_gated);
-  if (amount.value > TUVALO_TRY(compute_withdrawable(*state_, state_->accounts[account]))) {
-    return refuse(TradingRefusal::insufficient_margin);
-  }
+  const WithdrawalLimit limit = compute_withdrawal_limit(*state_, state_->accounts[account]);
+  if (amount.value > limit.amount) return refuse(limit.refusal);
   // Unrealized profit can exceed the deposits until the losing side has been liquidated.
   if (amount.value > state_->treasury.net_deposits) return refuse(TradingRefusal::withdrawals_gated);
   state_->treasury.net_deposits -= amount.value;
@@ -151,8 +161,9 @@ TradingResult Exchange::deposit_to_insurance_fund(Money amount) {
 TradingResult Exchange::apply(AccountIndex account, const protocol::TradingAction& action) {
   if (account >= get_account_count()) return refuse(TradingRefusal::unknown_account);
   Account& owner = state_->accounts[account];
-  owner.work = get_block_work(account) + 1;
-  owner.work_block = state_->block_count;
+  BlockWork& work = state_->get_block_work(owner);
+  // The first action of a block values the account's positions.
+  work.total += 1 + (work.total == 0 ? owner.open_position_count / positions_per_work_unit : 0);
   return std::visit(
       [&](const auto& alternative) -> TradingResult {
         if (!has_market(*state_, alternative.market)) return refuse(TradingRefusal::unknown_market);
@@ -183,7 +194,7 @@ const protocol::MarketParameters& Exchange::get_market_parameters(MarketId marke
 protocol::MarketStatus Exchange::get_market_status(MarketId market) const {
   TUVALO_ASSERT(has_market(*state_, market));
   protocol::MarketStatus status = state_->markets[market].status;
-  status.is_mark_stale = !state_->markets[market].is_fresh(state_->time_ms);
+  status.is_mark_stale = state_->markets[market].is_mark_stale(state_->time_ms);
   return status;
 }
 
@@ -203,12 +214,17 @@ protocol::AccountView Exchange::get_account_view(AccountIndex account) const {
   return view;
 }
 
-Money Exchange::get_collateral(AccountIndex account) const { return std::max(get_balance(account), Money(0)); }
+Money Exchange::get_collateral(AccountIndex account) const {
+  TUVALO_ASSERT(account < get_account_count());
+  const Account& owner = state_->accounts[account];
+  const bool is_cached = owner.valuation_epoch == state_->valuation_epoch;
+  return Money(compute_collateral(owner, is_cached ? owner.cross : compute_cross_margins(*state_, owner)));
+}
 
 uint32_t Exchange::get_block_work(AccountIndex account) const {
   TUVALO_ASSERT(account < get_account_count());
   const Account& owner = state_->accounts[account];
-  return owner.work_block == state_->block_count ? owner.work : 0;
+  return owner.work.block == state_->block_count ? owner.work.total : 0;
 }
 
 Money Exchange::get_insurance_fund() const { return saturate_money(state_->treasury.insurance_fund); }

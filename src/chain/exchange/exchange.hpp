@@ -67,8 +67,8 @@ class Exchange {
   [[nodiscard]] Result<> check_market_state(protocol::MarketId market, protocol::MarketState market_state,
                                             protocol::Price settlement_price) const;
 
-  // Discards the previous block's events and fires expired dead-man switches. `version` selects the rules and must
-  // not decrease. From version 2 `time_ms` may step back, which counts as no elapsed time for marks and switches.
+  // Discards the previous block's events and fires expired dead-man switches. `version` selects the rules.
+  // No argument may decrease.
   void begin_block(uint64_t height, uint64_t time_ms,
                    protocol::ProtocolVersion version = protocol::latest_protocol_version);
   // Does a bounded amount of funding, liquidation and trigger work. The rest waits for the next block.

@@ -169,11 +169,13 @@ TEST_F(Limits, MatchStepsAreBoundedPerBlock) {
   EXPECT_EQ(get_position(taker), 40'000);
   place(taker, 40'000, 100);
   place(taker, 40'000, 100);
-  EXPECT_EQ(get_position(taker), order_match_steps_per_block + guaranteed_match_steps_per_order);
+  EXPECT_EQ(get_position(taker), max_account_steps + order_match_steps_per_block + guaranteed_match_steps_per_order);
   EXPECT_THAT(finish_block<OrderCancelledEvent>(),
               testing::AllOf(testing::SizeIs(2),
                              testing::Each(testing::Field(&OrderCancelledEvent::reason, CancelReason::match_limit))));
   EXPECT_EQ(apply(maker, CancelAll{}), "ok");
+  EXPECT_THAT(get_view(maker).open_orders, testing::IsEmpty());
+  for (int block = 0; block < 8; ++block) advance_block();
   EXPECT_EQ(exchange.get_resting_order_count(), 0);
 }
 
@@ -213,7 +215,8 @@ TEST_F(Limits, DeleveragingAWhaleSpansBlocks) {
   for (int index = 0; index < 10'000; ++index) trade(whale, add_account(to_usd(100)), 1, 100);
   for (int block = 0; block < 3; ++block) advance_block();
   set_price(80);
-  EXPECT_EQ(finish_block<FillEvent>(whale).size(), liquidation_match_steps_per_block);
+  for (int block = 0; block < 10'000 / liquidation_match_steps_per_block; ++block)
+    EXPECT_EQ(finish_block<FillEvent>(whale).size(), liquidation_match_steps_per_block);
   advance_block();
   EXPECT_EQ(get_position(whale), 0);
   EXPECT_EQ(exchange.get_balance(whale), Money(0));

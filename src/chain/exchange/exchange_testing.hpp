@@ -23,7 +23,10 @@ inline protocol::MarketParameters make_test_market(std::string name = "TESTUSDC"
 // An exchange with a block always open, whose setup calls must succeed. Orders go to market 0 unless changed.
 class TestVenue {
  public:
-  TestVenue() { exchange.begin_block(height, time_ms); }
+  explicit TestVenue(protocol::ProtocolVersion first_version = protocol::latest_protocol_version)
+      : version(first_version) {
+    exchange.begin_block(height, time_ms, version);
+  }
 
   protocol::MarketId add_market(const protocol::MarketParameters& parameters, int64_t price) {
     const protocol::MarketId market = exchange.add_market(parameters).value();
@@ -47,6 +50,22 @@ class TestVenue {
             protocol::Size(std::abs(size))};
   }
 
+  // A reduce-only market order that fires at `trigger_price`.
+  protocol::PlaceOrder make_stop(int64_t size, int64_t trigger_price, protocol::MarketId market = 0) {
+    protocol::PlaceOrder order = make_order(size, 0, market);
+    order.type = protocol::OrderType::market;
+    order.reduce_only = true;
+    order.trigger = protocol::TriggerType::stop;
+    order.trigger_price = protocol::Price(trigger_price);
+    return order;
+  }
+
+  protocol::PlaceOrder make_fill_or_kill(int64_t size, int64_t price, protocol::MarketId market = 0) {
+    protocol::PlaceOrder order = make_order(size, price, market);
+    order.time_in_force = protocol::TimeInForce::fok;
+    return order;
+  }
+
   protocol::ClientOrderId place(AccountIndex account, int64_t size, int64_t price, protocol::MarketId market = 0) {
     TUVALO_ASSERT(exchange.apply(account, make_order(size, price, market)));
     return last_id;
@@ -61,7 +80,7 @@ class TestVenue {
   void advance_block(uint64_t elapsed_ms = 50) {
     exchange.end_block();
     block_events.assign(exchange.get_events().begin(), exchange.get_events().end());
-    exchange.begin_block(++height, time_ms += elapsed_ms);
+    exchange.begin_block(++height, time_ms += elapsed_ms, version);
   }
 
   int64_t get_position(AccountIndex account, protocol::MarketId market = 0) const {
@@ -72,6 +91,7 @@ class TestVenue {
   }
 
   Exchange exchange;
+  protocol::ProtocolVersion version;
   uint64_t height = 1;
   uint64_t time_ms = 0;
   protocol::ClientOrderId last_id = 0;
@@ -96,7 +116,8 @@ class CascadeVenue : public TestVenue {
   static constexpr uint32_t liquidation_count = 11'000;
   static constexpr protocol::MarketId market_count = 120;
 
-  CascadeVenue() {
+  explicit CascadeVenue(protocol::ProtocolVersion first_version = protocol::latest_protocol_version)
+      : TestVenue(first_version) {
     for (int market = 0; market < market_count; ++market)
       add_market(make_test_market(fmt::format("M{}", market)), 1'000);
     for (uint32_t pair = 0; pair < 20'000; ++pair) {

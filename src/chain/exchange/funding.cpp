@@ -1,5 +1,7 @@
 #include "exchange/funding.hpp"
 
+#include "exchange/bulk_cancel.hpp"
+
 namespace tuvalo::exchange {
 namespace {
 
@@ -8,20 +10,25 @@ constexpr int64_t max_interest_adjustment_ppb = 500'000;
 constexpr int64_t intervals_per_premium_period = 8;
 
 // In ticks x lots, how much better than the mark a taker of `lots` does against `side`. Zero if `side` is too thin.
-Wide compute_impact_excess(const State& state, const Market& market, Side side, int64_t lots) {
+Wide compute_impact_excess(State& state, const Market& market, Side side, int64_t lots) {
+  if (find_open_match(state, market.id, side, market.get_mark()) == no_index) return 0;
   Wide excess = 0;
   int level_count = 0;
-  state.books.visit_levels(market.id, side, [&](int64_t price, const OrderBooks::Level& level) {
-    const int64_t taken = std::min(lots, level.total_size);
+  int order_count = 0;
+  int64_t price = 0;
+  visit_open_orders(state, market.id, side, market.get_worst_price(side), [&](const Order& order) {
+    if (std::exchange(price, order.price) != order.price && ++level_count > max_impact_levels) return false;
+    if (++order_count > max_impact_orders && !state.is_version_1()) return false;
+    const int64_t taken = std::min(lots, order.size);
     excess += multiply(get_sign(side) * (price - market.get_mark()), taken);
     lots -= taken;
-    // Later levels are worse, so a sum that is not positive stays so.
-    return lots > 0 && excess > 0 && ++level_count < max_impact_levels;
+    // Later orders are no better, so a sum that is not positive stays so.
+    return lots > 0 && excess > 0;
   });
   return lots == 0 ? std::max<Wide>(excess, 0) : 0;
 }
 
-void sample_premium(const State& state, Market& market) {
+void sample_premium(State& state, Market& market) {
   const auto lots = static_cast<int64_t>(divide_up(market.parameters.impact_notional.value, market.lot_value));
   const Wide excess =
       compute_impact_excess(state, market, Side::buy, lots) - compute_impact_excess(state, market, Side::sell, lots);
@@ -55,7 +62,7 @@ void update_funding(State& state) {
   if (has_interval_ended) ++state.valuation_epoch;
   for (Market& market : state.markets) {
     if (has_interval_ended && market.premium_sample_count > 0) settle_interval(market, state.time_ms);
-    if (market.is_fresh(state.time_ms)) sample_premium(state, market);
+    if (market.is_active(state.time_ms)) sample_premium(state, market);
   }
 }
 

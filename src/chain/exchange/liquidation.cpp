@@ -1,11 +1,12 @@
 #include "exchange/liquidation.hpp"
 
+#include "exchange/bulk_cancel.hpp"
 #include "exchange/deleveraging.hpp"
 #include "exchange/margin.hpp"
 #include "exchange/matching.hpp"
-#include "exchange/open_orders.hpp"
 #include "exchange/prefetch.hpp"
 #include "exchange/review.hpp"
+#include "exchange/triggers.hpp"
 
 namespace tuvalo::exchange {
 namespace {
@@ -32,7 +33,7 @@ void liquidate_on_book(State& state, AccountIndex account, Position& position) {
   const auto slice =
       static_cast<int64_t>(std::max(divide_up(market.parameters.liquidation_slice_notional.value, market.lot_value),
                                     divide_up(position.get_lots(), max_slices_per_position)));
-  while (position.size != 0) {
+  while (position.size != 0 && !market.is_settled() && state.can_continue_liquidation()) {
     const Margins margins = get_group_margins(state, state.accounts[account], position);
     if (!margins.is_under_water()) return;
     const int64_t bankruptcy_price = compute_bankruptcy_price(market, position, margins);
@@ -45,19 +46,20 @@ void liquidate_on_book(State& state, AccountIndex account, Position& position) {
                 std::min(slice, position.get_lots()),
                 true,
                 bankruptcy_price,
-                state.match_steps_left};
+                state.budget.match_steps};
     match(state, market, taker);
+    state.budget.match_steps = taker.steps_left;
     if (taker.remaining_size > 0) return;
   }
 }
 
-// `group` holds the group's open positions that have a fresh mark. Returns the work done.
-int64_t liquidate_group(State& state, AccountIndex index, std::span<Position*> group) {
+// `group` holds the group's open positions that have a fresh mark.
+void liquidate_group(State& state, AccountIndex index, std::span<Position*> group) {
   Account& account = state.accounts[index];
   Position& first = *group.front();
   const auto get_margins = [&] { return get_group_margins(state, account, first); };
   const Margins margins = get_margins();
-  if (!margins.is_under_water()) return 0;
+  if (!margins.is_under_water()) return;
 
   const auto isolated_market = first.is_isolated() ? std::optional(first.market) : std::nullopt;
   bool& is_liquidating = first.is_isolated() ? first.is_liquidating : account.is_liquidating;
@@ -65,7 +67,8 @@ int64_t liquidate_group(State& state, AccountIndex index, std::span<Position*> g
     state.emit(index, protocol::LiquidationEvent{isolated_market, saturate_money(margins.equity),
                                                  saturate_money(margins.maintenance)});
   }
-  int64_t work = std::ssize(group) + cancel_orders(state, index, {isolated_market}, CancelReason::liquidation);
+  state.budget.liquidation_work -=
+      std::ssize(group) + cancel_orders(state, index, {isolated_market}, CancelReason::liquidation);
 
   std::ranges::sort(group, {}, [&](const Position* position) {
     return std::pair(-state.markets[position->market].compute_maintenance_margin(position->get_lots()),
@@ -73,52 +76,67 @@ int64_t liquidate_group(State& state, AccountIndex index, std::span<Position*> g
   });
   for (Position* position : group) liquidate_on_book(state, index, *position);
   for (Position* position : group) {
-    if (position->size == 0 || state.match_steps_left <= 0 || !get_margins().needs_backstop()) continue;
-    const int64_t price = compute_bankruptcy_price(state.markets[position->market], *position, get_margins());
-    work += deleverage_position(state, index, *position, price);
+    if (position->size == 0 || !state.can_continue_liquidation() || !get_margins().needs_backstop()) continue;
+    const Market& market = state.markets[position->market];
+    // Final settlement closes a solvent group's position at a better price.
+    if (market.is_settled() && get_margins().equity >= 0) continue;
+    deleverage_position(state, index, *position, compute_bankruptcy_price(market, *position, get_margins()));
   }
   is_liquidating = get_margins().is_under_water();
-  return work;
+  if (!state.budget.can_liquidate() && get_margins().needs_backstop() && !state.is_version_1()) {
+    state.interrupted_liquidation = index;
+  }
 }
 
-int64_t liquidate_account(State& state, AccountIndex index) {
-  int64_t work = work_per_account;
+void liquidate_account(State& state, AccountIndex index) {
+  if (state.accounts[index].trigger_count > 0 && !state.is_version_1()) fire_account_triggers(state, index);
+  state.budget.liquidation_work -= work_per_account;
   boost::container::small_vector<Position*, 8> cross_group;
   for (Position& position : state.accounts[index].positions) {
     if (position.size == 0) continue;
-    ++work;
+    --state.budget.liquidation_work;
     if (!state.markets[position.market].is_fresh(state.time_ms)) continue;
     if (position.is_isolated()) {
       std::array isolated_group{&position};
-      work += liquidate_group(state, index, isolated_group);
+      liquidate_group(state, index, isolated_group);
     } else {
       cross_group.push_back(&position);
     }
   }
-  if (!cross_group.empty()) work += liquidate_group(state, index, {cross_group.data(), cross_group.size()});
+  if (!cross_group.empty()) liquidate_group(state, index, {cross_group.data(), cross_group.size()});
   // The review gives it new levels, or another turn if it is still under water.
   state.queue_review(index);
-  return work;
+}
+
+// Whether an account with E/MM below `ratio`, in units of `ratio_scale`, waits for its turn or for the rest of it.
+bool has_backlog_below(const State& state, int64_t ratio) {
+  const auto& queue = state.liquidation_queue;
+  return state.interrupted_liquidation || (!queue.empty() && queue.begin()->first < ratio);
 }
 
 }  // namespace
 
-void run_liquidations(State& state) {
-  if (review_accounts(state)) {
+bool run_liquidations(State& state) {
+  if (!state.is_version_1() && !has_backlog_below(state, 2 * ratio_scale / 3)) expire_rankings(state);
+  const bool is_discovery_complete = review_accounts(state);
+  if (is_discovery_complete) {
     state.discovery_wait_blocks = 0;
   } else if (state.discovery_wait_blocks < max_discovery_wait_blocks) {
     ++state.discovery_wait_blocks;
-    return;
+    return false;
   }
-  state.match_steps_left = liquidation_match_steps_per_block;
+  state.budget.match_steps =
+      state.is_version_1() ? version_1::liquidation_match_steps_per_block : liquidation_match_steps_per_block;
+  if (const auto index = std::exchange(state.interrupted_liquidation, std::nullopt)) liquidate_account(state, *index);
   auto& queue = state.liquidation_queue;
   AccountPrefetcher prefetcher(state);
-  for (int64_t work = liquidation_work_per_block; work > 0 && state.match_steps_left > 0 && !queue.empty();) {
+  while (state.budget.can_liquidate() && !queue.empty()) {
     prefetcher.advance(queue.begin(), queue.end(), &RankedAccount::second);
     const AccountIndex index = queue.extract(queue.begin()).value().second;
     state.accounts[index].liquidation_priority = no_level;
-    work -= liquidate_account(state, index);
+    liquidate_account(state, index);
   }
+  return is_discovery_complete && !has_backlog_below(state, 0);
 }
 
 }  // namespace tuvalo::exchange

@@ -5,6 +5,7 @@
 
 namespace tuvalo::exchange {
 
-void run_liquidations(State& state);
+// Returns false if a bankrupt account may still wait.
+bool run_liquidations(State& state);
 
 }  // namespace tuvalo::exchange

@@ -70,17 +70,6 @@ Wide compute_free_equity(const Margins& margins, Wide notional) {
   return std::max<Wide>(margins.equity - required, 0);
 }
 
-Result<Wide, TradingRefusal> compute_withdrawable(const State& state, const Account& account) {
-  Wide notional = 0;
-  for (const Position& position : account.positions) {
-    if (position.size == 0 || position.is_isolated()) continue;
-    const Market& market = state.markets[position.market];
-    if (!market.is_fresh(state.time_ms)) return refuse(TradingRefusal::stale_oracle);
-    notional += multiply(position.get_lots(), market.lot_value);
-  }
-  return compute_free_equity(compute_cross_margins(state, account), notional);
-}
-
 FillOutcome compute_fill(const Market& market, const Ledger& before, const FillTerms& terms) {
   FillOutcome outcome{terms, before, compute_exact_funding(market, before.position)};
   Ledger& after = outcome.ledger;

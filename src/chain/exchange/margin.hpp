@@ -55,8 +55,6 @@ inline void add_open_size(const Market& market, Position& position, Side side, i
 
 // What may leave a group with `margins` and positions worth `notional`.
 Wide compute_free_equity(const Margins& margins, Wide notional);
-// Refuses while a cross position's mark is stale.
-[[nodiscard]] Result<Wide, TradingRefusal> compute_withdrawable(const State& state, const Account& account);
 
 // A copy of everything that a fill in one market can change in one account.
 struct Ledger {

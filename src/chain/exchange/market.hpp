@@ -3,8 +3,7 @@
 
 #include <absl/container/btree_set.h>
 
-#include <boost/unordered/unordered_flat_set.hpp>
-
+#include "exchange/account_set.hpp"
 #include "exchange/arithmetic.hpp"
 #include "exchange/limits.hpp"
 #include "exchange/order_books.hpp"
@@ -20,11 +19,31 @@ struct Tier {
   Wide deduction = 0;  // In micro-USD x bps. It makes maintenance margin continuous at `notional_floor`.
 };
 
-// The accounts to auto-deleverage on one side, the first to close last in `accounts`.
+struct ScoredAccount {
+  Wide score = 0;
+  AccountIndex account = 0;
+  TUVALO_FIELDS(score, account)
+  // The greatest closes first: the highest score, then the lowest index.
+  bool operator<(const ScoredAccount& other) const {
+    return score != other.score ? score < other.score : account > other.account;
+  }
+};
+
+// The accounts to auto-deleverage on one side. Scoring them may take several blocks.
 struct DeleverageRanking {
-  std::vector<AccountIndex> accounts;
+  std::vector<ScoredAccount> heap;
   uint64_t time_ms = 0;
-  TUVALO_FIELDS(accounts, time_ms)
+  AccountIndex next_holder = no_index;  // Where scoring continues. `no_index` once the ranking is complete.
+  AccountIndex requester = 0;           // The account whose position made `rebuild_count` rankings necessary.
+  uint8_t rebuild_count = 0;
+  TUVALO_FIELDS(heap, time_ms, next_holder, requester, rebuild_count)
+};
+
+// The extremes of the marks that were replaced within one period of `recent_period_blocks`. Empty by default.
+struct MarkRange {
+  int64_t low = INT64_MAX;
+  int64_t high = 0;
+  TUVALO_FIELDS(low, high)
 };
 
 struct Market {
@@ -44,22 +63,33 @@ struct Market {
   Wide premium_sum_ppb = 0;
   int64_t premium_sample_count = 0;
   int64_t insurance_drawn = 0;  // Net of this market's liquidation fees, never negative.
-  BySide<DeleverageRanking> rankings;
   TUVALO_FIELDS(status.oracle_price, status.oracle_time_ms, status.funding_rate_ppb, status.funding_time_ms, parameters,
-                funding_index, funding_drift, premium_sum_ppb, premium_sample_count, insurance_drawn, rankings)
+                funding_index, funding_drift, premium_sum_ppb, premium_sample_count, insurance_drawn)
+
+  // The encoding of these and of `status.state` depends on the version.
+  BySide<DeleverageRanking> rankings;
+  std::array<MarkRange, 2> recent_marks;  // Of the current period, then the previous.
 
   // Derived from the accounts. `Side::buy` holds the longs.
   MarketId id = 0;
   Wide open_interest = 0;
-  BySide<boost::unordered_flat_set<AccountIndex>> holders;  // Their order must never reach the state.
+  BySide<AccountSet> holders;
   BySide<absl::btree_set<RankedAccount, std::greater<>>> review_index;
 
   void derive_values();
 
   int64_t get_mark() const { return status.oracle_price.value; }
-  bool is_fresh(uint64_t time_ms) const {
-    return get_mark() > 0 && time_ms - status.oracle_time_ms <= parameters.oracle_max_age_ms;
+  bool is_mark_stale(uint64_t time_ms) const {
+    return get_mark() == 0 || (time_ms - status.oracle_time_ms > parameters.oracle_max_age_ms && !is_settled());
   }
+  // Whether positions may be liquidated at the mark, and their profit withdrawn.
+  bool is_fresh(uint64_t time_ms) const {
+    return !is_mark_stale(time_ms) && status.state != protocol::MarketState::paused;
+  }
+  bool is_settled() const { return status.state == protocol::MarketState::settled; }
+  // Whether trigger orders fire and funding accrues.
+  bool is_active(uint64_t time_ms) const { return is_fresh(time_ms) && !is_settled(); }
+  int64_t get_worst_price(Side side) const { return side == Side::buy ? 1 : max_price; }
   // Requires `price` <= `max_price`.
   Wide get_notional(int64_t price, int64_t size) const { return multiply(price * parameters.tick_lot_value, size); }
   uint16_t get_max_leverage() const { return static_cast<uint16_t>(bps_scale / tiers.front().initial_bps); }

@@ -3,6 +3,9 @@
 #include <boost/container/static_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "exchange/bulk_cancel.hpp"
+#include "exchange/collateral.hpp"
+#include "exchange/dead_man_switch.hpp"
 #include "exchange/open_orders.hpp"
 #include "exchange/prefetch.hpp"
 #include "exchange/settlement.hpp"
@@ -58,6 +61,7 @@ Result<Trade, Obstacle> plan_trade(const State& state, const Market& market, con
 
   int64_t size = std::min(order.size, compute_taker_capacity(state, market, taker, taker_ledger.position, order.price));
   if (size == 0) return end_taker(CancelReason::reduce_only);
+  if (has_expired_switch(state, order)) return end_maker(CancelReason::dead_man_switch);
   if (order.account == taker.account) return end_maker(CancelReason::self_trade);
   if (order.reduce_only) size = std::min(size, maker_ledger.position.get_closable_lots(order.side));
   if (size == 0) return end_maker(CancelReason::reduce_only);
@@ -100,11 +104,52 @@ void prefetch_makers(const State& state, const Market& market, Side side) {
   AccountPrefetcher(state, market.id).advance(makers.begin(), makers.end());
 }
 
-bool take_step(State& state, Taker& taker) {
-  if (taker.steps_left <= 0) return false;
-  --taker.steps_left;
-  --state.match_steps_left;
+bool take_step(Taker& taker) {
+  taker.is_out_of_steps = taker.steps_left <= 0;
+  if (!taker.is_out_of_steps) --taker.steps_left;
+  return !taker.is_out_of_steps;
+}
+
+// Whether the orders within the taker's limit and steps add up to its size. It values no account, so it is many times
+// faster than simulate_match(). Only a failure takes steps.
+bool has_enough_depth(State& state, const Market& market, Taker& taker) {
+  const int64_t step_limit = taker.steps_left;
+  int64_t depth = 0;
+  visit_open_orders(state, market.id, get_opposite(taker.side), taker.limit_price, [&](const Order& order) {
+    if (!take_step(taker)) return false;
+    if (order.account != taker.account) depth += order.size;
+    return depth < taker.remaining_size;
+  });
+  if (depth < taker.remaining_size) return false;
+  taker.steps_left = step_limit;
   return true;
+}
+
+// Takes the steps that match() would take, on copies of the accounts.
+bool simulate_match(State& state, const Market& market, Taker& taker) {
+  Ledger taker_ledger = copy_ledger(state, taker.account, market.id);
+  boost::unordered_flat_map<AccountIndex, Ledger> maker_ledgers;
+  const auto get_ledger = [&](AccountIndex account) -> Ledger& {
+    if (account == taker.account) return taker_ledger;
+    const auto [entry, is_new] = maker_ledgers.try_emplace(account);
+    if (is_new) entry->second = copy_ledger(state, account, market.id);
+    return entry->second;
+  };
+
+  visit_open_orders(state, market.id, get_opposite(taker.side), taker.limit_price, [&](const Order& order) {
+    if (!take_step(taker)) return false;
+    Ledger& maker_ledger = get_ledger(order.account);
+    const auto trade = plan_trade(state, market, order, maker_ledger, taker, taker_ledger);
+    if (!trade) {
+      if (!order.reduce_only) add_open_size(market, maker_ledger.position, order.side, -order.size, maker_ledger.cross);
+      return !trade.error().ends_taker;
+    }
+    maker_ledger = trade->maker.ledger;
+    taker_ledger = trade->taker.ledger;
+    taker.remaining_size -= trade->taker.terms.size;
+    return taker.remaining_size > 0;
+  });
+  return taker.remaining_size == 0;
 }
 
 }  // namespace
@@ -115,11 +160,12 @@ std::optional<CancelReason> match(State& state, Market& market, Taker& taker) {
     if (taker.reduce_only && state.accounts[taker.account].positions.find(market.id)->size == 0) {
       return CancelReason::reduce_only;
     }
-    const OrderIndex index = state.books.find_match(market.id, get_opposite(taker.side), taker.limit_price);
+    const OrderIndex index = find_open_match(state, market.id, get_opposite(taker.side), taker.limit_price);
     if (index == no_index) break;
-    if (!take_step(state, taker)) return CancelReason::match_limit;
+    if (!take_step(taker)) return CancelReason::match_limit;
 
     const Order& order = state.books[index];
+    if (taker.bankruptcy_price) charge_valuation(state, state.accounts[order.account]);
     const Ledger maker_ledger = copy_ledger(state, order.account, market.id);
     const auto trade =
         plan_trade(state, market, order, maker_ledger, taker, copy_ledger(state, taker.account, market.id));
@@ -134,30 +180,19 @@ std::optional<CancelReason> match(State& state, Market& market, Taker& taker) {
   return std::nullopt;
 }
 
-bool can_fill_completely(State& state, const Market& market, Taker taker) {
-  Ledger taker_ledger = copy_ledger(state, taker.account, market.id);
-  boost::unordered_flat_map<AccountIndex, Ledger> maker_ledgers;
-  const auto get_ledger = [&](AccountIndex account) -> Ledger& {
-    if (account == taker.account) return taker_ledger;
-    const auto [entry, is_new] = maker_ledgers.try_emplace(account);
-    if (is_new) entry->second = copy_ledger(state, account, market.id);
-    return entry->second;
-  };
-
-  state.books.visit_orders(market.id, get_opposite(taker.side), [&](const Order& order) {
-    if (get_sign(taker.side) * (taker.limit_price - order.price) < 0 || !take_step(state, taker)) return false;
-    Ledger& maker_ledger = get_ledger(order.account);
-    const auto trade = plan_trade(state, market, order, maker_ledger, taker, taker_ledger);
-    if (!trade) {
-      if (!order.reduce_only) add_open_size(market, maker_ledger.position, order.side, -order.size, maker_ledger.cross);
-      return !trade.error().ends_taker;
-    }
-    maker_ledger = trade->maker.ledger;
-    taker_ledger = trade->taker.ledger;
-    taker.remaining_size -= trade->taker.terms.size;
-    return taker.remaining_size > 0;
-  });
-  return taker.remaining_size == 0;
+TradingResult check_fill_or_kill(State& state, const Market& market, Taker taker) {
+  Account& account = state.accounts[taker.account];
+  BlockBudget& budget = state.budget;
+  // A check is free to the sender, so it has a budget of its own and cannot use up the steps of other orders.
+  int64_t& shared_steps = state.is_version_1() ? budget.match_steps : budget.fill_or_kill_steps;
+  const int64_t step_limit = compute_step_limit(state, account, std::min(shared_steps, budget.match_steps));
+  taker.steps_left = step_limit;
+  const bool can_fill =
+      (state.is_version_1() || has_enough_depth(state, market, taker)) && simulate_match(state, market, taker);
+  if (!can_fill || state.is_version_1()) charge_steps(state, account, step_limit - taker.steps_left, shared_steps);
+  if (can_fill) return {};
+  return refuse(taker.is_out_of_steps && !state.is_version_1() ? TradingRefusal::work_limit
+                                                               : TradingRefusal::fill_or_kill_unfilled);
 }
 
 }  // namespace tuvalo::exchange

@@ -15,13 +15,14 @@ struct Taker {
   // Present for a liquidation, which skips the taker's margin check and settles with the insurance fund.
   std::optional<int64_t> bankruptcy_price;
   int64_t steps_left = 0;
+  bool is_out_of_steps = false;
 };
 
 // Trades until `taker` is filled or nothing within its limit is left, or returns why its remainder must not rest.
-// The taker's position must be stored. Steps are also charged to the block.
+// The taker's position must be stored. The caller charges the steps taken.
 std::optional<CancelReason> match(State& state, Market& market, Taker& taker);
 
-// Whether match() would fill all of `taker`. It changes nothing but the block's steps.
-bool can_fill_completely(State& state, const Market& market, Taker taker);
+// Refuses unless match() would fill all of `taker`. It changes nothing but the block's budget.
+[[nodiscard]] TradingResult check_fill_or_kill(State& state, const Market& market, Taker taker);
 
 }  // namespace tuvalo::exchange

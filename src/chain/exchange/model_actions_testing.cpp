@@ -6,6 +6,7 @@ namespace tuvalo::exchange::model {
 using namespace protocol;
 
 Refusal Model::set_oracle_price(MarketId market, int64_t price) {
+  if (listings_[market].state == MarketState::settled) return TradingRefusal::market_settled;
   if (price <= 0) return TradingRefusal::invalid_price;
   Integer long_lots;
   for (const Trader& trader : traders_) long_lots += std::max<Integer>(trader.holdings[market].size, 0);
@@ -13,9 +14,19 @@ Refusal Model::set_oracle_price(MarketId market, int64_t price) {
       (get_value(market, price, 1) > raise_two(46) || get_value(market, price, long_lots) > raise_two(60))) {
     return TradingRefusal::overflow;
   }
+  if (version_ > 1 && listings_[market].mark != 0)
+    listings_[market].replaced_marks.emplace(height_, listings_[market].mark);
   listings_[market].mark = price;
   listings_[market].mark_time_ms = time_ms_;
   return std::nullopt;
+}
+
+bool Model::set_market_state(MarketId market, MarketState state, int64_t price) {
+  if (version_ == 1 || listings_[market].state == MarketState::settled) return false;
+  if (price != 0 && (state != MarketState::settled || set_oracle_price(market, price))) return false;
+  listings_[market].state = state;
+  if (state == MarketState::settled) listings_[market].premiums.clear();
+  return true;
 }
 
 void Model::update_market(MarketId market, const MarketParameters& parameters) {
@@ -40,9 +51,7 @@ Refusal Model::deposit(std::optional<AccountIndex> account, int64_t amount) {
 Refusal Model::withdraw(AccountIndex account, int64_t amount) {
   if (amount <= 0) return TradingRefusal::invalid_amount;
   if (bad_debt_ > 0) return TradingRefusal::withdrawals_gated;
-  const std::optional<Integer> free_equity = get_free_equity(account, Group());
-  if (!free_equity) return TradingRefusal::stale_oracle;
-  if (amount > *free_equity) return TradingRefusal::insufficient_margin;
+  if (const Refusal refusal = check_removal(account, Group(), amount)) return refusal;
   if (amount > net_deposits_) return TradingRefusal::withdrawals_gated;
   net_deposits_ -= amount;
   traders_[account].cash -= amount;
@@ -88,7 +97,9 @@ Refusal Model::check_fields(const PlaceOrder& order) const {
     if (get_value(order.market, price.value, 1) > raise_two(46)) return TradingRefusal::overflow;
     return std::nullopt;
   };
-  if (order.size.value <= 0) return TradingRefusal::invalid_size;
+  const bool is_whole_position =
+      version_ > 1 && order.size.value == 0 && order.reduce_only && order.trigger != TriggerType::none;
+  if (order.size.value <= 0 && !is_whole_position) return TradingRefusal::invalid_size;
   if (order.size.value > raise_two(40)) return TradingRefusal::overflow;
   if (order.type == OrderType::limit && check_price(order.price)) return check_price(order.price);
   if (order.type == OrderType::market && (order.price.value != 0 || order.time_in_force == TimeInForce::post_only)) {
@@ -99,13 +110,29 @@ Refusal Model::check_fields(const PlaceOrder& order) const {
   return std::nullopt;
 }
 
+bool Model::is_closing(AccountIndex account, const PlaceOrder& order) const {
+  const int sign = to_sign(order.side);
+  const Integer opposing = -sign * get_holding(account, order.market).size;
+  if (order.reduce_only) return opposing > 0;
+  return order.trigger == TriggerType::none &&
+         get_open_lots(account, order.market, sign) + order.size.value <= opposing;
+}
+
+Refusal Model::check_market(AccountIndex account, const PlaceOrder& order) const {
+  const MarketState state = listings_[order.market].state;
+  if (state == MarketState::paused) return TradingRefusal::market_paused;
+  if (state == MarketState::settled) return TradingRefusal::market_settled;
+  if (version_ > 1 && is_closing(account, order)) return std::nullopt;
+  if (state == MarketState::delisted) return TradingRefusal::market_delisted;
+  return is_fresh(order.market) ? Refusal() : TradingRefusal::stale_oracle;
+}
+
 Refusal Model::check_margin(AccountIndex account, const PlaceOrder& order) const {
   const MarketId market = order.market;
   const Listing& listing = listings_[market];
   const int sign = to_sign(order.side);
-  const Integer opposing = -sign * get_holding(account, market).size;
-  if (order.reduce_only) return opposing > 0 ? Refusal() : TradingRefusal::reduce_only_would_increase;
-  if (get_open_lots(account, market, sign) + order.size.value <= opposing) return std::nullopt;
+  if (is_closing(account, order)) return std::nullopt;
+  if (order.reduce_only) return TradingRefusal::reduce_only_would_increase;
 
   const Integer notional = get_value(market, order.price.value, order.size.value);
   if (notional < listing.parameters.min_notional.value) return TradingRefusal::below_min_notional;
@@ -125,7 +152,8 @@ Refusal Model::check_margin(AccountIndex account, const PlaceOrder& order) const
 Refusal Model::enter(AccountIndex account, PlaceOrder order, int64_t filled, const std::optional<TradingEvent>& event) {
   const MarketId market = order.market;
   const int sign = to_sign(order.side);
-  if (!is_fresh(market)) return TradingRefusal::stale_oracle;
+  order.trigger = TriggerType::none;
+  if (const Refusal refusal = check_market(account, order)) return refusal;
   const int64_t band_limit = get_band_limit(market, sign);
   if (order.type == OrderType::market) {
     const int64_t mark = listings_[market].mark;
@@ -158,22 +186,38 @@ Refusal Model::enter(AccountIndex account, PlaceOrder order, int64_t filled, con
   return std::nullopt;
 }
 
+Refusal Model::enter_new(AccountIndex account, const PlaceOrder& order, const std::optional<TradingEvent>& event) {
+  if (can_rest(order) && !can_add_entry(account, count_orders(account, false)))
+    return TradingRefusal::insufficient_collateral;
+  return enter(account, order, 0, event);
+}
+
+Refusal Model::add_trigger(AccountIndex account, const PlaceOrder& order) {
+  if (!can_add_entry(account, count_orders(account, true))) return TradingRefusal::insufficient_collateral;
+  if (const Refusal refusal = check_market(account, order)) return refusal;
+  const auto would_wait = [&](int64_t mark) { return get_direction(order) * (mark - order.trigger_price.value) < 0; };
+  bool is_plausible = would_wait(listings_[order.market].mark);
+  for (const auto& [height, mark] : listings_[order.market].replaced_marks) is_plausible |= would_wait(mark);
+  if (!is_plausible) return TradingRefusal::would_trigger_immediately;
+  const bool protects_position = order.reduce_only && get_holding(account, order.market).size != 0;
+  if (!protects_position && get_equity(account, Group()) <= 0) return TradingRefusal::insufficient_margin;
+  orders_.push_back({account, order});
+  events.push_back({account, OrderAcceptedEvent{order}});
+  return std::nullopt;
+}
+
 Refusal Model::act(AccountIndex account, const PlaceOrder& action) {
   if (const Refusal refusal = check_fields(action)) return refusal;
   const ClientOrderId id = action.client_order_id;
   if (traders_[account].used_ids.contains(id)) return TradingRefusal::duplicate_client_order_id;
   if (traders_[account].blocked_at_height.contains(id)) return TradingRefusal::cancelled_before_arrival;
   if (action.trigger == TriggerType::none) {
-    if (const Refusal refusal = enter(account, action, 0, OrderAcceptedEvent{action})) return refusal;
-  } else {
-    if (!is_fresh(action.market)) return TradingRefusal::stale_oracle;
-    const int direction = to_sign(action.side) * (action.trigger == TriggerType::stop ? 1 : -1);
-    if (direction * listings_[action.market].mark >= direction * action.trigger_price.value)
-      return TradingRefusal::would_trigger_immediately;
-    const bool protects_position = action.reduce_only && get_holding(account, action.market).size != 0;
-    if (!protects_position && get_equity(account, Group()) <= 0) return TradingRefusal::insufficient_margin;
-    orders_.push_back({account, action});
-    events.push_back({account, OrderAcceptedEvent{action}});
+    const auto& fired = traders_[account].switch_fired_at_height;
+    if (can_rest(action) && (fired.contains(std::nullopt) || fired.contains(action.market)))
+      return TradingRefusal::dead_man_switch_fired;
+    if (const Refusal refusal = enter_new(account, action, OrderAcceptedEvent{action})) return refusal;
+  } else if (const Refusal refusal = add_trigger(account, action)) {
+    return refusal;
   }
   traders_[account].used_ids.insert(id);
   return std::nullopt;
@@ -245,9 +289,20 @@ Refusal Model::act(AccountIndex account, const CancelAll& action) {
 
 Refusal Model::act(AccountIndex account, const SetDeadManSwitch& action) {
   if (action.timeout_ms > 0 && action.timeout_ms < 100) return TradingRefusal::invalid_timeout;
+  const auto& deadlines_ms = traders_[account].dead_man_deadlines_ms;
+  if (action.timeout_ms > 0 && !deadlines_ms.contains(action.market) &&
+      !can_add_entry(account, std::ssize(deadlines_ms)))
+    return TradingRefusal::insufficient_collateral;
+  traders_[account].switch_fired_at_height.erase(action.market);
   traders_[account].dead_man_deadlines_ms.erase(action.market);
   if (action.timeout_ms > 0) traders_[account].dead_man_deadlines_ms[action.market] = time_ms_ + action.timeout_ms;
   return std::nullopt;
+}
+
+bool Model::can_change_settings(AccountIndex account, MarketId market) const {
+  const auto has_settings = [](const Holding& holding) { return holding.leverage != 0 || holding.is_isolated; };
+  return has_settings(get_holding(account, market)) ||
+         can_add_entry(account, std::ranges::count_if(traders_[account].holdings, has_settings));
 }
 
 Refusal Model::report_settings(AccountIndex account, MarketId market) {
@@ -265,6 +320,7 @@ Refusal Model::act(AccountIndex account, const SetLeverage& action) {
       action.leverage * listings_[action.market].parameters.tiers[0].initial_margin_bps > 10'000) {
     return TradingRefusal::invalid_leverage;
   }
+  if (!can_change_settings(account, action.market)) return TradingRefusal::insufficient_collateral;
   Model after = *this;
   after.traders_[account].holdings[action.market].leverage = action.leverage;
   for (const Group group : {Group(), get_group(account, action.market)}) {
@@ -284,6 +340,7 @@ Refusal Model::act(AccountIndex account, const SetMarginMode& action) {
   const bool is_isolated = action.mode == MarginMode::isolated;
   if (is_isolated != holding.is_isolated && (holding.size != 0 || has_orders))
     return TradingRefusal::position_or_orders_open;
+  if (is_isolated && !can_change_settings(account, action.market)) return TradingRefusal::insufficient_collateral;
   holding.is_isolated = is_isolated;
   return report_settings(account, action.market);
 }
@@ -293,9 +350,8 @@ Refusal Model::act(AccountIndex account, const TransferIsolatedMargin& action) {
   Holding& holding = traders_[account].holdings[action.market];
   if (amount == 0) return TradingRefusal::invalid_amount;
   if (!holding.is_isolated || holding.size == 0) return TradingRefusal::no_isolated_position;
-  const std::optional<Integer> free_equity = get_free_equity(account, amount > 0 ? Group() : Group(action.market));
-  if (!free_equity) return TradingRefusal::stale_oracle;
-  if (abs(amount) > *free_equity) return TradingRefusal::insufficient_margin;
+  if (const Refusal refusal = check_removal(account, amount > 0 ? Group() : Group(action.market), abs(amount)))
+    return refusal;
   holding.margin += amount;
   traders_[account].cash -= amount;
   return report_settings(account, action.market);

@@ -5,18 +5,25 @@ namespace tuvalo::exchange::model {
 
 using namespace protocol;
 
-void Model::begin_block(uint64_t height, uint64_t time_ms) {
+void Model::begin_block(uint64_t height, uint64_t time_ms, ProtocolVersion version) {
+  for (Listing& listing : listings_) {
+    std::erase_if(listing.replaced_marks, [&](const auto& entry) { return entry.first / 64 + 1 < height / 64; });
+  }
+  version_ = version;
   height_ = height;
   time_ms_ = time_ms;
   std::set<std::tuple<uint64_t, AccountIndex, std::optional<MarketId>>> expired;
   for (AccountIndex account = 0; account < traders_.size(); ++account) {
-    std::erase_if(traders_[account].blocked_at_height, [&](const auto& entry) { return height > entry.second + 40; });
+    const auto is_old = [&](const auto& entry) { return height > entry.second + 40; };
+    std::erase_if(traders_[account].blocked_at_height, is_old);
+    std::erase_if(traders_[account].switch_fired_at_height, is_old);
     for (const auto& [market, deadline_ms] : traders_[account].dead_man_deadlines_ms) {
-      if (deadline_ms <= time_ms) expired.emplace(deadline_ms, account, market);
+      if (deadline_ms <= time_ms_) expired.emplace(deadline_ms, account, market);
     }
   }
   for (const auto& [deadline_ms, account, market] : expired) {
     traders_[account].dead_man_deadlines_ms.erase(market);
+    if (version > 1) traders_[account].switch_fired_at_height[market] = height;
     cancel_where(account, CancelReason::dead_man_switch, [scope = market](const PlaceOrder& order) {
       return order.trigger == TriggerType::none && (!scope || scope == order.market);
     });
@@ -27,6 +34,9 @@ void Model::end_block() {
   run_funding();
   run_triggers();
   run_liquidations();
+  for (size_t market = 0; market < listings_.size(); ++market) {
+    if (listings_[market].state == MarketState::settled) close_settled_market(market);
+  }
   previous_block_time_ms_ = time_ms_;
 }
 
@@ -60,7 +70,8 @@ void Model::run_funding() {
           rate * (bug_ == Bug::funding_charges_halts ? 720 : listing.premiums.size()) / 720 * lot_value;
       listing.premiums.clear();
     }
-    if (time_ms_ / 5'000 > previous_block_time_ms_ / 5'000 && is_fresh(market)) {
+    if (time_ms_ / 5'000 > previous_block_time_ms_ / 5'000 && is_fresh(market) &&
+        listing.state != MarketState::settled) {
       const Integer lots = round_up(listing.parameters.impact_notional.value, lot_value);
       listing.premiums.push_back((get_impact_excess(market, 1, lots) - get_impact_excess(market, -1, lots)) * billion /
                                  (lots * listing.mark));
@@ -73,8 +84,9 @@ void Model::run_triggers() {
   std::multimap<std::tuple<size_t, int, int64_t>, OpenOrder> due;
   for (const OpenOrder& open : orders_) {
     const PlaceOrder& order = open.order;
-    const int direction = to_sign(order.side) * (order.trigger == TriggerType::stop ? 1 : -1);
+    const int direction = get_direction(order);
     if (order.trigger == TriggerType::none || !is_fresh(order.market) ||
+        listings_[order.market].state == MarketState::settled ||
         direction * listings_[order.market].mark < direction * order.trigger_price.value) {
       continue;
     }
@@ -82,11 +94,14 @@ void Model::run_triggers() {
     due.emplace(std::tuple(turn, -direction, direction * order.trigger_price.value), open);
   }
   for (const auto& [key, open] : due) {
-    const PlaceOrder& order = open.order;
+    PlaceOrder order = open.order;
+    if (order.size.value == 0)
+      order.size.value =
+          static_cast<int64_t>(std::max<Integer>(-to_sign(order.side) * get_holding(open.owner, order.market).size, 0));
     if (find_order(open.owner, order.client_order_id) == nullptr) continue;
     erase_order(open.owner, order.client_order_id);
     events.push_back({open.owner, OrderTriggeredEvent{order.client_order_id, order.market}});
-    if (const Refusal refusal = enter(open.owner, order, 0, std::nullopt)) {
+    if (const Refusal refusal = enter_new(open.owner, order, std::nullopt)) {
       events.push_back({open.owner, OrderCancelledEvent{order.client_order_id, order.market,
                                                         CancelReason::trigger_refused, order.size, refusal}});
     }
@@ -220,8 +235,12 @@ void Model::liquidate(AccountIndex account, Group group) {
                [&](const PlaceOrder& order) { return !group || group == order.market; });
   std::ranges::stable_sort(markets, std::greater(),
                            [&](MarketId market) { return get_position_maintenance(account, market); });
-  for (const MarketId market : markets) sell_slices(account, market);
+  const auto is_settled = [&](MarketId market) { return listings_[market].state == MarketState::settled; };
   for (const MarketId market : markets) {
+    if (!is_settled(market)) sell_slices(account, market);
+  }
+  for (const MarketId market : markets) {
+    if (is_settled(market) && get_equity(account, group) >= 0) continue;
     if (get_holding(account, market).size != 0 && needs_backstop(account, group)) deleverage(account, market);
   }
   traders_[account].groups_in_liquidation.erase(group);
@@ -248,6 +267,32 @@ void Model::run_liquidations() {
   }
   for (const auto& [priority, account] : queue) {
     for (const Group group : list_groups(account)) liquidate(account, group);
+  }
+}
+
+void Model::close_settled_market(MarketId market) {
+  std::multimap<std::tuple<bool, int, int64_t>, OpenOrder> orders;
+  for (const OpenOrder& open : orders_) {
+    const PlaceOrder& order = open.order;
+    const bool is_trigger = order.trigger != TriggerType::none;
+    const int sign = is_trigger ? get_direction(order) : to_sign(order.side);
+    if (order.market == market)
+      orders.emplace(std::tuple(is_trigger, -sign, sign * (is_trigger ? order.trigger_price : -order.price).value),
+                     open);
+  }
+  for (const auto& [key, open] : orders) {
+    cancel_where(open.owner, CancelReason::market_settled,
+                 [id = open.order.client_order_id](const PlaceOrder& order) { return order.client_order_id == id; });
+  }
+  const auto find_holder = [&](int sign) {
+    const auto has_sign = [&](const Trader& trader) { return trader.holdings[market].size.sign() == sign; };
+    return static_cast<AccountIndex>(std::ranges::find_if(traders_, has_sign) - traders_.begin());
+  };
+  while (find_holder(1) < traders_.size()) {
+    const Integer lots = std::min(get_holding(find_holder(1), market).size, -get_holding(find_holder(-1), market).size);
+    execute_trade({find_holder(1), {}, FillType::settlement, -1, 0, 0},
+                  {find_holder(-1), {}, FillType::settlement, 1, 0, 0}, market, listings_[market].mark,
+                  static_cast<int64_t>(lots));
   }
 }
 

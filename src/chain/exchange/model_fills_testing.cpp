@@ -17,7 +17,9 @@ Model::Model(const std::vector<MarketParameters>& markets, uint32_t account_coun
 
 bool Model::is_fresh(MarketId market) const {
   const Listing& listing = listings_[market];
-  return listing.mark != 0 && time_ms_ <= listing.mark_time_ms + listing.parameters.oracle_max_age_ms;
+  if (listing.state == MarketState::settled) return true;
+  return listing.state != MarketState::paused && listing.mark != 0 &&
+         time_ms_ <= listing.mark_time_ms + listing.parameters.oracle_max_age_ms;
 }
 
 Integer Model::get_value(MarketId market, const Integer& price, const Integer& size) const {
@@ -111,14 +113,42 @@ Integer Model::get_maintenance(AccountIndex account, Group group) const {
   return margin;
 }
 
-std::optional<Integer> Model::get_free_equity(AccountIndex account, Group group) const {
+std::pair<Integer, TradingRefusal> Model::get_free_equity(AccountIndex account, Group group) const {
   Integer notional;
+  Integer reserve;
   for (const MarketId market : list_markets(account, group)) {
-    if (!is_fresh(market)) return std::nullopt;
+    if (!is_fresh(market) && (group || version_ == 1)) return {0, TradingRefusal::stale_oracle};
+    if (!is_fresh(market)) reserve += get_notional(account, market);
     notional += get_notional(account, market);
   }
-  return std::max<Integer>(get_equity(account, group) - std::max(get_initial(account, group), round_up(notional, 10)),
-                           0);
+  const Integer amount = std::max<Integer>(
+      get_equity(account, group) - reserve - std::max(get_initial(account, group), round_up(notional, 10)), 0);
+  const int64_t backed_count = std::max(count_orders(account, false), count_orders(account, true)) - 16;
+  const Integer spare = std::max<Integer>(get_collateral(account) - backed_count * 1'000'000, 0);
+  if (!group && version_ > 1 && spare < amount) return {spare, TradingRefusal::insufficient_collateral};
+  return {amount, reserve > 0 ? TradingRefusal::stale_oracle : TradingRefusal::insufficient_margin};
+}
+
+Refusal Model::check_removal(AccountIndex account, Group group, const Integer& amount) const {
+  const auto [limit, refusal] = get_free_equity(account, group);
+  return amount > limit ? Refusal(refusal) : std::nullopt;
+}
+
+Integer Model::get_collateral(AccountIndex account) const {
+  Integer collateral = std::max<Integer>(get_equity(account, Group()), 0);
+  for (const Holding& holding : traders_[account].holdings) collateral += std::max<Integer>(holding.margin, 0);
+  return collateral;
+}
+
+int64_t Model::count_orders(AccountIndex account, bool is_trigger) const {
+  return std::ranges::count_if(orders_, [&](const OpenOrder& open) {
+    return open.owner == account && (open.order.trigger != TriggerType::none) == is_trigger;
+  });
+}
+
+bool Model::can_add_entry(AccountIndex account, int64_t entry_count) const {
+  const Integer collateral = get_collateral(account);
+  return version_ == 1 || entry_count < (collateral == 0 ? 2 : 16 + collateral / 1'000'000);
 }
 
 Integer Model::get_available_fund(MarketId market) const {
@@ -316,7 +346,7 @@ AccountView Model::get_view(AccountIndex account) const {
                    to_money(get_equity(account, Group())),
                    to_money(get_initial(account, Group())),
                    to_money(get_maintenance(account, Group())),
-                   to_money(bad_debt_ > 0 ? 0 : get_free_equity(account, Group()).value_or(0))};
+                   to_money(bad_debt_ > 0 ? 0 : get_free_equity(account, Group()).first)};
   for (const OpenOrder& open : orders_) {
     if (open.owner == account) view.open_orders.push_back({open.order, Size(open.filled)});
   }

@@ -1,6 +1,7 @@
 // A naive exchange written from docs/trading-rules.md, as the reference for property tests. It shares no code with the
 // engine: it keeps every order in one list, recomputes each margin from nothing in unbounded integers, scans every
-// account in every block, and undoes a fill by restoring a copy. It has no limits on work or counts.
+// account in every block, and undoes a fill by restoring a copy. It has no limits on work, and only those on
+// counts that collateral sets.
 #pragma once
 
 #include <boost/multiprecision/cpp_int.hpp>
@@ -40,6 +41,7 @@ struct Trader {
   std::set<ClientOrderId> used_ids;
   std::map<ClientOrderId, uint64_t> blocked_at_height;
   std::map<std::optional<MarketId>, uint64_t> dead_man_deadlines_ms;
+  std::map<std::optional<MarketId>, uint64_t> switch_fired_at_height;
   std::set<Group> groups_in_liquidation;
 };
 
@@ -53,6 +55,8 @@ struct Listing {
   protocol::MarketParameters parameters;
   int64_t mark = 0;
   uint64_t mark_time_ms = 0;
+  protocol::MarketState state = protocol::MarketState::trading;
+  std::multimap<uint64_t, int64_t> replaced_marks;  // By the height that replaced them.
   Integer funding_index, drawn;
   std::vector<Integer> premiums;
   std::map<int, std::pair<uint64_t, std::vector<AccountIndex>>> rankings;  // By the sign of the positions.
@@ -72,6 +76,13 @@ inline Integer round_up(const Integer& numerator, const Integer& denominator) {
   return -round_down(-numerator, denominator);
 }
 inline int to_sign(protocol::Side side) { return side == protocol::Side::buy ? 1 : -1; }
+inline int get_direction(const PlaceOrder& order) {
+  return to_sign(order.side) * (order.trigger == protocol::TriggerType::stop ? 1 : -1);
+}
+inline bool can_rest(const PlaceOrder& order) {
+  return order.type == protocol::OrderType::limit && order.time_in_force != protocol::TimeInForce::ioc &&
+         order.time_in_force != protocol::TimeInForce::fok;
+}
 inline protocol::Money to_money(const Integer& value) {
   return protocol::Money(static_cast<int64_t>(std::clamp<Integer>(value, -INT64_MAX, INT64_MAX)));
 }
@@ -80,9 +91,10 @@ class Model {
  public:
   Model(const std::vector<protocol::MarketParameters>& markets, uint32_t account_count, Bug bug);
 
-  void begin_block(uint64_t height, uint64_t time_ms);
+  void begin_block(uint64_t height, uint64_t time_ms, protocol::ProtocolVersion version);
   void end_block();
   void update_market(MarketId market, const protocol::MarketParameters& parameters);
+  bool set_market_state(MarketId market, protocol::MarketState state, int64_t price);
   Refusal set_oracle_price(MarketId market, int64_t price);
   Refusal deposit(std::optional<AccountIndex> account, int64_t amount);
   Refusal withdraw(AccountIndex account, int64_t amount);
@@ -111,7 +123,12 @@ class Model {
   Integer get_equity(AccountIndex account, Group group) const;
   Integer get_initial(AccountIndex account, Group group) const;
   Integer get_maintenance(AccountIndex account, Group group) const;
-  std::optional<Integer> get_free_equity(AccountIndex account, Group group) const;
+  // What may leave the group, and the refusal for more.
+  std::pair<Integer, TradingRefusal> get_free_equity(AccountIndex account, Group group) const;
+  Integer get_collateral(AccountIndex account) const;
+  int64_t count_orders(AccountIndex account, bool is_trigger) const;
+  bool can_add_entry(AccountIndex account, int64_t entry_count) const;
+  Refusal check_removal(AccountIndex account, Group group, const Integer& amount) const;
   Integer get_available_fund(MarketId market) const;
   int64_t get_band_limit(MarketId market, int sign) const;
 
@@ -131,6 +148,10 @@ class Model {
   void erase_order(AccountIndex account, ClientOrderId id);
   void cancel_where(AccountIndex account, CancelReason reason, const std::function<bool(const PlaceOrder&)>& predicate);
   Refusal check_fields(const PlaceOrder& order) const;
+  bool is_closing(AccountIndex account, const PlaceOrder& order) const;
+  Refusal check_market(AccountIndex account, const PlaceOrder& order) const;
+  Refusal enter_new(AccountIndex account, const PlaceOrder& order, const std::optional<protocol::TradingEvent>& event);
+  Refusal add_trigger(AccountIndex account, const PlaceOrder& order);
   Refusal check_margin(AccountIndex account, const PlaceOrder& order) const;
   Refusal enter(AccountIndex account, PlaceOrder order, int64_t filled,
                 const std::optional<protocol::TradingEvent>& event);
@@ -143,6 +164,7 @@ class Model {
   Refusal act(AccountIndex account, const protocol::SetLeverage& action);
   Refusal act(AccountIndex account, const protocol::SetMarginMode& action);
   Refusal act(AccountIndex account, const protocol::TransferIsolatedMargin& action);
+  bool can_change_settings(AccountIndex account, MarketId market) const;
   Refusal report_settings(AccountIndex account, MarketId market);
 
   // The end of a block.
@@ -159,8 +181,10 @@ class Model {
   void deleverage(AccountIndex account, MarketId market);
   void liquidate(AccountIndex account, Group group);
   void run_liquidations();
+  void close_settled_market(MarketId market);
 
   Bug bug_;
+  protocol::ProtocolVersion version_ = 1;
   uint64_t height_ = 0;
   uint64_t time_ms_ = 0;
   uint64_t previous_block_time_ms_ = 0;

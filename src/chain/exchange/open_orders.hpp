@@ -33,27 +33,22 @@ void shrink_resting_order(State& state, OrderIndex index, int64_t lots);
 
 // The direction of the mark that fires `order`: `Side::buy` for upward.
 Side get_trigger_direction(const protocol::PlaceOrder& order);
+inline bool is_trigger_due(const protocol::PlaceOrder& order, int64_t mark) {
+  return get_sign(get_trigger_direction(order)) * (mark - order.trigger_price.value) >= 0;
+}
 void add_trigger_order(State& state, AccountIndex account, const TriggerOrder& trigger);
 // Requires that the order exists.
-protocol::PlaceOrder remove_trigger_order(State& state, OrderKey key);
+TriggerOrder remove_trigger_order(State& state, OrderKey key);
+// An order that was cancelled earlier keeps its reason.
 void cancel_trigger_order(State& state, OrderKey key, CancelReason reason);
 
-// Calls `visit(order)` for the account's trigger orders by client order id.
-void visit_trigger_orders(const State& state, AccountIndex account, auto&& visit) {
-  if (state.accounts[account].trigger_count == 0) return;
+// Calls `visit(trigger)` for the account's trigger orders by client order id, cancelled ones included.
+void visit_trigger_orders(auto& state, AccountIndex account, auto&& visit) {
+  if (state.accounts[account].trigger_count + state.accounts[account].cancelled_trigger_count == 0) return;
   for (auto entry = state.triggers.lower_bound({account, 0});
        entry != state.triggers.end() && entry->first.account == account; ++entry) {
-    visit(entry->second.order);
+    visit(entry->second);
   }
 }
-
-struct CancelFilter {
-  std::optional<MarketId> market;
-  protocol::CancelScope scope = protocol::CancelScope::all;
-  bool only_reduce_only = false;
-};
-
-// Cancels resting orders, then trigger orders, each by client order id. Returns how many.
-int64_t cancel_orders(State& state, AccountIndex account, const CancelFilter& filter, CancelReason reason);
 
 }  // namespace tuvalo::exchange

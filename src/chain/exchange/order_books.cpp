@@ -5,6 +5,7 @@ namespace tuvalo::exchange {
 OrderKeyHash::OrderKeyHash() : seed_(FixedBytesHash{}(FixedBytes<32>{})) {}
 
 void OrderBooks::prefetch_neighbors(const Order& order) const {
+  if (order.page == no_index) return;
   prefetch_line(&pages_[order.page].occupied);
   prefetch_line(&pages_[order.page].levels[get_level_slot(get_key(order))]);
   for (const OrderIndex index :
@@ -67,7 +68,6 @@ void OrderBooks::reduce(OrderIndex index, int64_t size, int64_t filled_size) {
   Order& order = orders_[index];
   order.size -= size;
   order.filled_size = std::min(order.filled_size, INT64_MAX - filled_size) + filled_size;
-  pages_[order.page].levels[get_level_slot(get_key(order))].total_size -= size;
 }
 
 }  // namespace tuvalo::exchange

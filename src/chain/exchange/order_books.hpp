@@ -35,6 +35,15 @@ constexpr int64_t get_sign(Side side) {
   return 1 - 2 * static_cast<int64_t>(side);
 }
 
+inline constexpr int generation_bits = 24;
+
+// The orders of one account in one market, newest first. Advancing `generation` cancels them all in constant time.
+struct OrderList {
+  OrderIndex first = no_index;
+  uint32_t count = 0;
+  uint32_t generation : generation_bits = 0;
+};
+
 struct alignas(64) Order {
   ClientOrderId client_order_id = 0;
   int64_t price = 0;
@@ -47,7 +56,8 @@ struct alignas(64) Order {
   bool reduce_only = false;
   TUVALO_FIELDS(client_order_id, price, size, filled_size, account, post_only, reduce_only)
 
-  uint32_t page = no_index;
+  uint32_t generation : generation_bits = 0;  // That of its OrderList when it was inserted.
+  uint32_t page = no_index;                   // `no_index` while the order is detached from its price level.
   OrderIndex previous_in_level = no_index;
   OrderIndex next_in_level = no_index;
   OrderIndex previous_in_position = no_index;
@@ -116,16 +126,22 @@ class OrderBooks {
   // Prefetches what remove() writes.
   void prefetch_neighbors(const Order& order) const;
 
-  // Queues `order` last at its price, and links it into the list that starts at `position_list`.
-  void insert(const Order& order, OrderIndex& position_list);
-  void remove(OrderIndex index, OrderIndex& position_list);
+  // Queues `order` last at its price, and links it first in `list`.
+  void insert(const Order& order, OrderList& list) { attach(insert_detached(order, list)); }
+  // A detached order can be found by its key and through `list`, but is in no price level.
+  OrderIndex insert_detached(const Order& order, OrderList& list);
+  void detach(OrderIndex index);
+  void remove(OrderIndex index, OrderList& list);
+  void move_to_front(OrderIndex index, OrderList& list) {
+    unlink(index, list);
+    link(index, list);
+  }
   // Lowers the remaining size by `size`, of which `filled_size` was traded. The order keeps its priority.
   void reduce(OrderIndex index, int64_t size, int64_t filled_size);
 
   struct Level {
     OrderIndex first = no_index;
     OrderIndex last = no_index;
-    int64_t total_size = 0;
   };
 
   // Calls `visit(price, level)`, best price first, while it returns true.
@@ -149,6 +165,13 @@ class OrderBooks {
       while (index != no_index && visit(orders_[index])) index = orders_[index].next_in_level;
       return index == no_index;
     });
+  }
+
+  // Calls `visit(index, order)`, newest first.
+  void visit_list(const OrderList& list, auto&& visit) const {
+    for (OrderIndex index = list.first; index != no_index; index = orders_[index].next_in_position) {
+      visit(index, orders_[index]);
+    }
   }
 
  private:
@@ -201,6 +224,9 @@ class OrderBooks {
   void release_directory(BookSide& book, int64_t directory_key, uint32_t index);
   CachedDirectory find_best_directory(const BookSide& book) const;
   void update_best_level(BookSide& book);
+  void attach(OrderIndex index);
+  void link(OrderIndex index, OrderList& list);
+  void unlink(OrderIndex index, OrderList& list);
   uint32_t find_or_add_page(BookSide& book, int64_t key);
   void release_level(BookSide& book, int64_t key, uint32_t page_index);
 
@@ -252,49 +278,63 @@ inline void OrderBooks::release_level(BookSide& book, int64_t key, uint32_t page
   if (key == book.best_key) update_best_level(book);
 }
 
-inline void OrderBooks::insert(const Order& order, OrderIndex& position_list) {
+inline void OrderBooks::attach(OrderIndex index) {
+  Order& order = orders_[index];
   BookSide& book = books_[order.market][order.side];
   const int64_t key = get_key(order);
-  const uint32_t page_index = find_or_add_page(book, key);
-  book.best_page = key > book.best_key ? page_index : book.best_page;
+  order.page = find_or_add_page(book, key);
+  book.best_page = key > book.best_key ? order.page : book.best_page;
   book.best_key = std::max(book.best_key, key);
-  Page& page = pages_[page_index];
+  Page& page = pages_[order.page];
   page.occupied |= 1U << get_level_slot(key);
   Level& level = page.levels[get_level_slot(key)];
-
-  const OrderIndex index = orders_.add(order);
-  Order& stored = orders_[index];
-  stored.page = page_index;
-  stored.previous_in_level = level.last;
-  stored.next_in_level = no_index;
+  order.previous_in_level = level.last;
+  order.next_in_level = no_index;
   (level.last == no_index ? level.first : orders_[level.last].next_in_level) = index;
   level.last = index;
-  level.total_size += order.size;
-
-  stored.previous_in_position = no_index;
-  stored.next_in_position = position_list;
-  if (position_list != no_index) orders_[position_list].previous_in_position = index;
-  position_list = index;
-
-  const size_t hash = compute_hash({order.account, order.client_order_id});
-  shards_[get_shard(hash)].insert(static_cast<uint32_t>(hash), index);
 }
 
-inline void OrderBooks::remove(OrderIndex index, OrderIndex& position_list) {
-  const Order& order = orders_[index];
+inline void OrderBooks::detach(OrderIndex index) {
+  Order& order = orders_[index];
   const int64_t key = get_key(order);
   Level& level = pages_[order.page].levels[get_level_slot(key)];
-  level.total_size -= order.size;
   (level.first == index ? level.first : orders_[order.previous_in_level].next_in_level) = order.next_in_level;
   (level.last == index ? level.last : orders_[order.next_in_level].previous_in_level) = order.previous_in_level;
   if (level.first == no_index) release_level(books_[order.market][order.side], key, order.page);
+  order.page = no_index;
+}
 
-  (position_list == index ? position_list : orders_[order.previous_in_position].next_in_position) =
-      order.next_in_position;
+inline void OrderBooks::link(OrderIndex index, OrderList& list) {
+  Order& order = orders_[index];
+  order.previous_in_position = no_index;
+  order.next_in_position = list.first;
+  if (list.first != no_index) orders_[list.first].previous_in_position = index;
+  list.first = index;
+  ++list.count;
+}
+
+inline void OrderBooks::unlink(OrderIndex index, OrderList& list) {
+  const Order& order = orders_[index];
+  (list.first == index ? list.first : orders_[order.previous_in_position].next_in_position) = order.next_in_position;
   if (order.next_in_position != no_index) {
     orders_[order.next_in_position].previous_in_position = order.previous_in_position;
   }
+  --list.count;
+}
 
+inline OrderIndex OrderBooks::insert_detached(const Order& order, OrderList& list) {
+  const OrderIndex index = orders_.add(order);
+  orders_[index].generation = list.generation;
+  link(index, list);
+  const size_t hash = compute_hash({order.account, order.client_order_id});
+  shards_[get_shard(hash)].insert(static_cast<uint32_t>(hash), index);
+  return index;
+}
+
+inline void OrderBooks::remove(OrderIndex index, OrderList& list) {
+  const Order& order = orders_[index];
+  if (order.page != no_index) detach(index);
+  unlink(index, list);
   const size_t hash = compute_hash({order.account, order.client_order_id});
   shards_[get_shard(hash)].erase(static_cast<uint32_t>(hash), index);
   orders_.release(index);

@@ -51,7 +51,7 @@ class ComparedBook {
  private:
   Side side_;
   OrderBooks books_;
-  OrderIndex position_list_ = no_index;
+  OrderList position_list_;
   ClientOrderId last_id_ = 0;
   std::set<std::pair<int64_t, ClientOrderId>> expected_;
 };

@@ -1,6 +1,9 @@
 #include "exchange/order_entry.hpp"
 
-#include "exchange/margin.hpp"
+#include "exchange/bulk_cancel.hpp"
+#include "exchange/collateral.hpp"
+#include "exchange/dead_man_switch.hpp"
+#include "exchange/market_state.hpp"
 #include "exchange/matching.hpp"
 #include "exchange/open_orders.hpp"
 
@@ -46,25 +49,33 @@ Entry make_entry(State& state, AccountIndex index, const PlaceOrder& order) {
   taker.limit_price = price;
   taker.remaining_size = order.size.value;
   taker.reduce_only = order.reduce_only;
-  taker.steps_left = std::max(state.match_steps_left, guaranteed_match_steps_per_order);
+  const bool is_crossing = state.books.is_crossing(order.market, order.side, price) &&
+                           find_open_match(state, order.market, get_opposite(order.side), price) != no_index;
+  if (is_crossing) taker.steps_left = compute_step_limit(state, account, state.budget.match_steps);
   return {market,
           account,
           account.positions.find_or_add(order.market),
           taker,
           is_immediate ? TimeInForce::ioc : order.time_in_force,
-          state.books.is_crossing(order.market, order.side, price)};
+          is_crossing};
+}
+
+// Whether the order can only close a position, even if the account's other orders on its side fill first.
+bool is_closing(const Entry& entry, int64_t replaced_size) {
+  const Taker& taker = entry.taker;
+  const int64_t lots =
+      taker.reduce_only ? 1 : entry.position.open_size[taker.side] - replaced_size + taker.remaining_size;
+  return lots <= entry.position.get_closable_lots(taker.side);
 }
 
 // `replaced_size` is the open size that a modify gives back. Requires the order's notional to be within `max_notional`.
 TradingResult check_margin(const State& state, const Entry& entry, int64_t replaced_size) {
   const auto& [market, account, position, taker, time_in_force, is_crossing] = entry;
-  const int64_t closable = position.get_closable_lots(taker.side);
-  if (taker.reduce_only) return closable > 0 ? TradingResult() : refuse(TradingRefusal::reduce_only_would_increase);
-
   // An order that can only close needs no margin at entry: each of its fills is checked.
-  const int64_t open_size = position.open_size[taker.side] - replaced_size + taker.remaining_size;
-  if (open_size <= closable) return {};
+  if (is_closing(entry, replaced_size)) return {};
+  if (taker.reduce_only) return refuse(TradingRefusal::reduce_only_would_increase);
 
+  const int64_t open_size = position.open_size[taker.side] - replaced_size + taker.remaining_size;
   const int64_t notional = taker.limit_price * market.parameters.tick_lot_value * taker.remaining_size;
   if (notional < market.parameters.min_notional.value) return refuse(TradingRefusal::below_min_notional);
   const int64_t old_exposure = position.get_exposure();
@@ -88,7 +99,7 @@ TradingResult check_margin(const State& state, const Entry& entry, int64_t repla
 TradingResult check_entry(State& state, const Entry& entry, int64_t replaced_size) {
   const Market& market = entry.market;
   const Taker& taker = entry.taker;
-  if (!market.is_fresh(state.time_ms)) return refuse(TradingRefusal::stale_oracle);
+  TUVALO_TRY(check_market_open(state, market, is_closing(entry, replaced_size)));
   if (get_sign(taker.side) * (taker.limit_price - market.band_limit[taker.side]) > 0) {
     return refuse(TradingRefusal::outside_price_band);
   }
@@ -98,16 +109,15 @@ TradingResult check_entry(State& state, const Entry& entry, int64_t replaced_siz
   if (entry.time_in_force == TimeInForce::post_only && entry.is_crossing) {
     return refuse(TradingRefusal::post_only_would_cross);
   }
-  if (entry.time_in_force == TimeInForce::fok && !can_fill_completely(state, market, taker)) {
-    return refuse(TradingRefusal::fill_or_kill_unfilled);
-  }
-  return {};
+  return entry.time_in_force == TimeInForce::fok ? check_fill_or_kill(state, market, taker) : TradingResult();
 }
 
 TradingResult check_new_entry(State& state, const Entry& entry) {
-  if (can_rest(entry.time_in_force) && (entry.account.resting_order_count >= max_resting_orders_per_account ||
-                                        state.books.get_order_count() >= max_resting_orders)) {
-    return refuse(TradingRefusal::too_many_orders);
+  if (can_rest(entry.time_in_force)) {
+    const uint32_t order_count = entry.account.resting_order_count;
+    if (order_count >= max_resting_orders_per_account) return refuse(TradingRefusal::too_many_orders);
+    TUVALO_TRY(
+        check_table_entry(state, entry.account, order_count, state.books.get_order_count(), shared_resting_orders));
   }
   return check_entry(state, entry, 0);
 }
@@ -124,6 +134,7 @@ void execute_entry(State& state, Entry& entry, int64_t filled_size) {
     // A copy, so that the entry of an order that only rests never needs an address.
     Taker matched = taker;
     const std::optional<CancelReason> reason = match(state, entry.market, matched);
+    charge_steps(state, entry.account, taker.steps_left - matched.steps_left, state.budget.match_steps);
     taker.remaining_size = matched.remaining_size;
     if (reason) return cancel_remainder(*reason);
     if (taker.remaining_size == 0) return;
@@ -135,19 +146,26 @@ void execute_entry(State& state, Entry& entry, int64_t filled_size) {
                      entry.market.id, taker.side, entry.time_in_force == TimeInForce::post_only, taker.reduce_only});
 }
 
+// If so, the sender cannot have seen a mark at which the order would wait, and its trigger price is a mistake.
+bool was_due_at_every_recent_mark(const Market& market, const PlaceOrder& order) {
+  return is_trigger_due(order, market.get_mark()) &&
+         std::ranges::all_of(market.recent_marks, [&](const MarkRange& range) {
+           return is_trigger_due(order, get_trigger_direction(order) == Side::buy ? range.low : range.high);
+         });
+}
+
 [[gnu::noinline]] TradingResult place_trigger_order(State& state, AccountIndex account, const PlaceOrder& order) {
   const Market& market = state.markets[order.market];
-  if (state.accounts[account].trigger_count >= max_triggers_per_account || state.triggers.size() >= max_triggers) {
+  Account& owner = state.accounts[account];
+  if (owner.trigger_count >= max_triggers_per_account || owner.cancelled_trigger_count > max_triggers_per_account) {
     return refuse(TradingRefusal::too_many_orders);
   }
-  if (!market.is_fresh(state.time_ms)) return refuse(TradingRefusal::stale_oracle);
-  if (get_sign(get_trigger_direction(order)) * (market.get_mark() - order.trigger_price.value) >= 0) {
-    return refuse(TradingRefusal::would_trigger_immediately);
-  }
-  // Trigger orders reserve no margin, so without this check empty accounts could fill the shared table for free.
-  if (!order.reduce_only || state.accounts[account].positions.find_or_add(order.market).size == 0) {
-    if (get_cross_margins(state, state.accounts[account]).equity <= 0)
-      return refuse(TradingRefusal::insufficient_margin);
+  TUVALO_TRY(check_table_entry(state, owner, owner.trigger_count, state.triggers.size(), shared_triggers));
+  const Position& position = owner.positions.find_or_add(order.market);
+  TUVALO_TRY(check_market_open(state, market, order.reduce_only && position.get_closable_lots(order.side) > 0));
+  if (was_due_at_every_recent_mark(market, order)) return refuse(TradingRefusal::would_trigger_immediately);
+  if ((!order.reduce_only || position.size == 0) && get_cross_margins(state, owner).equity <= 0) {
+    return refuse(TradingRefusal::insufficient_margin);
   }
   add_trigger_order(state, account, {order, state.trigger_sequence++});
   state.emit(account, protocol::OrderAcceptedEvent{order});
@@ -156,16 +174,29 @@ void execute_entry(State& state, Entry& entry, int64_t filled_size) {
 
 TradingResult place_plain_order(State& state, AccountIndex account, const PlaceOrder& order) {
   Entry entry = make_entry(state, account, order);
+  if (can_rest(entry.time_in_force) && has_fired_switch(state, account, order.market)) {
+    return refuse(TradingRefusal::dead_man_switch_fired);
+  }
   TUVALO_TRY(check_new_entry(state, entry));
   state.emit(account, protocol::OrderAcceptedEvent{order});
   execute_entry(state, entry, 0);
   return {};
 }
 
-const PlaceOrder* find_trigger_order(const State& state, const OrderKey& key) {
-  if (state.accounts[key.account].trigger_count == 0) return nullptr;
+// Returns `no_index` unless the order rests in `market`.
+OrderIndex find_open_order(const State& state, const OrderKey& key, MarketId market) {
+  const OrderIndex index = state.books.find_order(key);
+  if (index == no_index || state.books[index].market != market || is_cancelled(state, state.books[index]))
+    return no_index;
+  return index;
+}
+
+// Also finds a cancelled order that awaits removal.
+const TriggerOrder* find_trigger_order(const State& state, const OrderKey& key) {
+  const Account& account = state.accounts[key.account];
+  if (account.trigger_count + account.cancelled_trigger_count == 0) return nullptr;
   const auto entry = state.triggers.find(key);
-  return entry == state.triggers.end() ? nullptr : &entry->second.order;
+  return entry == state.triggers.end() ? nullptr : &entry->second;
 }
 
 [[gnu::noinline]] void block_id(State& state, const OrderKey& key) {
@@ -175,16 +206,11 @@ const PlaceOrder* find_trigger_order(const State& state, const OrderKey& key) {
   state.blocked_id_queue.push_back({key, state.height});
 }
 
-void fire_trigger(State& state, OrderKey key) {
-  const PlaceOrder order = remove_trigger_order(state, key);
-  state.emit(key.account, protocol::OrderTriggeredEvent{order.client_order_id, order.market});
-  Entry entry = make_entry(state, key.account, order);
-  if (const TradingResult result = check_new_entry(state, entry)) {
-    execute_entry(state, entry, 0);
-  } else {
-    state.emit(key.account, protocol::OrderCancelledEvent{order.client_order_id, order.market,
-                                                          CancelReason::trigger_refused, order.size, result.error()});
-  }
+size_t count_remembered_runs(const State& state, Account& account) {
+  if (state.is_version_1()) return remembered_id_runs;
+  const size_t recent_count = account.used_ids.count_recent_insert(state.height / recent_period_blocks);
+  const size_t backed_count = base_id_runs + get_collateral(state, account) / collateral_per_id_run;
+  return std::min(std::max(recent_count, backed_count), remembered_id_runs);
 }
 
 TradingResult check_price(const Market& market, Price price) {
@@ -194,8 +220,11 @@ TradingResult check_price(const Market& market, Price price) {
 
 }  // namespace
 
-TradingResult check_order_fields(const Market& market, const PlaceOrder& order) {
-  if (order.size.value <= 0) return refuse(TradingRefusal::invalid_size);
+TradingResult check_order_fields(const State& state, const PlaceOrder& order) {
+  const Market& market = state.markets[order.market];
+  if (order.size.value <= 0 && (!closes_whole_position(order) || state.is_version_1())) {
+    return refuse(TradingRefusal::invalid_size);
+  }
   if (order.size.value > max_size) return refuse(TradingRefusal::overflow);
   if (order.type == OrderType::limit) {
     TUVALO_TRY(check_price(market, order.price));
@@ -208,7 +237,7 @@ TradingResult check_order_fields(const Market& market, const PlaceOrder& order) 
 
 // Flattening keeps the entry and each check's result in registers (journal/exchange-speed.md).
 [[gnu::flatten]] TradingResult apply_action(State& state, AccountIndex account, const PlaceOrder& action) {
-  TUVALO_TRY(check_order_fields(state.markets[action.market], action));
+  TUVALO_TRY(check_order_fields(state, action));
   Account& owner = state.accounts[account];
   const OrderKey key{account, action.client_order_id};
   // An order can stay open after its id was forgotten.
@@ -221,18 +250,20 @@ TradingResult check_order_fields(const Market& market, const PlaceOrder& order) 
   }
   TUVALO_TRY(action.trigger == TriggerType::none ? place_plain_order(state, account, action)
                                                  : place_trigger_order(state, account, action));
-  owner.used_ids.insert(action.client_order_id);
+  owner.used_ids.insert(action.client_order_id, count_remembered_runs(state, owner));
+  // Each order adds its own removal to the budget, so removal keeps up with any rate of placement.
+  ++state.budget.bulk_cancels;
   return {};
 }
 
 [[gnu::flatten]] TradingResult apply_action(State& state, AccountIndex account, const protocol::ModifyOrder& action) {
-  const OrderIndex index = state.books.find_order({account, action.client_order_id});
-  if (index == no_index || state.books[index].market != action.market) return refuse(TradingRefusal::unknown_order);
+  const OrderIndex index = find_open_order(state, {account, action.client_order_id}, action.market);
+  if (index == no_index) return refuse(TradingRefusal::unknown_order);
   const Order old_order = state.books[index];
   PlaceOrder order = describe_order(old_order);
   order.price = action.price;
   order.size = action.size;
-  TUVALO_TRY(check_order_fields(state.markets[action.market], order));
+  TUVALO_TRY(check_order_fields(state, order));
 
   const protocol::OrderModifiedEvent event{action.client_order_id, action.market, action.price, action.size};
   if (action.price.value == old_order.price && action.size.value < old_order.size) {
@@ -249,8 +280,8 @@ TradingResult check_order_fields(const Market& market, const PlaceOrder& order) 
 }
 
 TradingResult apply_action(State& state, AccountIndex account, const protocol::AmendOrder& action) {
-  const OrderIndex index = state.books.find_order({account, action.client_order_id});
-  if (index == no_index || state.books[index].market != action.market) return refuse(TradingRefusal::unknown_order);
+  const OrderIndex index = find_open_order(state, {account, action.client_order_id}, action.market);
+  if (index == no_index) return refuse(TradingRefusal::unknown_order);
   const Order& order = state.books[index];
   if (action.total_size && action.total_size->value <= 0) return refuse(TradingRefusal::invalid_size);
   const Price price = action.price.value_or(Price(order.price));
@@ -268,12 +299,13 @@ TradingResult apply_action(State& state, AccountIndex account, const protocol::A
 [[gnu::flatten]] TradingResult apply_action(State& state, AccountIndex account, const protocol::CancelOrder& action) {
   const OrderKey key{account, action.client_order_id};
   if (const OrderIndex index = state.books.find_order(key); index != no_index) {
-    if (state.books[index].market != action.market) return refuse(TradingRefusal::unknown_order);
+    const Order& order = state.books[index];
+    if (order.market != action.market || is_cancelled(state, order)) return refuse(TradingRefusal::unknown_order);
     cancel_resting_order(state, index, CancelReason::requested);
     return {};
   }
-  if (const PlaceOrder* order = find_trigger_order(state, key)) {
-    if (order->market != action.market) return refuse(TradingRefusal::unknown_order);
+  if (const TriggerOrder* trigger = find_trigger_order(state, key)) {
+    if (trigger->order.market != action.market || trigger->cancel_reason) return refuse(TradingRefusal::unknown_order);
     cancel_trigger_order(state, key, CancelReason::requested);
     return {};
   }
@@ -283,7 +315,11 @@ TradingResult apply_action(State& state, AccountIndex account, const protocol::A
 }
 
 TradingResult apply_action(State& state, AccountIndex account, const protocol::CancelAll& action) {
+  Account& owner = state.accounts[account];
+  const uint32_t order_count = owner.resting_order_count + owner.trigger_count;
   cancel_orders(state, account, {action.market, action.scope}, CancelReason::cancel_all);
+  // Every trigger order was visited, whether or not it was cancelled.
+  state.get_block_work(owner).total += order_count - owner.resting_order_count;
   return {};
 }
 
@@ -295,20 +331,21 @@ void expire_blocked_ids(State& state) {
   }
 }
 
-void fire_triggers(State& state) {
-  if (state.triggers.empty()) return;
-  int64_t triggers_left = triggers_per_block;
-  // The first market rotates, so that one market's backlog cannot starve another.
-  for (size_t offset = 0; offset < state.markets.size(); ++offset) {
-    const Market& market = state.markets[(state.height + offset) % state.markets.size()];
-    if (!market.is_fresh(state.time_ms)) continue;
-    for (const Side direction : both_sides) {
-      const TriggerIndex& index = state.trigger_indexes[market.id][direction];
-      while (!index.empty() && index.begin()->first.first <= get_sign(direction) * market.get_mark()) {
-        if (triggers_left-- == 0 || state.match_steps_left <= 0) return;
-        fire_trigger(state, index.begin()->second);
-      }
-    }
+void fire_trigger(State& state, OrderKey key) {
+  if (state.accounts[key.account].cancelled_trigger_count > 0) {
+    if (const auto reason = state.triggers.at(key).cancel_reason) return cancel_trigger_order(state, key, *reason);
+  }
+  PlaceOrder order = remove_trigger_order(state, key).order;
+  if (closes_whole_position(order)) {
+    order.size = Size(state.accounts[key.account].positions.find_or_add(order.market).get_closable_lots(order.side));
+  }
+  state.emit(key.account, protocol::OrderTriggeredEvent{order.client_order_id, order.market});
+  Entry entry = make_entry(state, key.account, order);
+  if (const TradingResult result = check_new_entry(state, entry)) {
+    execute_entry(state, entry, 0);
+  } else {
+    state.emit(key.account, protocol::OrderCancelledEvent{order.client_order_id, order.market,
+                                                          CancelReason::trigger_refused, order.size, result.error()});
   }
 }
 

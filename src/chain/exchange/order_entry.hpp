@@ -6,8 +6,8 @@
 
 namespace tuvalo::exchange {
 
-// The checks that need no account and no mark.
-[[nodiscard]] TradingResult check_order_fields(const Market& market, const protocol::PlaceOrder& order);
+// The checks that need no account and no mark. Requires an existing market.
+[[nodiscard]] TradingResult check_order_fields(const State& state, const protocol::PlaceOrder& order);
 
 // These require an existing account and market.
 [[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::PlaceOrder& action);
@@ -17,7 +17,8 @@ namespace tuvalo::exchange {
 [[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::CancelAll& action);
 
 void expire_blocked_ids(State& state);
-void fire_triggers(State& state);
+// Removes a trigger order and enters it as a plain order. One that was cancelled only gets its event.
+void fire_trigger(State& state, OrderKey key);
 
 // The order as its owner would place it now.
 protocol::PlaceOrder describe_order(const Order& order);

@@ -82,7 +82,9 @@ void prefetch_actions(const State& state, std::span<const PendingAction> actions
   for (const Order* order : orders) state.books.prefetch_neighbors(*order);
   for (const Target& target : batch.get_placements()) {
     const Position* position = target.account->positions.find(target.market);
-    if (position != nullptr && position->plain_orders != no_index) prefetch_line(&state.books[position->plain_orders]);
+    if (position != nullptr && position->plain_orders.count > 0) {
+      prefetch_line(&state.books[position->plain_orders.first]);
+    }
   }
 }
 

@@ -1,6 +1,6 @@
 #include "exchange/review.hpp"
 
-#include "exchange/margin.hpp"
+#include "exchange/collateral.hpp"
 #include "exchange/prefetch.hpp"
 
 namespace tuvalo::exchange {
@@ -99,7 +99,7 @@ bool discover_accounts(State& state, Market& market, Side side, int64_t& work) {
     const AccountIndex owner = index.extract(index.begin()).value().second;
     Account& account = state.accounts[owner];
     account.positions.find(market.id)->review_level = no_level;
-    if (std::exchange(account.discovery_block, state.block_count) == state.block_count) continue;
+    if (std::exchange(state.get_block_work(account).is_discovered, true)) continue;
     const Assessment assessment = assess_account(state, account);
     work -= assessment.position_count;
     if (assessment.priority) {
@@ -127,6 +127,7 @@ void drain_review_queue(State& state) {
       state.queue_review(index);
     } else {
       index_account(state, index, assessment);
+      cancel_unbacked_orders(state, index);
     }
   }
 }

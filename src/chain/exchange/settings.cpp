@@ -1,7 +1,6 @@
 #include "exchange/settings.hpp"
 
-#include "exchange/margin.hpp"
-#include "exchange/open_orders.hpp"
+#include "exchange/collateral.hpp"
 
 namespace tuvalo::exchange {
 namespace {
@@ -16,6 +15,12 @@ bool is_requirement_met(const Margins& before, const Margins& after) {
   return after.initial <= before.initial || after.equity >= after.initial;
 }
 
+// Settings are an entry from the first change of either in a market.
+TradingResult check_settings_backing(const State& state, Account& account, const Position& position) {
+  if (position.has_settings()) return {};
+  return check_backing(state, account, std::ranges::count_if(account.positions, &Position::has_settings));
+}
+
 }  // namespace
 
 TradingResult apply_action(State& state, AccountIndex account, const protocol::SetLeverage& action) {
@@ -24,6 +29,7 @@ TradingResult apply_action(State& state, AccountIndex account, const protocol::S
     return refuse(TradingRefusal::invalid_leverage);
   Account& owner = state.accounts[account];
   Position& position = owner.positions.find_or_add(action.market);
+  TUVALO_TRY(check_settings_backing(state, owner, position));
   Position changed = position;
   changed.leverage = action.leverage;
 
@@ -45,6 +51,7 @@ TradingResult apply_action(State& state, AccountIndex account, const protocol::S
   if (position.mode != action.mode && (position.size != 0 || position.has_orders())) {
     return refuse(TradingRefusal::position_or_orders_open);
   }
+  if (position.mode != action.mode) TUVALO_TRY(check_settings_backing(state, state.accounts[account], position));
   position.mode = action.mode;
   emit_settings(state, account, position);
   return {};
@@ -60,40 +67,17 @@ TradingResult apply_action(State& state, AccountIndex account, const protocol::T
     return refuse(TradingRefusal::no_isolated_position);
   }
   if (amount < 0 && !market.is_fresh(state.time_ms)) return refuse(TradingRefusal::stale_oracle);
-  const Wide available = amount > 0 ? TUVALO_TRY(compute_withdrawable(state, owner))
-                                    : compute_free_equity(compute_position_margins(market, *position),
-                                                          multiply(position->get_lots(), market.lot_value));
-  if (std::max(amount, -amount) > available) return refuse(TradingRefusal::insufficient_margin);
+  const WithdrawalLimit limit =
+      amount > 0 ? compute_withdrawal_limit(state, owner)
+                 : WithdrawalLimit{compute_free_equity(compute_position_margins(market, *position),
+                                                       multiply(position->get_lots(), market.lot_value))};
+  if (std::max(amount, -amount) > limit.amount) return refuse(limit.refusal);
 
-  position->isolated_margin += amount;
+  owner.set_isolated_margin(*position, position->isolated_margin + amount);
   add_cash(owner, -amount);
   state.queue_review(account);
   emit_settings(state, account, *position);
   return {};
-}
-
-TradingResult apply_action(State& state, AccountIndex account, const protocol::SetDeadManSwitch& action) {
-  if (action.timeout_ms != 0 && action.timeout_ms < min_dead_man_timeout_ms)
-    return refuse(TradingRefusal::invalid_timeout);
-  const DeadManKey key{account, action.market};
-  if (const auto entry = state.dead_man_deadlines_ms.extract(key)) state.dead_man_queue.erase({entry.mapped(), key});
-  if (action.timeout_ms != 0) {
-    state.dead_man_deadlines_ms.emplace(key, state.time_ms + action.timeout_ms);
-    state.dead_man_queue.emplace(state.time_ms + action.timeout_ms, key);
-  }
-  return {};
-}
-
-void fire_dead_man_switches(State& state) {
-  auto& queue = state.dead_man_queue;
-  for (int64_t work = dead_man_cancels_per_block;
-       work > 0 && !queue.empty() && queue.begin()->first <= state.time_ms;) {
-    const DeadManKey key = queue.extract(queue.begin()).value().second;
-    state.dead_man_deadlines_ms.erase(key);
-    // Stop orders stay: they protect the positions of a trader who has lost the connection.
-    work -= 1 + cancel_orders(state, key.first, {key.second, protocol::CancelScope::resting},
-                              CancelReason::dead_man_switch);
-  }
 }
 
 }  // namespace tuvalo::exchange

@@ -1,6 +1,6 @@
 #include "exchange/settlement.hpp"
 
-#include "exchange/open_orders.hpp"
+#include "exchange/bulk_cancel.hpp"
 
 namespace tuvalo::exchange {
 namespace {
@@ -23,19 +23,26 @@ void settle_funding(State& state, const Market& market, const TradeParty& party)
 }
 
 // Returns true if the position closed or reversed.
-bool store_position(Market& market, AccountIndex account, Position& position, const Position& after) {
+bool store_position(Market& market, AccountIndex account, Account& owner, const Position& after) {
+  Position& position = *owner.positions.find(market.id);
   const bool has_ended = position.size != 0 && multiply(position.size, after.size) <= 0;
   if (has_ended) {
     market.holders[position.get_side()].erase(account);
-    market.review_index[position.get_side()].erase({std::exchange(position.review_level, no_level), account});
+    --owner.open_position_count;
+    if (position.review_level != no_level) {
+      market.review_index[position.get_side()].erase({std::exchange(position.review_level, no_level), account});
+    }
     position.is_liquidating = false;
   }
-  if (after.size != 0 && (has_ended || position.size == 0)) market.holders[after.get_side()].insert(account);
+  if (after.size != 0 && (has_ended || position.size == 0)) {
+    market.holders[after.get_side()].insert(account);
+    ++owner.open_position_count;
+  }
   market.open_interest += after.get_closable_lots(Side::sell) - position.get_closable_lots(Side::sell);
   position.size = after.size;
   position.cost = after.cost;
   position.funding_index = after.funding_index;
-  position.isolated_margin = after.isolated_margin;
+  if (position.is_isolated()) owner.set_isolated_margin(position, after.isolated_margin);
   position.open_size = after.open_size;
   return has_ended;
 }
@@ -58,7 +65,7 @@ bool settle_fill(State& state, Market& market, const TradeParty& party) {
                                  Money(terms.fee), Money(party.outcome.realized_pnl - terms.fee),
                                  Size(after.position.size), Money(std::abs(after.position.cost))});
   state.queue_review(party.account);
-  return store_position(market, party.account, *account.positions.find(market.id), after.position);
+  return store_position(market, party.account, account, after.position);
 }
 
 void write_off_deficit(State& state, Market& market, AccountIndex index) {
@@ -72,7 +79,7 @@ void write_off_deficit(State& state, Market& market, AccountIndex index) {
   transfer_to_insurance(state, market, -covered);
   state.treasury.bad_debt += deficit - covered;
   if (position.is_isolated()) {
-    position.isolated_margin = 0;
+    account.set_isolated_margin(position, 0);
   } else {
     add_cash(account, deficit);
   }

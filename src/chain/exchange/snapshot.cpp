@@ -1,5 +1,6 @@
 #include "exchange/snapshot.hpp"
 
+#include "exchange/bulk_cancel.hpp"
 #include "exchange/funding.hpp"
 #include "exchange/open_orders.hpp"
 #include "exchange/order_entry.hpp"
@@ -8,7 +9,6 @@
 namespace tuvalo::exchange {
 namespace {
 
-constexpr uint16_t format_version = 1;
 // No reachable amount comes near these, and no computation on amounts within them overflows.
 constexpr Wide max_stored_money = Wide{1} << 90;
 constexpr Wide max_funding_index = Wide{1} << 100;
@@ -17,8 +17,59 @@ constexpr Wide max_exact_funding = Wide{1} << 120;
 bool is_within(Wide value, Wide low, Wide high) { return value >= low && value <= high; }
 bool is_within(Wide value, Wide magnitude) { return is_within(value, -magnitude, magnitude); }
 
-void encode_account(Encoder& encoder, const Account& account) {
-  encoder.write(account.cash, account.liquidation_priority, account.is_liquidating, account.used_ids);
+bool is_ranked_before(const ScoredAccount& left, const ScoredAccount& right) { return right < left; }
+
+void encode_market(Encoder& encoder, const State& state, const Market& market) {
+  encoder.write(market);
+  for (DeleverageRanking ranking : market.rankings.values) {
+    // The layout of a heap depends on its history. A descending array is canonical, and is a heap too.
+    std::ranges::sort(ranking.heap, is_ranked_before);
+    if (state.is_version_1()) {
+      std::vector<AccountIndex> accounts(ranking.heap.size());
+      std::ranges::transform(ranking.heap, accounts.rbegin(), &ScoredAccount::account);
+      encoder.write(accounts, ranking.time_ms);
+    } else {
+      encoder.write(ranking);
+    }
+  }
+  if (!state.is_version_1()) encoder.write(market.status.state, market.recent_marks);
+}
+
+// Calls `visit(account, position, list)` for each list of open orders whose order must be encoded.
+void visit_order_lists(auto& state, auto&& visit) {
+  for (AccountIndex account = 0; account < state.accounts.get_count(); ++account) {
+    if (state.accounts[account].resting_order_count < 2) continue;
+    for (auto& position : state.accounts[account].positions) {
+      for (auto* list : {&position.plain_orders, &position.reduce_only_orders}) {
+        if (list->count >= 2) visit(account, position, *list);
+      }
+    }
+  }
+}
+
+// The part of the state that version 1 does not have.
+void encode_deferred_work(Encoder& encoder, const State& state) {
+  encoder.write(state.fired_switch_heights, state.next_removal_account, state.interrupted_liquidation,
+                state.ranking_equities);
+  visit_order_lists(state, [&](AccountIndex /*account*/, const Position& /*position*/, const OrderList& list) {
+    state.books.visit_list(list,
+                           [&](OrderIndex /*index*/, const Order& order) { encoder.write(order.client_order_id); });
+  });
+  for (const auto& [account, lists] : state.cancelled_orders) {
+    for (const CancelledList& list : lists) {
+      encoder.write(true, account, state.books[list.orders.first].market, list.reason, list.orders.count);
+      state.books.visit_list(list.orders, [&](OrderIndex /*index*/, const Order& order) {
+        encoder.write(order.client_order_id, order.size);
+      });
+    }
+  }
+  encoder.write(false);
+  for (const auto& [key, trigger] : state.triggers) encoder.write(trigger.cancel_reason);
+}
+
+void encode_account(Encoder& encoder, const State& state, const Account& account) {
+  encoder.write(account.cash, account.liquidation_priority, account.is_liquidating);
+  account.used_ids.encode_to(encoder, state.is_version_1());
   encoder.write(static_cast<uint16_t>(
       std::count_if(account.positions.begin(), account.positions.end(), std::mem_fn(&Position::has_encoded_state))));
   for (const Position& position : account.positions) {
@@ -32,7 +83,10 @@ class StateDecoder {
   StateDecoder(Decoder& decoder, State& state) : decoder_(decoder), state_(state) {}
 
   void decode() {
-    check(decoder_.read<uint16_t>() == format_version, "the exchange state has an unknown format version");
+    const auto version = decoder_.read<uint16_t>();
+    check(is_within(version, protocol::first_protocol_version, protocol::latest_protocol_version),
+          "the exchange state has an unknown format version");
+    state_.version = static_cast<protocol::ProtocolVersion>(version);
     decoder_.read(state_.height, state_.time_ms, state_.funding_sample_time_ms, state_.trigger_sequence,
                   state_.discovery_wait_blocks, state_.treasury);
     check(state_.funding_sample_time_ms <= state_.time_ms && is_treasury_valid(),
@@ -46,6 +100,7 @@ class StateDecoder {
     decode_dead_man_switches();
     repeat([&] { decode_blocked_id(); });
     repeat([&] { decode_queued_review(); });
+    if (decoder_.is_valid() && !state_.is_version_1()) decode_deferred_work();
     if (decoder_.is_valid()) check_totals();
   }
 
@@ -69,8 +124,26 @@ class StateDecoder {
            is_within(treasury.bad_debt, 0, max_stored_money) && is_within(treasury.funding_remainder, 0, ppb_scale - 1);
   }
 
+  void decode_ranking(DeleverageRanking& ranking) {
+    if (state_.is_version_1()) {
+      // Only the order was stored, the first to close last.
+      for (const AccountIndex account : decoder_.read<std::vector<AccountIndex>>()) {
+        ranking.heap.push_back({std::ssize(ranking.heap), account});
+      }
+      std::ranges::reverse(ranking.heap);
+      decoder_.read(ranking.time_ms);
+    } else {
+      decoder_.read(ranking);
+    }
+    check(std::ranges::is_sorted(ranking.heap, is_ranked_before), "a deleveraging ranking is not sorted");
+  }
+
   void decode_market() {
     auto market = decoder_.read<Market>();
+    for (DeleverageRanking& ranking : market.rankings.values) decode_ranking(ranking);
+    if (!state_.is_version_1()) decoder_.read(market.status.state, market.recent_marks);
+    for (const MarkRange& range : market.recent_marks)
+      check(range.low > 0 && range.high >= 0, "a recent mark is negative");
     const bool is_valid =
         state_.markets.size() < max_market_count && validate_market_parameters(market.parameters) &&
         is_within(market.get_mark(), 0, max_lot_value / market.parameters.tick_lot_value) &&
@@ -85,7 +158,8 @@ class StateDecoder {
   void decode_account() {
     const AccountIndex index = state_.accounts.add({});
     Account& account = state_.accounts[index];
-    decoder_.read(account.cash, account.liquidation_priority, account.is_liquidating, account.used_ids);
+    decoder_.read(account.cash, account.liquidation_priority, account.is_liquidating);
+    account.used_ids.decode_from(decoder_, state_.is_version_1());
     check(is_within(account.cash, max_stored_money), "an account's cash is out of range");
     if (account.liquidation_priority != no_level) state_.liquidation_queue.emplace(account.liquidation_priority, index);
     int previous_market = -1;
@@ -93,8 +167,11 @@ class StateDecoder {
       const auto position = decoder_.read<Position>();
       if (!check(position.market > previous_market && is_position_valid(position), "a position is invalid")) return;
       previous_market = position.market;
-      account.positions.find_or_add(position.market) = position;
+      Position& stored = account.positions.find_or_add(position.market);
+      account.set_isolated_margin(stored, position.isolated_margin);
+      stored = position;
       if (position.size == 0) continue;
+      ++account.open_position_count;
       Market& market = state_.markets[position.market];
       net_sizes_[position.market] += position.size;
       market.open_interest += position.get_closable_lots(Side::sell);
@@ -120,9 +197,9 @@ class StateDecoder {
   }
 
   bool is_order_valid(const Market& market, const Order& order) const {
-    return has_account(order.account) && check_order_fields(market, describe_order(order)) && order.filled_size >= 0 &&
+    return has_account(order.account) && check_order_fields(state_, describe_order(order)) && order.filled_size >= 0 &&
            market.get_notional(order.price, order.size) <= max_notional && market.get_mark() > 0 &&
-           state_.books.get_order_count() < max_resting_orders &&
+           state_.books.get_order_count() < 2 * shared_resting_orders &&
            state_.books.find_order({order.account, order.client_order_id}) == no_index &&
            !state_.books.is_crossing(market.id, order.side, order.price);
   }
@@ -148,11 +225,12 @@ class StateDecoder {
   void decode_triggers() {
     for (const auto& [key, trigger] : decoder_.read<decltype(State::triggers)>()) {
       const protocol::PlaceOrder& order = trigger.order;
-      const bool is_valid =
-          has_account(key.account) && has_market(order.market) && key.client_order_id == order.client_order_id &&
-          order.trigger != protocol::TriggerType::none && check_order_fields(state_.markets[order.market], order) &&
-          trigger.sequence < state_.trigger_sequence && state_.books.find_order(key) == no_index &&
-          trigger_sequences_.insert(trigger.sequence).second;
+      const bool is_valid = has_account(key.account) && has_market(order.market) &&
+                            key.client_order_id == order.client_order_id &&
+                            order.trigger != protocol::TriggerType::none && check_order_fields(state_, order) &&
+                            state_.accounts[key.account].trigger_count < max_triggers_per_account * 3 &&
+                            trigger.sequence < state_.trigger_sequence && state_.books.find_order(key) == no_index &&
+                            trigger_sequences_.insert(trigger.sequence).second;
       if (!check(is_valid, "a trigger order is invalid")) return;
       add_trigger_order(state_, key.account, trigger);
     }
@@ -184,13 +262,62 @@ class StateDecoder {
     }
   }
 
+  void decode_deferred_work() {
+    decoder_.read(state_.fired_switch_heights, state_.next_removal_account, state_.interrupted_liquidation,
+                  state_.ranking_equities);
+    check(!state_.interrupted_liquidation || has_account(*state_.interrupted_liquidation),
+          "the interrupted liquidation names an unknown account");
+    visit_order_lists(state_, [&](AccountIndex account, const Position& position, OrderList& list) {
+      decode_list_order(account, position, list);
+    });
+    while (decoder_.read<bool>()) decode_cancelled_list();
+    for (auto& [key, trigger] : state_.triggers) {
+      if (const auto reason = decoder_.read<std::optional<CancelReason>>()) {
+        mark_trigger_cancelled(state_, key.account, trigger, *reason);
+      }
+    }
+  }
+
+  void decode_list_order(AccountIndex account, const Position& position, OrderList& list) {
+    std::vector<OrderIndex> indexes(list.count);
+    for (OrderIndex& index : indexes) {
+      index = state_.books.find_order({account, decoder_.read<ClientOrderId>()});
+      const bool is_member = index != no_index && state_.books[index].market == position.market &&
+                             &position.get_order_list(state_.books[index].reduce_only) == &list;
+      if (!check(is_member, "an order list names an order that is not in it")) return;
+    }
+    std::for_each(indexes.rbegin(), indexes.rend(), [&](OrderIndex index) { state_.books.move_to_front(index, list); });
+    std::ranges::sort(indexes);
+    check(std::ranges::adjacent_find(indexes) == indexes.end(), "an order list names an order twice");
+  }
+
+  void decode_cancelled_list() {
+    Order order;
+    CancelledList list;
+    std::vector<std::pair<ClientOrderId, int64_t>> orders;
+    decoder_.read(order.account, order.market, list.reason, orders);
+    const auto& earlier = state_.cancelled_orders;
+    const bool is_valid = has_account(order.account) && has_market(order.market) && !orders.empty() &&
+                          (earlier.empty() || earlier.rbegin()->first <= order.account);
+    if (!check(is_valid, "a list of cancelled orders is invalid")) return;
+    for (; !orders.empty(); orders.pop_back()) {
+      std::tie(order.client_order_id, order.size) = orders.back();
+      const OrderKey key{order.account, order.client_order_id};
+      const bool is_new = state_.books.find_order(key) == no_index && !state_.triggers.contains(key);
+      if (!check(is_new && is_within(order.size, 1, max_size), "a cancelled order is invalid")) return;
+      state_.books.insert_detached(order, list.orders);
+    }
+    queue_cancelled_list(state_, order.account, state_.accounts[order.account].positions.find_or_add(order.market),
+                         list);
+  }
+
   void check_totals() {
     for (const Market& market : state_.markets) {
       check(net_sizes_[market.id] == 0, "a market's positions do not sum to zero");
       for (const Side side : both_sides) {
-        check(
-            std::ranges::all_of(market.rankings[side].accounts, [&](AccountIndex index) { return has_account(index); }),
-            "a deleveraging ranking names an unknown account");
+        check(std::ranges::all_of(market.rankings[side].heap,
+                                  [&](const ScoredAccount& entry) { return has_account(entry.account); }),
+              "a deleveraging ranking names an unknown account");
       }
     }
     const Totals totals = compute_totals(state_);
@@ -210,20 +337,24 @@ Bytes encode_state(const State& state) {
   Bytes bytes;
   bytes.reserve(size_t{192} * state.accounts.get_count() + size_t{40} * state.books.get_order_count());
   Encoder encoder(bytes);
-  encoder.write(format_version, state.height, state.time_ms, state.funding_sample_time_ms, state.trigger_sequence,
-                state.discovery_wait_blocks, state.treasury, state.markets, state.accounts.get_count());
+  encoder.write(uint16_t{state.version}, state.height, state.time_ms, state.funding_sample_time_ms,
+                state.trigger_sequence, state.discovery_wait_blocks, state.treasury,
+                static_cast<uint32_t>(state.markets.size()));
+  for (const Market& market : state.markets) encode_market(encoder, state, market);
+  encoder.write(state.accounts.get_count());
   for (AccountIndex index = 0; index < state.accounts.get_count(); ++index)
-    encode_account(encoder, state.accounts[index]);
+    encode_account(encoder, state, state.accounts[index]);
   for (const Market& market : state.markets) {
     for (const Side side : both_sides) {
       state.books.visit_orders(market.id, side, [&](const Order& order) {
-        encoder.write(true, order);
+        if (!is_cancelled(state, order)) encoder.write(true, order);
         return true;
       });
       encoder.write(false);
     }
   }
   encoder.write(state.triggers, state.dead_man_deadlines_ms, state.blocked_id_queue, state.review_queue);
+  if (!state.is_version_1()) encode_deferred_work(encoder, state);
   return bytes;
 }
 

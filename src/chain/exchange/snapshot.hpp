@@ -1,5 +1,6 @@
 // The canonical encoding of the state. It holds nothing derived, such as pool indexes, caches or hash table order, so
 // it is the same on every host and after a round trip, and a decoded state behaves exactly like the original.
+// Its format is that of the protocol version of the last block.
 #pragma once
 
 #include "exchange/state.hpp"

@@ -1,7 +1,9 @@
 // The whole state of the exchange, shared by the modules of this library and hidden from all others.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
+#include <list>
 
 #include "exchange/account.hpp"
 #include "exchange/market.hpp"
@@ -20,6 +22,14 @@ struct TriggerOrder {
   protocol::PlaceOrder order;
   uint64_t sequence = 0;
   TUVALO_FIELDS(order, sequence)
+
+  std::optional<CancelReason> cancel_reason{};  // Present while a cancelled order awaits removal.
+};
+
+// Resting orders that were cancelled together and await removal.
+struct CancelledList {
+  OrderList orders;
+  CancelReason reason = CancelReason::cancel_all;
 };
 
 // One market's trigger orders for one direction of the mark (`Side::buy` is upward), in the order in which they fire:
@@ -51,6 +61,17 @@ struct Treasury {
   }
 };
 
+// The work that the current block can still do.
+struct BlockBudget {
+  int64_t match_steps = order_match_steps_per_block;  // Refilled for triggers, and again for liquidations.
+  int64_t fill_or_kill_steps = fill_or_kill_steps_per_block;
+  int64_t trigger_steps = trigger_steps_per_block;
+  int64_t bulk_cancels = bulk_cancels_per_block;
+  int64_t liquidation_work = liquidation_work_per_block;
+
+  bool can_liquidate() const { return match_steps > 0 && liquidation_work > 0; }
+};
+
 struct State {
   protocol::ProtocolVersion version = protocol::first_protocol_version;
   uint64_t height = 0;
@@ -67,6 +88,14 @@ struct State {
   std::deque<BlockedId> blocked_id_queue;
   std::deque<AccountIndex> review_queue;  // Accounts whose review levels may be unsafe.
 
+  // These keep their defaults in version 1.
+  absl::btree_map<DeadManKey, uint64_t> fired_switch_heights;
+  // Has an entry for each account with cancelled resting or trigger orders that await removal. Oldest list first.
+  absl::btree_map<AccountIndex, std::list<CancelledList>> cancelled_orders;
+  AccountIndex next_removal_account = 0;
+  std::optional<AccountIndex> interrupted_liquidation;
+  std::vector<int64_t> ranking_equities;  // By account, or `no_level`. See get_ranking_equity().
+
   // Derived from the above.
   std::vector<BySide<TriggerIndex>> trigger_indexes;
   absl::btree_set<std::pair<uint64_t, DeadManKey>> dead_man_queue;
@@ -75,9 +104,20 @@ struct State {
 
   // Not encoded, and without effect across blocks.
   uint64_t valuation_epoch = 1;  // Advances whenever a mark, a funding index or a parameter changes.
-  uint64_t block_count = 1;
-  int64_t match_steps_left = order_match_steps_per_block;
+  uint32_t block_count = 1;
+  BlockBudget budget;
   std::vector<AccountEvent> events;
+
+  // Every rule that differs in blocks of protocol version 1 is selected by a call to this function.
+  bool is_version_1() const { return version == 1; }
+
+  // Version 1 checks the liquidation work only between accounts.
+  bool can_continue_liquidation() const { return is_version_1() ? budget.match_steps > 0 : budget.can_liquidate(); }
+
+  BlockWork& get_block_work(Account& account) const {
+    if (account.work.block != block_count) account.work = {block_count};
+    return account.work;
+  }
 
   template <class Event>
   void emit(AccountIndex account, const Event& event) {

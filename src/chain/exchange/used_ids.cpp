@@ -2,8 +2,6 @@
 
 #include <boost/container/static_vector.hpp>
 
-#include "exchange/limits.hpp"
-
 namespace tuvalo::exchange {
 namespace {
 
@@ -11,15 +9,36 @@ namespace {
 constexpr uint64_t max_counter_distance = 256;
 constexpr size_t max_run_count = 2 * remembered_id_runs;
 
+// Unsigned LEB128.
+void append_varint(Bytes& bytes, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) bytes.push_back(static_cast<uint8_t>(value | 0x80));
+  bytes.push_back(static_cast<uint8_t>(value));
+}
+
+uint64_t read_varint(Decoder& decoder) {
+  uint64_t value = 0;
+  for (int shift = 0;; shift += 7) {
+    const auto byte = decoder.read<uint8_t>();
+    if ((shift > 0 && byte == 0) || (shift == 63 && byte > 1)) {
+      decoder.fail("a variable-length integer is not canonical");
+      return 0;
+    }
+    value |= uint64_t{byte & 0x7fU} << shift;
+    if (byte < 0x80) return value;
+  }
+}
+
 }  // namespace
 
 UsedIds::UsedIds(const UsedIds& other)
     : runs_(other.runs_),
       buffer_(other.buffer_ ? std::make_unique<Buffer>(*other.buffer_) : nullptr),
       buffered_count_(other.buffered_count_),
+      recent_period_(other.recent_period_),
+      recent_counts_(other.recent_counts_),
       insert_count_(other.insert_count_) {}
 
-void UsedIds::insert(protocol::ClientOrderId id) {
+void UsedIds::insert(protocol::ClientOrderId id, size_t remembered_count) {
   ++insert_count_;
   if (!buffer_ && (runs_.empty() || id - runs_.back().last + max_counter_distance <= 2 * max_counter_distance)) {
     insert_into_runs(id);
@@ -31,12 +50,13 @@ void UsedIds::insert(protocol::ClientOrderId id) {
     const bool is_counting = buffered_count_ == 1 && buffer_->ids[0] + 1 == id && id > runs_.back().last;
     buffer_->ids[buffered_count_++] = id;
     // An id adds at most one run, so the limit can be reached only by the last id of a batch.
-    if (!is_counting && buffered_count_ < buffer_capacity && runs_.size() + buffered_count_ < max_run_count) return;
+    if (!is_counting && buffered_count_ < buffer_capacity && runs_.size() + buffered_count_ < 2 * remembered_count)
+      return;
     runs_ = compute_merged_runs();
     buffer_.reset();
     buffered_count_ = 0;
   }
-  if (runs_.size() == max_run_count) forget_older_runs();
+  if (runs_.size() >= 2 * remembered_count) forget_older_runs(remembered_count);
 }
 
 void UsedIds::insert_into_runs(protocol::ClientOrderId id) {
@@ -76,27 +96,49 @@ UsedIds::Runs UsedIds::compute_merged_runs() const {
   return merged;
 }
 
-void UsedIds::forget_older_runs() {
-  std::array<uint64_t, max_run_count> inserts{};
-  std::ranges::transform(runs_, inserts.begin(), &Run::last_insert);
-  std::ranges::nth_element(inserts, inserts.begin() + remembered_id_runs - 1);
-  const auto is_older = [&](const Run& run) { return run.last_insert <= inserts[remembered_id_runs - 1]; };
+void UsedIds::forget_older_runs(size_t remembered_count) {
+  boost::container::static_vector<uint64_t, max_run_count> inserts;
+  for (const Run& run : runs_) inserts.push_back(run.last_insert);
+  const auto newest_forgotten = inserts.end() - static_cast<ptrdiff_t>(remembered_count) - 1;
+  std::nth_element(inserts.begin(), newest_forgotten, inserts.end());
+  const auto is_older = [&](const Run& run) { return run.last_insert <= *newest_forgotten; };
   runs_.erase(std::remove_if(runs_.begin(), runs_.end(), is_older), runs_.end());
+  if (runs_.capacity() > 4 * remembered_count) runs_.shrink_to_fit();
 }
 
-void UsedIds::encode_to(Encoder& encoder) const {
+void UsedIds::encode_to(Encoder& encoder, bool is_version_1) const {
   const auto write_runs = [&](const Runs& runs) {
     encoder.write(insert_count_, static_cast<uint32_t>(runs.size()));
-    for (const Run& run : runs) encoder.write(run);
+    if (is_version_1) {
+      for (const Run& run : runs) encoder.write(run);
+      return;
+    }
+    Bytes bytes;
+    bytes.reserve(8 * runs.size());
+    uint64_t previous_id = 0;
+    for (const Run& run : runs) {
+      append_varint(bytes, run.first - std::exchange(previous_id, run.last));
+      append_varint(bytes, run.last - run.first);
+      append_varint(bytes, insert_count_ - run.last_insert);
+    }
+    encoder.write_bytes(bytes);
+    encoder.write(recent_period_, recent_counts_);
   };
   buffer_ ? write_runs(compute_merged_runs()) : write_runs(runs_);
 }
 
-void UsedIds::decode_from(Decoder& decoder) {
+void UsedIds::decode_from(Decoder& decoder, bool is_version_1) {
   *this = {};
-  std::vector<Run> runs;
-  decoder.read(insert_count_, runs);
-  runs_.assign(runs.begin(), runs.end());
+  decoder.read(insert_count_);
+  for (auto count = decoder.read<uint32_t>(); count > 0 && decoder.is_valid(); --count) {
+    if (is_version_1) {
+      runs_.push_back(decoder.read<Run>());
+      continue;
+    }
+    const uint64_t first = (runs_.empty() ? 0 : runs_.back().last) + read_varint(decoder);
+    runs_.push_back({first, first + read_varint(decoder), insert_count_ - read_varint(decoder)});
+  }
+  if (!is_version_1) decoder.read(recent_period_, recent_counts_);
   if (runs_.size() >= max_run_count) decoder.fail("an account has too many id runs");
   for (size_t index = 0; index < runs_.size(); ++index) {
     const Run& run = runs_[index];

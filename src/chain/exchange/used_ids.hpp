@@ -1,12 +1,13 @@
 // The client order ids that one account has used, in bounded memory, as runs of consecutive ids.
-// It remembers at least the `remembered_id_runs` most recently extended runs and never reports an unused id as used:
-// every id of an account that counts up, and the last 1,024 of an account that draws them at random.
+// It remembers the most recently extended runs and never reports an unused id as used: every id of an account that
+// counts up, and the latest ids of an account that draws them at random.
 // Scattered ids are buffered and merged into the runs in batches. No answer and no encoding depends on when.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
 #include <memory>
 
+#include "exchange/limits.hpp"
 #include "exchange/pool.hpp"
 #include "protocol/trading.hpp"
 
@@ -26,8 +27,16 @@ class UsedIds {
     const Run& run = runs_[find_run(id)];
     return id - run.first <= run.last - run.first || (buffer_ && is_buffered(id));
   }
-  // Requires that `id` is unused.
-  void insert(protocol::ClientOrderId id);
+  // Requires that `id` is unused. At twice `remembered_count` runs, all but the latest `remembered_count` are
+  // forgotten.
+  void insert(protocol::ClientOrderId id, size_t remembered_count = remembered_id_runs);
+  // Counts one insert in `period`, and returns the inserts counted in it and in the previous period.
+  size_t count_recent_insert(uint64_t period) {
+    const auto distance = static_cast<uint16_t>(period - std::exchange(recent_period_, static_cast<uint16_t>(period)));
+    if (distance != 0) recent_counts_ = {0, distance == 1 ? recent_counts_[0] : uint16_t{0}};
+    if (recent_counts_[0] < remembered_id_runs) ++recent_counts_[0];
+    return size_t{recent_counts_[0]} + recent_counts_[1];
+  }
 
   // Prefetches the highest run, which is all that ascending ids read, and the used lines of the buffer.
   void prefetch() const {
@@ -37,8 +46,9 @@ class UsedIds {
     prefetch_line(&buffer_->ids[buffered_count_]);
   }
 
-  void encode_to(Encoder& encoder) const;
-  void decode_from(Decoder& decoder);
+  // Version 1 has 24 bytes per run. Later versions have variable-length differences, about 5 bytes for timestamps.
+  void encode_to(Encoder& encoder, bool is_version_1 = false) const;
+  void decode_from(Decoder& decoder, bool is_version_1 = false);
 
  private:
   struct Run {
@@ -89,11 +99,13 @@ class UsedIds {
 
   void insert_into_runs(protocol::ClientOrderId id);
   Runs compute_merged_runs() const;
-  void forget_older_runs();
+  void forget_older_runs(size_t remembered_count);
 
   Runs runs_;                       // Ascending, neither overlapping nor adjacent. Not empty while ids are buffered.
   std::unique_ptr<Buffer> buffer_;  // Null while no id is buffered.
-  size_t buffered_count_ = 0;       // Below `buffer_capacity`.
+  uint16_t buffered_count_ = 0;     // Below `buffer_capacity`.
+  uint16_t recent_period_ = 0;
+  std::array<uint16_t, 2> recent_counts_{};  // Of `recent_period_`, then the previous period.
   uint64_t insert_count_ = 0;
 };
 

@@ -1,6 +1,6 @@
 #include "exchange/views.hpp"
 
-#include "exchange/margin.hpp"
+#include "exchange/collateral.hpp"
 #include "exchange/open_orders.hpp"
 #include "exchange/order_entry.hpp"
 #include "exchange/settings.hpp"
@@ -60,7 +60,7 @@ protocol::AccountView make_account_summary(const State& state, AccountIndex acco
       saturate_money(cross.equity),
       saturate_money(cross.initial),
       saturate_money(cross.maintenance),
-      saturate_money(state.treasury.bad_debt > 0 ? 0 : compute_withdrawable(state, owner).value_or(0))};
+      saturate_money(state.treasury.bad_debt > 0 ? 0 : compute_withdrawal_limit(state, owner).amount)};
   for (const Position& position : owner.positions) {
     if (!position.is_unused())
       view.positions.push_back(make_position_view(state.markets[position.market], position, cross));
@@ -71,13 +71,15 @@ protocol::AccountView make_account_summary(const State& state, AccountIndex acco
 std::vector<protocol::OpenOrderView> list_open_orders(const State& state, AccountIndex account) {
   std::vector<protocol::OpenOrderView> orders;
   for (const Position& position : state.accounts[account].positions) {
-    for (OrderIndex index : {position.plain_orders, position.reduce_only_orders}) {
-      for (; index != no_index; index = state.books[index].next_in_position) {
-        orders.push_back({describe_order(state.books[index]), Size(state.books[index].filled_size)});
-      }
+    for (const bool reduce_only : {false, true}) {
+      state.books.visit_list(position.get_order_list(reduce_only), [&](OrderIndex /*index*/, const Order& order) {
+        orders.push_back({describe_order(order), Size(order.filled_size)});
+      });
     }
   }
-  visit_trigger_orders(state, account, [&](const protocol::PlaceOrder& order) { orders.push_back({order, Size(0)}); });
+  visit_trigger_orders(state, account, [&](const TriggerOrder& trigger) {
+    if (!trigger.cancel_reason) orders.push_back({trigger.order, Size(0)});
+  });
   std::ranges::sort(orders, {}, [](const protocol::OpenOrderView& view) { return view.order.client_order_id; });
   return orders;
 }

@@ -134,7 +134,7 @@ TEST(Generator, CascadeLiquidatesAndDeleveragesAtEverySize) {
 TEST(Generator, CascadeHasTheSameStateHashEverywhere) {
   const ReplayReport report = replay({Profile::cascade, 2'000, 20, 1, 10'000'000, {{0, 10'000}}});
   EXPECT_GE(report.refusal_counts.size(), 3);
-  EXPECT_EQ(to_hex(report.state_hash), "dacdcfd0ff5d64d6b45bb42f3d0cb0837b61cb9e085fb12c7799e26d3381f363");
+  EXPECT_EQ(to_hex(report.state_hash), "04252bf3fe9dd940091be0309b8f34801402ad9226eea010feb5861eb2cc1710");
 }
 
 TEST(Generator, InvalidOptionsAreNamed) {

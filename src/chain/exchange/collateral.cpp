@@ -1,0 +1,76 @@
+#include "exchange/collateral.hpp"
+
+#include "exchange/bulk_cancel.hpp"
+
+namespace tuvalo::exchange {
+
+// The shares sum to half of `shared_size`, so no set of accounts can take another account's.
+int64_t compute_reserved_entries(const State& state, Account& account, size_t table_size, uint32_t shared_size) {
+  if (state.is_version_1() || table_size >= size_t{2} * shared_size) return 0;
+  const int64_t collateral = get_collateral(state, account);
+  const Wide total = std::max<Wide>({state.treasury.net_deposits, collateral, 1});
+  return base_reserved_entries + static_cast<int64_t>(multiply(collateral, shared_size / 2) / total);
+}
+
+void cancel_unbacked_orders(State& state, AccountIndex index) {
+  if (state.is_version_1()) return;
+  Account& account = state.accounts[index];
+  const int64_t limit = 4 * (base_entries + get_collateral(state, account) / collateral_per_entry);
+  if (account.resting_order_count > limit) {
+    cancel_orders(state, index, {.scope = protocol::CancelScope::resting}, CancelReason::insufficient_collateral);
+  }
+  if (account.trigger_count > limit) {
+    cancel_orders(state, index, {.scope = protocol::CancelScope::triggers}, CancelReason::insufficient_collateral);
+  }
+}
+
+WithdrawalLimit compute_withdrawal_limit(const State& state, const Account& account) {
+  Wide notional = 0;
+  Wide stale_notional = 0;
+  for (const Position& position : account.positions) {
+    if (position.size == 0 || position.is_isolated()) continue;
+    const Market& market = state.markets[position.market];
+    const Wide position_notional = multiply(position.get_lots(), market.lot_value);
+    notional += position_notional;
+    if (!market.is_fresh(state.time_ms)) stale_notional += position_notional;
+  }
+  const Margins cross = compute_cross_margins(state, account);
+  const Wide free_equity = std::max<Wide>(compute_free_equity(cross, notional) - stale_notional, 0);
+  const auto refusal = stale_notional > 0 ? TradingRefusal::stale_oracle : TradingRefusal::insufficient_margin;
+  if (state.is_version_1()) return {stale_notional > 0 ? 0 : free_equity, refusal};
+
+  const int64_t entry_count = std::max<int64_t>({account.resting_order_count, account.trigger_count, base_entries});
+  const int64_t free_collateral =
+      std::max<int64_t>(compute_collateral(account, cross) - (entry_count - base_entries) * collateral_per_entry, 0);
+  if (free_collateral < std::min<Wide>(free_equity, max_money / 2))
+    return {free_collateral, TradingRefusal::insufficient_collateral};
+  return {free_equity, refusal};
+}
+
+namespace {
+
+int64_t compute_account_steps_left(const State& state, Account& account) {
+  if (state.is_version_1()) return 0;
+  const int64_t step_count =
+      std::min(base_account_steps + get_collateral(state, account) / collateral_per_account_step, max_account_steps);
+  return std::max<int64_t>(step_count - state.get_block_work(account).account_steps, 0);
+}
+
+}  // namespace
+
+int64_t compute_step_limit(const State& state, Account& account, int64_t shared_steps) {
+  return std::max(
+      compute_account_steps_left(state, account) + std::max<int64_t>(shared_steps, 0),
+      state.is_version_1() ? version_1::guaranteed_match_steps_per_order : guaranteed_match_steps_per_order);
+}
+
+void charge_steps(State& state, Account& account, int64_t step_count, int64_t& shared_steps) {
+  const int64_t own_steps = std::min(step_count, compute_account_steps_left(state, account));
+  BlockWork& work = state.get_block_work(account);
+  work.account_steps += own_steps;
+  work.total += step_count;
+  shared_steps -= step_count - own_steps;
+  state.budget.trigger_steps -= step_count;
+}
+
+}  // namespace tuvalo::exchange

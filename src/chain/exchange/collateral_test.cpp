@@ -1,0 +1,192 @@
+// No account's work or state takes another's share, and a block's work is bounded.
+#include "exchange/collateral.hpp"
+
+#include "exchange/assertions_testing.hpp"
+
+namespace tuvalo::exchange {
+namespace {
+
+using namespace protocol;
+
+class Work : public VenueTest {
+ public:
+  const MarketId market = add_market(make_test_market(), 100);
+  const MarketId other_market = add_market(make_test_market("OTHERUSDC"), 100);
+  const AccountIndex maker = add_account(to_usd(100'000'000));
+
+  // Applies `make_action()` until it is refused for lack of collateral, and returns the number of successes.
+  int count_backed(AccountIndex account, auto&& make_action) {
+    for (int count = 0;; ++count) {
+      const std::string_view result = apply(account, make_action());
+      if (result != "ok") return result == "insufficient_collateral" ? count : -1;
+    }
+  }
+
+  int place_reduce_only_orders(AccountIndex account) {
+    return count_backed(account, [&] {
+      PlaceOrder order = make_order(-1, 1'000);
+      order.reduce_only = true;
+      return order;
+    });
+  }
+
+  // More stops than two blocks can fire, all due at 99 in `market`.
+  void add_trigger_backlog() {
+    for (int index = 0; index < 40; ++index) {
+      const AccountIndex account = add_account(to_usd(1'000));
+      for (int count = 0; count < 256; ++count) ASSERT_EQ(apply(account, make_stop(-1, 99)), "ok");
+    }
+  }
+};
+
+TEST_F(Work, RefusedFillOrKillOrdersStarveNeitherStopsNorOtherOrders) {
+  const AccountIndex sender = add_account(to_usd(100'000));
+  const AccountIndex holder = add_account(to_usd(1'000));
+  const AccountIndex taker = add_account(to_usd(100'000));
+  for (int count = 0; count < 5'000; ++count) place(maker, -1, 100);
+  trade(holder, maker, 10, 100, other_market);
+  place(maker, 10, 98, other_market);
+  ASSERT_EQ(apply(holder, make_stop(-10, 99, other_market)), "ok");
+  advance_block();
+
+  set_price(99, other_market);
+  EXPECT_EQ(apply(sender, make_fill_or_kill(5'001, 100)), "fill_or_kill_unfilled");
+  EXPECT_EQ(exchange.get_block_work(sender), 5'001);
+  for (int count = 0; count < 100; ++count) EXPECT_NE(apply(sender, make_fill_or_kill(5'001, 100)), "ok");
+  EXPECT_EQ(apply(sender, make_fill_or_kill(100, 100)), "work_limit");
+  EXPECT_LT(exchange.get_block_work(sender), 20'000);
+  EXPECT_EQ(apply(taker, make_fill_or_kill(200, 100)), "ok");
+  place(taker, 4'000, 100);
+  EXPECT_EQ(get_position(taker), 4'200);
+  advance_block();
+  EXPECT_EQ(get_position(holder, other_market), 0);
+  EXPECT_EQ(exchange.get_block_work(sender), 0);
+}
+
+TEST_F(Work, SweepThatUsesTheSharedStepsLeavesOthersTheirOwn) {
+  const AccountIndex taker = add_account(to_usd(10'000));
+  for (int count = 0; count < 70'000; ++count) place(maker, -1, 100);
+  place(add_account(to_usd(10'000'000)), 70'000, 100);
+  place(taker, 500, 100);
+  EXPECT_EQ(get_position(taker), 464);
+}
+
+TEST_F(Work, TriggerBacklogDelaysNoOtherMarket) {
+  add_trigger_backlog();
+  for (const int64_t price : {99, 98}) {
+    ASSERT_EQ(apply(maker, make_stop(-1, price, other_market)), "ok");
+    for (const MarketId id : {market, other_market}) set_price(price, id);
+    EXPECT_EQ(finish_block<OrderTriggeredEvent>(maker).size(), 1);
+  }
+}
+
+TEST_F(Work, DelayedStopFiresBeforeItsAccountIsLiquidated) {
+  add_trigger_backlog();
+  const AccountIndex holder = add_account(to_usd(100));
+  trade(holder, maker, 10, 100);
+  ASSERT_EQ(apply(holder, make_stop(-10, 95)), "ok");
+  place(maker, 10, 94);
+  set_price(94);
+  EXPECT_THAT(finish_block<LiquidationEvent>(), testing::IsEmpty());
+  EXPECT_EQ(exchange.get_balance(holder), to_usd(40));
+}
+
+TEST_F(Work, OrderDoesNotFillWhileItsExpiredSwitchWaits) {
+  for (int count = 0; count < 40'000; ++count)
+    ASSERT_EQ(apply(exchange.add_account(), SetDeadManSwitch{{}, 100}), "ok");
+  place(maker, -1, 100);
+  ASSERT_EQ(apply(maker, SetDeadManSwitch{{}, 101}), "ok");
+  advance_block(200);
+  place(add_account(to_usd(100)), 1, 100);
+  EXPECT_EQ(get_position(maker), 0);
+  EXPECT_EQ(finish_block<OrderCancelledEvent>(maker).at(0).reason, CancelReason::dead_man_switch);
+}
+
+TEST_F(Work, RankingSpansBlocksAndSnapshots) {
+  const AccountIndex bankrupt = add_account(to_usd(10));
+  const AccountIndex most_leveraged = add_account(to_usd(20));
+  trade(bankrupt, most_leveraged, 1, 100);
+  for (int count = 0; count < 70'000; ++count) trade(maker, add_account(to_usd(100)), 1, 100);
+  for (int block = 0; block < 20; ++block) advance_block();
+  set_price(80);
+  EXPECT_EQ(finish_block<LiquidationEvent>().size(), 1);
+  EXPECT_EQ(get_position(bankrupt), 1);
+  for (int block = 0; block < 70'000 / liquidation_work_per_block; ++block) {
+    exchange = decode<Exchange>(encode(exchange)).value();
+    advance_block();
+  }
+  EXPECT_EQ(get_position(bankrupt), 0);
+  EXPECT_EQ(exchange.get_balance(most_leveraged), to_usd(30));
+}
+
+TEST_F(Work, OrdersAndTriggersNeedCollateral) {
+  const AccountIndex account = add_account(to_usd(50));
+  trade(account, maker, 1, 100);
+  EXPECT_EQ(exchange.get_collateral(account), to_usd(50));
+  EXPECT_EQ(place_reduce_only_orders(account), 66);
+  EXPECT_EQ(count_backed(account, [&] { return make_stop(-1, 50); }), 66);
+  EXPECT_EQ(describe(exchange.withdraw(account, to_usd(1))), "insufficient_collateral");
+  ASSERT_EQ(apply(account, CancelAll{}), "ok");
+  EXPECT_EQ(describe(exchange.withdraw(account, to_usd(40))), "ok");
+}
+
+TEST_F(Work, CollateralThatIsTradedAwayBacksNothing) {
+  const AccountIndex account = add_account(to_usd(2'000));
+  trade(account, maker, 1, 100);
+  EXPECT_EQ(place_reduce_only_orders(account), 2'016);
+  for (ClientOrderId id = last_id - 1'000; id < last_id; ++id) ASSERT_EQ(apply(account, CancelOrder{id}), "ok");
+  advance_block();
+  trade(account, maker, 19, 100, other_market);
+  place(maker, 19, 1, other_market);
+  set_price(1, other_market);
+  ASSERT_EQ(apply(account, make_fill_or_kill(-19, 1, other_market)), "ok");
+  EXPECT_THAT(finish_block<OrderCancelledEvent>(account),
+              testing::AllOf(
+                  testing::SizeIs(1'016),
+                  testing::Each(testing::Field(&OrderCancelledEvent::reason, CancelReason::insufficient_collateral))));
+}
+
+TEST_F(Work, SettingsAndSwitchesNeedCollateral) {
+  for (int index = 0; index < 30; ++index) add_market(make_test_market(fmt::format("M{}", index)), 100);
+  for (const auto& [account, expected] :
+       {std::pair(exchange.add_account(), 2), std::pair(add_account(to_usd(5)), 21)}) {
+    MarketId next = 0;
+    EXPECT_EQ(count_backed(account, [&] { return SetLeverage{next++, 5}; }), expected);
+    EXPECT_EQ(apply(account, SetMarginMode{next, MarginMode::isolated}), "insufficient_collateral");
+    EXPECT_EQ(apply(account, SetMarginMode{0, MarginMode::isolated}), "ok");
+    next = 0;
+    EXPECT_EQ(count_backed(account, [&] { return SetDeadManSwitch{next++, 1'000}; }), expected);
+    EXPECT_EQ(apply(account, SetDeadManSwitch{0, 2'000}), "ok");
+  }
+}
+
+TEST_F(Work, IdsWithGapsKeepLittleStateAndTheLatestStayUsed) {
+  const AccountIndex account = add_account(to_usd(10'000));
+  const size_t old_size = encode(exchange).size();
+  const auto use_ids = [&](int count, int expected_count, bool is_one_per_block) {
+    std::vector<PlaceOrder> orders;
+    for (int index = 0; index < count; ++index, last_id += 999) {
+      orders.push_back(make_order(1, 90));
+      orders.back().time_in_force = TimeInForce::ioc;
+      ASSERT_EQ(apply(account, orders.back()), "ok");
+      ASSERT_EQ(apply(account, orders[std::max(index + 1 - expected_count, 0)]), "duplicate_client_order_id");
+      if (is_one_per_block) advance_block(0);
+    }
+  };
+  use_ids(3'000, 1'024, false);
+  use_ids(2'000, 64, true);
+  EXPECT_LT(encode(exchange).size(), old_size + 1'500);
+}
+
+TEST(Collateral, FullTableStillAdmitsEachAccountsShare) {
+  State state{.version = latest_protocol_version};
+  state.treasury.net_deposits = to_usd(1'000'000).value;
+  Account account{.cash = to_usd(100'000).value};
+  EXPECT_EQ(describe(check_table_entry(state, account, 58, 999, 1'000)), "ok");
+  EXPECT_EQ(describe(check_table_entry(state, account, 57, 1'000, 1'000)), "ok");
+  EXPECT_EQ(describe(check_table_entry(state, account, 58, 1'000, 1'000)), "too_many_orders");
+  EXPECT_EQ(describe(check_table_entry(state, account, 0, 2'000, 1'000)), "too_many_orders");
+}
+
+}  // namespace
+}  // namespace tuvalo::exchange

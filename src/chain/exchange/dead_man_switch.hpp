@@ -1,0 +1,20 @@
+// The dead-man switch: cancels an account's resting orders when the account stops renewing it.
+#pragma once
+
+#include "exchange/state.hpp"
+
+namespace tuvalo::exchange {
+
+// Requires an existing account and market.
+[[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::SetDeadManSwitch& action);
+
+// Fires the expired switches, earliest first, within the block's work.
+void fire_dead_man_switches(State& state);
+
+// Whether a switch that covers `order` has expired and waits for its turn to fire. Such an order must not fill.
+bool has_expired_switch(const State& state, const Order& order);
+
+// Whether a switch that covers `market` fired so recently that an order signed before it can still arrive.
+bool has_fired_switch(const State& state, AccountIndex account, MarketId market);
+
+}  // namespace tuvalo::exchange
