@@ -7,6 +7,10 @@ namespace {
 
 constexpr uint64_t sample_interval_ms = 5'000;
 constexpr uint64_t funding_interval_ms = 3'600'000;
+constexpr Height recent_mark_period_blocks = 64;
+constexpr int64_t block_removal_count = 8'192;
+constexpr int64_t max_undeferred_cancel_count = 4;
+constexpr int64_t unfunded_entry_count = 2;
 constexpr int64_t interest_ppb = 100'000;
 constexpr int64_t max_adjustment_ppb = 500'000;
 
@@ -48,6 +52,33 @@ int64_t settle_funding_rate(Market& market) {
 }
 
 }  // namespace
+
+void ExchangeModel::begin_block(const Block& block) {
+  version = block.get_version();
+  const uint64_t backward_step_ms = time_ms - std::min(time_ms, block.time_ms);
+  time_ms = block.time_ms;
+  removal_budget = block_removal_count;
+  for (Market& market : markets) {
+    market.mark_time_ms -= std::min(backward_step_ms, market.mark_time_ms);
+    auto& marks = market.replaced_marks;
+    while (!marks.empty() && marks.front().first / recent_mark_period_blocks + 1 < height / recent_mark_period_blocks)
+      marks.pop_front();
+  }
+}
+
+void ExchangeModel::set_mark(Market& market, int64_t price) {
+  market.mark_time_ms = time_ms;
+  if (market.mark == price) return;
+  if (market.mark > 0 && version > 1) market.replaced_marks.emplace_back(height, market.mark);
+  market.mark = price;
+  ++mark_version;
+}
+
+bool ExchangeModel::can_back_entry(Account& account, size_t entry_count) const {
+  if (version == 1 || entry_count < unfunded_entry_count) return true;
+  const int64_t collateral = get_collateral(account);
+  return collateral > 0 && std::cmp_less(entry_count, free_entry_count + collateral / one_usd);
+}
 
 void ExchangeModel::touch_account(Account& account) {
   if (!std::exchange(account.is_touched, true)) touched_traders.push_back(account.trader);
@@ -118,12 +149,30 @@ void ExchangeModel::cancel_orders(Account& account, std::optional<MarketId> mark
     }
   }
   std::ranges::sort(ids);
+  const int64_t first_event_index = std::ssize(account.events);
   for (const uint64_t id : std::exchange(ids, {})) cancel_order(account, id, reason);
-  if (scope == CancelScope::resting) return;
   for (const auto& [id, trigger] : account.triggers) {
-    if (is_selected(trigger.order.market, trigger.order.reduce_only)) ids.push_back(id);
+    if (scope != CancelScope::resting && is_selected(trigger.order.market, trigger.order.reduce_only))
+      ids.push_back(id);
   }
   for (const uint64_t id : ids) cancel_trigger(account, id, reason);
+
+  const int64_t cancel_count = std::ssize(account.events) - first_event_index;
+  removal_budget -= cancel_count;
+  if (version == 1 || removal_budget >= 0 || cancel_count <= max_undeferred_cancel_count) return;
+  for (; std::ssize(account.events) > first_event_index; account.events.pop_back()) {
+    const auto& event = std::get<OrderCancelledEvent>(account.events.back());
+    account.deferred_cancels[event.client_order_id] = {event, height};
+  }
+}
+
+bool ExchangeModel::take_deferred_cancel(Account& account, const TradingEvent& event) {
+  const auto* cancel = std::get_if<OrderCancelledEvent>(&event);
+  if (cancel == nullptr) return false;
+  const auto entry = account.deferred_cancels.find(cancel->client_order_id);
+  if (entry == account.deferred_cancels.end() || entry->second.event != *cancel) return false;
+  account.deferred_cancels.erase(entry);
+  return true;
 }
 
 void ExchangeModel::insert_trigger(Account& account, const PlaceOrder& order) {
@@ -138,6 +187,13 @@ PlaceOrder ExchangeModel::remove_trigger(Account& account, uint64_t id) {
   account.triggers.erase(id);
   markets[trigger.order.market].triggers[get_index(trigger.get_direction())].erase(trigger.get_priority());
   return trigger.order;
+}
+
+PlaceOrder ExchangeModel::fire_trigger(Account& account, uint64_t id) {
+  PlaceOrder order = remove_trigger(account, id);
+  if (order.size == 0) order.size = account.positions[order.market].get_closable_size(order.side);
+  emit_event(account, OrderTriggeredEvent{id, order.market});
+  return order;
 }
 
 void ExchangeModel::cancel_trigger(Account& account, uint64_t id, CancelReason reason) {
@@ -175,14 +231,16 @@ void ExchangeModel::apply_fill(Account& account, const PlannedFill& planned) {
 
 std::vector<FundingRate> ExchangeModel::update_funding(uint64_t previous_time_ms) {
   std::vector<FundingRate> rates;
-  if (time_ms / sample_interval_ms == previous_time_ms / sample_interval_ms) return rates;
+  if (time_ms / sample_interval_ms <= previous_time_ms / sample_interval_ms) return rates;
   for (size_t id = 0; id < markets.size(); ++id) {
     Market& market = markets[id];
-    if (time_ms / funding_interval_ms != previous_time_ms / funding_interval_ms && market.premium_count > 0) {
+    const uint64_t hour = time_ms / funding_interval_ms;
+    if (hour != previous_time_ms / funding_interval_ms && market.premium_count > 0 &&
+        std::exchange(market.settled_hour, hour) != hour) {
       rates.push_back({static_cast<MarketId>(id), settle_funding_rate(market)});
       ++mark_version;
     }
-    if (!market.is_fresh(time_ms)) continue;
+    if (!market.is_active(time_ms) || market.premium_count == funding_interval_ms / sample_interval_ms) continue;
     const auto size = static_cast<int64_t>(
         divide_ceiling(market.parameters.impact_notional, market.compute_notional(market.mark, 1)));
     const Int128 impact =

@@ -7,10 +7,13 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <deque>
 
 #include "audit/margin_model.hpp"
 
 namespace tuvalo::audit {
+
+inline constexpr int64_t free_entry_count = 16;  // Each further entry needs 1 USD of collateral.
 
 // The price, negated for a bid, and the time of arrival. The lowest trades first.
 using Priority = std::pair<int64_t, uint64_t>;
@@ -38,6 +41,12 @@ struct TriggerOrder {
   bool is_reached(int64_t mark) const { return get_sign(get_direction()) * (mark - order.trigger_price) >= 0; }
 };
 
+// An order that a bulk cancel has ended. Its event may come at any point of a later update.
+struct DeferredCancel {
+  OrderCancelledEvent event;
+  Height height = 0;
+};
+
 struct Account {
   TraderIndex trader = 0;
   int64_t cash = 0;
@@ -49,12 +58,14 @@ struct Account {
   boost::container::flat_map<uint64_t, TriggerOrder> triggers;
   absl::btree_map<uint64_t, uint64_t> used_id_runs;  // From the first id of a run to its last.
   boost::unordered_flat_set<uint64_t> blocked_ids;
+  boost::unordered_flat_map<uint64_t, DeferredCancel> deferred_cancels;
   Height update_height = 0;    // Of the last block that touched it.
   Height received_height = 0;  // Of the last update in a history.
   Height covered_height = 0;   // A history must hold its updates up to this height. Zero before it appears in one.
 
   // Of the current block.
   bool is_touched = false;
+  int64_t own_step_count = 0;
   std::vector<OrderOutcome> outcomes;
   std::vector<TradingEvent> events;
   std::vector<Withdraw> withdrawals;
@@ -67,6 +78,8 @@ struct Market : MarketRisk {
   std::array<Queue, 2> triggers;  // By direction.
   Int128 premium_sum_ppb = 0;
   int64_t premium_count = 0;
+  uint64_t settled_hour = 0;
+  std::deque<std::pair<Height, int64_t>> replaced_marks{};  // Recent ones, each with the height that replaced it.
 };
 
 // One side of a trade, computed but not yet applied.
@@ -85,6 +98,15 @@ struct ExchangeModel {
   uint64_t time_ms = 0;
   uint64_t mark_version = 1;  // Rises when a mark or a funding index changes.
   uint64_t next_sequence = 0;
+  int64_t removal_budget = 0;  // Bulk cancels beyond this many orders are deferred.
+
+  void begin_block(const Block& block);
+  void set_mark(Market& market, int64_t price);
+  int64_t get_collateral(Account& account) const {
+    return static_cast<int64_t>(std::max<Int128>(get_margin(account).equity, 0));
+  }
+  // Whether the account may add an entry of a kind of which it holds `entry_count`.
+  bool can_back_entry(Account& account, size_t entry_count) const;
 
   void touch_account(Account& account);
   void emit_event(Account& account, const TradingEvent& event);
@@ -100,8 +122,12 @@ struct ExchangeModel {
   // Resting orders and then trigger orders, each in ascending order of id.
   void cancel_orders(Account& account, std::optional<MarketId> market, CancelReason reason,
                      CancelScope scope = CancelScope::all);
+  // Returns whether `event` reports a deferred cancel, which is then no longer awaited.
+  static bool take_deferred_cancel(Account& account, const TradingEvent& event);
   void insert_trigger(Account& account, const PlaceOrder& order);
   PlaceOrder remove_trigger(Account& account, uint64_t id);
+  // Returns the order that is to enter the book.
+  PlaceOrder fire_trigger(Account& account, uint64_t id);
   void cancel_trigger(Account& account, uint64_t id, CancelReason reason);
 
   PlannedFill plan_fill(Exposure exposure, FillEvent terms) const;

@@ -13,7 +13,8 @@ constexpr Height solvency_scan_blocks = 50;
 // An account below two-thirds of maintenance margin must be traded out within this many blocks.
 constexpr Height max_insolvent_blocks = 200;
 
-constexpr int64_t min_withdrawal = 1'000'000;
+constexpr Height max_deferred_cancel_blocks = 200;
+constexpr int64_t min_withdrawal = one_usd;
 
 constexpr size_t scan_thread_count = 4;
 constexpr size_t prefetch_distance = 4;
@@ -38,6 +39,22 @@ void prefetch_accounts(const std::vector<Account>& accounts, std::span<const Exe
     prefetch_bytes(&*account.positions.begin(), account.positions.size() * sizeof(*account.positions.begin()));
   prefetch_bytes(account.outcomes.data(), 2 * sizeof(OrderOutcome));
   prefetch_bytes(account.events.data(), 2 * sizeof(TradingEvent));
+}
+
+AccountUpdate remove_deferred_cancels(Account& account, AccountUpdate update) {
+  std::vector<uint32_t> new_indexes;
+  for (const TradingEvent& event : std::exchange(update.events, {})) {
+    new_indexes.push_back(update.events.size());
+    if (!ExchangeModel::take_deferred_cancel(account, event)) update.events.push_back(event);
+  }
+  new_indexes.push_back(update.events.size());
+  for (OrderOutcome& outcome : update.outcomes) {
+    const size_t end_index = size_t{outcome.first_event_index} + outcome.event_count;
+    if (end_index >= new_indexes.size()) continue;
+    outcome.first_event_index = new_indexes[outcome.first_event_index];
+    outcome.event_count = new_indexes[end_index] - outcome.first_event_index;
+  }
+  return update;
 }
 
 void extend_coverage(Account& account, Height run_last_height) {
@@ -74,11 +91,13 @@ void FillChecker::apply_public_result(const PublishedResult& result) {
     model_.markets.at(market).parameters = parameters;
     ++model_.mark_version;
   }
-  for (const auto& [id, price] : result.public_result.oracle_prices) {
+  for (const auto& [id, state, settlement_price] : result.public_result.market_states) {
     Market& market = model_.markets.at(id);
-    if (std::exchange(market.mark, price) != price) ++model_.mark_version;
-    market.mark_time_ms = model_.time_ms;
+    if (settlement_price != 0) model_.set_mark(market, settlement_price);
+    market.state = state;
+    if (market.is_settled()) market.premium_sum_ppb = market.premium_count = 0;
   }
+  for (const auto& [id, price] : result.public_result.oracle_prices) model_.set_mark(model_.markets.at(id), price);
 }
 
 // Attestations are encrypted, so only the updates show in which block a deposit is credited.
@@ -103,15 +122,7 @@ std::optional<Refusal> FillChecker::apply_withdrawal(Account& account, const Wit
   if (reported_refusal == Refusal(ActionRefusal::withdrawal_queue_full) ||
       reported_refusal == Refusal(TradingRefusal::withdrawals_gated))
     return reported_refusal;
-  const Margin margin = model_.get_margin(account);
-  Int128 notional = 0;
-  for (const auto& [id, position] : account.positions) {
-    const Market& market = model_.markets[id];
-    if (position.size != 0 && !market.is_fresh(model_.time_ms)) return TradingRefusal::stale_oracle;
-    notional += market.compute_notional(market.mark, std::abs(position.size));
-  }
-  if (margin.equity - request.amount < std::max(margin.initial, divide_ceiling(notional, 10)))
-    return TradingRefusal::insufficient_margin;
+  if (const Decision refusal = check_withdrawal(model_, account, request.amount)) return refusal;
   model_.add_cash(account, -request.amount);
   model_.emit_event(account, WithdrawalEvent{-request.amount});
   account.withdrawals.push_back(request);
@@ -178,6 +189,11 @@ FillChecker::Objection FillChecker::find_neglected_account() {
   });
   std::map<TraderIndex, Height> insolvent_since;
   for (Account& account : model_.accounts) {
+    for (const auto& [id, cancel] : account.deferred_cancels) {
+      if (model_.height > cancel.height + max_deferred_cancel_blocks)
+        return fmt::format("trader {} was never told that its order {} ended at height {}", account.trader, id,
+                           cancel.height);
+    }
     const Margin& margin = model_.get_margin(account);
     const auto is_tradable = [&](const auto& entry) {
       return entry.second.size != 0 && model_.markets[entry.first].is_fresh(model_.time_ms);
@@ -195,8 +211,8 @@ FillChecker::Objection FillChecker::find_neglected_account() {
 FillChecker::Objection FillChecker::recompute_block(const PublishedResult& result,
                                                     std::span<const ExecutedOrder> orders,
                                                     std::span<const UpdateRecord* const> updates) {
-  const uint64_t previous_time_ms = std::exchange(model_.time_ms, result.block.time_ms);
-  model_.version = result.block.get_version();
+  const uint64_t previous_time_ms = model_.time_ms;
+  model_.begin_block(result.block);
   matcher_.begin_block();
   apply_public_result(result);
   if (Objection objection = apply_deposits(updates)) return objection;
@@ -208,9 +224,15 @@ FillChecker::Objection FillChecker::recompute_block(const PublishedResult& resul
     return difference;
 
   matcher_.fire_triggers();
+  // No update shows in which order the liquidations use up this budget.
+  model_.removal_budget = 0;
   LiquidationChecker liquidations(model_);
   for (const UpdateRecord* record : updates) {
-    if (const Objection objection = compare_update(get_account(record->trader), record->update, liquidations))
+    Account& account = get_account(record->trader);
+    model_.touch_account(account);
+    std::optional<AccountUpdate> reduced;
+    if (!account.deferred_cancels.empty()) reduced = remove_deferred_cancels(account, record->update);
+    if (const Objection objection = compare_update(account, reduced ? *reduced : record->update, liquidations))
       return fmt::format("for trader {}, {}", record->trader, *objection);
   }
   if (Objection objection = liquidations.check_counterparties()) {
@@ -225,9 +247,11 @@ FillChecker::Objection FillChecker::recompute_block(const PublishedResult& resul
 void FillChecker::end_block() {
   for (const TraderIndex trader : std::exchange(model_.touched_traders, {})) {
     Account& account = model_.accounts[trader];
+    const bool is_missing = std::exchange(account.is_touched, false);
+    if (is_missing && account.outcomes.empty() && account.events.empty()) continue;  // Its cancels were deferred.
     account.update_height = model_.height;
-    if (std::exchange(account.is_touched, false) && stop_cause_.empty() && missing_input_.empty() &&
-        model_.height <= account.covered_height) {
+    account.own_step_count = 0;
+    if (is_missing && stop_cause_.empty() && missing_input_.empty() && model_.height <= account.covered_height) {
       findings_.add_violation(Promise::no_silence, "trader {} never got its update of height {}", trader,
                               model_.height);
     }

@@ -1,11 +1,13 @@
-// Runs the auditor's trading rules against the node's exchange, on what a devnet's load does not reach: fees, margin
-// tiers, fill-or-kill and reduce-only orders, stale marks and funding hours. Values cross over as encoded bytes only.
+// Runs the auditor's trading rules against the node's exchange, on what a devnet's load does not reach: margin tiers,
+// fill-or-kill and reduce-only orders, stale marks, market states, funding hours and steps of time, in both protocol
+// versions. Values cross over as encoded bytes only.
 #include <gmock/gmock.h>
 
 #include <random>
 
 #include "audit/fill_checker.hpp"
 #include "exchange/exchange.hpp"
+#include "protocol/action.hpp"
 #include "protocol/genesis.hpp"
 #include "storage/storage_testing.hpp"
 
@@ -26,7 +28,7 @@ Target convert_to_audit(const Source& value) {
 // Makes random blocks, and the updates that the node's exchange gives for them.
 class RandomChain {
  public:
-  explicit RandomChain(uint64_t seed) : random_(seed) {
+  RandomChain(uint64_t seed, Height upgrade_height) : random_(seed), upgrade_height_(upgrade_height) {
     for (MarketId market = 0; market < market_count; ++market) {
       genesis_.markets.push_back(
           {.name = fmt::format("M{}", market),
@@ -48,7 +50,10 @@ class RandomChain {
     result_.public_result = {};
     updates_.clear();
     collected_count_ = 0;
-    exchange_.begin_block(result_.block.height, result_.block.time_ms);
+    result_.block.flags = result_.block.height < upgrade_height_ ? 0 : 2;
+    if (result_.block.get_version() > 1 && draw(0, 50) == 0) result_.block.time_ms -= result_.block.time_ms / 20;
+    exchange_.begin_block(result_.block.height, result_.block.time_ms, result_.block.get_version());
+    if (result_.block.get_version() > 1 && draw(0, 30) == 0) change_market_state();
     move_prices();
     std::vector<ExecutedOrder> orders(50);
     for (uint32_t position = 0; position < orders.size(); ++position) orders[position] = apply_random_order(position);
@@ -67,31 +72,54 @@ class RandomChain {
  private:
   int64_t draw(int64_t low, int64_t high) { return low + static_cast<int64_t>(random_() % (high - low + 1)); }
 
+  void change_market_state() {
+    const auto market = static_cast<MarketId>(draw(1, market_count - 1));
+    const auto state = static_cast<protocol::MarketState>(draw(0, 8) == 0 ? 3 : std::max<int64_t>(draw(-2, 2), 0));
+    const protocol::Price price(state == protocol::MarketState::settled ? prices_[market] + 100 : 0);
+    if (exchange_.set_market_state(market, state, price))
+      result_.public_result.market_states.push_back({market, static_cast<MarketState>(state), price.value});
+  }
+
   void move_prices() {
     for (MarketId market = 0; market < market_count; ++market) {
-      if (draw(0, 3) == 0) continue;
+      if (draw(0, 3) == 0 || exchange_.get_market_status(market).state == protocol::MarketState::settled) continue;
       prices_[market] += prices_[market] * (draw(0, 40) == 0 ? draw(-900, 1000) : draw(-20, 20)) / 10'000;
       EXPECT_TRUE(exchange_.set_oracle_price(market, protocol::Price(prices_[market])));
       result_.public_result.oracle_prices.push_back({market, prices_[market]});
     }
   }
 
-  TradingAction draw_action(TraderIndex trader) {
+  AccountOperation draw_action(TraderIndex trader) {
     const auto market = static_cast<MarketId>(draw(0, market_count - 1));
     const int64_t price = prices_[market] * (draw(0, 30) == 0 ? draw(8'500, 11'500) : draw(9'950, 10'050)) / 10'000;
     const int64_t size = draw(0, 5) == 0 ? draw(0, 20) : draw(1, 4'000);
     const uint64_t recent_id = next_ids_[trader] - draw(-1, 4);
     const int64_t kind = draw(0, 40);
-    if (kind == 0) return CancelAll{draw(0, 1) == 0 ? std::optional(market) : std::nullopt};
+    const std::optional<MarketId> scope = draw(0, 1) == 0 ? std::optional(market) : std::nullopt;
+    if (draw(0, 100) == 0) return Withdraw{draw(1, 100) * one_usd};
+    if (draw(0, 100) == 0)
+      return SetDeadManSwitch{scope, static_cast<uint32_t>(std::max<int64_t>(draw(-100, 100), 0) * 60)};
+    if (kind == 0) return CancelAll{scope, static_cast<CancelScope>(draw(0, 2))};
     if (kind < 6) return CancelOrder{recent_id, market};
     if (kind < 14) return ModifyOrder{recent_id, market, price, size};
-    return PlaceOrder{kind == 14 ? recent_id : ++next_ids_[trader],
-                      market,
-                      static_cast<Side>(draw(0, 1)),
-                      price,
-                      size,
-                      static_cast<TimeInForce>(std::max<int64_t>(draw(-2, 3), 0)),
-                      draw(0, 7) == 0};
+    PlaceOrder order{kind == 14 ? recent_id : ++next_ids_[trader],
+                     market,
+                     static_cast<Side>(draw(0, 1)),
+                     price,
+                     size,
+                     static_cast<TimeInForce>(std::max<int64_t>(draw(-2, 3), 0)),
+                     draw(0, 7) == 0};
+    if (draw(0, 9) == 0) {
+      order.type = OrderType::market;
+      order.price = 0;
+      order.max_slippage_bps = draw(0, 1'200);
+    }
+    if (draw(0, 5) == 0) {
+      order.trigger = static_cast<TriggerType>(draw(1, 2));
+      order.trigger_price = price;
+      if (order.reduce_only && draw(0, 1) == 0) order.size = 0;
+    }
+    return order;
   }
 
   ExecutedOrder apply_random_order(uint32_t position) {
@@ -99,9 +127,12 @@ class RandomChain {
     const ExecutedOrder record{position, trader, {}, UINT64_MAX, draw_action(trader)};
     AccountUpdate& update = updates_[trader];
     OrderOutcome outcome{record.id, position, std::nullopt, static_cast<uint32_t>(update.events.size())};
-    const auto action = require_value(decode<protocol::TradingAction>(to_bytes(encode_values(record.action))));
-    if (const auto applied = exchange_.apply(trader, action); !applied)
-      outcome.refusal = convert_to_audit<TradingRefusal>(applied.error());
+    const auto action = require_value(decode<protocol::AccountOperation>(to_bytes(encode_values(record.action))));
+    const auto* withdrawal = std::get_if<Withdraw>(&record.action);
+    const auto applied = withdrawal != nullptr ? exchange_.withdraw(trader, protocol::Money(withdrawal->amount))
+                                               : exchange_.apply(trader, std::get<protocol::TradingAction>(action));
+    if (applied && withdrawal != nullptr) update.withdrawals.push_back({{}, *withdrawal});
+    if (!applied) outcome.refusal = convert_to_audit<TradingRefusal>(applied.error());
     collect_events();
     outcome.event_count = update.events.size() - outcome.first_event_index;
     update.outcomes.push_back(outcome);
@@ -127,6 +158,7 @@ class RandomChain {
   }
 
   std::mt19937_64 random_;
+  Height upgrade_height_;  // The first of protocol version 2.
   protocol::Genesis genesis_;
   exchange::Exchange exchange_;
   PublishedResult result_{};
@@ -140,12 +172,12 @@ class RandomChain {
 TEST(AuditTest, TradingRulesAgreeWithExchangeOnRandomBlocks) {
   Findings findings;
   for (uint64_t seed = 0; seed < 40; ++seed) {
-    RandomChain chain(seed);
+    RandomChain chain(seed, seed % 4 == 0 ? 250 : 0);
     FillChecker checker(chain.get_genesis(), {trader_count, initial_balance}, findings);
     for (int count = 0; count < 500; ++count) chain.check_next_block(checker);
     checker.finish(true);
-    ASSERT_THAT(findings.get_messages(), testing::IsEmpty()) << "seed " << seed;
   }
+  ASSERT_THAT(findings.get_messages(), testing::IsEmpty());
   for (const auto& [name, count] : findings.get_counts()) EXPECT_GT(count, 100) << name;
 }
 

@@ -11,6 +11,7 @@ bool needs_backstop(const Margin& margin) { return 3 * margin.equity < 2 * margi
 
 LiquidationChecker::Objection LiquidationChecker::apply_events(Account& account, std::span<const TradingEvent> events) {
   slice_ = {};
+  fired_order_.reset();
   while (account.events.size() < events.size()) {
     size_t index = account.events.size();
     // The fill that follows produces the funding event.
@@ -18,16 +19,25 @@ LiquidationChecker::Objection LiquidationChecker::apply_events(Account& account,
     if (const Objection objection = apply_event(account, events[index]))
       return fmt::format("event {} is {}, but {}", index, format_value(events[index]), *objection);
   }
-  return {};
+  return end_fired_order(account);
 }
 
 LiquidationChecker::Objection LiquidationChecker::apply_event(Account& account, const TradingEvent& event) {
+  if (ExchangeModel::take_deferred_cancel(account, event)) {
+    model_.emit_event(account, event);
+    return {};
+  }
+  if (fired_order_ && apply_fired_order_event(account, event)) return {};
+  if (Objection objection = end_fired_order(account)) return objection;
+  if (const auto* triggered = std::get_if<OrderTriggeredEvent>(&event))
+    return fire_trigger(account, triggered->client_order_id);
   if (const auto* cancelled = std::get_if<OrderCancelledEvent>(&event)) return apply_cancel(account, *cancelled);
   if (std::holds_alternative<LiquidationEvent>(event)) {
     const Margin& margin = model_.get_margin(account);
     if (margin.equity >= margin.maintenance) return "the account has its maintenance margin";
     model_.emit_event(account, LiquidationEvent{std::nullopt, static_cast<int64_t>(margin.equity),
                                                 static_cast<int64_t>(margin.maintenance)});
+    model_.cancel_orders(account, std::nullopt, CancelReason::liquidation);
     return {};
   }
   const auto* fill = std::get_if<FillEvent>(&event);
@@ -35,10 +45,71 @@ LiquidationChecker::Objection LiquidationChecker::apply_event(Account& account, 
   if (fill->market >= model_.markets.size() || !model_.markets[fill->market].is_fresh(model_.time_ms))
     return "its market has no fresh mark";
   if (fill->size <= 0 || fill->price <= 0) return "its size or price is not positive";
-  const bool is_liquidated = fill->type == FillType::liquidation;
-  unmatched_counts_[{fill->market, is_liquidated ? fill->side : get_opposite(fill->side), fill->price, fill->size}] +=
-      is_liquidated ? 1 : -1;
+  const Market& market = model_.markets[fill->market];
+  if (fill->type == FillType::settlement && (!market.is_settled() || fill->price != market.mark))
+    return "the market is not settled at that price";
+  count_trade_side(*fill);
   return fill->type == FillType::maker ? apply_maker_fill(account, *fill) : apply_forced_fill(account, *fill);
+}
+
+void LiquidationChecker::count_trade_side(const FillEvent& fill) {
+  const bool is_taking = fill.type == FillType::liquidation || fill.type == FillType::taker ||
+                         (fill.type == FillType::settlement && fill.side == Side::buy);
+  unmatched_counts_[{fill.market, is_taking ? fill.side : get_opposite(fill.side), fill.price, fill.size}] +=
+      is_taking ? 1 : -1;
+}
+
+LiquidationChecker::Objection LiquidationChecker::fire_trigger(Account& account, uint64_t id) {
+  const auto entry = account.triggers.find(id);
+  if (entry == account.triggers.end() || model_.version == 1) return "no such trigger order can fire";
+  const Market& market = model_.markets[entry->second.order.market];
+  if (!market.is_active(model_.time_ms) || !entry->second.is_reached(market.mark)) return "that order is not due";
+  fired_order_ = model_.fire_trigger(account, id);
+  return {};
+}
+
+bool LiquidationChecker::apply_fired_order_event(Account& account, const TradingEvent& event) {
+  const RestingOrder order = make_entering_order(model_, *fired_order_);
+  if (const auto* cancel = std::get_if<OrderCancelledEvent>(&event)) {
+    if (cancel->reason == CancelReason::self_trade && account.orders.contains(cancel->client_order_id)) {
+      model_.cancel_order(account, cancel->client_order_id, cancel->reason);
+      return true;
+    }
+    if (cancel->client_order_id != order.id) return false;
+    model_.emit_event(account,
+                      OrderCancelledEvent{order.id, order.market, cancel->reason, order.size, cancel->refusal});
+    fired_order_.reset();
+    return true;
+  }
+  const auto* fill = std::get_if<FillEvent>(&event);
+  if (fill == nullptr || fill->type != FillType::taker || fill->size <= 0 || fill->size > order.size ||
+      !is_within_limit(order, fill->price))
+    return false;
+  const Market& market = model_.markets[order.market];
+  fired_order_->size -= fill->size;
+  FillEvent terms{order.id, order.market, order.side, fill->type, fill->price, fill->size, fired_order_->size};
+  terms.fee = market.compute_fee(fill->price, fill->size, market.parameters.taker_fee_ppm);
+  count_trade_side(terms);
+  model_.apply_fill(account, model_.plan_fill(model_.get_exposure(account, order.market), terms));
+  return true;
+}
+
+LiquidationChecker::Objection LiquidationChecker::end_fired_order(Account& account) {
+  const std::optional<PlaceOrder> order = std::exchange(fired_order_, {});
+  if (!order || order->size == 0) return {};
+  if (!can_rest(*order)) return fmt::format("the fired order {} has neither filled nor ended", order->client_order_id);
+  model_.insert_order(account, make_entering_order(model_, *order));
+  return {};
+}
+
+LiquidationChecker::Objection LiquidationChecker::cancel_unbacked_orders(Account& account, uint64_t id) {
+  const bool is_trigger = account.triggers.contains(id);
+  const size_t order_count = is_trigger ? account.triggers.size() : account.orders.size();
+  if (std::cmp_less_equal(order_count, 4 * (free_entry_count + model_.get_collateral(account) / one_usd)))
+    return "the collateral backs the account's orders";
+  model_.cancel_orders(account, std::nullopt, CancelReason::insufficient_collateral,
+                       is_trigger ? CancelScope::triggers : CancelScope::resting);
+  return {};
 }
 
 LiquidationChecker::Objection LiquidationChecker::apply_cancel(Account& account, const OrderCancelledEvent& event) {
@@ -49,12 +120,21 @@ LiquidationChecker::Objection LiquidationChecker::apply_cancel(Account& account,
     model_.cancel_orders(account, std::nullopt, event.reason);
     return {};
   }
+  if (event.reason == CancelReason::insufficient_collateral)
+    return cancel_unbacked_orders(account, event.client_order_id);
+  const bool is_settlement = event.reason == CancelReason::market_settled && event.market < model_.markets.size() &&
+                             model_.markets[event.market].is_settled();
+  if (is_settlement && account.triggers.contains(event.client_order_id)) {
+    model_.cancel_trigger(account, event.client_order_id, event.reason);
+    return {};
+  }
   const auto entry = account.orders.find(event.client_order_id);
   if (entry == account.orders.end()) return "that order is not in the book";
   const Exposure exposure = model_.get_exposure(account, entry->second.market);
   const bool is_unable_to_reduce =
       entry->second.is_reduce_only && exposure.position.get_closable_size(entry->second.side) == 0;
-  if (event.reason != (is_unable_to_reduce ? CancelReason::reduce_only : CancelReason::insufficient_margin))
+  if (!is_settlement &&
+      event.reason != (is_unable_to_reduce ? CancelReason::reduce_only : CancelReason::insufficient_margin))
     return "no liquidation cancels for that reason";
   model_.cancel_order(account, event.client_order_id, event.reason);
   return {};
@@ -78,7 +158,6 @@ LiquidationChecker::Objection LiquidationChecker::apply_maker_fill(Account& acco
 LiquidationChecker::Objection LiquidationChecker::check_liquidation_terms(Account& account, const FillEvent& fill) {
   const Market& market = model_.markets[fill.market];
   const Exposure exposure = model_.get_exposure(account, fill.market);
-  if (!account.orders.empty() || !account.triggers.empty()) return "the account's orders were not cancelled first";
   const auto has_fee_for = [&](int64_t bankruptcy_price) {
     const Int128 surplus = get_sign(fill.side) * market.compute_notional(bankruptcy_price - fill.price, fill.size);
     return fill.fee == std::min<Int128>(market.compute_fee(fill.price, fill.size, liquidation_fee_ppm), surplus);
@@ -97,6 +176,7 @@ LiquidationChecker::Objection LiquidationChecker::check_liquidation_terms(Accoun
 }
 
 LiquidationChecker::Objection LiquidationChecker::apply_forced_fill(Account& account, const FillEvent& fill) {
+  if (fill.type == FillType::liquidation) model_.cancel_orders(account, std::nullopt, CancelReason::liquidation);
   const Exposure exposure = model_.get_exposure(account, fill.market);
   if (fill.size > exposure.position.get_closable_size(fill.side)) return "it does not only close a position";
   FillEvent terms{std::nullopt, fill.market, fill.side, fill.type, fill.price, fill.size};

@@ -1,4 +1,5 @@
-// Checks the events that follow a block's last order: liquidations and auto-deleveraging.
+// Checks the events that follow a block's last order: liquidations, the trigger orders that fire just before them,
+// auto-deleveraging and a market's final settlement.
 //
 // The rules leave the exchange some freedom in which account it liquidates in which block, and no update shows how the
 // accounts' events interleave. So the sizes and prices of these trades are taken from the updates. Every amount is
@@ -8,7 +9,7 @@
 #include <map>
 #include <span>
 
-#include "audit/exchange_model.hpp"
+#include "audit/entry_rules.hpp"
 
 namespace tuvalo::audit {
 
@@ -35,6 +36,12 @@ class LiquidationChecker {
   };
 
   Objection apply_event(Account& account, const TradingEvent& event);
+  void count_trade_side(const FillEvent& fill);
+  Objection fire_trigger(Account& account, uint64_t id);
+  // Returns whether `fired_order_` explains `event`.
+  bool apply_fired_order_event(Account& account, const TradingEvent& event);
+  Objection end_fired_order(Account& account);
+  Objection cancel_unbacked_orders(Account& account, uint64_t id);
   Objection apply_cancel(Account& account, const OrderCancelledEvent& event);
   Objection apply_maker_fill(Account& account, const FillEvent& fill);
   Objection apply_forced_fill(Account& account, const FillEvent& fill);
@@ -42,6 +49,7 @@ class LiquidationChecker {
 
   ExchangeModel& model_;
   Slice slice_;
+  std::optional<PlaceOrder> fired_order_;  // With its remaining size.
   // By market, side of the liquidated account, price and size: its fills minus those of its counterparties.
   std::map<std::tuple<MarketId, Side, int64_t, int64_t>, int64_t> unmatched_counts_;
   std::map<std::pair<MarketId, Side>, Priority> last_filled_priorities_;

@@ -7,6 +7,7 @@ namespace tuvalo::audit {
 
 using Int128 = __int128;
 
+inline constexpr int64_t one_usd = 1'000'000;
 inline constexpr int64_t bps_scale = 10'000;
 inline constexpr int64_t ppb_scale = 1'000'000'000;
 
@@ -42,8 +43,16 @@ struct MarketRisk {
   int64_t mark = 0;
   uint64_t mark_time_ms = 0;
   Int128 funding_index = 0;  // What one long lot has paid, in 10^-9 micro-USD.
+  MarketState state = MarketState::trading;
 
-  bool is_fresh(uint64_t time_ms) const { return mark > 0 && time_ms - mark_time_ms <= parameters.oracle_max_age_ms; }
+  bool is_settled() const { return state == MarketState::settled; }
+  // Whether the mark may value a position that is closed by force.
+  bool is_fresh(uint64_t time_ms) const {
+    return mark > 0 && state != MarketState::paused &&
+           (is_settled() || time_ms - mark_time_ms <= parameters.oracle_max_age_ms);
+  }
+  // Whether triggers fire and funding accrues.
+  bool is_active(uint64_t time_ms) const { return is_fresh(time_ms) && !is_settled(); }
   Int128 compute_notional(int64_t price, int64_t size) const {
     return Int128{price} * size * parameters.tick_lot_value;
   }

@@ -2,17 +2,14 @@
 #pragma once
 
 #include <deque>
-#include <map>
-#include <set>
 
-#include "audit/exchange_model.hpp"
+#include "audit/dead_man_switches.hpp"
+#include "audit/step_budget.hpp"
 
 namespace tuvalo::audit {
 
 class Matcher {
  public:
-  using Decision = std::optional<TradingRefusal>;  // Empty if the action takes effect.
-
   explicit Matcher(ExchangeModel& model) : model_(model) {}
 
   void begin_block();
@@ -20,7 +17,6 @@ class Matcher {
   void fire_triggers();
 
  private:
-  using SwitchKey = std::pair<TraderIndex, std::optional<MarketId>>;
   struct BlockedId {
     Height height = 0;
     TraderIndex trader = 0;
@@ -41,24 +37,21 @@ class Matcher {
   Decision apply(Account& account, const SetDeadManSwitch& action);
   Decision place_trigger(Account& account, const PlaceOrder& action);
   Decision enter_order(Account& account, const PlaceOrder& action);
-  void fire_trigger(Account& account, uint64_t id);
+  // Returns the number of orders fired.
+  int64_t fire_market_triggers(const Market& market, int64_t max_count);
 
-  Decision check_fields(const PlaceOrder& order) const;
-  int64_t compute_limit_price(const PlaceOrder& order) const;
-  Decision check_margin(Account& account, const RestingOrder& order, int64_t replaced_size) const;
-  Decision check_entry(Account& account, const RestingOrder& order, int64_t replaced_size) const;
-  bool is_crossing(const RestingOrder& order) const;
-  int64_t get_step_budget() const;
   Step plan_step(const RestingOrder& taker, const Exposure& taker_exposure, const RestingOrder& maker,
                  const Exposure& maker_exposure, bool is_same_account) const;
-  bool can_fill_completely(Account& account, RestingOrder order);
-  void execute_order(Account& account, RestingOrder order, bool can_rest, int64_t step_budget);
+  bool can_fill_completely(Account& account, RestingOrder order, int64_t& step_budget);
+  Decision check_fill_or_kill(Account& account, const RestingOrder& order);
+  // Returns the reason why the rest of `order` must end, if any.
+  std::optional<CancelReason> match_order(Account& account, RestingOrder& order, int64_t& step_budget);
+  void execute_order(Account& account, RestingOrder order, bool can_rest, int64_t step_limit);
 
   ExchangeModel& model_;
-  int64_t block_step_count_ = 0;
+  StepBudget steps_;
   std::deque<BlockedId> blocked_ids_;
-  std::map<SwitchKey, uint64_t> switch_deadlines_ms_;
-  std::set<std::pair<uint64_t, SwitchKey>> switch_queue_;
+  DeadManSwitches switches_{model_};
 };
 
 }  // namespace tuvalo::audit

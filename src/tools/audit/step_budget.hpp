@@ -1,0 +1,42 @@
+// The match steps that a block has left. A step is one resting order that a taker visits.
+#pragma once
+
+#include "audit/exchange_model.hpp"
+
+namespace tuvalo::audit {
+
+class StepBudget {
+ public:
+  int64_t compute_limit(const ExchangeModel& model, Account& account, bool is_fill_or_kill_check = false) const {
+    const int64_t shared_count =
+        is_fill_or_kill_check && model.version > 1 ? std::min(match_count_, check_count_) : match_count_;
+    return std::max<int64_t>(count_own_steps(model, account) + std::max<int64_t>(shared_count, 0),
+                             model.version == 1 ? 64 : 8);
+  }
+
+  void charge_steps(const ExchangeModel& model, Account& account, int64_t step_count,
+                    bool is_fill_or_kill_check = false) {
+    if (step_count == 0) return;
+    const int64_t own_count = std::min(step_count, count_own_steps(model, account));
+    account.own_step_count += own_count;
+    (is_fill_or_kill_check && model.version > 1 ? check_count_ : match_count_) -= step_count - own_count;
+    trigger_count_ -= step_count;
+  }
+
+  bool can_fire_trigger(const ExchangeModel& model) const {
+    return (model.version == 1 ? match_count_ : trigger_count_) > 0;
+  }
+
+ private:
+  static int64_t count_own_steps(const ExchangeModel& model, Account& account) {
+    if (model.version == 1) return 0;
+    const int64_t total_count = std::min<int64_t>(64 + model.get_collateral(account) / (25 * one_usd), 1'024);
+    return std::max<int64_t>(total_count - account.own_step_count, 0);
+  }
+
+  int64_t match_count_ = 65'536;
+  int64_t check_count_ = 16'384;
+  int64_t trigger_count_ = 8'192;
+};
+
+}  // namespace tuvalo::audit
