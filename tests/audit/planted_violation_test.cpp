@@ -20,6 +20,7 @@ struct Evidence {
   std::optional<std::string> status;                                            // On the first node only.
   Height last_served_height = UINT64_MAX;
   bool has_bodies = true;
+  std::function<void(FullBlock&)> edit_bodies = [](FullBlock&) {};
 
   OrderRecord& get_saved_order() {
     return *std::ranges::find(records.orders, Resolution::finalized, &OrderRecord::resolution);
@@ -48,7 +49,9 @@ struct Evidence {
 class RecordedRun {
  public:
   RecordedRun() : cluster_({"--observers", "0", "--traders", "300", "--epoch-blocks", "50"}) {
-    cluster_.finish_load(*cluster_.start_load({"--profile", "cascade", "--rate", "500", "--duration", "10"}));
+    cluster_.finish_load(
+        *cluster_.start_load({"--profile", "cascade", "--rate", "500", "--duration", "6", "--cancel-all-rate", "3",
+                              "--dead-man-rate", "3", "--deposit-rate", "3", "--withdrawal-rate", "5"}));
     records_ = HistoryFile(cluster_.get_path("history")).read_records(summary_frame_height);
     for (size_t index = 0; index < 2; ++index)
       fetchers_.push_back(load::make_http_fetcher(cluster_.get_url(index), harness::default_timeout));
@@ -72,7 +75,8 @@ class RecordedRun {
     AuditOptions options{.history_paths = {write_history(evidence.records)},
                          .reads = evidence.reads,
                          .accounts = {300, cluster_.get_devnet().header.initial_balance.value},
-                         .catch_up_timeout = std::chrono::seconds(0)};
+                         .catch_up_timeout = std::chrono::seconds(0),
+                         .is_strict = true};
     for (size_t index = 0; index < fetchers_.size(); ++index) {
       options.nodes.push_back({fmt::format("node-{}", index), [&, index](const std::string& target) {
                                  return fetch_edited(evidence, index, target);
@@ -87,6 +91,11 @@ class RecordedRun {
     if (index == 0 && target == "/v1/status" && evidence.status) return evidence.status;
     if (target.starts_with("/v1/raw/blocks") && !evidence.has_bodies) return std::nullopt;
     auto body = fetchers_[index](target);
+    if (body && target.starts_with("/v1/raw/blocks")) {
+      auto blocks = decode_value<std::vector<FullBlock>>(*body);
+      std::ranges::for_each(blocks, evidence.edit_bodies);
+      return encode_values(blocks);
+    }
     if (!body || !target.starts_with("/v1/raw/results")) return body;
     auto results = decode_value<std::vector<PublishedResult>>(*body);
     std::erase_if(results, [&](const auto& result) { return result.block.height > evidence.last_served_height; });
@@ -142,6 +151,13 @@ void expect_finality_violations(const RecordedRun& run) {
     order.id[0] ^= 1;
     evidence.records.orders.push_back(order);
   });
+  expect_violation(run, "P1 .*no block holds it", [](Evidence& evidence) {
+    Hash& id = evidence.get_order_update().outcomes[0].order_id;
+    std::ranges::find(evidence.records.orders, id, &OrderRecord::id)->id[0] ^= 1;
+    id[0] ^= 1;
+  });
+  expect_violation(run, "P1 .*not those of block",
+                   [](Evidence& evidence) { evidence.edit_bodies = [](FullBlock& block) { block.batches.clear(); }; });
   expect_violation(run, "P1 .*no stealth output", [](Evidence& evidence) {
     evidence.find_update([](const auto& update) { return !update.stealth_addresses.empty(); })
         .stealth_addresses[0] = {};
@@ -153,8 +169,17 @@ void expect_determinism_violations(const RecordedRun& run) {
     evidence.edit_result = [](PublishedResult& result) { result.certificate.header.update_root[0] ^= 1; };
   });
   expect_violation(run, "P2 .*expected the balance", [](Evidence& evidence) { ++evidence.get_order_update().balance; });
+  expect_violation(run, "P2 .*its events add up to", [](Evidence& evidence) {
+    for (UpdateRecord& record : evidence.records.updates)
+      record.update.balance += static_cast<int64_t>(record.update.height);
+  });
+  expect_violation(run, "P2 .*expected withdrawal", [](Evidence& evidence) {
+    evidence.find_update([](const auto& update) { return !update.withdrawals.empty(); })
+        .withdrawals[0]
+        .request.destination[31] ^= 1;
+  });
   expect_violation(run, "P2 .*expected outcome",
-                   [](Evidence& evidence) { ++evidence.get_order_update().outcomes[0].position; });
+                   [](Evidence& evidence) { ++evidence.get_order_update().outcomes[0].event_count; });
   expect_violation(run, "P2 .*executed twice", [](Evidence& evidence) {
     std::vector<OrderOutcome>& outcomes = evidence.get_order_update().outcomes;
     outcomes.push_back(outcomes.front());
@@ -171,6 +196,22 @@ void expect_determinism_violations(const RecordedRun& run) {
   }
   expect_violation(run, "P2 .*bankruptcy price",
                    [](Evidence& evidence) { ++evidence.get_fill(FillType::liquidation).fee; });
+}
+
+void expect_ordering_violations(const RecordedRun& run) {
+  for (const bool has_streams : {true, false}) {
+    expect_violation(run, "P2 .*after action .* of its stream", [&](Evidence& evidence) {
+      for (OrderRecord& order : evidence.records.orders) {
+        order.stream.sequence = has_streams ? 1'000'000 - order.stream.sequence : 0;
+        order.intended_time_us = 1'000'000'000 - order.intended_time_us;
+      }
+    });
+  }
+  expect_violation(run, "P2 .*before its envelope", [](Evidence& evidence) {
+    for (UpdateRecord& record : evidence.records.updates) {
+      for (OrderOutcome& outcome : record.update.outcomes) outcome.position += 1'000 * record.trader;
+    }
+  });
 }
 
 void expect_silence_violations(const RecordedRun& run) {
@@ -218,20 +259,17 @@ void expect_preconfirmation_counts(const RecordedRun& run) {
   Height expected_block_count = 0;
   run.run_audit(
       [&](Evidence& evidence) {
-        // One order is pre-confirmed as early as its expiry allows, and all are sent in reverse.
+        // One order is pre-confirmed as early as its expiry allows.
         std::vector<OrderRecord>& orders = evidence.records.orders;
         std::erase_if(orders, [](const OrderRecord& order) { return order.resolution != Resolution::finalized; });
         const auto last = std::ranges::max_element(orders, {}, &OrderRecord::saved_height);
         last->preconfirmation = {-1, UINT32_MAX, 0};
         expected_block_count = last->saved_height + max_expiry_blocks - last->expiry_height;
-        for (OrderRecord& order : orders) order.intended_time_us = -order.intended_time_us;
       },
       planted);
   Histogram recorded_histogram = recorded.get_histograms().at("blocks_from_preconfirmation_to_saved");
   const Histogram& histogram = planted.get_histograms().at("blocks_from_preconfirmation_to_saved");
   EXPECT_GT(histogram.at(expected_block_count), recorded_histogram[expected_block_count]);
-  EXPECT_GT(planted.get_counts().at("orders_executed_after_later_order"),
-            recorded.get_counts().at("orders_executed_after_later_order"));
 }
 
 void expect_read_violations(const RecordedRun& run) {
@@ -302,12 +340,31 @@ TEST(AuditTest, PassesRealRunAndFailsOnEachPlantedViolation) {
   ASSERT_THAT(run.run_audit([](Evidence& evidence) { evidence.has_bodies = false; }), testing::IsEmpty());
   expect_finality_violations(run);
   expect_determinism_violations(run);
+  expect_ordering_violations(run);
   expect_silence_violations(run);
   expect_promise_violations(run);
   expect_preconfirmation_counts(run);
   expect_read_violations(run);
   expect_halt_violations(run);
   expect_privacy_violations(run);
+}
+
+TEST(AuditTest, ChecksSeveralRunsOnOneChainAndSaysWhenAHistoryIsMissing) {
+  const harness::Cluster cluster({"--validators", "1", "--observers", "0"});
+  const std::string directory = cluster.get_devnet().directory;
+  for (const char* name : {"1", "2"}) {
+    harness::run_tuvalo_to_success({"load", "--devnet", directory, "--duration", "1", "--seed", name, "--drain-timeout",
+                                    "120", "--history", cluster.get_path(name)});
+  }
+  const auto run_check = [&](const harness::Arguments& options) {
+    return harness::run_tuvalo(
+        harness::join_arguments({"check", "--devnet", directory, "--history", cluster.get_path("2")}, options));
+  };
+  EXPECT_THAT(run_check({"--strict", "--history", cluster.get_path("1")}).output,
+              ContainsRegex("check passed: .* 2000 orders"));
+  EXPECT_THAT(run_check({}).output, ContainsRegex("in none of the histories.*check passed in part"));
+  EXPECT_THAT(run_check({"--strict"}).errors, ContainsRegex("P2 cannot be verified"));
+  EXPECT_THAT(run_check({"--history", cluster.get_path("2")}).errors, ContainsRegex("named twice"));
 }
 
 }  // namespace

@@ -6,8 +6,7 @@ constexpr uint32_t min_timeout_ms = 100;
 constexpr Height refusal_blocks = 40;
 
 void DeadManSwitches::fire_due_switches() {
-  elapsed_ms_ += model_.time_ms - std::min(std::exchange(block_time_ms_, model_.time_ms), model_.time_ms);
-  while (!queue_.empty() && queue_.begin()->first <= elapsed_ms_) {
+  while (!queue_.empty() && queue_.begin()->first <= model_.time_ms) {
     const Key key = queue_.extract(queue_.begin()).value().second;
     deadlines_ms_.erase(key);
     if (model_.version > 1) fired_heights_[key] = model_.height;
@@ -26,7 +25,7 @@ Decision DeadManSwitches::set_switch(Account& account, const SetDeadManSwitch& a
     if (!model_.can_back_entry(account, armed_count)) return TradingRefusal::insufficient_collateral;
   }
   fired_heights_.erase(key);
-  if (action.timeout_ms != 0) queue_.emplace(deadlines_ms_[key] = elapsed_ms_ + action.timeout_ms, key);
+  if (action.timeout_ms != 0) queue_.emplace(deadlines_ms_[key] = model_.time_ms + action.timeout_ms, key);
   return {};
 }
 

@@ -21,8 +21,6 @@ class DeadManSwitches {
   using Key = std::pair<TraderIndex, std::optional<MarketId>>;
 
   ExchangeModel& model_;
-  uint64_t block_time_ms_ = 0;
-  uint64_t elapsed_ms_ = 0;  // Block time without its backward steps.
   std::map<Key, uint64_t> deadlines_ms_;
   std::set<std::pair<uint64_t, Key>> queue_;
   std::map<Key, Height> fired_heights_;

@@ -55,11 +55,9 @@ int64_t settle_funding_rate(Market& market) {
 
 void ExchangeModel::begin_block(const Block& block) {
   version = block.get_version();
-  const uint64_t backward_step_ms = time_ms - std::min(time_ms, block.time_ms);
   time_ms = block.time_ms;
   removal_budget = block_removal_count;
   for (Market& market : markets) {
-    market.mark_time_ms -= std::min(backward_step_ms, market.mark_time_ms);
     auto& marks = market.replaced_marks;
     while (!marks.empty() && marks.front().first / recent_mark_period_blocks + 1 < height / recent_mark_period_blocks)
       marks.pop_front();
@@ -231,16 +229,14 @@ void ExchangeModel::apply_fill(Account& account, const PlannedFill& planned) {
 
 std::vector<FundingRate> ExchangeModel::update_funding(uint64_t previous_time_ms) {
   std::vector<FundingRate> rates;
-  if (time_ms / sample_interval_ms <= previous_time_ms / sample_interval_ms) return rates;
+  if (time_ms / sample_interval_ms == previous_time_ms / sample_interval_ms) return rates;
   for (size_t id = 0; id < markets.size(); ++id) {
     Market& market = markets[id];
-    const uint64_t hour = time_ms / funding_interval_ms;
-    if (hour != previous_time_ms / funding_interval_ms && market.premium_count > 0 &&
-        std::exchange(market.settled_hour, hour) != hour) {
+    if (time_ms / funding_interval_ms != previous_time_ms / funding_interval_ms && market.premium_count > 0) {
       rates.push_back({static_cast<MarketId>(id), settle_funding_rate(market)});
       ++mark_version;
     }
-    if (!market.is_active(time_ms) || market.premium_count == funding_interval_ms / sample_interval_ms) continue;
+    if (!market.is_active(time_ms)) continue;
     const auto size = static_cast<int64_t>(
         divide_ceiling(market.parameters.impact_notional, market.compute_notional(market.mark, 1)));
     const Int128 impact =

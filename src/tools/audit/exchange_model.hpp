@@ -78,7 +78,6 @@ struct Market : MarketRisk {
   std::array<Queue, 2> triggers;  // By direction.
   Int128 premium_sum_ppb = 0;
   int64_t premium_count = 0;
-  uint64_t settled_hour = 0;
   std::deque<std::pair<Height, int64_t>> replaced_marks{};  // Recent ones, each with the height that replaced it.
 };
 

@@ -1,5 +1,5 @@
 // Runs the auditor's trading rules against the node's exchange, on what a devnet's load does not reach: margin tiers,
-// fill-or-kill and reduce-only orders, stale marks, market states, funding hours and steps of time, in both protocol
+// fill-or-kill and reduce-only orders, stale marks, market states and funding hours, in both protocol
 // versions. Values cross over as encoded bytes only.
 #include <gmock/gmock.h>
 
@@ -28,6 +28,8 @@ Target convert_to_audit(const Source& value) {
 // Makes random blocks, and the updates that the node's exchange gives for them.
 class RandomChain {
  public:
+  using ActionSource = std::function<AccountOperation(uint32_t position)>;
+
   RandomChain(uint64_t seed, Height upgrade_height) : random_(seed), upgrade_height_(upgrade_height) {
     for (MarketId market = 0; market < market_count; ++market) {
       genesis_.markets.push_back(
@@ -44,19 +46,25 @@ class RandomChain {
 
   Genesis get_genesis() const { return convert_to_audit<Genesis>(genesis_); }
 
-  void check_next_block(FillChecker& checker) {
+  void crash_prices() {
+    for (int64_t& price : prices_) price -= price / 8;
+  }
+
+  // By default the actions are random.
+  void check_next_block(FillChecker& checker, size_t order_count = 50, const ActionSource& make_action = {}) {
     ++result_.block.height;
     result_.block.time_ms += draw(0, 20) == 0 ? 600'000 : 1'000;
     result_.public_result = {};
     updates_.clear();
     collected_count_ = 0;
     result_.block.flags = result_.block.height < upgrade_height_ ? 0 : 2;
-    if (result_.block.get_version() > 1 && draw(0, 50) == 0) result_.block.time_ms -= result_.block.time_ms / 20;
     exchange_.begin_block(result_.block.height, result_.block.time_ms, result_.block.get_version());
     if (result_.block.get_version() > 1 && draw(0, 30) == 0) change_market_state();
     move_prices();
-    std::vector<ExecutedOrder> orders(50);
-    for (uint32_t position = 0; position < orders.size(); ++position) orders[position] = apply_random_order(position);
+    collect_events();
+    std::vector<ExecutedOrder> orders(order_count);
+    for (uint32_t position = 0; position < orders.size(); ++position)
+      orders[position] = apply_order(position, make_action);
     exchange_.end_block();
     collect_events();
     for (MarketId market = 0; market < market_count; ++market) {
@@ -122,9 +130,10 @@ class RandomChain {
     return order;
   }
 
-  ExecutedOrder apply_random_order(uint32_t position) {
+  ExecutedOrder apply_order(uint32_t position, const ActionSource& make_action) {
     const auto trader = static_cast<TraderIndex>(draw(0, trader_count - 1));
-    const ExecutedOrder record{position, trader, {}, UINT64_MAX, draw_action(trader)};
+    const ExecutedOrder record{
+        position, trader, {}, UINT64_MAX, make_action ? make_action(position) : draw_action(trader)};
     AccountUpdate& update = updates_[trader];
     OrderOutcome outcome{record.id, position, std::nullopt, static_cast<uint32_t>(update.events.size())};
     const auto action = require_value(decode<protocol::AccountOperation>(to_bytes(encode_values(record.action))));
@@ -179,6 +188,29 @@ TEST(AuditTest, TradingRulesAgreeWithExchangeOnRandomBlocks) {
   }
   ASSERT_THAT(findings.get_messages(), testing::IsEmpty());
   for (const auto& [name, count] : findings.get_counts()) EXPECT_GT(count, 100) << name;
+}
+
+TEST(AuditTest, TradingRulesAgreeWithExchangeWhenCancelsAndTriggersExceedABlock) {
+  const auto make_bid = [](uint32_t position) { return PlaceOrder{100'000 + position, 0, Side::buy, 1'000, 101}; };
+  const auto make_stop = [](uint32_t position) {
+    return PlaceOrder{200'000 + position, 0,   Side::sell,        0,     6, TimeInForce::ioc, false,
+                      OrderType::market,  500, TriggerType::stop, 18'500};
+  };
+  Findings findings;
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    RandomChain chain(seed, 0);
+    FillChecker checker(chain.get_genesis(), {trader_count, initial_balance}, findings);
+    chain.check_next_block(checker, 12'000, make_bid);
+    chain.check_next_block(checker, 12'000, make_stop);
+    chain.check_next_block(checker, 300, [](uint32_t) { return CancelAll{}; });
+    for (int count = 0; count < 30; ++count) chain.check_next_block(checker);
+    chain.check_next_block(checker, 12'000, [&](uint32_t position) { return make_stop(100'000 + position); });
+    chain.crash_prices();
+    for (int count = 0; count < 30; ++count) chain.check_next_block(checker);
+    checker.finish(true);
+  }
+  EXPECT_THAT(findings.get_messages(), testing::IsEmpty());
+  EXPECT_GT(findings.get_count("triggers_fired"), 50'000);
 }
 
 // Two asks at different prices, and a liquidation that buys from the worse one.
