@@ -27,7 +27,8 @@ add_test(NAME sim.seed_is_reproducible
          COMMAND bash -c "for seed in 1 2 5; do diff <($0 --seed $seed) <($0 --seed $seed) || exit 1; done"
                  $<TARGET_FILE:simulate>)
 
-add_executable(sim_test cluster_test.cpp load_generator.cpp overload_test.cpp peer_mesh_test.cpp)
+add_executable(sim_test cluster_test.cpp leak_test.cpp load_generator.cpp overload_test.cpp peer_mesh_test.cpp)
+target_compile_definitions(sim_test PRIVATE TUVALO_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 target_link_libraries(sim_test PRIVATE simulator swarm GTest::gmock GTest::gtest_main)
 gtest_discover_tests(sim_test DISCOVERY_MODE PRE_TEST TEST_PREFIX sim. PROPERTIES TIMEOUT 900)
 

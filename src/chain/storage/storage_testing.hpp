@@ -27,6 +27,7 @@ inline protocol::BatchPtr make_test_batch(protocol::ValidatorIndex lane, uint64_
 // A block whose round equals its height, and which takes lane 0 up to the sequence `height`.
 inline protocol::BlockPtr make_test_block(uint64_t height) {
   protocol::Block block{protocol::Epoch(1), protocol::Round(height), protocol::Height(height)};
+  block.version = 1;  // as in the committed samples
   if (height > 0) block.payload.lane_tips = {{0, height}};
   return std::make_shared<const protocol::Hashed<protocol::Block>>(std::move(block));
 }

@@ -1,6 +1,7 @@
 #include "storage/update_record.hpp"
 
 #include "storage/format.hpp"
+#include "storage/padding.hpp"
 
 namespace tuvalo::storage {
 namespace {
@@ -77,6 +78,7 @@ Bytes seal_updates(const StorageKey& key, Height height, std::span<const StoredU
     directory.push_back({update.account_id, update.leaf, static_cast<uint32_t>(update.update.size())});
     Encoder(plaintext).write_bytes(update.update);
   }
+  if (!updates.empty()) plaintext.resize(get_padded_size(plaintext.size(), update_padding_bytes));
   Bytes record = encode(key.seal(get_context(height, 0), encode(directory)));
   record.reserve(record.size() + (plaintext.size() / chunk_size + 1) * sealed_chunk_size);
   for (size_t offset = 0; offset < plaintext.size(); offset += chunk_size) {

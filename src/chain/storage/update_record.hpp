@@ -1,7 +1,8 @@
 // Internal to this library: one height's account updates, encrypted so that one account's can be read alone.
 //
 //   u32 size of the sealed directory; the sealed directory (account id, leaf and size of each update); the updates,
-//   concatenated and cut into chunks that are sealed one by one. Fixed-size chunks hide the size of each update.
+//   concatenated, padded and cut into chunks that are sealed one by one. Fixed-size chunks hide the size of each
+//   update.
 #pragma once
 
 #include "storage/height_log.hpp"

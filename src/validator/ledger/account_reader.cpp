@@ -4,7 +4,7 @@ namespace tuvalo::ledger {
 
 using namespace protocol;
 
-// A read is refused after waiting this long for its height, or for its turn.
+// A read is refused after waiting this long for its turn.
 constexpr Duration read_timeout = 1s;
 constexpr size_t max_waiting_read_count = 8192;
 
@@ -38,7 +38,7 @@ void AccountReader::run_next_read() {
 void AccountReader::read_updates(const AccountId& account, Height after, size_t max_count,
                                  Ledger::UpdatesHandler on_read) {
   read_latest_heights({account}, Height(0), [=, this, on_read = std::move(on_read)](const LatestHeights& latest) {
-    if (!latest) return on_read(tl::unexpected(UpdatesFailure::busy));
+    if (!latest) return context_.runners.core.post([on_read] { on_read(tl::unexpected(UpdatesFailure::busy)); });
     queue_search({account, after, max_count, after, latest->front()}, context_.clock.get_now() + read_timeout, on_read);
   });
 }
@@ -62,40 +62,30 @@ void AccountReader::add_readable_result(RecentResults::Entry entry) {
       [this, entry = std::move(entry)]() mutable { recent_results_.add_entry(std::move(entry)); });
 }
 
-void AccountReader::resume_reads(Height readable_height) {
-  readable_height_ = readable_height;
-  const Instant now = context_.clock.get_now();
-  for (WaitingRead& read : std::exchange(waiting_reads_, {})) {
-    if (read.height <= readable_height_) {
-      read.resume(std::move(read.latest_heights));
-    } else if (now >= read.expires_at) {
-      read.resume(std::nullopt);
-    } else {
-      waiting_reads_.push_back(std::move(read));
-    }
-  }
+void AccountReader::read_certified_state(std::function<void(const execution::State*)> read) {
+  // After a result mismatch the replica is as doubtful as the discarded state.
+  context_.runners.replica.post([this, has_state = executor_.has_state(), read = std::move(read)] {
+    read(has_state ? snapshotter_.get_replica() : nullptr);
+  });
+}
+
+void AccountReader::read_account_state(const AccountId& account, Ledger::AccountRead read) {
+  read_certified_state([this, account, read = std::move(read)](const execution::State* state) {
+    scheduler_.submit_read(account, [this, has_state = state != nullptr, read](bool is_admitted) {
+      return read(has_state && is_admitted ? snapshotter_.get_replica() : nullptr);
+    });
+  });
 }
 
 void AccountReader::read_latest_heights(std::vector<AccountId> accounts, Height min_height,
                                         std::function<void(LatestHeights)> on_read) {
-  executor_.read_state(
-      [=, this, accounts = std::move(accounts), on_read = std::move(on_read)](const execution::State* state) {
-        // Waiting for `min_height` too means that no answer rests on a result that peers have not confirmed.
-        WaitingRead read{.height = min_height, .resume = on_read};
-        if (state != nullptr && state->get_height() >= min_height) {
-          read.latest_heights.emplace();
-          for (const AccountId& account : accounts) {
-            read.latest_heights->push_back(state->get_latest_update_height(account));
-            read.height = std::max(read.height, read.latest_heights->back());
-          }
-        }
-        context_.runners.core.post([this, read = std::move(read)]() mutable {
-          if (!read.latest_heights || read.height <= readable_height_)
-            return read.resume(std::move(read.latest_heights));
-          if (waiting_reads_.size() >= max_waiting_read_count) return read.resume(std::nullopt);
-          read.expires_at = context_.clock.get_now() + read_timeout;
-          waiting_reads_.push_back(std::move(read));
-        });
+  read_certified_state(
+      [min_height, accounts = std::move(accounts), on_read = std::move(on_read)](const execution::State* state) {
+        if (state == nullptr || state->get_height() < min_height) return on_read(std::nullopt);
+        std::vector<Height> heights;
+        heights.reserve(accounts.size());
+        for (const AccountId& account : accounts) heights.push_back(state->get_latest_update_height(account));
+        on_read(std::move(heights));
       });
 }
 

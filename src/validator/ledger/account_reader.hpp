@@ -1,34 +1,30 @@
-// Traders' reads of account history. The state names an account's latest update, and an UpdateFinder does the rest.
-// Reads run one per task of the archive runner, so storing a block waits for at most one, however many are queued.
+// Traders' reads. None of them runs on the execution runner. The replica gives an account's state and names its latest
+// update, and an UpdateFinder follows the history from there. Those searches run one per task of the archive runner, so
+// storing a block waits for at most one, however many are queued.
 #pragma once
 
-#include "ledger/executor.hpp"
+#include "ledger/read_scheduler.hpp"
+#include "ledger/snapshotter.hpp"
 #include "ledger/update_finder.hpp"
 
 namespace tuvalo::ledger {
 
 class AccountReader {
  public:
-  AccountReader(Context& context, Executor& executor) : context_(context), executor_(executor) {}
+  AccountReader(Context& context, const Executor& executor, const Snapshotter& snapshotter)
+      : context_(context), executor_(executor), snapshotter_(snapshotter) {}
 
+  void read_certified_state(std::function<void(const execution::State*)> read);
+  void read_account_state(const protocol::AccountId& account, Ledger::AccountRead read);
   void read_updates(const protocol::AccountId& account, protocol::Height after, size_t max_count,
                     Ledger::UpdatesHandler on_read);
   void read_update_heights(std::vector<protocol::AccountId> accounts, protocol::Height height,
                            Ledger::UpdateHeightsHandler on_read);
 
   void add_readable_result(RecentResults::Entry entry);
-  // Every block up to `readable_height` is stored, or is queued on the archive runner. Also call it on each tick.
-  void resume_reads(protocol::Height readable_height);
 
  private:
   using LatestHeights = std::optional<std::vector<protocol::Height>>;
-  struct WaitingRead {
-    protocol::Height height;
-    Instant expires_at;
-    LatestHeights latest_heights;
-    std::function<void(LatestHeights)> resume;
-  };
-
   struct QueuedRead {
     Instant expires_at;
     // Its argument is null if the read is refused.
@@ -38,15 +34,15 @@ class AccountReader {
   void queue_read(Instant expires_at, std::function<void(UpdateFinder*)> run);
   void queue_search(const PageSearch& search, Instant expires_at, const Ledger::UpdatesHandler& on_read);
   void run_next_read();
-  // Passes on the accounts' latest update heights once those are stored, or nothing if there is no state at or above
-  // `min_height` or they are not stored in time.
+  // Passes on the accounts' latest update heights on the replica runner, or nothing if there is no state at or above
+  // `min_height`.
   void read_latest_heights(std::vector<protocol::AccountId> accounts, protocol::Height min_height,
                            std::function<void(LatestHeights)> on_read);
 
   Context& context_;
-  Executor& executor_;
-  protocol::Height readable_height_;
-  std::vector<WaitingRead> waiting_reads_;
+  const Executor& executor_;
+  const Snapshotter& snapshotter_;
+  ReadScheduler scheduler_{context_.runners.replica, context_.clock};
   // These belong to the archive runner.
   RecentResults recent_results_;
   std::deque<QueuedRead> queued_reads_;

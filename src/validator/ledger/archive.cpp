@@ -14,19 +14,18 @@ Archive::Archive(Context& context, storage::SafetyFile signed_results_file, Heig
       stored_height_(stored_height),
       replayable_heights_(context.results->get_heights(storage::ResultPart::block)) {}
 
-void Archive::store_block(const ExecutedBlockPtr& block, const ResultCertificate& certificate, Task on_stored) {
+void Archive::store_block(const ExecutedBlockPtr& block, const ResultCertificate& certificate) {
   ++backlog_block_count_;
   context_.run_task(
       context_.runners.archive,
       [this, block, certificate] { return context_.check_write(store_executed_block(context_, *block, certificate)); },
-      [this, header = block->source.block.block, on_stored = std::move(on_stored)](bool is_stored) {
+      [this, header = block->source.block.block](bool is_stored) {
         if (!is_stored) return;
         --backlog_block_count_;
         if (header->height > stored_height_) {
           stored_height_ = header->height;
           stored_block_ = header;
         }
-        on_stored();
       });
 }
 

@@ -12,7 +12,7 @@ class Archive {
   // `stored_height` is that of RecoveredLedger::finalized_block.
   Archive(Context& context, storage::SafetyFile signed_results_file, protocol::Height stored_height);
 
-  void store_block(const ExecutedBlockPtr& block, const protocol::ResultCertificate& certificate, Task on_stored);
+  void store_block(const ExecutedBlockPtr& block, const protocol::ResultCertificate& certificate);
   void store_certificate(const protocol::ResultCertificate& certificate);
   void store_epoch_proof(const protocol::EpochProof& proof);
   size_t get_backlog_block_count() const { return backlog_block_count_; }

@@ -61,7 +61,6 @@ void LedgerService::on_state_loaded(Checkpoint& checkpoint) {
 }
 
 void LedgerService::discard_state() {
-  ++generation_;
   is_caught_up_ = false;
   required_height_.reset();
   progress_at_ = context_.clock.get_now();

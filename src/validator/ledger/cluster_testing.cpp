@@ -24,8 +24,12 @@ TestValidator::TestValidator(TestCluster& cluster, ValidatorIndex index)
 
 void TestValidator::start() {
   if (disk->get_used_bytes() == 0) finalized_block_ = nullptr;
-  const LedgerEnvironment environment{
-      {*this, *this, *this, *this, *this, *this, *this}, cluster_, *disk, storage::make_test_key(), checker_, *this};
+  const LedgerEnvironment environment{{*this, execution_runner, *this, *this, *this, log_runner, *this, *this},
+                                      cluster_,
+                                      *disk,
+                                      storage::make_test_key(),
+                                      checker_,
+                                      *this};
   RecoveredLedger recovered = require_value(Ledger::open(chain->genesis, options, environment));
   ledger = std::move(recovered.ledger);
   newest_epoch = recovered.committees.back()->get_epoch();
@@ -49,6 +53,7 @@ void TestValidator::receive_block(const FullBlock& block) {
     held_batches_.insert(entry.batch->header.hash);
     ledger->append_batch(entry.batch);
   }
+  proposed_at_ = cluster_.get_now();
   ledger->append_block(block.block);
   const FullBlock proposal = make_proposal ? make_proposal(block) : block;
   std::vector<BatchPtr> batches;
@@ -104,6 +109,14 @@ std::optional<FullBlock> TestValidator::collect_block(const LaneTips& parent_tip
   }
   if (block->height == wrong_verdict_height) full_block.batches[0].verdict.invalid_indexes = {0};
   return full_block;
+}
+
+const Verdict* TestValidator::find_verdict(const Batch& batch) {
+  if (cluster_.get_now() < proposed_at_ + verdict_delay) return nullptr;
+  for (const VerifiedBatch& entry : chain->get_block(chain->get_height()).batches) {
+    if (entry.batch->header.hash == batch.header.hash) return &entry.verdict;
+  }
+  return nullptr;
 }
 
 void TestValidator::on_state_loaded(const LoadedState& state) {

@@ -13,6 +13,24 @@ namespace tuvalo::ledger {
 
 class TestCluster;
 
+// Runs its tasks on another runner, `delay` later.
+class DelayedRunner final : public TaskRunner {
+ public:
+  explicit DelayedRunner(TaskRunner& target) : target_(target) {}
+
+  void post(Task task) override { post_after({}, std::move(task)); }
+  void post_after(Duration extra_delay, Task task) override {
+    ++task_count;
+    target_.post_after(delay + extra_delay, std::move(task));
+  }
+
+  Duration delay = 100us;
+  size_t task_count = 0;
+
+ private:
+  TaskRunner& target_;
+};
+
 class TestValidator final : Host, TaskRunner, WorkerPool {
  public:
   TestValidator(TestCluster& cluster, protocol::ValidatorIndex index);
@@ -34,6 +52,12 @@ class TestValidator final : Host, TaskRunner, WorkerPool {
   std::unique_ptr<Ledger> ledger;
   protocol::Epoch first_key_epoch;
   std::optional<protocol::Height> wrong_verdict_height;
+  DelayedRunner execution_runner{*this};
+  DelayedRunner log_runner{*this};  // a block becomes final after its sync
+  // From a block's proposal until speculation can see its verdicts. By default it never can.
+  Duration verdict_delay = 1h;
+  // Called before each parallel step, such as those of opening and settling a block.
+  Task on_parallel_step;
   // Returns the block that is proposed to this validator before the given one is finalized. By default, that one.
   std::function<protocol::FullBlock(protocol::FullBlock)> make_proposal;
 
@@ -49,6 +73,7 @@ class TestValidator final : Host, TaskRunner, WorkerPool {
   void post_after(Duration delay, Task task) override;
   size_t get_thread_count() const override { return 1; }
   void run_parallel(size_t count, size_t grain, const std::function<void(size_t, size_t)>& body) override {
+    if (on_parallel_step) on_parallel_step();
     InlinePool().run_parallel(count, grain, body);
   }
 
@@ -56,6 +81,7 @@ class TestValidator final : Host, TaskRunner, WorkerPool {
   void broadcast_message(catch_up::Message message) override;
   std::optional<protocol::FullBlock> collect_block(const protocol::LaneTips& parent_tips,
                                                    const protocol::BlockPtr& block, bool may_fetch) override;
+  const protocol::Verdict* find_verdict(const protocol::Batch& batch) override;
   void on_state_loaded(const LoadedState& state) override;
   void on_executed(const protocol::BlockPtr& block, const execution::BlockResultPtr& result) override;
   void on_readable(const execution::BlockResultPtr& result, const protocol::ResultCertificate& certificate) override;
@@ -69,6 +95,7 @@ class TestValidator final : Host, TaskRunner, WorkerPool {
   TestCluster& cluster_;
   protocol::ValidatorIndex index_;
   protocol::SignatureChecker checker_;
+  Instant proposed_at_{};
   uint64_t start_count_ = 0;
   protocol::BlockPtr finalized_block_;  // as in the safety record, it survives a restart
   std::set<protocol::Hash> held_batches_;

@@ -19,9 +19,11 @@ void Executor::reset(Checkpoint* checkpoint) {
   pipeline_->settler = std::move(checkpoint->settler);
 }
 
-bool Executor::can_submit() const {
-  if (!has_state() || pipeline_->is_opening) return false;
-  if (pipeline_->speculation && pipeline_->speculation->block == nullptr) return false;
+bool Executor::can_submit(const protocol::FullBlock& block) const {
+  if (pipeline_->is_opening) return false;
+  // A wrong guess holds the settler until it ends.
+  const std::optional<Speculation>& speculation = pipeline_->speculation;
+  if (speculation && !speculation->is_settled && !speculation->matches(block)) return false;
   return pipeline_->block_count + pipeline_->unapplied_block_count < max_pipeline_block_count;
 }
 
@@ -34,13 +36,12 @@ void Executor::submit(ReadyBlock ready, const execution::KeyRing& keys) {
   const execution::EpochCursor cursor = pipeline_->cursor;
   pipeline_->cursor.advance(*ready.block.block);
   if (const std::optional<Speculation> speculation = std::exchange(pipeline_->speculation, std::nullopt)) {
-    const protocol::ResultHeader& header = speculation->block->result->header;
-    if (header.block_hash == ready.block.block->hash && header.verdict_hash == ready.block.compute_verdict_hash()) {
+    if (speculation->matches(ready.block)) {
       speculation->block->source = std::move(ready);
-      return confirm_speculation(speculation->block);
+      return confirm_speculation(*speculation);
     }
     ++context_.counters.discarded_speculation_count;
-    pipeline_->speculative_state.discard();
+    pipeline_->speculative_state.replace(ready.block.block->height);
     pipeline_->settler = decode<execution::Settler>(speculation->previous_settler_encoding).value();
   }
 
@@ -60,29 +61,36 @@ void Executor::submit(ReadyBlock ready, const execution::KeyRing& keys) {
 }
 
 bool Executor::try_speculate(const protocol::FullBlock& block, const execution::KeyRing& keys) {
-  if (pipeline_->block_count > 0 || pipeline_->speculation) return false;
   SpeculativeState::StatePtr state = pipeline_->speculative_state.acquire(block.block->height);
   if (state == nullptr) return false;
-  pipeline_->speculation = Speculation{nullptr, encode(pipeline_->settler)};
-  auto execute = [this, pipeline = pipeline_, state = std::move(state), block, cursor = pipeline_->cursor, keys] {
-    auto executed = std::make_shared<ExecutedBlock>();
-    executed->opened = execution::open_block(block, cursor, keys, context_.runners.compute).value();
-    settle(*pipeline, *executed, state->apply(executed->opened));
-    return executed;
-  };
-  context_.run_task(context_.runners.speculation, std::move(execute),
-                    [this, pipeline = pipeline_](std::shared_ptr<ExecutedBlock> executed) {
-                      pipeline->speculation->block = std::move(executed);
-                      on_ready_();
-                    });
+  const auto applied = std::make_shared<AppliedBlock>(AppliedBlock{std::make_shared<ExecutedBlock>(), {}, true});
+  pipeline_->speculation = Speculation{applied->block, encode(pipeline_->settler)};
+  pipeline_->is_opening = true;
+  context_.runners.speculation.post(
+      [this, pipeline = pipeline_, state = std::move(state), applied, block, cursor = pipeline_->cursor, keys] {
+        {
+          const std::lock_guard lock(pipeline->mutex);
+          pipeline->applied_blocks.push_back(applied);
+        }
+        const execution::OpenedBlockPtr opened =
+            execution::open_block(block, cursor, keys, context_.runners.compute).value();
+        context_.runners.core.post([this, pipeline, opened] {
+          pipeline->speculation->opened = opened;
+          pipeline->is_opening = false;
+          on_ready_();
+        });
+        applied->block->opened = opened;
+        applied->effects = state->apply(opened);
+        settle(pipeline, *applied);
+      });
   return true;
 }
 
 // Reads of the state are queued behind the block, so they see it once its result has left.
-void Executor::confirm_speculation(const std::shared_ptr<ExecutedBlock>& block) {
+void Executor::confirm_speculation(const Speculation& speculation) {
   ++context_.counters.confirmed_speculation_count;
   ++pipeline_->unapplied_block_count;
-  context_.runners.execution.post([this, pipeline = pipeline_, opened = block->opened] {
+  context_.runners.execution.post([this, pipeline = pipeline_, opened = speculation.opened] {
     pipeline->state->apply(opened);
     context_.runners.core.post([this, pipeline] {
       --pipeline->unapplied_block_count;
@@ -90,7 +98,8 @@ void Executor::confirm_speculation(const std::shared_ptr<ExecutedBlock>& block) 
     });
   });
   context_.runners.core.post(on_ready_);
-  on_executed_(block);
+  if (speculation.is_settled) return on_executed_(speculation.block);
+  ++pipeline_->block_count;
 }
 
 std::function<void(SpeculativeState::StatePtr)> Executor::get_copy_handler(protocol::Height height) const {
@@ -117,28 +126,36 @@ void Executor::post_apply(const PipelinePtr& pipeline, const std::shared_ptr<Exe
   });
 }
 
-void Executor::settle(Pipeline& pipeline, ExecutedBlock& block, const execution::Effects& effects) const {
-  block.result = pipeline.settler.settle(effects, context_.runners.compute);
-  if (block.result->is_snapshot_height) block.settler_encoding = encode(pipeline.settler);
+void Executor::post_settle(const PipelinePtr& pipeline, std::shared_ptr<AppliedBlock> applied) {
+  context_.runners.compute.post([this, pipeline, applied = std::move(applied)] { settle(pipeline, *applied); });
 }
 
-void Executor::post_settle(const PipelinePtr& pipeline, std::shared_ptr<AppliedBlock> applied) {
-  context_.runners.compute.post([this, pipeline, applied = std::move(applied)] {
-    settle(*pipeline, *applied->block, applied->effects);
-    context_.runners.core.post([this, pipeline, executed = applied->block] {
-      if (pipeline != pipeline_) return;
-      --pipeline->block_count;
-      pipeline->speculative_state.follow(executed->opened);
-      on_executed_(executed);
-      on_ready_();
-    });
-    std::unique_lock lock(pipeline->mutex);
-    pipeline->applied_blocks.pop_front();
-    if (pipeline->applied_blocks.empty()) return;
-    std::shared_ptr<AppliedBlock> next = pipeline->applied_blocks.front();
-    lock.unlock();
-    post_settle(pipeline, std::move(next));
+void Executor::settle(const PipelinePtr& pipeline, const AppliedBlock& applied) {
+  ExecutedBlock& block = *applied.block;
+  block.result = pipeline->settler.settle(applied.effects, context_.runners.compute);
+  if (block.result->is_snapshot_height) block.settler_encoding = encode(pipeline->settler);
+
+  // Posting under the lock keeps the results in order, and the next speculation behind this removal.
+  std::unique_lock lock(pipeline->mutex);
+  context_.runners.core.post([this, pipeline, executed = applied.block, is_speculative = applied.is_speculative] {
+    if (pipeline == pipeline_) on_settled(executed, is_speculative);
   });
+  pipeline->applied_blocks.pop_front();
+  if (pipeline->applied_blocks.empty()) return;
+  std::shared_ptr<AppliedBlock> next = pipeline->applied_blocks.front();
+  lock.unlock();
+  post_settle(pipeline, std::move(next));
+}
+
+void Executor::on_settled(const std::shared_ptr<ExecutedBlock>& block, bool is_speculative) {
+  if (pipeline_->speculation) {
+    pipeline_->speculation->is_settled = true;
+  } else {
+    --pipeline_->block_count;
+    if (!is_speculative) pipeline_->speculative_state.follow(block->opened);
+    on_executed_(block);
+  }
+  on_ready_();
 }
 
 }  // namespace tuvalo::ledger

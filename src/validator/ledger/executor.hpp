@@ -3,6 +3,7 @@
 //
 // While the pipeline is idle, a proposed block can be executed speculatively on another copy of the state. That result
 // is only a cache: it leaves if the very same block is submitted with the very same verdicts, and otherwise never.
+// Once it is submitted it counts as the first block of the pipeline, so a slow one delays no later block's other steps.
 #pragma once
 
 #include <deque>
@@ -40,11 +41,12 @@ class Executor {
   void reset(Checkpoint* checkpoint);
 
   bool has_state() const { return pipeline_ != nullptr; }
-  bool can_submit() const;
-  // These three require has_state(), and `block` must be the next one.
+  // These five require has_state(), and `block` must be the next one.
+  bool is_idle() const { return pipeline_->block_count == 0 && !pipeline_->speculation; }
+  bool can_submit(const protocol::FullBlock& block) const;
   bool has_required_keys(const protocol::Block& block, const execution::KeyRing& keys) const;
   void submit(ReadyBlock block, const execution::KeyRing& keys);
-  // Returns whether it started.
+  // Requires is_idle(). Returns whether it started.
   bool try_speculate(const protocol::FullBlock& block, const execution::KeyRing& keys);
 
   // Returns what takes the snapshotter's state of `height`, on the core runner, or null if no copy of it is needed.
@@ -56,10 +58,18 @@ class Executor {
   struct AppliedBlock {
     std::shared_ptr<ExecutedBlock> block;
     execution::Effects effects;
+    bool is_speculative = false;
   };
   struct Speculation {
-    std::shared_ptr<ExecutedBlock> block;  // null until it is executed
+    std::shared_ptr<ExecutedBlock> block;  // belongs to the speculation runner until `is_settled`, apart from `source`
     Bytes previous_settler_encoding;
+    execution::OpenedBlockPtr opened;  // null while it is being opened
+    bool is_settled = false;
+
+    bool matches(const protocol::FullBlock& final_block) const {
+      return opened->block->hash == final_block.block->hash &&
+             opened->verdict_hash == final_block.compute_verdict_hash();
+    }
   };
   struct Pipeline {
     explicit Pipeline(TaskRunner& speculation_runner) : speculative_state(speculation_runner) {}
@@ -69,7 +79,7 @@ class Executor {
     execution::Settler settler;             // belongs to the one settling task
     execution::EpochCursor cursor;          // at the last block submitted
     size_t block_count = 0;
-    size_t unapplied_block_count = 0;  // whose speculative result has left, but which `state` has yet to apply
+    size_t unapplied_block_count = 0;  // whose speculation is confirmed, but which `state` has yet to apply
     std::optional<Speculation> speculation;
     bool is_opening = false;
 
@@ -79,10 +89,12 @@ class Executor {
   };
   using PipelinePtr = std::shared_ptr<Pipeline>;
 
-  void confirm_speculation(const std::shared_ptr<ExecutedBlock>& block);
-  void settle(Pipeline& pipeline, ExecutedBlock& block, const execution::Effects& effects) const;
+  void confirm_speculation(const Speculation& speculation);
   void post_apply(const PipelinePtr& pipeline, const std::shared_ptr<ExecutedBlock>& block);
   void post_settle(const PipelinePtr& pipeline, std::shared_ptr<AppliedBlock> applied);
+  // `applied` is the first of the pipeline's applied blocks.
+  void settle(const PipelinePtr& pipeline, const AppliedBlock& applied);
+  void on_settled(const std::shared_ptr<ExecutedBlock>& block, bool is_speculative);
 
   Context& context_;
   std::function<void(ExecutedBlockPtr)> on_executed_;

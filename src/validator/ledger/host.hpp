@@ -10,9 +10,10 @@ namespace tuvalo::ledger {
 
 struct Runners {
   TaskRunner& core;
-  TaskRunner& execution;    // State::apply() and reads of the state
+  TaskRunner& execution;    // State::apply()
   TaskRunner& speculation;  // the copy of the state that executes proposed blocks
-  TaskRunner& snapshot;     // the copy of the state that is serialized
+  TaskRunner& replica;      // the copy of the state that is read and serialized
+  TaskRunner& snapshot;     // snapshot files
   TaskRunner& log;          // appends and syncs that votes wait for
   TaskRunner& archive;      // results, reads of history, and peers' requests
   WorkerPool& compute;      // opening and settling blocks
@@ -40,6 +41,8 @@ class Host {
   // nothing; with `may_fetch` it also starts to fetch or verify them, and later calls Ledger::retry_collection().
   virtual std::optional<protocol::FullBlock> collect_block(const protocol::LaneTips& parent_tips,
                                                            const protocol::BlockPtr& block, bool may_fetch) = 0;
+  // Null while the batch's verdict is undecided. It starts no work.
+  virtual const protocol::Verdict* find_verdict(const protocol::Batch& batch) = 0;
 
   // Heights ascend over these two together, and skip only at on_state_loaded(), which comes first. After a restart they
   // begin below RecoveredLedger::finalized_block. They may also pass the last block that consensus has finalized.

@@ -48,13 +48,13 @@ struct LedgerStatus {
   HistoryStatus history;
 };
 
+// They are published as metrics, so none may depend on the contents of orders.
 struct LedgerCounters {
   uint64_t replayed_block_count = 0;  // from the local disk
   uint64_t fetched_block_count = 0;
   uint64_t backfilled_height_count = 0;
   uint64_t taken_snapshot_count = 0;
   uint64_t downloaded_snapshot_count = 0;
-  uint64_t snapshot_bytes = 0;  // of the last one taken or loaded
   uint64_t served_bytes = 0;
   uint64_t result_mismatch_count = 0;
   uint64_t confirmed_speculation_count = 0;
@@ -75,6 +75,8 @@ using UpdatesPage = Result<std::vector<CertifiedUpdate>, UpdatesFailure>;
 class Ledger {
  public:
   using BatchesHandler = std::function<void(std::vector<protocol::BatchPtr>)>;
+  // Returns the number of orders and positions that it read.
+  using AccountRead = std::function<uint64_t(const execution::State*)>;
   using UpdatesHandler = std::function<void(UpdatesPage)>;
   using UpdateHeightsHandler = std::function<void(std::vector<std::optional<protocol::Height>>)>;
 
@@ -108,8 +110,13 @@ class Ledger {
   void read_pending_batches(const protocol::Hash& digest, uint64_t after_sequence, size_t max_byte_count,
                             BatchesHandler on_read);
 
-  // Runs `read` on the EXECUTION runner, between blocks. Its argument is null while no state is loaded.
+  // Runs `read` on the EXECUTION runner, between blocks, which it delays. Its argument is null while no state is
+  // loaded.
   void read_state(std::function<void(const execution::State*)> read);
+  // The same on the REPLICA runner, with the state of the readable height or a later certified one.
+  void read_certified_state(std::function<void(const execution::State*)> read);
+  // The same within the account's share of ReadScheduler's quota. The state is also null if the read is refused.
+  void read_account_state(const protocol::AccountId& account, AccountRead read);
   // The account's first readable updates above `after`, ascending and without gaps: at most `max_count`, and fewer if
   // they are large. `not_stored` concerns the first of them, and `busy` says nothing about what is stored.
   void read_updates(const protocol::AccountId& account, protocol::Height after, size_t max_count,

@@ -14,6 +14,7 @@ constexpr size_t max_unreadable_block_count = ResultCertifier::window_blocks / 2
 constexpr size_t max_archive_backlog_block_count = 64;
 constexpr size_t max_snapshot_backlog_block_count = 256;
 constexpr Duration advance_interval = 20ms;
+constexpr Duration verdict_poll_interval = 1ms;
 constexpr size_t prefetch_task_batch_count = 128;
 
 LedgerService::LedgerService(Context context, storage::SafetyFile signed_results_file, const RecoveredLedger& recovered)
@@ -41,7 +42,6 @@ void LedgerService::on_tick() {
 
   certifier_.on_tick(now);
   handle_certifier_output();
-  account_reader_.resume_reads(readable_root_.height);
   archive_.maintain(get_snapshot_height(), false);
   exchange_statuses();
   fork_detector_.on_tick();
@@ -154,10 +154,27 @@ void LedgerService::advance() {
 bool LedgerService::try_speculate() {
   if (!proposed_block_ || !context_.options.executes_speculatively || !executor_.has_state()) return false;
   const Block& block = *proposed_block_->block;
-  const bool is_started = queue_.is_extended_by(block) && executor_.has_required_keys(block, keys_) &&
+  const bool is_started = queue_.is_extended_by(block) && executor_.is_idle() &&
+                          executor_.has_required_keys(block, keys_) && try_predict_verdicts() &&
                           executor_.try_speculate(*proposed_block_, keys_);
   if (is_started) proposed_block_.reset();
   return is_started;
+}
+
+bool LedgerService::try_predict_verdicts() {
+  for (auto& [batch, verdict] : proposed_block_->batches) {
+    const Verdict* decided = context_.host.find_verdict(*batch);
+    if (decided != nullptr) verdict = *decided;
+    if (decided != nullptr || !suspect_lanes_.contains(batch->header.lane)) continue;
+    if (!std::exchange(is_verdict_poll_scheduled_, true)) {
+      context_.runners.core.post_after(verdict_poll_interval, [this] {
+        is_verdict_poll_scheduled_ = false;
+        try_speculate();
+      });
+    }
+    return false;
+  }
+  return true;
 }
 
 void LedgerService::submit_block() {
@@ -166,7 +183,7 @@ void LedgerService::submit_block() {
   const Block& block = *next->block.block;
   if (!context_.committees.find_committee(block.epoch) || !executor_.has_required_keys(block, keys_)) return;
   progress_at_ = context_.clock.get_now();
-  if (!executor_.can_submit() || unreadable_blocks_.size() >= max_unreadable_block_count ||
+  if (!executor_.can_submit(next->block) || unreadable_blocks_.size() >= max_unreadable_block_count ||
       archive_.get_backlog_block_count() >= max_archive_backlog_block_count ||
       snapshotter_.get_backlog_block_count() >= max_snapshot_backlog_block_count) {
     return;
@@ -179,6 +196,7 @@ void LedgerService::submit_block() {
     return;
   }
   context_.counters.replayed_block_count += ready->is_stored;
+  suspect_lanes_.on_block_finalized(ready->block);
   executor_.submit(std::move(*ready), keys_);
 }
 
@@ -234,13 +252,11 @@ void LedgerService::on_readable(const ResultCertificate& certificate) {
   readable_root_ = {height, certificate.header.hash};
   readable_time_ms_ = certificate.header.time_ms;
 
-  archive_.store_block(block, certificate, [this, block, height, generation = generation_] {
-    if (generation != generation_) return;
-    snapshotter_.apply(*block, height + context_.genesis.snapshot_blocks <= get_target_height());
-    if (auto on_copied = executor_.get_copy_handler(height)) snapshotter_.copy_state(std::move(on_copied));
-  });
+  // A read of the replica continues on the archive runner, so the block is queued there first.
+  archive_.store_block(block, certificate);
   account_reader_.add_readable_result({block->result, certificate});
-  account_reader_.resume_reads(height);
+  snapshotter_.apply(*block, height + context_.genesis.snapshot_blocks <= get_target_height());
+  if (auto on_copied = executor_.get_copy_handler(height)) snapshotter_.copy_state(std::move(on_copied));
   if (height > reported_readable_height_) {
     reported_readable_height_ = height;
     context_.host.on_readable(block->result, certificate);

@@ -11,6 +11,7 @@
 #include "ledger/result_certifier.hpp"
 #include "ledger/server.hpp"
 #include "ledger/snapshot_fetcher.hpp"
+#include "ledger/suspect_lanes.hpp"
 
 namespace tuvalo::ledger {
 
@@ -38,6 +39,7 @@ class LedgerService {
   void advance();
   void submit_block();
   bool try_speculate();
+  bool try_predict_verdicts();
   void on_executed(const ExecutedBlockPtr& block);
   std::optional<protocol::ValidatorSignature> sign_result(const ExecutedBlock& block,
                                                           const protocol::Committee& committee);
@@ -79,7 +81,7 @@ class LedgerService {
   HistoryRepairer history_repairer_{context_};
   ForkDetector fork_detector_{context_};
   Server server_{context_, snapshotter_};
-  AccountReader account_reader_{context_, executor_};
+  AccountReader account_reader_{context_, executor_, snapshotter_};
   ResultCertifier certifier_{context_.checker};
   BlockQueue queue_;
   catch_up::BlockFetcher block_fetcher_{context_.committees, context_.peers, context_.checker};
@@ -91,10 +93,10 @@ class LedgerService {
   bool is_advance_scheduled_ = false;
   bool is_caught_up_ = false;
   bool has_downloaded_ = false;  // a snapshot, since it was last caught up
-  // Counts discarded states, so that a late handler of an earlier one is ignored.
-  uint64_t generation_ = 0;
+  bool is_verdict_poll_scheduled_ = false;
 
-  std::optional<protocol::FullBlock> proposed_block_;  // the newest, with every envelope presumed valid
+  std::optional<protocol::FullBlock> proposed_block_;  // the newest, with undecided envelopes presumed valid
+  SuspectLanes suspect_lanes_;
   protocol::BlockPtr executed_block_;
   std::deque<ExecutedBlockPtr> unreadable_blocks_;
   TrustedRoot readable_root_;

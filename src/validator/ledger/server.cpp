@@ -1,6 +1,7 @@
 #include "ledger/server.hpp"
 
 #include "ledger/history.hpp"
+#include "storage/padding.hpp"
 
 namespace tuvalo::ledger {
 
@@ -92,12 +93,15 @@ Answer answer_request(Context& context, const ChunkRequest& request) {
 
 Answer answer_request(Context& context, const HistoryRequest& request) {
   const Bytes encoding = read_history(context, request);
+  const bool is_private = request.part == HistoryPart::updates && !encoding.empty();
+  // The count of served bytes is a public metric.
+  const size_t byte_count = is_private ? storage::get_padded_size(encoding.size(), reply_bytes) : encoding.size();
   if (request.offset >= encoding.size() || encoding.size() > max_history_bytes) {
-    return {HistoryReply{request}, encoding.size()};
+    return {HistoryReply{request}, byte_count};
   }
   const auto first = encoding.begin() + request.offset;
   Bytes slice(first, first + std::min<ptrdiff_t>(reply_bytes, encoding.end() - first));
-  return {HistoryReply{request, static_cast<uint32_t>(encoding.size()), std::move(slice)}, encoding.size()};
+  return {HistoryReply{request, static_cast<uint32_t>(encoding.size()), std::move(slice)}, byte_count};
 }
 
 }  // namespace

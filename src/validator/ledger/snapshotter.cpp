@@ -4,6 +4,8 @@
 
 #include <atomic>
 
+#include "storage/padding.hpp"
+
 namespace tuvalo::ledger {
 
 using namespace catch_up;
@@ -12,8 +14,11 @@ using namespace protocol;
 // As many as the store keeps.
 constexpr size_t offered_snapshot_count = 2;
 static_assert(offered_snapshot_count <= max_snapshot_offer_count);
-// With a longer backlog a snapshot is skipped, so that a slow disk delays snapshots and not execution.
+// Past either backlog a snapshot is skipped, so that a slow core or disk delays snapshots and not execution.
 constexpr size_t max_snapshot_backlog_block_count = 128;
+constexpr size_t max_unwritten_snapshot_count = 2;
+// About 6,700 resting orders.
+constexpr size_t snapshot_padding_bytes = 256 << 10;
 
 Hash compute_chunk_hash(ByteView chunk) { return crypto::compute_tagged_hash("tuvalo/snapshot-chunk", chunk); }
 
@@ -35,42 +40,58 @@ void Snapshotter::load(Height height, Origin origin, LoadHandler on_loaded) {
     state_.reset();
     std::shared_ptr<Checkpoint> checkpoint = read_checkpoint(height, origin);
     if (checkpoint != nullptr) state_ = checkpoint->state;
-    return std::pair(std::move(checkpoint), snapshot_bytes_);
+    return checkpoint;
   };
-  context_.run_task(context_.runners.snapshot, load_both_copies,
-                    [this, height, on_loaded = std::move(on_loaded)](auto result) {
-                      if (result.first == nullptr) withdraw_offer(height);
-                      context_.counters.snapshot_bytes = result.second;
-                      on_loaded(std::move(result.first));
+  context_.run_task(context_.runners.replica, load_both_copies,
+                    [this, height, on_loaded = std::move(on_loaded)](std::shared_ptr<Checkpoint> checkpoint) {
+                      if (checkpoint == nullptr) withdraw_offer(height);
+                      on_loaded(std::move(checkpoint));
                     });
 }
 
 void Snapshotter::apply(const ExecutedBlock& block, bool is_outdated) {
-  const bool is_taken =
-      block.result->is_snapshot_height && !is_outdated && backlog_block_count_ <= max_snapshot_backlog_block_count;
+  const bool is_taken = block.result->is_snapshot_height && !is_outdated &&
+                        backlog_block_count_ <= max_snapshot_backlog_block_count &&
+                        unwritten_snapshot_count_ < max_unwritten_snapshot_count;
   ++backlog_block_count_;
+  unwritten_snapshot_count_ += is_taken;
   auto work = [this, is_taken, opened = block.opened, settler_encoding = block.settler_encoding] {
     state_->apply(opened);
-    std::optional<SnapshotOffer> offer;
-    if (is_taken) {
-      const auto written = write_snapshot(*opened->block, settler_encoding);
-      // The store refuses a snapshot below two others, which happens while damaged ones are being replaced.
-      if (!storage::has_error(written, storage::ErrorKind::missing) && context_.check_write(written)) offer = *written;
-    }
-    return std::pair(offer, snapshot_bytes_);
+    return is_taken ? std::make_shared<const Bytes>(encode_checkpoint(*opened->block, settler_encoding)) : nullptr;
   };
-  context_.run_task(context_.runners.snapshot, std::move(work), [this](const auto& result) {
-    --backlog_block_count_;
-    if (!result.first) return;
-    add_offer(*result.first);
+  context_.run_task(
+      context_.runners.replica, std::move(work),
+      [this, header = block.opened->block, removal_count = removal_count_](std::shared_ptr<const Bytes> encoding) {
+        --backlog_block_count_;
+        if (encoding != nullptr) store_snapshot(header, std::move(encoding), removal_count);
+      });
+}
+
+void Snapshotter::store_snapshot(BlockPtr block, std::shared_ptr<const Bytes> encoding, uint64_t removal_count) {
+  auto write = [this, block = std::move(block), encoding = std::move(encoding)]() -> std::optional<SnapshotOffer> {
+    const auto written = write_snapshot(*block, *encoding);
+    // The store refuses a snapshot below two others, which happens while damaged ones are being replaced.
+    if (storage::has_error(written, storage::ErrorKind::missing) || !context_.check_write(written)) return std::nullopt;
+    return *written;
+  };
+  const auto on_written = [this](const std::optional<SnapshotOffer>& offer) {
+    --unwritten_snapshot_count_;
+    if (!offer) return;
+    add_offer(*offer);
     ++context_.counters.taken_snapshot_count;
-    context_.counters.snapshot_bytes = result.second;
-  });
+  };
+  // The block is stored by the time that the archive runner reaches this empty task.
+  context_.run_task(
+      context_.runners.archive, [] { return true; },
+      [this, removal_count, write = std::move(write), on_written](bool /*is_reached*/) mutable {
+        if (context_.has_failed || removal_count != removal_count_) return on_written(std::nullopt);
+        context_.run_task(context_.runners.snapshot, std::move(write), on_written);
+      });
 }
 
 void Snapshotter::copy_state(std::function<void(SpeculativeState::StatePtr)> on_copied) {
   context_.run_task(
-      context_.runners.snapshot, [this] { return std::make_shared<execution::State>(*state_); }, std::move(on_copied));
+      context_.runners.replica, [this] { return std::make_shared<execution::State>(*state_); }, std::move(on_copied));
 }
 
 void Snapshotter::add_offer(const SnapshotOffer& offer) {
@@ -122,35 +143,40 @@ std::shared_ptr<Checkpoint> Snapshotter::read_checkpoint(Height height, Origin o
     spdlog::warn("the snapshot of height {} has missing or damaged chunks", height);
     return nullptr;
   }
-  auto checkpoint = decode<std::shared_ptr<Checkpoint>>({encoding.get(), byte_count.load()});
-  if (!checkpoint) {
+  Decoder decoder({encoding.get(), byte_count.load()});
+  auto checkpoint = decoder.read<std::shared_ptr<Checkpoint>>();
+  if (std::ranges::any_of(decoder.get_remaining(), std::identity())) decoder.fail("the padding is not zero");
+  if (!decoder.is_valid()) {
     const Error error{fmt::format("the snapshot of height {} was written by an incompatible version: {}", height,
-                                  checkpoint.error().message)};
+                                  decoder.get_failure())};
     // Downloading it again would change nothing.
     if (origin == Origin::peers) context_.report_fatal_error(error);
     spdlog::error("{}", error.message);
     return nullptr;
   }
   snapshot_bytes_ = byte_count;
-  return *checkpoint;
+  return checkpoint;
 }
 
-storage::StorageResult<SnapshotOffer> Snapshotter::write_snapshot(const Hashed<Block>& block,
-                                                                  ByteView settler_encoding) {
+Bytes Snapshotter::encode_checkpoint(const Hashed<Block>& block, ByteView settler_encoding) {
   Bytes encoding;
   encoding.reserve(snapshot_bytes_ + snapshot_bytes_ / 8);
-  // The encoding of a Checkpoint.
   Encoder encoder(encoding);
   encoder.write(block);
   encoder.write_bytes(settler_encoding);
   encoder.write(*state_);
-  snapshot_bytes_ = encoding.size();
+  const size_t unit_bytes = std::min<size_t>(snapshot_padding_bytes, context_.options.snapshot_chunk_bytes);
+  snapshot_bytes_ = storage::get_padded_size(encoding.size(), unit_bytes);
+  encoding.resize(snapshot_bytes_);
+  return encoding;
+}
 
+storage::StorageResult<SnapshotOffer> Snapshotter::write_snapshot(const Hashed<Block>& block, ByteView encoding) const {
   SnapshotManifest manifest{
       .height = block.height, .block_hash = block.hash, .chunk_bytes = context_.options.snapshot_chunk_bytes};
   const size_t chunk_bytes = manifest.chunk_bytes;
   for (size_t offset = 0; offset < encoding.size(); offset += chunk_bytes) {
-    const ByteView chunk = ByteView(encoding).subspan(offset, std::min(chunk_bytes, encoding.size() - offset));
+    const ByteView chunk = encoding.subspan(offset, std::min(chunk_bytes, encoding.size() - offset));
     TUVALO_TRY(context_.snapshots->put_chunk(block.height, manifest.chunk_hashes.size(), chunk));
     manifest.chunk_hashes.push_back(compute_chunk_hash(chunk));
   }

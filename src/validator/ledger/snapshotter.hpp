@@ -1,5 +1,6 @@
-// Takes and loads snapshots. A second copy of the state applies each readable block on the snapshot runner and pauses
-// there to serialize, so live execution never pauses and a snapshot never holds a result that peers have not confirmed.
+// Takes and loads snapshots, and holds the replica: a second copy of the state, which applies each readable block on
+// its own runner. It serves reads and pauses to be serialized, so live execution does neither, and neither a read nor a
+// snapshot shows a result that peers have not confirmed. Files are written on the snapshot runner.
 #pragma once
 
 #include "ledger/executor.hpp"
@@ -20,10 +21,13 @@ class Snapshotter {
   // Replaces the second copy, and hands the first to `on_loaded`. Height 0 is the genesis. If the snapshot is damaged,
   // it is no longer offered and `on_loaded` gets null. One from peers that does not decode stops the node.
   void load(protocol::Height height, Origin origin, LoadHandler on_loaded);
-  // `block` follows the last one loaded or applied, and is stored. With `is_outdated`, no snapshot is taken of it.
+  // `block` follows the last one loaded or applied, and is queued on the archive runner. With `is_outdated`, no
+  // snapshot is taken of it.
   void apply(const ExecutedBlock& block, bool is_outdated);
   // Copies the state after the last block given to apply().
   void copy_state(std::function<void(SpeculativeState::StatePtr)> on_copied);
+  // Only on the replica runner. Null while no state is loaded.
+  const execution::State* get_replica() const { return state_ ? &*state_ : nullptr; }
   size_t get_backlog_block_count() const { return backlog_block_count_; }
 
   // Newest first.
@@ -33,15 +37,19 @@ class Snapshotter {
   void remove_snapshots();
 
  private:
-  // These run on the snapshot runner.
+  void store_snapshot(protocol::BlockPtr block, std::shared_ptr<const Bytes> encoding, uint64_t removal_count);
+  // These two run on the replica runner.
   std::shared_ptr<Checkpoint> read_checkpoint(protocol::Height height, Origin origin);
+  Bytes encode_checkpoint(const protocol::Hashed<protocol::Block>& block, ByteView settler_encoding);
   storage::StorageResult<catch_up::SnapshotOffer> write_snapshot(const protocol::Hashed<protocol::Block>& block,
-                                                                 ByteView settler_encoding);
+                                                                 ByteView encoding) const;
 
   Context& context_;
   std::vector<catch_up::SnapshotOffer> offers_;
   size_t backlog_block_count_ = 0;
-  // These belong to the snapshot runner.
+  size_t unwritten_snapshot_count_ = 0;
+  uint64_t removal_count_ = 0;  // a snapshot that was begun before a removal is not written after it
+  // These belong to the replica runner.
   std::optional<execution::State> state_;
   size_t snapshot_bytes_ = 0;
 };

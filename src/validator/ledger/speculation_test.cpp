@@ -2,30 +2,25 @@
 #include <gtest/gtest.h>
 
 #include "ledger/cluster_testing.hpp"
-#include "ledger/speculative_state.hpp"
+#include "ledger/suspect_lanes.hpp"
 
 namespace tuvalo::ledger {
 namespace {
 
 using namespace protocol;
 
-constexpr uint64_t idle_block_count = SpeculativeState::idle_block_count;
-
 class SpeculationTest : public testing::Test {
  protected:
   uint64_t get_confirmed_count() const { return validator.get_counters().confirmed_speculation_count; }
 
-  // One wrong guess at height 30 costs no result, and speculation resumes after the pause.
+  // One wrong guess at height 30 costs no result, and speculation resumes with the next block.
   void expect_recovery_from_wrong_guess() {
     cluster.run_to_height(29);
     const uint64_t confirmed_count = get_confirmed_count();
     EXPECT_GT(confirmed_count, 20);
-    cluster.run_to_height(29 + idle_block_count);
+    cluster.run_to_height(50);
     EXPECT_TRUE(validator.is_current());
-    EXPECT_EQ(get_confirmed_count(), confirmed_count);
-    cluster.run_to_height(50 + idle_block_count);
-    EXPECT_TRUE(validator.is_current());
-    EXPECT_GE(get_confirmed_count(), confirmed_count + 18);
+    EXPECT_EQ(get_confirmed_count(), confirmed_count + 20);
     EXPECT_EQ(validator.get_counters().discarded_speculation_count, 1);
     EXPECT_EQ(validator.get_counters().result_mismatch_count, 0);
   }
@@ -49,6 +44,49 @@ TEST_F(SpeculationTest, GivesNearlyEveryResultAcrossEpochsAndTheSnapshotsLoad) {
 TEST_F(SpeculationTest, ResultIsDiscardedWhenAVerdictRejectsAnOrder) {
   cluster.chain.invalid_order_height = Height(30);
   expect_recovery_from_wrong_guess();
+}
+
+// The invalid order moves from lane to lane, and its verdict comes between the proposal and finality.
+TEST_F(SpeculationTest, InvalidOrderInEveryBlockCostsOneWrongGuessPerLane) {
+  validator.verdict_delay = 5ms;
+  validator.log_runner.delay = 10ms;
+  cluster.run_to_height(29);
+  const uint64_t confirmed_count = get_confirmed_count();
+  for (uint64_t height = 30; height < 230; ++height) {
+    cluster.chain.invalid_order_height = Height(height);
+    cluster.run_to_height(height);
+  }
+  EXPECT_TRUE(validator.is_current());
+  EXPECT_EQ(validator.get_counters().discarded_speculation_count, TestChain::validator_count);
+  EXPECT_EQ(get_confirmed_count(), confirmed_count + 200 - TestChain::validator_count);
+
+  // Afterwards, speculation stops waiting for verdicts.
+  cluster.run_to_height(230 + SuspectLanes::expiry_block_count);
+  validator.verdict_delay = 1h;
+  const uint64_t later_count = get_confirmed_count();
+  cluster.run_to_height(240 + SuspectLanes::expiry_block_count);
+  EXPECT_EQ(get_confirmed_count(), later_count + 10);
+}
+
+TEST_F(SpeculationTest, LaterBlocksAreAppliedWhileASlowSpeculationSettles) {
+  cluster.run_to_height(30);
+  // Each parallel step of block 31 takes two block intervals, until the live state has passed that block.
+  bool is_waiting = false;
+  Height applied_height;
+  Height executed_height;
+  validator.on_parallel_step = [&] {
+    if (applied_height > Height(31) || std::exchange(is_waiting, true)) return;
+    cluster.run_for(100ms);
+    validator.ledger->read_state([&](const execution::State* state) { applied_height = state->get_height(); });
+    cluster.run_for(1ms);
+    executed_height = validator.ledger->get_status().executed_height;
+    is_waiting = false;
+  };
+  cluster.run_to_height(55);
+  EXPECT_GT(applied_height, Height(31));
+  EXPECT_EQ(executed_height, Height(30));
+  EXPECT_TRUE(validator.is_current());
+  EXPECT_EQ(validator.get_counters().result_mismatch_count, 0);
 }
 
 TEST_F(SpeculationTest, ResultIsDiscardedWhenARivalBlockBecomesFinal) {

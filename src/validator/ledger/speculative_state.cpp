@@ -8,7 +8,7 @@ SpeculativeState::StatePtr SpeculativeState::acquire(Height height) {
   if (*backlog_block_count_ > 1) return nullptr;
   if (state_ != nullptr) {
     used_height_ = height;
-  } else if (!copy_height_ && height >= resume_height_) {
+  } else if (!copy_height_) {
     copy_height_ = used_height_ = height;
   }
   return state_;
@@ -27,7 +27,11 @@ void SpeculativeState::discard() {
   runner_.post([state = std::exchange(state_, nullptr)] {});
   copy_height_.reset();
   pending_blocks_.clear();
-  resume_height_ = used_height_ + idle_block_count;
+}
+
+void SpeculativeState::replace(Height height) {
+  discard();
+  copy_height_ = used_height_ = height;
 }
 
 void SpeculativeState::set_copy(StatePtr state) {

@@ -1,5 +1,5 @@
 // The copy of the state that executes a proposed block ahead of its finality and verdicts. Nothing is ever undone in
-// it: after a wrong guess it is discarded, and later copied again from the snapshotter's, so the live state never
+// it: after a wrong guess it is discarded, and copied again from the replica, so the live state never
 // pauses. It exists only while it is used.
 #pragma once
 
@@ -13,7 +13,7 @@ class SpeculativeState {
  public:
   using StatePtr = std::shared_ptr<execution::State>;
 
-  // It is discarded after this many blocks without use, and after a wrong guess it is not copied again for as many.
+  // It is discarded after this many blocks without use.
   static constexpr uint64_t idle_block_count = 100;
 
   // `runner` is the only one that touches the state.
@@ -25,6 +25,8 @@ class SpeculativeState {
   // `block` is final, and was executed without this state.
   void follow(execution::OpenedBlockPtr block);
   void discard();
+  // Discards the state, and asks for a copy of the one after the block of `height`, which is not executed yet.
+  void replace(protocol::Height height);
 
   bool needs_copy(protocol::Height height) const { return copy_height_ == height; }
   void set_copy(StatePtr state);
@@ -39,7 +41,6 @@ class SpeculativeState {
   std::vector<execution::OpenedBlockPtr> pending_blocks_;
   std::shared_ptr<std::atomic<size_t>> backlog_block_count_ = std::make_shared<std::atomic<size_t>>();
   protocol::Height used_height_;
-  protocol::Height resume_height_;
 };
 
 }  // namespace tuvalo::ledger

@@ -68,19 +68,29 @@ void IngressService::read_updates(const protocol::AccountId& account, protocol::
 
 void IngressService::read_account(const protocol::AccountId& account,
                                   ingress::ReadHandler<ingress::ReadResult<protocol::AccountSnapshot>> on_read) {
-  read_state([account, on_read = std::move(on_read)](const execution::State* state) {
-    if (state == nullptr) return on_read(tl::unexpected(ReadFailure::unavailable));
+  auto read = [account, on_read = std::move(on_read)](const execution::State* state) -> uint64_t {
+    if (state == nullptr) {
+      on_read(tl::unexpected(ReadFailure::unavailable));
+      return 0;
+    }
     auto view = state->get_account_view(account);
-    if (!view) return on_read(tl::unexpected(ReadFailure::unknown_account));
+    if (!view) {
+      on_read(tl::unexpected(ReadFailure::unknown_account));
+      return 0;
+    }
+    const uint64_t item_count = view->positions.size() + view->open_orders.size();
     on_read(protocol::AccountSnapshot{state->get_height(), std::move(*view)});
-  });
+    return item_count;
+  };
+  context_.core.post([=, this] { context_.ledger.read_account_state(account, read); });
 }
 
 void IngressService::read_markets(ingress::ReadHandler<ingress::ReadResult<protocol::MarketsSnapshot>> on_read) {
-  read_state([on_read = std::move(on_read)](const execution::State* state) {
+  auto read = [on_read = std::move(on_read)](const execution::State* state) {
     if (state == nullptr) return on_read(tl::unexpected(ReadFailure::unavailable));
     on_read(protocol::MarketsSnapshot{state->get_height(), state->get_markets()});
-  });
+  };
+  context_.core.post([=, this] { context_.ledger.read_certified_state(read); });
 }
 
 }  // namespace tuvalo::node

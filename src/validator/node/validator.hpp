@@ -48,7 +48,7 @@ class Validator {
 
   virtual ValidatorStatus get_status() const = 0;
   virtual void format_metrics(std::function<void(std::string)> on_done) = 0;
-  // `read` runs between blocks, with null while no state is loaded.
+  // `read` gets the newest certified state, or null while no state is loaded.
   virtual void read_state(std::function<void(const execution::State*)> read) = 0;
   // They hold only certified heights.
   virtual const storage::ResultStore& get_result_store() const = 0;

@@ -149,6 +149,10 @@ std::optional<protocol::FullBlock> ValidatorCore::collect_block(const protocol::
   return full_block;
 }
 
+const protocol::Verdict* ValidatorCore::find_verdict(const protocol::Batch& batch) {
+  return lanes_->get_verification().get_scheduler().find_verdict(batch.header.hash);
+}
+
 void ValidatorCore::advance_execution(const ledger::LoadedState& state) {
   lanes_->on_block_executed(state.block->height);
   keys_->on_pending_epoch(state.pending_epoch);

@@ -40,6 +40,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   void broadcast_message(catch_up::Message message) override;
   std::optional<protocol::FullBlock> collect_block(const protocol::LaneTips& parent_tips,
                                                    const protocol::BlockPtr& block, bool may_fetch) override;
+  const protocol::Verdict* find_verdict(const protocol::Batch& batch) override;
   void on_state_loaded(const ledger::LoadedState& state) override;
   void on_executed(const protocol::BlockPtr& block, const execution::BlockResultPtr& result) override;
   void on_readable(const execution::BlockResultPtr& result, const protocol::ResultCertificate& certificate) override;

@@ -14,11 +14,12 @@ class ValidatorHttp {
   ValidatorHttp(const ValidatorConfig& config, Validator& validator, WorkerPool& pool);
 
   [[nodiscard]] Result<> start();
+  // Needs no start().
+  void handle_public_request(net::HttpRequest request, const std::shared_ptr<net::HttpResponder>& responder);
 
  private:
   using Responder = std::shared_ptr<net::HttpResponder>;
 
-  void handle_public_request(net::HttpRequest request, const Responder& responder);
   void handle_operator_request(const net::HttpRequest& request, const Responder& responder);
   net::HttpResponse make_status_response(bool is_health_check) const;
   Validator::Completion make_completion(Responder responder) const;

@@ -36,7 +36,6 @@ void export_ledger_metrics(Metrics& metrics, const ledger::Ledger& ledger) {
                     counters.replayed_block_count);
   metrics.set_value("served_bytes_total", "Blocks, snapshots and history sent to peers", counters.served_bytes);
   metrics.set_value("body_log_bytes", "Order bodies on disk", ledger.get_batch_log().get_size_bytes());
-  metrics.set_value("snapshot_bytes", "Size of the last snapshot taken or loaded", counters.snapshot_bytes);
   metrics.set_value("snapshots_taken_total", "Snapshots taken", counters.taken_snapshot_count);
   metrics.set_value("snapshots_downloaded_total", "Snapshots fetched from peers", counters.downloaded_snapshot_count);
   metrics.set_value("speculations_confirmed_total", "Blocks whose result was computed before they were final",
@@ -93,7 +92,7 @@ void ValidatorCore::format_metrics(std::function<void(std::string)> on_done) {
 }
 
 void ValidatorCore::read_state(std::function<void(const execution::State*)> read) {
-  core_.post([this, read = std::move(read)] { ledger_->read_state(read); });
+  core_.post([this, read = std::move(read)] { ledger_->read_certified_state(read); });
 }
 
 void ValidatorCore::set_prices(std::vector<protocol::OraclePrice> prices, bool is_held, Completion on_done) {

@@ -39,6 +39,7 @@ Result<ledger::RecoveredLedger> ValidatorCore::open_ledger() {
   const ledger::Runners runners{core_,
                                 execution_,
                                 runtime.create_loop("speculation", Priority::normal),
+                                runtime.create_loop("replica", Priority::normal),
                                 runtime.create_loop("snapshot", Priority::normal),
                                 runtime.create_loop("log", Priority::latency_critical),
                                 runtime.create_loop("archive", Priority::normal),

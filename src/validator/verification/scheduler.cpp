@@ -256,9 +256,9 @@ Duration Scheduler::get_backlog(Instant now) const {
   return now - oldest;
 }
 
-bool Scheduler::is_decided(const Hash& digest) const {
+const protocol::Verdict* Scheduler::find_verdict(const Hash& digest) const {
   const auto found = entries_.find(digest);
-  return found != entries_.end() && found->second.verdict;
+  return found != entries_.end() && found->second.verdict ? &*found->second.verdict : nullptr;
 }
 
 void Scheduler::start_check(const Hash& digest, Instant due_time, bool is_step_in) {

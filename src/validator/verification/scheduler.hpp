@@ -86,7 +86,9 @@ class Scheduler {
                                                                        const std::vector<protocol::BatchPtr>& batches);
   // Whether require_verdicts() has been called for this height, and would still return nothing.
   bool is_awaiting_verdicts(protocol::Height height) const { return undecided_counts_.contains(height); }
-  bool is_decided(const protocol::Hash& digest) const;
+  // Null while it is undecided.
+  const protocol::Verdict* find_verdict(const protocol::Hash& digest) const;
+  bool is_decided(const protocol::Hash& digest) const { return find_verdict(digest) != nullptr; }
 
   std::vector<Command> take_commands(Instant now);
 

@@ -1,0 +1,204 @@
+// P5: runs that differ only in the contents of their orders must show the same public numbers. The simulator gives them
+// the same timing, so everything is compared exactly: the size of every file, and the reply of every endpoint that
+// docs/http-api.md lists, with every metric.
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <regex>
+#include <sstream>
+
+#include "client/client.hpp"
+#include "node/validator_http.hpp"
+#include "sim/cluster.hpp"
+
+namespace tuvalo::sim {
+namespace {
+
+using namespace protocol;
+
+struct ScriptedAction {
+  size_t trader_index = 0;
+  TradingAction action;
+};
+using Script = std::function<ScriptedAction(uint64_t index)>;
+// By the host and the name of the file, or by the host, the endpoint and the line of its reply.
+using PublicView = std::map<std::string, std::string>;
+
+constexpr uint64_t action_count = 12;
+
+struct CapturingResponder final : net::HttpResponder {
+  void reply(net::HttpResponse value) override { response = std::move(value); }
+  bool is_websocket_upgrade() const override { return false; }
+  void accept_websocket(net::WebSocketHandlers /*handlers*/) override {}
+
+  std::optional<net::HttpResponse> response;
+};
+
+// An endpoint that takes a height is requested at every height up to `last_height`.
+std::set<std::string> list_documented_targets(Height last_height) {
+  std::ifstream file(TUVALO_SOURCE_DIRECTORY "/docs/http-api.md");
+  const std::regex endpoint("`(?:GET )?(/v1/[^`]+|/metrics)`");
+  const std::regex height_parameter(R"(\{height\}|\bH\b)");
+  const std::regex other_parameter(R"(\{\w+\}|\b[A-Z]\b)");
+  std::set<std::string> targets;
+  for (std::string line; std::getline(file, line);) {
+    if (!line.starts_with("| `GET")) continue;
+    for (std::sregex_iterator match(line.begin(), line.end(), endpoint); match != std::sregex_iterator(); ++match) {
+      for (uint64_t height = 1; height <= last_height.value; ++height) {
+        const std::string target = std::regex_replace(match->str(1), height_parameter, std::to_string(height));
+        targets.insert(std::regex_replace(target, other_parameter, "1"));
+      }
+    }
+  }
+  return targets;
+}
+
+net::HttpRequest make_request(const std::string& target) {
+  net::HttpRequest request{.method = "GET"};
+  std::istringstream stream(target);
+  std::getline(stream, request.path, '?');
+  for (std::string name, value; std::getline(stream, name, '=') && std::getline(stream, value, '&');) {
+    request.query.emplace_back(name, value);
+  }
+  return request;
+}
+
+class ScriptedRun final : client::Listener {
+ public:
+  explicit ScriptedRun(const Script& script) {
+    cluster_.start_all();
+    start_traders();
+    // Batch digests assign verification work, so validator 0 runs alone while they differ between runs.
+    cluster_.kill(cluster_.hosts[1]);
+    cluster_.scheduler.run_for(2s);
+    for (uint64_t index = 0; index < action_count; ++index) {
+      loop_.post([this, next = script(index)] {
+        EXPECT_TRUE(client_->submit(traders_[next.trader_index].get_account_id(), next.action));
+      });
+      cluster_.scheduler.run_for(300ms);
+    }
+    cluster_.replace_disk(cluster_.hosts[1], std::make_unique<storage::MemoryFileSystem>());
+    cluster_.start(cluster_.hosts[1]);
+    cluster_.scheduler.run_for(3s);
+    for (Host& host : cluster_.hosts) {
+      record_files(host);
+      record_replies(host);
+    }
+    EXPECT_EQ(saved_count_, traders_.size() + action_count);
+    EXPECT_EQ(cluster_.checker.get_violation(), "");
+  }
+  ~ScriptedRun() override { process_.stop(); }
+
+  PublicView view;
+  size_t private_byte_count = 0;  // of the account updates
+
+ private:
+  void on_saved(const client::OrderRef& /*order*/, const client::Saved& /*saved*/) override { ++saved_count_; }
+  void on_update(const ResultHeader& /*header*/, const AccountUpdate& update) override {
+    private_byte_count += encode(update).size();
+  }
+
+  void start_traders() {
+    for (const size_t index : {0, 1}) {
+      traders_.push_back(crypto::TraderKeys::from_seed(crypto::hash_encoded("sim/trader", index)));
+      cluster_.add_deposit(DepositTarget::account, traders_.back().get_account_id(), 1'000'000);
+      loop_.post([this, index] { EXPECT_TRUE(client_->add_account({traders_[index].account_key})); });
+      loop_.post_after(3s, [this, index] { EXPECT_TRUE(client_->register_account(traders_[index])); });
+    }
+    cluster_.scheduler.run_for(4s);
+  }
+
+  void record_files(Host& host) {
+    for (const storage::Path& path : host.disk->get_paths()) {
+      const uint64_t size = host.disk->open_file(path, storage::OpenMode::existing).value()->get_size().value();
+      view[fmt::format("{} {}", host.id, path.string())] = std::to_string(size);
+    }
+  }
+
+  void record_replies(Host& host) {
+    const node::ValidatorConfig config{.genesis = cluster_.genesis};
+    node::ValidatorHttp http(config, *host.validator, get_inline_pool());
+    for (const std::string& target : list_documented_targets(cluster_.checker.get_finalized_height())) {
+      const auto responder = std::make_shared<CapturingResponder>();
+      http.handle_public_request(make_request(target), responder);
+      ASSERT_TRUE(cluster_.scheduler.run_until([&] { return responder->response.has_value(); }, 1s)) << target;
+      const auto& [status, content_type, body, headers] = *responder->response;
+      const std::string name = fmt::format("{} {}", host.id, target);
+      view[name] = fmt::format("{}, {} bytes", status, body.size());
+      for (const auto& [header, value] : headers) view[fmt::format("{} {}", name, header)] = value;
+      if (content_type == "application/octet-stream") continue;
+      std::istringstream lines(body);
+      size_t line_number = 0;
+      for (std::string line; std::getline(lines, line);)
+        view[fmt::format("{} {}", name, ++line_number)] = replace_hashes(line);
+    }
+  }
+
+  // Hashes and ciphertexts differ between runs, but which of them are equal must not.
+  std::string replace_hashes(const std::string& text) {
+    constexpr size_t min_digit_count = 32;
+    std::string replaced;
+    for (size_t begin = 0; begin < text.size();) {
+      const size_t end = std::clamp(text.find_first_not_of("0123456789abcdef", begin), begin + 1, text.size());
+      const std::string token = text.substr(begin, end - begin);
+      replaced += token.size() < min_digit_count
+                      ? token
+                      : fmt::format("#{}", hash_indexes_.try_emplace(token, hash_indexes_.size()).first->second);
+      begin = end;
+    }
+    return replaced;
+  }
+
+  MachineConditions conditions_;
+  Cluster cluster_{{.stakes_usd = {30'000, 10'000}, .epoch_blocks = 10'000}};
+  Process& process_ = cluster_.create_process(32, conditions_);
+  net::Loop& loop_ = process_.create_loop("client", net::Priority::latency_critical);
+  std::shared_ptr<client::Client> client_ =
+      client::start_client({.verifier = client::ChainVerifier::create(cluster_.genesis).value()},
+                           {loop_, process_, process_.get_random(), *this})
+          .value();
+  std::vector<crypto::TraderKeys> traders_;
+  std::map<std::string, size_t> hash_indexes_;
+  size_t saved_count_ = 0;
+};
+
+PlaceOrder make_order(uint64_t index, Side side, Price price) {
+  return {.client_order_id = index + 1, .side = side, .price = price, .size = Size(1)};
+}
+
+const std::map<std::string, Script> scripts{
+    {"resting orders",
+     [](uint64_t index) -> ScriptedAction { return {0, make_order(index, Side::buy, oracle_price - 9)}; }},
+    {"cancels",
+     [](uint64_t index) -> ScriptedAction {
+       if (index % 2 == 1) return {1, CancelOrder{index}};
+       return {1, make_order(index, Side::sell, oracle_price + 9)};
+     }},
+    {"fills",
+     [](uint64_t index) -> ScriptedAction {
+       return {index % 2, make_order(index, index % 2 == 0 ? Side::buy : Side::sell, oracle_price)};
+     }},
+    {"stops",
+     [](uint64_t index) -> ScriptedAction {
+       PlaceOrder order = make_order(1'000 * index, Side::buy, oracle_price + 20'000);
+       order.trigger = TriggerType::stop;
+       order.trigger_price = oracle_price + 10'000;
+       return {0, order};
+     }},
+};
+
+TEST(Leak, PublicNumbersDoNotDependOnOrderContents) {
+  const ScriptedRun control([](uint64_t index) -> ScriptedAction { return {0, CancelOrder{index + 1}}; });
+  ASSERT_THAT(control.view, testing::Contains(testing::Pair(testing::_, "tuvalo_snapshots_downloaded_total 1")));
+  for (const auto& [script_name, script] : scripts) {
+    SCOPED_TRACE(script_name);
+    const ScriptedRun run(script);
+    EXPECT_GT(run.private_byte_count, control.private_byte_count);
+    std::vector<std::pair<std::string, std::string>> differences;
+    std::ranges::set_symmetric_difference(control.view, run.view, std::back_inserter(differences));
+    EXPECT_THAT(differences, testing::IsEmpty());
+  }
+}
+
+}  // namespace
+}  // namespace tuvalo::sim
