@@ -3,8 +3,10 @@
 // docs/http-api.md lists, with every metric.
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <fstream>
 #include <regex>
+#include <set>
 #include <sstream>
 
 #include "client/client.hpp"
@@ -39,6 +41,7 @@ std::set<std::string> list_documented_targets(Height last_height) {
   std::ifstream file(TUVALO_SOURCE_DIRECTORY "/docs/http-api.md");
   const std::regex endpoint("`(?:GET )?(/v1/[^`]+|/metrics)`");
   const std::regex height_parameter(R"(\{height\}|\bH\b)");
+  const std::regex bucket_parameter(R"(\b[BP]\b)");  // the bucket of all tags, because each tag is random
   const std::regex other_parameter(R"(\{\w+\}|\b[A-Z]\b)");
   std::set<std::string> targets;
   for (std::string line; std::getline(file, line);) {
@@ -46,7 +49,7 @@ std::set<std::string> list_documented_targets(Height last_height) {
     for (std::sregex_iterator match(line.begin(), line.end(), endpoint); match != std::sregex_iterator(); ++match) {
       for (uint64_t height = 1; height <= last_height.value; ++height) {
         const std::string target = std::regex_replace(match->str(1), height_parameter, std::to_string(height));
-        targets.insert(std::regex_replace(target, other_parameter, "1"));
+        targets.insert(std::regex_replace(std::regex_replace(target, bucket_parameter, "0"), other_parameter, "1"));
       }
     }
   }
@@ -61,6 +64,16 @@ net::HttpRequest make_request(const std::string& target) {
     request.query.emplace_back(name, value);
   }
   return request;
+}
+
+// All runs share one real process, so only what its two metrics show below their documented units is compared.
+std::string remove_process_baseline(const std::string& line) {
+  const std::map<std::string, double> units{{"process_cpu_seconds_total ", 1},
+                                            {"process_resident_memory_bytes ", 32 << 20}};
+  for (const auto& [name, unit] : units) {
+    if (line.starts_with(name)) return fmt::format("{}{}", name, std::fmod(std::stod(line.substr(name.size())), unit));
+  }
+  return line;
 }
 
 class ScriptedRun final : client::Listener {
@@ -124,13 +137,14 @@ class ScriptedRun final : client::Listener {
       ASSERT_TRUE(cluster_.scheduler.run_until([&] { return responder->response.has_value(); }, 1s)) << target;
       const auto& [status, content_type, body, headers] = *responder->response;
       const std::string name = fmt::format("{} {}", host.id, target);
-      view[name] = fmt::format("{}, {} bytes", status, body.size());
+      const bool is_binary = content_type == "application/octet-stream";
+      view[name] = fmt::format("{}, {} binary bytes", status, is_binary ? body.size() : 0);
       for (const auto& [header, value] : headers) view[fmt::format("{} {}", name, header)] = value;
-      if (content_type == "application/octet-stream") continue;
+      if (is_binary) continue;
       std::istringstream lines(body);
       size_t line_number = 0;
       for (std::string line; std::getline(lines, line);)
-        view[fmt::format("{} {}", name, ++line_number)] = replace_hashes(line);
+        view[fmt::format("{} {}", name, ++line_number)] = replace_hashes(remove_process_baseline(line));
     }
   }
 

@@ -109,7 +109,13 @@ class BlockSettlement {
   };
 
   size_t get_padded_count(size_t real_count, std::string_view purpose) const {
-    return compute_padded_count(real_count, effects_.may_have_outcomes, secret_.compute_prf(purpose, height_.value));
+    const Hash noise = secret_.compute_prf(purpose, height_.value);
+    if (effects_.block->block->version == first_protocol_version)
+      return compute_padded_count(real_count, effects_.may_have_outcomes, noise);
+    // Both roots are public. If only one tree were empty, the other would be known to be cover, or a cancellation.
+    const bool is_active = effects_.may_have_outcomes || !updates_.empty();
+    const bool is_empty = compute_padded_count(0, is_active, secret_.compute_prf("cover", height_.value)) == 0;
+    return is_empty ? 0 : compute_padded_count(real_count, true, noise);
   }
 
   void build_update(size_t index) {

@@ -158,6 +158,15 @@ TEST(SettlerTest, AnIdleChainWritesFewOutputs) {
   EXPECT_LT(padded_count, 20);
 }
 
+TEST(SettlerTest, CoverFillsBothTreesAsADepositDoes) {
+  TestChain chain;
+  chain.run_blocks(1'000);
+  for (const BlockResultPtr& result : chain.results) {
+    EXPECT_EQ(result->outputs.empty(), result->header.update_root == AccountUpdates().get_root())
+        << result->header.height.value;
+  }
+}
+
 TEST(SettlerTest, CheckResultNamesTheAlteredPart) {
   TestChain chain;
   chain.add_trader(0);

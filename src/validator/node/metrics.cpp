@@ -8,9 +8,12 @@
 #include <unistd.h>
 
 #include <array>
+#include <cmath>
 #include <ctime>
 #include <fstream>
 #include <mutex>
+
+#include "storage/padding.hpp"
 
 namespace tuvalo::node {
 namespace {
@@ -51,6 +54,9 @@ void Metrics::observe(Stage stage, Duration duration) {
     for (size_t i = 0; i < stage_names.size(); ++i)
       state_->stages[i] = &family.Add({{"stage", stage_names[i]}}, seconds);
   });
+  // On a quiet chain, a finer time would tell a fill from a cancel.
+  if (stage == Stage::execution)
+    duration = std::chrono::ceil<std::chrono::milliseconds>(std::max<Duration>(duration, 1ms));
   state_->stages[static_cast<size_t>(stage)]->Observe(std::chrono::duration<double>(duration).count());
 }
 
@@ -63,12 +69,16 @@ void Metrics::set_value(const std::string& name, const std::string& help, const 
 }
 
 std::string Metrics::format_text() {
-  double page_count = 0;
-  double resident_page_count = 0;
+  size_t page_count = 0;
+  size_t resident_page_count = 0;
   std::ifstream("/proc/self/statm") >> page_count >> resident_page_count;
-  state_->set_value("process_resident_memory_bytes", "Resident memory", {}, resident_page_count * getpagesize());
+  // Both follow the work that orders cause, so they are published coarsely.
+  constexpr size_t memory_unit_bytes = 32 << 20;
+  state_->set_value(
+      "process_resident_memory_bytes", "Resident memory", {},
+      static_cast<double>(storage::get_padded_size(resident_page_count * getpagesize(), memory_unit_bytes)));
   state_->set_value("process_cpu_seconds_total", "Processor time", {},
-                    static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+                    std::floor(static_cast<double>(std::clock()) / CLOCKS_PER_SEC));
   return prometheus::TextSerializer().Serialize(state_->registry.Collect());
 }
 
