@@ -1,5 +1,6 @@
 // The trading commands, as real processes against a devnet.
 import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
@@ -32,6 +33,7 @@ const formatPrice = (tickOffset) =>
 
 before(async () => {
   devnet = await Devnet.start("--traders", 6, "--markets", 2, "--proof-profile", "none");
+  process.env.XDG_STATE_HOME = devnet.scratchDirectory;
   [market] = (await readReport(0, "markets")).markets;
   assert.equal(market.market, "BTCUSDC");
 });
@@ -60,6 +62,46 @@ test("two traders trade, and see the fill in their orders, positions and balance
   assertFailure(await runAsTrader(0, `order cancel ${ask.id}`), 1, /is not open/);
   const unfilled = await readReport(1, "order place buy 0.01 BTCUSDC --price market");
   assert.deepEqual([unfilled.status, unfilled.cancel_reason], ["cancelled", "immediate_or_cancel"]);
+});
+
+test("default ids are consecutive, and a modify counts what has filled", async () => {
+  const first = await readReport(0, `order place sell 0.03 BTCUSDC --price ${formatPrice(0)}`);
+  const second = await readReport(0, `order place sell 0.01 BTCUSDC --price ${formatPrice(9)} --time-in-force ioc`);
+  assert.equal(BigInt(second.id), BigInt(first.id) + 1n);
+  await readReport(1, "order place buy 0.02 BTCUSDC --price market");
+  const moved = await readReport(0, `order modify ${first.id} --price ${formatPrice(5)}`);
+  assert.deepEqual([moved.status, moved.price, Number(moved.remaining_size)], ["open", formatPrice(5), 0.01]);
+  assertFailure(await runAsTrader(0, `order modify ${first.id}`), 1, /expected --price, --size or both/);
+  const reduced = await readReport(0, `order modify ${first.id} --size 0.015`);
+  assert.deepEqual([reduced.status, reduced.cancel_reason], ["cancelled", "total_size_filled"]);
+});
+
+test("a stop that guards a position is reduce-only unless the trader says otherwise", async () => {
+  const stop = `order place sell 0.01 BTCUSDC --price market --stop ${formatPrice(-500)}`;
+  assert.equal((await readReport(1, stop)).reduce_only, true);
+  assert.equal((await readReport(1, `${stop} --no-reduce-only`)).reduce_only, false);
+  assert.equal((await readReport(0, stop)).reduce_only, false);
+});
+
+test("a new key is funded and registered with the environment variables alone", async () => {
+  const [keyFile, composed, decomposed] = ["new.key", "nfc", "nfd"].map((name) => join(devnet.scratchDirectory, name));
+  await writeFile(composed, "caf\u00e9\n", { mode: 0o600 });
+  await writeFile(decomposed, "cafe\u0301\n", { mode: 0o600 });
+  const created = await runTuvaloToExit(["key", "create", "--output", keyFile, "--passphrase-file", composed]);
+  const [account] = created.errors.match(/[0-9a-f]{32}/);
+  await devnet.runCommand("deposit", "250.5", "--account", account);
+  const environment = {
+    TUVALO_KEY_FILE: keyFile,
+    TUVALO_PASSPHRASE_FILE: decomposed,
+    TUVALO_GENESIS: join(devnet.directory, "genesis.toml"),
+  };
+  assert.match((await runTuvaloToExit(["key", "register"], environment)).errors, /^Final at height/);
+  assert.equal(parseReport(await runTuvaloToExit(["balance", "--json"], environment)).balance, "250.500000");
+  assertFailure(
+    await runTuvaloToExit(["devnet", "deposit", 1, "--dir", devnet.directory]),
+    2,
+    /--account and --trader/,
+  );
 });
 
 test("cancel-all ends resting and stop orders, and an id executes once", async () => {

@@ -14,9 +14,12 @@ const [chainId, seed, keyFile, marketName, sizeText] = process.argv.slice(2);
 const signer = parseKeyFile(await readFile(keyFile, "utf8"));
 const trader = await new Trader({ chainId, seeds: [seed], signer }).connect();
 
-const market = trader.genesis.markets.findIndex(({ name }) => name === marketName);
-if (market < 0) throw new Error(`the genesis has no market ${marketName}`);
-const { tick, lot } = trader.genesis.markets[market];
+const { markets } = await trader.readMarkets();
+// The genesis is verified. A market listed after it is one validator's word.
+const listings = markets.map(({ parameters }, index) => trader.genesis.markets[index] ?? parameters);
+const market = listings.findIndex(({ name }) => name === marketName);
+if (market < 0) throw new Error(`the chain has no market ${marketName}`);
+const { tick, lot } = listings[market];
 const size = parseUnits(sizeText, lot);
 let position = (await trader.readAccount()).positions.find((entry) => entry.market === market)?.size ?? 0n;
 let clientOrderId = BigInt(Date.now()) * 1000n;
@@ -31,7 +34,9 @@ trader.on("update", ({ events }) => {
 
 // Actions execute in the order submitted, so none needs to wait for the one before.
 async function replaceQuotes() {
-  const { oraclePrice } = (await trader.readMarkets()).markets[market];
+  const { oraclePrice, state, isMarkStale } = (await trader.readMarkets()).markets[market];
+  if (state !== "trading") throw new Error(`${marketName} is ${state}`);
+  if (isMarkStale) throw new Error(`${marketName} has no fresh oracle price`);
   const offset = (oraclePrice * halfSpreadBps) / 10_000n + 1n;
   // If this program dies, the chain cancels its quotes.
   trader.submitOperation({ kind: "setDeadManSwitch", market, timeoutMs: 5000 });

@@ -57,7 +57,9 @@ void add_place_command(Command& group) {
   command.add_option("--price", request.price, "The limit in USD, or the word market").require();
   command.add_option("--time-in-force", "TEXT", request.time_in_force, terminal::parse_time_in_force,
                      "gtc (default), ioc (default of a market order), fok or post-only");
-  command.add_option("--reduce-only", request.reduce_only, "Never increase the position");
+  command.add_option("--reduce-only", request.reduce_only,
+                     "Never increase the position; the default of a stop or take-profit that reduces one");
+  command.add_option("--no-reduce-only", request.may_open_position, "Let a stop or take-profit outlive the position");
   command.add_option("--stop", request.stop_price, "Wait until the mark rises (buy) or falls (sell) to this price");
   command.add_option("--take-profit", request.take_profit_price,
                      "Wait until the mark falls (buy) or rises (sell) to this price");
@@ -70,8 +72,15 @@ void add_place_command(Command& group) {
 }
 
 void add_order_commands(Command& root) {
-  Command& group = root.add_command("order", "Place, cancel or list a trader's orders");
+  Command& group = root.add_command("order", "Place, modify, cancel or list a trader's orders");
   add_place_command(group);
+
+  Command& modify = group.add_command("modify", "Change a resting order's price or size");
+  auto& change = modify.create_state<terminal::ModifyRequest>();
+  modify.add_option("id", change.id, "As `order place` and `order list` print it").require();
+  modify.add_option("--price", change.price, "The new limit in USD");
+  modify.add_option("--size", change.total_size, "The new total size, including what has filled");
+  set_report(modify, "order modify 42 --price 65100", [&](Session& session) { return modify_order(session, change); });
 
   Command& cancel = group.add_command("cancel", "Cancel one order");
   auto& id = cancel.create_state<protocol::ClientOrderId>();

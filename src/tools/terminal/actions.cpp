@@ -4,8 +4,27 @@
 #include "wallet/order_id_counter.hpp"
 
 namespace tuvalo::terminal {
+namespace {
 
 using namespace protocol;
+
+Result<MarketId> find_order_market(Session& session, ClientOrderId id) {
+  const AccountSnapshot snapshot = TUVALO_TRY(session.read_account());
+  for (const OpenOrderView& open : snapshot.view.open_orders) {
+    if (open.order.client_order_id == id) return open.order.market;
+  }
+  return make_error("order {} is not open at height {}", id, snapshot.height);
+}
+
+// Whether the account has an opposing position of at least the order's size.
+Result<bool> reduces_position(Session& session, const PlaceOrder& order) {
+  const AccountSnapshot snapshot = TUVALO_TRY(session.read_account());
+  return std::ranges::any_of(snapshot.view.positions, [&](const PositionView& position) {
+    return position.market == order.market && (order.side == Side::sell ? position.size : -position.size) >= order.size;
+  });
+}
+
+}  // namespace
 
 Result<std::optional<MarketId>> find_market_filter(const Session& session, const std::optional<std::string>& name) {
   if (!name) return std::nullopt;
@@ -14,6 +33,9 @@ Result<std::optional<MarketId>> find_market_filter(const Session& session, const
 
 Result<Report> place_order(Session& session, const OrderRequest& request) {
   PlaceOrder order = TUVALO_TRY(make_order(request, session.get_markets()));
+  if (order.trigger != TriggerType::none && !request.reduce_only && !request.may_open_position) {
+    order.reduce_only = TUVALO_TRY(reduces_position(session, order));
+  }
   if (!request.id) order.client_order_id = wallet::reserve_order_id(session.get_chain_id(), session.get_account_id());
   const Result<client::OrderProgress> progress = session.execute(order);
   if (progress) return describe_placed_order(order, *progress, session.get_markets());
@@ -22,15 +44,15 @@ Result<Report> place_order(Session& session, const OrderRequest& request) {
                     order.client_order_id);
 }
 
+Result<Report> modify_order(Session& session, const ModifyRequest& request) {
+  const Market& market = session.get_markets().get_market(TUVALO_TRY(find_order_market(session, request.id)));
+  const AmendOrder amendment = TUVALO_TRY(make_amendment(request, market));
+  return describe_amendment(amendment, TUVALO_TRY(session.execute(amendment)), session.get_markets());
+}
+
 Result<Report> cancel_order(Session& session, ClientOrderId id, const std::optional<std::string>& market_name) {
   std::optional<MarketId> market = TUVALO_TRY(find_market_filter(session, market_name));
-  if (!market) {
-    const AccountSnapshot snapshot = TUVALO_TRY(session.read_account());
-    for (const OpenOrderView& open : snapshot.view.open_orders) {
-      if (open.order.client_order_id == id) market = open.order.market;
-    }
-    if (!market) return make_error("order {} is not open at height {}", id, snapshot.height);
-  }
+  if (!market) market = TUVALO_TRY(find_order_market(session, id));
   return describe_cancellations(TUVALO_TRY(session.execute(CancelOrder{id, *market})), session.get_markets());
 }
 

@@ -12,6 +12,7 @@ namespace tuvalo::terminal {
                                                                            const std::optional<std::string>& name);
 
 [[nodiscard]] Result<Report> place_order(Session& session, const OrderRequest& request);
+[[nodiscard]] Result<Report> modify_order(Session& session, const ModifyRequest& request);
 // Without `market_name`, the order must be among the account's open orders.
 [[nodiscard]] Result<Report> cancel_order(Session& session, protocol::ClientOrderId id,
                                           const std::optional<std::string>& market_name);

@@ -68,6 +68,7 @@ Result<const gateway::Market*> find_market(const gateway::Markets& markets, std:
 }
 
 Result<PlaceOrder> make_order(const OrderRequest& request, const gateway::Markets& markets) {
+  if (request.reduce_only && request.may_open_position) return make_error("--reduce-only excludes --no-reduce-only");
   const gateway::Market& market = *TUVALO_TRY(find_market(markets, request.market));
   PlaceOrder order{.client_order_id = request.id.value_or(0),
                    .market = market.id,
@@ -77,6 +78,19 @@ Result<PlaceOrder> make_order(const OrderRequest& request, const gateway::Market
   TUVALO_TRY(set_price(order, request, market.parameters));
   TUVALO_TRY(set_trigger(order, request, market.parameters));
   return order;
+}
+
+Result<AmendOrder> make_amendment(const ModifyRequest& request, const gateway::Market& market) {
+  if (!request.price && !request.total_size) return make_error("expected --price, --size or both");
+  AmendOrder amendment{request.id, market.id};
+  if (request.price) {
+    amendment.price = TUVALO_TRY(require_positive("--price", exchange::parse_price(*request.price, market.parameters)));
+  }
+  if (request.total_size) {
+    amendment.total_size =
+        TUVALO_TRY(require_positive("--size", exchange::parse_size(*request.total_size, market.parameters)));
+  }
+  return amendment;
 }
 
 }  // namespace tuvalo::terminal

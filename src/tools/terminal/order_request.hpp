@@ -16,6 +16,13 @@ struct OrderRequest {
   std::optional<std::string> take_profit_price;
   std::optional<uint16_t> max_slippage_bps;
   std::optional<protocol::ClientOrderId> id;
+  bool may_open_position = false;  // Turns off the default that a stop which guards a position is reduce-only.
+};
+
+struct ModifyRequest {
+  protocol::ClientOrderId id = 0;
+  std::optional<std::string> price;
+  std::optional<std::string> total_size;
 };
 
 // These ignore letter case.
@@ -25,5 +32,6 @@ struct OrderRequest {
 
 // The order's id is 0 if the request has none.
 [[nodiscard]] Result<protocol::PlaceOrder> make_order(const OrderRequest& request, const gateway::Markets& markets);
+[[nodiscard]] Result<protocol::AmendOrder> make_amendment(const ModifyRequest& request, const gateway::Market& market);
 
 }  // namespace tuvalo::terminal

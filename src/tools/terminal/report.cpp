@@ -20,6 +20,11 @@ json::value describe_price(Price price, const Market& market) {
   return price.value != 0 ? json::value(format_price(price, market)) : json::value();
 }
 
+std::string_view describe_state(const Market& market) {
+  const MarketStatus& status = market.status;
+  return status.state == MarketState::trading && status.is_mark_stale ? "stale_price" : get_name(status.state);
+}
+
 json::object describe_terms(const PlaceOrder& order, const Market& market) {
   return {{"id", std::to_string(order.client_order_id)},
           {"market", market.parameters.name},
@@ -47,6 +52,23 @@ json::array describe_fills(const client::Outcome& outcome, const Markets& market
     if (get_cash_change(event)) ++address_index;
   }
   return fills;
+}
+
+// Self-trade prevention also cancels other orders of the account.
+std::optional<CancelReason> find_cancel_reason(const client::Outcome& outcome, ClientOrderId id) {
+  for (const TradingEvent& event : outcome.events) {
+    const auto* cancelled = std::get_if<OrderCancelledEvent>(&event);
+    if (cancelled != nullptr && cancelled->client_order_id == id) return cancelled->reason;
+  }
+  return std::nullopt;
+}
+
+void add_order_outcome(Report& report, std::optional<CancelReason> cancel_reason, bool is_filled,
+                       const client::OrderProgress& progress, const Markets& markets) {
+  report["status"] = cancel_reason ? "cancelled" : is_filled ? "filled" : "open";
+  report["cancel_reason"] = cancel_reason ? json::value(get_name(*cancel_reason)) : json::value();
+  for (const auto& [key, value] : describe_finality(progress)) report[key] = value;
+  report["fills"] = describe_fills(*progress.outcome, markets);
 }
 
 std::string format_cell(const json::value& value) {
@@ -87,7 +109,8 @@ Report describe_markets(const Markets& markets) {
                                    {"tick", format_price(Price(1), market)},
                                    {"lot", format_size(Size(1), market)},
                                    {"min_notional", format_money(parameters.min_notional)},
-                                   {"max_leverage", 10'000 / parameters.tiers.front().initial_margin_bps}});
+                                   {"max_leverage", 10'000 / parameters.tiers.front().initial_margin_bps},
+                                   {"state", describe_state(market)}});
   }
   return {{"markets", std::move(rows)}};
 }
@@ -117,7 +140,8 @@ Report describe_positions(const AccountSnapshot& snapshot, const Markets& market
                      {"unrealized_pnl", format_money(position.unrealized_pnl)},
                      {"liquidation_price", describe_price(position.liquidation_price, market)},
                      {"leverage", position.leverage},
-                     {"margin_mode", get_name(position.mode)}});
+                     {"margin_mode", get_name(position.mode)},
+                     {"market_state", describe_state(market)}});
   }
   return {{"height", snapshot.height.value}, {"positions", std::move(rows)}};
 }
@@ -145,23 +169,30 @@ Report describe_finality(const client::OrderProgress& progress) {
 
 Report describe_placed_order(const PlaceOrder& order, const client::OrderProgress& progress, const Markets& markets) {
   Size filled_size;
-  std::optional<CancelReason> cancel_reason;
   for (const TradingEvent& event : progress.outcome->events) {
     if (const auto* fill = std::get_if<FillEvent>(&event)) filled_size += fill->size;
-    // Self-trade prevention also cancels other orders of the account.
-    const auto* cancelled = std::get_if<OrderCancelledEvent>(&event);
-    if (cancelled != nullptr && cancelled->client_order_id == order.client_order_id) cancel_reason = cancelled->reason;
   }
   const Market& market = markets.get_market(order.market);
   Report report = describe_terms(order, market);
-  report.insert({{"size", format_size(order.size, market)},
-                 {"filled_size", format_size(filled_size, market)},
-                 {"status", cancel_reason               ? "cancelled"
-                            : filled_size == order.size ? "filled"
-                                                        : "open"},
-                 {"cancel_reason", cancel_reason ? json::value(get_name(*cancel_reason)) : json::value()}});
-  for (const auto& [key, value] : describe_finality(progress)) report[key] = value;
-  report["fills"] = describe_fills(*progress.outcome, markets);
+  report.insert({{"size", format_size(order.size, market)}, {"filled_size", format_size(filled_size, market)}});
+  add_order_outcome(report, find_cancel_reason(*progress.outcome, order.client_order_id), filled_size == order.size,
+                    progress, markets);
+  return report;
+}
+
+Report describe_amendment(const AmendOrder& amendment, const client::OrderProgress& progress, const Markets& markets) {
+  OrderModifiedEvent order;
+  const auto cancel_reason = find_cancel_reason(*progress.outcome, amendment.client_order_id);
+  for (const TradingEvent& event : progress.outcome->events) {
+    if (const auto* modified = std::get_if<OrderModifiedEvent>(&event)) order = *modified;
+    if (const auto* fill = std::get_if<FillEvent>(&event)) order.remaining_size = fill->remaining_size;
+  }
+  const Market& market = markets.get_market(amendment.market);
+  Report report{{"id", std::to_string(amendment.client_order_id)},
+                {"market", market.parameters.name},
+                {"price", describe_price(order.price, market)},
+                {"remaining_size", format_size(cancel_reason ? Size(0) : order.remaining_size, market)}};
+  add_order_outcome(report, cancel_reason, order.remaining_size == Size(0), progress, markets);
   return report;
 }
 

@@ -21,6 +21,8 @@ Report describe_open_orders(const protocol::AccountSnapshot& snapshot, const gat
 Report describe_finality(const client::OrderProgress& progress);
 Report describe_placed_order(const protocol::PlaceOrder& order, const client::OrderProgress& progress,
                              const gateway::Markets& markets);
+Report describe_amendment(const protocol::AmendOrder& amendment, const client::OrderProgress& progress,
+                          const gateway::Markets& markets);
 Report describe_cancellations(const client::OrderProgress& progress, const gateway::Markets& markets);
 
 // One line for each scalar that is not null, then a table for each array.
