@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "api/range_endpoints.hpp"
 #include "storage/format.hpp"
 
 namespace tuvalo::observer {
@@ -16,6 +17,7 @@ using storage::ResultPart;
 constexpr size_t max_scanned_count = 4 * api::max_lookup_output_count;
 constexpr size_t buckets_per_task = 64;
 constexpr size_t heights_per_task = 256;
+constexpr size_t heights_per_backfill_step = 64;
 
 tl::unexpected<storage::StorageError> make_history_error() {
   return make_storage_error(ErrorKind::damaged,
@@ -63,6 +65,10 @@ Result<std::unique_ptr<Archive>> Archive::open(const ObserverConfig& config, con
   archive->log_ = TUVALO_TRY(storage::BatchLog::open(file_system, {body_directory, config.max_body_bytes},
                                                      *archive->progress_.last_block))
                       .log;
+  const Height backfill_height =
+      TUVALO_TRY(archive->index_->read_backfill_height()).value_or(archive->progress_.last_block->height);
+  TUVALO_TRY(archive->index_->write_backfill_height(backfill_height));
+  archive->backfill_height_ = backfill_height.value;
   TUVALO_TRY(archive->sync());
   return archive;
 }
@@ -115,9 +121,11 @@ StorageResult<> Archive::append_result(const VerifiedResult& verified, std::span
   const protocol::Hashed<protocol::ResultHeader>& header = verified.result.certificate.header;
   StorageResult<> stored;
   StorageResult<> indexed;
-  run_both(
-      pool, [&] { stored = put_absent_parts(verified, batches); },
-      [&] { indexed = index_->add_outputs(header, verified.result.outputs); });
+  const auto index_result = [&] {
+    indexed = index_->add_outputs(header, verified.result.outputs);
+    if (indexed) indexed = index_->add_search_keys(verified.result);
+  };
+  run_both(pool, [&] { stored = put_absent_parts(verified, batches); }, index_result);
   TUVALO_TRY(stored);
   TUVALO_TRY(indexed);
   crypto::MerkleAccumulator history = progress_.history;
@@ -137,6 +145,24 @@ StorageResult<> Archive::sync() {
                             std::exchange(changed_counts_, {})));
   log_->release(*progress_.last_block);
   return log_->prune(progress_.last_block->height);
+}
+
+StorageResult<bool> Archive::backfill_search_keys() {
+  const Height first_height = get_progress().first_height;
+  Height height(backfill_height_);
+  for (size_t count = 0; count < heights_per_backfill_step && height >= first_height; ++count, --height.value) {
+    TUVALO_TRY(index_->add_search_keys(TUVALO_TRY(api::read_published_result(*results_, height))));
+  }
+  if (height < first_height) height = Height(0);
+  TUVALO_TRY(index_->write_backfill_height(height));
+  backfill_height_ = height.value;
+  return height > Height(0);
+}
+
+Result<void, HttpError> Archive::check_backfill_ended() const {
+  const uint64_t height = backfill_height_;
+  if (height == 0) return {};
+  return tl::unexpected(HttpError(404, fmt::format("the blocks up to {} are still being indexed", height)));
 }
 
 Progress Archive::get_progress() const {
@@ -173,10 +199,9 @@ Result<api::IndexSummary, HttpError> Archive::get_summary(protocol::Epoch first_
   return summary;
 }
 
-StorageResult<api::ProvenHeight> Archive::prove_outputs(std::span<const OutputPosition> positions,
+StorageResult<api::ProvenHeight> Archive::prove_outputs(Height height, std::span<const OutputPosition> positions,
                                                         const protocol::Hashed<protocol::ResultHeader>& tip,
                                                         const crypto::MerkleNodeReader& read_node) const {
-  const Height height = positions.front().height;
   api::ProvenHeight proven{TUVALO_TRY(results_->get_certificate(height)).header};
   if (height < tip.height) {
     auto path = crypto::build_accumulator_path(height.value - 1, tip.height.value - 1, read_node);
@@ -224,7 +249,7 @@ Result<api::LookupReply, HttpError> Archive::look_up_buckets(const api::LookupRe
     };
     api::LookupReply reply;
     for (size_t group = begin; group < end; ++group)
-      reply.push_back(TUVALO_TRY(prove_outputs(groups[group], tip, read_node)));
+      reply.push_back(TUVALO_TRY(prove_outputs(groups[group].front().height, groups[group], tip, read_node)));
     return reply;
   };
   return TUVALO_TRY(collect_parallel<api::ProvenHeight>(pool, groups.size(), heights_per_task, prove_range));
@@ -235,6 +260,38 @@ Result<crypto::MerkleAccumulator, HttpError> Archive::get_history(Height height)
   std::optional<crypto::MerkleAccumulator> history = history_file_->read_accumulator(height.value - 1);
   if (!history || history->get_root() != header.history_root) return make_history_error();
   return std::move(*history);
+}
+
+Result<std::vector<api::ProvenPublicResult>, HttpError> Archive::prove_market_results(Height after,
+                                                                                      Height tip_height) const {
+  TUVALO_TRY(check_backfill_ended());
+  std::vector<api::ProvenPublicResult> results;
+  if (after >= tip_height) return results;
+  const protocol::Hashed<protocol::ResultHeader> tip = TUVALO_TRY(get_header(tip_height));
+  const crypto::MerkleNodeReader read_node = std::bind_front(&HistoryFile::read_node, &*history_file_);
+  for (const Height height : TUVALO_TRY(index_->find_market_heights(after, api::max_market_result_count))) {
+    if (height > tip_height) break;
+    api::ProvenHeight proof = TUVALO_TRY(prove_outputs(height, {}, tip, read_node));
+    api::PublishedResult published = TUVALO_TRY(api::read_published_result(*results_, height));
+    results.push_back({std::move(proof), std::move(published.public_result)});
+  }
+  return results;
+}
+
+Result<OutputPosition, HttpError> Archive::find_address(const crypto::StealthAddress& address) const {
+  Result<void, HttpError> backfill_status = check_backfill_ended();
+  const Progress progress = get_progress();
+  for (protocol::Epoch epoch = progress.last_block->epoch; epoch.value > 0; --epoch.value) {
+    for (const Height height : TUVALO_TRY(index_->find_address_heights(epoch, address))) {
+      if (height > progress.last_block->height) break;
+      const std::vector<crypto::StealthOutput> outputs = TUVALO_TRY(results_->get_outputs(height)).outputs;
+      const auto found = std::ranges::find(outputs, address, &crypto::StealthOutput::address);
+      if (found != outputs.end()) return OutputPosition{height, static_cast<uint32_t>(found - outputs.begin())};
+    }
+  }
+  TUVALO_TRY(backfill_status);
+  return tl::unexpected(HttpError(404, fmt::format("no output of blocks {} to {} has this stealth address",
+                                                   progress.first_height, progress.last_block->height)));
 }
 
 }  // namespace tuvalo::observer

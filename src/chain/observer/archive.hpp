@@ -2,8 +2,10 @@
 // heights. One thread writes; the const functions may be called from any thread.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
+#include "api/market_directory.hpp"
 #include "api/public_api.hpp"
 #include "observer/config.hpp"
 #include "observer/history_file.hpp"
@@ -51,6 +53,9 @@ class Archive {
                                                  std::span<const protocol::VerifiedBatch> batches = {});
   // Makes every appended height durable, and prunes bodies.
   [[nodiscard]] StorageResult<> sync();
+  // Adds the search keys of some heights that an earlier release stored, and returns whether more remain. One thread
+  // calls it, which need not be the writer.
+  [[nodiscard]] StorageResult<bool> backfill_search_keys();
 
   Progress get_progress() const;
   // The first height that damage removed.
@@ -61,11 +66,17 @@ class Archive {
   Result<api::IndexSummary, api::HttpError> get_summary(protocol::Epoch first_counted_epoch) const;
   Result<api::LookupReply, api::HttpError> look_up_buckets(const api::LookupRequest& request, WorkerPool& pool) const;
   Result<crypto::MerkleAccumulator, api::HttpError> get_history(protocol::Height height) const;
+  // The first results above `after` and up to `tip_height` that change markets, proven against that height's header.
+  Result<std::vector<api::ProvenPublicResult>, api::HttpError> prove_market_results(protocol::Height after,
+                                                                                    protocol::Height tip_height) const;
+  // Costs one index lookup per epoch, from the newest.
+  Result<OutputPosition, api::HttpError> find_address(const crypto::StealthAddress& address) const;
 
  private:
   Archive() = default;
   Result<> load_progress(const protocol::ChainId& chain_id, const storage::Path& directory);
-  StorageResult<api::ProvenHeight> prove_outputs(std::span<const OutputPosition> positions,
+  Result<void, api::HttpError> check_backfill_ended() const;
+  StorageResult<api::ProvenHeight> prove_outputs(protocol::Height height, std::span<const OutputPosition> positions,
                                                  const protocol::Hashed<protocol::ResultHeader>& tip,
                                                  const crypto::MerkleNodeReader& read_node) const;
   Result<protocol::Hashed<protocol::ResultHeader>, api::HttpError> get_header(protocol::Height height) const;
@@ -75,7 +86,8 @@ class Archive {
   std::unique_ptr<storage::BatchLog> log_;
   std::unique_ptr<TagIndex> index_;
   std::optional<HistoryFile> history_file_;
-  OutputCounts changed_counts_;  // since the last sync
+  OutputCounts changed_counts_;                // since the last sync
+  std::atomic<uint64_t> backfill_height_ = 0;  // the highest that lacks search keys
 
   mutable std::mutex mutex_;  // held to change the two below, and by other threads to read them
   Progress progress_;

@@ -16,6 +16,7 @@ using JsonResult = Result<json::object, api::HttpError>;
 
 constexpr uint64_t max_block_count = 240;
 constexpr size_t max_sample_count = 4;
+constexpr uint64_t max_address_count = 256;
 // A block's prices are stored with its outputs, so this bounds the bytes that one request reads.
 constexpr uint64_t max_scanned_output_count = 200'000;
 
@@ -67,26 +68,74 @@ json::array sample_envelopes(const PublicApiSources& sources, const storage::Sto
 JsonResult sample_block(const PublicApiSources& sources, const net::HttpRequest& request) {
   const Height height(TUVALO_TRY(api::get_integer_parameter(request, "height")));
   const storage::StoredBlock block = TUVALO_TRY(sources.results.get_block(height));
+  const uint64_t first_index = TUVALO_TRY(api::get_integer_parameter(request, "from", 0));
+  const uint64_t count =
+      std::min(TUVALO_TRY(api::get_integer_parameter(request, "count", max_sample_count)), max_address_count);
+  const std::vector<crypto::StealthOutput> outputs = TUVALO_TRY(sources.results.get_outputs(height)).outputs;
   json::array addresses;
-  for (const crypto::StealthOutput& output : TUVALO_TRY(sources.results.get_outputs(height)).outputs) {
-    addresses.emplace_back(to_hex(output.address));
-    if (addresses.size() == max_sample_count) break;
+  for (uint64_t index = first_index; index < outputs.size() && addresses.size() < count; ++index) {
+    addresses.emplace_back(to_hex(outputs[index].address));
   }
   return json::object{{"orders", sample_envelopes(sources, block)}, {"stealth_addresses", std::move(addresses)}};
 }
 
+JsonResult find_output(const Archive& archive, const net::HttpRequest& request) {
+  const auto address = parse_fixed_hex<32>(net::find_parameter(request.query, "address").value_or(""));
+  if (!address) return tl::unexpected(api::HttpError(400, "the parameter address must have 64 hexadecimal digits"));
+  const OutputPosition position = TUVALO_TRY(archive.find_address(*address));
+  return json::object{{"height", position.height.value}, {"index", position.index}};
+}
+
+// An upstream that is no validator may be a private host, so its URL is not published.
+JsonResult list_validator_states(const PublicApiSources& sources, UpstreamProbe& probe) {
+  const UpstreamProbe::States states = probe.poll_states();
+  json::array validators;
+  if (const auto epoch = sources.results.get_heights(storage::ResultPart::epoch_proof).get_last()) {
+    const protocol::EpochProof proof = TUVALO_TRY(sources.results.get_epoch_proof(protocol::Epoch(*epoch)));
+    for (const protocol::ValidatorInfo& validator : proof.info.validators) {
+      const auto found = states.find("http://" + validator.addresses.http);
+      if (found != states.end())
+        validators.emplace_back(json::object{{"index", validator.index}, {"state", found->second}});
+    }
+  }
+  return json::object{{"validators", std::move(validators)}};
+}
+
 // A block lists only the prices that it set. Each block is read once, however many pages are open. Thread-safe.
-class PriceTracker {
+class MarketTracker {
  public:
+  MarketTracker(const protocol::Genesis& genesis, const Archive& archive) : archive_(archive), markets_(genesis) {}
+
+  JsonResult list_markets(const PublicApiSources& sources) {
+    const std::lock_guard lock(mutex_);
+    TUVALO_TRY(update_markets(sources));
+    TUVALO_TRY(scan_new_blocks(sources));
+    const uint64_t time_ms = archive_.get_progress().last_block->time_ms;
+    json::array markets;
+    for (const auto& [id, market] : markets_.get_markets()) {
+      const auto entry = entries_.find(id);
+      const uint64_t price_time_ms = std::max(entry != entries_.end() ? entry->second.time_ms : 0, gapless_since_ms_);
+      markets.emplace_back(
+          json::object{{"market", id},
+                       {"name", market.parameters.name},
+                       {"state", get_name(market.state)},
+                       {"is_price_stale", price_time_ms + market.parameters.oracle_max_age_ms < time_ms},
+                       {"tick", exchange::format_multiple(1, market.parameters.tick)},
+                       {"lot", exchange::format_multiple(1, market.parameters.lot)}});
+    }
+    return json::object{{"markets", std::move(markets)}};
+  }
+
   JsonResult list_prices(const PublicApiSources& sources) {
     const std::lock_guard lock(mutex_);
     TUVALO_TRY(scan_new_blocks(sources));
+    std::ignore = update_markets(sources);  // A failure only leaves later markets without a name.
     json::array prices;
-    for (const auto& [market, entry] : entries_) {
-      json::object object{{"market", market}, {"price_ticks", entry.price.value}, {"time_ms", entry.time_ms}};
-      if (market < sources.genesis.markets.size()) {
-        const protocol::MarketParameters& parameters = sources.genesis.markets[market];
-        object.insert({{"name", parameters.name}, {"price", exchange::format_price(entry.price, parameters)}});
+    for (const auto& [id, entry] : entries_) {
+      json::object object{{"market", id}, {"price_ticks", entry.price.value}, {"time_ms", entry.time_ms}};
+      if (const api::ListedMarket* market = markets_.find_market(id)) {
+        object.insert(
+            {{"name", market->parameters.name}, {"price", exchange::format_price(entry.price, market->parameters)}});
       }
       prices.emplace_back(std::move(object));
     }
@@ -100,10 +149,23 @@ class PriceTracker {
     uint64_t time_ms = 0;
   };
 
+  Result<void, api::HttpError> update_markets(const PublicApiSources& sources) {
+    const Height tip_height = sources.get_tip().finalized_height;
+    for (;;) {
+      const auto results = TUVALO_TRY(archive_.prove_market_results(markets_.get_height(), tip_height));
+      for (const auto& [proof, public_result] : results) markets_.apply_result(proof.header.height, public_result);
+      if (results.size() < api::max_market_result_count) return {};
+    }
+  }
+
   Result<void, api::HttpError> scan_new_blocks(const PublicApiSources& sources) {
     const protocol::Hash empty_hash = protocol::compute_hash(protocol::PublicResult());
     uint64_t output_count = 0;
+    const Height next_height = scanned_height_ + 1;
+    const uint64_t old_gapless_since_ms = gapless_since_ms_;
     for (const auto& header : read_recent_headers(sources, scanned_height_)) {
+      gapless_since_ms_ =
+          header.height == next_height && old_gapless_since_ms > 0 ? old_gapless_since_ms : header.time_ms;
       scanned_height_ = std::max(scanned_height_, header.height);
       if (header.public_hash == empty_hash) continue;
       const api::PublishedResult result = TUVALO_TRY(api::read_published_result(sources.results, header.height));
@@ -117,14 +179,18 @@ class PriceTracker {
     return {};
   }
 
+  const Archive& archive_;
   std::mutex mutex_;
+  api::MarketDirectory markets_;
   Height scanned_height_;
+  uint64_t gapless_since_ms_ = 0;  // Every block from this time to `scanned_height_` was read.
   std::map<protocol::MarketId, Entry> entries_;
 };
 
 }  // namespace
 
-void add_explorer_routes(api::PublicApi& public_api, const PublicApiSources& sources) {
+void add_explorer_routes(api::PublicApi& public_api, const PublicApiSources& sources, const Archive& archive,
+                         UpstreamProbe& probe) {
   const auto add_route = [&](const std::string& name, const auto& describe) {
     public_api.add_route("GET", "/v1/explorer/" + name,
                          [&public_api, sources, describe](const net::HttpRequest& request) -> api::HttpResult {
@@ -133,9 +199,11 @@ void add_explorer_routes(api::PublicApi& public_api, const PublicApiSources& sou
   };
   add_route("blocks", list_recent_blocks);
   add_route("sample", sample_block);
-  add_route("prices", [tracker = std::make_shared<PriceTracker>()](const PublicApiSources& price_sources, const auto&) {
-    return tracker->list_prices(price_sources);
-  });
+  add_route("output", [&archive](const auto&, const auto& request) { return find_output(archive, request); });
+  add_route("validators", [&probe](const auto& data, const auto&) { return list_validator_states(data, probe); });
+  const auto tracker = std::make_shared<MarketTracker>(sources.genesis, archive);
+  add_route("markets", [tracker](const auto& data, const auto&) { return tracker->list_markets(data); });
+  add_route("prices", [tracker](const auto& data, const auto&) { return tracker->list_prices(data); });
 }
 
 }  // namespace tuvalo::observer

@@ -17,6 +17,7 @@ using api::HttpResult;
 using protocol::Height;
 
 constexpr uint64_t min_stall_age_ms = 1000;
+constexpr size_t probe_thread_count = 8;
 
 prometheus::MetricFamily make_metric(std::string_view name, std::string help, double value) {
   prometheus::ClientMetric metric;
@@ -36,6 +37,11 @@ void add_index_routes(api::PublicApi& public_api, const Archive& archive, Worker
   public_api.add_route("GET", "/v1/raw/history", [&archive](const net::HttpRequest& request) -> HttpResult {
     const Height height(TUVALO_TRY(api::get_integer_parameter(request, "height")));
     return api::make_binary_response(TUVALO_TRY(archive.get_history(height)));
+  });
+  public_api.add_route("GET", "/v1/raw/markets", [&archive](const net::HttpRequest& request) -> HttpResult {
+    const Height after(TUVALO_TRY(api::get_integer_parameter(request, "after", 0)));
+    const Height tip_height(TUVALO_TRY(api::get_integer_parameter(request, "tip")));
+    return api::make_binary_response(TUVALO_TRY(archive.prove_market_results(after, tip_height)));
   });
   public_api.add_route("POST", "/v1/raw/lookup", [&archive, &pool](const net::HttpRequest& request) -> HttpResult {
     const Result<api::LookupRequest> lookup = decode<api::LookupRequest>(to_bytes(request.body));
@@ -68,7 +74,9 @@ Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, net::Ru
   const api::PublicApiSources sources{self.config_.genesis, self.archive_->get_results(), self.archive_->get_log(),
                                       [&self] { return self.get_tip(); }, request_pool};
   self.public_api_.emplace(sources);
-  add_explorer_routes(*self.public_api_, sources);
+  self.probe_.emplace(self.config_.upstream_urls,
+                      runtime.create_pool("probing", probe_thread_count, net::Priority::normal), self.clock_);
+  add_explorer_routes(*self.public_api_, sources, *self.archive_, *self.probe_);
   add_index_routes(*self.public_api_, *self.archive_, request_pool);
 
   net::HttpServerOptions options{self.config_.listen};
@@ -77,7 +85,16 @@ Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, net::Ru
   options.make_error_response = std::bind_front(&api::PublicApi::make_error_response, &*self.public_api_);
   self.server_ = TUVALO_TRY(net::start_http_server(options, std::bind_front(&Observer::handle_request, &self)));
   self.loop_.post([&self] { self.poll_upstream(); });
+  net::Loop& backfill_loop = runtime.create_loop("backfill", net::Priority::normal);
+  backfill_loop.post([&] { self.backfill_search_keys(backfill_loop); });
   return observer;
+}
+
+// The follower repairs a damaged result, and stops the observer if storage has failed, so an error is only retried.
+void Observer::backfill_search_keys(net::Loop& loop) {
+  const StorageResult<bool> has_more = archive_->backfill_search_keys();
+  if (!has_more) spdlog::warn("cannot index older blocks yet: {}", has_more.error().message);
+  if (has_more.value_or(true)) loop.post_after(has_more ? 0s : 5s, [this, &loop] { backfill_search_keys(loop); });
 }
 
 void Observer::poll_upstream() {

@@ -3,10 +3,11 @@
 
 #include "net/runtime.hpp"
 #include "observer/follower.hpp"
+#include "observer/upstream_probe.hpp"
 
 namespace tuvalo::observer {
 
-// Adds /v1/raw/index, /v1/raw/lookup and /v1/raw/history.
+// Adds /v1/raw/index, /v1/raw/lookup, /v1/raw/markets and /v1/raw/history.
 void add_index_routes(api::PublicApi& public_api, const Archive& archive, WorkerPool& pool);
 
 class Observer {
@@ -21,6 +22,7 @@ class Observer {
   Observer(ObserverConfig config, net::Runtime& runtime, std::function<void(Error)> on_failure);
 
   void poll_upstream();
+  void backfill_search_keys(net::Loop& loop);
   void handle_request(net::HttpRequest request, std::shared_ptr<net::HttpResponder> responder);
   api::ChainTip get_tip() const;
   net::HttpResponse get_status(bool is_health_check) const;
@@ -33,6 +35,7 @@ class Observer {
   std::function<void(Error)> on_failure_;
   std::unique_ptr<Archive> archive_;
   std::optional<Follower> follower_;
+  std::optional<UpstreamProbe> probe_;
   std::optional<api::PublicApi> public_api_;
   std::unique_ptr<net::HttpServer> server_;
 };

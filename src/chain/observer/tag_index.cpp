@@ -1,5 +1,8 @@
 // Keys, with big-endian integers:
 //   't' epoch 4, tag prefix 5, height 6, index 4    no value
+//   'a' epoch 4, address prefix 5, height 6         no value
+//   'm' height 6                                     no value
+//   'b'                                              the backfill height
 //   'c' epoch 4                                      the epoch's output count
 //   'p'                                              the progress
 // The epoch comes first, so that compaction never rewrites an ended epoch.
@@ -7,6 +10,8 @@
 
 #include <rocksdb/db.h>
 #include <rocksdb/table.h>
+
+#include "api/market_directory.hpp"
 
 namespace tuvalo::observer {
 namespace {
@@ -18,6 +23,8 @@ constexpr size_t prefix_size = api::TagPrefix::max_bit_count / 8;
 constexpr size_t height_size = 6;
 constexpr size_t position_offset = 1 + sizeof(uint32_t) + prefix_size;
 constexpr const char* progress_key = "p";
+constexpr const char* backfill_key = "b";
+constexpr const char* market_key_prefix = "m";
 
 void append_big_endian(std::string& key, uint64_t value, size_t size) {
   while (size-- > 0) key.push_back(static_cast<char>(value >> (8 * size)));
@@ -38,6 +45,15 @@ std::string make_epoch_key(char type, Epoch epoch) {
 std::string make_bucket_key(Epoch epoch, uint64_t leading_bits) {
   std::string key = make_epoch_key('t', epoch);
   append_big_endian(key, leading_bits, prefix_size);
+  return key;
+}
+
+std::string make_address_key(Epoch epoch, const crypto::StealthAddress& address) {
+  return make_epoch_key('a', epoch).append(to_text(ByteView(address).first(prefix_size)));
+}
+
+std::string append_height(std::string key, protocol::Height height) {
+  append_big_endian(key, height.value, height_size);
   return key;
 }
 
@@ -101,6 +117,53 @@ StorageResult<std::vector<OutputPosition>> TagIndex::find_outputs(std::span<cons
     TUVALO_TRY(check_status(iterator->status()));
   }
   return positions;
+}
+
+StorageResult<> TagIndex::add_search_keys(const api::PublishedResult& result) {
+  const protocol::ResultHeader& header = result.certificate.header;
+  rocksdb::WriteBatch batch;
+  for (const crypto::StealthOutput& output : result.outputs) {
+    TUVALO_TRY(
+        check_status(batch.Put(append_height(make_address_key(header.epoch, output.address), header.height), {})));
+  }
+  if (api::changes_markets(result.public_result)) {
+    TUVALO_TRY(check_status(batch.Put(append_height(market_key_prefix, header.height), {})));
+  }
+  return check_status(database_->Write({}, &batch));
+}
+
+StorageResult<std::vector<protocol::Height>> TagIndex::find_heights(const std::string& key_prefix,
+                                                                    protocol::Height first, size_t max_count) const {
+  const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator({}));
+  std::vector<protocol::Height> heights;
+  for (iterator->Seek(append_height(key_prefix, first));
+       iterator->Valid() && iterator->key().starts_with(key_prefix) && heights.size() < max_count; iterator->Next()) {
+    heights.emplace_back(parse_big_endian(iterator->key().ToStringView().substr(key_prefix.size())));
+  }
+  TUVALO_TRY(check_status(iterator->status()));
+  return heights;
+}
+
+StorageResult<std::vector<protocol::Height>> TagIndex::find_address_heights(
+    Epoch epoch, const crypto::StealthAddress& address) const {
+  return find_heights(make_address_key(epoch, address), {}, SIZE_MAX);
+}
+
+StorageResult<std::vector<protocol::Height>> TagIndex::find_market_heights(protocol::Height after,
+                                                                           size_t max_count) const {
+  return find_heights(market_key_prefix, after + 1, max_count);
+}
+
+StorageResult<std::optional<protocol::Height>> TagIndex::read_backfill_height() const {
+  std::string value;
+  const rocksdb::Status status = database_->Get({}, backfill_key, &value);
+  if (status.IsNotFound()) return std::nullopt;
+  TUVALO_TRY(check_status(status));
+  return protocol::Height(parse_big_endian(value));
+}
+
+StorageResult<> TagIndex::write_backfill_height(protocol::Height height) {
+  return check_status(database_->Put({}, backfill_key, append_height({}, height)));
 }
 
 StorageResult<> TagIndex::commit(ByteView progress, const OutputCounts& changed_counts) {

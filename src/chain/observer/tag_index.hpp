@@ -1,5 +1,5 @@
-// Finds the outputs of one epoch by tag prefix. It is a RocksDB database, which also holds the observer's progress, so
-// that one synced write commits both. Every function is thread-safe.
+// Finds outputs by tag prefix or by address, and the heights that change markets. It is a RocksDB database, which also
+// holds the observer's progress, so that one synced write commits both. Every function is thread-safe.
 #pragma once
 
 #include "api/messages.hpp"
@@ -32,6 +32,18 @@ class TagIndex {
   [[nodiscard]] StorageResult<std::vector<OutputPosition>> find_outputs(std::span<const api::EpochBucket> buckets,
                                                                         size_t max_count) const;
 
+  // Adds the height's search keys: those of its addresses, and of its market changes. Adding them again is harmless.
+  [[nodiscard]] StorageResult<> add_search_keys(const api::PublishedResult& result);
+  // The heights of `epoch` that may hold `address`, of which only a prefix is stored.
+  [[nodiscard]] StorageResult<std::vector<protocol::Height>> find_address_heights(
+      protocol::Epoch epoch, const crypto::StealthAddress& address) const;
+  // The first `max_count` heights above `after` that change markets.
+  [[nodiscard]] StorageResult<std::vector<protocol::Height>> find_market_heights(protocol::Height after,
+                                                                                 size_t max_count) const;
+  // The highest height that lacks search keys. Nothing if it was never written.
+  [[nodiscard]] StorageResult<std::optional<protocol::Height>> read_backfill_height() const;
+  [[nodiscard]] StorageResult<> write_backfill_height(protocol::Height height);
+
   // Makes `progress`, `changed_counts` and every added output durable.
   [[nodiscard]] StorageResult<> commit(ByteView progress, const OutputCounts& changed_counts);
   // Empty before the first commit.
@@ -40,6 +52,9 @@ class TagIndex {
 
  private:
   explicit TagIndex(std::unique_ptr<rocksdb::DB> database);
+
+  StorageResult<std::vector<protocol::Height>> find_heights(const std::string& key_prefix, protocol::Height first,
+                                                            size_t max_count) const;
 
   std::unique_ptr<rocksdb::DB> database_;
 };

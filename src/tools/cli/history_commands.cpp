@@ -2,6 +2,7 @@
 #include <iostream>
 
 #include "cli/commands.hpp"
+#include "cli/trader_options.hpp"
 #include "statement/disclosure.hpp"
 #include "statement/format.hpp"
 #include "statement/statement_file.hpp"
@@ -65,16 +66,20 @@ Result<statement::Statement> fetch_statement(StatementOptions options, const cry
 struct HistoryOptions {
   Path viewer_key_file;
   statement::Format format = statement::Format::table;
+  statement::TimeRange from;
+  statement::TimeRange to;
   StatementOptions statement;
 };
 
 Result<> print_history(const HistoryOptions& options) {
+  if (options.from.first_ms > options.to.last_ms) return make_error("--from is later than --to");
   const Result<crypto::ViewerKey> key =
       crypto::parse_viewer_key(TUVALO_TRY(launch::read_text_file(options.viewer_key_file)));
   if (!key) return make_error("{}: {}", options.viewer_key_file.string(), key.error().message);
   api::ApiClient observer(options.statement.url, request_timeout);
   const statement::Statement result = TUVALO_TRY(fetch_statement(options.statement, *key, observer));
-  std::cout << statement::format_entries(result.entries, *result.genesis, options.format) << std::flush;
+  const auto entries = statement::select_entries(result.entries, {options.from.first_ms, options.to.last_ms});
+  std::cout << statement::format_entries(entries, result.markets, options.format) << std::flush;
   if (result.entries.empty()) {
     fmt::print(stderr,
                "The statement is empty: nothing has settled to this viewer key. Check the key and the chain.\n");
@@ -82,6 +87,11 @@ Result<> print_history(const HistoryOptions& options) {
   fmt::print(stderr, "Verified {} entries{} up to height {} (observer's age {} ms) of chain {}.\n",
              result.entries.size(), result.is_proven_complete ? ", proven complete," : "", result.height,
              observer.get_tip().age_ms, to_hex(result.genesis->compute_chain_id()));
+  if (entries.size() < result.entries.size()) fmt::print(stderr, "{} of them lie in the date range.\n", entries.size());
+  if (!result.is_proven_complete) {
+    fmt::print(stderr,
+               "Not proven complete: the observer could have withheld entries. --prove-complete rules that out.\n");
+  }
   return {};
 }
 
@@ -121,7 +131,7 @@ Result<> print_disclosed_trade(const VerifyOptions& options) {
   }
   api::ApiClient node(options.url, request_timeout);
   const statement::DisclosedTrade trade = TUVALO_TRY(statement::verify_disclosure(disclosure, node));
-  boost::json::object object = statement::describe_disclosed_entry(trade.entry, trade.genesis);
+  boost::json::object object = statement::describe_disclosed_entry(trade.entry, trade.markets);
   object["message"] = disclosure.claim.message;
   object["chain_id"] = to_hex(disclosure.chain_id);
   std::cout << object << '\n';
@@ -131,8 +141,7 @@ Result<> print_disclosed_trade(const VerifyOptions& options) {
 void add_disclosure_commands(Command& group) {
   Command& create = group.add_command("create", "Write a proof of one fill");
   auto& disclose = create.create_state<DiscloseOptions>();
-  create.add_option("--key-file", disclose.key_file, "The account's key file").require();
-  create.add_option("--passphrase-file", disclose.passphrase_file, "Holds the key file's passphrase");
+  add_key_file_options(create, disclose.key_file, disclose.passphrase_file).require();
   create.add_option("--stealth-address", "HEX", disclose.address, parse_fixed_hex<32>, "Of the fill, from `history`")
       .require();
   create.add_option("--message", disclose.message, "Text from the recipient, which the proof signs").require();
@@ -156,6 +165,10 @@ void add_history_commands(Command& root) {
   history.add_option("--viewer-key-file", options.viewer_key_file, "Holds the viewer key").require();
   add_statement_options(history, options.statement);
   history.add_option("--format", "table|json|csv", options.format, statement::parse_format, "The default is table");
+  history.add_option("--from", "DATE", options.from, statement::parse_time_range,
+                     "The first day to print, as 2027-01-31, in UTC");
+  history.add_option("--to", "DATE", options.to, statement::parse_time_range,
+                     "The last day to print; both also take a time");
   history.add_option("--prove-complete", options.statement.update.proves_completeness,
                      "Also prove that the newest entries were not withheld; reads about 1 KB per block");
   history.run = [&options] { return print_history(options); };

@@ -112,7 +112,7 @@ Result<> show_history(const Devnet& devnet, const std::string& observer_url, pro
   TUVALO_TRY(updated);
   if (!is_current) return make_error("the observer has not indexed block {}", height);
   output << "\n5. The buyer's viewer key rebuilds the account's history from the observer's public data alone.\n"
-         << statement::format_entries(history.entries, devnet.genesis, statement::Format::table);
+         << statement::format_entries(history.entries, history.markets, statement::Format::table);
   return {};
 }
 

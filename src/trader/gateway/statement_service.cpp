@@ -42,7 +42,7 @@ ApiResult<json::value> StatementService::update(const StatementQuery& query) {
       {"height", current.height.value},
       {"isProvenComplete", current.is_proven_complete},
       {"entryCount", current.entries.size()},
-      {"entries", json::parse(statement::format_entries(entries, *current.genesis, statement::Format::json))}};
+      {"entries", json::parse(statement::format_entries(entries, current.markets, statement::Format::json))}};
 }
 
 }  // namespace tuvalo::gateway

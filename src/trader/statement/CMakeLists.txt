@@ -1,1 +1,1 @@
-tuvalo_add_library(statement PUBLIC tuvalo_api tuvalo_launch PRIVATE tuvalo_exchange TEST tuvalo_observer)
+tuvalo_add_library(statement PUBLIC tuvalo_api tuvalo_launch PRIVATE tuvalo_exchange absl::time TEST tuvalo_observer)

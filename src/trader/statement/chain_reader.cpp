@@ -1,5 +1,7 @@
 #include "statement/chain_reader.hpp"
 
+#include "exchange/exchange.hpp"
+
 namespace tuvalo::statement {
 
 Result<protocol::Genesis> fetch_genesis(api::ApiClient& node,
@@ -9,7 +11,29 @@ Result<protocol::Genesis> fetch_genesis(api::ApiClient& node,
     return make_error("it serves the chain {}, not {}", to_hex(genesis.compute_chain_id()), to_hex(*expected_chain_id));
   }
   TUVALO_TRY(protocol::validate_genesis(genesis));
+  // Names reach terminals and spreadsheets.
+  for (const auto& market : genesis.markets) TUVALO_TRY(exchange::validate_market_parameters(market));
   return genesis;
+}
+
+Result<> update_markets(api::MarketDirectory& markets, api::ApiClient& node,
+                        const protocol::Hashed<protocol::ResultHeader>& tip) {
+  for (;;) {
+    const std::optional<std::string> body = TUVALO_TRY(
+        node.fetch_body(fmt::format("/v1/raw/markets?after={}&tip={}", markets.get_height(), tip.height), true));
+    if (!body) return {};
+    const auto results = TUVALO_TRY(decode<std::vector<api::ProvenPublicResult>>(to_bytes(*body)));
+    for (const auto& [proof, public_result] : results) {
+      TUVALO_TRY(api::check_proven_height(proof, tip));
+      if (proof.header.height <= markets.get_height() ||
+          protocol::compute_hash(public_result) != proof.header.public_hash) {
+        return make_error("the market changes of height {} are out of order or do not match their hash",
+                          proof.header.height);
+      }
+      markets.apply_result(proof.header.height, public_result);
+    }
+    if (results.size() < api::max_market_result_count) return {};
+  }
 }
 
 Result<protocol::CommitteePtr> ChainReader::get_committee(protocol::Epoch epoch) {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "api/api_client.hpp"
+#include "api/market_directory.hpp"
 #include "protocol/signature_checker.hpp"
 
 namespace tuvalo::statement {
@@ -11,6 +12,10 @@ namespace tuvalo::statement {
 // Fails if the node's genesis is not that of `expected_chain_id`.
 [[nodiscard]] Result<protocol::Genesis> fetch_genesis(api::ApiClient& node,
                                                       const std::optional<protocol::ChainId>& expected_chain_id);
+
+// Applies the market changes up to the certified `tip`. A validator serves none.
+[[nodiscard]] Result<> update_markets(api::MarketDirectory& markets, api::ApiClient& node,
+                                      const protocol::Hashed<protocol::ResultHeader>& tip);
 
 class ChainReader {
  public:

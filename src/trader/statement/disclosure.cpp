@@ -62,7 +62,7 @@ Result<Disclosure> create_disclosure(const crypto::TraderKeys& keys, const proto
 
 Result<DisclosedTrade> verify_disclosure(const Disclosure& disclosure, api::ApiClient& node) {
   const DisclosureClaim& claim = disclosure.claim;
-  protocol::Genesis genesis = TUVALO_TRY(name_node(node, fetch_genesis(node, disclosure.chain_id)));
+  const protocol::Genesis genesis = TUVALO_TRY(name_node(node, fetch_genesis(node, disclosure.chain_id)));
   const api::PublishedResult result = TUVALO_TRY(name_node(node, fetch_certified_result(node, genesis, claim.height)));
   if (claim.output_index >= result.outputs.size()) {
     return make_error("the disclosure is invalid: height {} has no output {}", claim.height, claim.output_index);
@@ -78,7 +78,9 @@ Result<DisclosedTrade> verify_disclosure(const Disclosure& disclosure, api::ApiC
     return make_error("the disclosure is invalid: its note key does not open a fill");
   }
   const protocol::ResultHeader& header = result.certificate.header;
-  return DisclosedTrade{std::move(genesis),
+  api::MarketDirectory markets(genesis);
+  TUVALO_TRY(name_node(node, update_markets(markets, node, result.certificate.header)));
+  return DisclosedTrade{std::move(markets),
                         {header.epoch, 0, header.height, header.time_ms, claim.output_index, output.address, *note}};
 }
 

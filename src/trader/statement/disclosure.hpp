@@ -28,7 +28,7 @@ inline constexpr size_t max_disclosure_message_size = 1024;
                                                    const Entry& entry, std::string message, api::ApiClient& node);
 
 struct DisclosedTrade {
-  protocol::Genesis genesis;
+  api::MarketDirectory markets;
   Entry entry;  // its note index and its masked fields are zero
 };
 

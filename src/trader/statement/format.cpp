@@ -1,6 +1,6 @@
 #include "statement/format.hpp"
 
-#include <fmt/chrono.h>
+#include <absl/time/time.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/json.hpp>
@@ -14,25 +14,37 @@ namespace {
 namespace json = boost::json;
 using protocol::NoteKind;
 
-// No value is text that a user chose, so none needs quoting.
+// A symbol has only capital letters and digits, so no value needs quoting or can be a formula.
 constexpr std::array csv_columns{
-    "height",          "time_ms",       "kind",        "market",         "side",    "fill_type",
-    "price_ticks",     "size_lots",     "fee",         "amount",         "balance", "position_lots",
-    "client_order_id", "withdrawal_id", "destination", "stealth_address"};
+    "height",          "time_ms",       "kind",        "market",          "side",     "fill_type",
+    "price_ticks",     "size_lots",     "fee",         "amount",          "balance",  "position_lots",
+    "client_order_id", "withdrawal_id", "destination", "stealth_address", "time_utc", "symbol",
+    "market_state",    "price_usd",     "size",        "position",        "fee_usd",  "amount_usd",
+    "balance_usd"};
 
 bool has_market(const protocol::Note& note) { return note.kind == NoteKind::fill || note.kind == NoteKind::funding; }
 
-// Null for an entry without a market, and for a market that was listed after the genesis.
-const protocol::MarketParameters* find_market(const protocol::Note& note, const protocol::Genesis& genesis) {
-  return has_market(note) && note.market < genesis.markets.size() ? &genesis.markets[note.market] : nullptr;
+// Null for an entry without a market, and for a market whose listing the observer does not hold.
+const protocol::MarketParameters* find_market(const protocol::Note& note, const api::MarketDirectory& markets) {
+  const api::ListedMarket* market = has_market(note) ? markets.find_market(note.market) : nullptr;
+  return market != nullptr ? &market->parameters : nullptr;
 }
 
-json::object describe_entry(const Entry& entry, const protocol::Genesis& genesis) {
+std::string format_time(const Entry& entry, const char* pattern) {
+  return absl::FormatTime(pattern, absl::FromUnixMillis(static_cast<int64_t>(entry.time_ms)), absl::UTCTimeZone());
+}
+
+json::object describe_entry(const Entry& entry, const api::MarketDirectory& markets) {
   const protocol::Note& note = entry.note;
-  json::object object = describe_disclosed_entry(entry, genesis);
+  json::object object = describe_disclosed_entry(entry, markets);
   object["amount"] = note.amount.value;
   object["balance"] = note.balance.value;
+  object["amount_usd"] = exchange::format_money(note.amount);
+  object["balance_usd"] = exchange::format_money(note.balance);
+  const protocol::MarketParameters* market = find_market(note, markets);
+  if (market != nullptr) object["market_state"] = get_name(markets.find_market(note.market)->state);
   if (note.kind != NoteKind::fill) return object;
+  if (market != nullptr) object["position"] = exchange::format_size(note.position_size, *market);
   object["position_lots"] = note.position_size.value;
   if (note.fill_type == protocol::FillType::maker || note.fill_type == protocol::FillType::taker) {
     object["client_order_id"] = note.client_order_id;
@@ -40,19 +52,19 @@ json::object describe_entry(const Entry& entry, const protocol::Genesis& genesis
   return object;
 }
 
-std::string format_json(std::span<const Entry> entries, const protocol::Genesis& genesis) {
+std::string format_json(std::span<const Entry> entries, const api::MarketDirectory& markets) {
   std::string text = "[";
   for (const Entry& entry : entries) {
     text += text.size() == 1 ? "\n" : ",\n";
-    text += json::serialize(describe_entry(entry, genesis));
+    text += json::serialize(describe_entry(entry, markets));
   }
   return text + (entries.empty() ? "]\n" : "\n]\n");
 }
 
-std::string format_csv(std::span<const Entry> entries, const protocol::Genesis& genesis) {
+std::string format_csv(std::span<const Entry> entries, const api::MarketDirectory& markets) {
   std::string text = fmt::format("{}\n", fmt::join(csv_columns, ","));
   for (const Entry& entry : entries) {
-    const json::object object = describe_entry(entry, genesis);
+    const json::object object = describe_entry(entry, markets);
     for (const char* column : csv_columns) {
       if (const json::value* value = object.if_contains(column)) {
         text += value->is_string() ? std::string(value->get_string()) : json::serialize(*value);
@@ -64,14 +76,15 @@ std::string format_csv(std::span<const Entry> entries, const protocol::Genesis& 
   return text;
 }
 
-TableRow make_row(const Entry& entry, const protocol::Genesis& genesis) {
+TableRow make_row(const Entry& entry, const api::MarketDirectory& markets) {
   const protocol::Note& note = entry.note;
-  const protocol::MarketParameters* market = find_market(note, genesis);
-  TableRow row{fmt::to_string(entry.height),
-               fmt::format("{:%F %T}", fmt::gmtime(static_cast<time_t>(entry.time_ms / 1000))),
-               std::string(get_name(note.kind))};
+  const protocol::MarketParameters* market = find_market(note, markets);
+  TableRow row{fmt::to_string(entry.height), format_time(entry, "%F %T"), std::string(get_name(note.kind))};
   row.resize(11);
   if (has_market(note)) row[3] = market != nullptr ? market->name : fmt::format("#{}", note.market);
+  if (market != nullptr && markets.find_market(note.market)->state != protocol::MarketState::trading) {
+    row[3] += fmt::format(" ({})", get_name(markets.find_market(note.market)->state));
+  }
   if (note.kind == NoteKind::fill) {
     row[2] = get_name(note.fill_type);
     row[4] = get_name(note.side);
@@ -85,11 +98,11 @@ TableRow make_row(const Entry& entry, const protocol::Genesis& genesis) {
   return row;
 }
 
-std::string format_as_table(std::span<const Entry> entries, const protocol::Genesis& genesis) {
+std::string format_as_table(std::span<const Entry> entries, const api::MarketDirectory& markets) {
   if (entries.empty()) return "";
   std::vector<TableRow> rows{{"HEIGHT", "TIME (UTC)", "KIND", "MARKET", "SIDE", "PRICE", "SIZE", "FEE", "AMOUNT",
                               "BALANCE", "STEALTH ADDRESS"}};
-  for (const Entry& entry : entries) rows.push_back(make_row(entry, genesis));
+  for (const Entry& entry : entries) rows.push_back(make_row(entry, markets));
   return format_table("><<<<>>>>><", rows);
 }
 
@@ -102,20 +115,47 @@ Result<Format> parse_format(std::string_view text) {
   return make_error("the format must be table, json or csv, not \"{}\"", text);
 }
 
-json::object describe_disclosed_entry(const Entry& entry, const protocol::Genesis& genesis) {
+Result<TimeRange> parse_time_range(const std::string& text) {
+  constexpr int64_t second_ms = 1000;
+  constexpr int64_t day_ms = 86'400'000;
+  for (const auto& [pattern, length_ms] : {std::pair{"%E4Y-%m-%d", day_ms},
+                                           {"%E4Y-%m-%d%ET%H:%M:%S", second_ms},
+                                           {"%E4Y-%m-%d %H:%M:%S", second_ms},
+                                           {"%E4Y-%m-%d%ET%H:%M:%S%Ez", second_ms}}) {
+    absl::Time time;
+    if (!absl::ParseTime(pattern, text, &time, nullptr) || time == absl::InfiniteFuture()) continue;
+    return TimeRange{absl::ToUnixMillis(time), absl::ToUnixMillis(time) + length_ms - 1};
+  }
+  return make_error("\"{}\" is neither a date such as 2027-01-31 nor a time such as 2027-01-31T14:30:00Z", text);
+}
+
+std::span<const Entry> select_entries(std::span<const Entry> entries, TimeRange range) {
+  const auto get_time_ms = [](const Entry& entry) { return static_cast<int64_t>(entry.time_ms); };
+  const auto first = std::ranges::lower_bound(entries, range.first_ms, {}, get_time_ms);
+  return {first, std::ranges::upper_bound(first, entries.end(), range.last_ms, {}, get_time_ms)};
+}
+
+json::object describe_disclosed_entry(const Entry& entry, const api::MarketDirectory& markets) {
   const protocol::Note& note = entry.note;
   json::object object{{"height", entry.height.value},
                       {"time_ms", entry.time_ms},
+                      {"time_utc", format_time(entry, "%F %H:%M:%E3S")},
                       {"kind", get_name(note.kind)},
                       {"stealth_address", to_hex(entry.address)}};
   if (has_market(note)) object["market"] = note.market;
-  if (const protocol::MarketParameters* market = find_market(note, genesis)) object["symbol"] = market->name;
+  const protocol::MarketParameters* market = find_market(note, markets);
+  if (market != nullptr) object["symbol"] = market->name;
   if (note.kind == NoteKind::fill) {
     object["side"] = get_name(note.side);
     object["fill_type"] = get_name(note.fill_type);
     object["price_ticks"] = note.price.value;
     object["size_lots"] = note.size.value;
     object["fee"] = note.fee.value;
+    object["fee_usd"] = exchange::format_money(note.fee);
+    if (market != nullptr) {
+      object["price_usd"] = exchange::format_price(note.price, *market);
+      object["size"] = exchange::format_size(note.size, *market);
+    }
   } else if (note.kind == NoteKind::withdrawal) {
     object["withdrawal_id"] = to_hex(note.withdrawal_id);
     object["destination"] = to_hex(note.destination);
@@ -123,9 +163,9 @@ json::object describe_disclosed_entry(const Entry& entry, const protocol::Genesi
   return object;
 }
 
-std::string format_entries(std::span<const Entry> entries, const protocol::Genesis& genesis, Format format) {
-  if (format == Format::json) return format_json(entries, genesis);
-  return format == Format::csv ? format_csv(entries, genesis) : format_as_table(entries, genesis);
+std::string format_entries(std::span<const Entry> entries, const api::MarketDirectory& markets, Format format) {
+  if (format == Format::json) return format_json(entries, markets);
+  return format == Format::csv ? format_csv(entries, markets) : format_as_table(entries, markets);
 }
 
 }  // namespace tuvalo::statement

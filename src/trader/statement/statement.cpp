@@ -64,6 +64,8 @@ class Updater {
       if (options_.on_progress) options_.on_progress();
     }
     if (options_.proves_completeness) TUVALO_TRY(prove_completeness(start_epoch));
+    if (statement_.markets.get_height() == Height(0)) statement_.markets = api::MarketDirectory(*statement_.genesis);
+    TUVALO_TRY(update_markets(statement_.markets, observer_, summary_.tip.header));
     statement_.epoch_info = TUVALO_TRY(chain_.get_committee(tip.epoch))->get_info();
     statement_.height = tip.height;
     statement_.is_proven_complete = options_.proves_completeness;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "api/api_client.hpp"
+#include "api/market_directory.hpp"
 #include "protocol/note.hpp"
 
 namespace tuvalo::statement {
@@ -29,6 +30,7 @@ struct Statement {
   protocol::Height height;                   // of the last update that succeeded
   bool is_proven_complete = false;           // up to `height`
   std::vector<Entry> entries;                // in the order of settlement
+  api::MarketDirectory markets{};            // at `height`; not saved
   TUVALO_FIELDS(genesis, first_epoch, epoch_info, height, is_proven_complete, entries)
 };
 

@@ -87,7 +87,7 @@ TEST_F(StatementTest, AWrongKeyGivesAnEmptyStatementAndAWrongChainAnError) {
   Statement statement;
   api::ApiClient client = connect_directly(*observer.api);
   require_value(update_statement(statement, TestAccount(3).keys.viewer_key, client));
-  EXPECT_EQ(format_entries(statement.entries, chain.genesis, Format::json), "[]\n");
+  EXPECT_EQ(format_entries(statement.entries, statement.markets, Format::json), "[]\n");
   EXPECT_THAT(get_error({}, {.chain_id = protocol::ChainId{1}}), HasSubstr("serves the chain"));
   api::ApiClient validator = connect_directly(chain.api);
   EXPECT_THAT(update_statement(statement, account.keys.viewer_key, validator).error().message, HasSubstr("404"));
@@ -215,7 +215,7 @@ TEST_F(StatementTest, AnObserverFromACheckpointServesLaterEpochsOnly) {
 }
 
 TEST(Format, WritesJsonCsvAndATable) {
-  const protocol::Genesis genesis{.markets = {{.name = "BTCUSDC"}}};
+  const api::MarketDirectory markets(protocol::Genesis{.markets = {{.name = "BTCUSDC"}}});
   using protocol::Money;
   const protocol::Note fill{.side = protocol::Side::sell,
                             .price = protocol::Price(1234),
@@ -228,16 +228,32 @@ TEST(Format, WritesJsonCsvAndATable) {
       {.height = protocol::Height(2),
        .note = {.kind = protocol::NoteKind::deposit, .amount = Money(1000), .balance = Money(1000)}},
       {.height = protocol::Height(3), .note = fill}};
-  const boost::json::value json = boost::json::parse(format_entries(entries, genesis, Format::json));
+  const boost::json::value json = boost::json::parse(format_entries(entries, markets, Format::json));
   EXPECT_EQ(json.at(0).at("kind"), "deposit");
   EXPECT_EQ(json.at(1).at("market"), 0);
   EXPECT_EQ(json.at(1).at("side"), "sell");
   EXPECT_EQ(json.at(1).at("price_ticks"), 1234);
   EXPECT_EQ(json.at(1).at("size_lots"), 5);
-  EXPECT_THAT(format_entries(entries, genesis, require_value(parse_format("CSV"))),
-              AllOf(HasSubstr("\n2,0,deposit,,,,,,,1000,1000,,,,,00"),
-                    HasSubstr("\n3,0,fill,0,sell,maker,1234,5,7,-7,993,0,42,,,00")));
-  EXPECT_THAT(format_entries(entries, genesis, Format::table), testing::ContainsRegex("BTCUSDC +sell +123.4 +0.005"));
+  EXPECT_THAT(
+      format_entries(entries, markets, require_value(parse_format("CSV"))),
+      AllOf(HasSubstr("\n2,0,deposit,,,,,,,1000,1000,,,,,00"),
+            HasSubstr("\n3,0,fill,0,sell,maker,1234,5,7,-7,993,0,42,,,00"),
+            HasSubstr("00,1970-01-01 00:00:00.000,BTCUSDC,trading,123.4,0.005,0.000,0.000007,-0.000007,0.000993\n")));
+  EXPECT_THAT(format_entries(entries, markets, Format::table), testing::ContainsRegex("BTCUSDC +sell +123.4 +0.005"));
+}
+
+TEST(Format, ADateRangeIncludesBothDaysAndRefusesAmbiguousDates) {
+  std::vector<Entry> entries;
+  for (const uint64_t time_ms : {86'399'999, 86'400'000, 172'799'999, 172'800'000})
+    entries.push_back({.time_ms = time_ms});
+  EXPECT_TRUE(std::ranges::equal(select_entries(entries, require_value(parse_time_range("1970-01-02"))),
+                                 std::span(entries).subspan(1, 2)));
+  for (const char* text : {"1970-01-02T01:00:00+01:00", "1970-01-02T00:00:00Z", "1970-01-02 00:00:00"}) {
+    EXPECT_EQ(require_value(parse_time_range(text)).first_ms, 86'400'000) << text;
+  }
+  for (const char* text : {"01/02/2027", "27-01-02", "2027-02-30", "2027-01-02x", "infinite-future", ""}) {
+    EXPECT_FALSE(parse_time_range(text)) << text;
+  }
 }
 
 TEST_F(StatementTest, ADisclosureProvesOneTradeAndNothingElse) {
