@@ -57,7 +57,7 @@ void AccountReader::read_update_heights(std::vector<AccountId> accounts, Height 
   read_latest_heights(std::move(accounts), height, std::move(resume));
 }
 
-void AccountReader::add_readable_result(RecentResults::Entry entry) {
+void AccountReader::add_certified_result(RecentResults::Entry entry) {
   context_.runners.archive.post(
       [this, entry = std::move(entry)]() mutable { recent_results_.add_entry(std::move(entry)); });
 }

@@ -21,7 +21,7 @@ class AccountReader {
   void read_update_heights(std::vector<protocol::AccountId> accounts, protocol::Height height,
                            Ledger::UpdateHeightsHandler on_read);
 
-  void add_readable_result(RecentResults::Entry entry);
+  void add_certified_result(RecentResults::Entry entry);
 
  private:
   using LatestHeights = std::optional<std::vector<protocol::Height>>;

@@ -1,4 +1,4 @@
-// The ledger's work on the archive runner: storing readable blocks, reading them back for replay, syncing and pruning.
+// The ledger's work on the archive runner: storing certified blocks, reading them back for replay, syncing and pruning.
 #pragma once
 
 #include "ledger/history.hpp"

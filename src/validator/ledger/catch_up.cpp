@@ -43,11 +43,11 @@ void LedgerService::on_state_loaded(Checkpoint& checkpoint) {
   const LoadedState loaded{checkpoint.block, checkpoint.state.get_next_epoch(), checkpoint.state.get_pending_epoch()};
   const Height height = loaded.block->height;
   const ResultStatement result{loaded.block->epoch, height, loaded.block->hash, checkpoint.settler.get_last_root()};
-  if (!fork_detector_.add_block(*loaded.block) || !fork_detector_.add_readable_result(result)) return;
+  if (!fork_detector_.add_block(*loaded.block) || !fork_detector_.add_certified_result(result)) return;
   history_repairer_.invalidate_status();
   executed_block_ = loaded.block;
-  readable_root_ = {height, checkpoint.settler.get_last_root()};
-  readable_time_ms_ = loaded.block->time_ms;
+  certified_root_ = {height, checkpoint.settler.get_last_root()};
+  certified_time_ms_ = loaded.block->time_ms;
   progress_at_ = context_.clock.get_now();
   queue_.reset(loaded.block);
   certifier_.reset(height);
@@ -65,8 +65,8 @@ void LedgerService::discard_state() {
   required_height_.reset();
   progress_at_ = context_.clock.get_now();
   executor_.reset(nullptr);
-  certifier_.reset(readable_root_.height);
-  unreadable_blocks_.clear();
+  certifier_.reset(certified_root_.height);
+  uncertified_blocks_.clear();
 }
 
 void LedgerService::choose_state() {
@@ -84,9 +84,9 @@ void LedgerService::choose_state() {
   const uint64_t min_gain_blocks = context_.genesis.snapshot_blocks * (has_downloaded_ ? repeat_interval_count : 1);
   const bool is_far_behind = height >= std::max(tip_height, recovered_height_) + min_gain_blocks;
   // Peers that took a snapshot themselves may hold no certificate for a height that was executed here.
-  const bool is_unreadable = unreadable_blocks_.size() >= max_lag_blocks && height > executed_block_->height;
+  const bool is_uncertified = uncertified_blocks_.size() >= max_lag_blocks && height > executed_block_->height;
   if (is_far_behind) replay_resumes_at_ = context_.clock.get_now() + replay_pause;
-  if (is_far_behind || is_unreadable || (is_stalled && height > tip_height)) start_download(offers.front());
+  if (is_far_behind || is_uncertified || (is_stalled && height > tip_height)) start_download(offers.front());
 }
 
 void LedgerService::start_download(const SnapshotOffer& offer) {
@@ -179,7 +179,7 @@ bool LedgerService::has_reached_quorum() {
   // Execution always trails finality, so the finalized height is a fixed goal and the executed height a moving one.
   const Height goal = std::max(*finalized_height, queue_.get_finalized_height());
   required_height_ = std::min(required_height_.value_or(goal), goal);
-  return readable_root_.height >= std::max(*required_height_, reported_readable_height_) &&
+  return certified_root_.height >= std::max(*required_height_, reported_certified_height_) &&
          executed_block_->height + caught_up_lag_blocks >= *executed_height;
 }
 

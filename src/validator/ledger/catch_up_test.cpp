@@ -71,7 +71,7 @@ TEST_F(CatchUpTest, EmptyDiskTakesASnapshotAndSignsNothingOld) {
   // A quorum now needs its signature, and its own next snapshot is the same as the others'.
   cluster.validators[0].kill();
   cluster.run_to_height(490);
-  EXPECT_EQ(cluster.validators[1].certified_height, Height(490));
+  EXPECT_EQ(cluster.validators[1].quorum_height, Height(490));
   cluster.validators[0].disk = std::make_unique<storage::MemoryFileSystem>();
   cluster.validators[1].kill();
   cluster.validators[0].start();

@@ -33,7 +33,7 @@ void TestValidator::start() {
   RecoveredLedger recovered = require_value(Ledger::open(chain->genesis, options, environment));
   ledger = std::move(recovered.ledger);
   newest_epoch = recovered.committees.back()->get_epoch();
-  certified_height = {};
+  quorum_height = {};
   sent_vote_count = 0;
   fatal_error.reset();
   if (finalized_block_ != nullptr) ledger->on_block_finalized(finalized_block_);
@@ -65,7 +65,7 @@ void TestValidator::receive_block(const FullBlock& block) {
 
 bool TestValidator::is_current() const {
   return is_running() && ledger->get_status().is_caught_up &&
-         ledger->get_status().readable_height == chain->get_height();
+         ledger->get_status().certified_height == chain->get_height();
 }
 
 bool TestValidator::has_all_history() const {
@@ -130,15 +130,15 @@ void TestValidator::on_executed(const BlockPtr& block, const execution::BlockRes
   executed_height_ = block->height;
 }
 
-void TestValidator::on_readable(const execution::BlockResultPtr& result, const ResultCertificate& certificate) {
+void TestValidator::on_certified(const execution::BlockResultPtr& result, const ResultCertificate& certificate) {
   EXPECT_EQ(result->header.hash, chain->get_result(result->header.height).header.hash);
   EXPECT_EQ(certificate.header.hash, result->header.hash);
   EXPECT_GE(certificate.signatures.size(), 2);
 }
 
-void TestValidator::on_certified(const ResultCertificate& certificate) {
+void TestValidator::on_quorum_certified(const ResultCertificate& certificate) {
   EXPECT_GE(certificate.signatures.size(), 3);
-  EXPECT_GT(certificate.header.height, std::exchange(certified_height, certificate.header.height));
+  EXPECT_GT(certificate.header.height, std::exchange(quorum_height, certificate.header.height));
 }
 
 void TestValidator::on_committee(const CommitteePtr& committee, const EpochProof& /*proof*/) {

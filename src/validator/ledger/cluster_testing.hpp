@@ -1,5 +1,5 @@
 // Real ledgers on a virtual clock, network and disk, under a scripted consensus that finalizes a TestChain. Every
-// result that a ledger reports as readable is compared with the chain's, and no validator may sign two roots.
+// result that a ledger reports as certified is compared with the chain's, and no validator may sign two roots.
 #pragma once
 
 #include <deque>
@@ -62,7 +62,7 @@ class TestValidator final : Host, TaskRunner, WorkerPool {
   std::function<protocol::FullBlock(protocol::FullBlock)> make_proposal;
 
   // Since the last start.
-  protocol::Height certified_height;
+  protocol::Height quorum_height;
   protocol::Epoch newest_epoch;
   size_t sent_vote_count = 0;
   std::optional<Error> fatal_error;
@@ -84,8 +84,8 @@ class TestValidator final : Host, TaskRunner, WorkerPool {
   const protocol::Verdict* find_verdict(const protocol::Batch& batch) override;
   void on_state_loaded(const LoadedState& state) override;
   void on_executed(const protocol::BlockPtr& block, const execution::BlockResultPtr& result) override;
-  void on_readable(const execution::BlockResultPtr& result, const protocol::ResultCertificate& certificate) override;
-  void on_certified(const protocol::ResultCertificate& certificate) override;
+  void on_certified(const execution::BlockResultPtr& result, const protocol::ResultCertificate& certificate) override;
+  void on_quorum_certified(const protocol::ResultCertificate& certificate) override;
   void on_committee(const protocol::CommitteePtr& committee, const protocol::EpochProof& proof) override;
   void on_equivocation(const protocol::Equivocation<protocol::ResultStatement>& evidence) override;
   void on_fatal_error(const Error& error) override;

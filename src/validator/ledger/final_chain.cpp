@@ -45,18 +45,18 @@ std::optional<Epoch> FinalChain::find_epoch(Height height) const {
   return found == entries_.end() ? std::nullopt : std::optional(found->second.epoch);
 }
 
-void FinalChain::set_readable_height(Height height) {
-  readable_height_ = height;
+void FinalChain::set_certified_height(Height height) {
+  certified_height_ = height;
   while (!entries_.empty() && entries_.begin()->first + retained_block_count < height) entries_.erase(entries_.begin());
 }
 
 std::vector<Height> FinalChain::get_check_heights(Height last_height) const {
   std::vector<Height> heights;
-  const Height first_height = std::max(std::min(readable_height_, last_height), Height(1));
+  const Height first_height = std::max(std::min(certified_height_, last_height), Height(1));
   for (auto entry = entries_.lower_bound(first_height); entry != entries_.end() && entry->first <= last_height;
        ++entry) {
     const Height height = entry->first;
-    if (height == readable_height_ || height == last_height || find_hash_in_child(height) == nullptr)
+    if (height == certified_height_ || height == last_height || find_hash_in_child(height) == nullptr)
       heights.push_back(height);
   }
   return heights;

@@ -1,4 +1,4 @@
-// The hashes that a validator holds to be final, from its readable height upwards. They come from consensus, its own
+// The hashes that a validator holds to be final, from its certified height upwards. They come from consensus, its own
 // disk and peers, with gaps, and each is compared with its neighbours.
 #pragma once
 
@@ -23,10 +23,10 @@ class FinalChain {
   std::optional<Conflict> find_conflict(const protocol::ResultStatement& result) const;
   std::optional<protocol::Epoch> find_epoch(protocol::Height height) const;
   // Forgets all but the most recent heights below `height`.
-  void set_readable_height(protocol::Height height);
+  void set_certified_height(protocol::Height height);
 
-  // A chain that agrees with this one at these heights agrees at all heights up to `last_height`. They are the readable
-  // height and the end of each run of consecutive blocks above it.
+  // A chain that agrees with this one at these heights agrees at all heights up to `last_height`. They are the
+  // certified height and the end of each run of consecutive blocks above it.
   std::vector<protocol::Height> get_check_heights(protocol::Height last_height) const;
 
  private:
@@ -41,7 +41,7 @@ class FinalChain {
   const protocol::Hash* find_hash_in_child(protocol::Height height) const;
 
   std::map<protocol::Height, Entry> entries_;
-  protocol::Height readable_height_;
+  protocol::Height certified_height_;
 };
 
 }  // namespace tuvalo::ledger

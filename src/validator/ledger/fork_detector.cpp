@@ -29,12 +29,12 @@ bool ForkDetector::add_block(const Hashed<Block>& block) {
   return !conflict;
 }
 
-bool ForkDetector::add_readable_result(const ResultStatement& result) {
+bool ForkDetector::add_certified_result(const ResultStatement& result) {
   if (const std::optional<Conflict> conflict = chain_.add_result(result)) {
     context_.stop_at_fork({*conflict, "result", encode(result)});
     return false;
   }
-  chain_.set_readable_height(result.height);
+  chain_.set_certified_height(result.height);
   certified_height_ = std::max(certified_height_, result.height);
   return true;
 }

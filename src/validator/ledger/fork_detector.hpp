@@ -18,7 +18,7 @@ class ForkDetector {
 
   // Their arguments must be proven final. Each returns false after it has reported a fork.
   bool add_block(const protocol::Hashed<protocol::Block>& block);
-  bool add_readable_result(const protocol::ResultStatement& result);
+  bool add_certified_result(const protocol::ResultStatement& result);
   bool check_result(const protocol::ResultStatement& result, const protocol::SignatureSet& signatures);
   // `proof` is not verified, and describes an epoch whose committee is known.
   void check_known_epoch(const protocol::EpochProof& proof);

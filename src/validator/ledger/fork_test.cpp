@@ -49,16 +49,16 @@ class ForkTest : public testing::Test {
   }
 
   void expect_permanent_stop(std::string_view source) {
-    const Height readable_height = validator.ledger->get_status().readable_height;
+    const Height certified_height = validator.ledger->get_status().certified_height;
     ASSERT_TRUE(cluster.run_until([&] { return validator.fatal_error.has_value(); }, 5s));
     EXPECT_THAT(validator.fatal_error->message, HasSubstr("FORK at height"));
     cluster.run_for(2s);
     EXPECT_FALSE(validator.ledger->get_status().is_caught_up);
     EXPECT_EQ(validator.get_counters().downloaded_snapshot_count, 0);
     const storage::ResultStore& store = validator.ledger->get_result_store();
-    EXPECT_EQ(store.get_heights(storage::ResultPart::certificate).get_last(), readable_height.value);
-    EXPECT_EQ(store.get_certificate(readable_height).value().header.hash,
-              branch.get_result(readable_height).header.hash);
+    EXPECT_EQ(store.get_heights(storage::ResultPart::certificate).get_last(), certified_height.value);
+    EXPECT_EQ(store.get_certificate(certified_height).value().header.hash,
+              branch.get_result(certified_height).header.hash);
 
     validator.kill();
     validator.disk->lose_power(1);

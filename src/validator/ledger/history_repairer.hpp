@@ -9,7 +9,7 @@ class HistoryRepairer {
  public:
   explicit HistoryRepairer(Context& context) : context_(context) {}
 
-  // Call it while the validator is caught up. `newest` is the readable height.
+  // Call it while the validator is caught up. `newest` is the certified height.
   void on_tick(const TrustedRoot& newest);
   void on_reply(protocol::ValidatorIndex peer, const catch_up::HistoryReply& reply);
   // A state was loaded, which may have skipped heights.
@@ -29,7 +29,7 @@ class HistoryRepairer {
   bool is_scanning_ = false;
   bool is_scan_outdated_ = false;
   bool has_pass_stored_heights_ = false;
-  protocol::Height scrub_height_;  // it descends, and starts again from the readable height
+  protocol::Height scrub_height_;  // it descends, and starts again from the certified height
 };
 
 }  // namespace tuvalo::ledger

@@ -49,9 +49,10 @@ class Host {
   virtual void on_state_loaded(const LoadedState& state) = 0;
   virtual void on_executed(const protocol::BlockPtr& block, const execution::BlockResultPtr& result) = 0;
   // More than a third of stake has signed this validator's own result. Heights ascend, and skip only at a snapshot.
-  virtual void on_readable(const execution::BlockResultPtr& result, const protocol::ResultCertificate& certificate) = 0;
+  virtual void on_certified(const execution::BlockResultPtr& result,
+                            const protocol::ResultCertificate& certificate) = 0;
   // A quorum has signed it. Heights ascend and may skip.
-  virtual void on_certified(const protocol::ResultCertificate& certificate) = 0;
+  virtual void on_quorum_certified(const protocol::ResultCertificate& certificate) = 0;
 
   // The epoch after the newest known one, from a finalized boundary block or from a peer.
   virtual void on_committee(const protocol::CommitteePtr& committee, const protocol::EpochProof& proof) = 0;

@@ -39,8 +39,8 @@ struct LedgerEnvironment {
 
 struct LedgerStatus {
   protocol::Height executed_height;
-  protocol::Height readable_height;
-  uint64_t readable_time_ms = 0;      // that block's time
+  protocol::Height certified_height;
+  uint64_t certified_time_ms = 0;     // that block's time
   protocol::Height finalized_height;  // the highest that is known to be final
   // False from the start until a quorum is known not to be ahead, while far behind, and after a result mismatch.
   // Reads are answered with `catching_up` while it is false.
@@ -113,11 +113,11 @@ class Ledger {
   // Runs `read` on the EXECUTION runner, between blocks, which it delays. Its argument is null while no state is
   // loaded.
   void read_state(std::function<void(const execution::State*)> read);
-  // The same on the REPLICA runner, with the state of the readable height or a later certified one.
+  // The same on the REPLICA runner, with the state of the certified height or a later certified one.
   void read_certified_state(std::function<void(const execution::State*)> read);
   // The same within the account's share of ReadScheduler's quota. The state is also null if the read is refused.
   void read_account_state(const protocol::AccountId& account, AccountRead read);
-  // The account's first readable updates above `after`, ascending and without gaps: at most `max_count`, and fewer if
+  // The account's first certified updates above `after`, ascending and without gaps: at most `max_count`, and fewer if
   // they are large. `not_stored` concerns the first of them, and `busy` says nothing about what is stored.
   void read_updates(const protocol::AccountId& account, protocol::Height after, size_t max_count,
                     UpdatesHandler on_read);
@@ -127,7 +127,7 @@ class Ledger {
 
   LedgerStatus get_status() const;
   const LedgerCounters& get_counters() const;
-  // Thread-safe; read them on the archive runner. They hold only readable heights.
+  // Thread-safe; read them on the archive runner. They hold only certified heights.
   const storage::ResultStore& get_result_store() const;
   const storage::BatchLog& get_batch_log() const;
 

@@ -10,7 +10,7 @@ using namespace catch_up;
 using namespace protocol;
 
 // Execution pauses past these backlogs, and consensus then delays its votes.
-constexpr size_t max_unreadable_block_count = ResultCertifier::window_blocks / 2;
+constexpr size_t max_uncertified_block_count = ResultCertifier::window_blocks / 2;
 constexpr size_t max_archive_backlog_block_count = 64;
 constexpr size_t max_snapshot_backlog_block_count = 256;
 constexpr Duration advance_interval = 20ms;
@@ -49,7 +49,7 @@ void LedgerService::on_tick() {
   choose_state();
   advance();
   update_caught_up();
-  if (is_caught_up_) history_repairer_.on_tick(readable_root_);
+  if (is_caught_up_) history_repairer_.on_tick(certified_root_);
 }
 
 void LedgerService::on_message(ValidatorIndex sender, Message message) {
@@ -66,10 +66,10 @@ void LedgerService::on_message(ValidatorIndex sender, Message message) {
       [&](const AncestorRequest& request) {
         const BlockPtr block = queue_.find_block(request.height, request.block_hash);
         if (block != nullptr) return context_.host.send_message(sender, AncestorReply{block});
-        for (const ExecutedBlockPtr& executed : unreadable_blocks_) {
-          const BlockPtr& unreadable = executed->source.block.block;
-          if (unreadable->hash == request.block_hash)
-            return context_.host.send_message(sender, AncestorReply{unreadable});
+        for (const ExecutedBlockPtr& executed : uncertified_blocks_) {
+          const BlockPtr& uncertified = executed->source.block.block;
+          if (uncertified->hash == request.block_hash)
+            return context_.host.send_message(sender, AncestorReply{uncertified});
         }
         server_.on_request(sender, request);
       },
@@ -136,8 +136,8 @@ void LedgerService::schedule_advance() {
 
 LedgerStatus LedgerService::get_status() const {
   return {executed_block_->height,
-          readable_root_.height,
-          readable_time_ms_,
+          certified_root_.height,
+          certified_time_ms_,
           get_target_height(),
           is_caught_up_ && !context_.has_found_fork,
           history_repairer_.get_status()};
@@ -183,7 +183,7 @@ void LedgerService::submit_block() {
   const Block& block = *next->block.block;
   if (!context_.committees.find_committee(block.epoch) || !executor_.has_required_keys(block, keys_)) return;
   progress_at_ = context_.clock.get_now();
-  if (!executor_.can_submit(next->block) || unreadable_blocks_.size() >= max_unreadable_block_count ||
+  if (!executor_.can_submit(next->block) || uncertified_blocks_.size() >= max_uncertified_block_count ||
       archive_.get_backlog_block_count() >= max_archive_backlog_block_count ||
       snapshotter_.get_backlog_block_count() >= max_snapshot_backlog_block_count) {
     return;
@@ -204,7 +204,7 @@ void LedgerService::on_executed(const ExecutedBlockPtr& block) {
   if (context_.has_failed) return;
   const execution::BlockResult& result = *block->result;
   executed_block_ = block->source.block.block;
-  unreadable_blocks_.push_back(block);
+  uncertified_blocks_.push_back(block);
 
   const CommitteePtr committee = context_.committees.find_committee(result.header.epoch);
   // A withdrawal is proven with a quorum's signatures on its own height.
@@ -236,30 +236,30 @@ std::optional<ValidatorSignature> LedgerService::sign_result(const ExecutedBlock
 void LedgerService::handle_certifier_output() {
   CertifierOutput output = certifier_.take_output();
   for (Message& message : output.broadcasts) context_.host.broadcast_message(std::move(message));
-  for (const ResultCertificate& certificate : output.readable) on_readable(certificate);
+  for (const ResultCertificate& certificate : output.certified) on_certified(certificate);
   for (const ResultCertificate& certificate : output.upgraded) archive_.store_certificate(certificate);
-  if (output.certified) context_.host.on_certified(*output.certified);
+  if (output.quorum_certified) context_.host.on_quorum_certified(*output.quorum_certified);
   for (const auto& evidence : output.equivocations) context_.host.on_equivocation(evidence);
   if (output.mismatch && fork_detector_.check_result(*output.mismatch, output.mismatch_signatures))
     on_mismatch(*output.mismatch);
 }
 
-void LedgerService::on_readable(const ResultCertificate& certificate) {
-  if (context_.has_found_fork || !fork_detector_.add_readable_result(certificate.get_statement())) return;
-  const ExecutedBlockPtr block = std::move(unreadable_blocks_.front());
-  unreadable_blocks_.pop_front();
+void LedgerService::on_certified(const ResultCertificate& certificate) {
+  if (context_.has_found_fork || !fork_detector_.add_certified_result(certificate.get_statement())) return;
+  const ExecutedBlockPtr block = std::move(uncertified_blocks_.front());
+  uncertified_blocks_.pop_front();
   const Height height = certificate.header.height;
-  readable_root_ = {height, certificate.header.hash};
-  readable_time_ms_ = certificate.header.time_ms;
+  certified_root_ = {height, certificate.header.hash};
+  certified_time_ms_ = certificate.header.time_ms;
 
   // A read of the replica continues on the archive runner, so the block is queued there first.
   archive_.store_block(block, certificate);
-  account_reader_.add_readable_result({block->result, certificate});
+  account_reader_.add_certified_result({block->result, certificate});
   snapshotter_.apply(*block, height + context_.genesis.snapshot_blocks <= get_target_height());
   if (auto on_copied = executor_.get_copy_handler(height)) snapshotter_.copy_state(std::move(on_copied));
-  if (height > reported_readable_height_) {
-    reported_readable_height_ = height;
-    context_.host.on_readable(block->result, certificate);
+  if (height > reported_certified_height_) {
+    reported_certified_height_ = height;
+    context_.host.on_certified(block->result, certificate);
   }
 }
 

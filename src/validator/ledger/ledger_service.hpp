@@ -44,7 +44,7 @@ class LedgerService {
   std::optional<protocol::ValidatorSignature> sign_result(const ExecutedBlock& block,
                                                           const protocol::Committee& committee);
   void handle_certifier_output();
-  void on_readable(const protocol::ResultCertificate& certificate);
+  void on_certified(const protocol::ResultCertificate& certificate);
   void on_mismatch(const protocol::ResultStatement& certified);
   bool add_epoch_proof(const protocol::EpochProof& proof);
   protocol::Height get_snapshot_height() const;
@@ -98,12 +98,12 @@ class LedgerService {
   std::optional<protocol::FullBlock> proposed_block_;  // the newest, with undecided envelopes presumed valid
   SuspectLanes suspect_lanes_;
   protocol::BlockPtr executed_block_;
-  std::deque<ExecutedBlockPtr> unreadable_blocks_;
-  TrustedRoot readable_root_;
-  uint64_t readable_time_ms_ = 0;
+  std::deque<ExecutedBlockPtr> uncertified_blocks_;
+  TrustedRoot certified_root_;
+  uint64_t certified_time_ms_ = 0;
   // What the host has been told. These exceed the heights above while a mismatch is repaired.
   std::optional<protocol::Height> reported_executed_height_;
-  protocol::Height reported_readable_height_;
+  protocol::Height reported_certified_height_;
 
   protocol::Height recovered_height_;
   protocol::Height trusted_height_;

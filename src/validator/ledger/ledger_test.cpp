@@ -66,7 +66,7 @@ TEST_F(LedgerTest, CertifiesAndStoresEveryBlockAcrossEpochsWithoutFetching) {
   for (const TestValidator& each : cluster.validators) {
     EXPECT_TRUE(each.is_current());
     EXPECT_TRUE(each.has_all_history());
-    EXPECT_EQ(each.certified_height, Height(250));
+    EXPECT_EQ(each.quorum_height, Height(250));
     EXPECT_EQ(each.newest_epoch, Epoch(3));
     EXPECT_EQ(each.sent_vote_count, 3 * 250);
     EXPECT_EQ(each.get_counters().fetched_block_count, 0);
@@ -86,14 +86,14 @@ TEST_F(LedgerTest, RestartReplaysOnlyTheBlocksAfterTheNewestSnapshot) {
   EXPECT_EQ(validator.get_counters().fetched_block_count, 0);
 }
 
-TEST_F(LedgerTest, BlockFinalizedJustBeforeAHaltBecomesReadableAfterLostVotes) {
+TEST_F(LedgerTest, BlockFinalizedJustBeforeAHaltBecomesCertifiedAfterLostVotes) {
   cluster.run_to_height(20);
   lose_result_votes();
   cluster.run_to_height(23);
   cluster.is_halted = true;
   cluster.run_for(1s);
   EXPECT_EQ(validator.ledger->get_status().executed_height, Height(23));
-  EXPECT_EQ(validator.ledger->get_status().readable_height, Height(20));
+  EXPECT_EQ(validator.ledger->get_status().certified_height, Height(20));
   cluster.filter_message = nullptr;
   EXPECT_TRUE(wait_until_all_current());
 }
@@ -123,7 +123,7 @@ TEST_F(LedgerTest, ValidatorWithAWrongResultStopsServingAndResynchronizes) {
     const uint64_t mismatch_count = validator.get_counters().result_mismatch_count;
     ASSERT_TRUE(cluster.run_until([&] { return validator.get_counters().result_mismatch_count > mismatch_count; }));
     EXPECT_FALSE(validator.ledger->get_status().is_caught_up);
-    EXPECT_EQ(validator.ledger->get_status().readable_height, Height(height - 1));
+    EXPECT_EQ(validator.ledger->get_status().certified_height, Height(height - 1));
     ASSERT_TRUE(wait_until_all_current());
     EXPECT_EQ(validator.get_counters().result_mismatch_count, mismatch_count + 1);
   }

@@ -11,7 +11,7 @@ using namespace protocol;
 
 namespace {
 
-// Readable heights stay in memory for this long, to detect conflicting votes and to answer retransmissions.
+// Certified heights stay in memory for this long, to detect conflicting votes and to answer retransmissions.
 constexpr uint64_t retained_blocks = 64;
 constexpr Duration retransmit_interval = 200ms;
 constexpr size_t max_retransmitted_heights = 16;
@@ -24,7 +24,7 @@ ResultStatement make_statement(const Hashed<ResultHeader>& header) {
 
 void ResultCertifier::reset(Height height) {
   std::erase_if(entries_, [&](const auto& entry) { return entry.first <= height || entry.second.header; });
-  executed_height_ = readable_height_ = height;
+  executed_height_ = certified_height_ = height;
   output_ = {};
 }
 
@@ -44,7 +44,7 @@ void ResultCertifier::on_executed(const Hashed<ResultHeader>& header, CommitteeP
     output_.broadcasts.emplace_back(*entry.own_vote);
   }
   evaluate(entry);
-  advance_readable_height();
+  advance_certified_height();
 }
 
 void ResultCertifier::on_vote(ValidatorIndex sender, const ResultVote& vote) {
@@ -60,7 +60,7 @@ void ResultCertifier::on_vote(ValidatorIndex sender, const ResultVote& vote) {
   }
   if (!entry.header) return;
   evaluate(entry);
-  advance_readable_height();
+  advance_certified_height();
 }
 
 void ResultCertifier::on_certificate(const ResultCertificate& certificate) {
@@ -79,7 +79,7 @@ void ResultCertifier::on_certificate(const ResultCertificate& certificate) {
   }
   set_signatures(entry, certificate.signatures,
                  is_reached(Threshold::quorum) ? Threshold::quorum : Threshold::one_honest);
-  advance_readable_height();
+  advance_certified_height();
 }
 
 void ResultCertifier::expedite(Height height) { entries_.at(height).retransmit_at = {}; }
@@ -88,7 +88,7 @@ void ResultCertifier::on_tick(Instant now) {
   size_t height_count = 0;
   for (auto& [height, entry] : entries_) {
     if (!entry.header || entry.reached_threshold >= entry.required_threshold) continue;
-    if (height > readable_height_ && ++height_count > max_retransmitted_heights) break;
+    if (height > certified_height_ && ++height_count > max_retransmitted_heights) break;
     if (now < entry.retransmit_at) continue;
     entry.retransmit_at = now + retransmit_interval;
     if (entry.own_vote) output_.broadcasts.emplace_back(*entry.own_vote);
@@ -104,7 +104,7 @@ std::optional<ResultVote> ResultCertifier::find_own_vote(Height height) const {
 void ResultCertifier::evaluate(Entry& entry) {
   const ResultStatement statement = make_statement(*entry.header);
   find_equivocations(entry);
-  const bool is_quorum_useful = statement.height > certified_height_ || entry.required_threshold == Threshold::quorum;
+  const bool is_quorum_useful = statement.height > quorum_height_ || entry.required_threshold == Threshold::quorum;
   for (const Threshold threshold : {Threshold::one_honest, Threshold::quorum}) {
     if (entry.reached_threshold >= threshold || (threshold == Threshold::quorum && !is_quorum_useful)) continue;
     SignatureSet signatures = collect_signatures(entry, statement, threshold);
@@ -119,10 +119,10 @@ void ResultCertifier::set_signatures(Entry& entry, SignatureSet signatures, Thre
   if (threshold != Threshold::quorum) return;
   const ResultCertificate certificate{*entry.header, entry.signatures};
   const Height height = entry.header->height;
-  if (height <= readable_height_ && entry.required_threshold == threshold) output_.upgraded.push_back(certificate);
-  if (height > certified_height_) {
-    certified_height_ = height;
-    output_.certified = certificate;
+  if (height <= certified_height_ && entry.required_threshold == threshold) output_.upgraded.push_back(certificate);
+  if (height > quorum_height_) {
+    quorum_height_ = height;
+    output_.quorum_certified = certificate;
   }
 }
 
@@ -203,14 +203,14 @@ bool ResultCertifier::verify(const Entry& entry, ValidatorIndex signer, Vote& vo
   return vote.validity == Validity::valid;
 }
 
-void ResultCertifier::advance_readable_height() {
-  while (readable_height_ < executed_height_) {
-    const Entry& entry = entries_.at(readable_height_ + 1);
+void ResultCertifier::advance_certified_height() {
+  while (certified_height_ < executed_height_) {
+    const Entry& entry = entries_.at(certified_height_ + 1);
     if (!entry.reached_threshold) break;
-    output_.readable.push_back({*entry.header, entry.signatures});
-    ++readable_height_;
+    output_.certified.push_back({*entry.header, entry.signatures});
+    ++certified_height_;
   }
-  while (!entries_.empty() && entries_.begin()->first + retained_blocks <= readable_height_) {
+  while (!entries_.empty() && entries_.begin()->first + retained_blocks <= certified_height_) {
     entries_.erase(entries_.begin());
   }
 }

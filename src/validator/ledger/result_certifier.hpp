@@ -1,5 +1,5 @@
 // Gathers validators' signatures on this validator's own results. Signatures are verified together once they complete a
-// threshold, largest stake first, so no more are verified than a certificate needs. Results become readable strictly
+// threshold, largest stake first, so no more are verified than a certificate needs. Results become certified strictly
 // in height order.
 #pragma once
 
@@ -14,9 +14,9 @@ namespace tuvalo::ledger {
 
 struct CertifierOutput {
   std::vector<catch_up::Message> broadcasts;
-  std::vector<protocol::ResultCertificate> readable;     // more than a third of stake, consecutive heights
-  std::optional<protocol::ResultCertificate> certified;  // a quorum, above every earlier one
-  std::vector<protocol::ResultCertificate> upgraded;     // a quorum on a readable result that requires one
+  std::vector<protocol::ResultCertificate> certified;           // more than a third of stake, consecutive heights
+  std::optional<protocol::ResultCertificate> quorum_certified;  // a quorum, above every earlier one
+  std::vector<protocol::ResultCertificate> upgraded;            // a quorum on a certified result that requires one
   std::vector<protocol::Equivocation<protocol::ResultStatement>> equivocations;
   // More than a third of stake signed this statement, which differs from this validator's result.
   std::optional<protocol::ResultStatement> mismatch;
@@ -25,12 +25,12 @@ struct CertifierOutput {
 
 class ResultCertifier {
  public:
-  // Votes are kept for this many heights above the executed one, and execution may lead readability by as many.
+  // Votes are kept for this many heights above the executed one, and execution may lead certification by as many.
   static constexpr uint64_t window_blocks = 128;
 
   explicit ResultCertifier(protocol::SignatureChecker& checker) : checker_(checker) {}
 
-  // Treats every height up to `height` as readable, and forgets this validator's results.
+  // Treats every height up to `height` as certified, and forgets this validator's results.
   void reset(protocol::Height height);
 
   // Call it for consecutive heights. `own_signature` is absent if this validator does not sign the height. Signatures
@@ -46,7 +46,7 @@ class ResultCertifier {
   void expedite(protocol::Height height);
   void on_tick(Instant now);
 
-  protocol::Height get_readable_height() const { return readable_height_; }
+  protocol::Height get_certified_height() const { return certified_height_; }
   std::optional<catch_up::ResultVote> find_own_vote(protocol::Height height) const;
   // Takes these ahead of the rest of the output.
   std::vector<catch_up::Message> take_broadcasts() { return std::exchange(output_.broadcasts, {}); }
@@ -82,13 +82,13 @@ class ResultCertifier {
   protocol::SignatureSet collect_signatures(Entry& entry, const protocol::ResultStatement& statement,
                                             protocol::Threshold threshold);
   bool verify(const Entry& entry, protocol::ValidatorIndex signer, Vote& vote);
-  void advance_readable_height();
+  void advance_certified_height();
 
   protocol::SignatureChecker& checker_;
   std::map<protocol::Height, Entry> entries_;
   protocol::Height executed_height_;
-  protocol::Height readable_height_;
   protocol::Height certified_height_;
+  protocol::Height quorum_height_;
   CertifierOutput output_;
 };
 

@@ -32,14 +32,14 @@ class ResultCertifierTest : public testing::Test {
 
 TEST_F(ResultCertifierTest, UsesTheFewestSignaturesOfVotesThatCameEarly) {
   for (ValidatorIndex signer = 1; signer < 6; ++signer) vote(signer, 1);
-  EXPECT_TRUE(certifier.take_output().readable.empty());
+  EXPECT_TRUE(certifier.take_output().certified.empty());
   execute(1);
   const CertifierOutput output = certifier.take_output();
-  ASSERT_EQ(output.readable.size(), 1);
-  ASSERT_TRUE(output.certified);
-  EXPECT_EQ(output.certified->signatures.size(), 3);
-  EXPECT_TRUE(SignatureChecker().check(*set.committee, output.certified->get_statement(), output.certified->signatures,
-                                       Threshold::quorum));
+  ASSERT_EQ(output.certified.size(), 1);
+  ASSERT_TRUE(output.quorum_certified);
+  EXPECT_EQ(output.quorum_certified->signatures.size(), 3);
+  EXPECT_TRUE(SignatureChecker().check(*set.committee, output.quorum_certified->get_statement(),
+                                       output.quorum_certified->signatures, Threshold::quorum));
 }
 
 TEST_F(ResultCertifierTest, ExactlyAThirdOrAnInvalidSignatureIsNotEnough) {
@@ -47,21 +47,21 @@ TEST_F(ResultCertifierTest, ExactlyAThirdOrAnInvalidSignatureIsNotEnough) {
   for (ValidatorIndex signer = 1; signer < 4; ++signer) vote(signer, 1);
   certifier.on_vote(4, {make_result(1).get_statement(), {}});
   certifier.on_vote(9, {make_result(1).get_statement(), {}});
-  EXPECT_EQ(certifier.get_readable_height(), Height(0));
+  EXPECT_EQ(certifier.get_certified_height(), Height(0));
   vote(5, 1);
-  EXPECT_EQ(certifier.get_readable_height(), Height(1));
-  EXPECT_FALSE(certifier.take_output().certified);
+  EXPECT_EQ(certifier.get_certified_height(), Height(1));
+  EXPECT_FALSE(certifier.take_output().quorum_certified);
 }
 
-TEST_F(ResultCertifierTest, ResultsBecomeReadableInHeightOrder) {
+TEST_F(ResultCertifierTest, ResultsBecomeCertifiedInHeightOrder) {
   execute(1);
   execute(2);
   vote(4, 2);
-  EXPECT_EQ(certifier.get_readable_height(), Height(0));
+  EXPECT_EQ(certifier.get_certified_height(), Height(0));
   vote(4, 1);
   const CertifierOutput output = certifier.take_output();
-  ASSERT_EQ(output.readable.size(), 2);
-  EXPECT_EQ(output.readable[0].header.height, Height(1));
+  ASSERT_EQ(output.certified.size(), 2);
+  EXPECT_EQ(output.certified[0].header.height, Height(1));
 }
 
 TEST_F(ResultCertifierTest, MismatchNeedsMoreThanAThirdOnOneOtherRoot) {

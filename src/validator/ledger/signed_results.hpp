@@ -21,7 +21,7 @@ class SignedResults {
   void decode_from(Decoder& decoder) { decoder.read(forgotten_height_, roots_); }
 
  private:
-  // Execution leads readability by fewer heights, so a forgotten height already has its certificate.
+  // Execution leads certification by fewer heights, so a forgotten height already has its certificate.
   static constexpr size_t max_root_count = 256;
 
   protocol::Height forgotten_height_;

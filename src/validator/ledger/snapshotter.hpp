@@ -1,4 +1,4 @@
-// Takes and loads snapshots, and holds the replica: a second copy of the state, which applies each readable block on
+// Takes and loads snapshots, and holds the replica: a second copy of the state, which applies each certified block on
 // its own runner. It serves reads and pauses to be serialized, so live execution does neither, and neither a read nor a
 // snapshot shows a result that peers have not confirmed. Files are written on the snapshot runner.
 #pragma once

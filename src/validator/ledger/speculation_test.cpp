@@ -1,4 +1,4 @@
-// Speculative execution. TestValidator compares every readable result with the chain's.
+// Speculative execution. TestValidator compares every certified result with the chain's.
 #include <gtest/gtest.h>
 
 #include "ledger/cluster_testing.hpp"

@@ -8,7 +8,7 @@
 
 namespace tuvalo::ledger {
 
-// The newest readable results. Nearly every read concerns them, and a read from the store costs a decryption and a
+// The newest certified results. Nearly every read concerns them, and a read from the store costs a decryption and a
 // Merkle tree. See journal/account-reads.md.
 class RecentResults {
  public:

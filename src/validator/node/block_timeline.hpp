@@ -1,4 +1,4 @@
-// Follows each block through a validator, for the stage metrics and for the age of the newest readable block.
+// Follows each block through a validator, for the stage metrics and for the age of the newest certified block.
 #pragma once
 
 #include <map>
@@ -30,17 +30,17 @@ class BlockTimeline {
 
   // The age counts from when this validator saw the proposal, so a little clock skew cannot make a live chain look
   // stalled. A block that was replayed or fetched, or whose proposal a partition held up, is dated by its own time.
-  void set_newest_readable(protocol::Height height, uint64_t time_ms) {
-    if (std::exchange(readable_height_, height) == height) return;
+  void set_newest_certified(protocol::Height height, uint64_t time_ms) {
+    if (std::exchange(certified_height_, height) == height) return;
     const uint64_t wall_age_ms = std::max(clock_.get_wall_time_ms(), time_ms) - time_ms;
-    readable_time_ = clock_.get_now() - std::chrono::milliseconds(time_ms == 0 ? 0 : wall_age_ms);
+    certified_time_ = clock_.get_now() - std::chrono::milliseconds(time_ms == 0 ? 0 : wall_age_ms);
     if (const auto found = entries_.find(height); found != entries_.end()) {
-      readable_time_ = std::min(found->second.proposal_time, readable_time_ + clock_skew_allowance);
+      certified_time_ = std::min(found->second.proposal_time, certified_time_ + clock_skew_allowance);
     }
     entries_.erase(entries_.begin(), entries_.upper_bound(height));
   }
 
-  Duration get_age() const { return clock_.get_now() - readable_time_; }
+  Duration get_age() const { return clock_.get_now() - certified_time_; }
 
  private:
   static constexpr size_t max_entry_count = 256;
@@ -55,8 +55,8 @@ class BlockTimeline {
   const Clock& clock_;
   Metrics& metrics_;
   std::map<protocol::Height, Entry> entries_;
-  std::optional<protocol::Height> readable_height_;
-  Instant readable_time_ = clock_.get_now();
+  std::optional<protocol::Height> certified_height_;
+  Instant certified_time_ = clock_.get_now();
 };
 
 }  // namespace tuvalo::node

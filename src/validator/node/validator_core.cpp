@@ -40,10 +40,10 @@ void ValidatorCore::on_tick(Instant due_time) {
 
 void ValidatorCore::update_status() {
   const ledger::LedgerStatus ledger = ledger_->get_status();
-  timeline_.set_newest_readable(ledger.readable_height, ledger.readable_time_ms);
+  timeline_.set_newest_certified(ledger.certified_height, ledger.certified_time_ms);
   const consensus::Consensus& consensus = consensus_->get_consensus();
   ValidatorStatus status{ChainState::live,
-                         ledger.readable_height,
+                         ledger.certified_height,
                          timeline_.get_age(),
                          committee_->get_epoch(),
                          consensus.get_current_slot().leader,
@@ -71,7 +71,7 @@ void ValidatorCore::update_status() {
 void ValidatorCore::update_peers() {
   // Later committees come first, so that their keys and addresses win.
   std::map<protocol::ValidatorIndex, protocol::ValidatorInfo> validators;
-  for (const auto& committee : {committees_.back(), committee_, committees_[readable_epoch_.value]}) {
+  for (const auto& committee : {committees_.back(), committee_, committees_[certified_epoch_.value]}) {
     for (const protocol::ValidatorInfo& validator : committee->get_validators())
       validators.try_emplace(validator.index, validator);
   }
@@ -163,7 +163,7 @@ void ValidatorCore::on_state_loaded(const ledger::LoadedState& state) {
   spdlog::info("loaded the state of height {}", state.block->height);
   // With the chain halted, no later block would set the age.
   if (state.block->height > protocol::Height(0))
-    timeline_.set_newest_readable(state.block->height, state.block->time_ms);
+    timeline_.set_newest_certified(state.block->height, state.block->time_ms);
   advance_execution(state);
 }
 
@@ -174,16 +174,16 @@ void ValidatorCore::on_executed(const protocol::BlockPtr& block, const execution
   if (environment_.on_block_executed) environment_.on_block_executed(result);
 }
 
-void ValidatorCore::on_readable(const execution::BlockResultPtr& result,
-                                const protocol::ResultCertificate& certificate) {
+void ValidatorCore::on_certified(const execution::BlockResultPtr& result,
+                                 const protocol::ResultCertificate& certificate) {
   const protocol::ResultHeader& header = result->header;
   ingress_->post([result, signatures = certificate.signatures](ingress::Ingress& ingress) {
     ingress.on_result(result, signatures);
   });
   timeline_.finish_stage(header.height, Stage::certificate);
   update_status();
-  if (header.epoch > readable_epoch_) {
-    readable_epoch_ = header.epoch;
+  if (header.epoch > certified_epoch_) {
+    certified_epoch_ = header.epoch;
     update_peers();
   }
 }

@@ -43,8 +43,10 @@ class ValidatorCore final : public Validator, private ledger::Host {
   const protocol::Verdict* find_verdict(const protocol::Batch& batch) override;
   void on_state_loaded(const ledger::LoadedState& state) override;
   void on_executed(const protocol::BlockPtr& block, const execution::BlockResultPtr& result) override;
-  void on_readable(const execution::BlockResultPtr& result, const protocol::ResultCertificate& certificate) override;
-  void on_certified(const protocol::ResultCertificate& certificate) override { consensus_->on_certified(certificate); }
+  void on_certified(const execution::BlockResultPtr& result, const protocol::ResultCertificate& certificate) override;
+  void on_quorum_certified(const protocol::ResultCertificate& certificate) override {
+    consensus_->on_certified(certificate);
+  }
   void on_committee(const protocol::CommitteePtr& committee, const protocol::EpochProof& proof) override;
   void on_equivocation(const protocol::Equivocation<protocol::ResultStatement>& evidence) override {
     submit_evidence(evidence);
@@ -89,7 +91,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   std::vector<protocol::EpochProof> epoch_proofs_;  // epoch_proofs_[e] proves committees_[e + 1]
   protocol::CommitteePtr committee_;                // the one that consensus runs in
   size_t announced_epoch_count_ = 0;                // to the ingress
-  protocol::Epoch readable_epoch_;
+  protocol::Epoch certified_epoch_;
 
   mutable std::mutex status_mutex_;
   ValidatorStatus status_;  // written on the core loop

@@ -104,7 +104,7 @@ Result<> ValidatorCore::start() {
   epoch_proofs_ = std::move(recovered.epoch_proofs);
   const protocol::Block& block = *recovered.finalized_block;
   committee_ = committees_.at(block.epoch.value + (block.payload.next_epoch ? 1 : 0));
-  readable_epoch_ = block.epoch;
+  certified_epoch_ = block.epoch;
   spdlog::info("starting at height {} in epoch {}", block.height, committee_->get_epoch());
   TUVALO_TRY(create_services(recovered));
 
