@@ -50,7 +50,7 @@ class RecordedRun {
  public:
   RecordedRun() : cluster_({"--observers", "0", "--traders", "300", "--epoch-blocks", "50"}) {
     cluster_.finish_load(
-        *cluster_.start_load({"--profile", "cascade", "--rate", "500", "--duration", "6", "--cancel-all-rate", "3",
+        *cluster_.start_load({"--profile", "cascade", "--rate", "500", "--duration", "10", "--cancel-all-rate", "3",
                               "--dead-man-rate", "3", "--deposit-rate", "3", "--withdrawal-rate", "5"}));
     records_ = HistoryFile(cluster_.get_path("history")).read_records(summary_frame_height);
     for (size_t index = 0; index < 2; ++index)
@@ -219,17 +219,23 @@ void expect_silence_violations(const RecordedRun& run) {
                    [](Evidence& evidence) { evidence.get_saved_order().resolution = Resolution::unresolved; });
   expect_violation(run, "P3 .*reported as dropped",
                    [](Evidence& evidence) { evidence.get_saved_order().resolution = Resolution::dropped; });
-  expect_violation(run, "P3 .*never got its update",
-                   [](Evidence& evidence) { evidence.get_order_update().height = summary_frame_height - 1; });
+  expect_violation(run, "P3 .*never got its update", [](Evidence& evidence) {
+    const auto is_maker_fill = [](const AccountUpdate& update) {
+      return update.outcomes.empty() && !update.positions.empty();
+    };
+    evidence.find_update(is_maker_fill).height = summary_frame_height - 1;
+  });
 }
 
 void expect_promise_violations(const RecordedRun& run) {
-  // Two batches beyond a block's tip, of which only the second is promised for that block's round.
+  // Histories of release 0.3.0 promise batches. Two beyond a block's tip, of which only the second is promised for that
+  // block's round.
   const Block block =
       run.get_node().read_range<PublishedResult>("results", run.get_records().run.last_height, 1).at(0).block;
   const LaneTip tip = block.lane_tips.at(0);
   const auto promise_batches_after = [&](const Hash& digest) {
     return [&, digest](Evidence& evidence) {
+      evidence.records.promises.push_back({block.height, block.epoch, block.round, tip, {}});
       evidence.records.promises.push_back(
           {block.height, block.epoch + 9, 0, {tip.lane, tip.sequence + 1, {1}}, digest});
       evidence.records.promises.push_back(
