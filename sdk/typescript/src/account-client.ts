@@ -53,8 +53,8 @@ export class AccountClient implements SessionHandler {
     private readonly listener: AccountListener,
   ) {
     this.session = new Session(context, this);
-    this.queue = new SigningQueue(context, this.session, pool, (orders) => this.addOrders(orders));
     this.tracker = new OrderTracker(resumeAfter ?? 0n);
+    this.queue = new SigningQueue(context, this.session, pool, this.tracker.stream, (orders) => this.addOrders(orders));
     this.hasDeliveredHeight = resumeAfter !== undefined;
     this.dropProver = new DropProver(context, (cause, validator) => listener.onFailure(cause, validator));
   }

@@ -21,6 +21,14 @@ export type {
 export { readStatement } from "./statement.js";
 export type { Statement, StatementEntry, StatementOptions } from "./statement.js";
 export { Trader } from "./trader.js";
-export type { Operation, OrderRequest, TraderEvents, TraderOptions, TraderStatus } from "./trader.js";
+export type {
+  Amendment,
+  Operation,
+  OrderRequest,
+  SubmitOptions,
+  TraderEvents,
+  TraderOptions,
+  TraderStatus,
+} from "./trader.js";
 export { openTlsTransport } from "./transport.js";
 export type { OpenTransport, Transport, TransportOptions } from "./transport.js";

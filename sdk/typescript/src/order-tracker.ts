@@ -2,11 +2,13 @@
 // It does no I/O, and takes only verified input.
 import { bytesToHex } from "@noble/hashes/utils.js";
 
+import { ActionStream } from "./action-stream.js";
+import type { SequencedAction } from "./action-stream.js";
 import type { SignedAction } from "./crypto/envelope.js";
 import type { AnsweredProgress, Order } from "./order.js";
 import type { AccountUpdate } from "./schema/trading.js";
 
-export interface SignedOrder {
+export interface SignedOrder extends SequencedAction {
   readonly order: Order;
   readonly action: SignedAction;
   readonly expiryHeight: bigint;
@@ -15,6 +17,7 @@ export interface SignedOrder {
 export class OrderTracker {
   /** The highest update that is proven to exist. Above `deliveredHeight`, it marks a gap. */
   knownUpdateHeight = 0n;
+  readonly stream = new ActionStream();
   // By order id, in the order of signing.
   private readonly unresolved = new Map<string, SignedOrder>();
   private readonly refusedIds = new Set<string>();
@@ -63,7 +66,10 @@ export class OrderTracker {
     const signed = this.unresolved.get(id);
     if (signed === undefined) return false;
     this.unconfirmedSendTimesMs.delete(id);
-    if (answer.state === "refused") this.refusedIds.add(id);
+    if (answer.state === "refused" && signed.order.progress.state !== "preconfirmed") {
+      this.refusedIds.add(id);
+      this.stream.stopWaitingFor(signed.sequence);
+    }
     signed.order.setAnswer(answer);
     return true;
   }
@@ -81,7 +87,10 @@ export class OrderTracker {
     );
     for (const { orderId, refusal, firstEventIndex, eventCount } of update.outcomes) {
       const range = [firstEventIndex, firstEventIndex + eventCount] as const;
-      this.removeOrder(bytesToHex(orderId))?.setFinal({
+      const id = bytesToHex(orderId);
+      const signed = this.unresolved.get(id);
+      if (signed !== undefined) this.stream.recordOutcome(signed, refusal?.reason);
+      this.removeOrder(id)?.setFinal({
         state: "saved",
         height: update.height,
         timeMs,
@@ -110,8 +119,10 @@ export class OrderTracker {
 
   private advanceTo(height: bigint): void {
     this.deliveredHeight = height;
-    for (const [id, { expiryHeight }] of this.unresolved) {
-      if (expiryHeight <= height) this.removeOrder(id)?.setFinal({ state: "dropped" });
+    for (const [id, signed] of this.unresolved) {
+      if (signed.expiryHeight > height && !this.stream.isSkipped(signed)) continue;
+      this.stream.stopWaitingFor(signed.sequence);
+      this.removeOrder(id)?.setFinal({ state: "dropped" });
     }
   }
 

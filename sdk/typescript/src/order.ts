@@ -26,7 +26,7 @@ export type FinalProgress =
 export type AnsweredProgress =
   /** `evidence` is the leader's signed promise to include the order. */
   | { readonly state: "preconfirmed"; readonly leader: number; readonly evidence: Preconfirmation }
-  /** A refusal is not signed, so the order still ends as saved or dropped. */
+  /** One validator's word. The order may still execute, and ends as saved or dropped. */
   | { readonly state: "refused"; readonly reason: AdmissionRefusal };
 
 export type OrderProgress = { readonly state: "queued" | "sent" } | AnsweredProgress | FinalProgress;
@@ -53,6 +53,10 @@ export class Order implements OrderHandle {
 
   get progress(): OrderProgress {
     return this.final ?? this.answer ?? { state: this.id === undefined ? "queued" : "sent" };
+  }
+
+  get isFinal(): boolean {
+    return this.final !== undefined;
   }
 
   waitForPreconfirmation(timeoutMs = defaultTimeoutMs): Promise<AnsweredProgress | FinalProgress> {

@@ -3,12 +3,13 @@
 // replies are read and the chain's head stays current during a burst.
 import { concatBytes, randomBytes } from "@noble/hashes/utils.js";
 
+import type { ActionStream } from "./action-stream.js";
 import { encode } from "./codec.js";
 import { commitAction, saltSize } from "./crypto/envelope.js";
 import { toError } from "./errors.js";
 import type { SignedOrder } from "./order-tracker.js";
 import type { Order } from "./order.js";
-import { Expiry } from "./schema/trading.js";
+import { Expiry, StreamPosition } from "./schema/trading.js";
 import type { Session } from "./session.js";
 import type { SigningPool } from "./signing-pool.js";
 import type { LinkContext } from "./validator-link.js";
@@ -16,6 +17,8 @@ import type { LinkContext } from "./validator-link.js";
 export interface QueuedOrder {
   readonly order: Order;
   readonly body: Uint8Array;
+  readonly kind: "register" | "namedCancel" | "ordered";
+  readonly requiresPredecessor: boolean;
   readonly expiryBlocks: number;
   readonly deadlineMs: number;
 }
@@ -33,12 +36,15 @@ export class SigningQueue {
   private readonly queued: QueuedOrder[] = [];
   /** Threads finish in any order, but slices leave in this one. */
   private readonly slices: Slice[] = [];
+  /** No stream orders a registration before the next actions, so those wait here until it has ended. */
+  private registration: Order | undefined;
   private isScheduled = false;
 
   constructor(
     private readonly context: LinkContext,
     private readonly session: Session,
     private readonly pool: SigningPool,
+    private readonly stream: ActionStream,
     private readonly onSigned: (orders: SignedOrder[]) => void,
   ) {}
 
@@ -70,6 +76,7 @@ export class SigningQueue {
     const nowMs = performance.now();
     const firstTimelyIndex = this.queued.findIndex(({ deadlineMs }) => deadlineMs > nowMs);
     const overdue = this.queued.splice(0, firstTimelyIndex < 0 ? Infinity : firstTimelyIndex);
+    if (overdue.length > 0) this.stream.discardPosition();
     markNotSent(overdue, "the order could not be signed and sent within queueTimeoutMs");
   }
 
@@ -81,7 +88,10 @@ export class SigningQueue {
       this.scheduleSigning();
     }
     if (this.queued.length === 0 || !this.session.canSign || this.slices.length === this.pool.maxSliceCount) return;
-    const slice: Slice = { queued: this.queued.splice(0, this.pool.sliceSize) };
+    if (this.registration?.isFinal === false) return;
+    const registrationIndex = this.queued.slice(0, this.pool.sliceSize).findIndex(({ kind }) => kind === "register");
+    this.registration = this.queued[registrationIndex]?.order;
+    const slice: Slice = { queued: this.queued.splice(0, registrationIndex + 1 || this.pool.sliceSize) };
     this.slices.push(slice);
     void this.signSlice(slice.queued).then((orders) => {
       slice.signed = orders;
@@ -94,16 +104,23 @@ export class SigningQueue {
     const { verifier, signer } = this.context;
     const nowMs = performance.now();
     const salts = randomBytes(saltSize * slice.length);
-    const unsigned = slice.map(({ order, body, expiryBlocks }, index) => {
+    const unsigned = slice.map(({ order, body, kind, requiresPredecessor, expiryBlocks }, index) => {
+      const position = kind === "register" ? undefined : this.stream.takePosition(requiresPredecessor);
       const expiry = this.session.head.computeExpiry(expiryBlocks, verifier.genesis.blockIntervalMs, nowMs);
       const salt = salts.subarray(saltSize * index, saltSize * (index + 1));
       const action = commitAction(
         verifier.chainId,
         signer.key.publicKey,
-        concatBytes(encode(Expiry, expiry), body),
+        concatBytes(encode(Expiry, expiry), body, position ? encode(StreamPosition, position) : new Uint8Array()),
         salt,
       );
-      return { order, action, expiryHeight: expiry.height };
+      return {
+        order,
+        action,
+        expiryHeight: expiry.height,
+        sequence: Number(position?.sequence ?? 0),
+        isNamedCancel: kind === "namedCancel",
+      };
     });
     try {
       const signatures = await this.pool.signDigests(unsigned.map(({ action }) => action.commitment));
@@ -112,6 +129,7 @@ export class SigningQueue {
         action: { ...entry.action, signature: signatures[index] as Uint8Array },
       }));
     } catch (error) {
+      for (const { sequence } of unsigned) this.stream.stopWaitingFor(sequence);
       markNotSent(slice, `signing failed: ${toError(error).message}`);
       return [];
     }

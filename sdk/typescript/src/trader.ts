@@ -23,6 +23,7 @@ import type {
   TradingAction,
 } from "./schema/trading.js";
 import { SigningPool } from "./signing-pool.js";
+import type { QueuedOrder } from "./signing-queue.js";
 import { openTlsTransport, parseAddress } from "./transport.js";
 import type { OpenTransport } from "./transport.js";
 import type { LinkContext, ValidatorLink } from "./validator-link.js";
@@ -69,6 +70,16 @@ export interface TraderEvents {
 
 export type Operation = TradingAction | Exclude<AccountOperation, { kind: "trading" }>;
 export type OrderRequest = Pick<PlaceOrder, "clientOrderId" | "market" | "side" | "size"> & Partial<PlaceOrder>;
+/** `totalSize` includes what has already filled. A field that is left out keeps its value. */
+export type Amendment = Pick<PlaceOrder, "clientOrderId" | "market"> & { price?: bigint; totalSize?: bigint };
+
+/** A number in its place stands for `expiryBlocks`. */
+export interface SubmitOptions {
+  /** From 1 to 40, counted from signing. The default is 8. */
+  readonly expiryBlocks?: number;
+  /** The chain refuses the action as `predecessor_failed` unless this trader's previous one took effect. */
+  readonly requiresPredecessor?: boolean;
+}
 
 const defaultTimeoutMs = 10_000;
 const maxPendingOrderCount = 200_000;
@@ -83,6 +94,12 @@ const orderDefaults = {
   triggerPrice: 0n,
 } as const;
 const marketOrderDefaults = { timeInForce: "ioc", maxSlippageBps: 500 } as const;
+
+function getActionKind(body: ActionBody): QueuedOrder["kind"] {
+  if (body.kind === "register") return "register";
+  const { operation } = body;
+  return operation.kind === "trading" && operation.action.kind === "cancelOrder" ? "namedCancel" : "ordered";
+}
 
 export class Trader extends EventEmitter<TraderEvents> {
   private readonly context: LinkContext;
@@ -152,25 +169,30 @@ export class Trader extends EventEmitter<TraderEvents> {
     };
   }
 
-  /** Returns at once. Actions execute in the order submitted, each at most once, within `expiryBlocks` of signing. */
-  submitOperation(operation: Operation, expiryBlocks = defaultExpiryBlocks): OrderHandle {
+  /** Returns at once. Actions execute in the order submitted or not at all, except that a `cancelOrder` never waits. */
+  submitOperation(operation: Operation, options: SubmitOptions | number = {}): OrderHandle {
     const isTrading =
       operation.kind !== "authorizeKey" && operation.kind !== "revokeKey" && operation.kind !== "withdraw";
     const wrapped = isTrading ? ({ kind: "trading", action: operation } as const) : operation;
     return this.enqueueAction(
       { kind: "account", account: this.context.signer.accountId, operation: wrapped },
-      expiryBlocks,
+      typeof options === "object" ? options : { expiryBlocks: options },
     );
   }
 
   /** The defaults are a `gtc` limit order, or for `type: "market"` an `ioc` within 5% of the mark. */
-  placeOrder(order: OrderRequest, expiryBlocks?: number): OrderHandle {
+  placeOrder(order: OrderRequest, options?: SubmitOptions | number): OrderHandle {
     const defaults = order.type === "market" ? { ...orderDefaults, ...marketOrderDefaults } : orderDefaults;
-    return this.submitOperation({ ...defaults, ...order, kind: "placeOrder" }, expiryBlocks);
+    return this.submitOperation({ ...defaults, ...order, kind: "placeOrder" }, options);
   }
 
-  cancelOrder(order: Pick<PlaceOrder, "clientOrderId" | "market">, expiryBlocks?: number): OrderHandle {
-    return this.submitOperation({ ...order, kind: "cancelOrder" }, expiryBlocks);
+  cancelOrder(order: Pick<PlaceOrder, "clientOrderId" | "market">, options?: SubmitOptions | number): OrderHandle {
+    return this.submitOperation({ ...order, kind: "cancelOrder" }, options);
+  }
+
+  /** Changes a resting order's price or total size. A fill that comes first never makes the order exceed that size. */
+  amendOrder({ price, totalSize, ...order }: Amendment, options?: SubmitOptions | number): OrderHandle {
+    return this.submitOperation({ ...order, price, totalSize, kind: "amendOrder" }, options);
   }
 
   /** Creates the account of `keys`, which must be this trader's signer. */
@@ -185,7 +207,7 @@ export class Trader extends EventEmitter<TraderEvents> {
       viewerKey,
     );
     const keys = { spendKey: viewerKey.spendPublicKey, viewerKey: new SigningKey(viewerKey.secret).publicKey };
-    return this.enqueueAction({ kind: "register", ...keys, possessionProof }, expiryBlocks);
+    return this.enqueueAction({ kind: "register", ...keys, possessionProof }, { expiryBlocks });
   }
 
   /** One validator's word: no proof covers it. */
@@ -203,17 +225,28 @@ export class Trader extends EventEmitter<TraderEvents> {
     );
   }
 
-  private enqueueAction(body: ActionBody, expiryBlocks: number): OrderHandle {
+  private enqueueAction(body: ActionBody, options: SubmitOptions): OrderHandle {
+    const { expiryBlocks = defaultExpiryBlocks, requiresPredecessor = false } = options;
     if (this.closeReason !== undefined) throw new Error(this.closeReason);
     if (!Number.isInteger(expiryBlocks) || expiryBlocks < 1 || expiryBlocks > maxExpiryBlocks) {
       throw new RangeError(`expiryBlocks must be an integer from 1 to ${maxExpiryBlocks}, not ${expiryBlocks}`);
+    }
+    if (typeof requiresPredecessor !== "boolean") {
+      throw new TypeError(`requiresPredecessor must be a boolean, not a value of type ${typeof requiresPredecessor}`);
     }
     if (this.client.queue.length + this.client.tracker.unresolvedCount >= maxPendingOrderCount) {
       throw new RangeError(`${maxPendingOrderCount} orders are unresolved, which is the limit`);
     }
     const order = new Order(this.describeStatus);
     const deadlineMs = performance.now() + (this.options.queueTimeoutMs ?? defaultTimeoutMs);
-    this.client.queue.addOrder({ order, body: encode(ActionBody, body), expiryBlocks, deadlineMs });
+    this.client.queue.addOrder({
+      order,
+      body: encode(ActionBody, body),
+      kind: getActionKind(body),
+      requiresPredecessor,
+      expiryBlocks,
+      deadlineMs,
+    });
     return order;
   }
 

@@ -10,13 +10,13 @@ import {
   connectTrader,
   expiryBlocks,
   interceptMessages,
+  isSubmitFrame,
   makeOrder,
   readKeys,
   submitUntilSaved,
   timeoutMs,
 } from "./support.js";
 
-const submitMessageIndex = 2;
 let devnet;
 let keys;
 
@@ -132,7 +132,7 @@ test("a lost order is dropped, but only on the word of more than a third of stak
     statementCount += message.statement.accounts.length;
     return message;
   };
-  const openTransport = interceptMessages(alterMessage, (frame) => frame[0] !== submitMessageIndex);
+  const openTransport = interceptMessages(alterMessage, (frame) => !isSubmitFrame(frame));
   const trader = await connectTrader(context, devnet, keys, { openTransport });
   const handle = trader.placeOrder(await makeIocOrder(trader));
   await waitUntil("one validator has stated the drop three times", () => statementCount >= 3);

@@ -21,7 +21,7 @@ import { commitAction } from "../dist/crypto/envelope.js";
 import { OrderTracker } from "../dist/order-tracker.js";
 import { Order } from "../dist/order.js";
 import { ValidatorMessage } from "../dist/schema/messages.js";
-import { ActionBody, Expiry, TradingAction } from "../dist/schema/trading.js";
+import { ActionBody, Expiry, StreamPosition, TradingAction } from "../dist/schema/trading.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../docs/protocol-vectors.json", import.meta.url), "utf8"));
 const session = vectors.messages.map(({ validator, hex }) => {
@@ -83,9 +83,10 @@ test("a value outside its field's range is refused, naming the field", () => {
 
 test("the first signed action has the first saved order's id", () => {
   const signed = hexToBytes(vectors.first_signed_action);
-  const Action = struct({ expiry: Expiry, body: ActionBody });
+  const Action = struct({ expiry: Expiry, body: ActionBody, stream: StreamPosition });
   const action = decode(Action, signed.subarray(0, 100), true);
   assert.equal(bytesToHex(action.body.account), vectors.account_id);
+  assert.equal(action.stream.sequence, 1n);
   const committed = commitAction(
     hexToBytes(vectors.chain_id),
     signed.subarray(100, 132),

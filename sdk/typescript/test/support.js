@@ -11,6 +11,10 @@ export const timeoutMs = 120_000;
 /** The longest expiry, so that an order survives a slow machine. */
 export const expiryBlocks = 40;
 
+const submitMessageIndex = 2;
+/** Whether a trader's frame carries envelopes. */
+export const isSubmitFrame = (frame) => frame[0] === submitMessageIndex;
+
 export async function writeKeyFile(devnet, traderIndex) {
   const path = join(devnet.scratchDirectory, `trader-${traderIndex}.key`);
   if (!existsSync(path)) await devnet.runCommand("trader-key", "--trader", traderIndex, "--output", path);

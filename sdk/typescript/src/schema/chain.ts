@@ -1,6 +1,20 @@
 // The genesis, validator sets and result certificates of docs/protocol.md.
-import { bytes32, bytes64, enumeration, hashed, i64, list, option, string, struct, u16, u32, u64 } from "../codec.js";
-import type { Infer } from "../codec.js";
+import {
+  bytes32,
+  bytes64,
+  enumeration,
+  hashed,
+  i64,
+  list,
+  option,
+  string,
+  struct,
+  u8,
+  u16,
+  u32,
+  u64,
+} from "../codec.js";
+import type { Codec, Infer } from "../codec.js";
 import { MarketParameters } from "./trading.js";
 
 const validatorIdentity = {
@@ -70,9 +84,21 @@ export const SignatureSet = list(struct({ signer: u16, signature: bytes64 }));
 export const ResultCertificate = struct({ header: ResultHeader, signatures: SignatureSet });
 export type ResultCertificate = Infer<typeof ResultCertificate>;
 
+/** The first byte is the epoch's protocol version, or 0 if it has no keys. */
+const VersionedKeys: Codec<(EpochPublicKeys & { readonly version: number }) | undefined> = {
+  read(reader) {
+    const version = u8.read(reader);
+    return version === 0 ? undefined : { version, ...EpochPublicKeys.read(reader) };
+  },
+  write(writer, keys) {
+    u8.write(writer, keys?.version ?? 0);
+    if (keys !== undefined) EpochPublicKeys.write(writer, keys);
+  },
+};
+
 export const EpochProof = struct({
   certificate: ResultCertificate,
-  info: hashed("tuvalo/epoch", struct({ epoch: u32, validators: list(ValidatorInfo), keys: option(EpochPublicKeys) })),
+  info: hashed("tuvalo/epoch", struct({ epoch: u32, validators: list(ValidatorInfo), keys: VersionedKeys })),
 });
 export type EpochProof = Infer<typeof EpochProof>;
 

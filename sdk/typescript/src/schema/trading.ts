@@ -79,6 +79,10 @@ export const AccountOperation = union({
 });
 export type AccountOperation = Infer<typeof AccountOperation>;
 
+export const StreamPosition = struct({ id: u64, sequence: u64, requiresPredecessor: bool, awaitedCount: u16 });
+export type StreamPosition = Infer<typeof StreamPosition>;
+
+/** In an action, a `StreamPosition` follows the `account` alternative. */
 export const ActionBody = union({
   account: struct({ account: bytes16, operation: AccountOperation }),
   register: struct({ spendKey: bytes32, viewerKey: bytes32, possessionProof: bytes16 }),
@@ -134,6 +138,10 @@ const ActionRefusal = enumeration(
   "invalid_key_expiry",
   "below_min_withdrawal",
   "withdrawal_queue_full",
+  "skipped",
+  "predecessor_failed",
+  "too_many_streams",
+  "invalid_destination",
 );
 const Refusal = union({ trading: struct({ reason: TradingRefusal }), action: struct({ reason: ActionRefusal }) });
 export type RefusalReason = Infer<typeof Refusal>["reason"];
