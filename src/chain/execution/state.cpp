@@ -80,6 +80,11 @@ std::optional<PendingEpoch> State::get_pending_epoch() const { return find_pendi
 const DepositTracker& State::get_deposits() const { return data_->deposits; }
 const exchange::Exchange& State::get_exchange() const { return data_->exchange; }
 
+std::optional<AccountView> State::get_account_summary(const AccountId& account) const {
+  const auto index = data_->accounts.find_index(account);
+  return index ? std::optional(data_->exchange.get_account_summary(*index)) : std::nullopt;
+}
+
 std::optional<AccountView> State::get_account_view(const AccountId& account) const {
   const auto index = data_->accounts.find_index(account);
   return index ? std::optional(data_->exchange.get_account_view(*index)) : std::nullopt;

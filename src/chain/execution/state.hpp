@@ -37,6 +37,8 @@ class State {
 
   // Private reads. The first two return nothing for an unregistered account.
   std::optional<protocol::AccountView> get_account_view(const protocol::AccountId& account) const;
+  // The view without its open orders.
+  std::optional<protocol::AccountView> get_account_summary(const protocol::AccountId& account) const;
   std::optional<std::vector<protocol::AuthorizeKey>> get_trade_keys(const protocol::AccountId& account) const;
   // The block time until which `key` may trade for and read `account`, if it may now. It is UINT64_MAX for the
   // account's own key, even before the account registers.

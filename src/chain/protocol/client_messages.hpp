@@ -76,13 +76,22 @@ struct AccountRequest {
   TUVALO_FIELDS(request_id, account)
 };
 
+// Its AccountReply has no open orders, so its cost does not depend on their number.
+struct AccountSummaryRequest {
+  uint64_t request_id = 0;
+  AccountId account{};
+  TUVALO_FIELDS(request_id, account)
+};
+
+enum class AccountDetail : uint8_t { summary, with_open_orders };
+
 struct MarketsRequest {
   uint64_t request_id = 0;
   TUVALO_FIELDS(request_id)
 };
 
 using TraderMessage = std::variant<Hello, LoginRequest, Submit, StatusRequest, UpdatesRequest, DropRequest,
-                                   AccountRequest, MarketsRequest>;
+                                   AccountRequest, MarketsRequest, AccountSummaryRequest>;
 
 // From the validator.
 

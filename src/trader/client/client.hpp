@@ -51,10 +51,13 @@ class Client {
   virtual std::optional<protocol::Expiry> get_expiry(
       uint64_t expiry_blocks = protocol::default_expiry_blocks) const = 0;
 
-  // Both are one validator's word, at a height no lower than the client's when the call was made. A read moves along
+  // These are one validator's word, at a height no lower than the client's when the call was made. A read moves along
   // with the client, and fails after 5 s.
   virtual void read_account(const protocol::AccountId& account,
                             std::function<void(Result<protocol::AccountSnapshot>)> on_read) = 0;
+  // The same without AccountView::open_orders: use it for balances and positions.
+  virtual void read_account_summary(const protocol::AccountId& account,
+                                    std::function<void(Result<protocol::AccountSnapshot>)> on_read) = 0;
   virtual void read_markets(std::function<void(Result<protocol::MarketsSnapshot>)> on_read) = 0;
 
   virtual ClientStatus get_status() const = 0;

@@ -7,8 +7,9 @@ constexpr Duration retry_delay = 20ms;
 // The rest wait in the client, so that the validator's own limit is not reached.
 constexpr size_t max_outstanding_count = 32;
 
-void Reader::read_account(const protocol::AccountId& account, Handler<protocol::AccountSnapshot> on_read) {
-  add({account, std::move(on_read)});
+void Reader::read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
+                          Handler<protocol::AccountSnapshot> on_read) {
+  add({.account = account, .on_read = std::move(on_read), .detail = detail});
 }
 
 void Reader::read_markets(Handler<protocol::MarketsSnapshot> on_read) { add({std::nullopt, std::move(on_read)}); }
@@ -42,7 +43,11 @@ void Reader::poll(Link* link) {
       link->send(protocol::MarketsRequest{request_id});
     } else if (const std::optional<AccountIndex> account = context_.find_account_index(*read.account)) {
       link->log_in({&*account, 1});
-      link->send(protocol::AccountRequest{request_id, *read.account});
+      if (read.detail == protocol::AccountDetail::summary) {
+        link->send(protocol::AccountSummaryRequest{request_id, *read.account});
+      } else {
+        link->send(protocol::AccountRequest{request_id, *read.account});
+      }
     } else {
       fail(request_id, {fmt::format("account {} was not added to this client", to_hex(*read.account))});
     }

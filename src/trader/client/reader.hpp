@@ -10,7 +10,8 @@ class Reader {
  public:
   explicit Reader(Context& context) : context_(context) {}
 
-  void read_account(const protocol::AccountId& account, std::function<void(Result<protocol::AccountSnapshot>)> on_read);
+  void read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
+                    std::function<void(Result<protocol::AccountSnapshot>)> on_read);
   void read_markets(std::function<void(Result<protocol::MarketsSnapshot>)> on_read);
   bool is_busy() const { return !reads_.empty(); }
 
@@ -31,6 +32,7 @@ class Reader {
     protocol::Height min_height;
     Instant deadline;
     Instant next_request_time;  // Instant::max() while a request is outstanding.
+    protocol::AccountDetail detail = protocol::AccountDetail::summary;
   };
 
   void add(Read read);

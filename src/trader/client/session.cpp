@@ -215,7 +215,13 @@ bool Session::is_fetching_updates(const protocol::AccountId& account) const {
 
 void Session::read_account(const protocol::AccountId& account,
                            std::function<void(Result<protocol::AccountSnapshot>)> on_read) {
-  reader_.read_account(account, std::move(on_read));
+  reader_.read_account(account, protocol::AccountDetail::with_open_orders, std::move(on_read));
+  request_poll();
+}
+
+void Session::read_account_summary(const protocol::AccountId& account,
+                                   std::function<void(Result<protocol::AccountSnapshot>)> on_read) {
+  reader_.read_account(account, protocol::AccountDetail::summary, std::move(on_read));
   request_poll();
 }
 

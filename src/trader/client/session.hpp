@@ -27,6 +27,8 @@ class Session final : public Client,
   std::optional<protocol::Expiry> get_expiry(uint64_t expiry_blocks) const override;
   void read_account(const protocol::AccountId& account,
                     std::function<void(Result<protocol::AccountSnapshot>)> on_read) override;
+  void read_account_summary(const protocol::AccountId& account,
+                            std::function<void(Result<protocol::AccountSnapshot>)> on_read) override;
   void read_markets(std::function<void(Result<protocol::MarketsSnapshot>)> on_read) override;
   ClientStatus get_status() const override;
   size_t get_unresolved_count() const override { return orders_.get_unresolved_count(); }

@@ -36,6 +36,7 @@ class AccountService final : private client::Listener {
   [[nodiscard]] Result<> start(const Path& journal_directory, client::ClientOptions options,
                                const crypto::SigningKey& key, const protocol::AccountId& account);
 
+  const protocol::AccountId& get_account_id() const { return account_; }
   const OrderStore& get_store() const { return store_; }
   const MarketsPtr& get_markets() const { return markets_; }
   const PriceHistory& get_price_history() const { return price_history_; }

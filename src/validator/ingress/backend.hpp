@@ -50,7 +50,7 @@ class Backend {
   virtual void read_updates(const protocol::AccountId& account, protocol::Height after, size_t max_count,
                             ReadHandler<UpdatesResult> on_read) = 0;
 
-  virtual void read_account(const protocol::AccountId& account,
+  virtual void read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
                             ReadHandler<ReadResult<protocol::AccountSnapshot>> on_read) = 0;
   virtual void read_markets(ReadHandler<ReadResult<protocol::MarketsSnapshot>> on_read) = 0;
 };

@@ -57,7 +57,7 @@ class TestChain {
       }
       on_read(updates);
     }
-    void read_account(const protocol::AccountId& /*account*/,
+    void read_account(const protocol::AccountId& /*account*/, protocol::AccountDetail /*detail*/,
                       ReadHandler<ReadResult<protocol::AccountSnapshot>> on_read) override {
       on_read(protocol::AccountSnapshot{chain.get_height(), {.balance = protocol::Money(7)}});
     }

@@ -95,7 +95,9 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   Handled handle(Session& session, const protocol::UpdatesRequest& request);
   Handled handle(Session& session, const protocol::DropRequest& request);
   Handled handle(Session& session, const protocol::AccountRequest& request);
+  Handled handle(Session& session, const protocol::AccountSummaryRequest& request);
   Handled handle(Session& session, const protocol::MarketsRequest& request);
+  Handled read_account(Session& session, const protocol::AccountRequest& request, protocol::AccountDetail detail);
   std::optional<protocol::ReadFailure> check_read(Session& session, const protocol::AccountId* account);
   void send_drop_reply(Session& session, uint64_t request_id, protocol::DropStatement statement);
   template <class Callback>

@@ -216,6 +216,15 @@ void Server::send_drop_reply(Session& session, uint64_t request_id, protocol::Dr
 }
 
 Server::Handled Server::handle(Session& session, const protocol::AccountRequest& request) {
+  return read_account(session, request, protocol::AccountDetail::with_open_orders);
+}
+
+Server::Handled Server::handle(Session& session, const protocol::AccountSummaryRequest& request) {
+  return read_account(session, {request.request_id, request.account}, protocol::AccountDetail::summary);
+}
+
+Server::Handled Server::read_account(Session& session, const protocol::AccountRequest& request,
+                                     protocol::AccountDetail detail) {
   if (const auto failure = check_read(session, &request.account)) {
     send(session, protocol::AccountReply{request.request_id, *failure});
     return {};
@@ -225,7 +234,7 @@ Server::Handled Server::handle(Session& session, const protocol::AccountRequest&
     if (snapshot) open.work.take(work_quota, get_now(), static_cast<int64_t>(snapshot->view.open_orders.size()));
     send(open, protocol::AccountReply{request.request_id, to_variant(std::move(snapshot))});
   };
-  environment_.backend.read_account(request.account, start_read(session, on_read));
+  environment_.backend.read_account(request.account, detail, start_read(session, on_read));
   return {};
 }
 

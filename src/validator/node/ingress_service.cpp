@@ -68,12 +68,13 @@ void IngressService::read_updates(const protocol::AccountId& account, protocol::
 
 void IngressService::read_account(const protocol::AccountId& account,
                                   ingress::ReadHandler<ingress::ReadResult<protocol::AccountSnapshot>> on_read) {
-  auto read = [account, on_read = std::move(on_read)](const execution::State* state) -> uint64_t {
+  auto read = [account, detail, on_read = std::move(on_read)](const execution::State* state) -> uint64_t {
     if (state == nullptr) {
       on_read(tl::unexpected(ReadFailure::unavailable));
       return 0;
     }
-    auto view = state->get_account_view(account);
+    auto view = detail == protocol::AccountDetail::summary ? state->get_account_summary(account)
+                                                           : state->get_account_view(account);
     if (!view) {
       on_read(tl::unexpected(ReadFailure::unknown_account));
       return 0;
