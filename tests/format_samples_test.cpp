@@ -9,6 +9,7 @@
 #include "consensus/safety_record.hpp"
 #include "devnet/devnet.hpp"
 #include "execution/chain_testing.hpp"
+#include "gateway/journal.hpp"
 #include "gateway/order_store.hpp"
 #include "harness/process.hpp"
 #include "launch/genesis_file.hpp"
@@ -121,7 +122,7 @@ void write_gateway_journal(const Path& path) {
   store.apply(gateway::UpdateSaved{update, 1, 1, {100}});
 
   auto journal = require_value(storage::RecordJournal::open(storage::get_posix_file_system(), path, {}));
-  require_value(require_value(journal.start_compaction({}, [&] { return encode(store); }))());
+  require_value(require_value(journal.start_compaction({}, [&] { return store.encode_checkpoint(); }))());
   journal.append(encode(gateway::Record(make_sent_record(2))));
   require_value(journal.flush());
   std::filesystem::remove(path / "lock");
@@ -129,14 +130,7 @@ void write_gateway_journal(const Path& path) {
 
 TEST_F(FormatSamplesTest, GatewayJournalOpens) {
   gateway::OrderStore store;
-  const storage::JournalReader reader{[&](ByteView bytes) -> Result<> {
-                                        store = TUVALO_TRY(decode<gateway::OrderStore>(bytes));
-                                        return {};
-                                      },
-                                      [&](ByteView bytes) -> Result<> {
-                                        store.apply(TUVALO_TRY(decode<gateway::Record>(bytes)));
-                                        return {};
-                                      }};
+  const storage::JournalReader reader = gateway::make_journal_reader(store);
   require_value(storage::RecordJournal::open(files, copy_sample("gateway-journal", write_gateway_journal), reader));
   ASSERT_EQ(store.get_orders().size(), 2);
   EXPECT_EQ(store.find_order_by_name("order-1")->filled_size, protocol::Size(4));

@@ -74,7 +74,6 @@ StorageResult<RecordJournal> RecordJournal::open(FileSystem& file_system, const 
   journal.file_number_ = summary.last_number;
   journal.skipped_byte_count_ = summary.skipped_byte_count;
   TUVALO_TRY(journal.start_next_file());
-  TUVALO_TRY(file_system.sync_directory(directory));
   return journal;
 }
 
@@ -82,7 +81,7 @@ StorageResult<> RecordJournal::start_next_file() {
   const Path path = directory_ / format_numbered_name(++file_number_, records_suffix);
   file_ = TUVALO_TRY(file_system_->open_file(path, OpenMode::truncate));
   offset_ = 0;
-  return {};
+  return file_system_->sync_directory(directory_);
 }
 
 void RecordJournal::append(ByteView record) { Encoder(buffer_).write(make_frame(FrameType::journal_record, record)); }
@@ -102,6 +101,8 @@ RecordJournal::BackgroundTask RecordJournal::make_sync_task() const {
 StorageResult<RecordJournal::BackgroundTask> RecordJournal::start_compaction(JournalReader reader,
                                                                              std::function<Bytes()> make_checkpoint) {
   TUVALO_TRY(flush());
+  // Otherwise a power loss could keep records of the next file and lose earlier ones.
+  TUVALO_TRY(file_->sync());
   const uint64_t last_number = file_number_;
   TUVALO_TRY(start_next_file());
   return [&file_system = *file_system_, directory = directory_, last_number, reader = std::move(reader),

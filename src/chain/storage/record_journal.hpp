@@ -1,7 +1,7 @@
 // A checkpoint and the records appended after it, for a state that one thread keeps in memory.
 //
 // A flushed record survives the death of the process, and a synced one a power loss. Compaction rebuilds the state from
-// the files on another thread, so the appending thread never pauses.
+// the files on another thread, so the appending thread pauses only to start the next file.
 #pragma once
 
 #include <functional>
@@ -16,7 +16,7 @@ struct JournalReader {
   std::function<Result<>(ByteView record)> on_record;
 };
 
-// Not thread-safe, but the tasks that it returns may run on any one other thread, in the order returned.
+// Not thread-safe, but the tasks that it returns may run on other threads, compactions in the order returned.
 class RecordJournal {
  public:
   using BackgroundTask = std::function<StorageResult<>()>;
@@ -33,8 +33,8 @@ class RecordJournal {
   [[nodiscard]] StorageResult<> flush();
   BackgroundTask make_sync_task() const;
 
-  // Starts a new file. The task passes everything before it to `reader`, stores what `make_checkpoint` then returns,
-  // and removes the files that it has read.
+  // Syncs, and starts a new file. The task passes everything before it to `reader`, stores what `make_checkpoint` then
+  // returns, and removes the files that it has read.
   [[nodiscard]] StorageResult<BackgroundTask> start_compaction(JournalReader reader,
                                                                std::function<Bytes()> make_checkpoint);
 

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "storage/memory_file_system.hpp"
 #include "storage/storage_testing.hpp"
 
 namespace tuvalo::storage {
@@ -68,6 +69,21 @@ TEST_F(RecordJournalTest, CompactionLosesNothingWhetherOrNotItFinishes) {
 
   std::ofstream(directory.get_path() / "000000000003.checkpoint", std::ios::app) << 'x';
   EXPECT_NE(open().error().message.find("000000000003.checkpoint is damaged"), std::string::npos);
+}
+
+TEST_F(RecordJournalTest, ASyncBeforeTheCompactionHasRunSurvivesAPowerLoss) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    MemoryFileSystem files;
+    RecordJournal journal = require_value(RecordJournal::open(files, "/journal", {}));
+    journal.append(to_bytes("a"));
+    require_value(journal.start_compaction({}, {}));
+    journal.append(to_bytes("b"));
+    ASSERT_TRUE(journal.flush() && journal.make_sync_task()());
+    files.lose_power(seed);
+    state.clear();
+    require_value(RecordJournal::open(files, "/journal", make_reader(state)));
+    EXPECT_EQ(state, "ab") << "seed " << seed;
+  }
 }
 
 }  // namespace

@@ -7,34 +7,76 @@ namespace {
 
 using protocol::AccountView;
 
-// `describe` gets the account, the markets, the market that the request names or null, and the time.
-template <class Describe>
-Route make_account_route(Describe describe) {
-  return {Access::signature, [=](Services& services, const Parameters& parameters, const Reply& reply) -> ApiResult<> {
-            AccountService& account = services.account;
-            const MarketsPtr markets = account.get_markets();
+struct AccountQuery {
+  const AccountView& view;
+  const Markets& markets;
+  const Market* market = nullptr;  // The one that the request names, if any.
+  uint64_t now_ms = 0;
+};
+
+Route make_account_route(std::function<json::value(const AccountQuery&)> describe) {
+  return {Access::signature,
+          [describe = std::move(describe)](Services& services, const Parameters& parameters,
+                                           const Reply& reply) -> ApiResult<> {
+            const MarketsPtr markets = services.account.get_markets();
             const Market* market = TUVALO_TRY(markets->find_symbol(parameters));
-            account.read_account([=, &account](const ApiResult<AccountView>& view) {
+            services.account.read_account([=, &services](const ApiResult<AccountViewPtr>& view) {
               if (!view) return reply(tl::unexpected(view.error()));
-              reply(describe(*view, *markets, market, account.get_time_ms()));
+              services.query_runner.post([=, now_ms = services.account.get_time_ms()] {
+                reply(describe({**view, *markets, market, now_ms}));
+              });
             });
             return {};
           }};
 }
 
-json::value list_positions(const AccountView& view, const Markets& markets, const Market* market, uint64_t now_ms) {
-  json::array positions;
-  for (const protocol::PositionView& position : view.positions) {
-    if (market != nullptr && market->id != position.market) continue;
-    positions.push_back(describe_position(position, markets.get_market(position.market), now_ms));
+// With `includes_unused`, a market that the account has not used has an empty position with the default settings.
+std::map<protocol::MarketId, protocol::PositionView> select_positions(const AccountQuery& query, bool includes_unused) {
+  const auto is_selected = [&](protocol::MarketId id) { return query.market == nullptr || query.market->id == id; };
+  std::map<protocol::MarketId, protocol::PositionView> positions;
+  for (const protocol::PositionView& position : query.view.positions) {
+    if (is_selected(position.market)) positions.emplace(position.market, position);
+  }
+  for (const Market& market : query.markets.get_all()) {
+    if (!includes_unused || !is_selected(market.id)) continue;
+    positions.insert(
+        {market.id,
+         {.market = market.id, .mark_price = market.status.oracle_price, .leverage = get_max_leverage(market)}});
   }
   return positions;
+}
+
+json::array list_positions(const AccountQuery& query, bool includes_unused) {
+  json::array rows;
+  for (const auto& [id, position] : select_positions(query, includes_unused)) {
+    rows.push_back(describe_position(position, query.markets.get_market(id), query.now_ms));
+  }
+  return rows;
+}
+
+json::value list_symbol_settings(const AccountQuery& query) {
+  json::array rows;
+  for (const auto& [id, position] : select_positions(query, true)) {
+    rows.push_back(describe_symbol_settings(position, query.markets.get_market(id)));
+  }
+  return rows;
+}
+
+// For a mode of Binance that is always off here. Turning it off succeeds.
+Route make_mode_route(const char* parameter_name, const char* mode_name) {
+  return {Access::signature, make_query_handler([=](Services&, const Parameters& parameters) -> ApiResult<json::value> {
+            TUVALO_TRY(parameters.get_text(parameter_name));
+            if (!TUVALO_TRY(parameters.get_flag(parameter_name)))
+              return json::object{{"code", 200}, {"msg", "success"}};
+            return make_api_error(ErrorCode::unsupported, "{} must be false: there is no {} mode.", parameter_name,
+                                  mode_name);
+          })};
 }
 
 ApiResult<> set_leverage(Services& services, const Parameters& parameters, const Reply& reply) {
   const Market& market = *TUVALO_TRY(services.account.get_markets()->require_symbol(parameters));
   const auto leverage = static_cast<uint16_t>(TUVALO_TRY(parameters.get_integer("leverage", UINT16_MAX)));
-  return execute_action(services.account, protocol::SetLeverage{market.id, leverage},
+  return execute_action(services.account, market.id, protocol::SetLeverage{market.id, leverage},
                         {{"symbol", market.parameters.name},
                          {"leverage", leverage},
                          {"maxNotionalValue", exchange::format_money(find_notional_cap(market, leverage))}},
@@ -46,8 +88,8 @@ ApiResult<> set_margin_type(Services& services, const Parameters& parameters, co
   const Market& market = *TUVALO_TRY(services.account.get_markets()->require_symbol(parameters));
   const MarginMode mode = TUVALO_TRY(parameters.get_choice<MarginMode>(
       "marginType", {{"CROSSED", MarginMode::cross}, {"ISOLATED", MarginMode::isolated}}));
-  return execute_action(services.account, protocol::SetMarginMode{market.id, mode}, {{"code", 200}, {"msg", "success"}},
-                        reply);
+  return execute_action(services.account, market.id, protocol::SetMarginMode{market.id, mode},
+                        {{"code", 200}, {"msg", "success"}}, reply);
 }
 
 ApiResult<> transfer_margin(Services& services, const Parameters& parameters, const Reply& reply) {
@@ -57,23 +99,23 @@ ApiResult<> transfer_margin(Services& services, const Parameters& parameters, co
   if (!amount) return make_api_error(ErrorCode::precision, "Parameter 'amount': {}.", amount.error().message);
   if (amount->value <= 0) return make_api_error(ErrorCode::invalid_parameter, "Parameter 'amount' must be above zero.");
   return execute_action(
-      services.account, protocol::TransferIsolatedMargin{market.id, type == 1 ? *amount : -*amount},
+      services.account, market.id, protocol::TransferIsolatedMargin{market.id, type == 1 ? *amount : -*amount},
       {{"code", 200}, {"msg", "success"}, {"type", type}, {"amount", exchange::format_money(*amount)}}, reply);
 }
 
 ApiResult<> set_countdown(Services& services, const Parameters& parameters, const Reply& reply) {
   const Market& market = *TUVALO_TRY(services.account.get_markets()->require_symbol(parameters));
   const auto timeout_ms = static_cast<uint32_t>(TUVALO_TRY(parameters.get_integer("countdownTime", UINT32_MAX)));
-  return execute_action(services.account, protocol::SetDeadManSwitch{market.id, timeout_ms},
+  return execute_action(services.account, market.id, protocol::SetDeadManSwitch{market.id, timeout_ms},
                         {{"symbol", market.parameters.name}, {"countdownTime", std::to_string(timeout_ms)}}, reply);
 }
 
 ApiResult<json::value> get_listen_key(Services& services, const Parameters& /*parameters*/) {
-  return json::object{{"listenKey", services.stream.get_listen_key()}};
+  return json::object{{"listenKey", services.streams.get_listen_key()}};
 }
 
 ApiResult<json::value> close_streams(Services& services, const Parameters& /*parameters*/) {
-  services.stream.close_connections();
+  services.streams.close_user_connections();
   return json::object();
 }
 
@@ -84,17 +126,30 @@ ApiResult<> get_statement(Services& services, const Parameters& /*parameters*/, 
 }  // namespace
 
 void add_account_routes(Routes& routes) {
-  const Route account = make_account_route([](const AccountView& view, const Markets& markets, const Market*,
-                                              uint64_t now_ms) { return describe_account(view, markets, now_ms); });
-  const Route balance = make_account_route([](const AccountView& view, const Markets&, const Market*, uint64_t now_ms) {
-    return json::array(1, describe_balance(view, now_ms));
-  });
-  for (const char* version : {"v2", "v3"}) {
-    routes.emplace(fmt::format("GET /fapi/{}/account", version), account);
-    routes.emplace(fmt::format("GET /fapi/{}/balance", version), balance);
-    routes.emplace(fmt::format("GET /fapi/{}/positionRisk", version), make_account_route(list_positions));
+  for (const int version : {2, 3}) {
+    const auto add_route = [&](const char* name, std::function<json::value(const AccountQuery&)> describe) {
+      routes.emplace(fmt::format("GET /fapi/v{}/{}", version, name), make_account_route(std::move(describe)));
+    };
+    const bool includes_unused = version == 2;
+    add_route("positionRisk", [=](const AccountQuery& query) { return list_positions(query, includes_unused); });
+    add_route("balance", [](const AccountQuery& query) {
+      return json::array(1, describe_balance(query.view, query.markets, query.now_ms));
+    });
+    add_route("account", [=](const AccountQuery& query) {
+      json::object account = describe_account(query.view, query.markets, query.now_ms);
+      account["positions"] = list_positions(query, includes_unused);
+      return account;
+    });
   }
   routes.insert({
+      {"GET /fapi/v1/symbolConfig", make_account_route(list_symbol_settings)},
+      {"GET /fapi/v1/accountConfig", {Access::signature, make_constant_handler(describe_account_settings())}},
+      {"GET /fapi/v1/positionSide/dual",
+       {Access::signature, make_constant_handler(json::object{{"dualSidePosition", false}})}},
+      {"GET /fapi/v1/multiAssetsMargin",
+       {Access::signature, make_constant_handler(json::object{{"multiAssetsMargin", false}})}},
+      {"POST /fapi/v1/positionSide/dual", make_mode_route("dualSidePosition", "hedge")},
+      {"POST /fapi/v1/multiAssetsMargin", make_mode_route("multiAssetsMargin", "multi-asset")},
       {"POST /fapi/v1/leverage", {Access::signature, set_leverage}},
       {"POST /fapi/v1/marginType", {Access::signature, set_margin_type}},
       {"POST /fapi/v1/positionMargin", {Access::signature, transfer_margin}},

@@ -2,34 +2,25 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/refusals.hpp"
+
 namespace tuvalo::gateway {
 namespace {
 
-using protocol::ClientOrderId;
-
 constexpr Duration tick_interval = 100ms;
 constexpr uint64_t market_refresh_ticks = 5;
-constexpr uint64_t sync_ticks = 10;
-constexpr uint64_t max_journal_bytes = 64 << 20;
+// A sync starts at each tick, and sooner after this many orders.
+constexpr uint64_t sync_order_count = 128;
+// Further orders wait for the disk. The chain remembers twice as many of an account's recent ids.
+constexpr uint64_t max_unsynced_order_count = 512;
+constexpr size_t max_unresolved_action_count = 100'000;
 // A validator can lag the block that authorized a new key.
 constexpr Duration authorization_timeout = 3s;
 // Ids stay below 2^53, which JavaScript holds exactly. A random start keeps them apart from those of the account's
 // other clients, and the step at each start passes ids whose records a power loss took.
-constexpr ClientOrderId min_first_order_id = uint64_t{1} << 48;
-constexpr ClientOrderId first_order_id_range = uint64_t{1} << 52;
-constexpr ClientOrderId restart_order_id_step = uint64_t{1} << 24;
-
-storage::JournalReader make_journal_reader(OrderStore& store) {
-  const auto on_checkpoint = [&store](ByteView bytes) -> Result<> {
-    store = TUVALO_TRY(decode<OrderStore>(bytes));
-    return {};
-  };
-  const auto on_record = [&store](ByteView bytes) -> Result<> {
-    store.apply(TUVALO_TRY(decode<Record>(bytes)));
-    return {};
-  };
-  return {on_checkpoint, on_record};
-}
+constexpr LocalOrderId min_first_order_id = uint64_t{1} << 48;
+constexpr LocalOrderId first_order_id_range = uint64_t{1} << 52;
+constexpr LocalOrderId restart_order_id_step = uint64_t{1} << 24;
 
 }  // namespace
 
@@ -44,20 +35,14 @@ Result<> AccountService::start(const Path& journal_directory, client::ClientOpti
         client::start_client(options, {environment_.loop, environment_.clock, crypto::get_system_random(), *this});
     if (!client) return fail(client.error());
     client_ = std::move(*client);
-    compact_journal();
+    journal_.compact();
     tick();
   });
   return {};
 }
 
 Result<> AccountService::open_journal(const Path& directory) {
-  auto journal = storage::RecordJournal::open(storage::get_posix_file_system(), directory, make_journal_reader(store_));
-  if (!journal) return make_error("{}", journal.error().message);
-  journal_ = std::move(*journal);
-  if (const uint64_t byte_count = journal_->get_skipped_byte_count(); byte_count > 0) {
-    spdlog::warn("skipped {} damaged bytes in {}; orders in them lose their client order ids", byte_count,
-                 directory.string());
-  }
+  TUVALO_TRY(journal_.open(directory, store_));
   GatewayStarted started{verifier_->get_chain_id(), account_,
                          min_first_order_id + crypto::get_system_random().generate_u64() % first_order_id_range};
   if (const std::optional<GatewayStarted>& previous = store_.get_identity()) {
@@ -67,6 +52,8 @@ Result<> AccountService::open_journal(const Path& directory) {
     started.next_order_id = previous->next_order_id + restart_order_id_step;
   }
   apply(started);
+  if (!store_.has_started_numbering()) apply(NumberingStarted{});
+  store_.reserve_indexes();
   return {};
 }
 
@@ -80,7 +67,7 @@ void AccountService::refresh_markets() {
     if (markets) markets = Markets::create(snapshot->markets, markets->get());
     if (!markets) return on_connection_error(markets.error());
     markets_ = std::move(*markets);
-    price_history_.add_prices(*markets_);
+    if (std::exchange(markets_height_, snapshot->height) != snapshot->height) environment_.on_markets(markets_);
     if (!std::exchange(is_account_added_, true)) add_account();
   });
 }
@@ -91,6 +78,10 @@ void AccountService::add_account() {
     // After a change of key, the old key's actions can only be waited for.
     const bool is_resendable = !pending.is_refused && pending.action.signer == key_->get_public_key();
     options.unresolved_actions.push_back({pending.action, 0, !is_resendable});
+    if (const auto action = decode_trading_action(pending.action)) {
+      pending_settings_.add_action(crypto::compute_commitment(verifier_->get_chain_id(), pending.action), *action,
+                                   true);
+    }
   }
   if (const auto added = client_->add_account(std::move(options)); !added) fail(added.error());
 }
@@ -118,7 +109,7 @@ void AccountService::check_readiness() {
 
 void AccountService::on_updates_missed(const protocol::AccountId& /*account*/, protocol::Height height) {
   spdlog::warn("validators no longer hold some updates up to height {}; reading the open orders afresh", height);
-  environment_.stream.close_connections();
+  environment_.streams.close_user_connections();
   load_account();
 }
 
@@ -135,7 +126,7 @@ void AccountService::load_account() {
       record.tick_lot_values.push_back(markets_->get_market(open.order.market).parameters.tick_lot_value);
     }
     apply(std::move(record));
-    flush_journal();
+    journal_.flush();
     check_readiness();
   });
 }
@@ -151,18 +142,36 @@ void AccountService::tick() {
     fail({"the key in key_file is revoked, expired or was never authorized"});
   }
   if (++tick_count_ % market_refresh_ticks == 0 || !markets_) refresh_markets();
-
-  flush_journal();
-  const uint64_t byte_count = journal_->get_flushed_byte_count();
-  if (byte_count > max_journal_bytes) {
-    compact_journal();
-  } else if (tick_count_ % sync_ticks == 0 && std::exchange(synced_byte_count_, byte_count) != byte_count) {
-    run_on_disk(journal_->make_sync_task());
-  }
+  requests_.poll(now);
+  sync_journal();
 }
 
-ApiResult<> AccountService::submit(const protocol::TradingAction& action, std::string order_name, bool awaits_outcome,
-                                   ProgressHandler on_progress) {
+void AccountService::sync_journal() {
+  journal_.start_sync([this, order_count = placed_order_count_] {
+    synced_order_count_ = order_count;
+    requests_.poll(environment_.clock.get_now());
+  });
+}
+
+const Order* AccountService::resolve_order_name(const std::string& name) {
+  const Order* order = store_.find_order_by_name(name);
+  if (order == nullptr || order->name == name) return order;
+  apply(OrderNamed{order->id, name});
+  return store_.find_order_by_name(name);
+}
+
+void AccountService::enqueue(QueuedRequest request) {
+  requests_.add(std::move(request), environment_.clock.get_now() + request_timeout_);
+}
+
+bool AccountService::is_ready_for(const protocol::PlaceOrder& order) const {
+  if (get_status().state == client::ClientState::stalled && !order.reduce_only) return true;  // submit() refuses it.
+  return placed_order_count_ - synced_order_count_ < max_unsynced_order_count &&
+         pending_settings_.get_dependency(order) != SettingsDependency::earlier;
+}
+
+ApiResult<> AccountService::submit(Submission submission, ProgressHandler on_progress) {
+  const protocol::TradingAction& action = submission.action;
   const client::ClientStatus status = get_status();
   const auto* order = std::get_if<protocol::PlaceOrder>(&action);
   if (status.state == client::ClientState::stalled && order != nullptr && !order->reduce_only) {
@@ -170,25 +179,41 @@ ApiResult<> AccountService::submit(const protocol::TradingAction& action, std::s
                           "The chain is stalled at height {}, with age {} ms. Nothing was sent.", status.height,
                           status.age / 1ms);
   }
+  if (unauthorized_since_) {
+    return make_api_error(ErrorCode::not_authorized, "The gateway's key is revoked or expired. Nothing was sent.");
+  }
+  if (has_failed_) return make_api_error(ErrorCode::unavailable, "The gateway is stopping. Nothing was sent.");
+  if (client_->get_unresolved_count() >= max_unresolved_action_count) {
+    return make_api_error(ErrorCode::overloaded, "{} actions await their outcome. Nothing was sent.",
+                          max_unresolved_action_count);
+  }
   const uint64_t time_us = get_time_us();
   const protocol::ChainId& chain_id = verifier_->get_chain_id();
-  const crypto::SignedAction signed_action = crypto::sign_action(
-      chain_id, *key_, protocol::encode_action({*client_->get_expiry(), protocol::AccountAction{account_, action}}),
-      crypto::get_system_random().generate_bytes<sizeof(crypto::Salt)>());
+  const bool requires_predecessor =
+      order != nullptr && pending_settings_.get_dependency(*order) == SettingsDependency::predecessor;
+  const protocol::AccountAction body{account_, action, *client_->take_stream_position(account_, requires_predecessor)};
+  const crypto::SignedAction signed_action =
+      crypto::sign_action(chain_id, *key_, protocol::encode_action({*client_->get_expiry(), body}),
+                          crypto::get_system_random().generate_bytes<sizeof(crypto::Salt)>());
   const protocol::OrderId id = crypto::compute_commitment(chain_id, signed_action);
-  apply(ActionSent{id, signed_action, std::move(order_name), time_us});
-  flush_journal();
+  apply(ActionSent{id, signed_action, std::move(submission.order_name), time_us});
+  journal_.flush();
   if (has_failed_ || !client_->submit_signed(account_, signed_action, ++last_tag_)) {
     apply(ActionExpired{id, true, time_us});
-    flush_journal();
-    return make_api_error(ErrorCode::overloaded, "The gateway cannot take the action now. Nothing was sent.");
+    journal_.flush();
+    // If the journal keeps only the first of the two records, the next start sends the action.
+    return make_api_error(ErrorCode::outcome_unknown,
+                          "Execution status unknown: the gateway failed to send the action.");
   }
-  waiters_.emplace(last_tag_,
-                   Waiter{environment_.clock.get_now() + request_timeout_, awaits_outcome, std::move(on_progress)});
+  pending_settings_.add_action(id, action);
+  waiters_.emplace_hint(waiters_.end(), last_tag_,
+                        Waiter{environment_.clock.get_now() + request_timeout_, submission.market,
+                               submission.awaits_outcome, std::move(on_progress)});
+  if (order != nullptr && ++placed_order_count_ - synced_order_count_ >= sync_order_count) sync_journal();
   return {};
 }
 
-void AccountService::wait_for_outcome(ClientOrderId id, std::function<void(ApiResult<>)> on_settled) {
+void AccountService::wait_for_outcome(LocalOrderId id, std::function<void(ApiResult<>)> on_settled) {
   const Order* order = store_.find_order(id);
   if (order == nullptr || order->status != OrderStatus::pending) return on_settled({});
   order_waiters_.push_back({environment_.clock.get_now() + request_timeout_, id, std::move(on_settled)});
@@ -207,12 +232,26 @@ void AccountService::complete_order_waiters() {
   }
 }
 
-void AccountService::read_account(std::function<void(ApiResult<protocol::AccountView>)> on_read) {
-  client_->read_account(account_, [this, on_read = std::move(on_read)](Result<protocol::AccountSnapshot> snapshot) {
-    if (snapshot) return on_read(std::move(snapshot->view));
-    on_read(make_api_error(unauthorized_since_ ? ErrorCode::not_authorized : ErrorCode::unavailable, "{}.",
-                           snapshot.error().message));
-  });
+void AccountService::read_account(AccountHandler on_read) {
+  account_readers_.push_back(std::move(on_read));
+  start_account_read();
+}
+
+void AccountService::start_account_read() {
+  if (account_readers_.empty() || std::exchange(is_reading_account_, true)) return;
+  client_->read_account_summary(
+      account_, [this, readers = std::exchange(account_readers_, {})](Result<protocol::AccountSnapshot> snapshot) {
+        is_reading_account_ = false;
+        ApiResult<AccountViewPtr> view;
+        if (snapshot) {
+          view = std::make_shared<const protocol::AccountView>(std::move(snapshot->view));
+        } else {
+          view = make_api_error(unauthorized_since_ ? ErrorCode::not_authorized : ErrorCode::unavailable, "{}.",
+                                snapshot.error().message);
+        }
+        for (const AccountHandler& on_read : readers) on_read(view);
+        start_account_read();
+      });
 }
 
 tl::unexpected<ApiError> AccountService::make_timeout_error() const {
@@ -232,25 +271,37 @@ void AccountService::on_preconfirmed(const client::OrderRef& order, const client
   if (found != waiters_.end() && !found->second.awaits_outcome) complete(order.tag, Progress::preconfirmed);
 }
 
+// A leader may carry the action all the same, so its request waits for the outcome or for the proof of a drop.
 void AccountService::on_refused(const client::OrderRef& order, protocol::AdmissionRefusal reason) {
   apply(ActionRefused{order.id, reason});
-  flush_journal();
-  complete(order.tag, tl::unexpected(make_admission_error(reason)));
+  if (const auto found = waiters_.find(order.tag); found != waiters_.end()) found->second.admission_refusal = reason;
 }
 
 void AccountService::on_saved(const client::OrderRef& order, const client::Saved& saved) {
-  if (saved.outcome.refusal) return complete(order.tag, tl::unexpected(make_refusal_error(*saved.outcome.refusal)));
-  complete(order.tag, Progress::executed);
+  if (!saved.outcome.refusal) return resolve_action(order, Progress::executed);
+  const auto found = waiters_.find(order.tag);
+  if (found == waiters_.end()) return resolve_action(order, Progress::dropped);
+  resolve_action(
+      order, tl::unexpected(make_refusal_error(*saved.outcome.refusal, markets_->get_market(found->second.market))));
 }
 
 void AccountService::on_dropped(const client::OrderRef& order) {
   apply(ActionExpired{order.id, true, get_time_us()});
-  complete(order.tag, Progress::dropped);
+  const auto found = waiters_.find(order.tag);
+  if (found == waiters_.end() || !found->second.admission_refusal) return resolve_action(order, Progress::dropped);
+  resolve_action(order, tl::unexpected(make_admission_error(*found->second.admission_refusal)));
 }
 
 void AccountService::on_unknown(const client::OrderRef& order, client::UnknownCause cause) {
   apply(ActionExpired{order.id, false, get_time_us()});
-  complete(order.tag, make_api_error(ErrorCode::outcome_unknown, "Execution status unknown: {}.", get_name(cause)));
+  resolve_action(order, make_api_error(ErrorCode::outcome_unknown, "Execution status unknown: {}.", get_name(cause)));
+}
+
+void AccountService::resolve_action(const client::OrderRef& order, const ApiResult<Progress>& progress) {
+  complete(order.tag, progress);
+  if (pending_settings_.resolve_action(order.id, progress == Progress::executed)) {
+    requests_.poll(environment_.clock.get_now());
+  }
 }
 
 void AccountService::on_update(const protocol::ResultHeader& header, const protocol::AccountUpdate& update) {
@@ -261,7 +312,7 @@ void AccountService::on_update(const protocol::ResultHeader& header, const proto
     }
   }
   apply(std::move(record));
-  flush_journal();
+  journal_.flush();
   complete_order_waiters();
 }
 
@@ -281,32 +332,29 @@ void AccountService::on_connection_error(const Error& error) {
 }
 
 void AccountService::apply(const Record& record) {
-  journal_->append(encode(record));
+  journal_.append(encode(record));
   const auto* saved = std::get_if<UpdateSaved>(&record);
-  const bool is_published =
-      (saved != nullptr || std::holds_alternative<ActionExpired>(record)) && environment_.stream.has_connections();
+  const bool is_published = (saved != nullptr || std::holds_alternative<ActionExpired>(record)) &&
+                            environment_.streams.has_user_connections();
   if (!is_published) return store_.apply(record);
   std::vector<OrderChange> changes;
+  if (saved != nullptr) changes.reserve(saved->update.events.size());
   store_.apply(record, &changes);
-  environment_.stream.publish(std::move(changes), saved != nullptr ? find_account_change(*saved, store_) : std::nullopt,
-                              markets_);
+  if (saved != nullptr) publish_account_changes(list_account_changes(*saved, store_));
+  environment_.streams.publish_changes({}, std::move(changes), markets_);
 }
 
-void AccountService::flush_journal() {
-  if (const auto flushed = journal_->flush(); !flushed) fail({flushed.error().message});
-}
-
-void AccountService::compact_journal() {
-  const auto copy = std::make_shared<OrderStore>();
-  auto task = journal_->start_compaction(make_journal_reader(*copy), [copy] { return encode(*copy); });
-  if (!task) return fail({task.error().message});
-  run_on_disk(std::move(*task));
-}
-
-void AccountService::run_on_disk(storage::RecordJournal::BackgroundTask task) {
-  environment_.disk_runner.post([this, task = std::move(task)] {
-    if (const auto done = task(); !done)
-      environment_.loop.post([this, message = done.error().message] { fail({message}); });
+// An update does not hold isolated margins, so the events of an account that can have any wait for a read.
+void AccountService::publish_account_changes(std::vector<AccountChange> changes) {
+  if (changes.empty()) return;
+  if (!store_.has_isolated_markets() && delayed_publication_count_ == 0) {
+    return environment_.streams.publish_changes(std::move(changes), {}, markets_);
+  }
+  ++delayed_publication_count_;
+  read_account([this, changes = std::move(changes)](const ApiResult<AccountViewPtr>& view) mutable {
+    --delayed_publication_count_;
+    for (AccountChange& change : changes) set_isolated_margins(change, view ? view->get() : nullptr);
+    environment_.streams.publish_changes(std::move(changes), {}, markets_);
   });
 }
 

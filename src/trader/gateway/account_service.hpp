@@ -1,27 +1,41 @@
 // The gateway's account: its client, its orders and the journal of both.
 //
 // An action is in the journal before it leaves, so after a restart the same signed bytes are resumed. The chain
-// executes them at most once, and the client proves their outcome or their drop.
+// executes them at most once, and the client proves their outcome or their drop. The journal is synced in the
+// background; derive_chain_order_id() protects the orders whose records a power loss takes.
 #pragma once
 
 #include "client/client.hpp"
 #include "gateway/config.hpp"
-#include "gateway/price_history.hpp"
-#include "gateway/user_stream.hpp"
-#include "storage/record_journal.hpp"
+#include "gateway/journal.hpp"
+#include "gateway/pending_settings.hpp"
+#include "gateway/request_queue.hpp"
+#include "gateway/stream_hub.hpp"
 
 namespace tuvalo::gateway {
 
 // `dropped`: the action had no effect and never will.
 TUVALO_NAMED_ENUM(Progress, preconfirmed, executed, dropped)
-// A refusal, by a validator or by the chain, is an error, and so is a timeout.
+// Every error but ErrorCode::outcome_unknown means that the action is proven to have had no effect.
 using ProgressHandler = std::function<void(ApiResult<Progress>)>;
+
+using AccountViewPtr = std::shared_ptr<const protocol::AccountView>;
+using AccountHandler = std::function<void(const ApiResult<AccountViewPtr>&)>;
+
+struct Submission {
+  protocol::TradingAction action;
+  protocol::MarketId market = 0;
+  bool awaits_outcome = true;  // If false, the pre-confirmation is reported instead of the outcome.
+  std::string order_name{};
+};
 
 struct AccountEnvironment {
   net::Loop& loop;
-  TaskRunner& disk_runner;
+  JournalEnvironment disk;
   const Clock& clock;
-  UserStream& stream;
+  StreamHub& streams;
+  // After each read of the markets at a new height.
+  std::function<void(const MarketsPtr&)> on_markets;
   // Exactly one of these is called first. After `on_failure` nothing more is sent.
   std::function<void()> on_ready;
   std::function<void(const Error&)> on_failure;
@@ -31,34 +45,44 @@ struct AccountEnvironment {
 class AccountService final : private client::Listener {
  public:
   AccountService(AccountEnvironment environment, Duration request_timeout)
-      : environment_(std::move(environment)), request_timeout_(request_timeout) {}
+      : environment_(std::move(environment)),
+        request_timeout_(request_timeout),
+        journal_(environment_.disk, environment_.loop, [this](const Error& error) { fail(error); }) {}
 
   [[nodiscard]] Result<> start(const Path& journal_directory, client::ClientOptions options,
                                const crypto::SigningKey& key, const protocol::AccountId& account);
 
-  const protocol::AccountId& get_account_id() const { return account_; }
   const OrderStore& get_store() const { return store_; }
   const MarketsPtr& get_markets() const { return markets_; }
-  const PriceHistory& get_price_history() const { return price_history_; }
   client::ClientStatus get_status() const { return client_->get_status(); }
   uint64_t get_time_ms() const { return environment_.clock.get_wall_time_ms(); }
 
-  // Calls `on_progress` once, unless this fails: at the pre-confirmation if `awaits_outcome` is false, else at the end.
-  [[nodiscard]] ApiResult<> submit(const protocol::TradingAction& action, std::string order_name, bool awaits_outcome,
-                                   ProgressHandler on_progress);
+  // Also restores the name of an order that the gateway knew only from the chain.
+  const Order* resolve_order_name(const std::string& name);
+
+  void enqueue(QueuedRequest request);
+  // Whether `order` may be passed to submit() now.
+  bool is_ready_for(const protocol::PlaceOrder& order) const;
+  const PendingSettings& get_pending_settings() const { return pending_settings_; }
+  // Call it from an enqueued request, except to cancel a known order. Unless it fails, it calls `on_progress` once.
+  [[nodiscard]] ApiResult<> submit(Submission submission, ProgressHandler on_progress);
+
   // Calls `on_settled` once the order is no longer pending, or with an error after the request timeout.
-  void wait_for_outcome(protocol::ClientOrderId id, std::function<void(ApiResult<>)> on_settled);
-  void read_account(std::function<void(ApiResult<protocol::AccountView>)> on_read);
+  void wait_for_outcome(LocalOrderId id, std::function<void(ApiResult<>)> on_settled);
+  // Reads balances and positions, without open orders. Concurrent calls share a read that starts after each of them.
+  void read_account(AccountHandler on_read);
 
  private:
   struct Waiter {
     Instant deadline;
+    protocol::MarketId market = 0;
     bool awaits_outcome = true;
     ProgressHandler on_progress;
+    std::optional<protocol::AdmissionRefusal> admission_refusal{};
   };
   struct OrderWaiter {
     Instant deadline;
-    protocol::ClientOrderId id = 0;
+    LocalOrderId id = 0;
     std::function<void(ApiResult<>)> on_settled;
   };
 
@@ -83,9 +107,10 @@ class AccountService final : private client::Listener {
   void complete_order_waiters();
   tl::unexpected<ApiError> make_timeout_error() const;
   void apply(const Record& record);
-  void flush_journal();
-  void compact_journal();
-  void run_on_disk(storage::RecordJournal::BackgroundTask task);
+  void publish_account_changes(std::vector<AccountChange> changes);
+  void sync_journal();
+  void start_account_read();
+  void resolve_action(const client::OrderRef& order, const ApiResult<Progress>& progress);
   void fail(const Error& error);
   static uint64_t get_time_us();
 
@@ -95,10 +120,12 @@ class AccountService final : private client::Listener {
   std::optional<crypto::SigningKey> key_;
   protocol::AccountId account_{};
   std::shared_ptr<client::Client> client_;
-  std::optional<storage::RecordJournal> journal_;
+  Journal journal_;
   OrderStore store_;
   MarketsPtr markets_;
-  PriceHistory price_history_;
+  protocol::Height markets_height_;
+  PendingSettings pending_settings_;
+  RequestQueue requests_;
 
   bool is_account_added_ = false;
   bool has_logged_in_ = false;
@@ -106,14 +133,18 @@ class AccountService final : private client::Listener {
   bool has_failed_ = false;
   bool is_loading_account_ = false;
   bool is_reading_markets_ = false;
+  bool is_reading_account_ = false;
   bool is_stalled_ = false;
   std::optional<Instant> unauthorized_since_;
   Instant error_log_time_;
   uint64_t tick_count_ = 0;
-  uint64_t synced_byte_count_ = 0;
+  uint64_t placed_order_count_ = 0;
+  uint64_t synced_order_count_ = 0;
+  size_t delayed_publication_count_ = 0;
   uint64_t last_tag_ = 0;
   std::map<uint64_t, Waiter> waiters_;  // By tag, and so by deadline.
   std::deque<OrderWaiter> order_waiters_;
+  std::vector<AccountHandler> account_readers_;  // They share the next read.
 };
 
 }  // namespace tuvalo::gateway

@@ -1,21 +1,11 @@
-#include "exchange/limits.hpp"
+#include <ranges>
+
 #include "gateway/view_format.hpp"
 
 namespace tuvalo::gateway {
 namespace {
 
 using namespace protocol;
-
-constexpr int64_t bps_scale = 10'000;
-// What Binance gives as the delivery date of a perpetual.
-constexpr uint64_t perpetual_delivery_time_ms = 4'133'404'800'000;
-
-std::string format_bps(int64_t bps) { return exchange::format_multiple(bps, {1, 4}); }
-
-Money get_tier_cap(const Market& market, size_t tier_index) {
-  const std::vector<MarginTier>& tiers = market.parameters.tiers;
-  return tier_index + 1 < tiers.size() ? tiers[tier_index + 1].notional_floor : Money(exchange::max_notional);
-}
 
 std::string_view get_cause(const TradingEvent& event) {
   if (std::holds_alternative<DepositEvent>(event)) return "DEPOSIT";
@@ -39,53 +29,125 @@ Money compute_cross_balance(const AccountView& account) {
   return balance;
 }
 
-}  // namespace
-
-std::optional<AccountChange> find_account_change(const UpdateSaved& record, const OrderStore& store) {
-  AccountChange change{.time_ms = record.block_time_ms, .balance = record.update.balance};
-  for (const TradingEvent& event : record.update.events) {
-    const std::optional<Money> amount = get_cash_change(event);
-    if (!amount) continue;
-    if (change.cause != "ORDER") change.cause = get_cause(event);
-    if (!std::holds_alternative<FillEvent>(event)) change.transfer += *amount;
+// The part of the initial margin that open orders do not cause.
+Money compute_position_margin(const PositionView& position, const Market& market) {
+  const __int128 notional = std::abs(compute_notional(position.mark_price, position.size, market).value);
+  const int64_t leverage = std::max<int64_t>(position.leverage, 1);
+  __int128 margin = (notional + leverage - 1) / leverage;
+  for (const MarginTier& tier : market.parameters.tiers) {
+    if (notional >= tier.notional_floor.value)
+      margin = std::max(margin, (notional * tier.initial_margin_bps + bps_scale - 1) / bps_scale);
   }
-  if (change.cause.empty()) return std::nullopt;
-  for (const PositionUpdate& position : record.update.positions) {
-    change.positions.emplace_back(position, store.get_margin_mode(position.market));
-  }
-  return change;
+  return Money(static_cast<int64_t>(std::min<__int128>(margin, position.initial_margin.value)));
 }
 
-json::object describe_account_change(const AccountChange& change, const Markets& markets, uint64_t now_ms) {
+json::object describe_balance_change(const BalanceChange& change, const Markets& markets) {
+  json::object balance{
+      {"a", settlement_asset}, {"wb", format_money(change.balance)}, {"bc", format_money(change.transfer)}};
+  auto margins = change.isolated_margins;
+  if (margins) {
+    Money cross_balance = change.balance;
+    for (const auto& [market, margin] : *margins) cross_balance += -margin;
+    balance["cw"] = format_money(cross_balance);
+  }
   json::array positions;
   for (const auto& [position, mode] : change.positions) {
     const Market& market = markets.get_market(position.market);
     const Money cost = position.size.value < 0 ? -position.entry_notional : position.entry_notional;
-    positions.push_back(
-        {{"s", market.parameters.name},
-         {"pa", format_size(position.size, market)},
-         {"ep", format_average_price(position.entry_notional, position.size, market)},
-         {"up", format_money(compute_notional(market.status.oracle_price, position.size, market) - cost)},
-         {"mt", get_name(mode)},
-         {"ps", "BOTH"}});
+    json::object fields{
+        {"s", market.parameters.name},
+        {"pa", format_size(position.size, market)},
+        {"ep", format_average_price(position.entry_notional, position.size, market)},
+        {"up", format_money(compute_notional(market.status.oracle_price, position.size, market) - cost)},
+        {"mt", get_name(mode)},
+        {"ps", "BOTH"}};
+    if (margins) fields["iw"] = format_money((*margins)[position.market]);
+    positions.push_back(std::move(fields));
   }
-  json::array balances;
-  balances.push_back(
-      {{"a", settlement_asset}, {"wb", format_money(change.balance)}, {"bc", format_money(change.transfer)}});
-  return {{"e", "ACCOUNT_UPDATE"},
-          {"E", now_ms},
-          {"T", change.time_ms},
-          {"a", {{"m", change.cause}, {"B", std::move(balances)}, {"P", std::move(positions)}}}};
+  json::object fields{{"m", change.cause}, {"B", json::array(1, balance)}, {"P", std::move(positions)}};
+  if (change.funding_market) fields["S"] = markets.get_market(*change.funding_market).parameters.name;
+  return fields;
 }
 
-json::object describe_balance(const AccountView& account, uint64_t now_ms) {
+}  // namespace
+
+std::vector<AccountChange> list_account_changes(const UpdateSaved& record, const OrderStore& store) {
+  std::vector<AccountChange> changes;
+  Money balance = record.update.balance;
+  bool has_later_fill = false;
+  for (const TradingEvent& event : std::views::reverse(record.update.events)) {
+    if (const auto* settings = std::get_if<MarginSettingsEvent>(&event))
+      changes.push_back({record.block_time_ms, *settings});
+    const std::optional<Money> amount = get_cash_change(event);
+    if (!amount) continue;
+    BalanceChange change{get_cause(event), std::exchange(balance, balance - *amount)};
+    if (std::holds_alternative<FillEvent>(event)) {
+      if (std::exchange(has_later_fill, true)) continue;
+      for (const PositionUpdate& position : record.update.positions) {
+        change.positions.emplace_back(position, store.get_margin_mode(position.market));
+      }
+    } else {
+      change.transfer = *amount;
+      if (const auto* funding = std::get_if<FundingEvent>(&event)) change.funding_market = funding->market;
+    }
+    changes.push_back({record.block_time_ms, std::move(change)});
+  }
+  std::ranges::reverse(changes);
+  return changes;
+}
+
+void set_isolated_margins(AccountChange& change, const AccountView* account) {
+  auto* balance = std::get_if<BalanceChange>(&change.change);
+  if (balance == nullptr) return;
+  if (account == nullptr) return balance->isolated_margins.reset();
+  auto& margins = balance->isolated_margins.emplace();
+  for (const PositionView& position : account->positions) margins[position.market] = position.isolated_margin;
+}
+
+json::object describe_account_change(const AccountChange& change, const Markets& markets, uint64_t now_ms) {
+  const auto* settings = std::get_if<MarginSettingsEvent>(&change.change);
+  json::object event{
+      {"e", settings != nullptr ? "ACCOUNT_CONFIG_UPDATE" : "ACCOUNT_UPDATE"}, {"E", now_ms}, {"T", change.time_ms}};
+  if (settings != nullptr) {
+    event["ac"] = json::object{{"s", markets.get_market(settings->market).parameters.name}, {"l", settings->leverage}};
+  } else {
+    event["a"] = describe_balance_change(std::get<BalanceChange>(change.change), markets);
+  }
+  return event;
+}
+
+const char* format_income_type(IncomeType type) {
+  return std::array{"TRANSFER", "REALIZED_PNL", "FUNDING_FEE", "COMMISSION", "INSURANCE_CLEAR"}.at(
+      static_cast<size_t>(type));
+}
+
+json::object describe_income(const Income& income, const Market& market) {
+  return {{"symbol", income.market ? market.parameters.name : ""},
+          {"incomeType", format_income_type(income.type)},
+          {"income", format_money(income.amount)},
+          {"asset", settlement_asset},
+          {"info", format_income_type(income.type)},
+          {"time", income.time_ms},
+          {"tranId", income.id},
+          {"tradeId", income.trade_id != 0 ? std::to_string(income.trade_id) : ""}};
+}
+
+json::object describe_balance(const AccountView& account, const Markets& markets, uint64_t now_ms) {
+  Money order_margin;
+  for (const PositionView& position : account.positions) {
+    order_margin += position.initial_margin - compute_position_margin(position, markets.get_market(position.market));
+  }
   return {{"asset", settlement_asset},
+          {"accountAlias", ""},
           {"balance", format_money(account.balance)},
           {"walletBalance", format_money(account.balance)},
           {"crossWalletBalance", format_money(compute_cross_balance(account))},
+          {"crossUnPnl", format_money(account.cross_equity - compute_cross_balance(account))},
           {"unrealizedProfit", format_money(account.equity - account.balance)},
           {"marginBalance", format_money(account.equity)},
           {"initialMargin", format_money(compute_used_margin(account))},
+          {"positionInitialMargin", format_money(compute_used_margin(account) - order_margin)},
+          {"openOrderInitialMargin", format_money(order_margin)},
           {"maintMargin", format_money(account.maintenance_margin)},
           {"availableBalance", format_money(compute_available_balance(account))},
           {"maxWithdrawAmount", format_money(account.withdrawable)},
@@ -93,27 +155,42 @@ json::object describe_balance(const AccountView& account, uint64_t now_ms) {
           {"updateTime", now_ms}};
 }
 
+json::object describe_account_settings() {
+  return {{"feeTier", 0},
+          {"canTrade", true},
+          {"canDeposit", true},
+          {"canWithdraw", false},
+          {"dualSidePosition", false},
+          {"multiAssetsMargin", false},
+          {"tradeGroupId", -1},
+          {"updateTime", 0}};
+}
+
 json::object describe_account(const AccountView& account, const Markets& markets, uint64_t now_ms) {
-  json::array positions;
-  for (const PositionView& position : account.positions) {
-    positions.push_back(describe_position(position, markets.get_market(position.market), now_ms));
+  const json::object balance = describe_balance(account, markets, now_ms);
+  json::object object = describe_account_settings();
+  // There is one asset, so each total is that asset's value.
+  for (const std::string_view name :
+       {"walletBalance", "crossWalletBalance", "crossUnPnl", "unrealizedProfit", "marginBalance", "initialMargin",
+        "positionInitialMargin", "openOrderInitialMargin", "maintMargin"}) {
+    object[fmt::format("total{:c}{}", std::toupper(name.front()), name.substr(1))] = balance.at(name);
   }
-  json::array assets;
-  assets.push_back(describe_balance(account, now_ms));
-  return {{"totalWalletBalance", format_money(account.balance)},
-          {"totalCrossWalletBalance", format_money(compute_cross_balance(account))},
-          {"totalUnrealizedProfit", format_money(account.equity - account.balance)},
-          {"totalMarginBalance", format_money(account.equity)},
-          {"totalInitialMargin", format_money(compute_used_margin(account))},
-          {"totalMaintMargin", format_money(account.maintenance_margin)},
-          {"availableBalance", format_money(compute_available_balance(account))},
-          {"maxWithdrawAmount", format_money(account.withdrawable)},
-          {"assets", std::move(assets)},
-          {"positions", std::move(positions)}};
+  for (const char* name : {"availableBalance", "maxWithdrawAmount"}) object[name] = balance.at(name);
+  object["assets"] = json::array(1, balance);
+  return object;
+}
+
+json::object describe_symbol_settings(const PositionView& position, const Market& market) {
+  return {{"symbol", market.parameters.name},
+          {"marginType", position.mode == MarginMode::isolated ? "ISOLATED" : "CROSSED"},
+          {"isAutoAddMargin", false},
+          {"leverage", position.leverage},
+          {"maxNotionalValue", format_money(find_notional_cap(market, position.leverage))}};
 }
 
 json::object describe_position(const PositionView& position, const Market& market, uint64_t now_ms) {
   const bool is_isolated = position.mode == MarginMode::isolated;
+  const Money position_margin = compute_position_margin(position, market);
   return {{"symbol", market.parameters.name},
           {"positionSide", "BOTH"},
           {"positionAmt", format_size(position.size, market)},
@@ -129,84 +206,13 @@ json::object describe_position(const PositionView& position, const Market& marke
           {"isolatedWallet", format_money(position.isolated_margin)},
           {"isolatedMargin", format_money(is_isolated ? position.isolated_margin + position.unrealized_pnl : Money())},
           {"initialMargin", format_money(position.initial_margin)},
+          {"positionInitialMargin", format_money(position_margin)},
+          {"openOrderInitialMargin", format_money(position.initial_margin - position_margin)},
+          {"maxNotionalValue", format_money(find_notional_cap(market, position.leverage))},
+          {"isAutoAddMargin", "false"},
           {"maintMargin", format_money(position.maintenance_margin)},
           {"marginAsset", settlement_asset},
           {"updateTime", now_ms}};
-}
-
-json::object describe_market(const Market& market) {
-  const MarketParameters& parameters = market.parameters;
-  const std::string_view name = parameters.name;
-  const std::string_view quote = settlement_asset;
-  const std::string lot = format_size(Size(1), market);
-  const std::string tick = format_price(Price(1), market);
-  const std::string max_size = format_size(Size(exchange::max_size), market);
-  const std::string max_price = format_price(Price(exchange::max_lot_value / parameters.tick_lot_value), market);
-  json::array filters;
-  filters.push_back({{"filterType", "PRICE_FILTER"}, {"tickSize", tick}, {"minPrice", tick}, {"maxPrice", max_price}});
-  for (const char* type : {"LOT_SIZE", "MARKET_LOT_SIZE"}) {
-    filters.push_back({{"filterType", type}, {"stepSize", lot}, {"minQty", lot}, {"maxQty", max_size}});
-  }
-  filters.push_back({{"filterType", "MIN_NOTIONAL"}, {"notional", format_money(parameters.min_notional)}});
-  filters.push_back({{"filterType", "PERCENT_PRICE"},
-                     {"multiplierUp", format_bps(bps_scale + parameters.price_band_bps)},
-                     {"multiplierDown", format_bps(bps_scale - parameters.price_band_bps)}});
-  return {{"symbol", name},
-          {"pair", name},
-          {"contractType", "PERPETUAL"},
-          {"deliveryDate", perpetual_delivery_time_ms},
-          {"status", "TRADING"},
-          {"baseAsset", name.ends_with(quote) ? name.substr(0, name.size() - quote.size()) : name},
-          {"quoteAsset", quote},
-          {"marginAsset", quote},
-          {"pricePrecision", parameters.tick.scale},
-          {"quantityPrecision", parameters.lot.scale},
-          {"baseAssetPrecision", parameters.lot.scale},
-          {"quotePrecision", 6},
-          {"filters", std::move(filters)},
-          {"orderTypes", {"LIMIT", "MARKET", "STOP", "STOP_MARKET", "TAKE_PROFIT", "TAKE_PROFIT_MARKET"}},
-          {"timeInForce", {"GTC", "IOC", "FOK", "GTX"}}};
-}
-
-json::object describe_premium_index(const Market& market, uint64_t now_ms) {
-  const std::string price = format_price(market.status.oracle_price, market);
-  return {{"symbol", market.parameters.name},
-          {"markPrice", price},
-          {"indexPrice", price},
-          {"estimatedSettlePrice", price},
-          {"lastFundingRate", exchange::format_multiple(market.status.funding_rate_ppb, {1, 9})},
-          {"nextFundingTime", (now_ms / funding_interval_ms + 1) * funding_interval_ms},
-          {"fundingIntervalHours", 1},
-          {"time", market.status.oracle_time_ms}};
-}
-
-json::object describe_leverage_brackets(const Market& market) {
-  const std::vector<MarginTier>& tiers = market.parameters.tiers;
-  const auto to_usd = [](Money amount) { return static_cast<double>(amount.value) / micro_usd_per_usd; };
-  json::array brackets;
-  double deduction_usd = 0;
-  for (size_t index = 0; index < tiers.size(); ++index) {
-    const MarginTier& tier = tiers[index];
-    if (index > 0) {
-      deduction_usd += to_usd(tier.notional_floor) *
-                       (tier.maintenance_margin_bps - tiers[index - 1].maintenance_margin_bps) / bps_scale;
-    }
-    brackets.push_back({{"bracket", index + 1},
-                        {"initialLeverage", bps_scale / tier.initial_margin_bps},
-                        {"notionalFloor", tier.notional_floor.value / micro_usd_per_usd},
-                        {"notionalCap", get_tier_cap(market, index).value / micro_usd_per_usd},
-                        {"maintMarginRatio", static_cast<double>(tier.maintenance_margin_bps) / bps_scale},
-                        {"cum", deduction_usd}});
-  }
-  return {{"symbol", market.parameters.name}, {"brackets", std::move(brackets)}};
-}
-
-Money find_notional_cap(const Market& market, uint16_t leverage) {
-  Money cap;
-  for (size_t index = 0; index < market.parameters.tiers.size(); ++index) {
-    if (bps_scale / market.parameters.tiers[index].initial_margin_bps >= leverage) cap = get_tier_cap(market, index);
-  }
-  return cap;
 }
 
 }  // namespace tuvalo::gateway

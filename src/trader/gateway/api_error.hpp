@@ -34,6 +34,7 @@ enum class ErrorCode : int16_t {
   would_trigger_immediately = -2021,
   reduce_only = -2022,
   too_many_open_orders = -2025,
+  max_position = -2027,
   invalid_price = -4001,
   invalid_quantity = -4003,
   invalid_client_order_id = -4015,
@@ -43,6 +44,8 @@ enum class ErrorCode : int16_t {
   hedge_mode = -4061,
   duplicate_client_order_id = -4116,
   price_band = -4131,
+  market_not_trading = -4140,
+  market_closed = -4141,
   min_notional = -4164,
   fill_or_kill = -5021,
   post_only = -5022,
@@ -51,6 +54,7 @@ enum class ErrorCode : int16_t {
 struct ApiError {
   ErrorCode code = ErrorCode::unavailable;
   std::string message;
+  json::value data = nullptr;  // Further details, if any.
 };
 
 template <class T = void>
@@ -62,10 +66,13 @@ template <class... Args>
   return tl::unexpected(ApiError{code, fmt::format(format, std::forward<Args>(args)...)});
 }
 
-ApiError make_refusal_error(const protocol::Refusal& refusal);
-ApiError make_admission_error(protocol::AdmissionRefusal reason);
+using Reply = std::function<void(ApiResult<json::value>)>;
 
 json::value describe_error(const ApiError& error);
+unsigned get_http_status(const ApiResult<json::value>& result);
+std::string format_body(const ApiResult<json::value>& result);
 net::HttpResponse make_response(const ApiResult<json::value>& result);
+// Fails unless the request asks for an upgrade.
+[[nodiscard]] ApiResult<> accept_websocket(net::HttpResponder& responder, net::WebSocketHandlers handlers);
 
 }  // namespace tuvalo::gateway

@@ -8,11 +8,18 @@ namespace tuvalo::gateway {
 namespace {
 
 constexpr size_t min_credential_length = 32;
+constexpr const char* known_validators_file = "validators.toml";
+
+void bind_seeds(launch::TomlSchema& schema, std::vector<net::Address>& seeds) {
+  schema.bind_tables("seeds", seeds,
+                     [](launch::TomlSchema& seed, net::Address& address) { seed.require("address", address); });
+}
 
 void bind_config(launch::TomlSchema& schema, Config& config) {
   schema.bind("genesis_file", config.genesis_file);
   schema.bind("chain_id", config.chain_id);
   schema.bind("seed", config.seed);
+  bind_seeds(schema, config.seeds);
   schema.require("key_file", config.key_file);
   schema.bind("passphrase_file", config.passphrase_file);
   schema.require("data_directory", config.data_directory);
@@ -23,8 +30,8 @@ void bind_config(launch::TomlSchema& schema, Config& config) {
 }
 
 Result<> validate_config(const Config& config) {
-  if (!config.genesis_file && !(config.chain_id && config.seed)) {
-    return make_error("expected genesis_file, or both chain_id and seed");
+  if (!config.genesis_file && !(config.chain_id && (config.seed || !config.seeds.empty()))) {
+    return make_error("expected genesis_file, or chain_id with seed or seeds");
   }
   if (!is_loopback_name(config.listen.host)) {
     return make_error("listen is {}, expected a loopback address: the API is not encrypted", to_string(config.listen));
@@ -47,6 +54,23 @@ Result<Config> read_config(const Path& path) {
 
 std::string format_config(Config config) {
   return launch::format_toml([&](launch::TomlSchema& schema) { bind_config(schema, config); });
+}
+
+Result<std::vector<net::Address>> read_seeds(const Config& config) {
+  const Path path = config.data_directory / known_validators_file;
+  std::vector<net::Address> seeds;
+  if (std::error_code error; std::filesystem::exists(path, error)) {
+    TUVALO_TRY(launch::read_toml_file(path, [&](launch::TomlSchema& schema) { bind_seeds(schema, seeds); }));
+  }
+  seeds.insert(seeds.begin(), config.seeds.begin(), config.seeds.end());
+  if (config.seed) seeds.insert(seeds.begin(), *config.seed);
+  return seeds;
+}
+
+Result<> write_known_validators(const Path& data_directory, std::vector<net::Address> addresses) {
+  return launch::replace_text_file(
+      data_directory / known_validators_file,
+      launch::format_toml([&](launch::TomlSchema& schema) { bind_seeds(schema, addresses); }));
 }
 
 Result<Credentials> read_or_create_credentials(const Path& data_directory) {

@@ -11,10 +11,11 @@ namespace tuvalo::gateway {
 using launch::Path;
 
 struct Config {
-  // Either the genesis file, or the chain id and a validator's client address.
+  // Either the genesis file, or the chain id and client addresses of validators.
   std::optional<Path> genesis_file;
   std::optional<protocol::ChainId> chain_id;
   std::optional<net::Address> seed;
+  std::vector<net::Address> seeds{};
 
   Path key_file;
   std::optional<Path> passphrase_file;
@@ -30,6 +31,10 @@ struct Config {
 
 [[nodiscard]] Result<Config> read_config(const Path& path);
 std::string format_config(Config config);
+
+// The configured seeds, and then the validators that the gateway's last run knew.
+[[nodiscard]] Result<std::vector<net::Address>> read_seeds(const Config& config);
+[[nodiscard]] Result<> write_known_validators(const Path& data_directory, std::vector<net::Address> addresses);
 
 struct Credentials {
   std::string api_key;

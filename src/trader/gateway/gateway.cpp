@@ -2,10 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/market_data_service.hpp"
 #include "gateway/page_routes.hpp"
 #include "gateway/request_guard.hpp"
-#include "gateway/routes.hpp"
 #include "gateway/statement_service.hpp"
+#include "gateway/websocket_api.hpp"
 #include "launch/genesis_file.hpp"
 #include "net/system_runtime.hpp"
 #include "wallet/key_file.hpp"
@@ -28,7 +29,7 @@ Result<client::ClientOptions> make_client_options(const Config& config) {
   } else {
     options.verifier = std::make_shared<client::ChainVerifier>(*config.chain_id);
   }
-  if (config.seed) options.seeds.push_back(*config.seed);
+  options.seeds = TUVALO_TRY(read_seeds(config));
   // A trader has one gateway, so frequent probes cost little, and it notices silence before an order does.
   options.timeouts.idle_probe_delay = options.timeouts.unresolved_probe_delay;
   return options;
@@ -45,60 +46,49 @@ Result<std::optional<crypto::ViewerKey>> find_viewer_key(const Config& config, c
   return *key;
 }
 
-// The key of /private/ws?listenKey=K, /private/ws/K or /ws/K.
-std::optional<std::string_view> find_listen_key(const net::HttpRequest& request) {
-  std::string_view path = request.path;
-  if (path.starts_with("/private/")) path.remove_prefix(std::string_view("/private").size());
-  if (path == "/ws") return net::find_parameter(request.query, "listenKey").value_or("");
-  return path.starts_with("/ws/") ? std::optional(path.substr(4)) : std::nullopt;
+// The next start can then do without the configured seeds.
+void store_validators(const Path& data_directory, const client::ChainVerifier& verifier) {
+  const protocol::CommitteePtr committee = verifier.get_latest_committee();
+  std::vector<net::Address> addresses;
+  for (const protocol::ValidatorInfo& validator : committee->get_validators()) {
+    if (const auto address = net::parse_address(validator.addresses.client)) addresses.push_back(*address);
+  }
+  const Result<> written = write_known_validators(data_directory, std::move(addresses));
+  if (!written) spdlog::warn("{}", written.error().message);
 }
 
 class Dispatcher {
  public:
-  Dispatcher(const Options& options, Credentials credentials, Services services, TaskRunner& loop, const Clock& clock)
-      : options_(options), credentials_(std::move(credentials)), services_(services), loop_(loop), clock_(clock) {
-    add_order_routes(routes_);
-    add_query_routes(routes_);
-    add_account_routes(routes_);
-    add_page_routes(routes_);
-  }
+  Dispatcher(const Options& options, const Credentials& credentials, Router& router, StreamHub& streams,
+             const Clock& clock)
+      : options_(options), credentials_(credentials), router_(router), streams_(streams), clock_(clock) {}
 
-  void set_ready() { is_ready_ = true; }
-
-  void handle(const net::HttpRequest& request, const ResponderPtr& responder) {
+  void handle(const net::HttpRequest& request, const ResponderPtr& responder) const {
     if (const ApiResult<> started = dispatch(request, responder); !started) {
       responder->reply(make_response(tl::unexpected(started.error())));
     }
   }
 
  private:
-  ApiResult<> dispatch(const net::HttpRequest& request, const ResponderPtr& responder) {
+  ApiResult<> dispatch(const net::HttpRequest& request, const ResponderPtr& responder) const {
     TUVALO_TRY(check_host_and_origin(request));
-    if (const auto listen_key = find_listen_key(request)) return services_.stream.accept(*listen_key, *responder);
-    const auto route = routes_.find(fmt::format("{} {}", request.method, request.path));
-    if (route == routes_.end()) return serve_page(request, *responder);
+    const Route* route = router_.find_route(fmt::format("{} {}", request.method, request.path));
+    if (route == nullptr) return serve_other_path(request, *responder);
 
-    const Access access = route->second.access;
+    const Access access = route->access;
     if (access != Access::open) TUVALO_TRY(check_api_key(request, credentials_));
     if (access == Access::signature) TUVALO_TRY(check_signature(request, credentials_));
     Parameters parameters = TUVALO_TRY(Parameters::parse_request(request));
     if (access == Access::signature) TUVALO_TRY(check_timestamp(parameters, clock_.get_wall_time_ms()));
-    if (!is_ready_) return make_api_error(ErrorCode::unavailable, "The gateway is connecting and catching up.");
-
-    loop_.post([this, &handler = route->second.handler, parameters = std::move(parameters), responder] {
-      const Reply reply = [responder](const ApiResult<json::value>& result) {
-        responder->reply(make_response(result));
-      };
-      if (const ApiResult<> started = handler(services_, parameters, reply); !started)
-        reply(tl::unexpected(started.error()));
-    });
+    router_.start(*route, std::move(parameters),
+                  [responder](const ApiResult<json::value>& result) { responder->reply(make_response(result)); });
     return {};
   }
 
-  ApiResult<> serve_page(const net::HttpRequest& request, net::HttpResponder& responder) const {
-    if (responder.is_websocket_upgrade()) {
-      return make_api_error(ErrorCode::unsupported,
-                            "The book is private: the only stream is /private/ws?listenKey=KEY.");
+  ApiResult<> serve_other_path(const net::HttpRequest& request, net::HttpResponder& responder) const {
+    if (const auto stream = parse_stream_request(request)) return streams_.accept(*stream, responder);
+    if (request.path == websocket_api_path) {
+      return accept_websocket(responder, make_websocket_api_handlers(router_, credentials_, clock_));
     }
     std::optional<net::HttpResponse> page;
     if (request.method == "GET" && options_.find_page) page = options_.find_page(request.path);
@@ -111,12 +101,10 @@ class Dispatcher {
   }
 
   const Options& options_;
-  Credentials credentials_;
-  Services services_;
-  TaskRunner& loop_;
+  const Credentials& credentials_;
+  Router& router_;
+  StreamHub& streams_;
   const Clock& clock_;
-  Routes routes_;
-  std::atomic<bool> is_ready_ = false;
 };
 
 net::HttpServerOptions make_server_options(const Config& config) {
@@ -151,15 +139,20 @@ Result<> run_gateway(const Config& config, const Options& options) {
   net::SystemRuntime runtime;
   const Clock& clock = runtime.get_clock();
   net::Loop& loop = runtime.create_loop("account", net::Priority::latency_critical);
-  UserStream stream(credentials.api_secret, runtime.create_loop("stream", net::Priority::normal), clock);
+  net::Loop& query_loop = runtime.create_loop("query", net::Priority::normal);
+  const JournalEnvironment disk{storage::get_posix_file_system(), runtime.create_loop("sync", net::Priority::normal),
+                                runtime.create_loop("compaction", net::Priority::background)};
+  StreamHub streams(credentials.api_secret, runtime.create_loop("stream", net::Priority::normal), clock);
+  MarketDataService market_data(disk, query_loop, clock, streams);
   StatementService statement(runtime.create_loop("statement", net::Priority::normal),
                              client_options.verifier->get_chain_id(), config.observer_url, viewer_key);
 
   Result<> result;
-  std::optional<Dispatcher> dispatcher;
+  std::optional<Router> router;
   std::unique_ptr<net::HttpServer> server;
   const auto on_ready = [&] {
-    dispatcher->set_ready();
+    store_validators(config.data_directory, *client_options.verifier);
+    router->set_ready();
     spdlog::info("the gateway listens on {}", to_string(server->get_address()));
     if (options.on_ready) options.on_ready(server->get_address(), credentials);
   };
@@ -167,17 +160,21 @@ Result<> run_gateway(const Config& config, const Options& options) {
     result = tl::unexpected(error);
     shutdown.request_shutdown();
   };
-  AccountService account(
-      {loop, runtime.create_loop("journal", net::Priority::normal), clock, stream, on_ready, on_failure},
-      config.request_timeout);
-  dispatcher.emplace(options, credentials, Services{account, stream, statement, identity}, loop, clock);
+  const auto on_markets = [&](const MarketsPtr& markets) {
+    query_loop.post([&market_data, markets] { market_data.on_markets(markets); });
+  };
+  AccountService account({loop, disk, clock, streams, on_markets, on_ready, on_failure}, config.request_timeout);
+  router.emplace(Services{account, streams, statement, identity, query_loop, market_data}, loop);
   server = TUVALO_TRY(net::start_http_server(
       make_server_options(config),
-      [&](const net::HttpRequest& request, const ResponderPtr& responder) { dispatcher->handle(request, responder); }));
-  TUVALO_TRY(account.start(config.data_directory / "journal", client_options, signer.key, signer.account));
-  shutdown.wait();
+      std::bind_front(&Dispatcher::handle, Dispatcher(options, credentials, *router, streams, clock))));
+  const Result<> started = market_data.start(config.data_directory / "markets").and_then([&] {
+    return account.start(config.data_directory / "journal", client_options, signer.key, signer.account);
+  });
+  if (started) shutdown.wait();
   runtime.stop();
-  return result;
+  server.reset();
+  return started ? result : started;
 }
 
 }  // namespace tuvalo::gateway

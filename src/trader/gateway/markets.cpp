@@ -54,8 +54,8 @@ const Market& Markets::get_market(protocol::MarketId id) const {
   return id < markets_.size() ? markets_[id] : placeholder;
 }
 
-ApiResult<const Market*> Markets::require_symbol(const Parameters& parameters) const {
-  const auto found = ids_by_symbol_.find(boost::to_upper_copy(std::string(TUVALO_TRY(parameters.get_text("symbol")))));
+ApiResult<const Market*> Markets::require_symbol(const Parameters& parameters, std::string_view name) const {
+  const auto found = ids_by_symbol_.find(boost::to_upper_copy(std::string(TUVALO_TRY(parameters.get_text(name)))));
   if (found == ids_by_symbol_.end()) return make_api_error(ErrorCode::invalid_symbol, "Invalid symbol.");
   return &markets_[found->second];
 }

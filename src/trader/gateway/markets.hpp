@@ -23,8 +23,9 @@ class Markets {
   // A market that was listed since the last refresh gets a placeholder, in ticks and lots.
   const Market& get_market(protocol::MarketId id) const;
 
-  // Both read the parameter `symbol`. The second returns null if it is absent.
-  [[nodiscard]] ApiResult<const Market*> require_symbol(const Parameters& parameters) const;
+  // Both read a parameter that holds a symbol. The second returns null if `symbol` is absent.
+  [[nodiscard]] ApiResult<const Market*> require_symbol(const Parameters& parameters,
+                                                        std::string_view name = "symbol") const;
   [[nodiscard]] ApiResult<const Market*> find_symbol(const Parameters& parameters) const;
 
  private:

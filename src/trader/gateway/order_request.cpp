@@ -20,15 +20,31 @@ ApiResult<> check_unsupported(const Parameters& parameters) {
   for (const char* name : {"callbackRate", "activationPrice", "activatePrice", "goodTillDate", "icebergQty"}) {
     if (parameters.find(name)) return make_api_error(ErrorCode::unsupported, "Parameter '{}' is not supported.", name);
   }
-  if (TUVALO_TRY(parameters.get_flag("closePosition"))) {
-    return make_api_error(ErrorCode::unsupported, "closePosition is not supported; send a quantity with reduceOnly.");
-  }
   if (!is_equal_ignoring_case(parameters.find("positionSide").value_or("BOTH"), "BOTH")) {
     return make_api_error(ErrorCode::hedge_mode, "positionSide must be BOTH: there is no hedge mode.");
   }
   TUVALO_TRY(parameters.get_choice<bool>("priceMatch", {{"NONE", true}}, true));
-  TUVALO_TRY(parameters.get_choice<bool>("selfTradePreventionMode", {{"EXPIRE_MAKER", true}, {"NONE", true}}, true));
+  TUVALO_TRY(parameters.get_choice<bool>("selfTradePreventionMode", {{"EXPIRE_MAKER", true}}, true));
   return {};
+}
+
+ApiResult<> check_trigger_parameters(const Parameters& parameters) {
+  TUVALO_TRY(parameters.get_choice<bool>("algoType", {{"CONDITIONAL", true}}, true));
+  TUVALO_TRY(parameters.get_choice<bool>("workingType", {{"MARK_PRICE", true}}, true));
+  if (!TUVALO_TRY(parameters.get_flag("priceProtect"))) return {};
+  return make_api_error(ErrorCode::unsupported, "priceProtect is not supported: there is no public last price.");
+}
+
+ApiResult<> parse_size_and_reduce_only(const Parameters& parameters, const Market& market, PlaceOrder& order) {
+  if (!TUVALO_TRY(parameters.get_flag("closePosition"))) {
+    order.size = TUVALO_TRY(parse_quantity(parameters, market));
+    order.reduce_only = TUVALO_TRY(parameters.get_flag("reduceOnly"));
+    return {};
+  }
+  order.reduce_only = true;
+  if (order.type == OrderType::market && order.trigger != TriggerType::none && !parameters.find("quantity")) return {};
+  return make_api_error(ErrorCode::invalid_parameter,
+                        "closePosition needs STOP_MARKET or TAKE_PROFIT_MARKET, and no 'quantity'.");
 }
 
 ApiResult<std::string> parse_name(const Parameters& parameters) {
@@ -58,6 +74,10 @@ ApiResult<Side> parse_side(const Parameters& parameters) {
   return parameters.get_choice<Side>("side", {{"BUY", Side::buy}, {"SELL", Side::sell}});
 }
 
+ApiResult<bool> parse_awaits_outcome(const Parameters& parameters, bool fallback) {
+  return parameters.get_choice<bool>("newOrderRespType", {{"ACK", false}, {"RESULT", true}}, fallback);
+}
+
 ApiResult<OrderRequest> parse_order_request(const Parameters& parameters, const Markets& markets) {
   TUVALO_TRY(check_unsupported(parameters));
   const Market& market = *TUVALO_TRY(markets.require_symbol(parameters));
@@ -71,8 +91,8 @@ ApiResult<OrderRequest> parse_order_request(const Parameters& parameters, const 
                                            {"TAKE_PROFIT_MARKET", {OrderType::market, TriggerType::take_profit}}}));
   PlaceOrder order{.market = market.id, .type = type, .trigger = trigger};
   order.side = TUVALO_TRY(parse_side(parameters));
-  order.size = TUVALO_TRY(parse_quantity(parameters, market));
-  order.reduce_only = TUVALO_TRY(parameters.get_flag("reduceOnly"));
+  if (trigger != TriggerType::none) TUVALO_TRY(check_trigger_parameters(parameters));
+  TUVALO_TRY(parse_size_and_reduce_only(parameters, market, order));
   order.time_in_force = TUVALO_TRY(parameters.get_choice<TimeInForce>("timeInForce",
                                                                       {{"GTC", TimeInForce::gtc},
                                                                        {"IOC", TimeInForce::ioc},
@@ -90,8 +110,7 @@ ApiResult<OrderRequest> parse_order_request(const Parameters& parameters, const 
   if (trigger == TriggerType::none && parameters.find(trigger_name)) {
     return make_api_error(ErrorCode::invalid_parameter, "This order type takes no '{}'.", trigger_name);
   }
-  const bool awaits_outcome =
-      TUVALO_TRY(parameters.get_choice<bool>("newOrderRespType", {{"ACK", false}, {"RESULT", true}}, false));
+  const bool awaits_outcome = TUVALO_TRY(parse_awaits_outcome(parameters, false));
   return OrderRequest{order, TUVALO_TRY(parse_name(parameters)), awaits_outcome};
 }
 

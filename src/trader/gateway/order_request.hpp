@@ -18,5 +18,7 @@ struct OrderRequest {
                                                      const Market& market);
 [[nodiscard]] ApiResult<protocol::Size> parse_quantity(const Parameters& parameters, const Market& market);
 [[nodiscard]] ApiResult<protocol::Side> parse_side(const Parameters& parameters);
+// Reads newOrderRespType: false for ACK, and true for RESULT.
+[[nodiscard]] ApiResult<bool> parse_awaits_outcome(const Parameters& parameters, bool fallback);
 
 }  // namespace tuvalo::gateway

@@ -4,7 +4,6 @@
 namespace tuvalo::gateway {
 namespace {
 
-using protocol::ClientOrderId;
 using Describe = json::object (*)(const Order&, const Market&);
 
 constexpr size_t max_batch_size = 200;
@@ -13,84 +12,228 @@ tl::unexpected<ApiError> make_drop_error() {
   return make_api_error(ErrorCode::unavailable, "The action was dropped: it had no effect and never will.");
 }
 
-ApiResult<json::value> describe_by_id(const AccountService& account, ClientOrderId id, Describe describe) {
+ApiResult<json::value> describe_by_id(const AccountService& account, LocalOrderId id, Describe describe) {
   const Order* order = account.get_store().find_order(id);
   if (order == nullptr) return make_api_error(ErrorCode::no_such_order, "Order does not exist.");
   if (order->status == OrderStatus::unknown) {
-    return make_api_error(ErrorCode::outcome_unknown, "The order has ended, but its updates are no longer available.");
+    return make_api_error(
+        ErrorCode::outcome_unknown,
+        "Execution status unknown: the order's updates are no longer available. The statement has its fills.");
   }
   return describe(*order, account.get_markets()->get_market(order->terms.market));
 }
 
 // `missing_code` is the error for an order that the gateway does not know.
-ApiResult<const Order*> find_order(const AccountService& account, const Parameters& parameters,
-                                   ErrorCode missing_code) {
+ApiResult<const Order*> find_order(AccountService& account, const Parameters& parameters, ErrorCode missing_code) {
   const Market* market = TUVALO_TRY(account.get_markets()->find_symbol(parameters));
   const char* id_name = parameters.find("algoId") ? "algoId" : "orderId";
-  const std::optional<std::string_view> name = parameters.find_any({"origClientOrderId", "clientAlgoId"});
   const OrderStore& store = account.get_store();
-  const Order* order = name && !parameters.find(id_name)
-                           ? store.find_order_by_name(std::string(*name))
-                           : store.find_order(TUVALO_TRY(parameters.get_integer(id_name)));
+  const Order* order = nullptr;
+  if (const auto name = parameters.find_any({"origClientOrderId", "clientAlgoId"}); name && !parameters.find(id_name)) {
+    order = account.resolve_order_name(std::string(*name));
+  } else {
+    const uint64_t id = TUVALO_TRY(parameters.get_integer(id_name));
+    order = store.find_order(id);
+    if (order == nullptr) order = store.find_order_by_chain_id(id);
+    if (order == nullptr && store.is_skipped_id(id)) {
+      return make_api_error(ErrorCode::outcome_unknown,
+                            "The journal has no record of order {} from before a restart. Use its client order id.",
+                            id);
+    }
+  }
   if (order != nullptr && (market == nullptr || market->id == order->terms.market)) return order;
   return make_api_error(missing_code, "Order does not exist.");
 }
 
-ApiResult<> place_order(AccountService& account, const Parameters& parameters, Describe describe, const Reply& reply) {
-  OrderRequest request = TUVALO_TRY(parse_order_request(parameters, *account.get_markets()));
-  const ClientOrderId id = request.order.client_order_id = account.get_store().get_next_order_id();
-  if (request.name.empty()) request.name = fmt::format("order_{}", id);
-  // Refusing every name that may have had an effect makes a retry safe after a timeout or a restart.
-  const Order* earlier = account.get_store().find_order_by_name(request.name);
-  if (earlier != nullptr && earlier->status != OrderStatus::rejected && earlier->status != OrderStatus::dropped) {
-    return make_api_error(ErrorCode::duplicate_client_order_id, "ClientOrderId is duplicated: order {} has it.",
-                          earlier->get_id());
+// Refusing every name that has had an effect makes a retry safe after a timeout or a restart. A bot takes that refusal
+// as proof that the earlier order exists, so it waits for that order's outcome.
+void refuse_duplicate(AccountService& account, LocalOrderId earlier_id, const Reply& reply) {
+  account.wait_for_outcome(earlier_id, [=, &account](const ApiResult<>& settled) {
+    if (!settled) return reply(tl::unexpected(settled.error()));
+    const Order* earlier = account.get_store().find_order(earlier_id);
+    if (earlier != nullptr && earlier->had_no_effect()) {
+      return reply(make_api_error(
+          ErrorCode::unavailable,
+          "The earlier order with this client order id had no effect: {}. Nothing was sent; send it again.",
+          earlier->reason));
+    }
+    reply(make_api_error(ErrorCode::duplicate_client_order_id, "ClientOrderId is duplicated: order {} has it.",
+                         earlier_id));
+  });
+}
+
+// An acknowledgement of such an order would hide a refusal that the gateway can foresee.
+bool is_refusal_likely(const protocol::PlaceOrder& order, const protocol::MarketStatus& status) {
+  if (status.state != protocol::MarketState::trading || status.is_mark_stale) return true;
+  if (order.trigger == protocol::TriggerType::none) return false;
+  const bool fires_on_rise = (order.side == protocol::Side::buy) == (order.trigger == protocol::TriggerType::stop);
+  return fires_on_rise ? status.oracle_price >= order.trigger_price : status.oracle_price <= order.trigger_price;
+}
+
+ApiResult<> submit_order(AccountService& account, OrderRequest request, Describe describe, const Reply& reply) {
+  protocol::PlaceOrder& order = request.order;
+  const LocalOrderId id = account.get_store().get_next_order_id();
+  if (request.name.empty()) {
+    order.client_order_id = id;
+    request.name = fmt::format("order_{}", id);
+  } else if (const Order* earlier = account.resolve_order_name(request.name);
+             earlier != nullptr && !earlier->had_no_effect()) {
+    refuse_duplicate(account, earlier->id, reply);
+    return {};
+  } else {
+    order.client_order_id = derive_chain_order_id(request.name);
   }
-  return account.submit(request.order, std::move(request.name), request.awaits_outcome,
+  const bool awaits_outcome =
+      request.awaits_outcome || is_refusal_likely(order, account.get_markets()->get_market(order.market).status);
+  return account.submit({order, order.market, awaits_outcome, std::move(request.name)},
                         [&account, id, describe, reply](const ApiResult<Progress>& progress) {
                           reply(progress ? describe_by_id(account, id, describe) : tl::unexpected(progress.error()));
                         });
 }
 
-// Submits `action`, which changes order `id`, and replies with that order.
-ApiResult<> change_order(AccountService& account, const protocol::TradingAction& action, ClientOrderId id,
-                         Describe describe, ErrorCode missing_code, const Reply& reply) {
-  return account.submit(action, "", true, [=, &account](ApiResult<Progress> progress) {
-    if (!progress && progress.error().code == ErrorCode::no_such_order) progress.error().code = missing_code;
-    if (!progress) return reply(tl::unexpected(progress.error()));
-    reply(*progress == Progress::dropped ? make_drop_error() : describe_by_id(account, id, describe));
+ApiResult<> place_order(AccountService& account, const Parameters& parameters, Describe describe, const Reply& reply) {
+  const OrderRequest request = TUVALO_TRY(parse_order_request(parameters, *account.get_markets()));
+  if (describe == describe_algo_order && request.order.trigger == protocol::TriggerType::none) {
+    return make_api_error(ErrorCode::invalid_order_type, "An algo order needs a stop or take-profit type.");
+  }
+  const uint64_t failure_count = account.get_pending_settings().get_failure_count(request.order);
+  const auto start = [=, &account]() -> ApiResult<> {
+    if (account.get_pending_settings().get_failure_count(request.order) == failure_count) {
+      return submit_order(account, request, describe, reply);
+    }
+    return make_api_error(ErrorCode::order_rejected,
+                          "The change of leverage or margin type before the order failed. Nothing was sent.");
+  };
+  account.enqueue({start, reply, [&account, order = request.order] { return account.is_ready_for(order); }});
+  return {};
+}
+
+// A cancel or a modify.
+struct OrderChangeRequest {
+  Submission submission;
+  LocalOrderId id = 0;
+  Describe describe = nullptr;
+};
+
+// The order as it will be if nothing precedes the change.
+ApiResult<json::value> describe_preconfirmed_change(const AccountService& account, const OrderChangeRequest& request) {
+  const Order* current = account.get_store().find_order(request.id);
+  if (current == nullptr || current->has_ended()) return describe_by_id(account, request.id, request.describe);
+  Order order = *current;
+  const auto* amend = std::get_if<protocol::AmendOrder>(&request.submission.action);
+  const bool is_cancel = amend == nullptr || *amend->total_size <= order.filled_size;
+  if (!is_cancel) {
+    order.terms.price = *amend->price;
+    order.terms.size = *amend->total_size;
+  }
+  json::object object = request.describe(order, account.get_markets()->get_market(order.terms.market));
+  object["stage"] = "preconfirmed";
+  if (is_cancel) object[object.contains("status") ? "status" : "algoStatus"] = "PENDING_CANCEL";
+  return object;
+}
+
+// A cancel that overtakes its order is refused, and yet it ends that order.
+void answer_refused_cancel(AccountService& account, const OrderChangeRequest& request, const ApiError& error,
+                           const Reply& reply) {
+  account.wait_for_outcome(request.id, [=, &account](const ApiResult<>& settled) {
+    if (!settled) return reply(tl::unexpected(settled.error()));
+    const Order* order = account.get_store().find_order(request.id);
+    if (order != nullptr && order->reason == get_name(protocol::TradingRefusal::cancelled_before_arrival)) {
+      return reply(describe_by_id(account, request.id, request.describe));
+    }
+    if (order != nullptr && !order->has_ended()) return reply(make_drop_error());
+    reply(tl::unexpected(ApiError{ErrorCode::cancel_rejected, error.message}));
   });
 }
 
-ApiResult<> cancel_order(AccountService& account, const Parameters& parameters, Describe describe, const Reply& reply) {
-  const Order& order = *TUVALO_TRY(find_order(account, parameters, ErrorCode::cancel_rejected));
-  if (order.has_ended())
-    return make_api_error(ErrorCode::cancel_rejected, "The order has ended: {}.", get_name(order.status));
-  return change_order(account, protocol::CancelOrder{order.get_id(), order.terms.market}, order.get_id(), describe,
-                      ErrorCode::cancel_rejected, reply);
+ApiResult<> change_order(AccountService& account, const OrderChangeRequest& request, const Reply& reply) {
+  return account.submit(request.submission, [=, &account](const ApiResult<Progress>& progress) {
+    if (progress == Progress::executed) return reply(describe_by_id(account, request.id, request.describe));
+    if (progress == Progress::preconfirmed) return reply(describe_preconfirmed_change(account, request));
+    if (progress) return reply(make_drop_error());
+    if (progress.error().code == ErrorCode::no_such_order &&
+        std::holds_alternative<protocol::CancelOrder>(request.submission.action)) {
+      return answer_refused_cancel(account, request, progress.error(), reply);
+    }
+    reply(tl::unexpected(progress.error()));
+  });
 }
 
-ApiResult<> modify_order(AccountService& account, const Parameters& parameters, Describe describe, const Reply& reply) {
-  const Order& order = *TUVALO_TRY(find_order(account, parameters, ErrorCode::no_such_order));
-  if (order.has_ended())
-    return make_api_error(ErrorCode::no_such_order, "The order has ended: {}.", get_name(order.status));
+// Fails for an order that is known to have ended.
+ApiResult<const Order*> find_open_order(AccountService& account, const Parameters& parameters, ErrorCode missing_code) {
+  const Order* order = TUVALO_TRY(find_order(account, parameters, missing_code));
+  if (!order->has_ended() || order->status == OrderStatus::unknown) return order;
+  return make_api_error(missing_code, "The order has ended: {}.", get_name(order->status));
+}
+
+ApiResult<> submit_cancel(AccountService& account, const Parameters& parameters, Describe describe,
+                          const Reply& reply) {
+  const Order& order = *TUVALO_TRY(find_open_order(account, parameters, ErrorCode::cancel_rejected));
+  const protocol::CancelOrder cancel{order.terms.client_order_id, order.terms.market};
+  const bool awaits_outcome = TUVALO_TRY(parse_awaits_outcome(parameters, true));
+  return change_order(account, {{cancel, cancel.market, awaits_outcome}, order.id, describe}, reply);
+}
+
+// Only a cancel whose order may still be in the queue waits there.
+ApiResult<> cancel_order(AccountService& account, const Parameters& parameters, Describe describe, const Reply& reply) {
+  if (find_open_order(account, parameters, ErrorCode::cancel_rejected))
+    return submit_cancel(account, parameters, describe, reply);
+  account.enqueue({[=, &account] { return submit_cancel(account, parameters, describe, reply); }, reply});
+  return {};
+}
+
+ApiResult<> submit_modify(AccountService& account, const Parameters& parameters, Describe describe,
+                          const Reply& reply) {
+  const Order& order = *TUVALO_TRY(find_open_order(account, parameters, ErrorCode::no_such_order));
+  if (order.awaits_trigger())
+    return make_api_error(ErrorCode::unsupported, "A trigger order cannot be modified before it fires.");
   if (parameters.find("side") && TUVALO_TRY(parse_side(parameters)) != order.terms.side) {
     return make_api_error(ErrorCode::invalid_parameter, "An order's side cannot change.");
   }
+  if (TUVALO_TRY(parameters.get_flag("reduceOnly")) && !order.terms.reduce_only) {
+    return make_api_error(ErrorCode::invalid_parameter, "An order cannot become reduce-only.");
+  }
+  TUVALO_TRY(parameters.get_choice<bool>("priceMatch", {{"NONE", true}}, true));
   const Market& market = account.get_markets()->get_market(order.terms.market);
-  const protocol::Price price = TUVALO_TRY(parse_price(parameters, "price", market));
-  const protocol::Size remaining_size = TUVALO_TRY(parse_quantity(parameters, market)) - order.filled_size;
-  if (remaining_size.value <= 0) return make_api_error(ErrorCode::invalid_quantity, "The quantity has filled already.");
-  return change_order(account, protocol::ModifyOrder{order.get_id(), market.id, price, remaining_size}, order.get_id(),
-                      describe, ErrorCode::no_such_order, reply);
+  protocol::AmendOrder amend{order.terms.client_order_id, order.terms.market};
+  amend.price = TUVALO_TRY(parse_price(parameters, "price", market));
+  amend.total_size = TUVALO_TRY(parse_quantity(parameters, market));
+  const bool awaits_outcome = TUVALO_TRY(parse_awaits_outcome(parameters, true));
+  return change_order(account, {{amend, amend.market, awaits_outcome}, order.id, describe}, reply);
+}
+
+ApiResult<> modify_order(AccountService& account, const Parameters& parameters, Describe describe, const Reply& reply) {
+  account.enqueue({[=, &account] { return submit_modify(account, parameters, describe, reply); }, reply});
+  return {};
 }
 
 ApiResult<> get_order(AccountService& account, const Parameters& parameters, Describe describe, const Reply& reply) {
-  const ClientOrderId id = TUVALO_TRY(find_order(account, parameters, ErrorCode::no_such_order))->get_id();
-  account.wait_for_outcome(id, [=, &account](const ApiResult<>& settled) {
-    reply(settled ? describe_by_id(account, id, describe) : tl::unexpected(settled.error()));
-  });
+  const auto start = [=, &account]() -> ApiResult<> {
+    const LocalOrderId id = TUVALO_TRY(find_order(account, parameters, ErrorCode::no_such_order))->id;
+    account.wait_for_outcome(id, [=, &account](const ApiResult<>& settled) {
+      reply(settled ? describe_by_id(account, id, describe) : tl::unexpected(settled.error()));
+    });
+    return {};
+  };
+  // The order may still be in the queue.
+  account.enqueue({start, reply});
   return {};
+}
+
+ApiResult<json::value> get_open_order(Services& services, const Parameters& parameters) {
+  const Order* order = TUVALO_TRY(find_open_order(services.account, parameters, ErrorCode::no_such_order));
+  return describe_by_id(services.account, order->id, describe_order);
+}
+
+ApiResult<json::value> test_order(Services& services, const Parameters& parameters) {
+  TUVALO_TRY(parse_order_request(parameters, *services.account.get_markets()));
+  return json::object();
+}
+
+json::object describe_algo_cancel(const Order& order, const Market& market) {
+  json::object object = describe_algo_order(order, market);
+  object.insert({{"code", "200"}, {"msg", "success"}});
+  return object;
 }
 
 using OrderHandler = ApiResult<> (*)(AccountService&, const Parameters&, Describe, const Reply&);
@@ -101,18 +244,33 @@ Route make_order_route(OrderHandler handler, Describe describe) {
           }};
 }
 
-// Replies with one order or error per element, in their order.
-void run_batch(AccountService& account, const json::array& elements, OrderHandler handler, const Reply& reply) {
+// Clients read every error inside a batch as a rejection, so one unknown outcome makes the whole reply an error.
+ApiResult<json::value> make_batch_result(json::array results, size_t unknown_count) {
+  if (unknown_count == 0) return results;
+  ApiError error{ErrorCode::outcome_unknown,
+                 fmt::format("Execution status unknown for {} of the batch's {} elements; 'data' has each result.",
+                             unknown_count, results.size())};
+  error.data = std::move(results);
+  return tl::unexpected(std::move(error));
+}
+
+// Replies with one order or error per element, in their order. The request's newOrderRespType overrides the elements'.
+void run_batch(AccountService& account, const Parameters& request, json::array elements, OrderHandler handler,
+               const Reply& reply) {
   struct Batch {
     json::array results;
-    size_t missing_count;
+    size_t missing_count = 0;
+    size_t unknown_count = 0;
   };
   const auto batch = std::make_shared<Batch>(Batch{json::array(elements.size()), elements.size()});
+  const std::optional<std::string_view> response_type = request.find("newOrderRespType");
   for (size_t index = 0; index < elements.size(); ++index) {
     const Reply store_result = [batch, index, reply](ApiResult<json::value> result) {
+      if (!result && result.error().code == ErrorCode::outcome_unknown) ++batch->unknown_count;
       batch->results[index] = result ? std::move(*result) : describe_error(result.error());
-      if (--batch->missing_count == 0) reply(std::move(batch->results));
+      if (--batch->missing_count == 0) reply(make_batch_result(std::move(batch->results), batch->unknown_count));
     };
+    if (response_type && elements[index].is_object()) elements[index].get_object()["newOrderRespType"] = *response_type;
     const ApiResult<> started = Parameters::parse_object(elements[index]).and_then([&](const Parameters& parameters) {
       return handler(account, parameters, describe_order, store_result);
     });
@@ -122,8 +280,8 @@ void run_batch(AccountService& account, const json::array& elements, OrderHandle
 
 Route make_batch_route(OrderHandler handler) {
   return {Access::signature, [=](Services& services, const Parameters& parameters, const Reply& reply) -> ApiResult<> {
-            run_batch(services.account, TUVALO_TRY(parameters.get_array("batchOrders", max_batch_size)), handler,
-                      reply);
+            run_batch(services.account, parameters, TUVALO_TRY(parameters.get_array("batchOrders", max_batch_size)),
+                      handler, reply);
             return {};
           }};
 }
@@ -137,26 +295,28 @@ ApiResult<> cancel_batch(Services& services, const Parameters& parameters, const
     elements.push_back(
         json::object{{"symbol", market.parameters.name}, {has_names ? "origClientOrderId" : "orderId", id}});
   }
-  run_batch(services.account, elements, cancel_order, reply);
+  run_batch(services.account, parameters, std::move(elements), cancel_order, reply);
   return {};
 }
 
 Route make_cancel_all_route(protocol::CancelScope scope) {
   return {Access::signature, [=](Services& services, const Parameters& parameters, const Reply& reply) -> ApiResult<> {
             const Market& market = *TUVALO_TRY(services.account.get_markets()->require_symbol(parameters));
-            return execute_action(services.account, protocol::CancelAll{market.id, scope},
+            return execute_action(services.account, market.id, protocol::CancelAll{market.id, scope},
                                   {{"code", 200}, {"msg", "The operation of cancel all open order is done."}}, reply);
           }};
 }
 
 }  // namespace
 
-ApiResult<> execute_action(AccountService& account, const protocol::TradingAction& action, json::value success,
-                           const Reply& reply) {
-  return account.submit(action, "", true, [success = std::move(success), reply](const ApiResult<Progress>& progress) {
+ApiResult<> execute_action(AccountService& account, protocol::MarketId market, const protocol::TradingAction& action,
+                           json::value success, const Reply& reply) {
+  const auto on_progress = [success = std::move(success), reply](const ApiResult<Progress>& progress) {
     if (!progress) return reply(tl::unexpected(progress.error()));
     reply(*progress == Progress::dropped ? make_drop_error() : ApiResult<json::value>(success));
-  });
+  };
+  account.enqueue({[=, &account] { return account.submit({action, market}, on_progress); }, reply});
+  return {};
 }
 
 void add_order_routes(Routes& routes) {
@@ -165,13 +325,15 @@ void add_order_routes(Routes& routes) {
       {"PUT /fapi/v1/order", make_order_route(modify_order, describe_order)},
       {"GET /fapi/v1/order", make_order_route(get_order, describe_order)},
       {"DELETE /fapi/v1/order", make_order_route(cancel_order, describe_order)},
+      {"GET /fapi/v1/openOrder", {Access::signature, make_query_handler(get_open_order)}},
+      {"POST /fapi/v1/order/test", {Access::signature, make_query_handler(test_order)}},
       {"POST /fapi/v1/batchOrders", make_batch_route(place_order)},
       {"PUT /fapi/v1/batchOrders", make_batch_route(modify_order)},
       {"DELETE /fapi/v1/batchOrders", {Access::signature, cancel_batch}},
       {"DELETE /fapi/v1/allOpenOrders", make_cancel_all_route(protocol::CancelScope::resting)},
       {"POST /fapi/v1/algoOrder", make_order_route(place_order, describe_algo_order)},
       {"GET /fapi/v1/algoOrder", make_order_route(get_order, describe_algo_order)},
-      {"DELETE /fapi/v1/algoOrder", make_order_route(cancel_order, describe_algo_order)},
+      {"DELETE /fapi/v1/algoOrder", make_order_route(cancel_order, describe_algo_cancel)},
       {"DELETE /fapi/v1/algoOpenOrders", make_cancel_all_route(protocol::CancelScope::triggers)},
   });
 }

@@ -1,5 +1,6 @@
 #include "gateway/order_store.hpp"
 
+#include "exchange/limits.hpp"
 #include "util/overloaded.hpp"
 
 namespace tuvalo::gateway {
@@ -7,23 +8,56 @@ namespace {
 
 using namespace protocol;
 
-std::optional<PlaceOrder> find_placed_order(const crypto::SignedAction& signed_action) {
-  const std::optional<Action> action = decode_action(signed_action.action);
-  const auto* account_action = action ? std::get_if<AccountAction>(&action->body) : nullptr;
-  const auto* trading = account_action != nullptr ? std::get_if<TradingAction>(&account_action->operation) : nullptr;
-  const auto* order = std::get_if<PlaceOrder>(trading);
-  return order != nullptr ? std::optional(*order) : std::nullopt;
-}
+// A checkpoint of format 1 has no version, and starts with a boolean.
+constexpr uint8_t checkpoint_format_version = 2;
 
 // For an order that another client of the account placed.
 std::string make_external_name(ClientOrderId id) { return fmt::format("external_{}", id); }
 
 bool is_requested(CancelReason reason) {
   return reason == CancelReason::requested || reason == CancelReason::cancel_all ||
-         reason == CancelReason::dead_man_switch;
+         reason == CancelReason::dead_man_switch || reason == CancelReason::total_size_filled;
+}
+
+OrderStatus get_refused_status(const Refusal& refusal) {
+  if (refusal == Refusal(TradingRefusal::cancelled_before_arrival)) return OrderStatus::cancelled;
+  // The chain has accepted an order of this name, of which the gateway knows nothing.
+  return refusal == Refusal(TradingRefusal::duplicate_client_order_id) ? OrderStatus::unknown : OrderStatus::rejected;
+}
+
+// Binance's names for the orders with which the exchange closes a position.
+std::string make_forced_name(const Trade& trade) {
+  if (trade.fill.type == FillType::auto_deleverage) return "adl_autoclose";
+  return fmt::format("{}autoclose-{}", trade.fill.type == FillType::settlement ? "settlement_" : "", trade.id);
+}
+
+std::optional<ClientOrderId> find_changed_order_id(const crypto::SignedAction& signed_action) {
+  const std::optional<TradingAction> action = decode_trading_action(signed_action);
+  if (!action) return std::nullopt;
+  if (const auto* cancel = std::get_if<CancelOrder>(&*action)) return cancel->client_order_id;
+  if (const auto* amend = std::get_if<AmendOrder>(&*action)) return amend->client_order_id;
+  return std::nullopt;
+}
+
+template <class Index>
+void erase_entry(Index& index, const typename Index::key_type& key, LocalOrderId id) {
+  if (const auto found = index.find(key); found != index.end() && found->second == id) index.erase(found);
 }
 
 }  // namespace
+
+// The range from 2^62 to 2^63 is above all local ids, which unnamed orders use on the chain.
+ClientOrderId derive_chain_order_id(std::string_view name) {
+  const crypto::Hash hash = crypto::compute_tagged_hash("tuvalo/gateway-order-name", to_bytes(name));
+  return (Decoder(hash).read<uint64_t>() >> 2) | (uint64_t{1} << 62);
+}
+
+std::optional<TradingAction> decode_trading_action(const crypto::SignedAction& signed_action) {
+  const std::optional<Action> action = decode_action(signed_action.action);
+  const auto* account_action = action ? std::get_if<AccountAction>(&action->body) : nullptr;
+  const auto* trading = account_action != nullptr ? std::get_if<TradingAction>(&account_action->operation) : nullptr;
+  return trading != nullptr ? std::optional(*trading) : std::nullopt;
+}
 
 void OrderStore::apply(const Record& record, std::vector<OrderChange>* changes) {
   forget_old_orders();
@@ -32,12 +66,46 @@ void OrderStore::apply(const Record& record, std::vector<OrderChange>* changes) 
   changes_ = nullptr;
 }
 
+void OrderStore::apply_record(const GatewayStarted& record) {
+  if (identity_) skipped_ranges_[record.next_order_id] = identity_->next_order_id;
+  identity_ = record;
+}
+
+// Other clients' orders with ids above the gateway's own would move a paging cursor past all later orders.
+void OrderStore::apply_record(const NumberingStarted& /*record*/) {
+  has_started_numbering_ = true;
+  std::map<LocalOrderId, Order> moved_orders;
+  while (!orders_.empty() && orders_.rbegin()->first >= identity_->next_order_id) {
+    moved_orders.insert(orders_.extract(std::prev(orders_.end())));
+  }
+  for (auto& [old_id, order] : moved_orders) {
+    order.id = identity_->next_order_id++;
+    orders_.emplace(order.id, order);
+  }
+  const auto renumber = [&](LocalOrderId& id) {
+    if (const auto moved = moved_orders.find(id); moved != moved_orders.end()) id = moved->second.id;
+  };
+  std::ranges::for_each(ended_ids_, renumber);
+  for (Trade& trade : trades_) trade.fill.client_order_id ? renumber(trade.order_id) : add_forced_order(trade);
+  build_indexes();
+}
+
+void OrderStore::apply_record(const OrderNamed& record) {
+  const auto found = orders_.find(record.id);
+  if (found == orders_.end()) return;
+  erase_name(found->second);
+  found->second.name = record.name;
+  ids_by_name_[record.name] = record.id;
+}
+
 void OrderStore::apply_record(const ActionSent& record) {
   PendingAction& pending = pending_actions_[record.id] = {++last_sequence_, record.action};
-  if (const std::optional<PlaceOrder> terms = find_placed_order(record.action)) {
-    pending.placed_order_id = terms->client_order_id;
-    add_order(*terms, record.order_name, record.time_us / 1000).timeline.submit_time_us = record.time_us;
-    if (identity_) identity_->next_order_id = terms->client_order_id + 1;
+  const std::optional<TradingAction> action = decode_trading_action(record.action);
+  if (const PlaceOrder* terms = action ? std::get_if<PlaceOrder>(&*action) : nullptr) {
+    Order& order = add_order(*terms, record.order_name, record.time_us / 1000);
+    order.timeline.submit_time_us = record.time_us;
+    pending.placed_order_id = order.id;
+    if (identity_) identity_->next_order_id = order.id + 1;
   }
 }
 
@@ -46,6 +114,7 @@ void OrderStore::apply_record(const ActionPreconfirmed& record) {
   if (order == nullptr || order->timeline.leader) return;
   order->timeline.preconfirmed_time_us = record.time_us;
   order->timeline.leader = record.leader;
+  order->reason.clear();
 }
 
 void OrderStore::apply_record(const ActionRefused& record) {
@@ -63,7 +132,7 @@ void OrderStore::apply_record(const ActionExpired& record) {
       end_order(*order, OrderStatus::unknown, "outcome_unavailable");
     }
   }
-  pending_actions_.erase(record.id);
+  finish_action(record.id, record.is_proven_dropped ? "dropped" : "");
 }
 
 void OrderStore::apply_record(const UpdateSaved& record) {
@@ -81,7 +150,31 @@ void OrderStore::apply_record(const UpdateSaved& record) {
     } else {
       apply_event(event, record);
     }
-    if (get_cash_change(event)) ++address_index;
+    if (!get_cash_change(event)) continue;
+    ++address_index;
+    add_incomes(event, record.block_time_ms, std::holds_alternative<FillEvent>(event) ? last_trade_id_ : 0);
+  }
+  for (const OrderOutcome& outcome : update.outcomes) {
+    finish_action(outcome.order_id, outcome.refusal ? get_name(*outcome.refusal) : "");
+  }
+}
+
+// `failure_reason` is empty unless the action is known to have had no effect.
+void OrderStore::finish_action(const OrderId& id, std::string_view failure_reason) {
+  const auto node = pending_actions_.extract(id);
+  if (!node || failure_reason.empty() || changes_ == nullptr) return;
+  const std::optional<ClientOrderId> chain_id = find_changed_order_id(node.mapped().action);
+  const Order* order = chain_id ? find_order_by_chain_id(*chain_id) : nullptr;
+  if (order == nullptr || order->status != OrderStatus::open) return;
+  report_change(ChangeKind::change_failed, *order);
+  changes_->back().order.reason = failure_reason;
+}
+
+void OrderStore::add_incomes(const TradingEvent& event, uint64_t time_ms, uint64_t trade_id) {
+  for (const Income& row : list_incomes(event)) {
+    const uint64_t id = incomes_.empty() ? 1 : incomes_.back().id + 1;
+    incomes_.push_back({row.type, row.amount, row.market, id, time_ms, trade_id});
+    if (incomes_.size() > max_income_count) incomes_.pop_front();
   }
 }
 
@@ -90,16 +183,14 @@ void OrderStore::apply_outcome(const OrderOutcome& outcome, const UpdateSaved& r
     order->timeline.saved_time_us = record.time_us;
     order->timeline.height = record.update.height;
     order->update_time_ms = record.block_time_ms;
-    if (outcome.refusal) end_order(*order, OrderStatus::rejected, get_name(*outcome.refusal));
+    if (outcome.refusal) end_order(*order, get_refused_status(*outcome.refusal), get_name(*outcome.refusal));
   }
-  pending_actions_.erase(outcome.order_id);
 }
 
 void OrderStore::apply_event(const TradingEvent& event, const UpdateSaved& record) {
   const auto on_accepted = [&](const OrderAcceptedEvent& accepted) {
     const ClientOrderId id = accepted.order.client_order_id;
-    const Order* known = find_order(id);
-    if (known == nullptr || known->has_ended()) add_order(accepted.order, make_external_name(id), record.block_time_ms);
+    adopt_order(accepted.order, record.block_time_ms);
     if (Order* order = touch_order(id, record)) {
       order->status = OrderStatus::open;
       order->reason.clear();
@@ -132,28 +223,40 @@ void OrderStore::apply_event(const TradingEvent& event, const UpdateSaved& recor
   std::visit(Overloaded{on_accepted, on_modified, on_triggered, on_cancelled, on_settings, [](const auto&) {}}, event);
 }
 
-void OrderStore::apply_trade(const Trade& trade, const UpdateSaved& record) {
-  trades_.push_back(trade);
-  if (trades_.size() > max_trade_count) trades_.pop_front();
+void OrderStore::apply_trade(const Trade& new_trade, const UpdateSaved& record) {
+  if (trades_.size() >= max_trade_count) trades_.pop_front();
+  Trade& trade = trades_.emplace_back(new_trade);
   const FillEvent& fill = trade.fill;
   if (!fill.client_order_id) {
-    // Binance names the orders with which the exchange closes a position like this.
-    const Order closing{
-        .terms = {0, fill.market, fill.side, fill.price, fill.size, TimeInForce::ioc, true},
-        .name = fill.type == FillType::auto_deleverage ? "adl_autoclose" : fmt::format("autoclose-{}", trade.id),
-        .status = OrderStatus::filled,
-        .filled_size = fill.size,
-        .filled_notional = trade.notional,
-        .create_time_ms = trade.time_ms,
-        .update_time_ms = trade.time_ms};
-    return report_change(ChangeKind::traded, closing, &trade);
+    if (has_started_numbering_) add_forced_order(trade);
+    return;
   }
+  const Order* known = find_order_by_chain_id(*fill.client_order_id);
+  trade.order_id = known != nullptr ? known->id : *fill.client_order_id;
   Order* order = touch_order(*fill.client_order_id, record);
   if (order == nullptr) return;
   order->filled_size += fill.size;
   order->filled_notional += trade.notional;
+  if (order->closes_position) order->terms.size = order->filled_size + fill.remaining_size;
   if (fill.remaining_size.value == 0) return end_order(*order, OrderStatus::filled, "", &trade);
   report_change(ChangeKind::traded, *order, &trade);
+}
+
+void OrderStore::add_forced_order(Trade& trade) {
+  const FillEvent& fill = trade.fill;
+  trade.order_id = identity_->next_order_id++;
+  Order& order = orders_[trade.order_id];
+  order = {.terms = {0, fill.market, fill.side, fill.price, fill.size, TimeInForce::ioc, true},
+           .name = make_forced_name(trade),
+           .filled_size = fill.size,
+           .filled_notional = trade.notional,
+           .create_time_ms = trade.time_ms,
+           .update_time_ms = trade.time_ms,
+           .timeline = {.height = trade.height},
+           .id = trade.order_id,
+           .forced_fill_type = fill.type};
+  ids_by_name_[order.name] = order.id;
+  end_order(order, OrderStatus::filled, "", &trade);
 }
 
 void OrderStore::apply_record(const AccountLoaded& record) {
@@ -166,11 +269,7 @@ void OrderStore::apply_record(const AccountLoaded& record) {
   }
   for (size_t index = 0; index < view.open_orders.size(); ++index) {
     const auto& [terms, filled_size] = view.open_orders[index];
-    const ClientOrderId id = terms.client_order_id;
-    const auto found = orders_.find(id);
-    const std::string name = found != orders_.end() ? found->second.name : make_external_name(id);
-    Order& order =
-        found == orders_.end() || found->second.has_ended() ? add_order(terms, name, time_ms) : found->second;
+    Order& order = adopt_order(terms, time_ms);
     order.status = OrderStatus::open;
     order.is_triggered = order.terms.trigger != terms.trigger;
     order.terms.price = terms.price;
@@ -182,7 +281,7 @@ void OrderStore::apply_record(const AccountLoaded& record) {
     order.filled_size = filled_size;
     order.snapshot_height = height;
   }
-  for (const ClientOrderId id : std::vector(unended_ids_.begin(), unended_ids_.end())) {
+  for (const LocalOrderId id : std::vector(unended_ids_.begin(), unended_ids_.end())) {
     Order& order = orders_.at(id);
     if (order.status != OrderStatus::open || order.snapshot_height == height) continue;
     order.update_time_ms = time_ms;
@@ -190,15 +289,37 @@ void OrderStore::apply_record(const AccountLoaded& record) {
   }
 }
 
-Order& OrderStore::add_order(const PlaceOrder& terms, std::string name, uint64_t time_ms) {
-  const ClientOrderId id = terms.client_order_id;
-  if (const Order* previous = find_order(id); previous != nullptr) {
-    if (find_order_by_name(previous->name) == previous) ids_by_name_.erase(previous->name);
-    std::erase(ended_ids_, id);
+Order& OrderStore::adopt_order(const PlaceOrder& terms, uint64_t time_ms) {
+  const Order* known = find_order_by_chain_id(terms.client_order_id);
+  if (known == nullptr) return add_order(terms, make_external_name(terms.client_order_id), time_ms);
+  if (known->has_ended() && known->status != OrderStatus::unknown) return add_order(terms, known->name, time_ms);
+  Order& order = orders_.at(known->id);
+  // The accepted order can be an earlier one of the same name, with other terms.
+  if (order.status == OrderStatus::pending || order.reason == get_name(TradingRefusal::duplicate_client_order_id)) {
+    order.terms = terms;
   }
+  if (order.status == OrderStatus::unknown) {
+    ended_ids_.erase(std::prev(std::find(ended_ids_.rbegin(), ended_ids_.rend(), order.id).base()));
+    unended_ids_.insert(order.id);
+    order.status = OrderStatus::open;
+    order.reason.clear();
+  }
+  return order;
+}
+
+Order& OrderStore::add_order(const PlaceOrder& terms, std::string name, uint64_t time_ms) {
+  const LocalOrderId id = has_started_numbering_ ? identity_->next_order_id++ : terms.client_order_id;
+  if (!has_started_numbering_ && orders_.erase(id) > 0) std::erase(ended_ids_, id);
   ids_by_name_[name] = id;
-  unended_ids_.insert(id);
-  return orders_[id] = {.terms = terms, .name = std::move(name), .create_time_ms = time_ms, .update_time_ms = time_ms};
+  ids_by_chain_id_[terms.client_order_id] = id;
+  unended_ids_.insert(unended_ids_.end(), id);
+  Order order{.terms = terms,
+              .name = std::move(name),
+              .create_time_ms = time_ms,
+              .update_time_ms = time_ms,
+              .id = id,
+              .closes_position = closes_whole_position(terms)};
+  return orders_.emplace_hint(orders_.end(), id, std::move(order))->second;
 }
 
 Order* OrderStore::find_pending_order(const OrderId& id) {
@@ -209,7 +330,8 @@ Order* OrderStore::find_pending_order(const OrderId& id) {
 }
 
 Order* OrderStore::touch_order(ClientOrderId id, const UpdateSaved& record) {
-  const auto found = orders_.find(id);
+  const auto local_id = ids_by_chain_id_.find(id);
+  const auto found = local_id != ids_by_chain_id_.end() ? orders_.find(local_id->second) : orders_.end();
   if (found == orders_.end() || found->second.has_ended() || record.update.height <= found->second.snapshot_height) {
     return nullptr;
   }
@@ -220,8 +342,8 @@ Order* OrderStore::touch_order(ClientOrderId id, const UpdateSaved& record) {
 void OrderStore::end_order(Order& order, OrderStatus status, std::string_view reason, const Trade* trade) {
   order.status = status;
   order.reason = reason;
-  unended_ids_.erase(order.get_id());
-  ended_ids_.push_back(order.get_id());
+  unended_ids_.erase(order.id);
+  ended_ids_.push_back(order.id);
   report_change(trade != nullptr ? ChangeKind::traded : ChangeKind::ended, order, trade);
 }
 
@@ -231,9 +353,27 @@ void OrderStore::report_change(ChangeKind kind, const Order& order, const Trade*
 
 void OrderStore::forget_old_orders() {
   for (; ended_ids_.size() > max_ended_order_count; ended_ids_.pop_front()) {
-    const Order& order = orders_.at(ended_ids_.front());
-    if (find_order_by_name(order.name) == &order) ids_by_name_.erase(order.name);
-    orders_.erase(ended_ids_.front());
+    const auto node = orders_.extract(ended_ids_.front());
+    erase_name(node.mapped());
+    erase_entry(ids_by_chain_id_, node.mapped().terms.client_order_id, node.key());
+  }
+}
+
+void OrderStore::erase_name(const Order& order) { erase_entry(ids_by_name_, order.name, order.id); }
+
+void OrderStore::reserve_indexes() {
+  constexpr size_t max_order_count = max_ended_order_count + exchange::max_resting_orders_per_account;
+  ids_by_name_.reserve(max_order_count);
+  ids_by_chain_id_.reserve(max_order_count);
+}
+
+// A name or an id on the chain is reused only by a later order, which has a higher local id.
+void OrderStore::build_indexes() {
+  unended_ids_.clear();
+  for (auto& [id, order] : orders_) {
+    ids_by_name_[order.name] = id;
+    if (!order.forced_fill_type) ids_by_chain_id_[order.terms.client_order_id] = id;
+    if (!order.has_ended()) unended_ids_.insert(id);
   }
 }
 
@@ -253,29 +393,59 @@ MarginMode OrderStore::get_margin_mode(MarketId market) const {
   return isolated_markets_.contains(market) ? MarginMode::isolated : MarginMode::cross;
 }
 
-const Order* OrderStore::find_order(ClientOrderId id) const {
+const Order* OrderStore::find_order(LocalOrderId id) const {
   const auto found = orders_.find(id);
   return found != orders_.end() ? &found->second : nullptr;
 }
 
+const Order* OrderStore::find_order_by_chain_id(ClientOrderId id) const {
+  const auto found = ids_by_chain_id_.find(id);
+  return found != ids_by_chain_id_.end() ? find_order(found->second) : nullptr;
+}
+
 const Order* OrderStore::find_order_by_name(const std::string& name) const {
   const auto found = ids_by_name_.find(name);
-  return found != ids_by_name_.end() ? find_order(found->second) : nullptr;
+  return found != ids_by_name_.end() ? find_order(found->second) : find_order_by_chain_id(derive_chain_order_id(name));
+}
+
+bool OrderStore::is_skipped_id(LocalOrderId id) const {
+  const auto range = skipped_ranges_.upper_bound(id);
+  return range != skipped_ranges_.end() && range->second <= id;
+}
+
+Bytes OrderStore::encode_checkpoint() const { return encode(checkpoint_format_version, *this); }
+
+Result<OrderStore> OrderStore::decode_checkpoint(ByteView bytes) {
+  Decoder decoder(bytes);
+  decoder.set_format_version(!bytes.empty() && bytes.front() > 1 ? decoder.read<uint8_t>() : 1);
+  if (decoder.get_format_version() > checkpoint_format_version) {
+    return make_error("its format version is {}, and this program reads up to {}", decoder.get_format_version(),
+                      checkpoint_format_version);
+  }
+  auto store = decoder.read<OrderStore>();
+  if (!decoder.get_remaining().empty()) decoder.fail("bytes follow the end of the checkpoint");
+  if (!decoder.is_valid()) return make_error("malformed checkpoint: {}", decoder.get_failure());
+  return store;
 }
 
 void OrderStore::encode_to(Encoder& encoder) const {
   encoder.write(identity_, first_height_, update_height_, last_sequence_, last_trade_id_, pending_actions_,
-                isolated_markets_, orders_, ended_ids_, trades_);
+                isolated_markets_, orders_, ended_ids_, trades_, has_started_numbering_, skipped_ranges_, incomes_);
 }
 
 void OrderStore::decode_from(Decoder& decoder) {
   decoder.read(identity_, first_height_, update_height_, last_sequence_, last_trade_id_, pending_actions_,
                isolated_markets_, orders_, ended_ids_, trades_);
-  // A name is reused only by a later order, which has a higher id.
-  for (const auto& [id, order] : orders_) {
-    ids_by_name_[order.name] = id;
-    if (!order.has_ended()) unended_ids_.insert(id);
+  if (decoder.get_format_version() >= 2) {
+    decoder.read(has_started_numbering_, skipped_ranges_, incomes_);
+  } else {
+    for (auto& [id, order] : orders_) order.id = id;
+    for (Trade& trade : trades_) {
+      trade.order_id = trade.fill.client_order_id.value_or(0);
+      add_incomes(trade.fill, trade.time_ms, trade.id);
+    }
   }
+  build_indexes();
 }
 
 }  // namespace tuvalo::gateway

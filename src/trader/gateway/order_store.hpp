@@ -8,9 +8,18 @@
 #include <set>
 #include <unordered_map>
 
+#include "gateway/income.hpp"
 #include "protocol/client_messages.hpp"
 
 namespace tuvalo::gateway {
+
+// Binance's order id. The gateway numbers every order of the account as it learns of it, whoever placed it.
+using LocalOrderId = uint64_t;
+
+// The id on the chain of the order that a bot has named `name`. Since it follows from the name, the gateway recognizes
+// the order, and the chain refuses a second one, even if the journal has lost the name.
+protocol::ClientOrderId derive_chain_order_id(std::string_view name);
+std::optional<protocol::TradingAction> decode_trading_action(const crypto::SignedAction& signed_action);
 
 // `pending`: sent, with no outcome yet. `expired`: ended by the exchange. `rejected` and `dropped` had no effect.
 // `unknown`: it has ended, but the updates that say how are no longer available.
@@ -27,7 +36,7 @@ struct Timeline {
 };
 
 struct Order {
-  protocol::PlaceOrder terms;  // `size` includes what has filled.
+  protocol::PlaceOrder terms;  // `size` includes what has filled, and `client_order_id` is the id on the chain.
   std::string name;            // Binance's client order id.
   OrderStatus status = OrderStatus::pending;
   std::string reason;  // Why it was refused or ended early.
@@ -38,10 +47,13 @@ struct Order {
   uint64_t update_time_ms = 0;
   protocol::Height snapshot_height;  // Events up to it are already reflected.
   Timeline timeline;
+  LocalOrderId id = 0;
+  std::optional<protocol::FillType> forced_fill_type;  // Present if the exchange placed it to close a position.
+  bool closes_position = false;
   TUVALO_FIELDS(terms, name, status, reason, is_triggered, filled_size, filled_notional, create_time_ms, update_time_ms,
-                snapshot_height, timeline)
+                snapshot_height, timeline, since_format<2>, id, forced_fill_type, closes_position)
 
-  protocol::ClientOrderId get_id() const { return terms.client_order_id; }
+  bool had_no_effect() const { return status == OrderStatus::rejected || status == OrderStatus::dropped; }
   bool has_ended() const { return status > OrderStatus::open; }
   bool awaits_trigger() const { return terms.trigger != protocol::TriggerType::none && !is_triggered; }
 };
@@ -53,7 +65,8 @@ struct Trade {
   protocol::FillEvent fill;
   protocol::Money notional;
   crypto::StealthAddress stealth_address{};
-  TUVALO_FIELDS(id, time_ms, height, fill, notional, stealth_address)
+  LocalOrderId order_id = 0;
+  TUVALO_FIELDS(id, time_ms, height, fill, notional, stealth_address, since_format<2>, order_id)
 };
 
 struct ActionSent {
@@ -100,21 +113,33 @@ struct AccountLoaded {
 struct GatewayStarted {
   protocol::ChainId chain_id{};
   protocol::AccountId account{};
-  protocol::ClientOrderId next_order_id = 0;
+  LocalOrderId next_order_id = 0;
   TUVALO_FIELDS(chain_id, account, next_order_id)
 };
+// Follows a journal's first GatewayStarted. Release 0.3.0 wrote none, and used an order's id on the chain as its local
+// id.
+struct NumberingStarted {
+  TUVALO_FIELDS()
+};
+// A request has revealed the name of an order that the gateway knew only from the chain.
+struct OrderNamed {
+  LocalOrderId id = 0;
+  std::string name;
+  TUVALO_FIELDS(id, name)
+};
 using Record = std::variant<GatewayStarted, ActionSent, ActionPreconfirmed, ActionRefused, ActionExpired, UpdateSaved,
-                            AccountLoaded>;
+                            AccountLoaded, NumberingStarted, OrderNamed>;
 
 struct PendingAction {
   uint64_t sequence = 0;
   crypto::SignedAction action;
-  std::optional<protocol::ClientOrderId> placed_order_id;
+  std::optional<LocalOrderId> placed_order_id;
   bool is_refused = false;
   TUVALO_FIELDS(sequence, action, placed_order_id, is_refused)
 };
 
-TUVALO_NAMED_ENUM(ChangeKind, accepted, modified, triggered, traded, ended)
+// `change_failed`: a cancel or modify had no effect, and the order is still open.
+TUVALO_NAMED_ENUM(ChangeKind, accepted, modified, triggered, traded, ended, change_failed)
 
 struct OrderChange {
   ChangeKind kind = ChangeKind::accepted;
@@ -124,35 +149,50 @@ struct OrderChange {
 
 class OrderStore {
  public:
+  using Record = gateway::Record;
+
   // Older ones are forgotten.
   static constexpr size_t max_ended_order_count = 100'000;
   static constexpr size_t max_trade_count = 100'000;
+  static constexpr size_t max_income_count = 2 * max_trade_count;
 
   // Appends what changed to `changes`, if it is not null.
   void apply(const Record& record, std::vector<OrderChange>* changes = nullptr);
 
+  // Sizes the hash tables, so that no later record pauses to rebuild one.
+  void reserve_indexes();
+
+  bool has_started_numbering() const { return has_started_numbering_; }
   const std::optional<GatewayStarted>& get_identity() const { return identity_; }
-  protocol::ClientOrderId get_next_order_id() const { return identity_->next_order_id; }
+  LocalOrderId get_next_order_id() const { return identity_->next_order_id; }
   // Empty until the account has been loaded.
   std::optional<protocol::Height> get_delivered_height() const;
   protocol::Height get_update_height() const { return update_height_; }
   // In the order sent.
   std::vector<PendingAction> get_pending_actions() const;
   protocol::MarginMode get_margin_mode(protocol::MarketId market) const;
+  bool has_isolated_markets() const { return !isolated_markets_.empty(); }
 
-  const Order* find_order(protocol::ClientOrderId id) const;
+  const Order* find_order(LocalOrderId id) const;
+  // Each returns the latest such order.
+  const Order* find_order_by_chain_id(protocol::ClientOrderId id) const;
   const Order* find_order_by_name(const std::string& name) const;
-  const std::map<protocol::ClientOrderId, Order>& get_orders() const { return orders_; }
-  const std::set<protocol::ClientOrderId>& get_unended_ids() const { return unended_ids_; }
-  // In the order in which they ended.
-  const std::deque<protocol::ClientOrderId>& get_ended_ids() const { return ended_ids_; }
+  // Whether a restart passed over `id`. If a bot holds such an id, a power loss took the order's record.
+  bool is_skipped_id(LocalOrderId id) const;
+  const std::map<LocalOrderId, Order>& get_orders() const { return orders_; }
+  const std::set<LocalOrderId>& get_unended_ids() const { return unended_ids_; }
   const std::deque<Trade>& get_trades() const { return trades_; }
+  const std::deque<Income>& get_incomes() const { return incomes_; }
 
+  Bytes encode_checkpoint() const;
+  [[nodiscard]] static Result<OrderStore> decode_checkpoint(ByteView bytes);
   void encode_to(Encoder& encoder) const;
   void decode_from(Decoder& decoder);
 
  private:
-  void apply_record(const GatewayStarted& record) { identity_ = record; }
+  void apply_record(const GatewayStarted& record);
+  void apply_record(const NumberingStarted& record);
+  void apply_record(const OrderNamed& record);
   void apply_record(const ActionSent& record);
   void apply_record(const ActionPreconfirmed& record);
   void apply_record(const ActionRefused& record);
@@ -162,7 +202,11 @@ class OrderStore {
 
   void apply_outcome(const protocol::OrderOutcome& outcome, const UpdateSaved& record);
   void apply_event(const protocol::TradingEvent& event, const UpdateSaved& record);
-  void apply_trade(const Trade& trade, const UpdateSaved& record);
+  void apply_trade(const Trade& new_trade, const UpdateSaved& record);
+  void add_incomes(const protocol::TradingEvent& event, uint64_t time_ms, uint64_t trade_id);
+  void add_forced_order(Trade& trade);
+  // The order of which the chain reports that it is open. Adds it unless the store has it without a known end.
+  Order& adopt_order(const protocol::PlaceOrder& terms, uint64_t time_ms);
   Order& add_order(const protocol::PlaceOrder& terms, std::string name, uint64_t time_ms);
   // The order that the action places, while it has no outcome.
   Order* find_pending_order(const protocol::OrderId& id);
@@ -170,7 +214,10 @@ class OrderStore {
   Order* touch_order(protocol::ClientOrderId id, const UpdateSaved& record);
   void end_order(Order& order, OrderStatus status, std::string_view reason, const Trade* trade = nullptr);
   void report_change(ChangeKind kind, const Order& order, const Trade* trade = nullptr);
+  void finish_action(const protocol::OrderId& id, std::string_view failure_reason);
   void forget_old_orders();
+  void erase_name(const Order& order);
+  void build_indexes();
 
   std::optional<GatewayStarted> identity_;
   std::optional<protocol::Height> first_height_;
@@ -179,12 +226,16 @@ class OrderStore {
   uint64_t last_trade_id_ = 0;
   std::map<protocol::OrderId, PendingAction> pending_actions_;
   std::set<protocol::MarketId> isolated_markets_;
-  std::map<protocol::ClientOrderId, Order> orders_;
-  std::deque<protocol::ClientOrderId> ended_ids_;
+  std::map<LocalOrderId, Order> orders_;
+  std::deque<LocalOrderId> ended_ids_;  // In the order in which they ended.
   std::deque<Trade> trades_;
+  bool has_started_numbering_ = false;
+  std::map<LocalOrderId, LocalOrderId> skipped_ranges_;  // The first id of each range, by the id that follows it.
+  std::deque<Income> incomes_;
 
-  std::set<protocol::ClientOrderId> unended_ids_;
-  std::unordered_map<std::string, protocol::ClientOrderId> ids_by_name_;
+  std::set<LocalOrderId> unended_ids_;
+  std::unordered_map<std::string, LocalOrderId> ids_by_name_;
+  std::unordered_map<protocol::ClientOrderId, LocalOrderId> ids_by_chain_id_;
   std::vector<OrderChange>* changes_ = nullptr;
 };
 

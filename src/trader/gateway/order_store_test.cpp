@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "gateway/refusals.hpp"
 #include "gateway/views.hpp"
 
 namespace tuvalo::gateway {
@@ -26,6 +27,7 @@ struct OrderStoreTest : testing::Test {
 
   OrderStoreTest() {
     store.apply(GatewayStarted{.next_order_id = 1});
+    store.apply(NumberingStarted{});
     store.apply(AccountLoaded{{height}, height});
   }
 
@@ -85,10 +87,65 @@ TEST_F(OrderStoreTest, ARefusalAtAdmissionIsNotFinal) {
 
 TEST_F(OrderStoreTest, ReportsOtherClientsOrdersAndLiquidations) {
   save({OrderAcceptedEvent{make_terms(7)}, make_fill(std::nullopt, 900, 3, 0)});
-  EXPECT_EQ(get_field(7, "clientOrderId"), "external_7");
+  EXPECT_EQ(get_field(1, "clientOrderId"), "external_7");
   EXPECT_EQ(changes.at(1).order.name, "autoclose-1");
-  EXPECT_THAT(store.get_trades(), SizeIs(1));
-  EXPECT_EQ(store.get_next_order_id(), 1);
+  ASSERT_THAT(store.get_trades(), SizeIs(1));
+  EXPECT_EQ(store.get_trades()[0].order_id, 2);
+  EXPECT_EQ(get_field(2, "status"), "FILLED");
+  EXPECT_EQ(store.get_next_order_id(), 3);
+}
+
+TEST_F(OrderStoreTest, RenumbersOnlyTheOrdersOfAnOldJournalThatACursorWouldSkipTo) {
+  store = {};
+  store.apply(GatewayStarted{.next_order_id = 10});
+  open(10);
+  save({OrderAcceptedEvent{make_terms(900)}, OrderAcceptedEvent{make_terms(3)}, make_fill(900, 1000, 4, 6),
+        make_fill(std::nullopt, 900, 3, 0)});
+  send(11);
+  store.apply(GatewayStarted{.next_order_id = 50});
+  store.apply(NumberingStarted{});
+  store = OrderStore::decode_checkpoint(store.encode_checkpoint()).value();
+  EXPECT_THAT(store.get_unended_ids(), ElementsAre(3, 10, 11, 50));
+  EXPECT_EQ(store.get_trades().at(0).order_id, 50);
+  EXPECT_EQ(get_field(store.get_trades().at(1).order_id, "clientOrderId"), "autoclose-2");
+  save({make_fill(900, 1000, 6, 0)});
+  EXPECT_EQ(get_field(50, "status"), "FILLED");
+  EXPECT_TRUE(store.is_skipped_id(12));
+  EXPECT_FALSE(store.is_skipped_id(11) || store.is_skipped_id(50));
+}
+
+TEST_F(OrderStoreTest, ARetryThatRacesItsUnrecordedOriginalYieldsOneOrder) {
+  const PlaceOrder terms = make_terms(derive_chain_order_id("retried"));
+  store.apply(ActionSent{make_action_id(2), {encode_action({{}, AccountAction{{}, terms}})}, "retried"});
+  save({OrderAcceptedEvent{terms}},
+       {{make_action_id(1)}, {make_action_id(2), 1, TradingRefusal::duplicate_client_order_id}});
+  EXPECT_THAT(store.get_orders(), SizeIs(1));
+  EXPECT_EQ(store.find_order_by_name("retried")->status, OrderStatus::open);
+}
+
+TEST_F(OrderStoreTest, ReportsADroppedCancelOfAnOpenOrder) {
+  open(1);
+  store.apply(ActionSent{make_action_id(2), {encode_action({{}, AccountAction{{}, CancelOrder{1}}})}});
+  store.apply(ActionExpired{make_action_id(2), true}, &changes);
+  const json::value event = describe_order_change(changes.back(), Market{}, 0).at(0).at("o");
+  EXPECT_EQ(event.at("x"), "REJECTED");
+  EXPECT_EQ(event.at("X"), "NEW");
+}
+
+TEST_F(OrderStoreTest, ReportsFundingApartFromTheFillThatSettlesIt) {
+  const FillEvent fill{.client_order_id = 1, .realized_pnl = Money(50), .fee = Money(8), .amount = Money(42)};
+  const std::vector<TradingEvent> events{FundingEvent{0, Money(-5)}, fill};
+  save(events);
+  std::vector<std::pair<IncomeType, int64_t>> incomes;
+  for (const Income& income : store.get_incomes()) incomes.emplace_back(income.type, income.amount.value);
+  EXPECT_THAT(incomes, ElementsAre(std::pair(IncomeType::funding_fee, -5), std::pair(IncomeType::realized_pnl, 50),
+                                   std::pair(IncomeType::commission, -8)));
+
+  const auto updates = list_account_changes({{.events = events, .balance = Money(137)}}, store);
+  ASSERT_THAT(updates, SizeIs(2));
+  EXPECT_EQ(std::get<BalanceChange>(updates[0].change).cause, "FUNDING_FEE");
+  EXPECT_EQ(std::get<BalanceChange>(updates[0].change).balance, Money(95));
+  EXPECT_EQ(std::get<BalanceChange>(updates[1].change).balance, Money(137));
 }
 
 TEST_F(OrderStoreTest, ASnapshotReplacesMissedUpdatesWithoutCountingAFillTwice) {

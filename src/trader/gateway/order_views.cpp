@@ -1,3 +1,4 @@
+#include "gateway/refusals.hpp"
 #include "gateway/view_format.hpp"
 
 namespace tuvalo::gateway {
@@ -58,13 +59,15 @@ const char* format_stage(const Order& order) {
 }
 
 // The fields that Binance does not have.
-void add_timeline(json::object& object, const Order& order) {
+void add_timeline(json::object& object, const Order& order, const Market& market) {
   const Timeline& timeline = order.timeline;
   const auto set_if_reached = [&](std::string_view key, uint64_t value) {
     object[key] = value != 0 ? json::value(value) : json::value();
   };
   object["stage"] = format_stage(order);
   object["reason"] = order.reason.empty() ? json::value() : json::value(order.reason);
+  if (!order.reason.empty()) object["reasonText"] = explain_refusal(order.reason, market);
+  if (!order.forced_fill_type) object["chainOrderId"] = std::to_string(order.terms.client_order_id);
   set_if_reached("submitTimeUs", timeline.submit_time_us);
   set_if_reached("preconfirmedTimeUs", timeline.preconfirmed_time_us);
   set_if_reached("savedTimeUs", timeline.saved_time_us);
@@ -75,7 +78,9 @@ void add_timeline(json::object& object, const Order& order) {
 const char* format_execution_type(const OrderChange& change) {
   if (change.kind == ChangeKind::traded) return "TRADE";
   if (change.kind == ChangeKind::modified) return "AMENDMENT";
+  if (change.kind == ChangeKind::change_failed) return "REJECTED";
   if (change.kind != ChangeKind::ended) return "NEW";
+  if (change.order.status == OrderStatus::unknown) return "UNKNOWN";
   return change.order.status == OrderStatus::cancelled ? "CANCELED" : "EXPIRED";
 }
 
@@ -91,7 +96,11 @@ json::object describe_event_terms(const Order& order, const Market& market) {
           {"ap", format_average_price(order.filled_notional, order.filled_size, market)},
           {"R", terms.reduce_only},
           {"wt", "MARK_PRICE"},
-          {"cp", false},
+          {"cp", order.closes_position},
+          {"pP", false},
+          {"V", "EXPIRE_MAKER"},
+          {"pm", "NONE"},
+          {"gtd", 0},
           {"T", order.update_time_ms},
           {"reason", order.reason}};
 }
@@ -99,11 +108,14 @@ json::object describe_event_terms(const Order& order, const Market& market) {
 json::object describe_algo_event(const Order& order, const Market& market) {
   json::object fields = describe_event_terms(order, market);
   fields.insert({{"caid", order.name},
-                 {"aid", order.get_id()},
+                 {"aid", order.id},
                  {"at", "CONDITIONAL"},
                  {"o", format_type(order.terms.type, order.terms.trigger)},
                  {"X", format_algo_status(order)},
-                 {"ai", order.is_triggered ? std::to_string(order.get_id()) : ""},
+                 {"ai", order.is_triggered ? std::to_string(order.id) : ""},
+                 {"aq", format_size(order.filled_size, market)},
+                 {"z", format_size(order.filled_size, market)},
+                 {"rm", order.reason},
                  {"tp", format_price(order.terms.trigger_price, market)}});
   return fields;
 }
@@ -113,8 +125,8 @@ json::object describe_trade_event(const OrderChange& change, const Market& marke
   const Trade trade = change.trade.value_or(Trade{});
   json::object fields = describe_event_terms(order, market);
   fields.insert({{"c", order.name},
-                 {"i", order.get_id()},
-                 {"o", format_current_type(order)},
+                 {"i", order.id},
+                 {"o", order.forced_fill_type == FillType::liquidation ? "LIQUIDATION" : format_current_type(order)},
                  {"ot", format_type(order.terms.type, order.terms.trigger)},
                  {"sp", format_price(order.terms.trigger_price, market)},
                  {"x", format_execution_type(change)},
@@ -130,64 +142,69 @@ json::object describe_trade_event(const OrderChange& change, const Market& marke
   return fields;
 }
 
+// The fields that plain and algo orders share.
+json::object describe_terms(const Order& order, const Market& market) {
+  constexpr size_t max_field_count = 40;
+  const PlaceOrder& terms = order.terms;
+  json::object object(max_field_count);
+  object.insert({{"symbol", market.parameters.name},
+                 {"side", format_side(terms.side)},
+                 {"positionSide", "BOTH"},
+                 {"timeInForce", format_time_in_force(terms.time_in_force)},
+                 {"price", format_price(terms.price, market)},
+                 {"executedQty", format_size(order.filled_size, market)},
+                 {"reduceOnly", terms.reduce_only},
+                 {"closePosition", order.closes_position},
+                 {"workingType", "MARK_PRICE"},
+                 {"priceProtect", false},
+                 {"priceMatch", "NONE"},
+                 {"selfTradePreventionMode", "EXPIRE_MAKER"},
+                 {"goodTillDate", 0},
+                 {"updateTime", order.update_time_ms}});
+  add_timeline(object, order, market);
+  return object;
+}
+
 }  // namespace
 
 json::object describe_order(const Order& order, const Market& market) {
   const PlaceOrder& terms = order.terms;
-  json::object object{{"orderId", order.get_id()},
-                      {"clientOrderId", order.name},
-                      {"symbol", market.parameters.name},
-                      {"status", format_status(order)},
-                      {"side", format_side(terms.side)},
-                      {"positionSide", "BOTH"},
-                      {"type", format_current_type(order)},
-                      {"origType", format_type(terms.type, terms.trigger)},
-                      {"timeInForce", format_time_in_force(terms.time_in_force)},
-                      {"price", format_price(terms.price, market)},
-                      {"stopPrice", format_price(terms.trigger_price, market)},
-                      {"origQty", format_size(terms.size, market)},
-                      {"executedQty", format_size(order.filled_size, market)},
-                      {"cumQuote", format_money(order.filled_notional)},
-                      {"avgPrice", format_average_price(order.filled_notional, order.filled_size, market)},
-                      {"reduceOnly", terms.reduce_only},
-                      {"closePosition", false},
-                      {"workingType", "MARK_PRICE"},
-                      {"time", order.create_time_ms},
-                      {"updateTime", order.update_time_ms}};
-  add_timeline(object, order);
+  json::object object = describe_terms(order, market);
+  object.insert({{"orderId", order.id},
+                 {"clientOrderId", order.name},
+                 {"status", format_status(order)},
+                 {"type", format_current_type(order)},
+                 {"origType", format_type(terms.type, terms.trigger)},
+                 {"stopPrice", format_price(terms.trigger_price, market)},
+                 {"origQty", format_size(terms.size, market)},
+                 {"cumQty", format_size(order.filled_size, market)},
+                 {"cumQuote", format_money(order.filled_notional)},
+                 {"avgPrice", format_average_price(order.filled_notional, order.filled_size, market)},
+                 {"time", order.create_time_ms}});
   return object;
 }
 
 json::object describe_algo_order(const Order& order, const Market& market) {
   const PlaceOrder& terms = order.terms;
-  json::object object{{"algoId", order.get_id()},
-                      {"clientAlgoId", order.name},
-                      {"algoType", "CONDITIONAL"},
-                      {"symbol", market.parameters.name},
-                      {"algoStatus", format_algo_status(order)},
-                      {"side", format_side(terms.side)},
-                      {"positionSide", "BOTH"},
-                      {"orderType", format_type(terms.type, terms.trigger)},
-                      {"timeInForce", format_time_in_force(terms.time_in_force)},
-                      {"price", format_price(terms.price, market)},
-                      {"triggerPrice", format_price(terms.trigger_price, market)},
-                      {"quantity", format_size(terms.size, market)},
-                      {"executedQty", format_size(order.filled_size, market)},
-                      {"actualOrderId", order.is_triggered ? std::to_string(order.get_id()) : ""},
-                      {"actualPrice", format_average_price(order.filled_notional, order.filled_size, market)},
-                      {"reduceOnly", terms.reduce_only},
-                      {"closePosition", false},
-                      {"workingType", "MARK_PRICE"},
-                      {"createTime", order.create_time_ms},
-                      {"updateTime", order.update_time_ms}};
-  add_timeline(object, order);
+  json::object object = describe_terms(order, market);
+  object.insert({{"algoId", order.id},
+                 {"clientAlgoId", order.name},
+                 {"algoType", "CONDITIONAL"},
+                 {"algoStatus", format_algo_status(order)},
+                 {"orderType", format_type(terms.type, terms.trigger)},
+                 {"triggerPrice", format_price(terms.trigger_price, market)},
+                 {"quantity", format_size(terms.size, market)},
+                 {"actualOrderId", order.is_triggered ? std::to_string(order.id) : ""},
+                 {"actualQty", format_size(order.filled_size, market)},
+                 {"actualPrice", format_average_price(order.filled_notional, order.filled_size, market)},
+                 {"createTime", order.create_time_ms}});
   return object;
 }
 
 json::object describe_trade(const Trade& trade, const Market& market) {
   const FillEvent& fill = trade.fill;
   return {{"id", trade.id},
-          {"orderId", fill.client_order_id.value_or(0)},
+          {"orderId", trade.order_id},
           {"symbol", market.parameters.name},
           {"side", format_side(fill.side)},
           {"positionSide", "BOTH"},
@@ -212,7 +229,8 @@ std::vector<json::object> describe_order_change(const OrderChange& change, const
     events.push_back({{"e", type}, {"E", now_ms}, {"T", change.order.update_time_ms}});
     events.back().emplace("o", std::move(fields));
   };
-  if (change.order.awaits_trigger() || change.kind == ChangeKind::triggered) {
+  const bool has_finished = change.order.is_triggered && change.order.has_ended();
+  if (change.order.awaits_trigger() || change.kind == ChangeKind::triggered || has_finished) {
     add_event("ALGO_UPDATE", describe_algo_event(change.order, market));
   }
   if (!change.order.awaits_trigger()) add_event("ORDER_TRADE_UPDATE", describe_trade_event(change, market));

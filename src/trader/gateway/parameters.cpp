@@ -14,6 +14,18 @@ bool is_equal_ignoring_case(std::string_view left, std::string_view right) {
   return std::ranges::equal(left, right, {}, to_lower, to_lower);
 }
 
+SocketRequest parse_socket_request(std::string_view message) {
+  json::error_code error;
+  json::value value = json::parse(message, error);
+  SocketRequest request;
+  if (json::object* fields = value.if_object()) {
+    request.id = std::move((*fields)["id"]);
+    if (const json::string* method = (*fields)["method"].if_string()) request.method = *method;
+    request.parameters = std::move((*fields)["params"]);
+  }
+  return request;
+}
+
 ApiResult<Parameters> Parameters::create(net::HttpFields fields) {
   if (fields.size() > max_parameter_count) {
     return make_api_error(ErrorCode::duplicate_parameter, "More than {} parameters were sent.", max_parameter_count);
@@ -40,8 +52,9 @@ ApiResult<Parameters> Parameters::parse_request(const net::HttpRequest& request)
 
 ApiResult<Parameters> Parameters::parse_object(const json::value& value) {
   if (!value.is_object())
-    return make_api_error(ErrorCode::malformed_parameter, "A batch element is not a JSON object.");
+    return make_api_error(ErrorCode::malformed_parameter, "The parameters are not a JSON object.");
   net::HttpFields fields;
+  fields.reserve(value.get_object().size());
   for (const auto& [name, field] : value.get_object()) {
     if (field.is_string()) {
       fields.emplace_back(name, field.get_string());

@@ -10,14 +10,36 @@ using Choices = std::initializer_list<std::pair<std::string_view, T>>;
 
 bool is_equal_ignoring_case(std::string_view left, std::string_view right);
 
+// `text` is the value of the parameter `name`.
+template <class T, class IsEqual>
+[[nodiscard]] ApiResult<T> parse_choice(std::string_view name, std::string_view text, Choices<T> choices,
+                                        IsEqual is_equal) {
+  for (const auto& [choice, value] : choices) {
+    if (is_equal(text, choice)) return value;
+  }
+  std::string expected;
+  for (const auto& [choice, value] : choices) expected += fmt::format(" {}", choice);
+  return make_api_error(ErrorCode::invalid_parameter, "Parameter '{}' must be one of:{}.", name, expected);
+}
+
+// A client's message on a WebSocket. A field that is missing, as in a message that is no JSON object, is null or empty.
+struct SocketRequest {
+  json::value id;
+  std::string method;
+  json::value parameters;
+};
+
+SocketRequest parse_socket_request(std::string_view message);
+
 class Parameters {
  public:
   // Fails if a name is repeated.
   [[nodiscard]] static ApiResult<Parameters> create(net::HttpFields fields);
   [[nodiscard]] static ApiResult<Parameters> parse_request(const net::HttpRequest& request);
-  // One element of batchOrders.
+  // One element of batchOrders, or the parameters of a WebSocket API request.
   [[nodiscard]] static ApiResult<Parameters> parse_object(const json::value& value);
 
+  const net::HttpFields& get_all() const { return fields_; }
   // An empty value counts as absent.
   std::optional<std::string_view> find(std::string_view name) const;
   // The first of `names` that is present.
@@ -34,13 +56,7 @@ class Parameters {
   [[nodiscard]] ApiResult<T> get_choice(std::string_view name, Choices<T> choices,
                                         std::optional<T> fallback = {}) const {
     if (fallback && !find(name)) return *fallback;
-    const std::string_view text = TUVALO_TRY(get_text(name));
-    std::string expected;
-    for (const auto& [choice, value] : choices) {
-      if (is_equal_ignoring_case(text, choice)) return value;
-      expected += fmt::format(" {}", choice);
-    }
-    return make_api_error(ErrorCode::invalid_parameter, "Parameter '{}' must be one of:{}.", name, expected);
+    return parse_choice(name, TUVALO_TRY(get_text(name)), choices, is_equal_ignoring_case);
   }
 
  private:

@@ -22,6 +22,18 @@ std::optional<std::string_view> remove_signature(std::string_view& fields) {
   return last.substr(prefix.size());
 }
 
+ApiResult<> check_key(std::optional<std::string_view> key, std::string_view source, const Credentials& credentials) {
+  if (crypto::is_equal_in_constant_time(to_bytes(key.value_or("")), to_bytes(credentials.api_key))) return {};
+  return make_api_error(ErrorCode::not_authorized, "The {} is missing or not this gateway's key.", source);
+}
+
+ApiResult<> check_payload(std::string_view payload, std::string_view signature, const Credentials& credentials) {
+  const std::string expected = compute_signature(credentials.api_secret, payload);
+  const Result<Bytes> received = parse_hex(signature);
+  if (received && crypto::is_equal_in_constant_time(to_bytes(to_hex(*received)), to_bytes(expected))) return {};
+  return make_api_error(ErrorCode::signature, "Signature for this request is not valid.");
+}
+
 }  // namespace
 
 bool is_loopback_name(std::string_view host) {
@@ -43,9 +55,11 @@ ApiResult<> check_host_and_origin(const net::HttpRequest& request) {
 }
 
 ApiResult<> check_api_key(const net::HttpRequest& request, const Credentials& credentials) {
-  const std::string_view key = net::find_header(request.headers, "X-MBX-APIKEY").value_or("");
-  if (crypto::is_equal_in_constant_time(to_bytes(key), to_bytes(credentials.api_key))) return {};
-  return make_api_error(ErrorCode::not_authorized, "The X-MBX-APIKEY header is missing or not this gateway's key.");
+  return check_key(net::find_header(request.headers, "X-MBX-APIKEY"), "X-MBX-APIKEY header", credentials);
+}
+
+ApiResult<> check_api_key(const Parameters& parameters, const Credentials& credentials) {
+  return check_key(parameters.find("apiKey"), "parameter 'apiKey'", credentials);
 }
 
 std::string compute_signature(std::string_view secret, std::string_view payload) {
@@ -61,11 +75,24 @@ ApiResult<> check_signature(const net::HttpRequest& request, const Credentials& 
   std::optional<std::string_view> signature = remove_signature(body);
   if (!signature) signature = remove_signature(query);
   if (!signature) return make_api_error(ErrorCode::signature, "The last parameter must be 'signature'.");
+  return check_payload(fmt::format("{}{}", query, body), *signature, credentials);
+}
 
-  const std::string expected = compute_signature(credentials.api_secret, fmt::format("{}{}", query, body));
-  const Result<Bytes> received = parse_hex(*signature);
-  if (received && crypto::is_equal_in_constant_time(to_bytes(to_hex(*received)), to_bytes(expected))) return {};
-  return make_api_error(ErrorCode::signature, "Signature for this request is not valid.");
+ApiResult<> check_signature(const Parameters& parameters, const Credentials& credentials) {
+  const std::string_view signature = TUVALO_TRY(parameters.get_text("signature"));
+  std::vector<std::pair<std::string_view, std::string_view>> fields(parameters.get_all().begin(),
+                                                                    parameters.get_all().end());
+  std::ranges::sort(fields);
+  const auto check_encoding = [&](const auto& encode_value) {
+    std::string payload;
+    for (const auto& [name, value] : fields) {
+      if (name != "signature")
+        payload.append(payload.empty() ? "" : "&").append(name).append("=").append(encode_value(value));
+    }
+    return check_payload(payload, signature, credentials);
+  };
+  // ccxt signs the values as they are, and Binance's connector percent-encodes them.
+  return check_encoding(std::identity()) ? ApiResult<>() : check_encoding(net::encode_url_component);
 }
 
 ApiResult<> check_timestamp(const Parameters& parameters, uint64_t now_ms) {

@@ -15,6 +15,9 @@ bool is_loopback_name(std::string_view host);
 [[nodiscard]] ApiResult<> check_api_key(const net::HttpRequest& request, const Credentials& credentials);
 // The last parameter of the query or of the body is `signature`: the HMAC of the raw query and body without it.
 [[nodiscard]] ApiResult<> check_signature(const net::HttpRequest& request, const Credentials& credentials);
+// In the WebSocket API the key is the parameter `apiKey`, and `signature` covers the other parameters, sorted by name.
+[[nodiscard]] ApiResult<> check_api_key(const Parameters& parameters, const Credentials& credentials);
+[[nodiscard]] ApiResult<> check_signature(const Parameters& parameters, const Credentials& credentials);
 [[nodiscard]] ApiResult<> check_timestamp(const Parameters& parameters, uint64_t now_ms);
 
 // HMAC-SHA256, in hexadecimal.

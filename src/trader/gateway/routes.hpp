@@ -5,16 +5,17 @@
 
 namespace tuvalo::gateway {
 
+class MarketDataService;
 class StatementService;
 struct AccountIdentity;
 
-using Reply = std::function<void(ApiResult<json::value>)>;
-
 struct Services {
   AccountService& account;
-  UserStream& stream;
+  StreamHub& streams;
   StatementService& statement;
   const AccountIdentity& identity;
+  TaskRunner& query_runner;              // Formats long replies.
+  const MarketDataService& market_data;  // Use it on `query_runner` only.
 };
 
 // Either it fails, or it calls `reply` exactly once, now or later.
@@ -31,7 +32,8 @@ struct Route {
 using Routes = std::map<std::string, Route, std::less<>>;
 
 void add_order_routes(Routes& routes);
-void add_query_routes(Routes& routes);
+void add_history_routes(Routes& routes);
+void add_market_routes(Routes& routes);
 void add_account_routes(Routes& routes);
 
 // For an endpoint that answers at once.
@@ -42,8 +44,13 @@ inline Handler make_query_handler(std::function<ApiResult<json::value>(Services&
   };
 }
 
+inline Handler make_constant_handler(const ApiResult<json::value>& result) {
+  return make_query_handler([result](Services&, const Parameters&) { return result; });
+}
+
 // Submits `action`, and replies with `success` once it has executed.
-[[nodiscard]] ApiResult<> execute_action(AccountService& account, const protocol::TradingAction& action,
-                                         json::value success, const Reply& reply);
+[[nodiscard]] ApiResult<> execute_action(AccountService& account, protocol::MarketId market,
+                                         const protocol::TradingAction& action, json::value success,
+                                         const Reply& reply);
 
 }  // namespace tuvalo::gateway

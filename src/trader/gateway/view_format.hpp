@@ -9,6 +9,7 @@ namespace tuvalo::gateway {
 using exchange::format_money;
 
 inline constexpr const char* settlement_asset = "USDC";
+inline constexpr int64_t bps_scale = 10'000;
 
 inline std::string format_price(protocol::Price price, const Market& market) {
   return exchange::format_price(price, market.parameters);

@@ -2,7 +2,7 @@
 // fraction is exact decimal text.
 #pragma once
 
-#include "gateway/markets.hpp"
+#include "gateway/market_history.hpp"
 #include "gateway/order_store.hpp"
 
 namespace tuvalo::gateway {
@@ -11,28 +11,54 @@ json::object describe_order(const Order& order, const Market& market);
 json::object describe_algo_order(const Order& order, const Market& market);
 json::object describe_trade(const Trade& trade, const Market& market);
 
-// ORDER_TRADE_UPDATE, and ALGO_UPDATE for a trigger order until it has fired.
+// ALGO_UPDATE for a trigger order, and ORDER_TRADE_UPDATE for any order that does not await its trigger.
 std::vector<json::object> describe_order_change(const OrderChange& change, const Market& market, uint64_t now_ms);
 
-// What ACCOUNT_UPDATE needs of one block.
-struct AccountChange {
-  uint64_t time_ms = 0;
+// What an ACCOUNT_UPDATE needs.
+struct BalanceChange {
   std::string_view cause;
   protocol::Money balance;
-  protocol::Money transfer;  // The change of balance other than by trading.
-  std::vector<std::pair<protocol::PositionUpdate, protocol::MarginMode>> positions;
+  protocol::Money transfer{};  // The change of balance other than by trading.
+  std::optional<protocol::MarketId> funding_market{};
+  std::vector<std::pair<protocol::PositionUpdate, protocol::MarginMode>> positions{};
+  // Empty if they could not be read.
+  std::optional<std::map<protocol::MarketId, protocol::Money>> isolated_margins{std::in_place};
 };
-// Nothing if the block changed neither the balance nor a position.
-std::optional<AccountChange> find_account_change(const UpdateSaved& record, const OrderStore& store);
+
+struct AccountChange {
+  uint64_t time_ms = 0;
+  std::variant<BalanceChange, protocol::MarginSettingsEvent> change;
+};
+
+// One for each event that changes a setting or the balance, except that a block's fills share one.
+std::vector<AccountChange> list_account_changes(const UpdateSaved& record, const OrderStore& store);
+// `account` is null if it could not be read.
+void set_isolated_margins(AccountChange& change, const protocol::AccountView* account);
+// ACCOUNT_UPDATE or ACCOUNT_CONFIG_UPDATE.
 json::object describe_account_change(const AccountChange& change, const Markets& markets, uint64_t now_ms);
 
+const char* format_income_type(IncomeType type);
+json::object describe_income(const Income& income, const Market& market);
+json::object describe_account_settings();
+// Without its positions.
 json::object describe_account(const protocol::AccountView& account, const Markets& markets, uint64_t now_ms);
-json::object describe_balance(const protocol::AccountView& account, uint64_t now_ms);
+json::object describe_balance(const protocol::AccountView& account, const Markets& markets, uint64_t now_ms);
 json::object describe_position(const protocol::PositionView& position, const Market& market, uint64_t now_ms);
+json::object describe_symbol_settings(const protocol::PositionView& position, const Market& market);
 
 json::object describe_market(const Market& market);
 json::object describe_premium_index(const Market& market, uint64_t now_ms);
+json::object describe_funding_info(const Market& market);
+json::object describe_funding_rate(const FundingRate& rate, const Market& market);
+json::array describe_candle(const Candle& candle, uint64_t interval_ms, const Market& market);
+json::object describe_mark_price_event(const Market& market, uint64_t now_ms);
+json::object describe_contract_event(const Market& market, uint64_t now_ms);
+json::object describe_candle_event(const Candle& candle, std::string_view interval, bool is_closed,
+                                   const Market& market, uint64_t now_ms);
 json::object describe_leverage_brackets(const Market& market);
+
+protocol::Price get_max_price(const Market& market);
+uint16_t get_max_leverage(const Market& market);
 // The highest notional of a position at `leverage`.
 protocol::Money find_notional_cap(const Market& market, uint16_t leverage);
 

@@ -1,0 +1,68 @@
+// A state's journal, with its syncs and compactions on other threads. A flushed record survives the death of the
+// process, and a synced one a power loss.
+#pragma once
+
+#include "storage/record_journal.hpp"
+#include "util/codec.hpp"
+#include "util/task_runner.hpp"
+
+namespace tuvalo::gateway {
+
+// `State` has a type Record, apply(), encode_checkpoint() and a static decode_checkpoint().
+template <class State>
+storage::JournalReader make_journal_reader(State& state) {
+  const auto on_checkpoint = [&state](ByteView bytes) -> Result<> {
+    state = TUVALO_TRY(State::decode_checkpoint(bytes));
+    return {};
+  };
+  const auto on_record = [&state](ByteView bytes) -> Result<> {
+    state.apply(TUVALO_TRY(decode<typename State::Record>(bytes)));
+    return {};
+  };
+  return {on_checkpoint, on_record};
+}
+
+struct JournalEnvironment {
+  storage::FileSystem& file_system;
+  TaskRunner& sync_runner;
+  TaskRunner& compaction_runner;  // A compaction takes seconds, so it must not share a thread with the syncs.
+};
+
+// Use it on `loop` only, which also runs the handlers.
+class Journal {
+ public:
+  Journal(JournalEnvironment environment, TaskRunner& loop, std::function<void(const Error&)> on_failure)
+      : environment_(environment), loop_(loop), on_failure_(std::move(on_failure)) {}
+
+  // Restores `state` from `directory`.
+  template <class State>
+  [[nodiscard]] Result<> open(const storage::Path& directory, State& state) {
+    start_compaction_ = [](storage::RecordJournal& files) {
+      const auto copy = std::make_shared<State>();
+      return files.start_compaction(make_journal_reader(*copy), [copy] { return copy->encode_checkpoint(); });
+    };
+    return open_files(directory, make_journal_reader(state));
+  }
+
+  void append(ByteView record) { files_->append(record); }
+  void flush();
+  // Calls `on_synced` once everything appended so far is durable. Does nothing while a sync runs, or if nothing was
+  // appended since the last.
+  void start_sync(Task on_synced);
+  void compact();
+
+ private:
+  Result<> open_files(const storage::Path& directory, const storage::JournalReader& reader);
+  void run_in_background(TaskRunner& runner, storage::RecordJournal::BackgroundTask task, Task on_success);
+
+  JournalEnvironment environment_;
+  TaskRunner& loop_;
+  std::function<void(const Error&)> on_failure_;
+  std::function<storage::StorageResult<storage::RecordJournal::BackgroundTask>(storage::RecordJournal&)>
+      start_compaction_;
+  std::optional<storage::RecordJournal> files_;
+  uint64_t synced_byte_count_ = 0;
+  bool is_syncing_ = false;
+};
+
+}  // namespace tuvalo::gateway

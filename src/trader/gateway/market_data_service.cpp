@@ -1,0 +1,70 @@
+#include "gateway/market_data_service.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace tuvalo::gateway {
+
+// A sample is one validator's word, and one with a time far ahead would hide all later samples.
+constexpr uint64_t max_time_lead_ms = 120'000;
+
+MarketDataService::MarketDataService(JournalEnvironment disk, TaskRunner& loop, const Clock& clock, StreamHub& streams)
+    : loop_(loop), clock_(clock), streams_(streams), journal_(disk, loop, [](const Error& error) {
+        spdlog::warn("cannot store the market history: {}", error.message);
+      }) {}
+
+Result<> MarketDataService::start(const storage::Path& journal_directory) {
+  TUVALO_TRY(journal_.open(journal_directory, history_));
+  loop_.post([this] { journal_.compact(); });
+  return {};
+}
+
+void MarketDataService::on_markets(const MarketsPtr& markets) {
+  const uint64_t now_ms = clock_.get_wall_time_ms();
+  price_history_.add_prices(*markets);
+  for (const Market& market : markets->get_all()) {
+    if (std::max(market.status.oracle_time_ms, market.status.funding_time_ms) > now_ms + max_time_lead_ms) continue;
+    for (const MarketHistory::Record& record : history_.add_sample(market)) journal_.append(encode(record));
+  }
+  journal_.start_sync([] {});
+  for (const std::string& name : streams_.list_market_topics()) publish_topic(name, *markets, now_ms);
+  previous_markets_ = markets;
+  previous_time_ms_ = now_ms;
+}
+
+void MarketDataService::publish_topic(const std::string& name, const Markets& markets, uint64_t now_ms) {
+  const MarketTopic topic = *parse_market_topic(name);
+  const uint64_t period_ms = 1'000 * topic.period_s;
+  if (topic.kind == MarketTopic::Kind::mark_price && now_ms / period_ms == previous_time_ms_ / period_ms) return;
+  json::array events;
+  for (const Market& market : markets.get_all()) {
+    if (!topic.symbol.empty() && !is_equal_ignoring_case(topic.symbol, market.parameters.name)) continue;
+    if (std::optional<json::object> event = describe_event(topic, market, now_ms)) events.push_back(std::move(*event));
+  }
+  if (topic.kind == MarketTopic::Kind::mark_price && topic.symbol.empty() && !events.empty()) {
+    return streams_.publish(name, std::move(events));
+  }
+  for (const json::value& event : events) streams_.publish(name, event);
+}
+
+std::optional<json::object> MarketDataService::describe_event(const MarketTopic& topic, const Market& market,
+                                                              uint64_t now_ms) const {
+  if (topic.kind == MarketTopic::Kind::contract_info) {
+    const bool is_changed =
+        previous_markets_ && (!previous_markets_->has_market(market.id) ||
+                              previous_markets_->get_market(market.id).status.state != market.status.state);
+    return is_changed ? std::optional(describe_contract_event(market, now_ms)) : std::nullopt;
+  }
+  // An event has the current time, so it would present a stale price as a fresh one.
+  if (market.status.is_mark_stale || market.status.oracle_price.value == 0) return std::nullopt;
+  if (topic.kind == MarketTopic::Kind::mark_price) return describe_mark_price_event(market, now_ms);
+  const uint64_t interval_ms = *parse_interval_ms(topic.interval);
+  const std::vector<Candle> candles = history_.list_candles(market.id, interval_ms, now_ms - 2 * interval_ms);
+  if (candles.empty()) return std::nullopt;
+  // The first sample of a candle closes the one before it.
+  const bool is_closed = candles.size() > 1 && previous_markets_ &&
+                         previous_markets_->get_market(market.id).status.oracle_time_ms < candles.back().time_ms;
+  return describe_candle_event(candles[candles.size() - (is_closed ? 2 : 1)], topic.interval, is_closed, market,
+                               now_ms);
+}
+
+}  // namespace tuvalo::gateway

@@ -1,0 +1,37 @@
+// Records the markets that the account's client reads, and publishes the market streams.
+#pragma once
+
+#include "gateway/journal.hpp"
+#include "gateway/market_history.hpp"
+#include "gateway/market_topic.hpp"
+#include "gateway/price_history.hpp"
+#include "gateway/stream_hub.hpp"
+
+namespace tuvalo::gateway {
+
+// Apart from start(), use it on `loop` only.
+class MarketDataService {
+ public:
+  MarketDataService(JournalEnvironment disk, TaskRunner& loop, const Clock& clock, StreamHub& streams);
+
+  [[nodiscard]] Result<> start(const storage::Path& journal_directory);
+  void on_markets(const MarketsPtr& markets);
+
+  const MarketHistory& get_history() const { return history_; }
+  const PriceHistory& get_price_history() const { return price_history_; }
+
+ private:
+  void publish_topic(const std::string& name, const Markets& markets, uint64_t now_ms);
+  std::optional<json::object> describe_event(const MarketTopic& topic, const Market& market, uint64_t now_ms) const;
+
+  TaskRunner& loop_;
+  const Clock& clock_;
+  StreamHub& streams_;
+  Journal journal_;
+  MarketHistory history_;
+  PriceHistory price_history_;
+  MarketsPtr previous_markets_;
+  uint64_t previous_time_ms_ = 0;
+};
+
+}  // namespace tuvalo::gateway

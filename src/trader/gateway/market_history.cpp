@@ -1,0 +1,105 @@
+#include "gateway/market_history.hpp"
+
+namespace tuvalo::gateway {
+namespace {
+
+constexpr uint64_t minute_ms = 60'000;
+constexpr uint64_t hour_ms = 60 * minute_ms;
+constexpr uint64_t day_ms = 24 * hour_ms;
+constexpr uint64_t week_ms = 7 * day_ms;
+
+uint64_t get_open_time_ms(uint64_t time_ms, uint64_t interval_ms) {
+  // Weeks start on Monday, and time 0 was a Thursday.
+  const uint64_t offset_ms = interval_ms == week_ms ? 3 * day_ms : 0;
+  return time_ms - std::min(time_ms, (time_ms + offset_ms) % interval_ms);
+}
+
+// Ignores a `part` that precedes the last candle.
+template <class Candles>
+void merge_candle(Candles& candles, Candle part, uint64_t interval_ms) {
+  part.time_ms = get_open_time_ms(part.time_ms, interval_ms);
+  if (candles.empty() || candles.back().time_ms < part.time_ms) return candles.push_back(part);
+  if (Candle& last = candles.back(); last.time_ms == part.time_ms) {
+    last = {last.time_ms, last.open, std::max(last.high, part.high), std::min(last.low, part.low), part.close};
+  }
+}
+
+}  // namespace
+
+ApiResult<uint64_t> parse_interval_ms(std::string_view text) {
+  return parse_choice<uint64_t>("interval", text,
+                                {{"1m", minute_ms},
+                                 {"3m", 3 * minute_ms},
+                                 {"5m", 5 * minute_ms},
+                                 {"15m", 15 * minute_ms},
+                                 {"30m", 30 * minute_ms},
+                                 {"1h", hour_ms},
+                                 {"2h", 2 * hour_ms},
+                                 {"4h", 4 * hour_ms},
+                                 {"6h", 6 * hour_ms},
+                                 {"8h", 8 * hour_ms},
+                                 {"12h", 12 * hour_ms},
+                                 {"1d", day_ms},
+                                 {"3d", 3 * day_ms},
+                                 {"1w", week_ms}},
+                                std::equal_to());  // "1M" is a month.
+}
+
+std::vector<MarketHistory::Record> MarketHistory::add_sample(const Market& market) {
+  const protocol::MarketStatus& status = market.status;
+  const protocol::Price price = status.oracle_price;
+  std::vector<Record> records;
+  if (price.value == 0) return records;
+  const std::deque<Candle>& minutes = series_[market.id].minutes;
+  if (!minutes.empty() && minutes.back().time_ms + minute_ms <= status.oracle_time_ms) {
+    records.emplace_back(CandleClosed{market.id, minutes.back()});
+  }
+  apply(CandleClosed{market.id, {status.oracle_time_ms, price, price, price, price}});
+
+  const std::pair key(status.funding_time_ms, market.id);
+  if (status.funding_time_ms == 0 || funding_rates_.contains(key)) return records;
+  FundingRate rate{status.funding_time_ms, market.id, status.funding_rate_ppb};
+  if (status.oracle_time_ms <= status.funding_time_ms + market.parameters.oracle_max_age_ms) rate.mark_price = price;
+  apply(rate);
+  if (funding_rates_.contains(key)) records.emplace_back(rate);
+  return records;
+}
+
+void MarketHistory::apply(const Record& record) {
+  if (const auto* closed = std::get_if<CandleClosed>(&record)) {
+    auto& [minutes, hours] = series_[closed->market];
+    merge_candle(minutes, closed->candle, minute_ms);
+    merge_candle(hours, closed->candle, hour_ms);
+    if (minutes.size() > max_minute_count) minutes.pop_front();
+    if (hours.size() > max_hour_count) hours.pop_front();
+    return;
+  }
+  const auto& rate = std::get<FundingRate>(record);
+  funding_rates_.try_emplace({rate.time_ms, rate.market}, rate);
+  const uint64_t last_time_ms = funding_rates_.rbegin()->second.time_ms;
+  const uint64_t first_time_ms = last_time_ms - std::min(last_time_ms, max_hour_count * hour_ms);
+  funding_rates_.erase(funding_rates_.begin(), funding_rates_.lower_bound({first_time_ms, 0}));
+}
+
+std::vector<Candle> MarketHistory::list_candles(protocol::MarketId market, uint64_t interval_ms,
+                                                uint64_t start_time_ms) const {
+  std::vector<Candle> candles;
+  const auto found = series_.find(market);
+  if (found == series_.end()) return candles;
+  const std::deque<Candle>& parts = interval_ms < hour_ms ? found->second.minutes : found->second.hours;
+  const auto get_time_ms = [&](const Candle& part) { return get_open_time_ms(part.time_ms, interval_ms); };
+  std::for_each(std::ranges::lower_bound(parts, start_time_ms, {}, get_time_ms), parts.end(),
+                [&](const Candle& part) { merge_candle(candles, part, interval_ms); });
+  return candles;
+}
+
+Bytes MarketHistory::encode_checkpoint() const { return encode(series_, funding_rates_); }
+
+Result<MarketHistory> MarketHistory::decode_checkpoint(ByteView bytes) {
+  using Fields = std::pair<decltype(series_), FundingRates>;
+  MarketHistory history;
+  std::tie(history.series_, history.funding_rates_) = TUVALO_TRY(decode<Fields>(bytes));
+  return history;
+}
+
+}  // namespace tuvalo::gateway

@@ -1,0 +1,138 @@
+#include "exchange/decimal.hpp"
+#include "gateway/market_data_service.hpp"
+#include "gateway/paging.hpp"
+#include "gateway/routes.hpp"
+
+namespace tuvalo::gateway {
+namespace {
+
+struct MarketQuery {
+  const Markets& markets;
+  const MarketDataService& data;
+  const Parameters& parameters;
+  uint64_t now_ms = 0;
+};
+
+// `answer` runs on the query runner, where it delays no order.
+Route make_market_route(ApiResult<json::value> (*answer)(const MarketQuery&), Access access = Access::open) {
+  return {access, [answer](Services& services, const Parameters& parameters, const Reply& reply) {
+            services.query_runner.post(
+                [=, &data = services.market_data, markets = services.account.get_markets(),
+                 now_ms = services.account.get_time_ms()] { reply(answer({*markets, data, parameters, now_ms})); });
+            return ApiResult<>();
+          }};
+}
+
+// One object if the request names a symbol, and otherwise an array of all.
+template <class Describe>
+ApiResult<json::value> describe_markets(const Markets& markets, const Parameters& parameters,
+                                        const Describe& describe) {
+  if (const Market* market = TUVALO_TRY(markets.find_symbol(parameters))) return describe(*market);
+  json::array all;
+  for (const Market& market : markets.get_all()) all.push_back(describe(market));
+  return all;
+}
+
+ApiResult<json::value> get_exchange_info(const MarketQuery& query) {
+  json::array assets;
+  assets.push_back({{"asset", "USDC"}, {"marginAvailable", true}, {"autoAssetExchange", "0"}});
+  return json::object{
+      {"timezone", "UTC"},           {"serverTime", query.now_ms},
+      {"rateLimits", json::array()}, {"exchangeFilters", json::array()},
+      {"assets", std::move(assets)}, {"symbols", TUVALO_TRY(describe_markets(query.markets, {}, describe_market))}};
+}
+
+ApiResult<json::value> get_premium_index(const MarketQuery& query) {
+  return describe_markets(query.markets, query.parameters,
+                          [&](const Market& market) { return describe_premium_index(market, query.now_ms); });
+}
+
+ApiResult<json::value> get_funding_info(const MarketQuery& query) {
+  return describe_markets(query.markets, {}, describe_funding_info);
+}
+
+ApiResult<json::value> list_funding_rates(const MarketQuery& query) {
+  const Page page = TUVALO_TRY(Page::parse(query.markets, query.parameters, 100));
+  const MarketHistory::FundingRates& rates = query.data.get_history().get_funding_rates();
+  const auto find_rate = [&](const auto& entry) {
+    return page.contains(entry.second.market, 0, entry.second.time_ms) ? &entry.second : nullptr;
+  };
+  json::array rows;
+  for (const FundingRate& rate : page.select<FundingRate>(rates.begin(), rates.end(), find_rate)) {
+    rows.push_back(describe_funding_rate(rate, query.markets.get_market(rate.market)));
+  }
+  return rows;
+}
+
+ApiResult<json::value> list_candles(const MarketQuery& query) {
+  const Market& market =
+      *TUVALO_TRY(query.markets.require_symbol(query.parameters, query.parameters.find("pair") ? "pair" : "symbol"));
+  const uint64_t interval_ms = TUVALO_TRY(query.parameters.get_text("interval").and_then(parse_interval_ms));
+  const Page page = TUVALO_TRY(Page::parse(query.markets, query.parameters, 500));
+  const std::vector<Candle> candles = query.data.get_history().list_candles(market.id, interval_ms, page.start_time_ms);
+  const auto find_candle = [&](const Candle& candle) { return candle.time_ms <= page.end_time_ms ? &candle : nullptr; };
+  json::array rows;
+  for (const Candle& candle : page.select<Candle>(candles.begin(), candles.end(), find_candle)) {
+    rows.emplace_back(describe_candle(candle, interval_ms, market));
+  }
+  return rows;
+}
+
+ApiResult<json::value> list_price_history(const MarketQuery& query) {
+  const Market& market = *TUVALO_TRY(query.markets.require_symbol(query.parameters));
+  const uint64_t start_time_ms = TUVALO_TRY(query.parameters.get_integer("startTime", UINT64_MAX, 0));
+  return query.data.get_price_history().describe_prices(market, start_time_ms);
+}
+
+ApiResult<json::value> get_leverage_brackets(const MarketQuery& query) {
+  json::value brackets = TUVALO_TRY(describe_markets(query.markets, query.parameters, describe_leverage_brackets));
+  return brackets.is_array() ? brackets : json::array(1, brackets);
+}
+
+ApiResult<json::value> get_commission_rate(const MarketQuery& query) {
+  const protocol::MarketParameters& market = TUVALO_TRY(query.markets.require_symbol(query.parameters))->parameters;
+  return json::object{{"symbol", market.name},
+                      {"makerCommissionRate", exchange::format_multiple(market.maker_fee_ppm, {1, 6})},
+                      {"takerCommissionRate", exchange::format_multiple(market.taker_fee_ppm, {1, 6})}};
+}
+
+ApiResult<json::value> get_time(Services& services, const Parameters& /*parameters*/) {
+  return json::object{{"serverTime", services.account.get_time_ms()}};
+}
+
+ApiResult<json::value> get_chain_status(Services& services, const Parameters& /*parameters*/) {
+  const client::ClientStatus status = services.account.get_status();
+  return json::object{{"state", get_name(status.state)},
+                      {"finalized_height", status.height.value},
+                      {"age_ms", status.age / 1ms},
+                      {"validator", status.validator ? json::value(*status.validator) : json::value()}};
+}
+
+}  // namespace
+
+void add_market_routes(Routes& routes) {
+  routes.insert({
+      {"GET /fapi/v1/ping", {Access::open, make_constant_handler(json::object())}},
+      {"GET /fapi/v1/time", {Access::open, make_query_handler(get_time)}},
+      {"GET /fapi/v1/exchangeInfo", make_market_route(get_exchange_info)},
+      {"GET /fapi/v1/premiumIndex", make_market_route(get_premium_index)},
+      {"GET /fapi/v1/fundingInfo", make_market_route(get_funding_info)},
+      {"GET /fapi/v1/fundingRate", make_market_route(list_funding_rates)},
+      {"GET /fapi/v1/markPriceKlines", make_market_route(list_candles)},
+      {"GET /fapi/v1/indexPriceKlines", make_market_route(list_candles)},
+      {"GET /fapi/v1/leverageBracket", make_market_route(get_leverage_brackets, Access::signature)},
+      {"GET /fapi/v1/commissionRate", make_market_route(get_commission_rate, Access::signature)},
+      {"GET /tuvalo/v1/status", {Access::open, make_query_handler(get_chain_status)}},
+      {"GET /tuvalo/v1/prices", make_market_route(list_price_history)},
+  });
+  const Handler refuse = make_constant_handler(make_api_error(
+      ErrorCode::unsupported,
+      "The book is private: there is no depth, trade tape or open interest. See premiumIndex and markPriceKlines."));
+  for (const char* path :
+       {"v1/depth", "v1/trades", "v1/historicalTrades", "v1/aggTrades", "v1/klines", "v1/openInterest",
+        "v1/ticker/24hr", "v1/ticker/bookTicker", "v1/ticker/price", "v2/ticker/price"}) {
+    routes.emplace(fmt::format("GET /fapi/{}", path), Route{Access::open, refuse});
+  }
+}
+
+}  // namespace tuvalo::gateway

@@ -1,0 +1,34 @@
+#include "gateway/pending_settings.hpp"
+
+namespace tuvalo::gateway {
+
+using namespace protocol;
+
+void PendingSettings::add_action(const OrderId& id, const TradingAction& action, bool is_resumed) {
+  if (!is_resumed) last_action_id_ = id;
+  if (const auto* change = std::get_if<SetLeverage>(&action)) markets_by_action_[id] = change->market;
+  if (const auto* change = std::get_if<SetMarginMode>(&action)) markets_by_action_[id] = change->market;
+}
+
+bool PendingSettings::resolve_action(const OrderId& id, bool took_effect) {
+  const auto node = markets_by_action_.extract(id);
+  if (node && !took_effect) ++failure_counts_[node.mapped()];
+  return !node.empty();
+}
+
+SettingsDependency PendingSettings::get_dependency(const PlaceOrder& order) const {
+  SettingsDependency dependency = SettingsDependency::none;
+  for (const auto& [id, market] : markets_by_action_) {
+    if (market != order.market || order.reduce_only) continue;
+    if (id != last_action_id_) return SettingsDependency::earlier;
+    dependency = SettingsDependency::predecessor;
+  }
+  return dependency;
+}
+
+uint64_t PendingSettings::get_failure_count(const PlaceOrder& order) const {
+  const auto found = failure_counts_.find(order.market);
+  return found != failure_counts_.end() && !order.reduce_only ? found->second : 0;
+}
+
+}  // namespace tuvalo::gateway

@@ -1,0 +1,28 @@
+#include "gateway/router.hpp"
+
+#include "gateway/page_routes.hpp"
+
+namespace tuvalo::gateway {
+
+Router::Router(Services services, TaskRunner& loop) : services_(services), loop_(loop) {
+  add_order_routes(routes_);
+  add_history_routes(routes_);
+  add_market_routes(routes_);
+  add_account_routes(routes_);
+  add_page_routes(routes_);
+}
+
+const Route* Router::find_route(std::string_view name) const {
+  const auto found = routes_.find(name);
+  return found != routes_.end() ? &found->second : nullptr;
+}
+
+void Router::start(const Route& route, Parameters parameters, Reply reply) {
+  if (!is_ready_) return reply(make_api_error(ErrorCode::unavailable, "The gateway is connecting and catching up."));
+  loop_.post([this, &route, parameters = std::move(parameters), reply = std::move(reply)] {
+    const ApiResult<> started = route.handler(services_, parameters, reply);
+    if (!started) reply(tl::unexpected(started.error()));
+  });
+}
+
+}  // namespace tuvalo::gateway

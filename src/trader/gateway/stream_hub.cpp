@@ -1,0 +1,160 @@
+#include "gateway/stream_hub.hpp"
+
+#include <boost/algorithm/string/split.hpp>
+#include <boost/json/serialize.hpp>
+
+#include "gateway/market_topic.hpp"
+
+namespace tuvalo::gateway {
+namespace {
+
+constexpr size_t max_topic_count = 1'024;
+
+std::vector<std::string> split_names(std::string_view text) {
+  std::vector<std::string> names;
+  boost::split(names, text, [](char character) { return character == '/' || character == ','; });
+  std::erase(names, "");
+  return names;
+}
+
+}  // namespace
+
+std::optional<StreamRequest> parse_stream_request(const net::HttpRequest& request) {
+  std::string_view path = request.path;
+  for (const std::string_view category : {"/private/", "/market/", "/public/"}) {
+    if (request.path.starts_with(category)) path.remove_prefix(category.size() - 1);
+  }
+  StreamRequest stream{.is_combined = path == "/stream"};
+  if (!stream.is_combined && path != "/ws" && !path.starts_with("/ws/")) return std::nullopt;
+  std::string topics(stream.is_combined ? "" : path.substr(std::string_view("/ws").size()));
+  // ccxt numbers its connections in the path.
+  if (topics.find_first_not_of("/0123456789") == std::string::npos) topics.clear();
+  std::string event_types;
+  for (const auto& [name, value] : request.query) {
+    if (name == "streams" || name == "listenKey") topics += "/" + value;
+    if (name == "events") event_types += "/" + value;
+  }
+  stream.topics = split_names(topics);
+  stream.user_event_types = split_names(event_types);
+  return stream;
+}
+
+StreamHub::StreamHub(std::string_view api_secret, TaskRunner& runner, const Clock& clock)
+    : listen_key_(to_hex(crypto::compute_tagged_hash("tuvalo/listen-key", to_bytes(api_secret)))),
+      runner_(runner),
+      clock_(clock) {}
+
+ApiResult<> StreamHub::accept(const StreamRequest& request, net::HttpResponder& responder) {
+  const auto connection = std::make_shared<Connection>(Connection{request});
+  TUVALO_TRY(subscribe(*connection, request.topics));
+  const auto on_open = [this, connection](std::shared_ptr<net::WebSocket> socket) {
+    const std::lock_guard lock(mutex_);
+    connection->socket = std::move(socket);
+    connections_.push_back(connection);
+  };
+  const auto on_message = [this, connection](std::string_view message) {
+    const SocketRequest command = parse_socket_request(message);
+    const ApiResult<json::value> result = run_command(*connection, command);
+    json::object reply;
+    reply[result ? "result" : "error"] = result ? *result : describe_error(result.error());
+    reply["id"] = command.id;
+    connection->socket->send(json::serialize(reply));
+  };
+  const auto on_close = [this, connection] {
+    const std::lock_guard lock(mutex_);
+    std::erase(connections_, connection);
+  };
+  return accept_websocket(responder, {on_open, on_message, on_close});
+}
+
+ApiResult<> StreamHub::subscribe(Connection& connection, const std::vector<std::string>& topics) {
+  for (const std::string& topic : topics) {
+    if (topic.find_first_of("@!") != std::string::npos) {
+      TUVALO_TRY(parse_market_topic(topic));
+    } else if (!crypto::is_equal_in_constant_time(to_bytes(topic), to_bytes(listen_key_))) {
+      return make_api_error(ErrorCode::invalid_listen_key, "This listenKey does not exist.");
+    }
+  }
+  const std::lock_guard lock(mutex_);
+  std::set<std::string> merged = connection.topics;
+  merged.insert(topics.begin(), topics.end());
+  if (merged.size() > max_topic_count) {
+    return make_api_error(ErrorCode::invalid_parameter, "A connection can have at most {} streams.", max_topic_count);
+  }
+  connection.topics = std::move(merged);
+  return {};
+}
+
+ApiResult<json::value> StreamHub::run_command(Connection& connection, const SocketRequest& command) {
+  if (command.method == "LIST_SUBSCRIPTIONS") {
+    const std::lock_guard lock(mutex_);
+    return json::array(connection.topics.begin(), connection.topics.end());
+  }
+  if (command.method != "SUBSCRIBE" && command.method != "UNSUBSCRIBE") {
+    return make_api_error(ErrorCode::unsupported, "The method must be SUBSCRIBE, UNSUBSCRIBE or LIST_SUBSCRIPTIONS.");
+  }
+  const json::array* names = command.parameters.if_array();
+  if (names == nullptr || !std::ranges::all_of(*names, &json::value::is_string)) {
+    return make_api_error(ErrorCode::malformed_parameter, "'params' must be an array of stream names.");
+  }
+  std::vector<std::string> topics;
+  for (const json::value& name : *names) topics.emplace_back(name.get_string());
+  if (command.method == "SUBSCRIBE") return subscribe(connection, topics).map([] { return json::value(); });
+  const std::lock_guard lock(mutex_);
+  for (const std::string& topic : topics) connection.topics.erase(topic);
+  return json::value();
+}
+
+std::vector<StreamHub::ConnectionPtr> StreamHub::list_subscribers(const std::string& topic) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<ConnectionPtr> subscribers;
+  for (const ConnectionPtr& connection : connections_) {
+    if (connection->topics.contains(topic)) subscribers.push_back(connection);
+  }
+  return subscribers;
+}
+
+std::set<std::string> StreamHub::list_market_topics() const {
+  const std::lock_guard lock(mutex_);
+  std::set<std::string> topics;
+  for (const ConnectionPtr& connection : connections_)
+    topics.insert(connection->topics.begin(), connection->topics.end());
+  topics.erase(listen_key_);
+  return topics;
+}
+
+void StreamHub::close_user_connections() {
+  for (const ConnectionPtr& connection : list_subscribers(listen_key_)) connection->socket->close();
+}
+
+void StreamHub::publish(const std::string& topic, const json::value& event) {
+  const std::string text = json::serialize(event);
+  for (const ConnectionPtr& connection : list_subscribers(topic)) {
+    const std::vector<std::string>& types = connection->request.user_event_types;
+    if (topic == listen_key_ && !types.empty() &&
+        std::ranges::count(types, std::string_view(event.at("e").get_string())) == 0) {
+      continue;
+    }
+    connection->socket->send(
+        connection->request.is_combined
+            ? fmt::format(R"({{"stream":{},"data":{}}})", json::serialize(json::string_view(topic)), text)
+            : text);
+  }
+}
+
+void StreamHub::publish_changes(std::vector<AccountChange> account_changes, std::vector<OrderChange> order_changes,
+                                MarketsPtr markets) {
+  runner_.post(
+      [this, accounts = std::move(account_changes), orders = std::move(order_changes), markets = std::move(markets)] {
+        const uint64_t now_ms = clock_.get_wall_time_ms();
+        for (const AccountChange& change : accounts)
+          publish(listen_key_, describe_account_change(change, *markets, now_ms));
+        for (const OrderChange& change : orders) {
+          const Market& market = markets->get_market(change.order.terms.market);
+          for (json::object& event : describe_order_change(change, market, now_ms))
+            publish(listen_key_, std::move(event));
+        }
+      });
+}
+
+}  // namespace tuvalo::gateway

@@ -1,0 +1,59 @@
+// The WebSocket connections of Binance's streams, and their subscriptions. The user stream is the topic whose name is
+// the listen key. Its events are formatted on a runner of their own, so that a block's burst does not delay new orders.
+#pragma once
+
+#include <mutex>
+
+#include "gateway/views.hpp"
+#include "util/task_runner.hpp"
+
+namespace tuvalo::gateway {
+
+// What the URL of a stream asks for.
+struct StreamRequest {
+  bool is_combined = false;  // Each event is wrapped as {"stream", "data"}.
+  std::vector<std::string> topics{};
+  std::vector<std::string> user_event_types{};  // Empty for all.
+};
+
+// Reads /ws[/TOPIC..] and /stream, each also under /private, /market and /public. Returns nothing for another path.
+std::optional<StreamRequest> parse_stream_request(const net::HttpRequest& request);
+
+// Thread-safe.
+class StreamHub {
+ public:
+  // The key follows from `api_secret` and never expires, so a bot's connection resumes after a restart.
+  StreamHub(std::string_view api_secret, TaskRunner& runner, const Clock& clock);
+
+  const std::string& get_listen_key() const { return listen_key_; }
+  [[nodiscard]] ApiResult<> accept(const StreamRequest& request, net::HttpResponder& responder);
+
+  bool has_user_connections() const { return !list_subscribers(listen_key_).empty(); }
+  void close_user_connections();
+  void publish_changes(std::vector<AccountChange> account_changes, std::vector<OrderChange> order_changes,
+                       MarketsPtr markets);
+
+  // Those with a subscriber.
+  std::set<std::string> list_market_topics() const;
+  void publish(const std::string& topic, const json::value& event);
+
+ private:
+  struct Connection {
+    StreamRequest request;
+    std::shared_ptr<net::WebSocket> socket{};
+    std::set<std::string> topics{};  // Guarded by `mutex_`.
+  };
+  using ConnectionPtr = std::shared_ptr<Connection>;
+
+  ApiResult<> subscribe(Connection& connection, const std::vector<std::string>& topics);
+  ApiResult<json::value> run_command(Connection& connection, const SocketRequest& command);
+  std::vector<ConnectionPtr> list_subscribers(const std::string& topic) const;
+
+  std::string listen_key_;
+  TaskRunner& runner_;
+  const Clock& clock_;
+  mutable std::mutex mutex_;
+  std::vector<ConnectionPtr> connections_;
+};
+
+}  // namespace tuvalo::gateway
