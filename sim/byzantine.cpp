@@ -1,5 +1,6 @@
 #include "sim/byzantine.hpp"
 
+#include "protocol/supported_version.hpp"
 #include "transport/peer_transport.hpp"
 
 namespace tuvalo::sim {
@@ -20,7 +21,7 @@ class Rewriter {
         victims_(scheduler_.draw() | scheduler_.draw()) {}
 
   net::SharedFrame operator()(HostId receiver, uint16_t server_port, net::SharedFrame frame) {
-    if (frame->empty()) return frame;
+    if (frame->empty() || *frame == make_version_greeting()) return frame;
     is_victim_ = (victims_ >> receiver % 64 & 1) != 0;
     std::optional<Bytes> bytes = server_port == client_port ? rewrite_frame<ValidatorMessage>(*frame)
                                                             : rewrite_frame<transport::PeerMessage>(*frame);

@@ -2,6 +2,7 @@
 // those of consensus alone are in src/validator/consensus/recovery_test.cpp.
 #include <gmock/gmock.h>
 
+#include "protocol/supported_version.hpp"
 #include "sim/byzantine.hpp"
 #include "sim/operators.hpp"
 #include "sim/trader.hpp"
@@ -15,7 +16,7 @@ using protocol::Height;
 
 template <class Group, class Message>
 bool holds_message(const Bytes& frame, uint16_t server_port) {
-  if (server_port == client_port || frame.empty()) return false;
+  if (server_port == client_port || frame.empty() || frame == protocol::make_version_greeting()) return false;
   const transport::PeerMessage message = decode<transport::PeerMessage>(frame).value();
   return std::holds_alternative<Group>(message) && std::holds_alternative<Message>(std::get<Group>(message));
 }

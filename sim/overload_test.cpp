@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "protocol/supported_version.hpp"
 #include "sim/load_generator.hpp"
 #include "transport/peer_transport.hpp"
 
@@ -151,7 +152,7 @@ TEST_F(Overload, ConsecutiveLeadersThatPromiseNothingCauseNoRefusal) {
   start(0.2, 5);
   for (const HostId host : {5, 6}) {
     cluster->fabric.edit_conditions(host).filter = [](HostId, uint16_t server_port, net::SharedFrame frame) {
-      if (server_port != peer_port || frame->empty()) return frame;
+      if (server_port != peer_port || frame->empty() || *frame == protocol::make_version_greeting()) return frame;
       const transport::PeerMessage message = decode<transport::PeerMessage>(*frame).value();
       const auto* inner = std::get_if<lanes::Message>(&message);
       return inner != nullptr && std::holds_alternative<protocol::SignedPromise>(*inner) ? nullptr : frame;

@@ -16,6 +16,11 @@ target_link_libraries(
 gtest_discover_tests(system_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_PREFIX system.
                      WORKING_DIRECTORY ${PROJECT_SOURCE_DIR} PROPERTIES TIMEOUT 900 PROCESSORS 6)
 
+# The program of a release that supports one more protocol version. Its object file replaces the library's.
+add_executable(tuvalo-next upgrade/next_version.cpp $<TARGET_OBJECTS:tuvalo>)
+target_link_libraries(tuvalo-next PRIVATE tuvalo_protocol $<TARGET_PROPERTY:tuvalo,LINK_LIBRARIES>)
+add_dependencies(system_test tuvalo-next)
+
 # JavaScript tests (node:test). `make build-tests` installs their dependencies and compiles the TypeScript SDK.
 file(GLOB_RECURSE node_tests CONFIGURE_DEPENDS *.test.js ${PROJECT_SOURCE_DIR}/sdk/typescript/test/*.test.js)
 foreach(test_file IN LISTS node_tests)

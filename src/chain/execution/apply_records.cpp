@@ -1,3 +1,4 @@
+#include "execution/members.hpp"
 #include "execution/state_data.hpp"
 #include "util/overloaded.hpp"
 
@@ -42,21 +43,15 @@ class RecordApplier {
  private:
   bool is_version_1() const { return context_.committee.get_version() == first_protocol_version; }
 
-  std::optional<ValidatorIndex> find_member(const PublicKey& consensus_key) const {
-    const auto& members = context_.committee.get_validators();
-    const auto found = std::ranges::find(members, consensus_key, &ValidatorInfo::consensus_key);
-    return found != members.end() ? std::optional(found->index) : std::nullopt;
-  }
-
   void apply_report(const PublicKey& signer, const OracleReport& report) {
-    const auto member = find_member(signer);
+    const auto member = find_member(context_.committee, signer);
     if (!member || !state_.oracle.add_report(*member, report, freshness_)) return;
     state_.operators.staking.mark_seen(*member, context_.height);
     has_new_report_ = true;
   }
 
   void apply_attestation(const PublicKey& signer, const std::vector<Deposit>& deposits) {
-    const auto member = find_member(signer);
+    const auto member = find_member(context_.committee, signer);
     if (!member || (is_version_1() && std::ranges::any_of(deposits, &Deposit::is_retraction))) return;
     for (const Deposit& deposit : deposits) {
       if (!state_.deposits.add_attestation(context_.committee, *member, deposit)) continue;
@@ -75,7 +70,7 @@ class RecordApplier {
   }
 
   void apply_version_report(const PublicKey& signer, const VersionReport& report) {
-    const auto member = find_member(signer);
+    const auto member = find_member(context_.committee, signer);
     if (member && !is_version_1()) state_.operators.upgrades.add_report(*member, report, context_.height);
   }
 

@@ -4,6 +4,7 @@
 
 #include "execution/deposit_seal.hpp"
 #include "execution/deposit_tracker.hpp"
+#include "execution/members.hpp"
 
 namespace tuvalo::execution {
 
@@ -79,9 +80,8 @@ bool DepositAttester::check_finished(const Entry& entry, const State& state) {
   }
   // A retraction is sent at least once, because the attestation may still be in the lane.
   if (!deposit.is_retraction() || entry.due_height == Height()) return false;
-  const auto& members = state.get_committee()->get_validators();
-  const auto member = std::ranges::find(members, key_.get_public_key(), &ValidatorInfo::consensus_key);
-  return member == members.end() || !tracker.has_open_attestation(member->index, deposit.id);
+  const auto member = find_member(*state.get_committee(), key_.get_public_key());
+  return !member || !tracker.has_open_attestation(*member, deposit.id);
 }
 
 std::optional<Bytes> DepositAttester::poll_attestation(const State& state, const KeyRing& keys) {

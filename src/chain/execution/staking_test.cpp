@@ -247,6 +247,30 @@ TEST_F(StakingTest, AVoteListsOrChangesAMarket) {
   EXPECT_EQ(chain.state.get_markets().at(0).parameters.taker_fee_ppm, 900);
 }
 
+TEST_F(StakingTest, AVotePausesAMarketAtOnceAndSettlesItAfterTheDelay) {
+  const auto maker = chain.add_trader(0);
+  const auto taker = chain.add_trader(1);
+  chain.submit(maker, PlaceOrder{1, 0, Side::sell, test_price, Size(1)});
+  chain.submit(taker, PlaceOrder{1, 0, Side::buy, test_price, Size(1)});
+  EXPECT_NE(run_request(0, CastVote{SetMarketState{1, MarketState::paused}}), "ok");
+  EXPECT_NE(run_request(0, CastVote{SetMarketState{0, MarketState::paused, test_price}}), "ok");
+
+  pass_proposal(SetMarketState{0, MarketState::paused});
+  const PublicResult paused = chain.run_block().public_result;
+  EXPECT_THAT(paused.market_states, testing::ElementsAre(SetMarketState{0, MarketState::paused}));
+  EXPECT_EQ(decode<PublicResult>(encode(paused)).value(), paused);
+  EXPECT_EQ(chain.run_order(chain.submit(taker, PlaceOrder{2, 0, Side::buy, test_price, Size(1)})), "market_paused");
+
+  pass_proposal(SetMarketState{0, MarketState::settled});
+  chain.run_blocks(29);
+  EXPECT_EQ(chain.state.get_account_view(taker.get_account_id())->positions.size(), 1);
+  EXPECT_THAT(chain.run_block().public_result.market_states,
+              testing::ElementsAre(SetMarketState{0, MarketState::settled, test_price}));
+  chain.run_blocks(5);
+  EXPECT_THAT(chain.state.get_account_view(taker.get_account_id())->positions, testing::IsEmpty());
+  EXPECT_THAT(run_request(0, CastVote{SetMarketState{0, MarketState::trading}}), HasSubstr("settled"));
+}
+
 TEST_F(StakingTest, AWithdrawalToTheZeroAddressIsRefused) {
   fund(0, 100);
   EXPECT_EQ(run_request(0, Withdraw{to_usd(50)}), "the destination is the zero address");

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/supported_version.hpp"
+
 namespace tuvalo::observer {
 namespace {
 
@@ -49,6 +51,9 @@ Follower::Attempt<protocol::CommitteePtr> Follower::get_committee(Epoch epoch) {
     StorageResult<protocol::EpochProof> proof = archive_.get_results().get_epoch_proof(epoch);
     if (proof || has_error(proof, ErrorKind::fatal)) {
       protocol::EpochInfo info = TUVALO_TRY(proof).info;
+      if (const auto supported = protocol::check_epoch_version(info); !supported) {
+        return tl::unexpected(Failure(supported.error(), true));
+      }
       committee_ = TUVALO_TRY(protocol::Committee::create(genesis_committee_->get_chain_id(), std::move(info)));
     } else {
       TUVALO_TRY(fetch_epoch_proofs());
@@ -58,7 +63,13 @@ Follower::Attempt<protocol::CommitteePtr> Follower::get_committee(Epoch epoch) {
 }
 
 Follower::Attempt<std::vector<VerifiedResult>> Follower::fetch_results(Height first, uint64_t count) {
-  std::vector<api::PublishedResult> results = TUVALO_TRY(get_upstream().get_results(first, count));
+  Result<std::vector<api::PublishedResult>> fetched = get_upstream().get_results(first, count);
+  // The results of a later protocol version may not decode, but its epoch proof does.
+  if (!fetched && get_upstream().get_tip().finalized_height >= first) {
+    const auto next = get_committee(committee_->get_epoch() + 1);
+    if (!next && next.error().is_fatal) return tl::unexpected(next.error());
+  }
+  std::vector<api::PublishedResult> results = TUVALO_TRY(std::move(fetched));
   std::vector<VerifiedResult> verified;
   uint64_t order_count = 0;
   for (api::PublishedResult& result : results) {

@@ -34,9 +34,9 @@ class Follower {
   const FollowerCounters& get_counters() const { return counters_; }
 
  private:
-  // A failure of this node's own storage is fatal; any other is the upstream's.
+  // A failure of this node's own storage or version is fatal; any other is the upstream's.
   struct Failure {
-    Failure(Error error) : message(std::move(error.message)) {}
+    Failure(Error error, bool is_own = false) : message(std::move(error.message)), is_fatal(is_own) {}
     Failure(storage::StorageError error) : message(std::move(error.message)), is_fatal(true) {}
     std::string message;
     bool is_fatal = false;

@@ -20,6 +20,15 @@ constexpr double max_item_time_us = 50'000;
 // The time per item is averaged over about this many items.
 constexpr double smoothing_item_count = 2000;
 
+Result<VerifierGreeting> read_greeting(ByteView frame) {
+  Decoder decoder(frame);
+  VerifierGreeting greeting{decoder.read<uint32_t>(), protocol::unstated_version_range};
+  if (!decoder.get_remaining().empty()) decoder.read(greeting.versions);
+  if (!decoder.is_valid()) return make_error("malformed greeting: {}", decoder.get_failure());
+  TUVALO_TRY(protocol::check_version_range(greeting.versions));
+  return greeting;
+}
+
 }  // namespace
 
 CheckDispatcher::CheckDispatcher(net::Loop& loop, WorkerPool& pool, const Clock& clock,
@@ -173,8 +182,11 @@ void CheckDispatcher::on_frame(Worker& worker, ByteView frame) {
     const auto reply = decode<VerifyReply>(frame);
     return reply ? on_reply(worker, *reply) : disconnect(worker, reply.error().message);
   }
-  const auto greeting = decode<VerifierGreeting>(frame);
-  if (!greeting) return disconnect(worker, greeting.error().message);
+  const auto greeting = read_greeting(frame);
+  if (!greeting) {
+    // The connection stays open, so this is logged once and not at every attempt to connect.
+    return spdlog::warn("ignoring verifier {}: {}", to_string(worker.endpoint->address), greeting.error().message);
+  }
   worker.thread_count = greeting->thread_count;
   spdlog::info("verifier {} joined with {} threads", to_string(worker.endpoint->address), worker.thread_count);
 }

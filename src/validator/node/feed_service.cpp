@@ -1,5 +1,6 @@
 #include "node/feed_service.hpp"
 
+#include "execution/version_reporter.hpp"
 #include "util/assert.hpp"
 
 namespace tuvalo::node {
@@ -11,7 +12,8 @@ FeedService::FeedService(ValidatorContext& context, TaskRunner& execution, const
 }
 
 void FeedService::set_key(const crypto::SigningKey& key) {
-  if (std::exchange(public_key_, key.get_public_key()) == key.get_public_key()) return;
+  if (key_ && key_->get_public_key() == key.get_public_key()) return;
+  key_ = key;
   reporter_.emplace(context_.config.genesis.compute_chain_id(), key);
   attester_ = std::make_shared<execution::DepositAttester>(key, context_.random);
   next_repeat_time_ = {};
@@ -48,10 +50,12 @@ void FeedService::on_tick(Instant now) {
 }
 
 void FeedService::on_block_executed() {
-  context_.ledger.read_state([this, attester = attester_, keys = epoch_keys_](const execution::State* state) {
+  context_.ledger.read_state([this, attester = attester_, keys = epoch_keys_,
+                              key = *key_](const execution::State* state) {
     if (state == nullptr) return;
-    auto record = attester->poll_attestation(*state, keys);
-    if (record) context_.core.post([this, record = std::move(*record)] { submit_record_(record); });
+    for (const auto& record : {attester->poll_attestation(*state, keys), execution::poll_version_report(*state, key)}) {
+      if (record) context_.core.post([this, bytes = *record] { submit_record_(bytes); });
+    }
   });
 }
 

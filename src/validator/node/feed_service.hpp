@@ -1,4 +1,4 @@
-// Turns what the operator feeds its validator, oracle prices and deposits, into records in the validator's lane.
+// Turns the operator's oracle prices and deposits, and the supported protocol version, into records in the lane.
 #pragma once
 
 #include "execution/deposit_attester.hpp"
@@ -30,7 +30,7 @@ class FeedService {
   ValidatorContext& context_;
   TaskRunner& execution_;
   std::function<void(Bytes record)> submit_record_;
-  protocol::PublicKey public_key_{};
+  std::optional<crypto::SigningKey> key_;
   execution::KeyRing epoch_keys_;
   std::optional<execution::OracleReporter> reporter_;
   std::shared_ptr<execution::DepositAttester> attester_;  // used on the execution runner

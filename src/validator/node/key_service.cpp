@@ -1,5 +1,6 @@
 #include "node/key_service.hpp"
 
+#include "protocol/supported_version.hpp"
 #include "util/overloaded.hpp"
 
 namespace tuvalo::node {
@@ -18,6 +19,10 @@ Result<> KeyService::load_secrets() {
 }
 
 void KeyService::on_committee(const protocol::CommitteePtr& committee) {
+  // Without the epoch's key, none of its blocks executes while the validator stops.
+  if (const auto supported = protocol::check_epoch_version(committee->get_info()); !supported) {
+    return context_.fail(supported.error());
+  }
   const Instant now = context_.clock.get_now();
   recent_committees_.push_back(committee);
   if (recent_committees_.size() > epochs::KeyDealer::retained_epoch_count) recent_committees_.pop_front();

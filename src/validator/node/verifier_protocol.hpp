@@ -2,6 +2,7 @@
 #pragma once
 
 #include "crypto/envelope.hpp"
+#include "protocol/supported_version.hpp"
 
 namespace tuvalo::node {
 
@@ -11,7 +12,8 @@ inline constexpr size_t max_verifier_frame_bytes = 64 + max_request_item_count *
 // The verifier's first frame.
 struct VerifierGreeting {
   uint32_t thread_count = 0;
-  TUVALO_FIELDS(thread_count)
+  protocol::VersionRange versions{};  // absent in release 0.3.0
+  TUVALO_FIELDS(thread_count, versions)
 };
 
 struct VerifyRequest {

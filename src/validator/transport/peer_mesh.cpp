@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/supported_version.hpp"
+
 namespace tuvalo::transport {
 namespace {
 
@@ -75,7 +77,7 @@ void PeerMesh::dial(Peer& peer) {
                                   return;
                                 start_reading(peer, *dialled);
                                 set_connection(peer, *dialled);
-                                peer.connection->send(ByteView());
+                                peer.connection->send(protocol::make_version_greeting());
                               });
 }
 
@@ -91,6 +93,16 @@ void PeerMesh::start_reading(Peer& peer, const net::ConnectionPtr& connection) {
                      }});
 }
 
+// The connection to an incompatible peer stays unconfirmed and unread until it times out, which paces the redialling.
+void PeerMesh::on_greeting(Peer& peer, ByteView frame) {
+  if (const auto compatible = protocol::check_version_greeting(frame); !compatible) {
+    spdlog::warn("ignoring validator {}: {}", peer.index, compatible.error().message);
+    return peer.connection->pause_reading();
+  }
+  peer.is_unconfirmed = false;
+  peer.silence = {};
+}
+
 void PeerMesh::on_frame(Peer& peer, const net::Connection* connection, ByteView frame) {
   if (peer.candidate.get() == connection) {
     net::ConnectionPtr candidate = std::move(peer.candidate);
@@ -98,10 +110,10 @@ void PeerMesh::on_frame(Peer& peer, const net::Connection* connection, ByteView 
     const bool has_priority = peer.is_unconfirmed && options_.identity.public_key < peer.key;
     if (peer.connection && has_priority) return;
     set_connection(peer, std::move(candidate));
-    peer.connection->send(ByteView());
+    peer.connection->send(protocol::make_version_greeting());
   }
   if (peer.connection.get() != connection) return;
-  peer.is_unconfirmed = false;
+  if (peer.is_unconfirmed) return on_greeting(peer, frame);
   peer.silence = {};
   if (frame.empty()) return;
   on_frame_(peer.index, frame, FrameCharge(peer.charged_byte_count, frame.size() + frame_overhead_bytes));

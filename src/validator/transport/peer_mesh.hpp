@@ -84,7 +84,7 @@ class PeerMesh {
     Backlog backlog;
     Instant packet_time;  // of the last one sent
     FrameCharge::Total charged_byte_count = std::make_shared<std::atomic<size_t>>();
-    bool is_unconfirmed = false;  // nothing has arrived on the connection yet
+    bool is_unconfirmed = false;  // no greeting with a common protocol version has arrived yet
     bool is_paused = false;
     // Advanced by ticks rather than read from the clock, so that a pause of this process is not a peer's silence.
     Duration silence{};
@@ -93,6 +93,7 @@ class PeerMesh {
   Peer* find_peer(const net::TlsPublicKey& key);
   void dial(Peer& peer);
   void start_reading(Peer& peer, const net::ConnectionPtr& connection);
+  static void on_greeting(Peer& peer, ByteView frame);
   void on_frame(Peer& peer, const net::Connection* connection, ByteView frame);
   void set_connection(Peer& peer, net::ConnectionPtr connection);
   void resume_when_discharged(Peer& peer);
