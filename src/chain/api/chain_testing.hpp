@@ -65,6 +65,8 @@ struct TestBlockContents {
   std::vector<protocol::BatchBody> bodies;
   bool ends_epoch = false;
   std::vector<protocol::Hash> withdrawal_hashes;
+  std::vector<protocol::MarketChange> market_changes;
+  std::vector<protocol::SetMarketState> market_states;
 };
 
 // Produces consecutive certified blocks, and stores nothing.
@@ -123,6 +125,8 @@ class TestChainBuilder {
     }
     last_block_ = result.block = std::make_shared<protocol::Hashed<protocol::Block>>(block);
     result.public_result.withdrawal_hashes = contents.withdrawal_hashes;
+    result.public_result.market_changes = contents.market_changes;
+    result.public_result.market_states = contents.market_states;
     result.outputs = make_outputs(contents);
     header.block_hash = result.block->hash;
     header.verdict_hash = protocol::FullBlock{result.block, produced.batches}.compute_verdict_hash();

@@ -9,6 +9,7 @@
 #include "net/system_runtime.hpp"
 #include "observer/explorer_api.hpp"
 #include "pages/pages.hpp"
+#include "protocol/supported_version.hpp"
 
 namespace tuvalo::observer {
 namespace {
@@ -100,6 +101,10 @@ void Observer::backfill_search_keys(net::Loop& loop) {
 void Observer::poll_upstream() {
   const Result<Duration> delay = follower_->poll_upstream(clock_.get_now());
   if (!delay) return on_failure_(delay.error());
+  if (const Height height = archive_->get_progress().last_block->height; height.value != arrived_height_) {
+    arrival_time_ = clock_.get_now();
+    arrived_height_ = height.value;
+  }
   loop_.post_after(*delay, [this] { poll_upstream(); });
 }
 
@@ -118,7 +123,13 @@ void Observer::handle_request(net::HttpRequest request, std::shared_ptr<net::Htt
 api::ChainTip Observer::get_tip() const {
   const protocol::BlockPtr block = archive_->get_progress().last_block;
   const uint64_t time_ms = block->height == Height(0) ? start_time_ms_ : block->time_ms;
-  return {block->height, std::max(clock_.get_wall_time_ms(), time_ms) - time_ms};
+  uint64_t age_ms = std::max(clock_.get_wall_time_ms(), time_ms) - time_ms;
+  // Block time can be ahead of this clock, which must not hide a halt.
+  if (block->height > Height(0) && block->height.value == arrived_height_) {
+    const Instant arrival_time = arrival_time_;
+    age_ms = std::max<uint64_t>(age_ms, (clock_.get_now() - arrival_time) / 1ms);
+  }
+  return {block->height, age_ms};
 }
 
 net::HttpResponse Observer::get_status(bool is_health_check) const {
@@ -128,11 +139,16 @@ net::HttpResponse Observer::get_status(bool is_health_check) const {
   const std::string_view state = !follower_->get_counters().is_caught_up ? "catching_up"
                                  : is_stalled                            ? "stalled"
                                                                          : "live";
+  const uint64_t first_height = archive_->get_progress().first_height.value;
   return public_api_->make_json_response({{"state", state},
                                           {"epoch", block->epoch.value},
                                           {"leader", block->proposer},
                                           {"is_voting", false},
-                                          {"first_height", archive_->get_progress().first_height.value}},
+                                          {"release", protocol::get_release()},
+                                          {"protocol_version", block->version},
+                                          {"supported_protocol_version", protocol::get_supported_version()},
+                                          {"history_start_height", first_height},
+                                          {"first_height", first_height}},
                                          is_health_check && state != "live" ? 503 : 200);
 }
 

@@ -1,6 +1,8 @@
 // A node with no secret: it follows the chain, and serves the public API with the tag index that statements need.
 #pragma once
 
+#include <atomic>
+
 #include "net/runtime.hpp"
 #include "observer/follower.hpp"
 #include "observer/upstream_probe.hpp"
@@ -31,6 +33,9 @@ class Observer {
   const ObserverConfig config_;
   const Clock& clock_;
   const uint64_t start_time_ms_;
+  // The newest height, and when it arrived. The time is written first.
+  std::atomic<uint64_t> arrived_height_ = 0;
+  std::atomic<Instant> arrival_time_{};
   net::Loop& loop_;
   std::function<void(Error)> on_failure_;
   std::unique_ptr<Archive> archive_;

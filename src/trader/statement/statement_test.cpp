@@ -256,6 +256,25 @@ TEST(Format, ADateRangeIncludesBothDaysAndRefusesAmbiguousDates) {
   }
 }
 
+TEST_F(StatementTest, KnowsTheMarketsListedAfterTheGenesisAndRefusesAlteredOnes) {
+  const protocol::MarketId last_market = api::max_market_result_count + 2;
+  for (protocol::MarketId market = 1; market <= last_market; ++market) {
+    chain.add_block({.market_changes = {{market, {.name = fmt::format("M{}", market)}}}});
+  }
+  observer.poll_upstream();
+  Statement statement = fetch_statement();
+  EXPECT_EQ(statement.markets.get_markets().at(last_market).parameters.name, fmt::format("M{}", last_market));
+  chain.add_block({.market_states = {{0, protocol::MarketState::paused}}});
+  observer.poll_upstream();
+  require_value(update(statement));
+  EXPECT_EQ(statement.markets.get_markets().at(0).state, protocol::MarketState::paused);
+  EXPECT_THAT(format_entries(statement.entries, statement.markets, Format::table), HasSubstr("BTCUSDC (paused)"));
+  EXPECT_THAT(get_error(make_filter<std::vector<api::ProvenPublicResult>>(
+                  "/v1/raw/markets",
+                  [](auto& results) { ++results.at(0).public_result.market_changes.at(0).parameters.tick.scale; })),
+              HasSubstr("do not match their hash"));
+}
+
 TEST_F(StatementTest, ADisclosureProvesOneTradeAndNothingElse) {
   const Entry entry = fetch_statement().entries[7];
   api::ApiClient validator = connect_directly(chain.api);

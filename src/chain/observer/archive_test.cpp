@@ -1,0 +1,46 @@
+#include <gmock/gmock.h>
+#include <rocksdb/db.h>
+
+#include "observer/observer_testing.hpp"
+
+namespace tuvalo::observer {
+namespace {
+
+using testing::HasSubstr;
+
+// Leaves the index as release 0.3.0 wrote it.
+void delete_search_keys(const storage::Path& data_directory) {
+  rocksdb::DB* opened = nullptr;
+  ASSERT_TRUE(rocksdb::DB::Open({}, data_directory / "index/tags", &opened).ok());
+  const std::unique_ptr<rocksdb::DB> database(opened);
+  ASSERT_TRUE(database->DeleteRange({}, database->DefaultColumnFamily(), "a", "c").ok());
+  ASSERT_TRUE(database->DeleteRange({}, database->DefaultColumnFamily(), "m", "n").ok());
+}
+
+TEST(Archive, FindsAddressesAndMarketChangesAlsoInAnIndexOfAnEarlierRelease) {
+  api::TestChain chain;
+  const api::PublishedResult result = chain.add_block({.market_changes = {{1, {.name = "SOLUSDC"}}}});
+  for (int index = 0; index < 70; ++index) chain.add_block({.ends_epoch = index % 30 == 0});
+  TestObserver observer(chain);
+  observer.poll_upstream();
+  const auto expect_found = [&] {
+    EXPECT_EQ(observer.archive->find_address(result.outputs[5].address).value(),
+              (OutputPosition{result.block->height, 5}));
+    EXPECT_THAT(observer.archive->find_address({1}).error().cause, HasSubstr("no output of blocks 1 to 72"));
+    const auto results = observer.archive->prove_market_results({}, chain.get_height()).value();
+    ASSERT_EQ(results.size(), 1);
+    EXPECT_EQ(results[0].public_result, result.public_result);
+  };
+  expect_found();
+
+  observer.restart([&] { delete_search_keys(observer.config.data_directory); });
+  EXPECT_TRUE(require_value(observer.archive->backfill_search_keys()));
+  observer.restart();
+  EXPECT_THAT(observer.archive->find_address(result.outputs[5].address).error().cause,
+              HasSubstr("still being indexed"));
+  EXPECT_FALSE(require_value(observer.archive->backfill_search_keys()));
+  expect_found();
+}
+
+}  // namespace
+}  // namespace tuvalo::observer
