@@ -95,6 +95,27 @@ TEST(RecoveryTest, OldDiskFromSeveralEpochsAgo) {
   expect_no_lost_order(cluster.finish_load(*load));
 }
 
+TEST(RecoveryTest, ReplacingEachDiskOnceTheLastIsHealthyLosesNoHistory) {
+  const Cluster cluster({"--epoch-blocks", "50", "--snapshot-blocks", "50"});
+  cluster.wait_for_progress(0, 120);
+  const auto request_status_code = [&](size_t index, const std::string& path) {
+    const auto response = net::HttpClient(cluster.get_url(index), {.timeout = 30s}).get(path);
+    return response ? response->status : 0;
+  };
+  for (size_t index = 0; index < 4; ++index) {
+    kill_validator(cluster, index);
+    fs::remove_all(get_data_directory(cluster, index));
+    cluster.run_command("start", {"--validator", std::to_string(index)});
+    ASSERT_TRUE(wait_until(default_timeout, [&] { return request_status_code(index, "/v1/health") == 200; }));
+    EXPECT_EQ(request_status_code(index, "/v1/blocks/1/outputs"), 200);
+    const json::object status = fetch_json(cluster.get_url(index), "/v1/status").value();
+    EXPECT_EQ(status.at("is_backfilling"), false);
+    EXPECT_EQ(status.at("history_start_height"), 1);
+    EXPECT_EQ(status.at("update_start_height"), 1);
+    EXPECT_EQ(status.at("missing_history_blocks"), 0);
+  }
+}
+
 TEST(RecoveryTest, EveryFileDamaged) {
   const Cluster cluster({"--snapshot-blocks", "50"});
   const auto load = cluster.start_load({"--rate", "500", "--duration", "10"});
