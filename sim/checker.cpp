@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/limits.hpp"
+
 namespace tuvalo::sim {
 
 using protocol::Height;
@@ -51,6 +53,8 @@ void Checker::record_effects(const execution::BlockResult& result) {
       if (!executions_.try_emplace(outcome.order_id, height, outcome, update.is_registered).second) {
         fail("P3: an order executed at heights {} and {}", executions_.at(outcome.order_id).height, height);
       }
+      check_stream_order(executions_.at(outcome.order_id));
+      check_drop(executions_.at(outcome.order_id));
     }
     fill_count_ += std::ranges::count_if(
         update.events, [](const auto& event) { return std::holds_alternative<protocol::FillEvent>(event); });
@@ -59,6 +63,41 @@ void Checker::record_effects(const execution::BlockResult& result) {
     if (event.kind != protocol::StakingEventKind::slashed) continue;
     ++slashed_count_;
     if (!is_excused(*event.validator)) fail("honest validator {} was slashed at height {}", *event.validator, height);
+  }
+}
+
+void Checker::on_signed(const protocol::OrderId& order_id, const crypto::SignedAction& action, bool is_trader_faulty) {
+  const std::optional<protocol::Action> decoded = protocol::decode_action(action.action);
+  const auto* body = decoded ? std::get_if<protocol::AccountAction>(&decoded->body) : nullptr;
+  if (body == nullptr || protocol::is_named_cancel(body->operation)) return;
+  if (body->stream.sequence == 0) return fail("P3: a client signed an action that is in no stream");
+  const StreamKey stream{body->account, action.signer, body->stream.id};
+  ordered_actions_.emplace(order_id, OrderedAction{stream, body->stream.sequence, is_trader_faulty});
+}
+
+void Checker::check_stream_order(const Execution& execution) {
+  const auto found = ordered_actions_.find(execution.outcome.order_id);
+  if (found == ordered_actions_.end() || !protocol::has_advanced_stream(execution.outcome.refusal)) return;
+  const OrderedAction& action = found->second;
+  const StreamHead head = std::exchange(stream_heads_[action.stream], {action.sequence, execution.height});
+  if (action.is_trader_faulty && execution.height > head.height + protocol::max_expiry_blocks) return;
+  if (action.sequence <= head.sequence) {
+    fail("P3: action {} of a stream executed at height {}, after action {}", action.sequence, execution.height,
+         head.sequence);
+  }
+}
+
+void Checker::on_dropped(const protocol::OrderId& order_id) {
+  dropped_ids_.insert(order_id);
+  if (const Execution* execution = find_execution(order_id)) check_drop(*execution);
+}
+
+void Checker::check_drop(const Execution& execution) {
+  const std::optional<protocol::Refusal>& refusal = execution.outcome.refusal;
+  // The chain keeps no trace of refusing an unregistered account, so a trader who misses the refusal is told of a drop.
+  if (refusal && (!execution.is_registered || *refusal == protocol::Refusal(protocol::ActionRefusal::skipped))) return;
+  if (dropped_ids_.contains(execution.outcome.order_id)) {
+    fail("P3: an order was reported dropped, but executed at height {}", execution.height);
   }
 }
 

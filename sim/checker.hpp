@@ -38,6 +38,11 @@ class Checker {
   void on_finalized(size_t host, const protocol::BlockPtr& block);
   // P2: one result per height. Each order executes at most once, and only faulty validators are slashed.
   void on_executed(size_t host, const execution::BlockResultPtr& result);
+  // P3: the action executes before the later ones of its stream or not at all. A faulty trader may go back in a stream
+  // that the chain has forgotten.
+  void on_signed(const protocol::OrderId& order_id, const crypto::SignedAction& action, bool is_trader_faulty);
+  // P3: the action has not executed and never does.
+  void on_dropped(const protocol::OrderId& order_id);
   // P4: a read names a final height and does not understate its age.
   void check_status(size_t host, const node::ValidatorStatus& status);
 
@@ -58,6 +63,19 @@ class Checker {
     Instant finalized_at;
   };
 
+  using StreamKey = std::tuple<protocol::AccountId, protocol::PublicKey, uint64_t>;
+  struct OrderedAction {
+    StreamKey stream;
+    uint64_t sequence = 0;
+    bool is_trader_faulty = false;
+  };
+  struct StreamHead {
+    uint64_t sequence = 0;
+    protocol::Height height;
+  };
+
+  void check_stream_order(const Execution& execution);
+  void check_drop(const Execution& execution);
   void report(const std::string& violation);
   void record_effects(const execution::BlockResult& result);
 
@@ -70,6 +88,9 @@ class Checker {
   std::map<std::pair<protocol::Epoch, protocol::Round>, protocol::BlockPtr> blocks_by_round_;
   std::map<protocol::Height, execution::BlockResultPtr> results_;
   std::map<protocol::OrderId, Execution> executions_;
+  std::map<protocol::OrderId, OrderedAction> ordered_actions_;
+  std::map<StreamKey, StreamHead> stream_heads_;
+  std::set<protocol::OrderId> dropped_ids_;
   size_t slashed_count_ = 0;
   size_t fill_count_ = 0;
 };

@@ -12,7 +12,7 @@ namespace {
 using protocol::Height;
 
 constexpr HostId first_trader_host = 32;
-constexpr size_t trader_count = 2;
+constexpr size_t trader_count = 3;  // The last is faulty.
 constexpr Duration recovery_timeout = 20s;
 
 TUVALO_NAMED_ENUM(Fault, kill, restart, cut_power, cut_all_power, tear_write, pause, partition, halt, lose_packets,
@@ -49,7 +49,8 @@ class Scenario {
       twin_ = &cluster_.add_host(0);
       swap_twins();
     }
-    for (size_t i = 0; i < trader_count; ++i) traders_.emplace_back(cluster_, first_trader_host + i);
+    for (size_t i = 0; i < trader_count; ++i)
+      traders_.emplace_back(cluster_, first_trader_host + i, i + 1 == trader_count);
     // Each seed leaves some faults out, so that the others go deeper.
     for (uint8_t fault = 0; fault <= static_cast<uint8_t>(get_last_value(Fault{})); ++fault) {
       if (scheduler_.draw_chance(50)) faults_.push_back(static_cast<Fault>(fault));

@@ -12,17 +12,18 @@ std::string format_id(const OrderId& id) { return to_hex(std::span(id).first(4))
 
 }  // namespace
 
-Trader::Trader(Cluster& cluster, HostId host)
+Trader::Trader(Cluster& cluster, HostId host, bool is_faulty)
     : cluster_(cluster),
       checker_(cluster.checker),
       host_(host),
+      is_faulty_(is_faulty),
       keys_(crypto::TraderKeys::from_seed(crypto::hash_encoded("sim/trader", host))),
       process_(cluster.create_process(host, conditions)),
       loop_(process_.create_loop("client", net::Priority::latency_critical)),
       client_(client::start_client({.verifier = client::ChainVerifier::create(cluster.genesis).value()},
                                    {loop_, process_, process_.get_random(), *this})
                   .value()) {
-  cluster.add_deposit(DepositTarget::account, keys_.get_account_id(), 1'000'000);
+  if (!is_faulty) cluster.add_deposit(DepositTarget::account, keys_.get_account_id(), 1'000'000);
   loop_.post([this] {
     if (!client_->add_account({keys_.account_key})) checker_.fail("trader {} could not add its account", host_);
     tick();
@@ -33,7 +34,9 @@ Trader::~Trader() { process_.stop(); }
 
 void Trader::tick() {
   Scheduler& scheduler = cluster_.scheduler;
-  if (is_trading_ && is_registered_) {
+  if (is_trading_ && is_registered_ && is_faulty_) {
+    for (uint64_t count = 1 + scheduler.draw(5); count > 0; --count) submit_faulty_order();
+  } else if (is_trading_ && is_registered_) {
     for (uint64_t count = 1 + scheduler.draw(2); count > 0; --count) submit_order();
   } else if (is_trading_ && get_unresolved_count() == 0) {
     track(client_->register_account(keys_));
@@ -42,18 +45,45 @@ void Trader::tick() {
   loop_.post_after(scheduler.draw(1ms, 200ms), [this] { tick(); });
 }
 
+TradingAction Trader::draw_action() {
+  Scheduler& scheduler = cluster_.scheduler;
+  const Price price = oracle_price + static_cast<int64_t>(scheduler.draw(5)) - 2;
+  const Size size(1 + static_cast<int64_t>(scheduler.draw(3)));
+  const ClientOrderId recent_id =
+      next_client_order_id_ - 1 - scheduler.draw(std::min<uint64_t>(next_client_order_id_, 8));
+  const uint64_t percentile = scheduler.draw(100);
+  if (percentile < 20) return CancelOrder{recent_id};
+  if (percentile < 28) return ModifyOrder{recent_id, 0, price, size};
+  if (percentile < 36) return AmendOrder{recent_id, 0, price, size};
+  if (percentile < 40) return CancelAll{};
+  return PlaceOrder{next_client_order_id_++, 0, scheduler.draw_chance(50) ? Side::buy : Side::sell, price, size};
+}
+
 void Trader::submit_order() {
   Scheduler& scheduler = cluster_.scheduler;
-  TradingAction action = CancelOrder{scheduler.draw(next_client_order_id_)};
-  if (scheduler.draw_chance(70)) {
-    action = PlaceOrder{.client_order_id = next_client_order_id_++,
-                        .side = scheduler.draw_chance(50) ? Side::buy : Side::sell,
-                        .price = oracle_price + static_cast<int64_t>(scheduler.draw(5)) - 2,
-                        .size = Size(1 + static_cast<int64_t>(scheduler.draw(3)))};
-  }
-  const uint64_t expiry_blocks =
-      scheduler.draw_chance(80) ? default_expiry_blocks : 1 + scheduler.draw(max_expiry_blocks);
-  track(client_->submit(keys_.get_account_id(), action, {.expiry_blocks = expiry_blocks}));
+  const client::SubmitOptions options{
+      .expiry_blocks = scheduler.draw_chance(80) ? default_expiry_blocks : 1 + scheduler.draw(max_expiry_blocks),
+      .requires_predecessor = scheduler.draw_chance(5)};
+  track(client_->submit(keys_.get_account_id(), draw_action(), options));
+}
+
+void Trader::submit_faulty_order() {
+  Scheduler& scheduler = cluster_.scheduler;
+  faulty_sequence_ += scheduler.draw(3);
+  StreamPosition position{.id = scheduler.draw_chance(60) ? 0 : scheduler.draw(100),
+                          .sequence = faulty_sequence_ + scheduler.draw(4),
+                          .requires_predecessor = scheduler.draw_chance(10)};
+  position.awaited_count = static_cast<uint16_t>(scheduler.draw(position.sequence));
+  const Action action{*client_->get_expiry(1 + scheduler.draw(max_expiry_blocks)),
+                      AccountAction{keys_.get_account_id(), draw_action(), position}};
+  const crypto::SignedAction signed_action =
+      crypto::sign_action(compute_hash(cluster_.genesis), keys_.account_key, encode_action(action),
+                          process_.get_random().generate_bytes<sizeof(crypto::Salt)>());
+  track(client_->submit_signed(keys_.get_account_id(), signed_action));
+}
+
+void Trader::on_signed(const client::OrderRef& order, const crypto::SignedAction& action) {
+  checker_.on_signed(order.id, action, is_faulty_);
 }
 
 void Trader::track(const client::SubmitResult& order_id) {
@@ -106,6 +136,7 @@ void Trader::on_saved(const client::OrderRef& order, const client::Saved& saved)
 void Trader::on_dropped(const client::OrderRef& order) {
   resolve(order, OrderState::dropped);
   ++dropped_count_;
+  checker_.on_dropped(order.id);
 }
 
 void Trader::on_unknown(const client::OrderRef& order, client::UnknownCause cause) {
@@ -146,13 +177,6 @@ void Trader::on_connection_error(const Error& error) { spdlog::debug("connection
 void Trader::check_history() {
   for (const auto& [id, state] : orders_) {
     if (state == OrderState::sent) checker_.fail("P3: order {} of trader {} never ended", format_id(id), host_);
-    const Checker::Execution* execution = checker_.find_execution(id);
-    // The chain keeps no trace of refusing an unregistered account, so a trader who misses the refusal is told of a
-    // drop.
-    const bool has_left_trace = execution != nullptr && (execution->is_registered || !execution->outcome.refusal);
-    if (state == OrderState::dropped && has_left_trace) {
-      checker_.fail("P3: order {} was reported dropped, but executed", format_id(id));
-    }
   }
 }
 

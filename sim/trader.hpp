@@ -9,15 +9,16 @@ namespace tuvalo::sim {
 
 class Trader final : client::Listener {
  public:
-  // `host` is an id that no other host has. The trader must be destroyed before the cluster.
-  Trader(Cluster& cluster, HostId host);
+  // `host` is an id that no other host has. The trader must be destroyed before the cluster. A faulty one has no
+  // collateral, leaves gaps in its streams, repeats sequences and opens too many streams.
+  Trader(Cluster& cluster, HostId host, bool is_faulty = false);
   ~Trader() override;
 
   void stop_trading() { is_trading_ = false; }
   size_t get_saved_count() const { return saved_count_; }
   size_t get_dropped_count() const { return dropped_count_; }
   size_t get_unresolved_count() const { return client_->get_unresolved_count(); }
-  // P3, once the chain has passed every order's expiry: a dropped order never executed.
+  // P3, once the chain has passed every order's expiry: each order has ended.
   void check_history();
 
   MachineConditions conditions;
@@ -26,11 +27,14 @@ class Trader final : client::Listener {
   enum class OrderState : uint8_t { sent, saved, dropped };
 
   void tick();
+  protocol::TradingAction draw_action();
   void submit_order();
+  void submit_faulty_order();
   void track(const client::SubmitResult& order_id);
   void resolve(const client::OrderRef& order, OrderState state);
   void audit_promises();
 
+  void on_signed(const client::OrderRef& order, const crypto::SignedAction& action) override;
   void on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& preconfirmed) override;
   void on_saved(const client::OrderRef& order, const client::Saved& saved) override;
   void on_dropped(const client::OrderRef& order) override;
@@ -44,6 +48,7 @@ class Trader final : client::Listener {
   Cluster& cluster_;
   Checker& checker_;
   HostId host_;
+  bool is_faulty_;
   crypto::TraderKeys keys_;
   Process& process_;
   net::Loop& loop_;
@@ -51,6 +56,7 @@ class Trader final : client::Listener {
   bool is_trading_ = true;
   bool is_registered_ = false;
   protocol::ClientOrderId next_client_order_id_ = 1;
+  uint64_t faulty_sequence_ = 1;
   std::map<protocol::OrderId, OrderState> orders_;
   std::vector<client::PreconfirmedPtr> unaudited_promises_;
   protocol::Height last_update_height_;
