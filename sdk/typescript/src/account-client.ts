@@ -6,7 +6,7 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { EnvelopeSealer } from "./crypto/envelope.js";
 import { Prover } from "./crypto/proof.js";
 import { DropProver } from "./drop-prover.js";
-import { toError, UnknownEpochError } from "./errors.js";
+import { toError, UnknownEpochError, UnsupportedVersionError } from "./errors.js";
 import { OrderTracker } from "./order-tracker.js";
 import type { SignedOrder } from "./order-tracker.js";
 import { maxSubmitEnvelopeCount } from "./schema/messages.js";
@@ -86,6 +86,7 @@ export class AccountClient implements SessionHandler {
 
   onFailure(cause: Error, validator: number | undefined): void {
     this.listener.onFailure(cause, validator);
+    if (cause.cause instanceof UnsupportedVersionError) this.listener.onFatalError(cause.cause.message);
   }
 
   onTick(): void {

@@ -7,13 +7,14 @@ import { Committee } from "./committee.js";
 import { computeTaggedHash } from "./crypto/hash.js";
 import { verifyMerkleProof } from "./crypto/merkle.js";
 import { VerifyingKey } from "./crypto/schnorr.js";
-import { UnknownEpochError, VerificationError } from "./errors.js";
+import { UnknownEpochError, UnsupportedVersionError, VerificationError } from "./errors.js";
 import { ResultStatement } from "./schema/chain.js";
 import type { EpochProof, EpochPublicKeys, Genesis, ResultCertificate, ValidatorInfo } from "./schema/chain.js";
 import { DropStatement, LeaderPromise } from "./schema/messages.js";
 import type { Preconfirmation, ProvenUpdates } from "./schema/messages.js";
 
 const maxCachedKeyCount = 256;
+const supportedProtocolVersion = 2;
 
 export class ChainVerifier {
   readonly chainId: Uint8Array;
@@ -81,6 +82,12 @@ export class ChainVerifier {
       throw new VerificationError(`the result of height ${height} does not announce this epoch ${info.epoch}`);
     }
     this.verifyCertificate(certificate, 2);
+    if (info.keys !== undefined && info.keys.version > supportedProtocolVersion) {
+      throw new UnsupportedVersionError(
+        `epoch ${info.epoch} runs protocol version ${info.keys.version}, but this SDK supports up to version ` +
+          `${supportedProtocolVersion}; install a newer release`,
+      );
+    }
     this.announcementHeights.push(height);
     this.committees.push(new Committee(info.epoch, info.validators, info.keys));
   }

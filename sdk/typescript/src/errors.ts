@@ -8,6 +8,11 @@ export class UnknownEpochError extends VerificationError {
   override name = "UnknownEpochError";
 }
 
+/** The chain has moved to a protocol version that this SDK lacks. */
+export class UnsupportedVersionError extends Error {
+  override name = "UnsupportedVersionError";
+}
+
 export class TimeoutError extends Error {
   override name = "TimeoutError";
 }

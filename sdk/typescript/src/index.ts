@@ -5,7 +5,7 @@ export { deriveKeys, formatViewerKey, generatePhrase, parseKeyFile, parseViewerK
 export type { Signer, TraderKeys, ViewerKey } from "./crypto/keys.js";
 export { SigningKey } from "./crypto/schnorr.js";
 export { formatUnits, microUsd, parseUnits } from "./decimal.js";
-export { TimeoutError, UnknownEpochError, VerificationError } from "./errors.js";
+export { TimeoutError, UnknownEpochError, UnsupportedVersionError, VerificationError } from "./errors.js";
 export type { AnsweredProgress, FinalProgress, OrderHandle, OrderProgress, Outcome } from "./order.js";
 export type { Genesis } from "./schema/chain.js";
 export { Preconfirmation } from "./schema/messages.js";

@@ -12,7 +12,7 @@ namespace tuvalo::client {
 
 // `not_ready`: the state is still ClientState::connecting.
 TUVALO_NAMED_ENUM(SubmitError, not_ready, unknown_account, invalid_expiry, wrong_signer, duplicate_order,
-                  too_many_pending_orders, stream_position_out_of_order)
+                  too_many_pending_orders, stream_position_out_of_order, unsupported_protocol_version)
 using SubmitResult = Result<protocol::OrderId, SubmitError>;
 
 // The references must outlive the client.

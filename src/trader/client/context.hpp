@@ -28,6 +28,7 @@ struct Context {
   // A deque, because listeners add accounts while the client refers to others.
   std::deque<Account> accounts;
   boost::unordered_flat_map<protocol::AccountId, AccountIndex, FixedBytesHash> account_indexes;
+  bool has_unsupported_epoch = false;  // From then on every connection fails with a message that names both versions.
 
   Instant get_now() const { return environment.clock.get_now(); }
   ChainVerifier& get_verifier() const { return *options.verifier; }

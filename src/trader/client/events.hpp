@@ -27,8 +27,9 @@ struct Saved {
   const protocol::OrderOutcome& outcome;
 };
 
-// Why an account's updates cannot be read: its key was revoked or has expired, or validators have pruned them.
-TUVALO_NAMED_ENUM(UnknownCause, not_authorized, history_unavailable)
+// Why an account's updates cannot be read: its key was revoked or has expired, validators have pruned them, or the
+// chain has moved to a protocol version that this SDK lacks.
+TUVALO_NAMED_ENUM(UnknownCause, not_authorized, history_unavailable, unsupported_protocol_version)
 
 // `connecting`: no validator has shown a block yet. `stalled`: none has shown a recent one.
 TUVALO_NAMED_ENUM(ClientState, connecting, live, stalled)

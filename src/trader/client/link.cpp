@@ -2,6 +2,8 @@
 
 #include "client/signing_batch.hpp"
 
+#include "protocol/supported_version.hpp"
+
 namespace tuvalo::client {
 namespace {
 
@@ -13,6 +15,13 @@ std::string sanitize_text(std::string text) {
   text.resize(std::min<size_t>(text.size(), 300));
   std::ranges::replace_if(text, [](char character) { return character < ' ' || character > '~'; }, '?');
   return text;
+}
+
+Result<> check_latest_version(Context& context) {
+  const protocol::CommitteePtr latest = context.get_verifier().get_latest_committee();
+  Result<> supported = latest ? protocol::check_epoch_version(latest->get_info()) : Result<>();
+  context.has_unsupported_epoch = !supported;
+  return supported;
 }
 
 }  // namespace
@@ -89,9 +98,10 @@ Result<> Link::handle_frame(ByteView frame) {
   if (const auto* reply = std::get_if<protocol::GenesisReply>(&message)) return verifier.add_genesis(reply->genesis);
   if (const auto* epochs = std::get_if<protocol::EpochProofs>(&message)) {
     for (const protocol::EpochProof& proof : epochs->proofs) TUVALO_TRY(verifier.add_epoch_proof(proof));
-    return {};
+    return check_latest_version(context_);
   }
   if (const auto* status = std::get_if<protocol::Status>(&message)) {
+    TUVALO_TRY(check_latest_version(context_));
     if (!verifier.find_committee(status->epoch)) {
       // Each reply brings the next page of epoch proofs.
       hello_time_ = is_ready() ? hello_time_ : context_.get_now();

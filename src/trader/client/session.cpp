@@ -167,6 +167,7 @@ void Session::adopt_primary(Link& link) {
 void Session::on_close(Link& link, const Error& error) {
   const LinkPtr closed = link.shared_from_this();
   recovery_.on_close(link);
+  is_review_due_ = is_review_due_ || context_.has_unsupported_epoch;
   request_poll();
   if (!connector_.release(link)) return;
   if (link.has_timed_out()) monitor_.increase_backoff(context_.get_now());

@@ -223,6 +223,10 @@ void Session::review_orders() {
   for (OrderNumber number = orders_.get_begin(), end = orders_.get_end(); number < end; ++number) {
     Order* order = orders_.find(number);
     if (order == nullptr) continue;
+    if (context_.has_unsupported_epoch) {
+      listener.on_unknown(resolve(*order), UnknownCause::unsupported_protocol_version);
+      continue;
+    }
     const Account& account = context_.accounts[order->account];
     const UpdateStream& stream = *account.stream;
     if (account.actions.is_skipped(order->sequence) && !order->is_named_cancel &&

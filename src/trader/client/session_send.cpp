@@ -169,6 +169,7 @@ Order Session::make_order(AccountIndex account, const crypto::SignedAction& acti
 }
 
 SubmitResult Session::add_order(const Order& order) {
+  if (context_.has_unsupported_epoch) return reject_order(order, SubmitError::unsupported_protocol_version);
   if (orders_.get_end() - orders_.get_begin() >= context_.options.max_pending_order_count) {
     return reject_order(order, SubmitError::too_many_pending_orders);
   }

@@ -104,6 +104,7 @@ class TestChain {
   std::vector<execution::RevokedKey> revoked_keys;
   std::vector<protocol::AccountId> deposits;
   bool is_epoch_ending = true;
+  protocol::ProtocolVersion next_version = protocol::latest_protocol_version;
   std::vector<protocol::OrderId> executed_orders;
 
   static uint16_t get_port(size_t validator_index) { return 1000 + validator_index; }
@@ -154,7 +155,7 @@ class TestChain {
     result->updates = seal_updates(updates);
     result->revoked_keys = std::exchange(revoked_keys, {});
 
-    protocol::EpochInfo next_epoch{get_epoch() + 1, committee->get_validators()};
+    protocol::EpochInfo next_epoch{get_epoch() + 1, committee->get_validators(), {}, next_version};
     protocol::ResultHeader header{.epoch = get_epoch(),
                                   .height = get_height() + 1,
                                   .time_ms = loop.get_wall_time_ms(),
