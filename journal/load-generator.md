@@ -72,3 +72,30 @@ the finality latency, 1 to 2%. It now divides by the longer of the sending perio
 
 A client hears only of blocks that touch its accounts, so at low rates the gaps between its results are not block gaps. One
 extra client with no account polls every 10 ms, and the highest verified height of any client drives the measurement.
+
+## Bursts, batches and separate clients
+
+The flow of 0.3.0 was evenly spaced and used about one connection per validator. Real makers requote together, and each has its own client.
+
+| Option for bursts | Verdict |
+|---|---|
+| Random arrival times | At 3,000 orders per 50 ms, a Poisson window varies by 2%. Not built |
+| Extra orders after each price update | `--rate` would no longer be the rate. Not built |
+| Keep the even slots, and compress the first 100 to 150 ms of each 500 into 50 | **Chosen.** The count is exact |
+
+A period with a `--burst` or a change of rate stays even, or a burst of 60,000 in 50 ms would become one in 20.
+
+A batch takes the next slots and leaves at the time of the first. Holding a maker's actions until a batch is full would instead delay them by
+seconds at low rates. The maker then passes as many turns as it took in advance, so every trader's share is unchanged.
+
+Clients in one process shared a `ChainVerifier`, whose cache let one client's check of a signature serve all. A leader's promise covers many
+clients, so that would hide most of their work. Each direct client now has its own. Clients go to threads by their share of the actions,
+largest first, which gives the busiest maker a thread to itself.
+
+## Measuring priority
+
+Counting all pairs of a cancel and an action sent at least 5 ms later would drown the close pairs in distant ones, and the share would fall with
+the length of the run. Each pre-confirmed cancel is therefore one trial, against the first such action of another client. Times are those of
+the actual send, so the generator's lag does not count as a lost race.
+
+With batch promises and interleaved lanes, on four validators at 4,000 orders/s on one busy host, 1,122 of 7,547 cancels lost (14.9%).

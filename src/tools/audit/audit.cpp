@@ -10,7 +10,7 @@
 namespace tuvalo::audit {
 namespace {
 
-constexpr Height chunk_blocks = 8;
+constexpr Height chunk_blocks = 2;
 // Requests mostly wait, so there are more of them than cores.
 constexpr size_t worker_count = 24;
 constexpr std::chrono::seconds progress_interval{5};
