@@ -66,7 +66,7 @@ void IngressService::read_updates(const protocol::AccountId& account, protocol::
   context_.core.post([=, this] { context_.ledger.read_updates(account, after, max_count, on_stored); });
 }
 
-void IngressService::read_account(const protocol::AccountId& account,
+void IngressService::read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
                                   ingress::ReadHandler<ingress::ReadResult<protocol::AccountSnapshot>> on_read) {
   auto read = [account, detail, on_read = std::move(on_read)](const execution::State* state) -> uint64_t {
     if (state == nullptr) {
