@@ -22,12 +22,12 @@ const cancelAll = { kind: "cancelAll", market: 0, scope: "all" };
 let devnet;
 
 before(async () => {
-  devnet = await Devnet.start("--traders", 8, "--markets", 1, "--observers", 0);
+  devnet = await Devnet.start("--traders", 5, "--markets", 1, "--observers", 0);
 });
 after(() => devnet.stop());
 
 /** Returns a trader whose envelopes go to `delayedSends` instead of a validator while `isDelaying` is set. */
-async function connectDelayingTrader(context, traderIndex) {
+async function connectDelayingTrader(context, traderIndex, preferredValidator) {
   const network = { isDelaying: false, delayedSends: [] };
   const openTransport = async (options) => {
     const transport = await openTlsTransport(options);
@@ -37,7 +37,10 @@ async function connectDelayingTrader(context, traderIndex) {
         : transport.sendFrame(frame);
     return { ...transport, sendFrame };
   };
-  const trader = await connectTrader(context, devnet, await readKeys(devnet, traderIndex), { openTransport });
+  const trader = await connectTrader(context, devnet, await readKeys(devnet, traderIndex), {
+    openTransport,
+    preferredValidator,
+  });
   return { trader, network };
 }
 
@@ -84,9 +87,10 @@ test("an action awaits only those that may still arrive, and a later outcome dro
 test("an order does not rest after the cancel-all that overtook it", async (context) => {
   const { trader, network } = await connectDelayingTrader(context, 0);
   const order = await makeOrder(trader, "buy");
+  await submitUntilEffective(() => trader.placeOrder(order, expiryBlocks));
   const [, cancelled] = await submitReversed(
     network,
-    () => trader.placeOrder(order, expiryBlocks),
+    () => trader.placeOrder({ ...order, clientOrderId: allocateClientOrderId() }, expiryBlocks),
     () => trader.submitOperation(cancelAll, expiryBlocks),
   );
   assert.deepEqual([cancelled.state, cancelled.refusal], ["saved", undefined]);
@@ -126,49 +130,41 @@ test("an action that directly follows a registration executes after it", async (
   assert.ok(cancelled.height > registered.height);
 });
 
-/** Submits every 20 ms for `durationMs`, then submits `submitLast` until it takes effect, and returns the open orders. */
-async function runBot(trader, durationMs, submitNext, submitLast) {
-  const handles = [];
-  for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 20) {
-    handles.push(submitNext(BigInt(handles.length + 1)));
-    await sleep(20);
-  }
-  await submitUntilEffective(submitLast);
-  await Promise.all(handles.map((handle) => handle.waitUntilFinal(timeoutMs)));
-  const outcomes = trader.updates.flatMap((update) => update.outcomes).filter(({ refusal }) => refusal === undefined);
-  const executedIds = new Set(outcomes.map(({ orderId }) => Buffer.from(orderId).toString("hex")));
-  assert.ok(handles.every(({ id, progress }) => progress.state === "saved" || !executedIds.has(id)));
-  return readOpenOrders(trader);
-}
-
-async function placeThenCancelAll(trader, order, durationMs) {
-  const place = () => trader.placeOrder({ ...order, clientOrderId: allocateClientOrderId() });
-  assert.deepEqual(await runBot(trader, durationMs, place, () => trader.submitOperation(cancelAll)), []);
-}
-
-async function amendThenRestore(trader, order, durationMs) {
-  const amend = (ticks) => trader.amendOrder({ ...order, price: order.price - ticks });
-  assert.equal((await runBot(trader, durationMs, amend, () => amend(0n)))[0].price, order.price);
-}
-
-test("through halts, the last cancel-all and the last amendment stand", async (context) => {
-  const bots = [];
-  for (const [index, run] of [placeThenCancelAll, amendThenRestore, placeThenCancelAll, amendThenRestore].entries()) {
-    const keys = await readKeys(devnet, 4 + index);
-    const trader = await connectTrader(context, devnet, keys, { preferredValidator: index });
-    const order = await makeOrder(trader, "buy");
-    await submitUntilEffective(() => trader.placeOrder(order, expiryBlocks));
-    bots.push((durationMs) => run(trader, order, durationMs));
-  }
-  const { validators } = await devnet.readNodes();
-  const pauseValidators = async (paused, haltMs) => {
-    await sleep(200);
-    for (const { pid } of paused) process.kill(pid, "SIGSTOP");
-    await sleep(haltMs);
-    for (const { pid } of paused) process.kill(pid, "SIGCONT");
+/** Sends `submitFirst` through one validator alone, and `submitLast` through another alone. */
+async function submitAcrossFailover({ trader, network, submitFirst, submitLast }) {
+  const sendOnce = async (submit) => {
+    network.isDelaying = false;
+    const handle = submit();
+    while (handle.progress.state === "queued") await sleep(1);
+    network.isDelaying = true;
+    return handle;
   };
-  for (const [index, haltMs] of [600, 1200, 2600].entries()) {
-    const paused = validators.slice(index, index + 2);
-    await Promise.all([pauseValidators(paused, haltMs), ...bots.map((run) => run(200 + haltMs / 2))]);
+  const first = await sendOnce(submitFirst);
+  const { validator } = trader.getStatus();
+  await waitUntil("the trader has moved", () => ![validator, undefined].includes(trader.getStatus().validator));
+  return [first, await sendOnce(submitLast)];
+}
+
+test("after a halt and a failover, no order rests that preceded a cancel-all", async (context) => {
+  const bots = [];
+  // They move in opposite directions, so whichever lane a block takes first, a cancel-all overtakes an order.
+  for (const validator of [0, 1]) {
+    const { trader, network } = await connectDelayingTrader(context, 3 + validator, validator);
+    const order = await makeOrder(trader, "buy");
+    const submitFirst = () => trader.placeOrder({ ...order, clientOrderId: allocateClientOrderId() }, expiryBlocks);
+    await submitUntilEffective(submitFirst);
+    bots.push({ trader, network, submitFirst, submitLast: () => trader.submitOperation(cancelAll, expiryBlocks) });
+  }
+  const paused = (await devnet.readNodes()).validators.slice(2);
+  for (const { pid } of paused) process.kill(pid, "SIGSTOP");
+  const handles = await Promise.all(bots.map(submitAcrossFailover)).finally(() => {
+    for (const { pid } of paused) process.kill(pid, "SIGCONT");
+  });
+  const results = await Promise.all(handles.flat().map((handle) => handle.waitUntilFinal(timeoutMs)));
+  for (const [index, { trader, network, submitLast }] of bots.entries()) {
+    network.isDelaying = false;
+    const { state, refusal } = results[2 * index + 1];
+    if (state !== "saved" || refusal !== undefined) await submitUntilEffective(submitLast);
+    assert.deepEqual(await readOpenOrders(trader), []);
   }
 });
