@@ -4,43 +4,12 @@ import { after, before, describe, it } from "node:test";
 
 import ccxt from "ccxt";
 
+import { PRECONFIRM } from "../../examples/ccxt/connect.js";
 import { waitUntil } from "../harness/devnet.js";
+import { assertFields, assertRejects, BTC, connectExchange, ETH, waitForUserStream } from "./ccxt_testing.js";
 import { GatewayDevnet } from "./gateway_devnet.js";
 
-const BTC = "BTC/USDC:USDC";
-const ETH = "ETH/USDC:USDC";
 let devnet, maker, taker, initialBalance;
-
-// The set-up of docs/gateway.md.
-async function connectExchange({ url, api_key: apiKey, api_secret: secret }) {
-  const options = { fetchCurrencies: false, fetchMargins: false };
-  const exchange = new ccxt.pro.binanceusdm({ apiKey, secret, options, enableRateLimit: false });
-  const rewriteUrls = (urls) => {
-    for (const [name, value] of Object.entries(urls)) {
-      if (typeof value === "object") rewriteUrls(value);
-      else urls[name] = value.replace(/^(http|ws)s:\/\/[^/]+/, url.replace("http", "$1"));
-    }
-  };
-  rewriteUrls(exchange.urls.api);
-  Object.assign(exchange.exceptions.exact, exchange.exceptions.linear.exact);
-  // Only for this test: with the default of 20 minutes, ccxt's timer keeps the process alive after close().
-  exchange.options.listenKeyRefreshRate = 500;
-  await exchange.loadHttpProxyAgent();
-  await exchange.loadMarkets();
-  return exchange;
-}
-
-// Compares only the fields that `expected` has.
-function assertFields(actual, expected) {
-  assert.deepEqual(Object.fromEntries(Object.keys(expected).map((key) => [key, actual[key]])), expected);
-}
-
-function assertRejects(promise, errorClass, code) {
-  return assert.rejects(
-    promise,
-    (error) => error.constructor === errorClass && error.message.includes(`"code":${code}`),
-  );
-}
 
 async function fetchOpenIds(exchange, symbol, parameters) {
   return (await exchange.fetchOpenOrders(symbol, undefined, undefined, parameters)).map((order) => order.id);
@@ -111,8 +80,7 @@ async function changeBatches() {
 async function tradeAndWatch() {
   const watchedOrders = [];
   const watched = { trades: maker.watchMyTrades(BTC), orders: maker.watchOrders(BTC) };
-  // The stream starts when the socket opens, which ccxt does not report.
-  await waitUntil("the socket is open", () => Object.values(maker.clients).some((client) => client.isConnected));
+  await waitForUserStream(maker);
   const balanceUpdate = maker.watchBalance();
   const resting = await maker.createOrder(BTC, "limit", "sell", 0.03, 100_100);
   watchedOrders.push({ ...(await watched.orders)[0] });
@@ -235,6 +203,79 @@ async function showStatement() {
   );
 }
 
+async function readSettingsAndIncome() {
+  assertFields(await taker.fetchLeverage(ETH), { marginMode: "isolated", longLeverage: 5 });
+  const unused = await connectExchange(await devnet.startGateway(2));
+  assertFields(await unused.fetchLeverage(ETH), { marginMode: "cross", longLeverage: 20 });
+  assertFields(await taker.fetchMarginMode(ETH), { symbol: ETH, marginMode: "isolated" });
+  assertFields((await taker.fetchTradingFees())[BTC], { maker: 0.00015, taker: 0.00045 });
+  assert.deepEqual(Object.keys(await ccxt.binanceusdm.prototype.fetchTradingFees.call(taker)), [BTC, ETH]);
+  await taker.setPositionMode(false);
+  await assert.rejects(taker.setPositionMode(true), /no hedge mode/);
+
+  const changes = (await taker.fetchLedger())
+    .filter((entry) => entry.type !== "transfer")
+    .map((entry) => Number(entry.info.income));
+  const { totalWalletBalance } = (await taker.fetchBalance()).info;
+  assert.equal(
+    changes.reduce((sum, change) => sum + change, initialBalance).toFixed(4),
+    Number(totalWalletBalance).toFixed(4),
+  );
+  // Funding settles only at a full hour.
+  assert.deepEqual(await unused.fetchFundingHistory(BTC), []);
+  assert.ok((await taker.fetchFundingRateHistory(BTC)).length <= 1);
+}
+
+async function nameLimits() {
+  await assert.rejects(taker.setLeverage(21, BTC), /from 1 to 20\./);
+  await assert.rejects(taker.createOrder(ETH, "limit", "buy", 0.001, 4000), /at least 10 USDC/);
+  await assert.rejects(taker.createOrder(ETH, "limit", "buy", 1, 5000), /at most 10% above the mark/);
+}
+
+async function readMarkPrices() {
+  const { markPrice } = await maker.fetchFundingRate(BTC);
+  assertFields(await maker.watchMarkPrice(BTC), { symbol: BTC, markPrice });
+  assert.deepEqual(Object.keys(await maker.watchMarkPrices()), [BTC, ETH]);
+  const candles = await maker.fetchMarkOHLCV(BTC, "1m");
+  assert.deepEqual([candles[0][1], candles.at(-1)[4]], [100_000, 99_000]);
+  assert.equal((await maker.watchOHLCV(BTC, "1h", undefined, 1, { channel: "markPriceKline" }))[0][4], 99_000);
+}
+
+// An outcome can arrive without a pre-confirmation, so each path gets several attempts.
+async function answerAtPreconfirmation() {
+  for (const suffix of ["", "Ws"]) {
+    const [placed, edited, cancelled] = await waitUntil("three replies are pre-confirmations", async () => {
+      const replies = [await maker[`createOrder${suffix}`](BTC, "limit", "buy", 0.01, 95_000, PRECONFIRM)];
+      const { id } = replies[0];
+      replies.push(await maker[`editOrder${suffix}`](id, BTC, "limit", "buy", 0.02, 94_000, PRECONFIRM));
+      replies.push(await maker[`cancelOrder${suffix}`](id, BTC, PRECONFIRM));
+      await waitUntil(
+        "the order is cancelled",
+        async () => (await maker[`fetchOrder${suffix}`](id, BTC)).status === "canceled",
+      );
+      return replies.every((reply) => reply.info.stage === "preconfirmed") && replies;
+    });
+    assert.deepEqual([placed.status, edited.price, cancelled.status], ["open", 94_000, "canceling"]);
+  }
+}
+
+async function useWebSocketApi(context) {
+  assert.equal((await maker.fetchBalanceWs()).USDC.total, (await maker.fetchBalance()).USDC.total);
+  assertFields((await maker.fetchPositionsWs([ETH]))[0], { side: "short", contracts: 1 });
+  await assertRejects(maker.cancelOrderWs("1", BTC), ccxt.OrderNotFound, -2011);
+  const stop = await maker.createOrderWs(BTC, "market", "sell", 0.01, undefined, { triggerPrice: 90_000 });
+  assertFields(await maker.cancelOrderWs(stop.id, BTC, { trigger: true }), { status: "canceled" });
+  const gateway = await devnet.startGateway(0);
+  for (const [changes, code] of [
+    [{ api_secret: "wrong" }, -1022],
+    [{ api_key: "wrong" }, -2015],
+  ]) {
+    const exchange = await connectExchange({ ...gateway, ...changes });
+    context.after(() => exchange.close());
+    await assertRejects(exchange.createOrderWs(BTC, "limit", "buy", 0.01, 95_000), ccxt.AuthenticationError, code);
+  }
+}
+
 describe("ccxt binanceusdm", () => {
   before(async () => {
     devnet = await GatewayDevnet.start("--observers", 1);
@@ -253,4 +294,9 @@ describe("ccxt binanceusdm", () => {
   it("places, cancels and fires trigger orders", useTriggerOrders);
   it("sets leverage, margin mode and the dead-man switch", changeSettings);
   it("finds each trade in the statement", showStatement);
+  it("reads leverage, margin mode, fees and income", readSettingsAndIncome);
+  it("names the broken limit in a refusal", nameLimits);
+  it("reads and watches mark prices and their candles", readMarkPrices);
+  it("answers orders, modifies and cancels at the pre-confirmation", answerAtPreconfirmation);
+  it("reads, trades and authenticates over the WebSocket API", useWebSocketApi);
 });

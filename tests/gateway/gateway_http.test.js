@@ -1,6 +1,7 @@
 // What ccxt cannot send: bad input, other origins and the ACK response type.
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
+import { once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
@@ -29,6 +30,10 @@ async function refuseBadParameters() {
     [{ type: "MARKET" }, -1130, /no 'price'/],
     [{ stopPrice: "1" }, -1130, /no 'stopPrice'/],
     [{ positionSide: "LONG" }, -4061, /hedge/],
+    [{ selfTradePreventionMode: "NONE" }, -1130, /selfTradePreventionMode.*EXPIRE_MAKER/],
+    [{ type: "STOP", stopPrice: "101000", workingType: "CONTRACT_PRICE" }, -1130, /workingType.*MARK_PRICE/],
+    [{ type: "STOP", stopPrice: "101000", priceProtect: "true" }, -1020, /priceProtect/],
+    [{ closePosition: "true" }, -1130, /closePosition needs/],
     [{ callbackRate: "1" }, -1020, /callbackRate/],
     [{ newClientOrderId: "<b>=1+1" }, -4015, /letters/],
     [{ Price: "1" }, -1101, /twice/],
@@ -86,6 +91,30 @@ async function answerAtEachStage() {
   assert.deepEqual(await gateway.call("GET", "/tuvalo/v1/orders", { limit: 1 }), [saved]);
 }
 
+async function runGateway(context, configFile) {
+  const child = spawn(tuvaloProgram, ["gateway", "--config", configFile]);
+  context.after(() => child.kill());
+  let output = "";
+  for (const stream of [child.stdout, child.stderr]) stream.on("data", (chunk) => (output += chunk));
+  const [, address] = await waitUntil("the gateway listens", () => output.match(/listens on (\S+)/));
+  return { child, address };
+}
+
+async function startWithoutFirstSeed(context) {
+  const configFile = join(devnet.devnet.scratchDirectory, "seeds.toml");
+  const { chain_id: chainId } = await devnet.devnet.readNodes();
+  const [down, up] = devnet.validators.map((validator) => validator.client_address);
+  devnet.signalValidators("SIGKILL", 1);
+  const config = `chain_id = "${chainId}"\nkey_file = "${gateway.key_file}"\ndata_directory = "seeds"\n`;
+  // The second start knows the validators from the first.
+  for (const seeds of [`seeds = [{ address = "${down}" }, { address = "${up}" }]`, `seed = "${down}"`]) {
+    await writeFile(configFile, `${config}listen = "127.0.0.1:0"\n${seeds}\n`);
+    const { child } = await runGateway(context, configFile);
+    child.kill();
+    assert.deepEqual(await once(child, "exit"), [0, null]);
+  }
+}
+
 async function tradeUntilRevoked(context) {
   const directory = devnet.devnet.scratchDirectory;
   const [tradeKeyFile, configFile] = [join(directory, "trade.key"), join(directory, "gateway.toml")];
@@ -110,11 +139,7 @@ async function tradeUntilRevoked(context) {
   await assert.rejects(runTuvalo("gateway", "--config", configFile), /never authorized/);
 
   await runTuvalo("key", "authorize", ...keyOptions);
-  const child = spawn(tuvaloProgram, ["gateway", "--config", configFile]);
-  context.after(() => child.kill());
-  let output = "";
-  for (const stream of [child.stdout, child.stderr]) stream.on("data", (chunk) => (output += chunk));
-  const [, address] = await waitUntil("the gateway listens", () => output.match(/listens on (\S+)/));
+  const { address } = await runGateway(context, configFile);
   const [apiKey, apiSecret] = (await readFile(join(directory, "data/credentials.toml"), "utf8")).match(/[0-9a-f]{64}/g);
   const bot = new Gateway({ url: `http://${address}`, api_key: apiKey, api_secret: apiSecret });
   const placeWithBot = () => bot.call("POST", "/fapi/v1/order", { ...ORDER, newOrderRespType: "RESULT" });
@@ -127,7 +152,12 @@ async function tradeUntilRevoked(context) {
   );
 
   await runTuvalo("key", "revoke", ...keyOptions);
-  assert.equal((await placeWithBot()).code, -2015);
+  // An order that leaves before the gateway learns of the revocation has an outcome that it can no longer read.
+  const { code } = await waitUntil("the outcome is known", async () => {
+    const reply = await placeWithBot();
+    return reply.code !== -1007 && reply;
+  });
+  assert.equal(code, -2015);
 }
 
 async function reportHalt() {
@@ -158,4 +188,5 @@ describe("raw HTTP", () => {
   it("answers ACK at the pre-confirmation and RESULT at finality", answerAtEachStage);
   it("starts from a chain id and a trade-only key, and trades until the key is revoked", tradeUntilRevoked);
   it("Hyperliquid API: reports an order cut off after submission as unknown, then gives one outcome", reportHalt);
+  it("starts while a seed is down", startWithoutFirstSeed);
 });

@@ -1,5 +1,7 @@
 // A gateway is killed with orders in flight. The truth is the counterparty's fills and the validators' position.
 import assert from "node:assert/strict";
+import { cp, rename, rm } from "node:fs/promises";
+import { dirname, join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
 import { waitUntil } from "../harness/devnet.js";
@@ -87,6 +89,34 @@ async function reportDrop() {
   assert.deepEqual([order.status, order.reason, order.executedQty], ["EXPIRED", "dropped", "0.000"]);
 }
 
+// A power loss is a kill after which the journal is as it was at an earlier time.
+async function retryAfterPowerLoss() {
+  let gateway = await devnet.startGateway(1);
+  const journal = join(dirname(gateway.config_file), "data/journal");
+  const initialLots = await getPositionLots(gateway);
+  await cp(journal, `${journal}.old`, { recursive: true });
+  const { orderId } = await placeOrder(gateway, "unsynced", "RESULT");
+  process.kill(gateway.pid, "SIGKILL");
+  await devnet.waitForHeight((await devnet.getHeight()) + 5);
+  await rm(journal, { recursive: true });
+  await rename(`${journal}.old`, journal);
+
+  gateway = await devnet.startGateway(1);
+  assert.equal((await placeOrder(gateway, "unsynced", "ACK")).code, -4116);
+  const order = await getOrder(gateway, "unsynced");
+  assert.deepEqual([order.status, order.clientOrderId], ["FILLED", "unsynced"]);
+  assert.equal((await gateway.call("GET", "/fapi/v1/order", { orderId })).code, -1007);
+  assert.equal(await getPositionLots(gateway), initialLots + 1);
+
+  // Without the order's updates, as after a long outage, the chain refuses the retry.
+  process.kill(gateway.pid, "SIGKILL");
+  await devnet.waitForHeight((await devnet.getHeight()) + 5);
+  await rm(journal, { recursive: true });
+  gateway = await devnet.startGateway(1);
+  assert.equal((await placeOrder(gateway, "unsynced", "RESULT")).code, -4116);
+  assert.equal(await getPositionLots(gateway), initialLots + 1);
+}
+
 describe("a killed gateway", () => {
   before(async () => {
     devnet = await GatewayDevnet.start();
@@ -108,5 +138,6 @@ describe("a killed gateway", () => {
   it("reports true outcomes and executes no order twice, restarted at once", () => killAndResend(1, 0));
   it("reports true outcomes and executes no order twice, restarted after the expiry", () => killAndResend(2, 50));
   it("reports the maker fills that it missed", reportMissedFills);
+  it("refuses the retry of an order that a power loss took from the journal", retryAfterPowerLoss);
   it("reports an order that reached no validator as expired", reportDrop);
 });

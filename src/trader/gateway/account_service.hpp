@@ -109,6 +109,7 @@ class AccountService final : private client::Listener {
   void apply(const Record& record);
   void publish_account_changes(std::vector<AccountChange> changes);
   void sync_journal();
+  bool is_sync_due() const;
   void start_account_read();
   void resolve_action(const client::OrderRef& order, const ApiResult<Progress>& progress);
   void fail(const Error& error);
@@ -124,6 +125,7 @@ class AccountService final : private client::Listener {
   OrderStore store_;
   MarketsPtr markets_;
   protocol::Height markets_height_;
+  protocol::Money balance_;  // Zero until this run has seen it.
   PendingSettings pending_settings_;
   RequestQueue requests_;
 

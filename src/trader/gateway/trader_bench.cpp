@@ -2,6 +2,9 @@
 // Every order is an immediate-or-cancel buy below the market, so it executes and leaves nothing behind.
 #include <benchmark/benchmark.h>
 
+#include <boost/asio/steady_timer.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/websocket.hpp>
 #include <boost/json.hpp>
 #include <future>
 #include <thread>
@@ -10,6 +13,7 @@
 #include "devnet/devnet.hpp"
 #include "exchange/decimal.hpp"
 #include "gateway/request_guard.hpp"
+#include "gateway/websocket_api.hpp"
 #include "net/system_runtime.hpp"
 
 namespace tuvalo::gateway {
@@ -170,69 +174,154 @@ BENCHMARK(send_to_empty_server)
     ->Unit(benchmark::kMillisecond);
 
 struct GatewaySample {
-  double preconfirmed_ms = 0;
-  double added_ms = 0;  // The request's time outside the SDK.
+  SteadyClock::time_point send_time;
+  SteadyClock::time_point reply_time;
+  std::string reply;
 };
 
-// One blocking connection, which sends its share of the requests from `first_index` on.
-std::vector<GatewaySample> send_requests(const benchmark::State& state, int64_t first_index,
-                                         SteadyClock::time_point start) {
-  const Config config = require(read_config(get_devnet().directory / "gateway-0/config.toml"));
-  const Credentials credentials = require(read_or_create_credentials(config.data_directory));
-  const protocol::MarketParameters& market = get_devnet().genesis.markets[0];
-  const std::string order =
-      fmt::format("symbol={}&side=BUY&type=LIMIT&timeInForce=IOC&price={}&quantity={}", market.name,
-                  exchange::format_price(get_order_price(), market), exchange::format_size(protocol::Size(1), market));
-  net::HttpClient client("http://" + to_string(config.listen), {.timeout = 30s});
-  require(client.get("/fapi/v1/ping"));
-  std::vector<GatewaySample> samples;
-  for (int64_t index = first_index; index < state.range(0); index += state.range(2)) {
-    const auto due_time = get_due_time(start, index, state.range(1));
-    std::this_thread::sleep_until(due_time);
-    std::string body = fmt::format("{}&timestamp={}", order, std::chrono::system_clock::now().time_since_epoch() / 1ms);
-    body += "&signature=" + compute_signature(credentials.api_secret, body);
-    const auto send_time = SteadyClock::now();
-    const auto response = require(client.post("/fapi/v1/order", body, {{"X-MBX-APIKEY", credentials.api_key}}));
-    const auto reply_time = SteadyClock::now();
-    if (response.status != 200) continue;
-    const json::value reply = json::parse(response.body);
-    const json::value& end_us =
-        reply.at("preconfirmedTimeUs").is_null() ? reply.at("savedTimeUs") : reply.at("preconfirmedTimeUs");
-    if (end_us.is_null()) continue;
-    const Duration sdk_time(end_us.as_int64() - reply.at("submitTimeUs").as_int64());
-    samples.push_back(
-        {Milliseconds(reply_time - due_time).count(), Milliseconds(reply_time - send_time - sdk_time).count()});
-  }
-  return samples;
+const Config& get_gateway_config() {
+  static const Config config = require(read_config(get_devnet().directory / "gateway-0/config.toml"));
+  return config;
 }
 
-// Arguments: orders, orders per second, connections.
-void send_with_gateway(benchmark::State& state) {
+const Credentials& get_credentials() {
+  static const Credentials credentials = require(read_or_create_credentials(get_gateway_config().data_directory));
+  return credentials;
+}
+
+// The parameters are sorted, so the signature is valid in both APIs. Like a bot's, each order has a client order id.
+std::string make_signed_order() {
+  const protocol::MarketParameters& market = get_devnet().genesis.markets[0];
+  const std::string order = fmt::format(
+      "apiKey={}&newClientOrderId=bench-{}&price={}&quantity={}&side=BUY&symbol={}&timeInForce=IOC&timestamp={}&type="
+      "LIMIT",
+      get_credentials().api_key, crypto::get_system_random().generate_u64(),
+      exchange::format_price(get_order_price(), market), exchange::format_size(protocol::Size(1), market), market.name,
+      std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  return fmt::format("{}&signature={}", order, compute_signature(get_credentials().api_secret, order));
+}
+
+// The added time is a request's round trip without the time from its signing to its verified pre-confirmation.
+void report_samples(benchmark::State& state, const std::vector<GatewaySample>& samples, SteadyClock::time_point start) {
   std::vector<double> preconfirmed_ms;
   std::vector<double> added_ms;
-  for ([[maybe_unused]] auto iteration : state) {
-    const auto start = SteadyClock::now() + 500ms;
-    std::vector<std::future<std::vector<GatewaySample>>> connections;
-    connections.reserve(state.range(2));
-    for (int64_t index = 0; index < state.range(2); ++index) {
-      connections.push_back(std::async(std::launch::async, send_requests, std::cref(state), index, start));
-    }
-    for (auto& connection : connections) {
-      for (const GatewaySample& sample : connection.get()) {
-        preconfirmed_ms.push_back(sample.preconfirmed_ms);
-        added_ms.push_back(sample.added_ms);
-      }
-    }
+  for (int64_t index = 0; index < std::ssize(samples); ++index) {
+    const auto& [send_time, reply_time, text] = samples[index];
+    const json::object reply = json::parse(text).as_object();
+    const json::object& order = reply.contains("result") ? reply.at("result").as_object() : reply;
+    if (!order.contains("orderId")) continue;
+    const json::value& end_us =
+        order.at(order.at("preconfirmedTimeUs").is_null() ? "savedTimeUs" : "preconfirmedTimeUs");
+    if (end_us.is_null()) continue;
+    const Duration sdk_time(end_us.as_int64() - order.at("submitTimeUs").as_int64());
+    preconfirmed_ms.push_back(Milliseconds(reply_time - get_due_time(start, index, state.range(1))).count());
+    added_ms.push_back(Milliseconds(reply_time - send_time - sdk_time).count());
   }
-  state.counters["failed"] = static_cast<double>(state.range(0) - added_ms.size());
+  state.counters["failed"] = static_cast<double>(samples.size() - added_ms.size());
   report_percentiles(state, "preconfirmed", preconfirmed_ms);
   report_percentiles(state, "added", added_ms);
+}
+
+// Arguments: orders, orders per second, connections. Each connection is a blocking thread.
+void send_with_gateway(benchmark::State& state) {
+  std::vector<GatewaySample> samples(state.range(0));
+  const auto start = SteadyClock::now() + 500ms;
+  const auto send_requests = [&](int64_t first_index) {
+    net::HttpClient client("http://" + to_string(get_gateway_config().listen), {.timeout = 30s});
+    require(client.get("/fapi/v1/ping"));
+    for (int64_t index = first_index; index < state.range(0); index += state.range(2)) {
+      std::this_thread::sleep_until(get_due_time(start, index, state.range(1)));
+      const std::string body = make_signed_order();
+      GatewaySample& sample = samples[index];
+      sample.send_time = SteadyClock::now();
+      sample.reply = require(client.post("/fapi/v1/order", body, {{"X-MBX-APIKEY", get_credentials().api_key}})).body;
+      sample.reply_time = SteadyClock::now();
+    }
+  };
+  for ([[maybe_unused]] auto iteration : state) {
+    std::vector<std::jthread> connections;
+    connections.reserve(state.range(2));
+    for (int64_t index = 0; index < state.range(2); ++index) connections.emplace_back(send_requests, index);
+  }
+  report_samples(state, samples, start);
 }
 BENCHMARK(send_with_gateway)
     ->ArgNames({"orders", "rate", "connections"})
     ->Args({200, 37, 1})
     ->Args({10'000, 0, 256})
     ->Args({50'000, 5'000, 256})
+    ->Iterations(1)
+    ->Unit(benchmark::kMillisecond);
+
+// Sends orders at a fixed rate over one connection to the WebSocket API, and reads the replies, on one thread.
+class WebSocketSender {
+ public:
+  WebSocketSender(std::vector<GatewaySample>& samples, SteadyClock::time_point start, int64_t rate)
+      : samples_(samples), start_(start), rate_(rate) {}
+
+  void run() {
+    const net::Address& address = get_gateway_config().listen;
+    socket_.next_layer().connect({boost::asio::ip::make_address(address.host), address.port});
+    socket_.next_layer().set_option(boost::asio::ip::tcp::no_delay(true));
+    socket_.handshake(to_string(address), websocket_api_path);
+    schedule_order(0);
+    read_replies(samples_.size());
+    context_.run();
+  }
+
+ private:
+  using SocketError = boost::system::error_code;
+
+  void schedule_order(int64_t index) {
+    if (index == std::ssize(samples_)) return;
+    json::object parameters;
+    for (const auto& [name, value] : require(net::parse_query(make_signed_order()))) parameters[name] = value;
+    request_ =
+        json::serialize(json::object{{"id", index}, {"method", "order.place"}, {"params", std::move(parameters)}});
+    timer_.expires_at(get_due_time(start_, index, rate_));
+    timer_.async_wait([this, index](SocketError) {
+      samples_[index].send_time = SteadyClock::now();
+      socket_.async_write(boost::asio::buffer(request_), [this, index](SocketError error, size_t) {
+        if (error) throw boost::system::system_error(error);
+        schedule_order(index + 1);
+      });
+    });
+  }
+
+  void read_replies(size_t reply_count) {
+    if (reply_count == 0) return;
+    buffer_.clear();
+    socket_.async_read(buffer_, [this, reply_count](SocketError error, size_t) {
+      if (error) throw boost::system::system_error(error);
+      std::string reply = boost::beast::buffers_to_string(buffer_.data());
+      GatewaySample& sample =
+          samples_.at(std::strtoull(&reply.at(reply.find(':') + 1), nullptr, 10));  // "id" is first.
+      sample.reply_time = SteadyClock::now();
+      sample.reply = std::move(reply);
+      read_replies(reply_count - 1);
+    });
+  }
+
+  std::vector<GatewaySample>& samples_;
+  SteadyClock::time_point start_;
+  int64_t rate_;
+  boost::asio::io_context context_{1};
+  boost::beast::websocket::stream<boost::asio::ip::tcp::socket, /*deflateSupported=*/false> socket_{context_};
+  boost::asio::steady_timer timer_{context_};
+  boost::beast::flat_buffer buffer_;
+  std::string request_;
+};
+
+// Arguments: orders, orders per second.
+void send_with_gateway_websocket(benchmark::State& state) {
+  std::vector<GatewaySample> samples(state.range(0));
+  const auto start = SteadyClock::now() + 500ms;
+  for ([[maybe_unused]] auto iteration : state) WebSocketSender(samples, start, state.range(1)).run();
+  report_samples(state, samples, start);
+}
+BENCHMARK(send_with_gateway_websocket)
+    ->ArgNames({"orders", "rate"})
+    ->Args({50'000, 5'000})
     ->Iterations(1)
     ->Unit(benchmark::kMillisecond);
 
