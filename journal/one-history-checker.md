@@ -48,3 +48,9 @@ there than for limit orders and margin.
 
 A cascade of 720,000 orders on 40,000 accounts (156,000 fills, 2,586 orders refused or dropped under overload) took 8.6 s of processor time,
 3.4 s in all and 1.06 GB, in a build with `-O1` on a busy host. Its 24 workers held 8 blocks each, nearly the whole run. They now hold 2.
+
+## Other interfaces
+
+A history comes from the C++ SDK, so the audit never saw the gateway call an order "not executed" that then executed. A history writer for each
+interface would need order ids, which a gateway's error does not carry. Instead a probe gives each order its own price, and the auditor finds it
+in the updates that the load already records for that account. The accepted event holds the whole order, so the recomputation stays strict.

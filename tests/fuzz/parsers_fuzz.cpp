@@ -1,7 +1,7 @@
 // The parsers of text that users write or send.
 #include <fstream>
 
-#include "audit/history.hpp"
+#include "audit/answer_checker.hpp"
 #include "crypto/mnemonic.hpp"
 #include "devnet/host_list.hpp"
 #include "exchange/decimal.hpp"
@@ -169,6 +169,7 @@ void run_line_file(ByteView input) {
   std::ignore = launch::read_token_file(path);
   std::ignore = wallet::read_key_file(path, path);
   try {
+    if (!input.empty() && input.front() == '{') audit::load_answers(path);
     audit::HistoryFile(path).read_records(audit::summary_frame_height);
   } catch (const std::runtime_error&) {
     return;

@@ -1,12 +1,11 @@
 // A devnet with gateways, in a process that can connect to loopback only.
 import assert from "node:assert/strict";
-import { createHmac } from "node:crypto";
 import { readFile } from "node:fs/promises";
-import http from "node:http";
 import net from "node:net";
 import { join } from "node:path";
 
 import { Devnet, waitUntil } from "../harness/devnet.js";
+import { Gateway } from "../harness/gateway.js";
 
 // Every TCP and TLS client in Node ends up here, before any name is resolved.
 const refusedHosts = [];
@@ -24,42 +23,6 @@ function formatMarket(name) {
   return `{name = "${name}", tick_mantissa = 1, tick_decimals = 1, lot_mantissa = 1, lot_decimals = 3, \
 tick_lot_value_micro_usd = 100, min_notional_micro_usd = 10000000, maker_fee_ppm = 150, taker_fee_ppm = 450, \
 tiers = [{notional_floor_micro_usd = 0, initial_margin_bps = 500, maintenance_margin_bps = 250}]}`;
-}
-
-export class Gateway {
-  constructor(description) {
-    Object.assign(this, description);
-  }
-
-  // Resolves to { status, body }.
-  send(method, target, { headers = {}, body } = {}) {
-    return new Promise((resolve, reject) => {
-      const options = { method, agent: false, headers: { "X-MBX-APIKEY": this.api_key, ...headers } };
-      const request = http.request(this.url + target, options, (response) => {
-        let text = "";
-        response.on("data", (chunk) => (text += chunk)).on("error", reject);
-        response.on("end", () => resolve({ status: response.statusCode, body: JSON.parse(text) }));
-      });
-      request.on("error", reject).end(body);
-    });
-  }
-
-  sign(text) {
-    return createHmac("sha256", this.api_secret).update(text).digest("hex");
-  }
-
-  // A signed request. Resolves to the body, which holds `code` after an error.
-  async call(method, path, parameters = {}, options = {}) {
-    const query = new URLSearchParams({ timestamp: Date.now(), recvWindow: 60_000, ...parameters }).toString();
-    return (await this.send(method, `${path}?${query}&signature=${this.sign(query)}`, options)).body;
-  }
-
-  waitForState(state) {
-    return waitUntil(
-      `the gateway is ${state}`,
-      async () => (await this.send("GET", "/tuvalo/v1/status")).body.state === state,
-    );
-  }
 }
 
 export class GatewayDevnet {

@@ -7,7 +7,8 @@ import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
 import { runTuvalo, tuvaloProgram, waitUntil } from "../harness/devnet.js";
-import { Gateway, GatewayDevnet } from "./gateway_devnet.js";
+import { Gateway } from "../harness/gateway.js";
+import { GatewayDevnet } from "./gateway_devnet.js";
 
 const ORDER = { symbol: "BTCUSDC", side: "BUY", type: "LIMIT", quantity: "0.01", price: "99000" };
 let devnet, gateway;

@@ -5,7 +5,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
-import { Gateway } from "../gateway/gateway_devnet.js";
+import { Gateway } from "../harness/gateway.js";
 import { Devnet, runProgram, runTuvalo, waitUntil } from "../harness/devnet.js";
 import * as observations from "./observations.js";
 

@@ -84,6 +84,7 @@ class Auditor {
       for (Shard& shard : shards_) shard.orders.finish(shard.history.read_records(summary_frame_height), chain);
     }
     promises_.finish();
+    answers_.finish();
     fills_.finish(options_.is_strict);
     survey.get();
     cluster_.compare_nodes();
@@ -160,8 +161,9 @@ class Auditor {
       for (const HeightData& data : chunk) promises_.add_block(data.block.result.block, data.records);
     });
     recomputing_.run_in_order(index, [&] {
-      for (const HeightData& data : chunk) {
+      for (HeightData& data : chunk) {
         if (data.block.result.block.height > saved_height_) break;
+        answers_.add_block(data.records, data.orders);
         fills_.check_block(data.block.result, data.orders, data.records);
         order_count_ += data.orders.executed.size();
       }
@@ -188,6 +190,7 @@ class Auditor {
   ClusterReader cluster_;
   Height last_height_;
   FillChecker fills_;
+  AnswerChecker answers_{options_.answers, findings_};
   PromiseChecker promises_{findings_};
   OutputRegistry outputs_;
   OrderedSection linking_;

@@ -3,6 +3,7 @@
 
 #include <ostream>
 
+#include "audit/answer_checker.hpp"
 #include "audit/fill_checker.hpp"
 
 namespace tuvalo::audit {
@@ -11,6 +12,7 @@ struct AuditOptions {
   std::vector<Node> nodes;
   std::vector<std::filesystem::path> history_paths;  // Of every shard and every run on the chain, in any order.
   std::vector<ReadRecord> reads;                     // Those recorded during the run.
+  std::vector<Answer> answers;
   InitialAccounts accounts;
   std::chrono::seconds catch_up_timeout{30};
   uint64_t clock_tolerance_ms = 5'000;

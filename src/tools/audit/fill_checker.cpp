@@ -131,10 +131,11 @@ std::optional<Refusal> FillChecker::apply_withdrawal(Account& account, const Wit
 
 std::optional<Refusal> FillChecker::apply_order(Account& account, const ExecutedOrder& order) {
   if (order.reported_refusal == Refusal(ActionRefusal::skipped)) return order.reported_refusal;  // See StreamChecker.
+  if (!order.action) return order.reported_refusal;
   if (model_.time_ms > order.expiry_time_ms) return ActionRefusal::expired;
-  if (const auto* request = std::get_if<Withdraw>(&order.action))
+  if (const auto* request = std::get_if<Withdraw>(&*order.action))
     return apply_withdrawal(account, *request, order.reported_refusal);
-  const auto* action = std::get_if<TradingAction>(&order.action);
+  const auto* action = std::get_if<TradingAction>(&*order.action);
   if (action == nullptr) throw std::runtime_error("a history holds a change of keys, which is not modelled");
   return matcher_.apply_action(account, *action);
 }

@@ -136,8 +136,8 @@ class RandomChain {
         position, trader, {}, UINT64_MAX, make_action ? make_action(position) : draw_action(trader)};
     AccountUpdate& update = updates_[trader];
     OrderOutcome outcome{record.id, position, std::nullopt, static_cast<uint32_t>(update.events.size())};
-    const auto action = require_value(decode<protocol::AccountOperation>(to_bytes(encode_values(record.action))));
-    const auto* withdrawal = std::get_if<Withdraw>(&record.action);
+    const auto action = require_value(decode<protocol::AccountOperation>(to_bytes(encode_values(*record.action))));
+    const auto* withdrawal = std::get_if<Withdraw>(&*record.action);
     const auto applied = withdrawal != nullptr ? exchange_.withdraw(trader, protocol::Money(withdrawal->amount))
                                                : exchange_.apply(trader, std::get<protocol::TradingAction>(action));
     if (applied && withdrawal != nullptr) update.withdrawals.push_back({{}, *withdrawal});

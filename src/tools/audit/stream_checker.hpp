@@ -22,7 +22,7 @@ struct ExecutedOrder {
   TraderIndex trader = 0;
   Hash id{};
   uint64_t expiry_time_ms = 0;
-  AccountOperation action;
+  std::optional<AccountOperation> action;  // Empty for a refused order that only an Answer names.
   std::optional<Refusal> reported_refusal{};
   Height run_last_height = 0;
   Arrival arrival{};   // Zero if the bodies are pruned.

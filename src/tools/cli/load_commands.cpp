@@ -94,6 +94,7 @@ void add_check_command(Command& root) {
       .require();
   command.add_option("--strict", options.is_strict, "Fail if the histories do not suffice to recompute every fill");
   command.add_option("--reads", options.reads_path, "The file that record-reads wrote during the run");
+  command.add_option("--answers", options.answers_path, "What other interfaces said of their orders during the run");
   command.add_option("--catch-up-timeout", options.catch_up_timeout_seconds,
                      "Seconds to wait for nodes that are behind");
   command.add_option("--clock-tolerance-ms", options.clock_tolerance_ms, "The allowed error of a reported block age");

@@ -94,6 +94,7 @@ Result<> run_check(const CheckOptions& options, std::ostream& output, std::ostre
   audit::Findings findings;
   try {
     if (options.reads_path) inputs.reads = audit::load_read_log(*options.reads_path);
+    if (options.answers_path) inputs.answers = audit::load_answers(*options.answers_path);
     audit::run_audit(inputs, findings, progress);
   } catch (const std::runtime_error& error) {
     return make_error("{}", error.what());

@@ -16,6 +16,7 @@ struct CheckOptions {
   std::vector<std::filesystem::path> history_paths;  // Of every shard and every run on the chain, in any order.
   bool is_strict = false;                            // Fail unless every update is recomputed.
   std::optional<std::filesystem::path> reads_path;   // From record_reads().
+  std::optional<std::filesystem::path> answers_path;
   uint32_t catch_up_timeout_seconds = 30;
   uint64_t clock_tolerance_ms = 5'000;
 };
