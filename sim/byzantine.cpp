@@ -23,8 +23,10 @@ class Rewriter {
   net::SharedFrame operator()(HostId receiver, uint16_t server_port, net::SharedFrame frame) {
     if (frame->empty() || *frame == make_version_greeting()) return frame;
     is_victim_ = (victims_ >> receiver % 64 & 1) != 0;
-    std::optional<Bytes> bytes = server_port == client_port ? rewrite_frame<ValidatorMessage>(*frame)
-                                                            : rewrite_frame<transport::PeerMessage>(*frame);
+    // A validator is both a server and a client of client ports.
+    std::optional<Bytes> bytes = server_port != client_port         ? rewrite_frame<transport::PeerMessage>(*frame)
+                                 : decode<ValidatorMessage>(*frame) ? rewrite_frame<ValidatorMessage>(*frame)
+                                                                    : rewrite_frame<TraderMessage>(*frame);
     if (!bytes) return nullptr;
     if (has(Misbehavior::flip_bits) && scheduler_.draw_chance(10)) flip_bit(*bytes);
     return std::make_shared<const Bytes>(std::move(*bytes));
@@ -62,7 +64,10 @@ class Rewriter {
     Block block = *proposal.block;
     if (block.proposer != index_ || block.is_epoch_tail) return true;
     const BlockPtr parent = checker_.find_block(block.epoch, block.parent.statement.round);
-    if (has(Misbehavior::break_promises) && parent) block.payload.lane_tips = parent->payload.lane_tips;
+    if (has(Misbehavior::break_promises) && parent) {
+      block.payload.lane_tips = parent->payload.lane_tips;
+      block.payload.arrival_ranks = {};
+    }
     if (has(Misbehavior::equivocate) && is_victim_) ++block.time_ms;
     proposal.block = std::make_shared<const Hashed<Block>>(std::move(block));
     proposal.signature = sign(ProposalStatement{consensus::get_block_ref(*proposal.block)});
@@ -83,7 +88,7 @@ class Rewriter {
     if (!has(Misbehavior::forge_orders) || message.batch->header.lane != index_) return true;
     BatchBody body = message.batch->body;
     BatchHeader header = message.batch->header;
-    for (crypto::Envelope& envelope : body.envelopes) envelope[(header.sequence * 97) % envelope.size()] ^= 1U;
+    for (crypto::SealedEntry& entry : body.orders.entries.entries) entry[(header.sequence * 97) % entry.size()] ^= 1U;
     header.body = body.compute_digest();
     message.batch = std::make_shared<const Batch>(Batch{Hashed(header), sign(header), std::move(body)});
     forged_digests_.push_back(message.batch->header.hash);

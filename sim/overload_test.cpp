@@ -15,7 +15,10 @@ constexpr size_t generators_per_lane = 3;
 // The links carry this many orders, their replies and an idle chain's messages.
 constexpr double capacity_per_second = 20'000;
 constexpr double link_bytes_per_second =
-    capacity_per_second * (crypto::envelope_size * (validator_count - 1) + 100) / validator_count + 600'000;
+    capacity_per_second *
+        ((sizeof(crypto::SealedEntry) + sizeof(crypto::SealedWitness)) * (validator_count - 1) + 100) /
+        validator_count +
+    600'000;
 
 struct Period {
   Instant start_time;
@@ -155,7 +158,7 @@ TEST_F(Overload, ConsecutiveLeadersThatPromiseNothingCauseNoRefusal) {
       if (server_port != peer_port || frame->empty() || *frame == protocol::make_version_greeting()) return frame;
       const transport::PeerMessage message = decode<transport::PeerMessage>(*frame).value();
       const auto* inner = std::get_if<lanes::Message>(&message);
-      return inner != nullptr && std::holds_alternative<protocol::SignedPromise>(*inner) ? nullptr : frame;
+      return inner != nullptr && std::holds_alternative<lanes::TipAcknowledgement>(*inner) ? nullptr : frame;
     };
   }
   offer_load(0.5, 2500ms);

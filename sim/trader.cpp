@@ -105,20 +105,21 @@ void Trader::on_preconfirmed(const client::OrderRef& /*order*/, const client::Pr
   }
 }
 
-// A promise is provably broken if the final block of its round stops right before the promised batch.
+// A promised order executes by the block of its round, or a few later if it waits in its stream, unless it expires.
 void Trader::audit_promises() {
+  constexpr uint64_t max_delay_blocks = 4;
   std::erase_if(unaudited_promises_, [&](const client::PreconfirmedPtr& preconfirmed) {
     const Promise& promise = preconfirmed->message.promise.promise;
-    const BatchHeader& header = preconfirmed->message.header;
     const BlockPtr block = checker_.find_block(promise.epoch, promise.round);
     if (!block) return promise.epoch + 1 < checker_.get_epoch_info().epoch;
-    if (block->height + 3 > checker_.get_executed_height()) return false;
-    const LaneTip predecessor{header.lane, header.sequence - 1, header.previous_digest};
-    if (get_lane_tip(block->payload.lane_tips, header.lane) != predecessor) return true;
-    if (!checker_.is_excused(preconfirmed->leader)) {
-      checker_.fail("P3: honest leader {} broke its promise in block {}", preconfirmed->leader, block->height);
+    if (block->height + 2 * max_delay_blocks > checker_.get_executed_height()) return false;
+    for (const crypto::OrderFingerprint& order : preconfirmed->message.orders) {
+      const Checker::Execution* execution = checker_.find_execution(order.commitment);
+      if (execution != nullptr && execution->height > block->height + max_delay_blocks &&
+          !checker_.is_excused(preconfirmed->leader)) {
+        checker_.fail("P3: honest leader {} broke its promise in block {}", preconfirmed->leader, block->height);
+      }
     }
-    cluster_.submit_record(Evidence(BrokenPromise{preconfirmed->message.promise, *block, {header}}), keys_.account_key);
     return true;
   });
 }

@@ -22,9 +22,13 @@ class BadInputTest : public testing::Test {
     const auto verifier = require_value(client::ChainVerifier::create(devnet.genesis));
     for (const auto& proof : raw.receive_message<protocol::EpochProofs>().proofs)
       require_value(verifier->add_epoch_proof(proof));
-    const protocol::LoginStatement statement{raw.get_channel_binding(), keys.get_account_id()};
-    const crypto::Signature signature = keys.account_key.sign(protocol::compute_signing_hash(chain_id, statement));
-    raw.send_message(protocol::LoginRequest{{{keys.get_account_id(), keys.account_key.get_public_key(), signature}}});
+    const protocol::PublicKey& key = keys.account_key.get_public_key();
+    const auto sign = [&](const auto& statement) {
+      return keys.account_key.sign(protocol::compute_signing_hash(chain_id, statement));
+    };
+    const protocol::Login login{keys.get_account_id(), key, sign(protocol::LoginStatement{key, keys.get_account_id()})};
+    raw.send_message(
+        protocol::LoginRequest{{login}, key, sign(protocol::ConnectionStatement{raw.get_channel_binding()})});
     EXPECT_TRUE(raw.receive_message<protocol::LoginReply>().results.at(0).is_authorized);
     const protocol::CommitteePtr committee = verifier->get_latest_committee();
     return require_value(

@@ -45,9 +45,10 @@ class FrameMutator {
     sent_frames.push_back(frame);
     if (!choices_.draw_chance(mutation_percent_)) return frame;
     if (choices_.draw_chance(20)) frame = sent_frames[choices_.draw(sent_frames.size())];
-    if (is_trader_) return mutate_frame<TraderMessage>(*frame);
-    if (server_port == sim::client_port) return mutate_frame<ValidatorMessage>(*frame);
-    return mutate_frame<transport::PeerMessage>(*frame);
+    if (server_port != sim::client_port) return mutate_frame<transport::PeerMessage>(*frame);
+    // A validator is both a server and a client of client ports.
+    const bool is_request = is_trader_ || !decode<ValidatorMessage>(*frame);
+    return is_request ? mutate_frame<TraderMessage>(*frame) : mutate_frame<ValidatorMessage>(*frame);
   }
 
  private:

@@ -71,12 +71,11 @@ const crypto::SignedAction sealed_action{.action = {1, 2, 3}};
 
 // Only the action that was sealed may open.
 void run_envelope(ByteView input) {
-  auto envelope = copy_prefix<crypto::Envelope>(input);
   crypto::EnvelopeOpener opener({}, 1, epoch_secret, std::make_shared<crypto::SessionCache>(4));
-  TUVALO_ASSERT(opener.open(envelope).value_or(sealed_action) == sealed_action);
-  opener.mask(envelope);
-  TUVALO_ASSERT(opener.open(envelope).value_or(sealed_action) == sealed_action);
-  std::ignore = crypto::verify_envelope_proof(envelope, 0);
+  const auto order = opener.open(copy_prefix<crypto::Envelope>(input));
+  TUVALO_ASSERT(!order || order->signed_action == sealed_action);
+  TUVALO_ASSERT(!opener.open(copy_prefix<crypto::MaskedEnvelope>(input)));
+  if (order) std::ignore = crypto::verify_item(crypto::make_verification_item(*order), 0);
 }
 
 std::vector<Bytes> make_envelope_seeds() {

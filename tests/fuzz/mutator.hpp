@@ -3,6 +3,7 @@
 #pragma once
 
 #include "fuzz/choices.hpp"
+#include "protocol/public_result.hpp"
 #include "protocol/records.hpp"
 
 namespace tuvalo::fuzz {
@@ -21,6 +22,14 @@ void visit_parts(T& value, Visitor& visitor) {
   const auto visit_all = [&](auto&... parts) { (visit_parts(parts, visitor), ...); };
   if constexpr (std::is_same_v<T, protocol::Batch>) {
     visit_all(value.header, value.signature, value.body);
+  } else if constexpr (std::is_same_v<T, protocol::BatchBody>) {
+    visit_all(value.orders.entries, value.orders.witnesses, value.records, value.envelopes);
+  } else if constexpr (std::is_base_of_v<protocol::Block, T>) {
+    protocol::Payload& payload = value.payload;
+    visit_all(value.epoch, value.round, value.height, value.is_epoch_tail, value.proposer, value.time_ms, value.parent,
+              value.version, payload.lane_tips, payload.result_certificate, payload.next_epoch, payload.arrival_ranks);
+  } else if constexpr (std::is_base_of_v<protocol::EpochInfo, T>) {
+    visit_all(value.epoch, value.validators, value.keys, value.version);
   } else if constexpr (std::is_same_v<T, protocol::OracleReport>) {
     visit_all(value.time_ms, value.prices);
   } else if constexpr (std::is_same_v<T, protocol::PublicResult>) {

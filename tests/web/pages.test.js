@@ -104,7 +104,7 @@ test("an order fills, appears in the statement, and is only ciphertext in the ex
   await explorer.fill("#search-height", order.Block);
   await explorer.press("#search-height", "Enter");
   await waitForText(explorer, "block-title", new RegExp(`^Block ${order.Block}$`));
-  assert.match(await explorer.textContent(".envelope"), /^[0-9a-f]{896}$/);
+  assert.match(await explorer.textContent(".envelope"), /^[0-9a-f]{768}$/);
   await waitForRow(explorer, "prices", "BTCUSDC", "100,000.0");
   await cluster.setPrice(1, 40_123);
   await waitForRow(explorer, "prices", "ETHUSDC", "4,012.3");

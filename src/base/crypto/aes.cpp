@@ -73,6 +73,12 @@ bool AesGcm::open(const AesKey& key, const GcmNonce& nonce, ByteView associated_
   return finish_cipher(context_);
 }
 
+void apply_aes_ctr(const AesKey& key, const AesBlock& first_counter, MutableByteView bytes) {
+  thread_local const CipherContext context = create_context(EVP_aes_128_ctr(), nullptr);
+  TUVALO_ASSERT(EVP_EncryptInit_ex(context.get(), nullptr, nullptr, key.bytes.data(), first_counter.data()) == 1);
+  update_cipher(context, bytes, bytes.data());
+}
+
 AesSiv::AesSiv(const SecretKey& key)
     : mac_cipher_(create_context(EVP_aes_128_ecb(), key.bytes.data())),
       counter_cipher_(create_context(EVP_aes_128_ecb(), key.bytes.data() + block_size)) {

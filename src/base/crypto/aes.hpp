@@ -32,6 +32,9 @@ class AesGcm {
   std::optional<AesKey> key_;
 };
 
+// Encrypts or decrypts in counter mode, with a big-endian 128-bit counter. Thread-safe.
+void apply_aes_ctr(const AesKey& key, const AesBlock& first_counter, MutableByteView bytes);
+
 // AES-SIV (RFC 5297) for 40-byte messages with no associated data. OpenSSL's own needs a new context per message:
 // see journal/envelope.md.
 class AesSiv {

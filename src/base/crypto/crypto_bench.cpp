@@ -84,8 +84,7 @@ void measure_open(benchmark::State& state) {
   std::vector<Envelope> envelopes(state.range(0));
   for (Envelope& envelope : envelopes) {
     envelope = make_sealer(random).seal(action);
-    opener.mask(envelope);
-    TUVALO_ASSERT(opener.open(envelope) == action);
+    TUVALO_ASSERT(opener.open(envelope)->signed_action == action);
   }
   repeat_operation(state, [&](uint64_t index) { return opener.open(envelopes[index % envelopes.size()]); });
 }

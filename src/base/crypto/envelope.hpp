@@ -1,42 +1,29 @@
-// The fixed-size encrypted form of one signed action. Without the epoch secret, a masked envelope reveals only its key
-// epoch and its salted commitment, and two envelopes of one session cannot be linked.
+// The fixed-size encrypted form in which a trader sends one order to validators. It is never published.
 //
 //   offset 0    key epoch, u32
-//          4    session header: AES-SIV tag 16, encapsulated key 32, sequence u64 (plain with a zero tag until masked)
-//          60   commitment
-//          92   ciphertext of action 100, signer 32, signature 64, salt 16; then the AES-GCM tag 16
-//          320  proof
+//          4    session header: encapsulated key 32, sequence u64
+//          44   commitment
+//          76   ciphertext of action 100, signer 32, signature 64, salt 16; then the AES-GCM tag 16
+//          304  proof
 #pragma once
 
 #include "crypto/epoch_key.hpp"
-#include "crypto/proof.hpp"
+#include "crypto/order.hpp"
 
 namespace tuvalo::crypto {
 
-inline constexpr size_t envelope_size = 448;
-inline constexpr size_t action_size = 100;
+inline constexpr size_t envelope_size = 432;
 using Envelope = FixedBytes<envelope_size>;
-using ActionBytes = FixedBytes<action_size>;
-using Salt = FixedBytes<16>;
-
-struct SignedAction {
-  ActionBytes action{};
-  PublicKey signer{};
-  Signature signature{};  // Over the commitment.
-  Salt salt{};
-
-  TUVALO_FIELDS(action, signer, signature, salt)
-  bool operator==(const SignedAction&) const = default;
-};
-
-Hash compute_commitment(const Hash& chain_id, const Salt& salt, const PublicKey& signer, const ActionBytes& action);
-Hash compute_commitment(const Hash& chain_id, const SignedAction& signed_action);
-
-// `salt` must be fresh and secret: it alone keeps the commitment from being opened by guessing.
-SignedAction sign_action(const Hash& chain_id, const SigningKey& key, const ActionBytes& action, const Salt& salt);
+// What blocks of protocol version 1 hold: an envelope whose session header is encrypted with AES-SIV, and whose proof
+// also binds its ciphertext.
+using MaskedEnvelope = FixedBytes<envelope_size + 16>;
 
 uint32_t get_key_epoch(const Envelope& envelope);
+uint32_t get_key_epoch(const MaskedEnvelope& envelope);
 Hash get_commitment(const Envelope& envelope);
+Proof get_proof(const Envelope& envelope);
+Proof get_proof(const MaskedEnvelope& envelope);
+ProofStatement make_proof_statement(const MaskedEnvelope& envelope);
 
 // A client's session: one HPKE context to one epoch key. Not thread-safe.
 class EnvelopeSealer {
@@ -50,7 +37,7 @@ class EnvelopeSealer {
   ~EnvelopeSealer();
 
   uint32_t get_key_epoch() const;
-  // Returns an unmasked envelope, with its proof. An action may be sealed any number of times, by any session.
+  // Also makes the proof. An action may be sealed any number of times, by any session.
   Envelope seal(const SignedAction& signed_action);
 
  private:
@@ -84,10 +71,9 @@ class EnvelopeOpener {
 
   uint32_t get_key_epoch() const;
 
-  // Hides the session header of an envelope as the client sent it. The ingress does this once, before open().
-  void mask(Envelope& envelope);
-  // Decrypts a masked envelope and checks its commitment, but neither its signature nor its proof.
-  [[nodiscard]] Result<SignedAction, EnvelopeError> open(const Envelope& envelope);
+  // Both decrypt and check the commitment, but neither the signature nor the proof.
+  [[nodiscard]] Result<PlainOrder, EnvelopeError> open(const Envelope& envelope);
+  [[nodiscard]] Result<SignedAction, EnvelopeError> open(const MaskedEnvelope& envelope);
 
   // The number of cache misses so far, each about 50 times the cost of a hit.
   uint64_t get_key_exchange_count() const;
@@ -96,27 +82,5 @@ class EnvelopeOpener {
   struct State;
   std::unique_ptr<State> state_;
 };
-
-// What a verifier needs to check one envelope. It holds no order contents.
-struct VerificationItem {
-  static constexpr size_t encoded_size = 288;
-
-  Hash ciphertext_digest{};
-  Hash commitment{};
-  Proof proof{};
-  PublicKey signer{};
-  Signature signature{};
-
-  TUVALO_FIELDS(ciphertext_digest, commitment, proof, signer, signature)
-  bool operator==(const VerificationItem&) const = default;
-};
-
-// `opened` is what open() returned for `envelope`.
-VerificationItem make_verification_item(const Envelope& envelope, const SignedAction& opened);
-// Checks the signature and the proof. Several items at once are faster: see signature_batch_size.
-[[nodiscard]] bool verify_item(const VerificationItem& item, uint32_t proof_iteration_count);
-[[nodiscard]] std::vector<bool> verify_items(std::span<const VerificationItem> items, uint32_t proof_iteration_count);
-// Checks the proof alone, which needs no secret.
-[[nodiscard]] bool verify_envelope_proof(const Envelope& envelope, uint32_t proof_iteration_count);
 
 }  // namespace tuvalo::crypto

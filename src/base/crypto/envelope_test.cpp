@@ -16,9 +16,8 @@ struct EnvelopeTest : testing::Test {
     return EnvelopeSealer::create(chain_id, key_epoch, secret.derive_public_keys(), iteration_count, random).value();
   }
   SignedAction make_action() { return sign_action(chain_id, key, {1, 2, 3}, random.generate_bytes<16>()); }
-  Envelope mask_envelope(Envelope envelope) {
-    opener.mask(envelope);
-    return envelope;
+  static Result<SignedAction, EnvelopeError> open_action(EnvelopeOpener& with, const Envelope& envelope) {
+    return with.open(envelope).map([](const PlainOrder& order) { return order.signed_action; });
   }
 
   SeededRandom random{1};
@@ -31,49 +30,45 @@ struct EnvelopeTest : testing::Test {
 TEST_F(EnvelopeTest, ResealedActionKeepsItsCommitmentAndVerifies) {
   const SignedAction action = make_action();
   for (int session = 0; session < 2; ++session) {
-    const Envelope envelope = mask_envelope(make_sealer().seal(action));
+    const Envelope envelope = make_sealer().seal(action);
     EXPECT_EQ(get_key_epoch(envelope), key_epoch);
     EXPECT_EQ(get_commitment(envelope), compute_commitment(chain_id, action));
-    EXPECT_EQ(opener.open(envelope), action);
-    const VerificationItem item = make_verification_item(envelope, action);
-    EXPECT_EQ(encode(item).size(), VerificationItem::encoded_size);
+    EXPECT_EQ(open_action(opener, envelope), action);
+    const VerificationItem item = make_verification_item(opener.open(envelope).value());
+    EXPECT_EQ(encode(item).size() + sizeof(Hash), VerificationItem::max_encoded_size);
     EXPECT_TRUE(verify_item(item, iteration_count));
     EXPECT_FALSE(verify_item(item, iteration_count + 1));
-    EXPECT_TRUE(verify_envelope_proof(envelope, iteration_count));
+    EXPECT_TRUE(verify_proof({get_commitment(envelope)}, get_proof(envelope), iteration_count));
   }
 }
 
 TEST_F(EnvelopeTest, RejectsChangeOfAnyByte) {
   const SignedAction action = make_action();
-  const Envelope original = mask_envelope(make_sealer().seal(action));
+  const Envelope original = make_sealer().seal(action);
   for (size_t offset = 0; offset < envelope_size; ++offset) {
     Envelope envelope = original;
     envelope[offset] ^= 1;
     const auto opened = opener.open(envelope);
-    const bool is_session_header = offset >= 4 && offset < 60;
-    EXPECT_EQ(verify_envelope_proof(envelope, iteration_count), is_session_header) << offset;
     if (offset >= proof_offset) {
-      EXPECT_FALSE(verify_item(make_verification_item(envelope, opened.value()), iteration_count)) << offset;
+      EXPECT_FALSE(verify_item(make_verification_item(opened.value()), iteration_count)) << offset;
       continue;
     }
-    const EnvelopeError expected = offset < 4          ? EnvelopeError::wrong_key_epoch
-                                   : is_session_header ? EnvelopeError::invalid_mask
-                                                       : EnvelopeError::decryption_failed;
+    const EnvelopeError expected = offset < 4 ? EnvelopeError::wrong_key_epoch : EnvelopeError::decryption_failed;
     EXPECT_EQ(opened, tl::unexpected(expected)) << offset;
   }
-  EXPECT_EQ(opener.open(original), action);
+  EXPECT_EQ(open_action(opener, original), action);
 }
 
 TEST_F(EnvelopeTest, RejectsForgedSignature) {
   SignedAction action = make_action();
   action.signer = SigningKey::from_seed({4}).get_public_key();
-  const Envelope envelope = mask_envelope(make_sealer().seal(action));
-  EXPECT_FALSE(verify_item(make_verification_item(envelope, opener.open(envelope).value()), iteration_count));
+  const Envelope envelope = make_sealer().seal(action);
+  EXPECT_FALSE(verify_item(make_verification_item(opener.open(envelope).value()), iteration_count));
 }
 
 TEST_F(EnvelopeTest, ChecksSignatureAndProofOfEachItemInBatch) {
   const SignedAction action = make_action();
-  std::vector items(11, make_verification_item(mask_envelope(make_sealer().seal(action)), action));
+  std::vector items(11, make_verification_item(opener.open(make_sealer().seal(action)).value()));
   std::vector expected(items.size(), true);
   items[2].signature[40] ^= 1;
   items[9].proof[0] ^= 1;
@@ -82,46 +77,30 @@ TEST_F(EnvelopeTest, ChecksSignatureAndProofOfEachItemInBatch) {
 }
 
 TEST_F(EnvelopeTest, RejectsOtherChainOtherSecretAndMissingMask) {
-  const Envelope unmasked = make_sealer().seal(make_action());
-  EXPECT_EQ(opener.open(unmasked), tl::unexpected(EnvelopeError::invalid_mask));
-  EXPECT_EQ(EnvelopeOpener({8}, key_epoch, secret).open(mask_envelope(unmasked)),
+  const Envelope envelope = make_sealer().seal(make_action());
+  EXPECT_EQ(opener.open(MaskedEnvelope{key_epoch}), tl::unexpected(EnvelopeError::invalid_mask));
+  EXPECT_EQ(EnvelopeOpener({8}, key_epoch, secret).open(envelope), tl::unexpected(EnvelopeError::decryption_failed));
+  EXPECT_EQ(EnvelopeOpener(chain_id, key_epoch, EpochSecret::generate(random)).open(envelope),
             tl::unexpected(EnvelopeError::decryption_failed));
-  EXPECT_EQ(EnvelopeOpener(chain_id, key_epoch, EpochSecret::generate(random)).open(mask_envelope(unmasked)),
-            tl::unexpected(EnvelopeError::invalid_mask));
 }
 
 TEST_F(EnvelopeTest, RejectsKeysOfSmallOrder) {
   EXPECT_FALSE(EnvelopeSealer::create(chain_id, key_epoch, {}, iteration_count, random).has_value());
-  EXPECT_EQ(opener.open(mask_envelope({key_epoch})), tl::unexpected(EnvelopeError::invalid_encapsulated_key));
-}
-
-TEST_F(EnvelopeTest, MaskedEnvelopesOfOneSessionShareNoEightBytes) {
-  EnvelopeSealer sealer = make_sealer();
-  const auto count_shared_windows = [](const Envelope& left, const Envelope& right) {
-    size_t count = 0;
-    for (size_t offset = 0; offset + 8 <= envelope_size; ++offset) {
-      count += !std::ranges::search(right, ByteView(left).subspan(offset, 8)).empty();
-    }
-    return count;
-  };
-  const Envelope first = sealer.seal(make_action());
-  const Envelope second = sealer.seal(make_action());
-  EXPECT_GT(count_shared_windows(first, second), 0);
-  EXPECT_EQ(count_shared_windows(mask_envelope(first), mask_envelope(second)), 0);
+  EXPECT_EQ(opener.open(Envelope{key_epoch}), tl::unexpected(EnvelopeError::invalid_encapsulated_key));
 }
 
 TEST_F(EnvelopeTest, CacheKeepsActiveSessionAndEvictsIdleOnes) {
   opener = EnvelopeOpener(chain_id, key_epoch, secret, std::make_shared<SessionCache>(8));
   const SignedAction action = make_action();
   EnvelopeSealer active = make_sealer();
-  const Envelope idle = mask_envelope(make_sealer().seal(action));
-  EXPECT_EQ(opener.open(idle), action);
+  const Envelope idle = make_sealer().seal(action);
+  EXPECT_EQ(open_action(opener, idle), action);
   for (int session = 0; session < 30; ++session) {
-    EXPECT_EQ(opener.open(mask_envelope(active.seal(action))), action);
-    EXPECT_EQ(opener.open(mask_envelope(make_sealer().seal(action))), action);
+    EXPECT_EQ(open_action(opener, active.seal(action)), action);
+    EXPECT_EQ(open_action(opener, make_sealer().seal(action)), action);
   }
   EXPECT_EQ(opener.get_key_exchange_count(), 32);
-  EXPECT_EQ(opener.open(idle), action);
+  EXPECT_EQ(open_action(opener, idle), action);
   EXPECT_EQ(opener.get_key_exchange_count(), 33);
 }
 
@@ -131,8 +110,8 @@ TEST_F(EnvelopeTest, OpenersThatShareACacheNeedOneKeyExchangePerSession) {
   EnvelopeOpener second(chain_id, key_epoch, secret, sessions);
   const SignedAction action = make_action();
   EnvelopeSealer sealer = make_sealer();
-  EXPECT_EQ(first.open(mask_envelope(sealer.seal(action))), action);
-  EXPECT_EQ(second.open(mask_envelope(sealer.seal(action))), action);
+  EXPECT_EQ(open_action(first, sealer.seal(action)), action);
+  EXPECT_EQ(open_action(second, sealer.seal(action)), action);
   EXPECT_EQ(first.get_key_exchange_count(), 1);
   EXPECT_EQ(second.get_key_exchange_count(), 0);
 }

@@ -80,7 +80,9 @@ ProofField& get_field() {
 
 // A proof is the product, then three hashes of it: a function of public data that leaves no bytes to choose.
 Proof compute_proof(const ProofStatement& statement, const Element& factor, uint32_t count) {
-  const Element start = hash_encoded("tuvalo/proof-start", statement.ciphertext_digest, statement.commitment);
+  Hasher hasher("tuvalo/proof-start");
+  if (statement.ciphertext_digest) hasher.update(*statement.ciphertext_digest);
+  const Element start = hasher.update(statement.commitment).finish();
   const Element product = get_field().multiply_repeatedly(start, factor, count);
   return std::bit_cast<Proof>(std::array{product, compute_prf(product, "proof", 1), compute_prf(product, "proof", 2),
                                          compute_prf(product, "proof", 3)});

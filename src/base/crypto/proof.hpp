@@ -23,8 +23,11 @@ uint32_t get_iteration_count(ProofProfile profile);
 
 // The public inputs of a proof.
 struct ProofStatement {
-  Hash ciphertext_digest{};
   Hash commitment{};
+  std::optional<Hash> ciphertext_digest{};  // In protocol version 1 only.
+
+  TUVALO_FIELDS(commitment, ciphertext_digest)
+  bool operator==(const ProofStatement&) const = default;
 };
 
 // Thread-safe.

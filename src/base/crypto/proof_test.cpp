@@ -10,11 +10,11 @@ constexpr std::array profiles{ProofProfile::none, ProofProfile::standard, ProofP
 TEST(Proof, VerifiesOnlyForItsStatementAndProfile) {
   for (const ProofProfile profile : profiles) {
     const uint32_t count = get_iteration_count(profile);
-    const Proof proof = Prover(count).prove({{1}, {2}});
-    EXPECT_FALSE(verify_proof({{3}, {2}}, proof, count));
-    EXPECT_FALSE(verify_proof({{1}, {3}}, proof, count));
+    const Proof proof = Prover(count).prove({{1}, Hash{2}});
+    EXPECT_FALSE(verify_proof({{3}, Hash{2}}, proof, count));
+    EXPECT_FALSE(verify_proof({{1}, Hash{3}}, proof, count));
     for (const ProofProfile other : profiles) {
-      EXPECT_EQ(verify_proof({{1}, {2}}, proof, get_iteration_count(other)), other == profile);
+      EXPECT_EQ(verify_proof({{1}, Hash{2}}, proof, get_iteration_count(other)), other == profile);
     }
   }
 }

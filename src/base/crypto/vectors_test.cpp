@@ -6,6 +6,7 @@
 
 #include "crypto/envelope.hpp"
 #include "crypto/merkle.hpp"
+#include "crypto/sealed_orders.hpp"
 #include "crypto/stealth.hpp"
 
 namespace tuvalo::crypto {
@@ -75,37 +76,63 @@ TEST_F(Vectors, Envelope) {
   const Hash ephemeral_secret = SeededRandom(random).generate_bytes<32>();
   EnvelopeSealer sealer = EnvelopeSealer::create(chain_id, epoch, epoch_keys, iteration_count, random).value();
   json::array envelopes;
+  std::vector<PlainOrder> orders;
   for (uint8_t sequence = 0; sequence < 2; ++sequence) {
     const SignedAction action =
         sign_action(chain_id, keys.account_key, make_pattern<action_size>(sequence), make_pattern<16>(0x80 + sequence));
-    const Envelope unmasked = sealer.seal(action);
-    Envelope masked = unmasked;
-    EnvelopeOpener(chain_id, epoch, secret).mask(masked);
+    const Envelope envelope = sealer.seal(action);
+    orders.push_back(EnvelopeOpener(chain_id, epoch, secret).open(envelope).value());
     envelopes.push_back({{"sequence", sequence},
                          {"action", to_hex(action.action)},
                          {"salt", to_hex(action.salt)},
-                         {"commitment", to_hex(get_commitment(masked))},
+                         {"commitment", to_hex(get_commitment(envelope))},
                          {"signature", to_hex(action.signature)},
-                         {"ciphertext_digest", to_hex(make_verification_item(masked, action).ciphertext_digest)},
-                         {"unmasked", to_hex(unmasked)},
-                         {"masked", to_hex(masked)}});
+                         {"witness_digest", to_hex(orders.back().fingerprint.witness_digest)},
+                         {"envelope", to_hex(envelope)}});
   }
+  const SealedOrders sealed = seal_orders(secret, epoch, orders);
   expect_section("envelope", {{"ephemeral_secret", to_hex(ephemeral_secret)},
                               {"proof_iteration_count", iteration_count},
-                              {"envelopes", envelopes}});
+                              {"envelopes", envelopes},
+                              {"sealed_entries", format_encoded(sealed.entries)},
+                              {"sealed_witnesses", format_encoded(sealed.witnesses)}});
+}
+
+TEST_F(Vectors, MaskedEnvelopeOfVersion1OpensAndVerifies) {
+  const auto envelope = decode<MaskedEnvelope>(parse_hex("0700000009b10d2f0b4ae93980d9135927a39bf416a96dd43228543467864"
+                                                         "4a1dd576c5a24bb538940d1205244a0e2c88fcdc95a5a3cd30d"
+                                                         "b17659de6db9f085df3e2e8b3e28d7e30cf0684d76e95425c14ac834e574b"
+                                                         "ab323b19f58425a80208215658c96eb9706dd64c226e187695f"
+                                                         "df529127374e3f660d23863748383ad945601b95ccc8f02ba536b3af79d1d"
+                                                         "747d2965ce63eb27f20b2eef1c56c4cad68ba2c4f3bb841cd01"
+                                                         "5f8350d969300649a125b758e9a3ee57452c70d9820af397785d43cd924a2"
+                                                         "9982cfc6075ae5c50c4700660878376af0d843b84d1f9dc81d3"
+                                                         "03d99f49a70e6f5db52a6c3660f465f7308be69e2e4bbf067758eeeeeab43"
+                                                         "cce56627702e6f35a6fd797e2179cb28af1d2e476b17f60198b"
+                                                         "51cb9fb4a0016b7f88f09793146bea90077eede656fdf3265cf80e593dc70"
+                                                         "8d883dd262f2063e5567a3f16db85e9ee6350206cef0d20fe52"
+                                                         "25c200dfcf7d8a9ecb4332937cbd84881c3720e796fb0c5eddd29623952d9"
+                                                         "a79b9869c70d46e461567c0e85f192f7268b2574cb87d703508"
+                                                         "fb0e922bb08ab004ca0c8e6bcac270fe6ae767c98f8b2fe917ace64dcdfb1"
+                                                         "07f553df6898a868ee6cb6520c396f91fa6f2180c2c696c0df1")
+                                                   .value())
+                            .value();
+  const SignedAction action =
+      sign_action(chain_id, keys.account_key, make_pattern<action_size>(0), make_pattern<16>(0x80));
+  EXPECT_EQ(EnvelopeOpener(chain_id, epoch, secret).open(envelope), action);
+  EXPECT_TRUE(verify_item({make_proof_statement(envelope), get_proof(envelope), action.signer, action.signature},
+                          get_iteration_count(ProofProfile::standard)));
 }
 
 TEST_F(Vectors, Proof) {
-  const ProofStatement statement{make_pattern<32>(0x50), make_pattern<32>(0x70)};
+  const ProofStatement statement{make_pattern<32>(0x70)};
   json::array proofs;
   for (const ProofProfile profile : {ProofProfile::none, ProofProfile::standard, ProofProfile::groth16}) {
     proofs.push_back({{"profile", get_name(profile)},
                       {"iteration_count", get_iteration_count(profile)},
                       {"proof", to_hex(Prover(get_iteration_count(profile)).prove(statement))}});
   }
-  expect_section("proof", {{"ciphertext_digest", to_hex(statement.ciphertext_digest)},
-                           {"commitment", to_hex(statement.commitment)},
-                           {"proofs", proofs}});
+  expect_section("proof", {{"commitment", to_hex(statement.commitment)}, {"proofs", proofs}});
 }
 
 TEST_F(Vectors, Merkle) {

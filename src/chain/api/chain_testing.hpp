@@ -121,7 +121,7 @@ class TestChainBuilder {
           protocol::BatchHeader{block.epoch, 0, tip.sequence + 1, tip.digest, body.compute_digest()});
       produced.batches.push_back({std::make_shared<protocol::Batch>(batch_header, protocol::Signature{}, body)});
       protocol::set_lane_tip(block.payload.lane_tips, produced.batches.back().batch->get_tip());
-      header.order_count += body.envelopes.size();
+      header.order_count += body.get_order_count();
     }
     last_block_ = result.block = std::make_shared<protocol::Hashed<protocol::Block>>(block);
     result.public_result.withdrawal_hashes = contents.withdrawal_hashes;
@@ -203,14 +203,15 @@ class TestChain : public TestChainBuilder {
     return produced.result;
   }
 
-  // Its envelopes have valid proofs.
-  protocol::BatchBody make_body(size_t envelope_count) {
-    auto sealer = require_value(
-        crypto::EnvelopeSealer::create(chain_id, committee->get_epoch().value, *committee->get_info().keys,
-                                       genesis.proof_iteration_count, crypto::get_system_random()));
-    protocol::BatchBody body;
-    while (body.envelopes.size() < envelope_count) body.envelopes.push_back(sealer.seal({}));
-    return body;
+  // Its orders have valid proofs.
+  protocol::BatchBody make_body(size_t order_count) {
+    const crypto::Prover prover(genesis.proof_iteration_count);
+    std::vector<crypto::PlainOrder> orders(order_count);
+    for (crypto::PlainOrder& order : orders) {
+      crypto::get_system_random().fill(order.fingerprint.commitment);
+      order.proof = prover.prove({order.fingerprint.commitment});
+    }
+    return {crypto::seal_orders({}, committee->get_epoch().value, orders)};
   }
 
   storage::MemoryFileSystem disk;

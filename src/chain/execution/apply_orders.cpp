@@ -11,8 +11,8 @@ namespace {
 
 // Lets an account register once the chain holds its limit of unfunded accounts.
 constexpr Money min_first_deposit{micro_usd_per_usd};
-// From the block that carries an order to the one with its outcome.
-constexpr uint64_t max_outcome_delay_blocks = max_stream_wait_blocks;
+// From the block that carries an order to the one with its outcome. Its arrival rank may defer it by one.
+constexpr uint64_t max_outcome_delay_blocks = max_stream_wait_blocks + 1;
 
 ActionResult to_action_result(const exchange::TradingResult& result) {
   return result ? ActionResult() : ActionResult(tl::unexpect, result.error());
@@ -53,8 +53,8 @@ class OrderApplier final : public ActionExecutor {
     state_.replay_window.end_block(height_);
   }
 
-  void set_padding() {
-    const bool has_orders = !effects_.block->orders.empty();
+  void set_padding(OrderSequence orders) {
+    const bool has_orders = !orders.empty() || !effects_.block->orders.empty();
     if (has_orders && !is_first_version_) state_.last_padded_height = height_ + max_outcome_delay_blocks;
     effects_.may_have_outcomes = has_orders || height_ <= state_.last_padded_height;
   }
@@ -284,7 +284,7 @@ void apply_orders(StateData& state, std::span<const Deposit> deposits, OrderSequ
   applier.apply_orders(orders);
   state.exchange.end_block();
   applier.collect_effects();
-  applier.set_padding();
+  applier.set_padding(orders);
 }
 
 }  // namespace tuvalo::execution

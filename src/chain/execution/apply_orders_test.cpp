@@ -58,8 +58,8 @@ TEST_F(OrdersTest, AnOrderPastItsExpiryTimeIsRefusedOnce) {
 TEST_F(OrdersTest, ACorruptedOrRejectedCopyDoesNotUseUpTheOrderId) {
   const auto order = sign_order(alice.account_key, 1, chain.get_expiry());
   chain.submit(order);
-  chain.body.envelopes.back()[100] ^= 1;
-  chain.verdict.invalid_indexes = {1};
+  chain.orders.back().signed_action.action[20] ^= 1;
+  chain.verdict.invalid_indexes = {0, 1};
   EXPECT_EQ(chain.run_order(chain.submit(order)), "");
   EXPECT_EQ(chain.run_order(chain.submit(order)), "ok");
 }
@@ -168,8 +168,8 @@ TEST_F(OrdersTest, ThePreviousKeyWorksUntilTheSnapshotThatFollowsAnEpochChange) 
   EXPECT_EQ(chain.run_order(chain.submit(resealed)), "ok");
   chain.run_blocks(previous_key_blocks - 3);
   const auto run_under_old_key = [&](ClientOrderId id) {
-    chain.body.envelopes.push_back(chain.seal(sign_order(alice.account_key, id, chain.get_expiry()), Epoch(1)));
-    return chain.run_order(crypto::get_commitment(chain.body.envelopes.back()));
+    chain.key_epoch = Epoch(1);
+    return chain.run_order(chain.submit(sign_order(alice.account_key, id, chain.get_expiry())));
   };
   EXPECT_EQ(run_under_old_key(1), "ok");
   EXPECT_TRUE(chain.results.back()->is_snapshot_height);
@@ -182,15 +182,32 @@ TEST_F(OrdersTest, ThePreviousKeyWorksUntilTheSnapshotThatFollowsAnEpochChange) 
   EXPECT_EQ(settler.settle(newcomer.apply(opened.value()), chain.pool)->header.hash, chain.results.back()->header.hash);
 }
 
+TEST_F(OrdersTest, AChangeOfAnyByteOfAnEntryOrItsWitnessMakesTheOrderInvalid) {
+  chain.submit(alice, make_order(1));
+  const Batch original = *chain.make_block().batches[0].batch;
+  const auto is_checkable = [&](Batch batch) {
+    batch.header = Hashed(BatchHeader{.epoch = batch.header.epoch, .body = batch.body.compute_digest()});
+    return make_verification_items(batch, chain.keys).value()[0].has_value();
+  };
+  EXPECT_TRUE(is_checkable(original));
+  constexpr size_t entry_size = sizeof(crypto::SealedEntry);
+  for (size_t offset = 0; offset < entry_size + sizeof(crypto::SealedWitness); ++offset) {
+    Batch batch = original;
+    crypto::SealedOrders& orders = batch.body.orders;
+    (offset < entry_size ? orders.entries.entries[0][offset] : orders.witnesses[0][offset - entry_size]) ^= 1;
+    EXPECT_FALSE(is_checkable(batch)) << offset;
+  }
+}
+
 TEST_F(OrdersTest, AMissingKeyIsReportedAndNeverMakesAnEnvelopeInvalid) {
   chain.submit(alice, make_order(1));
   FullBlock block = chain.make_block();
   Batch batch = *block.batches[0].batch;
-  EXPECT_EQ(open_envelopes(batch, KeyRing(chain.chain_id)).error().epoch, Epoch(1));
+  EXPECT_EQ(make_verification_items(batch, KeyRing(chain.chain_id)).error().epoch, Epoch(1));
   EXPECT_EQ(open_block(block, chain.state.get_cursor(), KeyRing(chain.chain_id), chain.pool).error().epoch, Epoch(1));
   for (const uint32_t epoch : {0, 1, 2, 3}) {
     batch.header.epoch = Epoch(epoch);
-    EXPECT_EQ(open_envelopes(batch, chain.keys).value()[0].has_value(), epoch == 1 || epoch == 2) << epoch;
+    EXPECT_EQ(make_verification_items(batch, chain.keys).value()[0].has_value(), epoch == 1 || epoch == 2) << epoch;
   }
 }
 

@@ -68,20 +68,10 @@ class TestChain {
     return crypto::sign_action(chain_id, key, encode_action(action), random.generate_bytes<16>());
   }
 
-  crypto::Envelope seal(const crypto::SignedAction& action, Epoch key_epoch) {
-    if (!sealers_.contains(key_epoch)) {
-      const auto public_keys = get_secret(key_epoch).derive_public_keys();
-      sealers_.emplace(key_epoch,
-                       crypto::EnvelopeSealer::create(chain_id, key_epoch.value, public_keys, 0, random).value());
-    }
-    crypto::Envelope envelope = sealers_.at(key_epoch).seal(action);
-    keys.find_key(key_epoch)->borrow_opener()->mask(envelope);
-    return envelope;
-  }
-
   OrderId submit(const crypto::SignedAction& action) {
-    body.envelopes.push_back(seal(action, get_epoch()));
-    return crypto::get_commitment(body.envelopes.back());
+    // The pinned roots of release 0.3.0 depend on the salts, and its chain drew a session key here.
+    if (submitted_epochs_.insert(get_epoch()).second) random.generate_bytes<32>();
+    return orders.emplace_back(crypto::make_plain_order(chain_id, action, {})).fingerprint.commitment;
   }
   OrderId submit(const crypto::TraderKeys& trader, const AccountOperation& operation) {
     return submit(sign(trader.account_key, {get_expiry(), AccountAction{trader.get_account_id(), operation}}));
@@ -119,7 +109,7 @@ class TestChain {
     return trader;
   }
 
-  // Takes what was submitted. Envelopes go in lane 0, and each record in a lane of its own.
+  // Takes what was submitted. Orders go in lane 0, and each record in a lane of its own.
   FullBlock make_block() {
     add_validator_records();
     const Epoch epoch = state.get_next_epoch() ? state.get_next_epoch()->epoch : get_epoch();
@@ -130,7 +120,8 @@ class TestChain {
       full.batches.push_back(
           {std::make_shared<Batch>(Batch{Hashed(header), {}, std::move(contents)}), std::move(batch_verdict)});
     };
-    add_batch(0, std::exchange(body, {}), std::exchange(verdict, {}));
+    const EpochKeyPtr key = keys.find_key(key_epoch.value_or(get_epoch()));
+    add_batch(0, orders.empty() ? BatchBody() : key->seal_batch(std::exchange(orders, {})), std::exchange(verdict, {}));
     for (Bytes& record : std::exchange(records_, {})) add_batch(full.batches.size(), {{}, {std::move(record)}}, {});
     Block block{
         .epoch = epoch, .round = last_block->round + 1, .height = last_block->height + 1, .time_ms = time_ms += 50};
@@ -202,10 +193,11 @@ class TestChain {
   std::vector<Price> prices;        // what validators report, every 20 blocks
   std::set<ValidatorIndex> absent;  // they neither report nor acknowledge keys. Validator 0 proposes every block.
   bool is_dealing = true;
-  bool is_dealing_version_1 = false;  // as release 0.3.0 did
-  BatchBody body;                     // the next block's envelopes
-  Verdict verdict;                    // on `body`
-  LaneTips lane_tips;                 // of the next block
+  bool is_dealing_version_1 = false;       // as release 0.3.0 did
+  std::vector<crypto::PlainOrder> orders;  // of the next block
+  std::optional<Epoch> key_epoch;          // that `orders` are sealed under; by default, the current one
+  Verdict verdict;                         // on `orders`
+  LaneTips lane_tips;                      // of the next block
 
   BlockPtr last_block;
   std::vector<FullBlock> blocks;
@@ -225,7 +217,7 @@ class TestChain {
   }
 
   std::vector<Bytes> records_;
-  std::map<Epoch, crypto::EnvelopeSealer> sealers_;
+  std::set<Epoch> submitted_epochs_;
 };
 
 }  // namespace tuvalo::execution

@@ -15,7 +15,7 @@ bool is_conflict(const ResultStatement& first, const ResultStatement& second) {
 }
 
 // Whether `headers` lead from the block's own tip in a lane to a promised batch of that lane.
-Result<> check_omitted_batches(const BrokenPromise& evidence) {
+Result<> check_omitted_batches(const BrokenBatchPromise& evidence) {
   if (evidence.headers.empty()) return make_error("the evidence names no omitted batch");
   LaneTip tip = get_lane_tip(evidence.block.payload.lane_tips, evidence.headers.front().lane);
   for (const BatchHeader& header : evidence.headers) {
@@ -74,9 +74,10 @@ Result<ValidatorIndex> EvidenceWindow::verify_offence(const ChainId& chain_id,
   return evidence.validator;
 }
 
-Result<ValidatorIndex> EvidenceWindow::verify_offence(const ChainId& chain_id, const BrokenPromise& evidence) const {
+Result<ValidatorIndex> EvidenceWindow::verify_offence(const ChainId& chain_id,
+                                                      const BrokenBatchPromise& evidence) const {
   const Block& block = evidence.block;
-  const Promise& promise = evidence.promise.promise;
+  const BatchPromise& promise = evidence.promise.promise;
   if (block.epoch != promise.epoch || block.round != promise.round) {
     return make_error("the block is not of the promise's epoch {} and round {}", promise.epoch, promise.round);
   }

@@ -35,7 +35,7 @@ class EvidenceWindow {
   Result<protocol::ValidatorIndex> verify_offence(const protocol::ChainId& chain_id,
                                                   const protocol::Equivocation<Statement>& evidence) const;
   Result<protocol::ValidatorIndex> verify_offence(const protocol::ChainId& chain_id,
-                                                  const protocol::BrokenPromise& evidence) const;
+                                                  const protocol::BrokenBatchPromise& evidence) const;
 
   std::map<protocol::Epoch, PastEpoch> epochs_;
   protocol::Height height_;

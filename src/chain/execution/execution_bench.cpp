@@ -11,7 +11,7 @@ namespace tuvalo::execution {
 namespace {
 
 constexpr uint64_t block_interval_us = 50'000;
-constexpr size_t batch_envelope_count = 80;
+constexpr size_t batch_order_count = 80;
 constexpr int timed_block_count = 40;
 
 struct Scenario {
@@ -54,8 +54,9 @@ class Workload {
     settler = scenario.has_cold_settler ? decode<Settler>(encode(chain.settler)).value() : chain.settler;
     for (int block = 0; block < timed_block_count; ++block) {
       submit_block();
+      const std::vector<crypto::PlainOrder> orders = chain.orders;
       chain.run_block();
-      blocks.push_back(split_batches(chain.blocks.back()));
+      blocks.push_back(split_batches(chain.blocks.back(), orders));
     }
   }
 
@@ -87,14 +88,14 @@ class Workload {
     }
   }
 
-  FullBlock split_batches(FullBlock block) {
-    const BatchPtr whole = block.batches.front().batch;
+  FullBlock split_batches(FullBlock block, std::span<const crypto::PlainOrder> orders) {
+    const EpochKeyPtr key = chain.keys.find_key(block.block->epoch);
     block.batches.erase(block.batches.begin());
-    for (std::span rest(whole->body.envelopes); !rest.empty();) {
-      const auto part = rest.first(std::min(batch_envelope_count, rest.size()));
-      const BatchHeader header{.epoch = whole->header.epoch, .sequence = batch_count_++};
-      block.batches.push_back({std::make_shared<Batch>(Batch{Hashed(header), {}, {{part.begin(), part.end()}}})});
-      rest = rest.subspan(part.size());
+    while (!orders.empty()) {
+      const auto part = orders.first(std::min(batch_order_count, orders.size()));
+      const BatchHeader header{.epoch = key->get_epoch(), .sequence = batch_count_++};
+      block.batches.push_back({std::make_shared<Batch>(Batch{Hashed(header), {}, key->seal_batch(part)})});
+      orders = orders.subspan(part.size());
     }
     return block;
   }
@@ -124,7 +125,7 @@ void execute_blocks(benchmark::State& bench, const Scenario* scenario) {
   Settler settler = workload.settler;
   auto block = workload.blocks.begin();
   for ([[maybe_unused]] const auto iteration : bench) {
-    for (const VerifiedBatch& entry : block->batches) prefetch_envelopes(*entry.batch, workload.chain.keys);
+    for (const VerifiedBatch& entry : block->batches) prefetch_orders(*entry.batch, workload.chain.keys);
     std::map<std::string, double> row;
     auto start = std::chrono::steady_clock::now();
     const auto record_time = [&](const char* step) {

@@ -9,18 +9,44 @@ using namespace protocol;
 namespace {
 
 // About six blocks at 400,000 orders a second.
-constexpr size_t max_opened_envelope_count = 128 << 10;
+constexpr size_t max_opened_order_count = 128 << 10;
 
-// The epochs whose keys the envelopes of a batch may name. Epoch 0 has no key.
+// The epochs whose keys the orders of a batch may use. Epoch 0 has no key.
 bool is_key_allowed(Epoch key_epoch, Epoch epoch) {
   return key_epoch.value > 0 && key_epoch <= epoch && epoch.value - key_epoch.value <= 1;
 }
 
-// Calls `visit` with the result of EpochKey::open_batch() for each key of `keys` that the batch uses.
-void open_with_each_key(const Batch& batch, const KeyRing& keys, const auto& visit) {
-  for (const Epoch epoch : {batch.header.epoch, batch.header.epoch - 1}) {
-    const EpochKeyPtr key = keys.find_key(epoch);
-    if (const auto orders = key ? key->open_batch(batch) : nullptr) visit(*orders);
+bool uses_key(const Batch& batch, Epoch key_epoch) {
+  const auto is_under_key = [&](const crypto::MaskedEnvelope& envelope) {
+    return crypto::get_key_epoch(envelope) == key_epoch.value;
+  };
+  return is_key_allowed(key_epoch, batch.header.epoch) && (batch.body.orders.entries.key_epoch == key_epoch.value ||
+                                                           std::ranges::any_of(batch.body.envelopes, is_under_key));
+}
+
+// Calls visit(index, signed action) for each envelope of protocol version 1 that decrypts under `key`.
+void open_envelopes(const EpochKey& key, const BatchBody& body, const auto& visit) {
+  if (body.envelopes.empty()) return;
+  crypto::EnvelopeOpener opener = key.create_opener();
+  for (size_t i = 0; i < body.envelopes.size(); ++i) {
+    if (const auto action = opener.open(body.envelopes[i])) visit(i, *action);
+  }
+}
+
+void add_verification_items(const EpochKey& key, const Batch& batch, VerificationItems& items) {
+  open_envelopes(key, batch.body, [&](size_t i, const crypto::SignedAction& action) {
+    const auto [statement, proof] = batch.body.get_public_proof(i);
+    items[i] = {statement, proof, action.signer, action.signature};
+  });
+  const auto orders = key.open_batch(batch);
+  const auto witnesses =
+      crypto::open_witnesses(key.get_secret(), batch.body.orders.entries, batch.body.orders.witnesses);
+  for (size_t i = 0; i < witnesses.size(); ++i) {
+    const auto& [commitment, signature, proof] = witnesses[i];
+    const DecryptedOrder& order = *(*orders)[i];
+    const crypto::OrderFingerprint fingerprint{commitment,
+                                               crypto::compute_witness_digest(commitment, signature, proof)};
+    if (order.fingerprint == fingerprint) items[i] = {{commitment}, proof, order.signer, signature};
   }
 }
 
@@ -34,39 +60,37 @@ crypto::EnvelopeOpener EpochKey::create_opener() const {
   return {chain_id_, epoch_.value, secret_, std::move(sessions)};
 }
 
-EpochKey::OpenerLease EpochKey::borrow_opener() const {
-  std::unique_ptr<crypto::EnvelopeOpener> opener;
-  if (const std::lock_guard lock(mutex_); !idle_openers_.empty()) {
-    opener = std::move(idle_openers_.back());
-    idle_openers_.pop_back();
+BatchBody EpochKey::seal_batch(std::span<const crypto::PlainOrder> orders) const {
+  return {crypto::seal_orders(secret_, epoch_.value, orders)};
+}
+
+DecryptedOrders EpochKey::decrypt_orders(const BatchBody& body) const {
+  DecryptedOrders orders(body.envelopes.size());
+  open_envelopes(*this, body, [&](size_t i, const crypto::SignedAction& action) {
+    orders[i] = {action.action, action.signer, {crypto::compute_commitment(chain_id_, action)}};
+  });
+  orders.reserve(body.get_order_count());
+  for (const auto& [action, signer, salt, witness_digest] : crypto::open_entries(secret_, body.orders.entries)) {
+    orders.emplace_back(
+        DecryptedOrder{action, signer, {crypto::compute_commitment(chain_id_, salt, signer, action), witness_digest}});
   }
-  if (!opener) opener = std::make_unique<crypto::EnvelopeOpener>(create_opener());
-  return {opener.release(), [this](crypto::EnvelopeOpener* returned) {
-            const std::lock_guard lock(mutex_);
-            idle_openers_.emplace_back(returned);
-          }};
+  return orders;
 }
 
 std::shared_ptr<const DecryptedOrders> EpochKey::open_batch(const Batch& batch) const {
-  if (!is_key_allowed(epoch_, batch.header.epoch)) return nullptr;
+  if (!uses_key(batch, epoch_)) return nullptr;
   if (const std::lock_guard lock(mutex_); opened_batches_.contains(batch.header.hash)) {
     return opened_batches_.at(batch.header.hash);
   }
-  const auto& envelopes = batch.body.envelopes;
-  if (std::ranges::find(envelopes, epoch_.value, crypto::get_key_epoch) == envelopes.end()) return nullptr;
-  auto opened = std::make_shared<DecryptedOrders>(envelopes.size());
-  const OpenerLease opener = borrow_opener();
-  for (size_t i = 0; i < envelopes.size(); ++i) {
-    if (const auto action = opener->open(envelopes[i])) (*opened)[i] = {*action, crypto::get_commitment(envelopes[i])};
-  }
+  auto opened = std::make_shared<const DecryptedOrders>(decrypt_orders(batch.body));
 
   const std::lock_guard lock(mutex_);
   opened_batches_.emplace(batch.header.hash, opened);
-  opening_order_.emplace_back(batch.header.hash, envelopes.size());
-  for (opened_envelope_count_ += envelopes.size(); opened_envelope_count_ > max_opened_envelope_count;
+  opening_order_.emplace_back(batch.header.hash, opened->size());
+  for (opened_order_count_ += opened->size(); opened_order_count_ > max_opened_order_count;
        opening_order_.pop_front()) {
     opened_batches_.erase(opening_order_.front().first);
-    opened_envelope_count_ -= opening_order_.front().second;
+    opened_order_count_ -= opening_order_.front().second;
   }
   return opened;
 }
@@ -80,8 +104,7 @@ void EpochKey::clear_cache() const {
   const std::lock_guard lock(mutex_);
   opened_batches_.clear();
   opening_order_.clear();
-  opened_envelope_count_ = 0;
-  idle_openers_.clear();
+  opened_order_count_ = 0;
   sessions_.reset();
 }
 
@@ -102,24 +125,20 @@ EpochKeyPtr KeyRing::find_key(Epoch epoch) const {
   return found != keys_.end() ? found->second : nullptr;
 }
 
-Result<OpenedEnvelopes, MissingKey> open_envelopes(const Batch& batch, const KeyRing& keys) {
-  for (const crypto::Envelope& envelope : batch.body.envelopes) {
-    const Epoch key_epoch(crypto::get_key_epoch(envelope));
-    if (is_key_allowed(key_epoch, batch.header.epoch) && !keys.has_key(key_epoch)) {
-      return tl::unexpected(MissingKey{key_epoch});
-    }
+Result<VerificationItems, MissingKey> make_verification_items(const Batch& batch, const KeyRing& keys) {
+  VerificationItems items(batch.body.get_order_count());
+  for (const Epoch epoch : {batch.header.epoch, batch.header.epoch - 1}) {
+    if (!uses_key(batch, epoch)) continue;
+    if (!keys.has_key(epoch)) return tl::unexpected(MissingKey{epoch});
+    add_verification_items(*keys.find_key(epoch), batch, items);
   }
-  OpenedEnvelopes opened(batch.body.envelopes.size());
-  open_with_each_key(batch, keys, [&](const DecryptedOrders& orders) {
-    for (size_t i = 0; i < opened.size(); ++i) {
-      if (orders[i]) opened[i] = orders[i]->signed_action;
-    }
-  });
-  return opened;
+  return items;
 }
 
-void prefetch_envelopes(const Batch& batch, const KeyRing& keys) {
-  open_with_each_key(batch, keys, [](const DecryptedOrders& /*orders*/) {});
+void prefetch_orders(const Batch& batch, const KeyRing& keys) {
+  for (const Epoch epoch : {batch.header.epoch, batch.header.epoch - 1}) {
+    if (const EpochKeyPtr key = keys.find_key(epoch)) key->open_batch(batch);
+  }
 }
 
 }  // namespace tuvalo::execution

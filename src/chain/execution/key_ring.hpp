@@ -10,23 +10,18 @@
 
 namespace tuvalo::execution {
 
-// One entry per envelope, empty if the envelope is invalid: it names a key of neither the batch's epoch nor the one
-// before, or does not decrypt to its commitment. Signatures and proofs are not checked.
-using OpenedEnvelopes = std::vector<std::optional<crypto::SignedAction>>;
-
-// An envelope's plaintext with its commitment, so that execution need not read the envelope again.
+// What execution needs of an order.
 struct DecryptedOrder {
-  crypto::SignedAction signed_action;
-  protocol::OrderId id{};
+  crypto::ActionBytes action{};
+  protocol::PublicKey signer{};
+  crypto::OrderFingerprint fingerprint;
 };
+// One element per order of a batch. It is empty for an envelope of protocol version 1 that does not decrypt.
 using DecryptedOrders = std::vector<std::optional<DecryptedOrder>>;
 
-// One epoch's secret with its cached session keys and recently decrypted batches. Thread-safe.
+// One epoch's secret with its recently decrypted batches. Thread-safe.
 class EpochKey {
  public:
-  // Returns its opener to the EpochKey, which must outlive it.
-  using OpenerLease = std::unique_ptr<crypto::EnvelopeOpener, std::function<void(crypto::EnvelopeOpener*)>>;
-
   EpochKey(const protocol::ChainId& chain_id, protocol::Epoch epoch, const crypto::EpochSecret& secret)
       : chain_id_(chain_id), epoch_(epoch), secret_(secret) {}
 
@@ -34,27 +29,27 @@ class EpochKey {
   const crypto::EpochSecret& get_secret() const { return secret_; }
   // All openers of this key share one cache of session keys.
   crypto::EnvelopeOpener create_opener() const;
-  // Takes a lock, so borrow once per batch.
-  OpenerLease borrow_opener() const;
-  // Decrypts the envelopes that name this key, and leaves the other entries empty. Null if there is none, or if the
-  // batch may not use this key. Verification and execution both need the result, so it is kept until forget_batch().
+  protocol::BatchBody seal_batch(std::span<const crypto::PlainOrder> orders) const;
+  // Decrypts the orders that are under this key, and leaves the other elements empty. Null if there is none, or if the
+  // batch may not use this key. Several stages need the result, so it is kept until forget_batch().
   std::shared_ptr<const DecryptedOrders> open_batch(const protocol::Batch& batch) const;
   void forget_batch(const protocol::Hash& digest) const;
   // Frees the cached session keys and batches. They are derived again on demand.
   void clear_cache() const;
 
  private:
+  DecryptedOrders decrypt_orders(const protocol::BatchBody& body) const;
+
   protocol::ChainId chain_id_;
   protocol::Epoch epoch_;
   crypto::EpochSecret secret_;
   mutable std::mutex mutex_;
   mutable std::shared_ptr<crypto::SessionCache> sessions_;  // Null until an opener needs it.
-  mutable std::vector<std::unique_ptr<crypto::EnvelopeOpener>> idle_openers_;
   mutable boost::unordered_flat_map<protocol::Hash, std::shared_ptr<const DecryptedOrders>, FixedBytesHash>
       opened_batches_;
-  // The digests and envelope counts of the newest batches opened, which bound those that are never forgotten.
+  // The digests and order counts of the newest batches opened, which bound those that are never forgotten.
   mutable std::deque<std::pair<protocol::Hash, size_t>> opening_order_;
-  mutable size_t opened_envelope_count_ = 0;
+  mutable size_t opened_order_count_ = 0;
 };
 using EpochKeyPtr = std::shared_ptr<const EpochKey>;
 
@@ -80,11 +75,16 @@ struct MissingKey {
   protocol::Epoch epoch;
 };
 
-// A pure function of the batch, and thread-safe. Fails if an envelope names an allowed key that `keys` lacks: the
-// caller then cannot judge the batch, and must not call it invalid.
-[[nodiscard]] Result<OpenedEnvelopes, MissingKey> open_envelopes(const protocol::Batch& batch, const KeyRing& keys);
+// One element per order, empty if the order is invalid whatever its signature and proof: it is under a key of neither
+// the batch's epoch nor the one before, or its entry does not match its witness.
+using VerificationItems = std::vector<std::optional<crypto::VerificationItem>>;
+
+// A pure function of the batch, and thread-safe. Fails if the batch uses an allowed key that `keys` lacks: the caller
+// then cannot judge the batch, and must not call it invalid.
+[[nodiscard]] Result<VerificationItems, MissingKey> make_verification_items(const protocol::Batch& batch,
+                                                                            const KeyRing& keys);
 
 // Makes a later EpochKey::open_batch() cheap.
-void prefetch_envelopes(const protocol::Batch& batch, const KeyRing& keys);
+void prefetch_orders(const protocol::Batch& batch, const KeyRing& keys);
 
 }  // namespace tuvalo::execution

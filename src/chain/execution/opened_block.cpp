@@ -75,13 +75,12 @@ class BlockOpener {
   bool is_in_use(Epoch epoch) const { return std::ranges::find(key_epochs_, epoch) != key_epochs_.end(); }
 
   void open_order(const DecryptedOrder& decrypted, OpenedOrder& order) const {
-    const auto& [signed_action, id] = decrypted;
-    const std::optional<Action> action = decode_action(signed_action.action);
+    const std::optional<Action> action = decode_action(decrypted.action);
     order.is_valid = true;
     order.is_well_formed = action.has_value();
-    order.action = action ? *action : Action{decode_expiry(signed_action.action)};
-    order.signer = signed_action.signer;
-    order.id = id;
+    order.action = action ? *action : Action{decode_expiry(decrypted.action)};
+    order.signer = decrypted.signer;
+    order.id = decrypted.fingerprint.commitment;
     if (const auto* registration = std::get_if<Register>(&order.action.body)) {
       // The action may have been sealed again since the proof was made, so either key will do.
       order.has_valid_possession_proof = std::ranges::any_of(key_epochs_, [&](Epoch epoch) {
@@ -134,7 +133,7 @@ Result<OpenedBlockPtr, MissingKey> open_block(const FullBlock& block, const Epoc
 
   std::vector<size_t> offsets{0};
   for (const VerifiedBatch& entry : block.batches)
-    offsets.push_back(offsets.back() + entry.batch->body.envelopes.size());
+    offsets.push_back(offsets.back() + entry.batch->body.get_order_count());
   opened->orders.resize(offsets.back());
   const size_t grain = std::max<size_t>(1, block.batches.size() * task_envelope_count / (offsets.back() + 1));
   pool.run_for_each(block.batches.size(), grain, [&](size_t i) {

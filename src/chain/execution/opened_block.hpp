@@ -32,6 +32,7 @@ struct OpenedOrder {
   protocol::Action action;                  // only the expiry is set unless `is_well_formed`
   protocol::PublicKey signer{};
   protocol::OrderId id{};
+  TUVALO_FIELDS(is_valid, is_well_formed, has_valid_possession_proof, action, signer, id)
 };
 
 // A record with a valid signature.
@@ -45,7 +46,7 @@ struct OpenedBlock {
   protocol::BlockPtr block;
   protocol::Hash verdict_hash{};
   EpochKeyPtr key;                  // of the block's epoch; null in epoch 0
-  std::vector<OpenedOrder> orders;  // one per envelope, in execution order
+  std::vector<OpenedOrder> orders;  // in the order of the block's batches
   std::vector<OpenedRecord> records;
 };
 using OpenedBlockPtr = std::shared_ptr<const OpenedBlock>;

@@ -402,10 +402,10 @@ class BrokenPromiseTest : public StakingTest {
   LaneTip get_tip(size_t sequence) const { return {2, sequence, compute_hash(headers[sequence - 1])}; }
 
   // Validator 0 promises batch 3 of lane 2, and finalizes a block that reaches `tip`.
-  BrokenPromise run_promised_block(const LaneTip& tip) {
+  BrokenBatchPromise run_promised_block(const LaneTip& tip) {
     chain.lane_tips = {tip};
     chain.run_block();
-    const Promise promise{chain.last_block->epoch, chain.last_block->round, {get_tip(3)}};
+    const BatchPromise promise{chain.last_block->epoch, chain.last_block->round, {get_tip(3)}};
     return {{promise, sign(promise, 0)}, *chain.last_block, {headers[1], headers[2]}};
   }
 
@@ -418,14 +418,14 @@ TEST_F(BrokenPromiseTest, AFinalizedBlockThatOmitsAPromisedBatchSlashesItsLeader
 }
 
 TEST_F(BrokenPromiseTest, AKeptVoidForgedOrExpiredPromiseDoesNot) {
-  BrokenPromise kept = run_promised_block(get_tip(3));
+  BrokenBatchPromise kept = run_promised_block(get_tip(3));
   EXPECT_THAT(run_evidence(kept), HasSubstr("does not extend"));
   kept.block.payload.lane_tips = {get_tip(1)};
   EXPECT_THAT(run_evidence(kept), HasSubstr("not the finalized block"));
   EXPECT_THAT(run_evidence(run_promised_block({2, 1, {9}})), HasSubstr("does not extend"));
 
-  const BrokenPromise broken = run_promised_block(get_tip(1));
-  BrokenPromise altered = broken;
+  const BrokenBatchPromise broken = run_promised_block(get_tip(1));
+  BrokenBatchPromise altered = broken;
   altered.headers.pop_back();
   EXPECT_THAT(run_evidence(altered), HasSubstr("not in the promise"));
   altered.promise.promise.batches = {get_tip(2)};

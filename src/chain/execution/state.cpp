@@ -63,10 +63,7 @@ Effects State::apply(const OpenedBlockPtr& block) {
   const std::vector<uint64_t> funding_times_ms = get_funding_times_ms(data_->exchange);
   begin_block(*data_, effects);
   const std::vector<Deposit> deposits = apply_records(*data_, effects);
-  std::vector<const OpenedOrder*> orders;
-  orders.reserve(block->orders.size());
-  for (const OpenedOrder& order : block->orders) orders.push_back(&order);
-  apply_orders(*data_, deposits, orders, effects);
+  apply_orders(*data_, deposits, data_->sequencer.sequence_orders(*block).sequence, effects);
   report_funding(data_->exchange, funding_times_ms, effects.public_result);
   end_block(*data_, effects);
   return effects;

@@ -7,6 +7,7 @@
 #include "execution/evidence_window.hpp"
 #include "execution/operations.hpp"
 #include "execution/oracle.hpp"
+#include "execution/order_sequencer.hpp"
 #include "execution/replay_window.hpp"
 #include "execution/stream_table.hpp"
 
@@ -32,11 +33,12 @@ struct StateData {
   ReplayWindow replay_window;
   AccountTable accounts;
   exchange::Exchange exchange;
+  OrderSequencer sequencer;
   StreamTable streams;
   protocol::Height last_padded_height;  // of the last block that can hold an outcome of an order carried so far
   TUVALO_FIELDS(chain_id, snapshot_blocks, parameters, cursor, time_ms, pending_epoch, next_epoch, operators,
                 evidence_window, oracle, deposits, unpaid_fees, insurance_deposits, replay_window, accounts, exchange,
-                since_format<2>, streams, last_padded_height)
+                since_format<2>, sequencer, streams, last_padded_height)
 };
 
 // The validator set that waits for its key. A version 1 epoch that has fixed none is followed by its own validators, so

@@ -54,11 +54,16 @@ json::array sample_envelopes(const PublicApiSources& sources, const storage::Sto
   for (const storage::LogLocation& location : block.locations) {
     const auto batch = sources.log.read_batch(location);
     if (!batch) break;
-    for (const crypto::Envelope& envelope : (*batch)->body.envelopes) {
-      orders.emplace_back(json::object{{"order_id", to_hex(crypto::get_commitment(envelope))},
-                                       {"lane", (*batch)->header.lane},
-                                       {"key_epoch", crypto::get_key_epoch(envelope)},
-                                       {"envelope", to_hex(envelope)}});
+    const protocol::BatchBody& body = (*batch)->body;
+    const bool has_envelopes = !body.envelopes.empty();
+    for (size_t i = 0; i < body.get_order_count(); ++i) {
+      const Bytes bytes =
+          has_envelopes ? encode(body.envelopes[i]) : encode(body.orders.entries.entries[i], body.orders.witnesses[i]);
+      orders.emplace_back(json::object{
+          {"order_id", to_hex(body.get_public_proof(i).first.commitment)},
+          {"lane", (*batch)->header.lane},
+          {"key_epoch", has_envelopes ? crypto::get_key_epoch(body.envelopes[i]) : body.orders.entries.key_epoch},
+          {"envelope", to_hex(bytes)}});
       if (orders.size() == max_sample_count) return orders;
     }
   }

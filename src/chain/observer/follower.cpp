@@ -109,16 +109,17 @@ Result<> Follower::check_body(const protocol::FullBlock& body, const protocol::R
   }
   TUVALO_TRY(protocol::check_batches(body, parent.payload.lane_tips));
   if (!config_.verifies_proofs) return {};
-  std::vector<const crypto::Envelope*> accepted;
+  std::vector<std::pair<crypto::ProofStatement, crypto::Proof>> accepted;
   for (const auto& [batch, verdict] : body.batches) {
-    for (size_t index = 0; index < batch->body.envelopes.size(); ++index) {
+    for (size_t index = 0; index < batch->body.get_order_count(); ++index) {
       if (!std::ranges::binary_search(verdict.invalid_indexes, index))
-        accepted.push_back(&batch->body.envelopes[index]);
+        accepted.push_back(batch->body.get_public_proof(index));
     }
   }
   std::atomic<size_t> invalid_count = 0;
   pool_.run_for_each(accepted.size(), 16, [&](size_t index) {
-    if (!crypto::verify_envelope_proof(*accepted[index], config_.genesis.proof_iteration_count)) ++invalid_count;
+    const auto& [statement, proof] = accepted[index];
+    if (!crypto::verify_proof(statement, proof, config_.genesis.proof_iteration_count)) ++invalid_count;
   });
   if (invalid_count > 0) {
     return make_error("validators certified {} invalid proofs at height {}", invalid_count.load(), header.height);

@@ -117,7 +117,7 @@ TEST_F(FollowerTest, TakesPrunedBodiesFromAnotherUpstreamOrGoesOnWithout) {
 
 TEST_F(FollowerTest, StopsAtACertifiedInvalidProofIfAsked) {
   protocol::BatchBody body = chain.make_body(2);
-  body.envelopes[1].back() ^= 1;
+  body.orders.witnesses[1].back() ^= 1;
   chain.add_block({.bodies = {body}});
   TestObserver observer(chain, {.verifies_proofs = true});
   observer.poll_upstream();

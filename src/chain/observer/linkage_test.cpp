@@ -95,8 +95,8 @@ struct SentOrder {
   MarketId market = 0;
   Side side = Side::buy;
   Bytes plaintext;  // without padding
-  crypto::Envelope unmasked{};
-  crypto::Envelope published{};
+  crypto::Envelope envelope{};
+  Bytes published;  // the sealed entry and witness
 };
 
 struct SettledOutput {
@@ -130,11 +130,11 @@ class LinkageTest : public testing::Test {
 
   SentOrder send_order(size_t trader, const TradingAction& trading_action) {
     const Action action{chain.get_expiry(), AccountAction{traders[trader].get_account_id(), trading_action}};
-    SentOrder order{trader, chain.body.envelopes.size(), trading_action.index()};
+    SentOrder order{trader, chain.orders.size(), trading_action.index()};
     order.plaintext = encode(action);
-    order.published = order.unmasked = sealers[trader].seal(chain.sign(traders[trader].account_key, action));
-    chain.keys.find_key(chain.get_epoch())->borrow_opener()->mask(order.published);
-    chain.body.envelopes.push_back(order.published);
+    const crypto::SignedAction signed_action = chain.sign(traders[trader].account_key, action);
+    order.envelope = sealers[trader].seal(signed_action);
+    chain.orders.push_back(crypto::make_plain_order(chain.chain_id, signed_action, crypto::get_proof(order.envelope)));
     return order;
   }
 
@@ -148,7 +148,12 @@ class LinkageTest : public testing::Test {
                                   random() % 3 == 0 ? TradingAction(CancelOrder{random(), market}) : place));
       orders.back().market = market;
       orders.back().side = side;
-      if (orders.size() % 100 == 0) chain.run_block();
+      if (orders.size() % 100 != 0) continue;
+      chain.run_block();
+      const crypto::SealedOrders& sealed = chain.blocks.back().batches[0].batch->body.orders;
+      for (SentOrder& order : std::span(orders).last(100)) {
+        order.published = encode(sealed.entries.entries[order.position], sealed.witnesses[order.position]);
+      }
     }
     return orders;
   }
@@ -189,18 +194,18 @@ class LinkageTest : public testing::Test {
   std::vector<crypto::EnvelopeSealer> sealers;
 };
 
-TEST_F(LinkageTest, MaskingHidesWhetherTwoEnvelopesShareATrader) {
+TEST_F(LinkageTest, SealingHidesWhetherTwoOrdersShareATrader) {
   const std::vector<SentOrder> orders = run_random_orders();
   Samples published;
-  Samples unmasked;
+  Samples envelopes;
   for (size_t index = 0; index + 5 < orders.size(); ++index) {
     const int distance = 1 + random() % 5;
     const SentOrder& left = orders[index];
     const SentOrder& right = orders[index + distance];
     published.push_back({describe_pair(left.published, right.published, distance), left.trader == right.trader});
-    unmasked.push_back({describe_pair(left.unmasked, right.unmasked, distance), left.trader == right.trader});
+    envelopes.push_back({describe_pair(left.envelope, right.envelope, distance), left.trader == right.trader});
   }
-  expect_protection_works(published, unmasked);
+  expect_protection_works(published, envelopes);
 }
 
 TEST_F(LinkageTest, PaddingHidesTheActionTypeAndEncryptionTheMarketAndSide) {

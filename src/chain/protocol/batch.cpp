@@ -5,8 +5,26 @@
 
 namespace tuvalo::protocol {
 
-static_assert(max_batch_envelope_count <= UINT16_MAX);
-static_assert(max_batch_envelope_count * crypto::envelope_size + max_batch_record_bytes < max_peer_frame_bytes / 2);
+namespace {
+
+static_assert(max_batch_order_count <= UINT16_MAX);
+static_assert(max_batch_order_count * sizeof(crypto::MaskedEnvelope) + max_batch_record_bytes <
+              max_peer_frame_bytes / 2);
+
+constexpr uint32_t entries_marker = UINT32_MAX;
+
+template <size_t Size>
+ByteView view_as_bytes(const std::vector<FixedBytes<Size>>& items) {
+  return {reinterpret_cast<const uint8_t*>(items.data()), items.size() * Size};
+}
+
+size_t count_record_bytes(const std::vector<Bytes>& records) {
+  size_t byte_count = 0;
+  for (const Bytes& record : records) byte_count += record.size();
+  return byte_count;
+}
+
+}  // namespace
 
 LaneTip get_lane_tip(const LaneTips& tips, ValidatorIndex lane) {
   const auto found = std::ranges::lower_bound(tips, lane, {}, &LaneTip::lane);
@@ -22,28 +40,46 @@ void set_lane_tip(LaneTips& tips, const LaneTip& tip) {
   }
 }
 
-std::vector<OrderId> BatchBody::get_order_ids() const {
-  std::vector<OrderId> order_ids;
-  order_ids.reserve(envelopes.size());
-  for (const crypto::Envelope& envelope : envelopes) order_ids.push_back(crypto::get_commitment(envelope));
-  return order_ids;
+size_t BatchBody::get_byte_count() const {
+  return view_as_bytes(orders.entries.entries).size() + view_as_bytes(envelopes).size() + count_record_bytes(records);
 }
 
-size_t BatchBody::get_byte_count() const {
-  size_t byte_count = envelopes.size() * crypto::envelope_size;
-  for (const Bytes& record : records) byte_count += record.size();
-  return byte_count;
+std::pair<crypto::ProofStatement, crypto::Proof> BatchBody::get_public_proof(size_t index) const {
+  if (!envelopes.empty()) return {crypto::make_proof_statement(envelopes[index]), crypto::get_proof(envelopes[index])};
+  const auto witness = std::bit_cast<crypto::Witness>(orders.witnesses.at(index));
+  return {{witness.commitment}, witness.proof};
 }
 
 BodyDigest BatchBody::compute_digest() const {
-  const Hash envelope_hash = crypto::compute_sha256(
-      {reinterpret_cast<const uint8_t*>(envelopes.data()), envelopes.size() * crypto::envelope_size});
-  return {static_cast<uint32_t>(envelopes.size()), crypto::compute_merkle_root(get_order_ids()),
-          crypto::hash_encoded("tuvalo/batch-body", envelope_hash, records)};
+  const auto order_count = static_cast<uint32_t>(get_order_count());
+  if (const crypto::SealedEntries& sealed = orders.entries; !sealed.entries.empty()) {
+    return {order_count, crypto::compute_tagged_hash("tuvalo/batch-witnesses", view_as_bytes(orders.witnesses)),
+            crypto::hash_encoded("tuvalo/batch-entries", sealed.key_epoch, sealed.nonce,
+                                 crypto::compute_sha256(view_as_bytes(sealed.entries)), records)};
+  }
+  std::vector<OrderId> order_ids(order_count);
+  for (size_t i = 0; i < order_count; ++i) order_ids[i] = crypto::make_proof_statement(envelopes[i]).commitment;
+  return {order_count, crypto::compute_merkle_root(order_ids),
+          crypto::hash_encoded("tuvalo/batch-body", crypto::compute_sha256(view_as_bytes(envelopes)), records)};
 }
 
-bool Batch::is_includable_in(Epoch block_epoch) const {
-  return header.epoch <= block_epoch && block_epoch <= header.epoch + max_batch_age_epochs;
+void BatchBody::encode_to(Encoder& encoder) const {
+  if (orders.entries.entries.empty()) return encoder.write(envelopes, records);
+  encoder.write(entries_marker, orders.entries, orders.witnesses, records);
+}
+
+void BatchBody::decode_from(Decoder& decoder) {
+  *this = {};
+  if (Decoder(decoder.get_remaining()).read<uint32_t>() != entries_marker) return decoder.read(envelopes, records);
+  decoder.read<uint32_t>();
+  decoder.read(orders.entries, orders.witnesses, records);
+  if (orders.entries.entries.empty()) decoder.fail("a batch announces entries and has none");
+  if (orders.witnesses.size() != orders.entries.entries.size()) decoder.fail("a batch lacks one witness per entry");
+}
+
+bool Batch::is_includable_in(const Committee& committee) const {
+  if (!body.envelopes.empty() && committee.get_version() > first_protocol_version) return false;
+  return header.epoch <= committee.get_epoch() && committee.get_epoch() <= header.epoch + max_batch_age_epochs;
 }
 
 bool Batch::has_valid_signature(const Committee& committee) const {
@@ -55,9 +91,8 @@ bool Batch::has_valid_signature(const Committee& committee) const {
 
 void Batch::decode_from(Decoder& decoder) {
   decoder.read(header, signature, body);
-  const size_t record_bytes = body.get_byte_count() - body.envelopes.size() * crypto::envelope_size;
-  if (body.envelopes.size() > max_batch_envelope_count || body.records.size() > max_batch_record_count ||
-      record_bytes > max_batch_record_bytes) {
+  if (body.get_order_count() > max_batch_order_count || body.records.size() > max_batch_record_count ||
+      count_record_bytes(body.records) > max_batch_record_bytes) {
     decoder.fail("a batch exceeds the size limits");
   } else if (header.sequence == 0 || body.compute_digest() != header.body) {
     decoder.fail("a batch does not match its header");

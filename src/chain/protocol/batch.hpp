@@ -1,7 +1,8 @@
-// Lanes: each validator's chain of signed batches, the leaders' promises to include them, and verdicts on them.
+// Lanes: each validator's chain of signed batches, and verdicts on them.
 #pragma once
 
 #include "crypto/envelope.hpp"
+#include "crypto/sealed_orders.hpp"
 #include "protocol/committee.hpp"
 
 namespace tuvalo::protocol {
@@ -23,26 +24,33 @@ void set_lane_tip(LaneTips& tips, const LaneTip& tip);
 // What a batch header says about the batch's contents.
 struct BodyDigest {
   uint32_t order_count = 0;
-  Hash order_root{};  // Merkle root over the envelopes' order ids, which a trader's pre-confirmation opens
+  Hash witness_hash{};  // in a batch without entries, the Merkle root over its envelopes' order ids
   Hash content_hash{};
-  TUVALO_FIELDS(order_count, order_root, content_hash)
+  TUVALO_FIELDS(order_count, witness_hash, content_hash)
   bool operator==(const BodyDigest&) const = default;
 };
 
 struct BatchBody {
-  std::vector<crypto::Envelope> envelopes;
+  crypto::SealedOrders orders;
   std::vector<Bytes> records;  // each an encoded record of protocol/records.hpp; execution skips invalid ones
-  TUVALO_FIELDS(envelopes, records)
+  std::vector<crypto::MaskedEnvelope> envelopes;  // in protocol version 1, instead of `orders`
 
-  std::vector<OrderId> get_order_ids() const;
+  size_t get_order_count() const { return orders.entries.entries.size() + envelopes.size(); }
+  // Without the witnesses.
   size_t get_byte_count() const;
+  // What anyone can check of the order at `index`.
+  std::pair<crypto::ProofStatement, crypto::Proof> get_public_proof(size_t index) const;
   BodyDigest compute_digest() const;
+
+  // The envelope count UINT32_MAX announces `orders`. A body without orders is thus the same in every version.
+  void encode_to(Encoder& encoder) const;
+  void decode_from(Decoder& decoder);
 };
 
 // A batch's digest is the hash of its header. The lane's validator signs the header.
 struct BatchHeader {
   static constexpr std::string_view tag = "tuvalo/batch";
-  Epoch epoch;  // envelopes that name a key of neither this epoch nor the one before are invalid
+  Epoch epoch;  // orders under a key of neither this epoch nor the one before are invalid
   ValidatorIndex lane = 0;
   uint64_t sequence = 0;
   Hash previous_digest{};
@@ -58,7 +66,8 @@ struct Batch {
 
   LaneTip get_tip() const { return {header.lane, header.sequence, header.hash}; }
   LaneTip get_previous_tip() const { return {header.lane, header.sequence - 1, header.previous_digest}; }
-  bool is_includable_in(Epoch block_epoch) const;
+  // Whether a block of the committee's epoch may carry it.
+  bool is_includable_in(const Committee& committee) const;
   bool has_valid_signature(const Committee& committee) const;
 
   void encode_to(Encoder& encoder) const { encoder.write(header, signature, body); }
@@ -66,24 +75,7 @@ struct Batch {
 };
 using BatchPtr = std::shared_ptr<const Batch>;
 
-// A leader's pre-confirmation: "my block of this epoch and round, or an ancestor of it, carries these batches". It is
-// void only if no such block becomes final, or an ancestor took a rival batch or ended the epoch.
-struct Promise {
-  static constexpr std::string_view tag = "tuvalo/promise";
-  Epoch epoch;
-  Round round;
-  std::vector<LaneTip> batches;
-  TUVALO_FIELDS(epoch, round, batches)
-};
-
-// Signed by the leader of the promise's round.
-struct SignedPromise {
-  Promise promise;
-  Signature signature{};
-  TUVALO_FIELDS(promise, signature)
-};
-
-// For each envelope of a batch: whether it decrypts to its commitment and has a valid proof and signature.
+// For each order of a batch: whether its entry matches its witness, and that holds a valid proof and signature.
 struct Verdict {
   std::vector<uint16_t> invalid_indexes;  // ascending
   TUVALO_FIELDS(invalid_indexes)

@@ -37,14 +37,18 @@ class ExecutionOrder {
 
 void Block::encode_to(Encoder& encoder) const {
   const auto flags = static_cast<uint8_t>((version - 1) << 1 | (is_epoch_tail ? 1 : 0));
-  encoder.write(epoch, round, height, flags, proposer, time_ms, parent, payload);
+  encoder.write(epoch, round, height, flags, proposer, time_ms, parent, payload.lane_tips, payload.result_certificate,
+                payload.next_epoch);
+  if (version > first_protocol_version) encoder.write(payload.arrival_ranks);
 }
 
 void Block::decode_from(Decoder& decoder) {
   uint8_t flags = 0;
-  decoder.read(epoch, round, height, flags, proposer, time_ms, parent, payload);
+  decoder.read(epoch, round, height, flags, proposer, time_ms, parent, payload.lane_tips, payload.result_certificate,
+               payload.next_epoch);
   is_epoch_tail = (flags & 1) == 1;
   version = static_cast<ProtocolVersion>((flags >> 1) + 1);
+  payload.arrival_ranks = version > first_protocol_version ? decoder.read<ArrivalRanks>() : ArrivalRanks();
 }
 
 std::optional<EpochProof> Block::get_epoch_proof() const {

@@ -1,6 +1,7 @@
 // Blocks. A block names batches by their lanes' tips and carries no order bodies.
 #pragma once
 
+#include "protocol/arrival_ranks.hpp"
 #include "protocol/batch.hpp"
 #include "protocol/result.hpp"
 
@@ -39,7 +40,7 @@ struct Payload {
   std::optional<ResultCertificate> result_certificate;  // a quorum of this epoch, on an earlier height
   // Present if and only if `result_certificate` announces it. Such a block is its epoch's boundary block.
   std::optional<EpochInfo> next_epoch;
-  TUVALO_FIELDS(lane_tips, result_certificate, next_epoch)
+  ArrivalRanks arrival_ranks;  // from protocol version 2
 };
 
 struct Block {
@@ -78,8 +79,8 @@ struct FullBlock {
   Hash compute_verdict_hash() const;
 };
 
-// Sorts a block's batches into execution order. Each lane's batches are spread evenly over the block, which
-// approximates arrival order, and the lane that wins ties rotates with the height.
+// Sorts a block's batches into the order that arrival ranks refine. Each lane's batches are spread evenly over the
+// block, and the lane that wins ties rotates with the height.
 void sort_for_execution(std::vector<VerifiedBatch>& batches, Height height);
 
 // Checks that the batches are exactly those between `parent_tips` and the block's tips, in execution order.

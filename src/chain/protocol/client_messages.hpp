@@ -4,11 +4,12 @@
 #include "protocol/account_update.hpp"
 #include "protocol/batch.hpp"
 #include "protocol/genesis.hpp"
+#include "protocol/promise.hpp"
 #include "protocol/result.hpp"
+#include "protocol/supported_version.hpp"
 
 namespace tuvalo::protocol {
 
-inline constexpr uint16_t client_protocol_version = 1;
 inline constexpr size_t max_client_frame_bytes = 256 << 10;
 inline constexpr size_t max_validator_frame_bytes = 64 << 20;
 inline constexpr size_t max_submit_envelope_count = 512;
@@ -19,18 +20,26 @@ inline constexpr size_t max_request_account_count = 256;
 
 // The first message of a connection.
 struct Hello {
-  uint16_t version = client_protocol_version;
+  VersionRange versions;
   ChainId chain_id{};
   std::optional<Epoch> known_epoch;  // Empty asks for the genesis.
   bool is_subscribed = true;         // Whether each block's updates of the logged-in accounts are pushed.
-  TUVALO_FIELDS(version, chain_id, known_epoch, is_subscribed)
+  TUVALO_FIELDS(versions, chain_id, known_epoch, is_subscribed)
 };
 
+// Delegates to a key that the client draws when it starts, so that one signature serves every validator.
 struct LoginStatement {
-  static constexpr std::string_view tag = "tuvalo/login";
-  FixedBytes<32> channel_binding{};
+  static constexpr std::string_view tag = "tuvalo/login-delegation";
+  PublicKey connection_key{};
   AccountId account{};
-  TUVALO_FIELDS(channel_binding, account)
+  TUVALO_FIELDS(connection_key, account)
+};
+
+// Signed by the connection key.
+struct ConnectionStatement {
+  static constexpr std::string_view tag = "tuvalo/connection";
+  FixedBytes<32> channel_binding{};
+  TUVALO_FIELDS(channel_binding)
 };
 
 struct Login {
@@ -43,12 +52,36 @@ struct Login {
 // It takes effect before the next message is read, so orders may follow it without waiting for the reply.
 struct LoginRequest {
   std::vector<Login> logins;
-  TUVALO_FIELDS(logins)
+  PublicKey connection_key{};
+  Signature connection_signature{};
+  TUVALO_FIELDS(logins, connection_key, connection_signature)
 };
 
+// To the client's ingress, which puts the orders in its lane.
 struct Submit {
   std::vector<crypto::Envelope> envelopes;
+  bool needs_promises = true;  // False if the client asks the leaders itself.
+  TUVALO_FIELDS(envelopes, needs_promises)
+};
+
+// To an upcoming leader.
+struct PromiseRequest {
+  std::vector<crypto::Envelope> envelopes;
   TUVALO_FIELDS(envelopes)
+};
+
+// A PromiseRequest from an ingress, which has logged in with its consensus key. It spares the leader a key exchange
+// with each of that ingress's clients.
+struct ForwardedOrders {
+  std::vector<std::pair<crypto::SignedAction, crypto::Proof>> orders;
+  TUVALO_FIELDS(orders)
+};
+
+// Replaces what the validator pushes to this connection.
+struct Subscribe {
+  bool has_updates = true;
+  bool has_leader_schedule = false;
+  TUVALO_FIELDS(has_updates, has_leader_schedule)
 };
 
 struct StatusRequest {
@@ -90,8 +123,9 @@ struct MarketsRequest {
   TUVALO_FIELDS(request_id)
 };
 
-using TraderMessage = std::variant<Hello, LoginRequest, Submit, StatusRequest, UpdatesRequest, DropRequest,
-                                   AccountRequest, MarketsRequest, AccountSummaryRequest>;
+using TraderMessage =
+    std::variant<Hello, LoginRequest, Submit, StatusRequest, UpdatesRequest, DropRequest, AccountRequest,
+                 MarketsRequest, AccountSummaryRequest, PromiseRequest, ForwardedOrders, Subscribe>;
 
 // From the validator.
 
@@ -143,14 +177,12 @@ struct LoginReply {
   TUVALO_FIELDS(results)
 };
 
-// One connection's orders in one batch.
-struct Preconfirmation {
-  SignedPromise promise;
-  BatchHeader header;
-  std::vector<uint32_t> indexes;  // Ascending.
-  std::vector<OrderId> order_ids;
-  crypto::MerkleMultiProof proof;  // To header.body.order_root.
-  TUVALO_FIELDS(promise, header, indexes, order_ids, proof)
+TUVALO_NAMED_ENUM(DeclineReason, not_leading, no_credit)
+
+// A leader has not promised some orders of a request. They may still execute.
+struct PromiseDeclined {
+  DeclineReason reason = DeclineReason::not_leading;
+  TUVALO_FIELDS(reason)
 };
 
 // Why a validator did not admit an order. A faulty one can still submit it, so a refusal is provisional until expiry.
@@ -233,7 +265,8 @@ struct MarketsReply {
   TUVALO_FIELDS(request_id, result)
 };
 
-using ValidatorMessage = std::variant<Disconnect, GenesisReply, EpochProofs, Status, LoginReply, Preconfirmation,
-                                      Refusals, ProvenUpdates, UpdatesReply, DropReply, AccountReply, MarketsReply>;
+using ValidatorMessage =
+    std::variant<Disconnect, GenesisReply, EpochProofs, Status, LoginReply, Preconfirmation, Refusals, ProvenUpdates,
+                 UpdatesReply, DropReply, AccountReply, MarketsReply, LeaderSchedule, PromiseDeclined>;
 
 }  // namespace tuvalo::protocol

@@ -1,6 +1,7 @@
 // Proof that a validator signed something that no honest validator signs. Anyone may submit it.
 #pragma once
 
+#include "crypto/merkle.hpp"
 #include "protocol/block.hpp"
 
 namespace tuvalo::protocol {
@@ -16,9 +17,34 @@ struct Equivocation {
   TUVALO_FIELDS(validator, first, first_signature, second, second_signature)
 };
 
+// A pre-confirmation of protocol version 1: "my block of this epoch and round, or an ancestor, carries these batches".
+struct BatchPromise {
+  static constexpr std::string_view tag = "tuvalo/promise";
+  Epoch epoch;
+  Round round;
+  std::vector<LaneTip> batches;
+  TUVALO_FIELDS(epoch, round, batches)
+};
+
+struct SignedBatchPromise {
+  BatchPromise promise;
+  Signature signature{};
+  TUVALO_FIELDS(promise, signature)
+};
+
+// What a trader stored as evidence under protocol version 1.
+struct BatchPreconfirmation {
+  SignedBatchPromise promise;
+  BatchHeader header;
+  std::vector<uint32_t> indexes;
+  std::vector<OrderId> order_ids;
+  crypto::MerkleMultiProof proof;
+  TUVALO_FIELDS(promise, header, indexes, order_ids, proof)
+};
+
 // The finalized `block` of the promise's round stops short of a promised batch that it could have carried.
-struct BrokenPromise {
-  SignedPromise promise;
+struct BrokenBatchPromise {
+  SignedBatchPromise promise;
   Block block;
   // From the successor of the block's tip in that lane up to a promised batch. That the chain connects shows that no
   // ancestor took a rival batch.
@@ -27,6 +53,6 @@ struct BrokenPromise {
 };
 
 using Evidence = std::variant<Equivocation<ProposalStatement>, Equivocation<VoteStatement>,
-                              Equivocation<CommitStatement>, Equivocation<ResultStatement>, BrokenPromise>;
+                              Equivocation<CommitStatement>, Equivocation<ResultStatement>, BrokenBatchPromise>;
 
 }  // namespace tuvalo::protocol

@@ -17,7 +17,7 @@ inline constexpr uint64_t previous_key_blocks = 40;
 // A block carries no batch from more than this many epochs before its own, so validators hold the keys to judge it.
 inline constexpr uint32_t max_batch_age_epochs = 2;
 
-inline constexpr size_t max_batch_envelope_count = 2048;
+inline constexpr size_t max_batch_order_count = 2048;
 inline constexpr size_t max_batch_record_count = 64;
 inline constexpr size_t max_batch_record_bytes = 512 << 10;
 

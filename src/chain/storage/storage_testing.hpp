@@ -18,7 +18,7 @@ inline protocol::BatchPtr make_test_batch(protocol::ValidatorIndex lane, uint64_
   crypto::SeededRandom random(sequence << 16 | lane);
   protocol::Batch batch;
   batch.body.envelopes.resize(envelope_count);
-  for (crypto::Envelope& envelope : batch.body.envelopes) random.fill(envelope);
+  for (crypto::MaskedEnvelope& envelope : batch.body.envelopes) random.fill(envelope);
   batch.header =
       protocol::Hashed(protocol::BatchHeader{protocol::Epoch(1), lane, sequence, {}, batch.body.compute_digest()});
   return std::make_shared<const protocol::Batch>(std::move(batch));

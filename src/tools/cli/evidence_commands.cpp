@@ -17,7 +17,7 @@ Result<Evidence> read_evidence(ChainSession& /*session*/, const std::filesystem:
 }
 
 Result<Evidence> read_broken_promise(ChainSession& session, const std::filesystem::path& path) {
-  const auto held = TUVALO_TRY(read_encoded_file<Preconfirmation>(path));
+  const auto held = TUVALO_TRY(read_encoded_file<BatchPreconfirmation>(path));
   return TUVALO_TRY(operator_tools::build_broken_promise(session.get_client(), held.promise, held.header));
 }
 

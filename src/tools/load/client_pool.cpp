@@ -45,6 +45,7 @@ Result<> ClientPool::connect(const devnet::Devnet& devnet, std::span<const uint6
     client::ClientOptions options{
         .verifier = context_.verifier,
         .preferred_validator = static_cast<protocol::ValidatorIndex>(next_validator++ % validator_count)};
+    options.promise_path = planned.is_light ? client::PromisePath::light : client::PromisePath::direct;
     if (planned.is_light) {
       options.shared_activity = shared_activity;
     } else {

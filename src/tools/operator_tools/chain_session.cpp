@@ -28,7 +28,7 @@ execution::Operator get_operator(const StakingView& view, const PublicKey& opera
 }
 
 ValidatorIndex get_accused(const Evidence& evidence) {
-  return std::visit(Overloaded{[](const BrokenPromise& broken) { return broken.block.proposer; },
+  return std::visit(Overloaded{[](const BrokenBatchPromise& broken) { return broken.block.proposer; },
                                [](const auto& equivocation) { return equivocation.validator; }},
                     evidence);
 }

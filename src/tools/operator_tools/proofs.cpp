@@ -130,8 +130,8 @@ Result<WithdrawalProof> build_withdrawal_proof(ChainSession& session, const With
                     last_publication);
 }
 
-Result<BrokenPromise> build_broken_promise(api::ApiClient& client, const SignedPromise& promise,
-                                           const BatchHeader& header) {
+Result<BrokenBatchPromise> build_broken_promise(api::ApiClient& client, const SignedBatchPromise& promise,
+                                                const BatchHeader& header) {
   const BlockPtr block = TUVALO_TRY(find_block(client, promise.promise.epoch, promise.promise.round));
   const LaneTip tip = get_lane_tip(block->payload.lane_tips, header.lane);
   if (tip.sequence >= header.sequence) {
@@ -143,7 +143,7 @@ Result<BrokenPromise> build_broken_promise(api::ApiClient& client, const SignedP
     return make_error("the promise is void: a rival batch of lane {} became final", header.lane);
   }
   headers.push_back(header);
-  return BrokenPromise{promise, *block, std::move(headers)};
+  return BrokenBatchPromise{promise, *block, std::move(headers)};
 }
 
 }  // namespace tuvalo::operator_tools

@@ -12,8 +12,8 @@ namespace tuvalo::operator_tools {
     protocol::Height last_height, protocol::Epoch trusted_epoch);
 
 // `header` is that of a batch in `promise`. Fails, saying why, if the promise was kept or is void.
-[[nodiscard]] Result<protocol::BrokenPromise> build_broken_promise(api::ApiClient& client,
-                                                                   const protocol::SignedPromise& promise,
-                                                                   const protocol::BatchHeader& header);
+[[nodiscard]] Result<protocol::BrokenBatchPromise> build_broken_promise(api::ApiClient& client,
+                                                                        const protocol::SignedBatchPromise& promise,
+                                                                        const protocol::BatchHeader& header);
 
 }  // namespace tuvalo::operator_tools

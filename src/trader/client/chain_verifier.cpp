@@ -105,24 +105,14 @@ Result<> ChainVerifier::verify_updates(const protocol::ProvenUpdates& updates) {
 }
 
 Result<protocol::ValidatorIndex> ChainVerifier::verify_preconfirmation(const protocol::Preconfirmation& message) {
-  const protocol::BatchHeader& header = message.header;
-  if (crypto::compute_root_from_multi_proof(message.indexes, message.order_ids, message.proof) !=
-      header.body.order_root) {
-    return make_error("pre-confirmed orders are not in their batch");
-  }
   const protocol::Promise& promise = message.promise.promise;
-  const protocol::LaneTip tip{header.lane, header.sequence, protocol::compute_hash(header)};
-  if (std::ranges::find(promise.batches, tip) == promise.batches.end()) {
-    return make_error("the promise of round {} does not list the batch", promise.round);
-  }
+  if (!message.is_under_root()) return make_error("the promise of round {} does not cover its orders", promise.round);
   const protocol::CommitteePtr committee = find_committee(promise.epoch);
   if (!committee) return make_error("a promise names epoch {}, which is unknown", promise.epoch);
 
   const protocol::ValidatorIndex leader = committee->get_leader(promise.round);
-  const Hash digest = protocol::compute_signing_hash(chain_id_, promise);
-  const protocol::Signature& signature = message.promise.signature;
-  TUVALO_TRY(check_once(crypto::hash_encoded("tuvalo/checked-promise", digest, signature), [&]() -> Result<> {
-    if (crypto::verify_signature(committee->find_validator(leader)->consensus_key, digest, signature)) return {};
+  TUVALO_TRY(check_once(crypto::hash_encoded("tuvalo/checked-promise", message.promise), [&]() -> Result<> {
+    if (message.promise.has_valid_signature(*committee)) return {};
     return make_error("the promise of round {} is not signed by its leader, validator {}", promise.round, leader);
   }));
   return leader;

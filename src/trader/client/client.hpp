@@ -1,6 +1,6 @@
 // The trader's end of the protocol, on a given loop. client/trader.hpp wraps it for programs that have none.
 //
-// A client serves any number of accounts over one connection, keeps the order of their actions, verifies every reply,
+// A client serves any number of accounts, keeps the order of their actions, verifies every reply,
 // and moves to another validator when its own fails. Any number of clients may share a loop.
 #pragma once
 
@@ -61,6 +61,8 @@ class Client {
   virtual void read_markets(std::function<void(Result<protocol::MarketsSnapshot>)> on_read) = 0;
 
   virtual ClientStatus get_status() const = 0;
+  // Whether orders go straight to the leaders, with every account logged in at each validator that can be reached.
+  virtual bool is_direct_path_ready() const = 0;
   virtual size_t get_unresolved_count() const = 0;
   // True from a login or a gap until the updates that the account missed have been delivered.
   virtual bool is_fetching_updates(const protocol::AccountId& account) const = 0;

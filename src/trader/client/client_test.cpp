@@ -59,7 +59,10 @@ TEST_F(ClientTest, KeepsTheOrderWhenSignaturesFinishOutOfOrderAndLate) {
   EXPECT_EQ(burst.saved, burst.submitted);
 }
 
-TEST_F(ClientTest, ASteadyFlowSharesMessagesAndALoneOrderDoesNotWait) {
+TEST(LightClient, ASteadyFlowSharesMessagesAndALoneOrderDoesNotWait) {
+  TestChain chain;
+  TestClient trader(chain, 1, nullptr, nullptr, PromisePath::light);
+  const AccountId account = trader.add_account({make_test_key(0)});
   trader.submit(account);
   chain.loop.run_for(1us);
   EXPECT_THAT(trader.signed_actions, SizeIs(1));
@@ -134,6 +137,7 @@ TEST_F(ClientTest, PassesOtherSilentValidatorsBeforeTheOrderExpires) {
 
 TEST_F(ClientTest, LeavesAValidatorThatIsCutOffFromTheOthers) {
   chain.validators[0].is_cut_off = true;
+  chain.validators[0].ingress->set_leader_view({chain.committee, 0, chain.keys[0]});
   trader.submit(account, 5);
   ASSERT_TRUE(trader.wait_until_resolved());
   EXPECT_EQ(trader.saved, trader.submitted);

@@ -29,13 +29,15 @@ struct TestClient final : Listener {
 
   // Connects to validator 0, knowing only the chain id and that address.
   explicit TestClient(TestChain& test_chain, uint64_t seed = 1, WorkerPool* signing_pool = nullptr,
-                      std::shared_ptr<SharedActivity> shared_activity = nullptr)
+                      std::shared_ptr<SharedActivity> shared_activity = nullptr,
+                      PromisePath promise_path = PromisePath::automatic)
       : chain(test_chain), random(seed) {
     const ClientOptions options{.verifier = std::make_shared<ChainVerifier>(chain.chain_id),
                                 .seeds = {{"127.0.0.1", TestChain::get_port(0)}},
                                 .preferred_validator = 0,
                                 .signing_pool = signing_pool,
-                                .shared_activity = std::move(shared_activity)};
+                                .shared_activity = std::move(shared_activity),
+                                .promise_path = promise_path};
     client = start_client(options, {chain.loop, chain.loop, random, *this}).value();
   }
 

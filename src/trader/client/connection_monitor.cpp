@@ -16,14 +16,12 @@ void ConnectionMonitor::on_connected(Duration round_trip, Instant now) {
   first_refusal_time_.reset();
   first_drop_time_.reset();
   grace_end_time_.reset();
-  comparison_.reset();
   on_frame(now);
 }
 
 void ConnectionMonitor::on_frame(Instant time) {
   frame_time_ = std::max(frame_time_, time);
   is_probe_unanswered_ = false;
-  standby_reply_time_.reset();
   if (recent_timeout_count_ > 0 &&
       time - backoff_time_ >= backoff_decay_interval + timeouts_.stall * get_backoff_factor()) {
     --recent_timeout_count_;
@@ -39,8 +37,6 @@ void ConnectionMonitor::on_preconfirmation(Instant now) {
 void ConnectionMonitor::on_refusal(Instant now) {
   if (!first_refusal_time_) first_refusal_time_ = now;
   last_refusal_time_ = answer_time_ = now;
-  // Under overload the idle standby always answers sooner, and a move only adds load.
-  comparison_.reset();
 }
 
 void ConnectionMonitor::on_drop(Instant now) {
@@ -48,17 +44,9 @@ void ConnectionMonitor::on_drop(Instant now) {
   last_drop_time_ = now;
 }
 
-void ConnectionMonitor::on_standby_reply(Instant now) {
-  if (is_probe_unanswered_ && !standby_reply_time_) standby_reply_time_ = now;
-}
-
 void ConnectionMonitor::increase_backoff(Instant now) {
   recent_timeout_count_ = std::min(recent_timeout_count_ + 1, max_recent_timeout_count);
   backoff_time_ = now;
-}
-
-Instant ConnectionMonitor::get_silence_limit(Instant send_time) const {
-  return std::max(frame_time_, send_time) + timeouts_.unconfirmed_probe_delay;
 }
 
 // Any frame shows that the validator is alive, but only a status or a result keeps the client's height current.
@@ -67,9 +55,13 @@ Instant ConnectionMonitor::get_probe_time(const Demand& demand) const {
   Instant time = news_time + timeouts_.idle_probe_delay;
   if (demand.has_unresolved_work && work_start_time_) {
     time = std::min(time, std::max(news_time, *work_start_time_) + timeouts_.unresolved_probe_delay);
+    // Leaders answer a direct client whatever its validator does, and carry its orders meanwhile.
+    if (demand.schedule_interval && !demand.is_stalled) {
+      time = std::min(time, frame_time_ + *demand.schedule_interval + timeouts_.unconfirmed_probe_delay);
+    }
   }
   if (!demand.oldest_unanswered_send_time || demand.is_stalled) return time;
-  return std::min(time, get_silence_limit(*demand.oldest_unanswered_send_time));
+  return std::min(time, std::max(frame_time_, *demand.oldest_unanswered_send_time) + timeouts_.unconfirmed_probe_delay);
 }
 
 ConnectionMonitor::Deadline ConnectionMonitor::find_earliest_deadline(const Demand& demand) const {
@@ -85,15 +77,6 @@ ConnectionMonitor::Deadline ConnectionMonitor::find_earliest_deadline(const Dema
     // A validator that is still answering earlier orders is draining a backlog, and a move would add to it.
     const Instant start_time = std::clamp(answer_time_, *send_time, *send_time + timeouts_.confirmation);
     earliest = std::min(earliest, {start_time + scale(timeouts_.confirmation), MonitorAction::leave_unconfirmed});
-  }
-  // Under overload replies pause often, and a move leaves one validator's link idle.
-  const bool is_overloaded = send_time && last_refusal_time_ + max_refusal_streak > *send_time;
-  if (send_time && standby_reply_time_ && demand.has_usable_standby && !is_overloaded) {
-    const Instant start = std::max(*standby_reply_time_, get_silence_limit(*send_time));
-    earliest = std::min(earliest, {start + comparison_.get_silence_timeout() + round_trip_, MonitorAction::leave_slow});
-  }
-  if (comparison_.is_primary_slow() && demand.has_usable_standby) {
-    earliest = std::min(earliest, {frame_time_, MonitorAction::leave_slow});
   }
   // From one connection, a validator that is cut off looks the same as a halted chain.
   if (demand.is_stalled) {
@@ -125,8 +108,6 @@ MonitorAction ConnectionMonitor::poll(const Demand& demand, Instant now) {
   } else if (!had_grace) {
     grace_end_time_ = now + read_grace;
     return MonitorAction::none;
-  } else if (action == MonitorAction::leave_slow) {
-    comparison_.on_move(now);
   } else {
     increase_backoff(now);
   }

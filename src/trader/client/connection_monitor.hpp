@@ -1,7 +1,6 @@
 // Decides when to probe the client's validator and when to leave it. A pure state machine.
 #pragma once
 
-#include "client/latency_comparison.hpp"
 #include "client/options.hpp"
 
 namespace tuvalo::client {
@@ -11,13 +10,13 @@ struct Demand {
   std::optional<Instant> oldest_unanswered_send_time;
   bool has_unresolved_work = false;
   bool is_stalled = false;
-  Instant head_time;   // When the validator last showed its newest block.
-  Instant stall_time;  // When `is_stalled` last became true. A brief stall is no reason to move.
-  bool has_usable_standby = false;
+  Instant head_time;                          // When the validator last showed its newest block.
+  Instant stall_time;                         // When `is_stalled` last became true. A brief stall is no reason to move.
+  std::optional<Duration> schedule_interval;  // Set while the validator should push a leader schedule this often.
 };
 
 TUVALO_NAMED_ENUM(MonitorAction, none, send_probe, leave_silent, leave_unconfirmed, leave_stalled, leave_refusing,
-                  leave_dropping, leave_slow)
+                  leave_dropping)
 
 class ConnectionMonitor {
  public:
@@ -30,11 +29,6 @@ class ConnectionMonitor {
   void on_saved() { first_drop_time_.reset(); }
   // For an order that was not refused.
   void on_drop(Instant now);
-  void on_standby_reply(Instant now);
-  // Of two probes that were sent together.
-  void on_round_trips(Duration primary, Duration standby, Instant now) {
-    comparison_.add_sample(primary, standby, now);
-  }
   void increase_backoff(Instant now);
   void reset_backoff() { recent_timeout_count_ = 0; }
 
@@ -53,8 +47,6 @@ class ConnectionMonitor {
 
   // One timeout is most likely the validator's fault, so only the second one doubles the timeouts.
   int64_t get_backoff_factor() const { return int64_t{1} << std::max(recent_timeout_count_ - 1, 0); }
-  // When the validator's silence becomes too long for an order that awaits its pre-confirmation.
-  Instant get_silence_limit(Instant send_time) const;
   Instant get_probe_time(const Demand& demand) const;
   Deadline find_earliest_deadline(const Demand& demand) const;
 
@@ -72,8 +64,6 @@ class ConnectionMonitor {
   Instant last_refusal_time_ = Instant::min();
   std::optional<Instant> first_drop_time_;
   Instant last_drop_time_;
-  std::optional<Instant> standby_reply_time_;  // The first since the unanswered probe.
-  LatencyComparison comparison_;
   std::optional<Instant> grace_end_time_;
 };
 

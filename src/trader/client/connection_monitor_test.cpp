@@ -14,10 +14,7 @@ class ConnectionMonitorTest : public testing::Test {
   Duration measure_time_to_leave(const std::function<void(Instant)>& on_tick) {
     for (Instant now = start_time;; now += 1ms) {
       on_tick(now);
-      const Demand demand{.oldest_unanswered_send_time = start_time,
-                          .has_unresolved_work = true,
-                          .head_time = now,
-                          .has_usable_standby = true};
+      const Demand demand{.oldest_unanswered_send_time = start_time, .has_unresolved_work = true, .head_time = now};
       if (monitor.poll(demand, now) > MonitorAction::send_probe) return now - start_time;
     }
   }
@@ -38,9 +35,9 @@ TEST_F(ConnectionMonitorTest, WaitsTwiceAsLongWhileEarlierOrdersArePreconfirmed)
   EXPECT_EQ(measure_time_to_leave(preconfirm_order), 402ms);
 }
 
-TEST_F(ConnectionMonitorTest, StandbyDoesNotShortenTheProbeTimeoutAfterARefusal) {
+TEST_F(ConnectionMonitorTest, LeavesASilentValidatorAfterOneProbe) {
   monitor.on_refusal(start_time);
-  EXPECT_EQ(measure_time_to_leave([this](Instant now) { monitor.on_standby_reply(now); }), 62ms);
+  EXPECT_EQ(measure_time_to_leave([](Instant /*now*/) {}), 62ms);
 }
 
 }  // namespace

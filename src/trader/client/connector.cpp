@@ -6,10 +6,10 @@ constexpr size_t max_attempt_count = 5;
 // When this many attempts have no answer, the cause is more often overload than silence, so further ones wait longer.
 constexpr size_t prompt_attempt_count = 3;
 constexpr int64_t late_attempt_delay_factor = 3;
-constexpr Duration urgent_rival_delay = 25ms;
-constexpr Duration idle_rival_delay = 250ms;
+constexpr Duration urgent_hedge_delay = 25ms;
+constexpr Duration idle_hedge_delay = 250ms;
 // When thousands of clients start at once, a short timeout discards their handshakes just before they finish.
-constexpr Duration startup_rival_delay = 3s;
+constexpr Duration startup_hedge_delay = 3s;
 constexpr Duration startup_connect_timeout = 10s;
 // A connection that lasted this long was no failed attempt.
 constexpr Duration stable_connection_age = 1s;
@@ -38,13 +38,12 @@ Instant Connector::get_next_deadline(bool is_urgent) const {
   const auto delayed_count = static_cast<int64_t>(failure_count_ - std::min(failure_count_, immediate_retry_count));
   const Duration retry_delay = std::min(retry_delay_step * delayed_count, max_retry_delay);
   if (attempts_.empty()) return attempt_time_ + retry_delay;
-  const Duration normal_delay = context_.head.has_head() ? idle_rival_delay : startup_rival_delay;
+  const Duration normal_delay = context_.head.has_head() ? idle_hedge_delay : startup_hedge_delay;
   const int64_t factor = attempts_.size() < prompt_attempt_count ? 1 : late_attempt_delay_factor;
-  return attempt_time_ + std::max(retry_delay, factor * (is_urgent ? urgent_rival_delay : normal_delay));
+  return attempt_time_ + std::max(retry_delay, factor * (is_urgent ? urgent_hedge_delay : normal_delay));
 }
 
 void Connector::poll(bool is_urgent, Duration connect_timeout) {
-  if (primary_) return poll_standby(connect_timeout);
   if (context_.get_now() < get_next_deadline(is_urgent)) return;
   open_next_attempt(is_urgent || context_.head.has_head() ? connect_timeout
                                                           : std::max(connect_timeout, startup_connect_timeout));
@@ -61,26 +60,15 @@ void Connector::open_next_attempt(Duration connect_timeout) {
                           : Link::open_seed(context_, listener_, seeds[index - validators.size()], connect_timeout));
 }
 
-void Connector::poll_standby(Duration connect_timeout) {
-  if (standby_.has_failed()) take_standby();
-  standby_.close_if_idle();
-  if (!standby_.needs_link() || context_.get_verifier().get_latest_committee()->get_validators().size() < 2) return;
+Link* Connector::promote_link(LeaderLinks& links) {
+  if (primary_ || !links.is_enabled() || !attempts_.empty()) return nullptr;
   const std::vector<protocol::ValidatorInfo> validators = get_ranked_validators();
-  for (size_t count = 0; count < validators.size() + context_.options.seeds.size(); ++count, ++next_target_index_) {
-    const size_t index = next_target_index_ % (validators.size() + context_.options.seeds.size());
-    if (index >= validators.size() || validators[index].index == primary_->get_validator()) continue;
-    return standby_.set_link(Link::open(context_, listener_, validators[index], true, connect_timeout));
+  const size_t target_count = validators.size() + context_.options.seeds.size();
+  for (size_t count = 0; count < target_count && !primary_; ++count) {
+    const size_t index = next_target_index_++ % target_count;
+    if (index < validators.size()) primary_ = links.take_link(validators[index].index);
   }
-}
-
-LinkPtr Connector::take_standby() {
-  ++next_target_index_;
-  return standby_.take_link();
-}
-
-Link* Connector::promote_standby() {
-  if (primary_ || standby_.get_link() == nullptr) return nullptr;
-  primary_ = take_standby();
+  if (primary_) primary_->subscribe_to_updates();
   return primary_.get();
 }
 
@@ -97,10 +85,6 @@ bool Connector::on_status(Link& link) {
 }
 
 bool Connector::release(Link& link) {
-  if (&link == standby_.get_link()) {
-    take_standby();
-    return false;
-  }
   if (&link == primary_.get()) {
     if (context_.get_now() - link.get_ready_time() >= stable_connection_age) failure_count_ = 0;
     primary_.reset();

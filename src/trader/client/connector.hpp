@@ -2,42 +2,38 @@
 // the clients of a failed validator spread over the rest.
 #pragma once
 
-#include "client/standby.hpp"
+#include "client/leader_links.hpp"
 
 namespace tuvalo::client {
 
 class Connector {
  public:
-  Connector(Context& context, LinkListener& listener) : context_(context), listener_(listener), standby_(context) {}
+  Connector(Context& context, LinkListener& listener) : context_(context), listener_(listener) {}
 
   // Null between connections.
   Link* get_primary() const { return primary_.get(); }
-  Standby& get_standby() { return standby_; }
   // The latest validator set, in this client's order of preference.
   std::vector<protocol::ValidatorInfo> get_ranked_validators();
 
-  // A slow attempt gets a rival, almost at once if `is_urgent`, so that a second silent validator costs little time.
+  // A slow attempt is hedged by another, almost at once if `is_urgent`, so that a second silent validator costs little
+  // time.
   void poll(bool is_urgent, Duration connect_timeout);
   Instant get_next_deadline(bool is_urgent) const;
 
   // Call it with each Status. Returns true if `link` has just become the primary.
   bool on_status(Link& link);
-  // Between connections, makes a usable standby the primary and returns it. Null otherwise.
-  Link* promote_standby();
+  // Between connections, makes the next of `links` that is usable the primary, and returns it. Null otherwise.
+  Link* promote_link(LeaderLinks& links);
   // Releases `link`. Returns true if it was the primary or an attempt to get one.
   bool release(Link& link);
 
  private:
   void open_next_attempt(Duration connect_timeout);
-  void poll_standby(Duration connect_timeout);
-  // Moves on to the target after the standby's.
-  LinkPtr take_standby();
 
   Context& context_;
   LinkListener& listener_;
   std::optional<uint64_t> rank_seed_;
   LinkPtr primary_;
-  Standby standby_;  // Has a link only to the next target.
   std::vector<LinkPtr> attempts_;
   size_t next_target_index_ = 0;
   size_t failure_count_ = 0;

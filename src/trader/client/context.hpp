@@ -17,6 +17,7 @@ struct Account {
   std::optional<UpdateStream> stream;  // Empty until the client has a height.
   std::optional<bool> is_authorized;   // The last answer of the client's validator.
   ActionStream actions;
+  std::optional<protocol::Signature> login_signature;  // Of its delegation to Context::connection_key.
 };
 
 struct Context {
@@ -25,6 +26,7 @@ struct Context {
   // Callbacks lock it, so they do nothing once the client is released, and a listener may release it.
   std::weak_ptr<void> owner;
   HeadTracker head;
+  std::optional<crypto::SigningKey> connection_key;  // Drawn for the first login.
   // A deque, because listeners add accounts while the client refers to others.
   std::deque<Account> accounts;
   boost::unordered_flat_map<protocol::AccountId, AccountIndex, FixedBytesHash> account_indexes;

@@ -40,14 +40,29 @@ TEST_F(ForgeryTest, PromiseSignedByAValidatorThatDoesNotLeadTheRound) {
   });
 }
 
-TEST_F(ForgeryTest, PromiseOfAnotherBatch) {
-  expect_rejection<Preconfirmation>("does not list the batch",
-                                    [](Preconfirmation& message) { ++message.header.sequence; });
+TEST_F(ForgeryTest, PromiseOfAnotherGroup) {
+  expect_rejection<Preconfirmation>("does not cover",
+                                    [](Preconfirmation& message) { ++message.group_path.leaf_count; });
 }
 
-TEST_F(ForgeryTest, OrderOutsideThePromisedBatch) {
-  expect_rejection<Preconfirmation>("not in their batch",
-                                    [](Preconfirmation& message) { message.header.body.order_root[0] ^= 1; });
+TEST_F(ForgeryTest, PromiseOfAnotherWitnessIsIgnored) {
+  intercept_messages<Preconfirmation>(chain, 1, [&](Preconfirmation& message) {
+    message.orders[0].witness_digest[0] ^= 1;
+    const protocol::Hash group_root = crypto::compute_merkle_root(protocol::compute_promise_leaves(message.orders));
+    protocol::Promise& promise = message.promise.promise;
+    promise.root = crypto::compute_root_from_path(group_root, message.group_path).value();
+    message.promise.signature = chain.keys[chain.committee->get_leader(promise.round)].sign(
+        protocol::compute_signing_hash(chain.chain_id, promise));
+    return true;
+  });
+  trader.submit(account);
+  ASSERT_TRUE(trader.wait_until_resolved());
+  EXPECT_THAT(trader.preconfirmed, IsEmpty());
+}
+
+TEST_F(ForgeryTest, OrderOutsideThePromise) {
+  expect_rejection<Preconfirmation>("does not cover",
+                                    [](Preconfirmation& message) { message.promise.promise.root[0] ^= 1; });
 }
 
 TEST_F(ForgeryTest, AlteredOutcome) {
@@ -115,7 +130,7 @@ TEST_F(ForgeryTest, RefusalOfAnOrderThatIsSubmittedAnyway) {
   chain.loop.filter_server_frame = [](uint16_t /*port*/, Bytes& frame) {
     const auto message = decode<protocol::ValidatorMessage>(frame).value();
     if (const auto* preconfirmation = std::get_if<Preconfirmation>(&message)) {
-      frame = encode(protocol::ValidatorMessage(protocol::Refusals{{{preconfirmation->order_ids[0]}}}));
+      frame = encode(protocol::ValidatorMessage(protocol::Refusals{{{preconfirmation->orders[0].commitment}}}));
     }
     return true;
   };

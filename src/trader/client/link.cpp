@@ -9,6 +9,9 @@ namespace {
 
 constexpr net::ConnectionLimits connection_limits{protocol::max_validator_frame_bytes, size_t{256} << 20};
 constexpr size_t login_grain = 32;
+// Orders wait behind a LoginRequest, so accounts without orders log in a few at a time while orders flow. A validator
+// checks this many without waiting for a worker thread.
+constexpr size_t busy_login_chunk_size = 16;
 
 // A validator's text reaches logs and terminals.
 std::string sanitize_text(std::string text) {
@@ -112,6 +115,11 @@ Result<> Link::handle_frame(ByteView frame) {
     if (!is_ready()) ready_time_ = context_.get_now();
   }
   if (!is_ready()) return make_error("a reply precedes the first status");
+  if (const auto* reply = std::get_if<protocol::LoginReply>(&message);
+      reply != nullptr && awaited_login_ &&
+      std::ranges::count(reply->results, *awaited_login_, &protocol::LoginResult::account) > 0) {
+    awaited_login_.reset();
+  }
   return listener_.on_message(*this, message);
 }
 
@@ -125,31 +133,67 @@ void Link::send(const protocol::TraderMessage& message) { connection_->send(enco
 
 void Link::log_in(std::span<const AccountIndex> accounts) {
   logins_.resize(context_.accounts.size());
-  std::vector<const Account*> missing;
+  std::vector<Account*> missing;
   for (const AccountIndex account : accounts) {
     if (!logins_[account]) missing.push_back(&context_.accounts[account]);
     logins_[account] = true;
   }
+  if (missing.empty()) return;
 
   InlinePool inline_pool;
   WorkerPool& pool = context_.options.signing_pool != nullptr ? *context_.options.signing_pool : inline_pool;
   const protocol::ChainId& chain_id = context_.get_verifier().get_chain_id();
-  const net::ChannelBinding& binding = connection_->get_channel_binding();
+  if (!context_.connection_key) {
+    context_.connection_key = crypto::SigningKey::from_seed(context_.environment.random.generate_bytes<32>());
+  }
+  if (!connection_signature_) {
+    connection_signature_ = context_.connection_key->sign(
+        compute_signing_hash(chain_id, protocol::ConnectionStatement{connection_->get_channel_binding()}));
+  }
   for (size_t offset = 0; offset < missing.size(); offset += protocol::max_request_account_count) {
-    protocol::LoginRequest request;
+    protocol::LoginRequest request{{}, context_.connection_key->get_public_key(), *connection_signature_};
     request.logins.resize(std::min(missing.size() - offset, protocol::max_request_account_count));
     pool.run_parallel(request.logins.size(), login_grain, [&](size_t begin, size_t end) {
       SigningBatch batch;
       for (size_t i = begin; i < end; ++i) {
-        const Account& account = *missing[offset + i];
-        request.logins[i] = {account.id, account.key.get_public_key()};
-        batch.add(account.key, compute_signing_hash(chain_id, protocol::LoginStatement{binding, account.id}),
-                  request.logins[i].signature);
+        Account& account = *missing[offset + i];
+        if (account.login_signature) continue;
+        batch.add(account.key,
+                  compute_signing_hash(chain_id, protocol::LoginStatement{request.connection_key, account.id}),
+                  account.login_signature.emplace());
       }
       batch.sign_all();
+      for (size_t i = begin; i < end; ++i) {
+        const Account& account = *missing[offset + i];
+        request.logins[i] = {account.id, account.key.get_public_key(), *account.login_signature};
+      }
     });
     send(std::move(request));
   }
+}
+
+void Link::log_in_next_accounts(bool is_busy) {
+  if (awaited_login_) return;
+  std::vector<AccountIndex> accounts;
+  const size_t chunk_size = is_busy ? busy_login_chunk_size : protocol::max_request_account_count;
+  for (; next_login_index_ < context_.accounts.size() && accounts.size() < chunk_size; ++next_login_index_) {
+    if (!is_logged_in(next_login_index_)) accounts.push_back(next_login_index_);
+  }
+  if (accounts.empty()) return;
+  awaited_login_ = context_.accounts[accounts.back()].id;
+  log_in(accounts);
+}
+
+void Link::subscribe_to_updates() {
+  send(protocol::Subscribe{.has_leader_schedule = has_schedule_subscription_});
+  logins_.clear();
+  next_login_index_ = 0;
+  awaited_login_.reset();
+}
+
+void Link::set_schedule_subscription(bool is_subscribed) {
+  if (std::exchange(has_schedule_subscription_, is_subscribed) == is_subscribed) return;
+  send(protocol::Subscribe{.has_leader_schedule = is_subscribed});
 }
 
 void Link::forget_login(AccountIndex account) {

@@ -45,6 +45,12 @@ class Link : public std::enable_shared_from_this<Link> {
   bool is_logged_in(AccountIndex account) const { return account < logins_.size() && logins_[account]; }
   // Makes the next log_in() repeat a login that was refused.
   void forget_login(AccountIndex account);
+  // Logs in some more of the client's accounts, unless the previous such request is still unanswered.
+  void log_in_next_accounts(bool is_busy);
+  bool has_all_logins() const { return is_ready() && !awaited_login_ && next_login_index_ == context_.accounts.size(); }
+  // Makes a link that was opened without updates get them. Its accounts must log in again, to learn what they missed.
+  void subscribe_to_updates();
+  void set_schedule_subscription(bool is_subscribed);
 
  private:
   void connect(const Result<net::Address>& address, const std::optional<net::TlsPublicKey>& key, bool is_subscribed,
@@ -67,6 +73,10 @@ class Link : public std::enable_shared_from_this<Link> {
   bool has_timed_out_ = false;
   protocol::Epoch epoch_;
   std::vector<bool> logins_;  // By AccountIndex.
+  AccountIndex next_login_index_ = 0;
+  std::optional<protocol::AccountId> awaited_login_;
+  std::optional<protocol::Signature> connection_signature_;
+  bool has_schedule_subscription_ = false;
 };
 
 }  // namespace tuvalo::client

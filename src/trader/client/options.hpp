@@ -26,6 +26,11 @@ struct Timeouts {
   Duration connect = 500ms;
 };
 
+// How a client gets its pre-confirmations. A `direct` one connects to every validator and asks the next leaders itself,
+// in one round trip. A `light` one keeps one connection, and its validator asks for it, in two. An `automatic` one is
+// direct while it sends 20 orders a second or more.
+TUVALO_NAMED_ENUM(PromisePath, automatic, direct, light)
+
 struct ClientOptions {
   // Required. Holds the chain id, which is all that the client trusts.
   std::shared_ptr<ChainVerifier> verifier;
@@ -41,6 +46,7 @@ struct ClientOptions {
   // For a process with many clients per validator: it removes most status requests. Null by default, because a client
   // then notices the failure of its own connection alone only after up to 10 s. See journal/many-connections.md.
   std::shared_ptr<SharedActivity> shared_activity{};
+  PromisePath promise_path = PromisePath::automatic;
 };
 
 struct ResumedAction {

@@ -29,7 +29,6 @@ void OrderQueue::release_held_orders(protocol::Height height) {
     if (order.is_resolved || order.expiry_height <= height || apply_barriers(order)) continue;
     if (std::exchange(order.is_held, false)) first_unsent_ = std::min(first_unsent_, number);
   }
-  first_unanswered_ = std::min(first_unanswered_, first_unsent_);
 }
 
 Order* OrderQueue::find(const protocol::OrderId& id) {
@@ -48,7 +47,6 @@ void OrderQueue::resolve(Order& order) {
   order.is_resolved = true;
   numbers_.erase(get_prefix(order.id));
   for (; !orders_.empty() && orders_.front().is_resolved; ++begin_) orders_.pop_front();
-  first_unanswered_ = std::max(first_unanswered_, begin_);
   first_unsent_ = std::max(first_unsent_, begin_);
 }
 
@@ -61,6 +59,7 @@ Order* OrderQueue::find_next_to_send(protocol::Height height) {
 }
 
 void OrderQueue::mark_sent(protocol::Epoch key_epoch, Instant now) {
+  sent_numbers_.push_back(first_unsent_);
   Order& order = orders_[first_unsent_++ - begin_];
   order.has_left = order.is_sent = true;
   order.key_epoch = key_epoch;
@@ -70,13 +69,16 @@ void OrderQueue::mark_sent(protocol::Epoch key_epoch, Instant now) {
 void OrderQueue::rewind(OrderNumber number) {
   first_unsent_ = std::clamp(number, begin_, first_unsent_);
   for (number = std::max(number, begin_); number < get_end(); ++number) orders_[number - begin_].is_sent = false;
-  first_unanswered_ = std::min(first_unanswered_, first_unsent_);
 }
 
-std::optional<Instant> OrderQueue::find_oldest_unanswered_send_time(protocol::Height height) {
-  for (; first_unanswered_ < first_unsent_; ++first_unanswered_) {
-    const Order& order = orders_[first_unanswered_ - begin_];
-    if (order.is_sendable(height) && !order.is_preconfirmed) return order.send_time;
+Order* OrderQueue::find_unanswered(uint64_t send_number, protocol::Height height) {
+  Order* order = send_number >= send_begin_ ? find(sent_numbers_[send_number - send_begin_]) : nullptr;
+  return order != nullptr && order->is_sent && order->is_sendable(height) && !order->is_preconfirmed ? order : nullptr;
+}
+
+std::optional<protocol::PromiseRouter::UnansweredOrder> OrderQueue::find_oldest_unanswered(protocol::Height height) {
+  for (; !sent_numbers_.empty(); ++send_begin_, sent_numbers_.pop_front()) {
+    if (const Order* order = find_unanswered(send_begin_, height)) return {{send_begin_, order->send_time}};
   }
   return std::nullopt;
 }

@@ -4,7 +4,10 @@
 #include <boost/circular_buffer.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include <deque>
+
 #include "client/events.hpp"
+#include "protocol/promise_router.hpp"
 
 namespace tuvalo::client {
 
@@ -33,6 +36,7 @@ struct Order {
   bool is_resolved = false;
   protocol::Epoch key_epoch;
   Instant send_time;
+  crypto::WitnessDigest witness_digest{};  // Set once it has left.
   crypto::SignedAction action;
 
   // Whether sending it, again if need be, can still make it execute.
@@ -64,8 +68,12 @@ class OrderQueue {
   void rewind(OrderNumber number);
   // Makes the orders sendable whose barriers are resolved, or have expired by `height`.
   void release_held_orders(protocol::Height height);
-  // Of the oldest order sent on the current connection with neither pre-confirmation nor refusal.
-  std::optional<Instant> find_oldest_unanswered_send_time(protocol::Height height);
+
+  // Each mark_sent() takes the next send number. Held and repeated orders make these differ from order numbers.
+  uint64_t get_send_end() const { return send_begin_ + sent_numbers_.size(); }
+  // Null unless that order is on the current connection with neither pre-confirmation nor refusal.
+  Order* find_unanswered(uint64_t send_number, protocol::Height height);
+  std::optional<protocol::PromiseRouter::UnansweredOrder> find_oldest_unanswered(protocol::Height height);
 
  private:
   // Call it for the orders in sequence. Returns whether `order` must be held.
@@ -77,7 +85,8 @@ class OrderQueue {
   // By the first eight bytes of the id, which keeps the table small enough for the cache.
   boost::unordered_flat_map<uint64_t, OrderNumber> numbers_;
   OrderNumber begin_ = 0;
-  OrderNumber first_unanswered_ = 0;
+  std::deque<OrderNumber> sent_numbers_;
+  uint64_t send_begin_ = 0;
   OrderNumber first_unsent_ = 0;
 };
 

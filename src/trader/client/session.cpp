@@ -21,8 +21,6 @@ std::string_view describe_cause(MonitorAction action) {
       return "every order that it takes is dropped";
     case MonitorAction::leave_refusing:
       return "it refuses every order";
-    case MonitorAction::leave_slow:
-      return "the standby answers sooner";
     default:
       return "a status request got no reply";
   }
@@ -79,33 +77,38 @@ void Session::set_timer(Instant deadline) {
 }
 
 Demand Session::get_demand() {
-  return {orders_.find_oldest_unanswered_send_time(context_.head.get_height()),
+  const auto oldest = orders_.find_oldest_unanswered(context_.head.get_height());
+  return {oldest ? std::optional(oldest->send_time) : std::nullopt,
           orders_.get_unresolved_count() > 0 || reader_.is_busy() || state_ == ClientState::connecting,
           state_ == ClientState::stalled,
           status_time_,
           stall_time_,
-          connector_.get_standby().is_usable()};
+          leader_links_.is_enabled() ? std::optional(block_interval_) : std::nullopt};
 }
 
 void Session::poll() {
   watch_primary();
-  if (Link* standby = connector_.promote_standby()) {
-    adopt_primary(*standby);
+  if (Link* promoted = connector_.promote_link(leader_links_)) {
+    adopt_primary(*promoted);
     // Its last status may name an earlier epoch.
-    standby->send(protocol::StatusRequest{context_.head.get_height()});
+    promoted->send(protocol::StatusRequest{context_.head.get_height()});
   }
   if (std::exchange(is_review_due_, false)) review_orders();
   sign_orders();
-  if (Link* primary = connector_.get_primary()) send_orders(*primary);
-  if (Link* primary = connector_.get_primary()) send_remaining_logins(*primary);
+  send_orders();
+  if (Link* primary = connector_.get_primary()) {
+    primary->set_schedule_subscription(leader_links_.is_enabled());
+    send_remaining_logins(*primary);
+  }
+  leader_links_.poll(connector_.get_primary(), orders_.get_unresolved_count() > 0, monitor_.get_connect_timeout());
   reader_.poll(connector_.get_primary());
   if (context_.get_now() >= recovery_.get_next_deadline()) recovery_.poll(monitor_.get_connect_timeout());
   const bool is_urgent = orders_.get_unresolved_count() > 0 || reader_.is_busy();
   connector_.poll(is_urgent, monitor_.get_connect_timeout());
   report_status();
 
-  Instant deadline =
-      std::min({connector_.get_next_deadline(is_urgent), recovery_.get_next_deadline(), reader_.get_next_deadline()});
+  Instant deadline = std::min({connector_.get_next_deadline(is_urgent), recovery_.get_next_deadline(),
+                               reader_.get_next_deadline(), leader_links_.get_next_deadline()});
   if (connector_.get_primary() != nullptr) {
     deadline = std::min(deadline, monitor_.get_next_deadline(get_demand()));
     if (!login_retries_.empty()) deadline = std::min(deadline, login_retries_.front().first);
@@ -120,10 +123,8 @@ void Session::watch_primary() {
   if (primary == nullptr) return;
   if (primary_activity_ != nullptr && can_skip_probe(context_.get_now())) use_shared_activity(*primary);
   const MonitorAction action = monitor_.poll(get_demand(), context_.get_now());
-  Standby& standby = connector_.get_standby();
-  if (action == MonitorAction::send_probe || (action == MonitorAction::none && standby.is_probe_due())) {
+  if (action == MonitorAction::send_probe) {
     primary->send(protocol::StatusRequest{context_.head.get_height()});
-    standby.send_probe();
   } else if (action != MonitorAction::none) {
     on_close(*primary, {fmt::format("leaving validator {}: {}", *primary->get_validator(), describe_cause(action))});
   }
@@ -159,8 +160,6 @@ void Session::adopt_primary(Link& link) {
   block_interval_ = std::chrono::milliseconds(context_.get_verifier().get_genesis()->block_interval_ms);
   orders_.rewind(orders_.get_begin());
   reader_.on_new_link();
-  next_login_index_ = 0;
-  awaited_login_.reset();
   login_retries_.clear();
 }
 
@@ -168,6 +167,8 @@ void Session::on_close(Link& link, const Error& error) {
   const LinkPtr closed = link.shared_from_this();
   recovery_.on_close(link);
   is_review_due_ = is_review_due_ || context_.has_unsupported_epoch;
+  leader_links_.release(link);
+  if (link.get_validator()) router_.on_declined(context_.get_now(), *link.get_validator());
   request_poll();
   if (!connector_.release(link)) return;
   if (link.has_timed_out()) monitor_.increase_backoff(context_.get_now());

@@ -1,5 +1,5 @@
 // Binds the client's state machines to a loop. Private to this library: session.cpp holds timers and the connection,
-// session_send.cpp the way from submission to the wire, and session_receive.cpp the replies.
+// session_submit.cpp submission and signing, session_send.cpp the way to the wire, and session_receive.cpp the replies.
 #pragma once
 
 #include "client/connection_monitor.hpp"
@@ -7,6 +7,11 @@
 #include "client/recovery.hpp"
 
 namespace tuvalo::client {
+
+struct OrderPacket {
+  std::vector<crypto::Envelope> envelopes;
+  std::vector<AccountIndex> accounts;  // With repeats.
+};
 
 class Session final : public Client,
                       public LinkListener,
@@ -31,6 +36,7 @@ class Session final : public Client,
                             std::function<void(Result<protocol::AccountSnapshot>)> on_read) override;
   void read_markets(std::function<void(Result<protocol::MarketsSnapshot>)> on_read) override;
   ClientStatus get_status() const override;
+  bool is_direct_path_ready() const override { return uses_direct_path() && leader_links_.is_settled(); }
   size_t get_unresolved_count() const override { return orders_.get_unresolved_count(); }
   bool is_fetching_updates(const protocol::AccountId& account) const override;
   std::optional<protocol::Height> get_delivered_height(const protocol::AccountId& account) const override;
@@ -62,12 +68,20 @@ class Session final : public Client,
   SubmitResult reject_order(const Order& order, SubmitError error);
   void sign_orders();
   void set_signature(OrderNumber number, const protocol::Signature& signature);
-  void send_orders(Link& link);
+
+  bool uses_direct_path() const;
+  // Null unless a request to `validator` can leave now.
+  Link* find_leader_link(protocol::ValidatorIndex validator) const;
+  void send_orders();
+  void seal_new_orders(OrderPacket& packet);
+  void request_promises(const OrderPacket& new_orders, uint64_t first_new_number);
+  void repeat_request(Link& link, const protocol::PromiseRouter::Request& request);
   [[nodiscard]] Result<> prepare_sealer(protocol::Epoch epoch);
   void send_remaining_logins(Link& link);
 
   Result<> handle(Link& link, const protocol::Status& status);
-  void compare_with_standby(const Link& link, const protocol::Status& status);
+  Result<> handle(Link& link, const protocol::LeaderSchedule& schedule);
+  Result<> handle(Link& link, const protocol::PromiseDeclined& declined);
   Result<> handle(Link& link, const protocol::LoginReply& reply);
   void schedule_login_retry(AccountIndex account);
   Result<> handle(Link& link, protocol::Preconfirmation& message);
@@ -89,6 +103,11 @@ class Session final : public Client,
   Recovery recovery_;
   Reader reader_;
   OrderQueue orders_;
+  LeaderLinks leader_links_{context_, *this};
+  protocol::PromiseRouter router_{
+      [this](protocol::ValidatorIndex leader) { return find_leader_link(leader) != nullptr; }};
+  std::pair<std::optional<protocol::ValidatorIndex>, Instant> last_credit_decline_;
+  Instant light_end_time_ = Instant::min();  // Until then a direct client goes through its validator.
 
   bool is_poll_posted_ = false;
   Instant timer_deadline_ = Instant::max();
@@ -105,10 +124,7 @@ class Session final : public Client,
   Duration block_interval_{};
   std::optional<crypto::EnvelopeSealer> sealer_;
   protocol::Height sealer_start_height_;
-  protocol::TraderMessage submit_ = protocol::Submit{};
 
-  AccountIndex next_login_index_ = 0;
-  std::optional<AccountIndex> awaited_login_;
   std::deque<std::pair<Instant, AccountIndex>> login_retries_;
 
   bool is_review_due_ = false;

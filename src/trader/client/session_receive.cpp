@@ -42,7 +42,7 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
   }
   if (!context_.head.has_head()) return make_error("its status holds no result");
   if (connector_.on_status(link)) adopt_primary(link);
-  compare_with_standby(link, status);
+  leader_links_.on_status(link, status);
   if (&link != connector_.get_primary()) return {};
 
   status_time_ = context_.get_now();
@@ -52,18 +52,6 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
   TUVALO_TRY(prepare_sealer(link.get_epoch()));
   if (state_ == ClientState::connecting && sealer_) state_ = ClientState::live;
   return {};
-}
-
-void Session::compare_with_standby(const Link& link, const protocol::Status& status) {
-  Standby& standby = connector_.get_standby();
-  std::optional<RoundTrips> sample;
-  if (&link == connector_.get_primary()) {
-    sample = standby.on_primary_status();
-  } else if (&link == standby.get_link()) {
-    monitor_.on_standby_reply(context_.get_now());
-    sample = standby.on_status(status);
-  }
-  if (sample) monitor_.on_round_trips(sample->primary, sample->standby, context_.get_now());
 }
 
 void Session::advance_head(const protocol::Hashed<protocol::ResultHeader>& header, Instant time) {
@@ -91,7 +79,6 @@ Result<> Session::handle(Link& link, const protocol::LoginReply& reply) {
     if (!is_primary) continue;
 
     Account& account = context_.accounts[*index];
-    if (awaited_login_ == index) awaited_login_.reset();
     if (result.is_authorized) {
       account.stream->set_suspected_gap(result.update_height_bound);
       if (account.stream->has_gap()) recovery_.fill_gap(*index);
@@ -102,6 +89,7 @@ Result<> Session::handle(Link& link, const protocol::LoginReply& reply) {
       context_.get_listener().on_login(account.id, result.is_authorized);
     }
   }
+  leader_links_.on_login_reply(link, orders_.get_unresolved_count() > 0);
   return {};
 }
 
@@ -115,15 +103,24 @@ void Session::schedule_login_retry(AccountIndex account) {
 Result<> Session::handle(Link& link, protocol::Preconfirmation& message) {
   const protocol::Epoch epoch = message.promise.promise.epoch;
   // Around an epoch change, an honest validator can pass on a promise before that epoch's proof.
-  if (&link != connector_.get_primary() || !is_known_epoch(epoch)) return {};
+  if (!link.get_validator() || !is_known_epoch(epoch)) return {};
+  router_.on_promised(*link.get_validator());
+  // A promise of another witness is worthless, because that copy may be invalid.
+  const auto find_awaited_order = [this](const crypto::OrderFingerprint& promised) {
+    Order* order = orders_.find(promised.commitment);
+    const bool is_awaited = order != nullptr && !order->is_preconfirmed && !order->is_refused;
+    return is_awaited && order->witness_digest == promised.witness_digest ? order : nullptr;
+  };
+  if (std::ranges::none_of(message.orders, find_awaited_order)) return {};
   if (epoch + 1 < context_.get_verifier().get_latest_committee()->get_epoch()) {
     return make_error("a promise names epoch {}, which has ended", epoch);
   }
   const protocol::ValidatorIndex leader = TUVALO_TRY(context_.get_verifier().verify_preconfirmation(message));
   const auto preconfirmed = std::make_shared<const Preconfirmed>(Preconfirmed{leader, std::move(message)});
-  for (const protocol::OrderId& id : preconfirmed->message.order_ids) {
-    Order* order = orders_.find(id);
-    if (order == nullptr || std::exchange(order->is_preconfirmed, true)) continue;
+  for (const crypto::OrderFingerprint& promised : preconfirmed->message.orders) {
+    Order* order = find_awaited_order(promised);
+    if (order == nullptr) continue;
+    order->is_preconfirmed = true;
     monitor_.on_preconfirmation(context_.get_now());
     context_.get_listener().on_preconfirmed(make_ref(*order), preconfirmed);
   }

@@ -1,232 +1,27 @@
 #include "client/session.hpp"
-#include "client/signing_batch.hpp"
 
 namespace tuvalo::client {
 namespace {
 
-using protocol::AccountId;
+using protocol::PromiseRouter;
 
-// At most 0.7 ms of signing, after which the loop sends those orders and reads its sockets.
-constexpr size_t signing_chunk_size = 32;
-// Less than a chunk is signed at most this often. A steady flow then shares signing steps, wake-ups and packets, and an
-// order after a quiet moment does not wait. See journal/client-processor-time.md.
-constexpr Duration min_signing_interval = 250us;
-// About twice what one order takes on an idle core.
-constexpr Duration assumed_signing_time = 50us;
 constexpr size_t max_queued_bytes = 4 << 20;
 constexpr Duration full_queue_retry_delay = 1ms;
-// Orders wait behind a LoginRequest, so accounts without orders log in a few at a time while orders flow. A validator
-// checks this many without waiting for a worker thread.
-constexpr size_t busy_login_chunk_size = 16;
+// A leader with more unread bytes than this is passed over.
+constexpr size_t max_leader_queued_bytes = 1 << 20;
+// This many orders leave without waiting for the packet interval.
+constexpr size_t full_packet_order_count = 128;
+// A direct client goes through its validator for this long when a leader has no credit for it, or when no leader has
+// answered an order within `direct_timeout`.
+constexpr Duration light_duration = 500ms;
+constexpr Duration direct_timeout = 100ms;
 
-struct SigningJob {
-  OrderNumber number;
-  crypto::SigningKey key;
-  protocol::OrderId id;
-  protocol::Signature signature{};
-};
-
-void sign_jobs(std::span<SigningJob> jobs) {
-  SigningBatch batch;
-  for (SigningJob& job : jobs) batch.add(job.key, job.id, job.signature);
-  batch.sign_all();
-}
-
-// The height below the earliest block that can hold one of the actions.
-std::optional<protocol::Height> find_resume_height(const std::vector<ResumedAction>& actions) {
-  if (actions.empty()) return std::nullopt;
-  uint64_t lowest_expiry = UINT64_MAX;
-  for (const ResumedAction& resumed : actions) {
-    lowest_expiry = std::min(lowest_expiry, protocol::decode_expiry(resumed.action.action).height.value);
-  }
-  return protocol::Height(lowest_expiry - std::min(lowest_expiry, protocol::max_expiry_blocks + 1));
+void send_promise_request(Link& link, const OrderPacket& packet) {
+  link.log_in(packet.accounts);
+  link.send(protocol::PromiseRequest{packet.envelopes});
 }
 
 }  // namespace
-
-Result<AccountId> Session::add_account(AccountOptions options) {
-  const protocol::PublicKey& public_key = options.key.get_public_key();
-  const AccountId id = options.account.value_or(crypto::derive_account_id(public_key));
-  if (context_.find_account_index(id)) return make_error("account {} was already added", to_hex(id));
-  if (orders_.get_end() - orders_.get_begin() + options.unresolved_actions.size() >
-      context_.options.max_pending_order_count) {
-    return make_error("{} unresolved actions exceed max_pending_order_count", options.unresolved_actions.size());
-  }
-  for (const auto& [action, tag, is_refused] : options.unresolved_actions) {
-    const protocol::OrderId order_id = crypto::compute_commitment(context_.get_verifier().get_chain_id(), action);
-    if ((action.signer != public_key && !is_refused) ||
-        !crypto::verify_signature(action.signer, order_id, action.signature)) {
-      return make_error("the unresolved action with tag {} is not signed by this key for this chain", tag);
-    }
-  }
-
-  const auto index = static_cast<AccountIndex>(context_.accounts.size());
-  Account& account = context_.accounts.emplace_back(Account{id, options.key});
-  context_.account_indexes.emplace(id, index);
-  account.actions = ActionStream(std::bit_cast<uint64_t>(context_.environment.random.generate_bytes<8>()));
-  if (!options.resume_after) options.resume_after = find_resume_height(options.unresolved_actions);
-  if (options.resume_after || context_.head.has_head()) {
-    account.stream.emplace(options.resume_after.value_or(context_.head.get_height()));
-  }
-  for (const auto& [action, tag, is_refused] : options.unresolved_actions) {
-    Order order = make_order(index, action, protocol::decode_action(action.action), tag);
-    order.sequence = 0;
-    order.is_barrier = order.is_signed = order.has_left = true;
-    order.is_refused = is_refused;
-    orders_.add(order);
-  }
-  is_review_due_ = is_review_due_ || !options.unresolved_actions.empty();
-  request_poll();
-  return id;
-}
-
-std::optional<protocol::Expiry> Session::get_expiry(uint64_t expiry_blocks) const {
-  if (state_ == ClientState::connecting) return std::nullopt;
-  return context_.head.estimate_expiry(expiry_blocks, block_interval_, context_.get_now());
-}
-
-std::optional<protocol::StreamPosition> Session::take_stream_position(const AccountId& account,
-                                                                      bool requires_predecessor) {
-  const std::optional<AccountIndex> index = context_.find_account_index(account);
-  if (!index) return std::nullopt;
-  return context_.accounts[*index].actions.take_position(requires_predecessor);
-}
-
-SubmitResult Session::submit(const AccountId& account, const protocol::AccountOperation& operation,
-                             const SubmitOptions& options) {
-  return submit_body(account, protocol::AccountAction{account, operation}, options);
-}
-
-SubmitResult Session::register_account(const crypto::TraderKeys& keys, const SubmitOptions& options) {
-  const std::optional<AccountIndex> index = context_.find_account_index(keys.get_account_id());
-  if (!index) return tl::unexpected(SubmitError::unknown_account);
-  if (!sealer_) return tl::unexpected(SubmitError::not_ready);
-  const ChainVerifier& verifier = context_.get_verifier();
-  const protocol::CommitteePtr committee = verifier.find_committee(protocol::Epoch(sealer_->get_key_epoch()));
-  const auto proof =
-      crypto::prove_viewer_possession(verifier.get_chain_id(), *committee->get_info().keys, keys.viewer_key);
-  if (!proof || context_.accounts[*index].key.get_public_key() != keys.account_key.get_public_key()) {
-    return tl::unexpected(SubmitError::wrong_signer);
-  }
-  return submit_body(keys.get_account_id(), protocol::Register{keys.stealth_public_keys, *proof}, options);
-}
-
-SubmitResult Session::submit_body(const AccountId& account, protocol::ActionBody body, const SubmitOptions& options) {
-  const std::optional<AccountIndex> index = context_.find_account_index(account);
-  if (!index) return tl::unexpected(SubmitError::unknown_account);
-  if (options.expiry_blocks == 0 || options.expiry_blocks > protocol::max_expiry_blocks) {
-    return tl::unexpected(SubmitError::invalid_expiry);
-  }
-  if (state_ == ClientState::connecting) return tl::unexpected(SubmitError::not_ready);
-  // Otherwise the end of a large burst would expire while it waits to be signed.
-  const Duration wait = assumed_signing_time * static_cast<int64_t>(orders_.get_unsent_count());
-  protocol::Action action{*get_expiry(options.expiry_blocks + wait / block_interval_), body};
-  if (auto* account_action = std::get_if<protocol::AccountAction>(&action.body)) {
-    account_action->stream = context_.accounts[*index].actions.take_position(options.requires_predecessor);
-  }
-  const crypto::SignedAction unsigned_action{
-      .action = protocol::encode_action(action),
-      .signer = context_.accounts[*index].key.get_public_key(),
-      .salt = context_.environment.random.generate_bytes<sizeof(crypto::Salt)>()};
-  return add_order(make_order(*index, unsigned_action, action, options.tag));
-}
-
-SubmitResult Session::submit_signed(const AccountId& account, const crypto::SignedAction& action, uint64_t tag) {
-  const std::optional<AccountIndex> index = context_.find_account_index(account);
-  if (!index) return tl::unexpected(SubmitError::unknown_account);
-  Order order = make_order(*index, action, protocol::decode_action(action.action), tag);
-  order.is_signed = true;
-  if (const std::optional<SubmitError> error = check_signed_order(order)) return reject_order(order, *error);
-  is_review_due_ = is_review_due_ || order.expiry_height <= context_.head.get_height();
-  return add_order(order);
-}
-
-std::optional<SubmitError> Session::check_signed_order(const Order& order) const {
-  if (state_ == ClientState::connecting) return SubmitError::not_ready;
-  if (order.action.signer != context_.accounts[order.account].key.get_public_key()) return SubmitError::wrong_signer;
-  // An order stays in the queue until it expires. One in a stream must also expire before the chain can forget that a
-  // later one has executed.
-  const uint64_t max_blocks = (order.sequence != 0 ? 1 : 2) * protocol::max_expiry_blocks;
-  if (order.expiry_height > context_.head.get_height() + max_blocks) return SubmitError::invalid_expiry;
-  return std::nullopt;
-}
-
-Order Session::make_order(AccountIndex account, const crypto::SignedAction& action,
-                          const std::optional<protocol::Action>& decoded, uint64_t tag) const {
-  Order order{.id = crypto::compute_commitment(context_.get_verifier().get_chain_id(), action),
-              .tag = tag,
-              .account = account,
-              .expiry_height = protocol::decode_expiry(action.action).height,
-              .is_barrier = decoded && std::holds_alternative<protocol::Register>(decoded->body),
-              .action = action};
-  if (const auto* body = decoded ? std::get_if<protocol::AccountAction>(&decoded->body) : nullptr) {
-    const Account& owner = context_.accounts[account];
-    order.stream_id = body->stream.id;
-    if (body->account == owner.id && order.stream_id == owner.actions.get_id()) order.sequence = body->stream.sequence;
-    order.is_named_cancel = protocol::is_named_cancel(body->operation);
-  }
-  return order;
-}
-
-SubmitResult Session::add_order(const Order& order) {
-  if (context_.has_unsupported_epoch) return reject_order(order, SubmitError::unsupported_protocol_version);
-  if (orders_.get_end() - orders_.get_begin() >= context_.options.max_pending_order_count) {
-    return reject_order(order, SubmitError::too_many_pending_orders);
-  }
-  if (order.sequence != 0 && !context_.accounts[order.account].actions.record_submission(order.sequence)) {
-    return tl::unexpected(orders_.find(order.id) != nullptr ? SubmitError::duplicate_order
-                                                            : SubmitError::stream_position_out_of_order);
-  }
-  if (!orders_.add(order)) return reject_order(order, SubmitError::duplicate_order);
-  request_poll();
-  return order.id;
-}
-
-SubmitResult Session::reject_order(const Order& order, SubmitError error) {
-  ActionStream& actions = context_.accounts[order.account].actions;
-  if (actions.record_submission(order.sequence)) actions.stop_waiting_for(order.sequence);
-  return tl::unexpected(error);
-}
-
-void Session::sign_orders() {
-  while (first_unsigned_ < orders_.get_end()) {
-    const Instant now = context_.get_now();
-    if (now < next_signing_time_ && orders_.get_end() - first_unsigned_ < signing_chunk_size) {
-      return set_timer(next_signing_time_);
-    }
-    std::vector<SigningJob> jobs;
-    for (; first_unsigned_ < orders_.get_end() && jobs.size() < signing_chunk_size; ++first_unsigned_) {
-      const Order* order = orders_.find(first_unsigned_);
-      if (order == nullptr || order->is_signed) continue;
-      jobs.push_back({first_unsigned_, context_.accounts[order->account].key, order->id});
-    }
-    if (jobs.empty()) return;
-    next_signing_time_ = now + min_signing_interval;
-    if (context_.options.signing_pool == nullptr) {
-      sign_jobs(jobs);
-      for (const SigningJob& job : jobs) set_signature(job.number, job.signature);
-      if (first_unsigned_ < orders_.get_end()) request_poll();
-      return;
-    }
-    context_.options.signing_pool->post(
-        [&loop = context_.environment.loop, weak = weak_from_this(), jobs = std::move(jobs)]() mutable {
-          sign_jobs(jobs);
-          loop.post([weak, jobs = std::move(jobs)] {
-            const auto session = weak.lock();
-            if (!session) return;
-            for (const SigningJob& job : jobs) session->set_signature(job.number, job.signature);
-            session->request_poll();
-          });
-        });
-  }
-}
-
-void Session::set_signature(OrderNumber number, const protocol::Signature& signature) {
-  if (Order* order = orders_.find(number)) {
-    order->action.signature = signature;
-    order->is_signed = true;
-  }
-}
 
 Result<> Session::prepare_sealer(protocol::Epoch epoch) {
   if (sealer_ && sealer_->get_key_epoch() == epoch.value) return {};
@@ -242,30 +37,107 @@ Result<> Session::prepare_sealer(protocol::Epoch epoch) {
   return {};
 }
 
-void Session::send_orders(Link& link) {
-  if (!sealer_ || sealer_->get_key_epoch() != link.get_epoch().value) return;
-  const protocol::Height height = context_.head.get_height();
-  if (orders_.find_next_to_send(height) == nullptr) return;
-  const Instant now = context_.get_now();
-  if (link.get_queued_bytes() > max_queued_bytes) return set_timer(now + full_queue_retry_delay);
+bool Session::uses_direct_path() const {
+  return leader_links_.is_enabled() && context_.get_now() >= light_end_time_ && router_.has_reachable_leaders();
+}
 
-  std::vector<crypto::Envelope>& envelopes = std::get<protocol::Submit>(submit_).envelopes;
-  envelopes.clear();
-  std::vector<AccountIndex> missing_logins;
-  while (const Order* next = orders_.find_next_to_send(height)) {
-    if (envelopes.size() == protocol::max_submit_envelope_count) {
-      request_poll();
-      break;
-    }
-    const Order order = *next;
-    orders_.mark_sent(link.get_epoch(), now);
-    if (!order.has_left) context_.get_listener().on_signed(make_ref(order), order.action);
-    if (!link.is_logged_in(order.account)) missing_logins.push_back(order.account);
-    envelopes.push_back(sealer_->seal(order.action));
+Link* Session::find_leader_link(protocol::ValidatorIndex validator) const {
+  Link* link = connector_.get_primary();
+  if (link == nullptr || link->get_validator() != validator) link = leader_links_.find_link(validator);
+  return link != nullptr && link->get_queued_bytes() <= max_leader_queued_bytes ? link : nullptr;
+}
+
+Result<> Session::handle(Link& link, const protocol::LeaderSchedule& schedule) {
+  if (&link == connector_.get_primary()) router_.set_schedule(context_.get_now(), schedule);
+  return {};
+}
+
+Result<> Session::handle(Link& link, const protocol::PromiseDeclined& declined) {
+  const Instant now = context_.get_now();
+  if (link.get_validator()) router_.on_declined(now, *link.get_validator());
+  // One faulty leader must not be able to turn the direct path off.
+  if (declined.reason == protocol::DeclineReason::no_credit) {
+    const auto [leader, time] = std::exchange(last_credit_decline_, {link.get_validator(), now});
+    if (leader && leader != link.get_validator() && now - time < direct_timeout) light_end_time_ = now + light_duration;
   }
-  link.log_in(missing_logins);
-  link.send(submit_);
-  connector_.get_standby().on_orders_sent(envelopes.size());
+  return {};
+}
+
+// Between connections a direct client still asks the leaders, which carry its orders.
+void Session::send_orders() {
+  Link* primary = connector_.get_primary();
+  if (!sealer_ || (primary != nullptr && sealer_->get_key_epoch() != primary->get_epoch().value)) return;
+  const Instant now = context_.get_now();
+  const bool is_direct = uses_direct_path();
+  const uint64_t first_new_number = orders_.get_send_end();
+  OrderPacket packet;
+  if ((primary != nullptr || is_direct) && orders_.find_next_to_send(context_.head.get_height()) != nullptr) {
+    if (primary != nullptr && primary->get_queued_bytes() > max_queued_bytes) {
+      set_timer(now + full_queue_retry_delay);
+    } else if (is_direct && now < router_.get_next_packet_time() &&
+               orders_.get_unsent_count() < full_packet_order_count) {
+      set_timer(router_.get_next_packet_time());
+    } else {
+      seal_new_orders(packet);
+    }
+  }
+  if (is_direct) request_promises(packet, first_new_number);
+  router_.skip_orders(orders_.get_send_end());
+  if (packet.envelopes.empty()) return;
+  leader_links_.on_orders_sent(packet.envelopes.size());
+  if (primary == nullptr) return;
+  primary->log_in(packet.accounts);
+  primary->send(protocol::Submit{std::move(packet.envelopes), !is_direct});
+}
+
+void Session::seal_new_orders(OrderPacket& packet) {
+  const protocol::Height height = context_.head.get_height();
+  const Instant now = context_.get_now();
+  packet.envelopes.reserve(std::min(orders_.get_unsent_count(), protocol::max_submit_envelope_count));
+  while (Order* order = orders_.find_next_to_send(height)) {
+    if (packet.envelopes.size() == protocol::max_submit_envelope_count) return request_poll();
+    const crypto::Proof proof = crypto::get_proof(packet.envelopes.emplace_back(sealer_->seal(order->action)));
+    packet.accounts.push_back(order->account);
+    order->witness_digest = crypto::compute_witness_digest(order->id, order->action.signature, proof);
+    const bool has_left = order->has_left;
+    orders_.mark_sent(protocol::Epoch(sealer_->get_key_epoch()), now);
+    // The listener may submit, which moves the order.
+    if (!has_left) context_.get_listener().on_signed(make_ref(*order), crypto::SignedAction(order->action));
+  }
+}
+
+void Session::request_promises(const OrderPacket& new_orders, uint64_t first_new_number) {
+  const Instant now = context_.get_now();
+  const auto oldest = orders_.find_oldest_unanswered(context_.head.get_height());
+  for (const PromiseRouter::Request& request : router_.plan_requests(now, orders_.get_send_end(), oldest)) {
+    Link* link = find_leader_link(request.leader);
+    if (link == nullptr) {
+      router_.on_declined(now, request.leader);
+    } else if (request.begin >= first_new_number) {
+      send_promise_request(*link, new_orders);
+    } else {
+      repeat_request(*link, request);
+    }
+  }
+  if (!oldest) return;
+  set_timer(PromiseRouter::get_retry_time(now, *oldest));
+  const Link* primary = connector_.get_primary();
+  if (primary != nullptr && now - oldest->send_time > direct_timeout + 2 * primary->get_round_trip()) {
+    light_end_time_ = now + light_duration;
+  }
+}
+
+void Session::repeat_request(Link& link, const PromiseRouter::Request& request) {
+  OrderPacket packet;
+  for (uint64_t number = request.begin; number < request.end; ++number) {
+    if (const Order* order = orders_.find_unanswered(number, context_.head.get_height())) {
+      packet.envelopes.push_back(sealer_->seal(order->action));
+      packet.accounts.push_back(order->account);
+    }
+    // A longer backlog is a queue, which more copies would only lengthen.
+    if (packet.envelopes.size() == protocol::max_submit_envelope_count) break;
+  }
+  if (!packet.envelopes.empty()) send_promise_request(link, packet);
 }
 
 void Session::send_remaining_logins(Link& link) {
@@ -274,17 +146,7 @@ void Session::send_remaining_logins(Link& link) {
     accounts.push_back(login_retries_.front().second);
   }
   if (!accounts.empty()) link.log_in(accounts);
-  if (awaited_login_) return;
-
-  accounts.clear();
-  const size_t chunk_size =
-      orders_.get_unresolved_count() > 0 ? busy_login_chunk_size : protocol::max_request_account_count;
-  for (; next_login_index_ < context_.accounts.size() && accounts.size() < chunk_size; ++next_login_index_) {
-    if (!link.is_logged_in(next_login_index_)) accounts.push_back(next_login_index_);
-  }
-  if (accounts.empty()) return;
-  awaited_login_ = accounts.back();
-  link.log_in(accounts);
+  link.log_in_next_accounts(orders_.get_unresolved_count() > 0);
 }
 
 }  // namespace tuvalo::client

@@ -63,7 +63,9 @@ Result<> check_block(const Committee& committee, const Block& block, const Block
   }
   const protocol::Payload& payload = block.payload;
   if (block.is_epoch_tail) {
-    if (payload.lane_tips.empty() && !payload.result_certificate && !payload.next_epoch) return {};
+    if (payload.lane_tips.empty() && !payload.result_certificate && !payload.next_epoch &&
+        payload.arrival_ranks.is_empty())
+      return {};
     return make_error("an epoch tail has a payload");
   }
   TUVALO_TRY(check_lane_tips(payload.lane_tips, parent.payload.lane_tips));

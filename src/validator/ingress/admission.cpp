@@ -35,15 +35,18 @@ protocol::ChainState get_state_at_age(protocol::ChainState state, Duration age) 
   return state == protocol::ChainState::live && age > stall_age ? protocol::ChainState::stalled : state;
 }
 
+std::optional<AdmissionRefusal> Admission::check_expiry(const protocol::Expiry& expiry) const {
+  // It is refused rather than pre-confirmed and then dropped.
+  if (is_expiring(expiry)) return AdmissionRefusal::expired;
+  const protocol::Height height = std::max(last_block_.height, budget_.ordered_height);
+  if (expiry.height <= height + protocol::max_expiry_blocks + result_lag_blocks) return std::nullopt;
+  // During a halt this validator may be the one that is behind.
+  return is_stalled_ ? AdmissionRefusal::stalled : AdmissionRefusal::expiry_too_far;
+}
+
 std::optional<AdmissionRefusal> Admission::admit(const protocol::Action& action, ConnectionUsage& connection,
                                                  TokenBucket& account_orders, Instant now) {
-  // It is refused rather than pre-confirmed and then dropped.
-  if (is_expiring(action.expiry)) return AdmissionRefusal::expired;
-  const protocol::Height height = std::max(last_block_.height, budget_.ordered_height);
-  if (action.expiry.height > height + protocol::max_expiry_blocks + result_lag_blocks) {
-    // During a halt this validator may be the one that is behind.
-    return is_stalled_ ? AdmissionRefusal::stalled : AdmissionRefusal::expiry_too_far;
-  }
+  if (const auto refusal = check_expiry(action.expiry)) return refusal;
 
   // Orders that reduce risk may overdraw a quota by another burst.
   const bool is_priority = is_risk_reducing(action);

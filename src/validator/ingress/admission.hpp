@@ -20,6 +20,8 @@ struct Budget {
   double batch_interval_factor = 1;
   // Admitted orders wait at the ingress while the lane's batches would pass this token.
   BatchToken window_end{UINT64_MAX};
+  // Whether the cluster has room for orders that a leader promises before any ingress has admitted them.
+  bool is_direct_path_open = true;
 };
 
 // `live` becomes `stalled` once the newest certified block is too old. Readers apply it to the current age, because the
@@ -55,6 +57,7 @@ class Admission {
                                                   TokenBucket& account_orders, Instant now);
   // Returns an admitted order's charge to the budget. `connection` is null if it has closed.
   void refund(ConnectionUsage* connection);
+  std::optional<protocol::AdmissionRefusal> check_expiry(const protocol::Expiry& expiry) const;
   // Whether an order would expire before its block.
   bool is_expiring(const protocol::Expiry& expiry) const;
   // The refusal for lack of capacity.

@@ -3,12 +3,13 @@
 
 #include <functional>
 
+#include "lanes/batch_token.hpp"
+#include "promises/promised_orders.hpp"
 #include "protocol/client_messages.hpp"
 
 namespace tuvalo::ingress {
 
-// Names a batch. It is the count of orders admitted up to and including that batch, so tokens ascend.
-using BatchToken = StrongInt<struct BatchTokenTag, uint64_t>;
+using lanes::BatchToken;
 
 template <class T>
 using ReadHandler = std::function<void(T)>;
@@ -34,6 +35,7 @@ class Backend {
 
   // Batches must enter the lane in the order submitted.
   virtual void submit_batch(BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) = 0;
+  virtual void track_promises(promises::PromisedOrders promised) = 0;
 
   // For each query: execution::State::get_key_expiry_ms().
   virtual void read_trade_key_expiries(std::vector<TradeKeyQuery> queries,

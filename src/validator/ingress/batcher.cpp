@@ -7,12 +7,12 @@
 namespace tuvalo::ingress {
 
 // One relay forwards a whole batch to every peer, so a larger one would stall that relay in a burst.
-constexpr size_t full_envelope_count = 256;
-static_assert(full_envelope_count <= protocol::max_batch_envelope_count);
+constexpr size_t full_order_count = 256;
+static_assert(full_order_count <= protocol::max_batch_order_count);
 constexpr size_t max_batch_count_without_verdict = 2048;
 
 SealedBatch::SealedBatch(std::vector<protocol::OrderId> order_ids, std::vector<SessionId> sessions)
-    : tree_(std::move(order_ids)), sessions_(std::move(sessions)), indexes_by_session_(sessions_.size()) {
+    : order_ids_(std::move(order_ids)), sessions_(std::move(sessions)), indexes_by_session_(sessions_.size()) {
   std::iota(indexes_by_session_.begin(), indexes_by_session_.end(), 0);
   std::ranges::sort(indexes_by_session_, {}, [&](uint32_t index) { return std::pair(sessions_[index], index); });
 }
@@ -33,24 +33,26 @@ std::vector<SessionOrders> SealedBatch::group_by_session() const {
   return groups;
 }
 
-void Batcher::add(const crypto::Envelope& envelope, SessionId session) {
-  open_body_.envelopes.push_back(envelope);
+void Batcher::add(const crypto::PlainOrder& order, SessionId session) {
+  open_orders_.push_back(order);
   open_sessions_.push_back(session);
 }
 
-bool Batcher::is_full() const { return open_sessions_.size() >= full_envelope_count; }
+bool Batcher::is_full() const { return open_sessions_.size() >= full_order_count; }
 
 std::optional<Instant> Batcher::get_deadline() const {
   return open_sessions_.empty() ? std::nullopt : std::optional(next_seal_time_);
 }
 
-OutgoingBatch Batcher::seal(Instant now) {
+OutgoingBatch Batcher::seal(Instant now, const execution::EpochKey& key) {
   next_seal_time_ = now + batch_interval_;
   last_token_ = get_open_token();
-  sealed_.try_emplace(last_token_, open_body_.get_order_ids(), open_sessions_);
-  // The copy has the exact size, and the open batch keeps its capacity.
-  OutgoingBatch batch{last_token_, open_body_};
-  open_body_.envelopes.clear();
+  std::vector<protocol::OrderId> order_ids;
+  order_ids.reserve(open_orders_.size());
+  for (const crypto::PlainOrder& order : open_orders_) order_ids.push_back(order.fingerprint.commitment);
+  sealed_.try_emplace(last_token_, std::move(order_ids), open_sessions_);
+  OutgoingBatch batch{last_token_, key.seal_batch(open_orders_)};
+  open_orders_.clear();
   open_sessions_.clear();
   return batch;
 }

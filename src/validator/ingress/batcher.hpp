@@ -1,8 +1,9 @@
-// Collects admitted envelopes into batches, and remembers which connection sent each. A pure state machine.
+// Collects admitted orders into batches, and remembers which connection sent each. A pure state machine.
 #pragma once
 
 #include <map>
 
+#include "execution/key_ring.hpp"
 #include "ingress/backend.hpp"
 #include "util/time.hpp"
 
@@ -21,7 +22,7 @@ class SealedBatch {
  public:
   SealedBatch(std::vector<protocol::OrderId> order_ids, std::vector<SessionId> sessions);
 
-  const crypto::MerkleTree& get_tree() const { return tree_; }
+  const protocol::OrderId& get_order_id(size_t index) const { return order_ids_[index]; }
   std::optional<SessionId> find_sender(size_t index) const;
   // The spans live as long as this batch.
   std::vector<SessionOrders> group_by_session() const;
@@ -30,7 +31,7 @@ class SealedBatch {
   bool is_final = false;
 
  private:
-  crypto::MerkleTree tree_;
+  std::vector<protocol::OrderId> order_ids_;
   std::vector<SessionId> sessions_;
   std::vector<uint32_t> indexes_by_session_;
 };
@@ -48,14 +49,14 @@ class Batcher {
   void set_interval(Duration batch_interval) { batch_interval_ = batch_interval; }
 
   // Requires !is_full().
-  void add(const crypto::Envelope& envelope, SessionId session);
+  void add(const crypto::PlainOrder& order, SessionId session);
   bool is_full() const;
   // The token that the open batch would get now.
   BatchToken get_open_token() const { return last_token_ + open_sessions_.size(); }
   // When the open batch is due. Nothing if it is empty.
   std::optional<Instant> get_deadline() const;
   // Requires an open batch that is not empty.
-  OutgoingBatch seal(Instant now);
+  OutgoingBatch seal(Instant now, const execution::EpochKey& key);
 
   // Null once the batch is erased.
   SealedBatch* find(BatchToken token);
@@ -67,7 +68,7 @@ class Batcher {
   Duration batch_interval_;
   Instant next_seal_time_ = Instant::min();
   BatchToken last_token_;
-  protocol::BatchBody open_body_;
+  std::vector<crypto::PlainOrder> open_orders_;
   std::vector<SessionId> open_sessions_;
   std::map<BatchToken, SealedBatch> sealed_;
 };

@@ -14,14 +14,17 @@ class TestChain {
     Validator(TestChain& owner, protocol::ValidatorIndex validator_index) : chain(owner), index(validator_index) {}
 
     void submit_batch(BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) override {
-      batch_sizes.push_back(body.envelopes.size());
+      batch_sizes.push_back(body.get_order_count());
       last_token = token;
       if (is_cut_off) return;
-      const protocol::BatchHeader header{chain.get_epoch(), index, batch_sizes.size(), {}, digest};
-      chain.loop.post_after(1ms, [this, token, header] {
-        if (ingress) ingress->on_promise(token, header, chain.sign_promise(header));
-      });
-      if (!chain.is_losing_batches) chain.pending_.push_back({this, token, std::move(body)});
+      if (!chain.is_losing_batches) chain.pending_.push_back({this, token, std::move(body), digest});
+    }
+    // The scripted leaders carry nothing.
+    void track_promises(promises::PromisedOrders promised) override {
+      for (const promises::PromisedOrder& order : promised.orders) {
+        promised_orders.push_back(order.order.fingerprint.commitment);
+        if (returns_credits) ingress->return_credits(std::array{promises::CreditReturn{order.payer, 1}});
+      }
     }
     void read_trade_key_expiries(std::vector<TradeKeyQuery> queries,
                                  ReadHandler<std::vector<std::optional<uint64_t>>> on_read) override {
@@ -73,6 +76,8 @@ class TestChain {
     bool is_denying_updates = false;  // Claims that no account has any.
     bool has_history = true;
     bool is_busy = false;  // Too busy to read updates.
+    bool returns_credits = true;
+    std::vector<protocol::OrderId> promised_orders;
     BatchToken last_token;
     Instant result_time;
     std::vector<size_t> batch_sizes;
@@ -128,13 +133,17 @@ class TestChain {
       options.address = {"127.0.0.1", get_port(index)};
       options.identity.public_key = genesis->validators[index].descriptor.tls_key;
       Validator& validator = validators.emplace_back(*this, index);
-      validator.ingress = start_ingress(options, {loop, loop, login_pool, validator, genesis, keys[index]}).value();
+      validator.ingress =
+          start_ingress(options, {loop.validator_loop, loop, login_pool, validator, genesis, keys[index]}).value();
     }
     tick();
   }
 
   protocol::Height get_height() const { return protocol::Height(results_.size()); }
   protocol::Epoch get_epoch() const { return committee->get_epoch(); }
+  protocol::ValidatorIndex get_upcoming_leader(uint64_t offset) const {
+    return committee->get_leader(protocol::Round(results_.size() + 1 + offset));
+  }
 
   template <class Statement>
   protocol::SignatureSet sign_by_first(const Statement& statement, size_t signer_count) const {
@@ -181,6 +190,7 @@ class TestChain {
       validator.ingress->on_result(result, certificate.signatures);
       validator.ingress->set_keys(key_ring_);
       if (is_boundary) validator.ingress->enter_epoch({certificate, next_epoch});
+      announce_leaders(validator);
     }
   }
 
@@ -189,6 +199,7 @@ class TestChain {
     Validator* validator;
     BatchToken token;
     protocol::BatchBody body;
+    protocol::BodyDigest digest;
   };
 
   void tick() {
@@ -204,26 +215,33 @@ class TestChain {
     loop.post_after(50ms, [this] { tick(); });
   }
 
-  protocol::SignedPromise sign_promise(const protocol::BatchHeader& header) const {
-    const protocol::Promise promise{get_epoch(),
-                                    protocol::Round(get_height().value + 1),
-                                    {{header.lane, header.sequence, protocol::compute_hash(header)}}};
-    return {promise,
-            keys[committee->get_leader(promise.round)].sign(protocol::compute_signing_hash(chain_id, promise))};
+  void announce_leaders(const Validator& validator) const {
+    LeaderView view{committee, validator.index, keys[validator.index]};
+    std::optional<promises::Reservation> reservation;
+    for (size_t offset = 0; offset < std::min<size_t>(keys.size(), 5); ++offset) {
+      view.slots.push_back({get_upcoming_leader(offset), loop.get_now() + static_cast<int>(offset + 1) * 50ms});
+      if (view.slots.back().leader != validator.index) continue;
+      reservation = {{get_epoch(), protocol::Round(results_.size() + 1 + offset)}, view.key};
+    }
+    validator.ingress->set_reservation(reservation);
+    validator.ingress->set_leader_view(view);
   }
 
   void execute(const PendingBatch& batch, std::map<protocol::AccountId, protocol::AccountUpdate>& updates) {
     protocol::Verdict verdict;
-    for (size_t index = 0; index < batch.body.envelopes.size(); ++index) {
-      const crypto::Envelope& envelope = batch.body.envelopes[index];
-      const protocol::Epoch key_epoch(crypto::get_key_epoch(envelope));
-      const crypto::SignedAction opened = key_ring_.find_key(key_epoch)->borrow_opener()->open(envelope).value();
-      if (!crypto::verify_item(crypto::make_verification_item(envelope, opened), genesis->proof_iteration_count)) {
+    const protocol::Epoch key_epoch(batch.body.orders.entries.key_epoch);
+    const protocol::Batch full{
+        protocol::Hashed(protocol::BatchHeader{.epoch = key_epoch, .body = batch.digest}), {}, batch.body};
+    const execution::VerificationItems items = execution::make_verification_items(full, key_ring_).value();
+    const auto orders = key_ring_.find_key(key_epoch)->open_batch(full);
+    for (size_t index = 0; index < items.size(); ++index) {
+      const execution::DecryptedOrder& opened = *(*orders)[index];
+      if (!crypto::verify_item(items[index].value(), genesis->proof_iteration_count)) {
         verdict.invalid_indexes.push_back(index);
         continue;
       }
       const protocol::Action action = protocol::decode_action(opened.action).value();
-      const protocol::OrderId id = crypto::get_commitment(envelope);
+      const protocol::OrderId id = opened.fingerprint.commitment;
       const bool is_key_usable =
           key_epoch == get_epoch() || get_height() < epoch_start_height_ + protocol::previous_key_blocks;
       if (!is_key_usable || action.expiry.height <= get_height() || !used_ids_.insert(id).second) continue;

@@ -1,13 +1,15 @@
 // The validator's end of the trader's protocol: logins, admission, batches, pre-confirmations and results.
 //
-// An order is refused by name before any pre-confirmation, or it enters the lane in the order of its connection. A
-// connection gets one message per batch and one per block, and nothing while it is idle.
+// A submitted order is refused by name, or it enters the lane in the order of its connection. While this validator is
+// about to lead, it also promises the orders that clients and other ingresses send to it.
 #pragma once
 
 #include "execution/key_ring.hpp"
 #include "execution/settler.hpp"
 #include "ingress/admission.hpp"
+#include "ingress/leader_view.hpp"
 #include "net/runtime.hpp"
+#include "promises/promise_signer.hpp"
 
 namespace tuvalo::ingress {
 
@@ -26,11 +28,13 @@ struct Statistics {
   size_t login_count = 0;
   size_t waiting_order_count = 0;
   uint64_t admitted_count = 0;
-  uint64_t preconfirmed_count = 0;
+  uint64_t preconfirmed_count = 0;  // Of light clients.
+  uint64_t promised_count = 0;      // As a leader.
   uint64_t batch_count = 0;
   uint64_t drop_statement_count = 0;
   std::array<uint64_t, static_cast<size_t>(get_last_value(protocol::AdmissionRefusal{})) + 1> refusal_counts{};
   std::array<uint64_t, static_cast<size_t>(get_last_value(protocol::DisconnectReason{})) + 1> disconnect_counts{};
+  std::array<uint64_t, static_cast<size_t>(get_last_value(protocol::DeclineReason{})) + 1> decline_counts{};
 };
 
 // Call it, and release it, only on its loop or after the runtime has stopped. An unknown token is ignored.
@@ -49,9 +53,11 @@ class Ingress {
   // The first budget is zero. Call it every few milliseconds, because waiting orders leave or time out only here.
   virtual void set_budget(const Budget& budget) = 0;
 
-  // `promise` is valid and lists the batch. It may come again, with a new header, if the lane was rebuilt.
-  virtual void on_promise(BatchToken token, const protocol::BatchHeader& header,
-                          const protocol::SignedPromise& promise) = 0;
+  virtual void set_leader_view(const LeaderView& view) = 0;
+  // Before it returns, Backend::track_promises() has had every order promised under the previous reservation.
+  virtual void set_reservation(std::optional<promises::Reservation> reservation) = 0;
+  virtual void return_credits(std::span<const promises::CreditReturn> credits) = 0;
+
   // Closes the connections that sent an invalid envelope.
   virtual void on_verdict(BatchToken token, const protocol::Verdict& verdict) = 0;
   // Each token needs exactly one of these two.

@@ -36,17 +36,26 @@ struct RawTrader {
         .value();
   }
   void send(const TraderMessage& message) const { connection->send(encode(message)); }
-  Login make_login() const {
-    const LoginStatement statement{connection->get_channel_binding(), account};
-    return {account, key.get_public_key(), key.sign(compute_signing_hash(chain.chain_id, statement))};
+  // The account key serves as the connection key too.
+  LoginRequest make_login_request(size_t copy_count = 1) const {
+    const PublicKey& public_key = key.get_public_key();
+    const Login login{account, public_key,
+                      key.sign(compute_signing_hash(chain.chain_id, LoginStatement{public_key, account}))};
+    return {std::vector(copy_count, login), public_key,
+            key.sign(compute_signing_hash(chain.chain_id, ConnectionStatement{connection->get_channel_binding()}))};
   }
   void log_in() const {
     send(Hello{.chain_id = chain.chain_id, .known_epoch = chain.get_epoch()});
-    send(LoginRequest{{make_login()}});
+    send(make_login_request());
   }
   crypto::SignedAction sign(const TradingAction& operation = PlaceOrder{}, int64_t expiry_blocks = 8) {
     const Action action{{chain.get_height() + expiry_blocks, UINT64_MAX}, AccountAction{account, operation}};
     return crypto::sign_action(chain.chain_id, key, encode_action(action), random.generate_bytes<16>());
+  }
+  std::vector<crypto::Envelope> seal_orders(size_t order_count) {
+    std::vector<crypto::Envelope> envelopes(order_count);
+    for (crypto::Envelope& envelope : envelopes) envelope = sealer.seal(sign());
+    return envelopes;
   }
   void submit(const crypto::SignedAction& action, size_t copy_count = 1) {
     for (size_t sent = 0; sent < copy_count; sent += max_submit_envelope_count) {
@@ -166,7 +175,7 @@ TEST_F(IngressTest, NamesWhatIsWrongWithTheFirstMessage) {
   EXPECT_EQ(get_reason({0xff, 1}), "malformed_message");
   EXPECT_EQ(get_reason({}), "malformed_message");
   EXPECT_EQ(get_reason(encode(TraderMessage(Submit{}))), "malformed_message");
-  EXPECT_EQ(get_reason(encode(TraderMessage(Hello{2, chain.chain_id}))), "unsupported_version");
+  EXPECT_EQ(get_reason(encode(TraderMessage(Hello{{1, 0}, chain.chain_id}))), "unsupported_version");
   EXPECT_EQ(get_reason(encode(TraderMessage(Hello{}))), "wrong_chain");
   EXPECT_EQ(validator.ingress->get_statistics().connection_count, 1);
 }
@@ -174,14 +183,14 @@ TEST_F(IngressTest, NamesWhatIsWrongWithTheFirstMessage) {
 TEST_F(IngressTest, RefusesALoginSignedForAnotherConnection) {
   RawTrader relay(chain, 1);
   relay.log_in();
-  relay.send(LoginRequest{{trader.make_login()}});
+  relay.send(trader.make_login_request());
   EXPECT_EQ(relay.get_disconnect_reason(), "invalid_login");
   EXPECT_EQ(validator.ingress->get_statistics().login_count, 0);
 }
 
 TEST_F(IngressTest, RefusesALargeRequestWithOneInvalidLogin) {
   trader.log_in();
-  LoginRequest request{std::vector(100, trader.make_login())};
+  LoginRequest request = trader.make_login_request(100);
   request.logins[77].signature[40] ^= 1;
   trader.send(request);
   EXPECT_EQ(trader.get_disconnect_reason(), "invalid_login");
@@ -317,7 +326,8 @@ TEST_F(IngressTest, OrdersWaitForTheWindowAndEnterTheLaneInTheirOrder) {
   validator.budget.window_end = BatchToken(3);
   const auto preconfirmations = trader.collect<Preconfirmation>(100ms);
   ASSERT_THAT(preconfirmations, SizeIs(2));
-  EXPECT_THAT(preconfirmations[1].order_ids, ElementsAre(order_ids[1], order_ids[2]));
+  ASSERT_THAT(preconfirmations[1].orders, SizeIs(2));
+  for (const size_t index : {0, 1}) EXPECT_EQ(preconfirmations[1].orders[index].commitment, order_ids[index + 1]);
   EXPECT_THAT(trader.collect_refusals(), IsEmpty());
 }
 
@@ -345,9 +355,9 @@ TEST_F(IngressTest, AFloodLeavesPartOfTheBudgetToOtherConnections) {
 TEST_F(IngressTest, AbsorbsItsShareOfAMicroburstFromOneTrader) {
   chain.is_halted = true;
   trader.log_in();
-  trader.submit(trader.sign(), 20'000);
+  for (int count = 0; count < 40; ++count) trader.send(Submit{trader.seal_orders(500)});
   EXPECT_THAT(trader.collect_refusals(), IsEmpty());
-  EXPECT_THAT(validator.batch_sizes, Each(testing::Le(max_batch_envelope_count)));
+  EXPECT_THAT(validator.batch_sizes, Each(testing::Le(max_batch_order_count)));
   EXPECT_EQ(validator.ingress->get_statistics().preconfirmed_count, 20'000);
 }
 
@@ -356,13 +366,16 @@ TEST_F(IngressTest, MutatedFramesHarmNoOtherConnection) {
   for (size_t index = 1; index <= 2000; ++index) {
     RawTrader sender(chain, index);
     sender.log_in();
-    const std::array<TraderMessage, 7> messages{LoginRequest{{sender.make_login()}},
-                                                Submit{{sender.sealer.seal(sender.sign())}},
-                                                StatusRequest{},
-                                                UpdatesRequest{sender.account},
-                                                DropRequest{1, chain.get_epoch(), Height(1), {sender.account}},
-                                                AccountRequest{1, sender.account},
-                                                MarketsRequest{}};
+    const std::array<TraderMessage, 10> messages{sender.make_login_request(),
+                                                 Submit{{sender.sealer.seal(sender.sign())}},
+                                                 StatusRequest{},
+                                                 UpdatesRequest{sender.account},
+                                                 DropRequest{1, chain.get_epoch(), Height(1), {sender.account}},
+                                                 AccountRequest{1, sender.account},
+                                                 MarketsRequest{},
+                                                 PromiseRequest{sender.seal_orders(1)},
+                                                 ForwardedOrders{{{sender.sign(), {}}}},
+                                                 Subscribe{true, true}};
     Bytes frame = encode(messages.at(index % messages.size()));
     frame[sender.random.generate_u64() % frame.size()] = sender.random.generate_u64();
     sender.connection->send(frame);
@@ -383,6 +396,55 @@ TEST_F(IngressTest, PausesAConnectionThatFloodsItWithRequests) {
   EXPECT_THAT(other.collect<Preconfirmation>(), SizeIs(1));
   EXPECT_LT(trader.received.size(), 50'000);
   EXPECT_THAT(trader.collect<Status>(2s), SizeIs(100'001));
+}
+
+TEST_F(IngressTest, OneSignatureCoversTheRequestsThatArriveTogether) {
+  RawTrader other(chain, 1);
+  trader.log_in();
+  other.log_in();
+  chain.loop.run_for(5ms);
+  trader.send(PromiseRequest{trader.seal_orders(3)});
+  other.send(PromiseRequest{other.seal_orders(2)});
+  const Preconfirmation first = trader.collect<Preconfirmation>().at(0);
+  const Preconfirmation second = other.collect<Preconfirmation>().at(0);
+  EXPECT_EQ(first.promise.signature, second.promise.signature);
+  EXPECT_TRUE(first.is_under_root() && second.is_under_root() && first.promise.has_valid_signature(*chain.committee));
+  EXPECT_THAT(second.orders, SizeIs(2));
+  EXPECT_THAT(validator.promised_orders, SizeIs(5));
+  EXPECT_THAT(validator.batch_sizes, IsEmpty());
+}
+
+TEST_F(IngressTest, ClosingTheReservationHandsOverEveryPromiseAndEndsThem) {
+  trader.log_in();
+  trader.send(PromiseRequest{trader.seal_orders(3)});
+  ASSERT_TRUE(chain.loop.run_until([&] { return validator.ingress->get_statistics().promised_count > 0; }));
+  validator.ingress->set_reservation(std::nullopt);
+  EXPECT_THAT(validator.promised_orders, SizeIs(3));
+  trader.send(PromiseRequest{trader.seal_orders(1)});
+  EXPECT_EQ(trader.collect<PromiseDeclined>().at(0).reason, DeclineReason::not_leading);
+  EXPECT_THAT(trader.collect<Preconfirmation>(), SizeIs(1));
+}
+
+TEST_F(IngressTest, PromisesNoOrderThatIsExpiredOrOfAnotherAccount) {
+  RawTrader other(chain, 1);
+  trader.log_in();
+  trader.send(PromiseRequest{{trader.sealer.seal(trader.sign(PlaceOrder{}, 0)), trader.sealer.seal(other.sign())}});
+  EXPECT_THAT(trader.collect<Preconfirmation>(), IsEmpty());
+  trader.send(ForwardedOrders{{{other.sign(), {}}}});
+  EXPECT_EQ(trader.get_disconnect_reason(), "invalid_login");
+}
+
+TEST_F(IngressTest, ATraderWhoSkipsItsIngressUsesUpOnlyItsOwnCredit) {
+  RawTrader other(chain, 1);
+  validator.returns_credits = false;
+  trader.log_in();
+  other.log_in();
+  const PromiseRequest request{trader.seal_orders(500)};
+  for (int count = 0; count < 60; ++count) trader.send(request);
+  EXPECT_EQ(trader.collect<PromiseDeclined>().at(0).reason, DeclineReason::no_credit);
+  EXPECT_THAT(validator.promised_orders, SizeIs(promises::max_credit_count / 2));
+  other.send(PromiseRequest{other.seal_orders(500)});
+  EXPECT_THAT(other.collect<Preconfirmation>().at(0).orders, SizeIs(500));
 }
 
 TEST(IngressQuotas, ApplyToAConnectionAndToAnAccountAcrossConnections) {

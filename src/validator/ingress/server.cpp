@@ -57,7 +57,7 @@ void Server::schedule(Duration delay, void (Server::*method)()) {
 
 Statistics Server::get_statistics() const {
   Statistics statistics = statistics_;
-  statistics.connection_count = sessions_.get_session_count();
+  statistics.connection_count = sessions_.get_trader_session_count();
   statistics.login_count = sessions_.get_login_count();
   statistics.waiting_order_count = wait_queue_.get_order_count();
   return statistics;
@@ -78,11 +78,13 @@ void Server::set_keys(const execution::KeyRing& keys) {
   for (const protocol::Epoch key_epoch : {epoch - 1, epoch}) {
     const execution::EpochKeyPtr key = keys_.find_key(key_epoch);
     if (key && !openers_.contains(key_epoch)) openers_.emplace(key_epoch, key->create_opener());
+    if (key) batch_key_ = key;
   }
 }
 
 void Server::set_budget(const Budget& budget) {
   admission_.set_budget(budget);
+  is_direct_path_open_ = budget.is_direct_path_open;
   batcher_.set_interval(std::chrono::round<Duration>(options_.batch_interval * budget.batch_interval_factor));
   release_waiting_orders();
 }
@@ -120,10 +122,10 @@ void Server::on_frame(Session& session, ByteView frame) {
 }
 
 Server::Handled Server::handle(Session& session, const protocol::Hello& hello) {
-  if (hello.version != protocol::client_protocol_version) {
-    return make_disconnect(
-        DisconnectReason::unsupported_version,
-        fmt::format("protocol version is {}, expected {}", hello.version, protocol::client_protocol_version));
+  // Release 0.3.0 sends the 16-bit number 1 in these two bytes.
+  const protocol::VersionRange versions = hello.versions.max == 0 ? protocol::unstated_version_range : hello.versions;
+  if (const Result<> shared = protocol::check_version_range(versions); !shared) {
+    return make_disconnect(DisconnectReason::unsupported_version, shared.error().message);
   }
   if (hello.chain_id != chain_id_) {
     return make_disconnect(DisconnectReason::wrong_chain, "this validator serves chain " + to_hex(chain_id_));
@@ -194,6 +196,7 @@ void Server::disconnect_all(const std::string& detail) {
 void Server::close_idle_and_slow_sessions() {
   schedule(sweep_interval, &Server::close_idle_and_slow_sessions);
   const Instant now = get_now();
+  credits_.forget_idle_payers(now);
   std::vector<std::pair<size_t, SessionId>> queues;
   size_t total_bytes = 0;
   for (const SessionId id : sessions_.get_ids()) {

@@ -1,13 +1,17 @@
 // Binds the ingress's state machines to a loop. Private to this library: server.cpp holds connections and the chain's
-// state, server_orders.cpp the path of an order, and server_reads.cpp logins and reads.
+// state, server_orders.cpp the path of an order, server_promises.cpp pre-confirmations, and server_reads.cpp logins and
+// reads.
 #pragma once
 
 #include <atomic>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
 #include "ingress/ingress.hpp"
+#include "ingress/promise_forwarder.hpp"
 #include "ingress/sessions.hpp"
 #include "ingress/wait_queue.hpp"
+#include "promises/promise_credits.hpp"
 
 namespace tuvalo::ingress {
 
@@ -16,6 +20,8 @@ inline constexpr Quota work_quota{.per_second = 400'000, .burst = 150'000};
 inline constexpr int64_t frame_work = 4;
 inline constexpr int64_t key_exchange_work = 100;
 inline constexpr int64_t read_work = 40;
+// Each recipient of a push costs a system call, so the loop serves orders and promises after this many.
+inline constexpr size_t max_task_recipient_count = 8;
 
 class Server final : public Ingress, public std::enable_shared_from_this<Server> {
  public:
@@ -28,8 +34,9 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void set_keys(const execution::KeyRing& keys) override;
   void set_status(const ChainStatus& status) override;
   void set_budget(const Budget& budget) override;
-  void on_promise(BatchToken token, const protocol::BatchHeader& header,
-                  const protocol::SignedPromise& promise) override;
+  void set_leader_view(const LeaderView& view) override;
+  void set_reservation(std::optional<promises::Reservation> reservation) override;
+  void return_credits(std::span<const promises::CreditReturn> credits) override;
   void on_verdict(BatchToken token, const protocol::Verdict& verdict) override;
   void on_finalized(BatchToken token) override;
   void on_abandoned(BatchToken token) override;
@@ -72,13 +79,20 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   static void pause(Session& session);
   static void resume(Session& session);
 
-  Handled handle(Session& session, protocol::Submit& submit);
-  Result<crypto::SignedAction, protocol::Disconnect> mask_and_open(Session& session, crypto::Envelope& envelope,
-                                                                   Instant now);
-  std::optional<protocol::AdmissionRefusal> admit(Session& session, const crypto::Envelope& envelope,
-                                                  const crypto::SignedAction& opened, Instant now);
+  Handled handle(Session& session, const protocol::Submit& submit);
+  static Handled charge_orders(Session& session, size_t order_count, Instant now);
+  Result<crypto::PlainOrder, protocol::Disconnect> open_envelope(Session& session, const crypto::Envelope& envelope,
+                                                                 Instant now);
+  // Null unless `signer` is logged in to the action's account.
+  static const std::pair<const protocol::AccountId, ActiveLogin>* find_login(const Session& session,
+                                                                             const protocol::Action& action,
+                                                                             const protocol::PublicKey& signer);
+  // False in an epoch of protocol version 1, which only finishes the blocks of an earlier release.
+  bool takes_orders() const { return epoch_proofs_.back().info.get_version() > protocol::first_protocol_version; }
+  std::optional<protocol::AdmissionRefusal> admit(Session& session, const crypto::PlainOrder& order, bool needs_promise,
+                                                  Instant now);
   bool is_window_open() const { return batcher_.get_open_token() < admission_.get_window_end(); }
-  void add_to_batch(const crypto::Envelope& envelope, SessionId session);
+  void add_to_batch(const crypto::PlainOrder& order, SessionId session, bool needs_promise);
   void release_waiting_orders();
   void seal_batch();
   void seal_batch_when_due();
@@ -86,6 +100,23 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void queue_updates(const execution::BlockResultPtr& result);
   void push_next_updates();
   void push_updates(Session& session);
+
+  Handled handle(Session& session, const protocol::Subscribe& request);
+  Handled handle(Session& session, const protocol::PromiseRequest& request);
+  Handled handle(Session& session, const protocol::ForwardedOrders& request);
+  Handled decline(Session& session, protocol::DeclineReason reason);
+  bool is_promising() const;
+  bool is_consensus_key(const protocol::PublicKey& key) const;
+  // Requires is_promising(). Returns false if `payer` has no credit.
+  bool promise_order(promises::RequesterId requester, const promises::PayerId& payer, const crypto::PlainOrder& order,
+                     Instant now);
+  void sign_promise();
+  void hand_over_promised_orders();
+  protocol::LeaderSchedule make_schedule() const;
+  void push_next_schedules();
+  void push_schedule(Session& session);
+  PromiseForwarder::Handlers make_forwarder_handlers();
+  void forward_orders();
 
   Handled handle(Session& session, protocol::LoginRequest& request);
   void authorize_logins(Session& session, std::vector<protocol::Login> logins);
@@ -113,6 +144,8 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   protocol::Height epoch_start_height_;
   execution::KeyRing keys_;
   std::map<protocol::Epoch, crypto::EnvelopeOpener> openers_;
+  // The newest with an opener, so no order is published under an older key than its trader chose.
+  execution::EpochKeyPtr batch_key_;
   ChainStatus status_;
   Instant status_time_;
   std::optional<protocol::ResultCertificate> certificate_;
@@ -125,6 +158,20 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   WaitQueue wait_queue_;
   Batcher batcher_;
   bool is_batch_timer_set_ = false;
+
+  std::optional<promises::PromiseSigner> signer_;
+  promises::PromiseCredits credits_;
+  bool is_direct_path_open_ = false;
+  bool is_signing_posted_ = false;
+  bool is_handover_timer_set_ = false;
+  boost::unordered_flat_set<SessionId> requesters_;  // Under the current reservation.
+  size_t requester_count_ = 0;                       // Under the previous one.
+  std::optional<LeaderView> leader_view_;
+  std::set<SessionId> schedule_subscribers_;
+  std::optional<SessionId> next_schedule_recipient_;
+  PromiseForwarder forwarder_{environment_.loop, environment_.clock, make_forwarder_handlers()};
+  Instant forward_deadline_ = Instant::max();
+
   std::shared_ptr<std::atomic<size_t>> pending_read_count_ = std::make_shared<std::atomic<size_t>>(0);
   Statistics statistics_;
   Bytes frame_;

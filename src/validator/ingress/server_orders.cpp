@@ -8,8 +8,6 @@ using protocol::AdmissionRefusal;
 
 // An order needs a few blocks to execute, so the previous key is refused this long before it stops working.
 constexpr uint64_t previous_key_margin_blocks = 4;
-// Each recipient costs a system call, so the loop serves orders and promises after this many.
-constexpr size_t max_task_recipient_count = 8;
 
 // Encodes ValidatorMessage(ProvenUpdates) without copying the updates. `indexes` are into updates.get_updates().
 void encode_proven_updates(Bytes& frame, const protocol::ResultCertificate& certificate,
@@ -28,35 +26,40 @@ void encode_proven_updates(Bytes& frame, const protocol::ResultCertificate& cert
 
 }  // namespace
 
-Server::Handled Server::handle(Session& session, protocol::Submit& submit) {
-  if (submit.envelopes.size() > protocol::max_submit_envelope_count) {
+Server::Handled Server::charge_orders(Session& session, size_t order_count, Instant now) {
+  if (order_count > protocol::max_submit_envelope_count) {
     return make_disconnect(DisconnectReason::limit_exceeded,
-                           fmt::format("{} envelopes in one message, at most {} allowed", submit.envelopes.size(),
+                           fmt::format("{} envelopes in one message, at most {} allowed", order_count,
                                        protocol::max_submit_envelope_count));
   }
+  session.work.take(work_quota, now, static_cast<int64_t>(order_count));
+  return {};
+}
+
+Server::Handled Server::handle(Session& session, const protocol::Submit& submit) {
   const Instant now = get_now();
-  session.work.take(work_quota, now, static_cast<int64_t>(submit.envelopes.size()));
+  TUVALO_TRY(charge_orders(session, submit.envelopes.size(), now));
   protocol::Refusals refusals;
   Handled handled;
-  for (crypto::Envelope& envelope : submit.envelopes) {
-    const auto opened = mask_and_open(session, envelope, now);
-    if (!opened) {
-      // The trader sends this order again elsewhere, so no later order of the connection may pass it.
-      handled = tl::unexpected(opened.error());
+  for (const crypto::Envelope& envelope : submit.envelopes) {
+    const auto order = open_envelope(session, envelope, now);
+    if (!order) {
+      handled = tl::unexpected(order.error());
       break;
     }
-    if (const auto refusal = admit(session, envelope, *opened, now)) {
+    if (const auto refusal = admit(session, *order, submit.needs_promises, now)) {
       ++statistics_.refusal_counts.at(static_cast<size_t>(*refusal));
-      refusals.orders.push_back({crypto::get_commitment(envelope), *refusal});
+      refusals.orders.push_back({order->fingerprint.commitment, *refusal});
     }
   }
   if (!refusals.orders.empty()) send(session, std::move(refusals));
+  if (submit.needs_promises) forward_orders();
   seal_batch_when_due();
   return handled;
 }
 
-Result<crypto::SignedAction, protocol::Disconnect> Server::mask_and_open(Session& session, crypto::Envelope& envelope,
-                                                                         Instant now) {
+Result<crypto::PlainOrder, protocol::Disconnect> Server::open_envelope(Session& session,
+                                                                       const crypto::Envelope& envelope, Instant now) {
   const protocol::Epoch key_epoch(crypto::get_key_epoch(envelope));
   const auto found = openers_.find(key_epoch);
   const bool is_previous_key_usable =
@@ -67,33 +70,41 @@ Result<crypto::SignedAction, protocol::Disconnect> Server::mask_and_open(Session
   }
   crypto::EnvelopeOpener& opener = found->second;
   const uint64_t key_exchange_count = opener.get_key_exchange_count();
-  opener.mask(envelope);
   auto opened = opener.open(envelope);
   if (opener.get_key_exchange_count() != key_exchange_count) session.work.take(work_quota, now, key_exchange_work);
   if (!opened) return make_disconnect(DisconnectReason::invalid_envelope, std::string(get_name(opened.error())));
   return *opened;
 }
 
-std::optional<AdmissionRefusal> Server::admit(Session& session, const crypto::Envelope& envelope,
-                                              const crypto::SignedAction& opened, Instant now) {
-  const std::optional<protocol::Action> action = protocol::decode_action(opened.action);
+const std::pair<const protocol::AccountId, ActiveLogin>* Server::find_login(const Session& session,
+                                                                            const protocol::Action& action,
+                                                                            const protocol::PublicKey& signer) {
+  const auto* account_action = std::get_if<protocol::AccountAction>(&action.body);
+  const auto login =
+      session.logins.find(account_action != nullptr ? account_action->account : crypto::derive_account_id(signer));
+  return login != session.logins.end() && login->second.key == signer ? &*login : nullptr;
+}
+
+std::optional<AdmissionRefusal> Server::admit(Session& session, const crypto::PlainOrder& order, bool needs_promise,
+                                              Instant now) {
+  if (!takes_orders()) return AdmissionRefusal::stalled;
+  const std::optional<protocol::Action> action = protocol::decode_action(order.signed_action.action);
   if (!action) return AdmissionRefusal::malformed_action;
-  const auto* account_action = std::get_if<protocol::AccountAction>(&action->body);
-  const auto login = session.logins.find(account_action != nullptr ? account_action->account
-                                                                   : crypto::derive_account_id(opened.signer));
-  if (login == session.logins.end() || login->second.key != opened.signer) return AdmissionRefusal::not_logged_in;
+  const auto* login = find_login(session, *action, order.signed_action.signer);
+  if (login == nullptr) return AdmissionRefusal::not_logged_in;
   if (const auto refusal = admission_.admit(*action, session.usage, login->second.account->orders, now)) return refusal;
   if (wait_queue_.get_order_count() == 0 && is_window_open()) {
-    add_to_batch(envelope, session.id);
+    add_to_batch(order, session.id, needs_promise);
   } else {
-    wait_queue_.push({envelope, session.id, action->expiry, is_risk_reducing(*action), now});
+    wait_queue_.push({order, session.id, action->expiry, is_risk_reducing(*action), now, needs_promise});
   }
   return std::nullopt;
 }
 
-void Server::add_to_batch(const crypto::Envelope& envelope, SessionId session) {
+void Server::add_to_batch(const crypto::PlainOrder& order, SessionId session, bool needs_promise) {
   ++statistics_.admitted_count;
-  batcher_.add(envelope, session);
+  batcher_.add(order, session);
+  if (needs_promise) forwarder_.add_order(order, session, batcher_.get_open_token());
   if (batcher_.is_full()) seal_batch();
 }
 
@@ -111,19 +122,20 @@ void Server::release_waiting_orders() {
       admission_.refund(&session->usage);
       const AdmissionRefusal reason = admission_.get_capacity_refusal();
       ++statistics_.refusal_counts.at(static_cast<size_t>(reason));
-      refusals[order.session].orders.push_back({crypto::get_commitment(order.envelope), reason});
+      refusals[order.session].orders.push_back({order.order.fingerprint.commitment, reason});
     } else if (is_window_open()) {
-      add_to_batch(order.envelope, order.session);
+      add_to_batch(order.order, order.session, order.needs_promise);
     } else {
       break;
     }
   }
   for (auto& [id, message] : refusals) send(*sessions_.find(id), std::move(message));
+  forward_orders();
   seal_batch_when_due();
 }
 
 void Server::seal_batch() {
-  OutgoingBatch batch = batcher_.seal(get_now());
+  OutgoingBatch batch = batcher_.seal(get_now(), *batch_key_);
   const protocol::BodyDigest digest = batch.body.compute_digest();
   ++statistics_.batch_count;
   environment_.backend.submit_batch(batch.token, std::move(batch.body), digest);
@@ -142,25 +154,6 @@ void Server::on_batch_timer() {
   seal_batch_when_due();
 }
 
-void Server::on_promise(BatchToken token, const protocol::BatchHeader& header, const protocol::SignedPromise& promise) {
-  const SealedBatch* batch = batcher_.find(token);
-  if (batch == nullptr) return;
-  const crypto::MerkleTree& tree = batch->get_tree();
-  statistics_.preconfirmed_count += tree.get_leaf_count();
-
-  protocol::ValidatorMessage message = protocol::Preconfirmation{promise, header};
-  auto& preconfirmation = std::get<protocol::Preconfirmation>(message);
-  for (const auto& [id, indexes] : batch->group_by_session()) {
-    Session* session = sessions_.find(id);
-    if (session == nullptr) continue;
-    preconfirmation.indexes.assign(indexes.begin(), indexes.end());
-    preconfirmation.order_ids.clear();
-    for (const uint32_t index : indexes) preconfirmation.order_ids.push_back(tree.get_leaves()[index]);
-    preconfirmation.proof = tree.get_multi_proof(indexes);
-    send(*session, message);
-  }
-}
-
 void Server::on_verdict(BatchToken token, const protocol::Verdict& verdict) {
   SealedBatch* batch = batcher_.find(token);
   if (batch == nullptr) return;
@@ -168,14 +161,15 @@ void Server::on_verdict(BatchToken token, const protocol::Verdict& verdict) {
   for (const uint16_t index : verdict.invalid_indexes) {
     const std::optional<SessionId> sender = batch->find_sender(index);
     if (Session* session = sender ? sessions_.find(*sender) : nullptr) {
-      disconnect(*session, {DisconnectReason::invalid_proof_or_signature,
-                            "order " + to_hex(batch->get_tree().get_leaves()[index])});
+      disconnect(*session,
+                 {DisconnectReason::invalid_proof_or_signature, "order " + to_hex(batch->get_order_id(index))});
     }
   }
   batcher_.erase_finished();
 }
 
 void Server::on_finalized(BatchToken token) {
+  forwarder_.forget_orders(token);
   SealedBatch* batch = batcher_.find(token);
   if (batch == nullptr || std::exchange(batch->is_final, true)) return;
   for (const auto& [id, indexes] : batch->group_by_session()) {
@@ -185,6 +179,7 @@ void Server::on_finalized(BatchToken token) {
 }
 
 void Server::on_abandoned(BatchToken token) {
+  forwarder_.forget_orders(token);
   const SealedBatch* batch = batcher_.find(token);
   if (batch == nullptr) return;
   for (const SessionOrders& orders : batch->group_by_session()) {

@@ -19,12 +19,16 @@ constexpr size_t login_grain = 16;
 bool is_account_key(const Login& login) { return crypto::derive_account_id(login.key) == login.account; }
 
 bool verify_logins(const protocol::ChainId& chain_id, const net::ChannelBinding& binding,
-                   const std::vector<Login>& logins, WorkerPool& pool) {
+                   const protocol::LoginRequest& request, WorkerPool& pool) {
+  const protocol::Hash connection_digest = compute_signing_hash(chain_id, protocol::ConnectionStatement{binding});
+  if (!crypto::verify_signature(request.connection_key, connection_digest, request.connection_signature)) return false;
+  const std::vector<Login>& logins = request.logins;
   std::atomic<bool> are_valid = true;
   pool.run_parallel(logins.size(), login_grain, [&](size_t begin, size_t end) {
     std::vector<crypto::SignedDigest> inputs;
     for (const Login& login : std::span(logins).subspan(begin, end - begin)) {
-      const protocol::Hash digest = compute_signing_hash(chain_id, protocol::LoginStatement{binding, login.account});
+      const protocol::Hash digest =
+          compute_signing_hash(chain_id, protocol::LoginStatement{request.connection_key, login.account});
       inputs.push_back({login.key, digest, login.signature});
     }
     if (!std::ranges::all_of(crypto::verify_signatures(inputs), std::identity())) are_valid = false;
@@ -93,12 +97,18 @@ Server::Handled Server::handle(Session& session, protocol::LoginRequest& request
   WorkerPool& pool = is_small ? get_inline_pool() : environment_.login_pool;
   pool.post(
       [&pool, on_verified, chain_id = chain_id_, binding = session.connection->get_channel_binding(),
-       logins = std::move(request.logins)] { on_verified(verify_logins(chain_id, binding, logins, pool), logins); });
+       request = std::move(request)] { on_verified(verify_logins(chain_id, binding, request, pool), request.logins); });
   return {};
 }
 
 void Server::authorize_logins(Session& session, std::vector<Login> logins) {
   using Expiries = std::vector<std::optional<uint64_t>>;
+  if (!session.is_subscribed && logins.size() == 1 && is_consensus_key(logins[0].key)) {
+    sessions_.log_in_validator(session, logins[0].key);
+    resume(session);
+    return send(session, protocol::LoginReply{});
+  }
+  if (session.is_subscribed) forwarder_.activate();
   if (std::ranges::all_of(logins, is_account_key)) {
     return complete_logins(session, logins, Expiries(logins.size(), UINT64_MAX));
   }

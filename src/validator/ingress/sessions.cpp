@@ -9,6 +9,7 @@ Session& Sessions::add(net::ConnectionPtr connection, Instant now) {
 
 void Sessions::remove(Session& session) {
   for (const auto& [account, login] : session.logins) detach(session, account, login);
+  if (session.validator_key) --validator_session_count_;
   session.connection->close();
   sessions_.erase(SessionId{session.id});
 }
@@ -36,6 +37,10 @@ void Sessions::log_in(Session& session, const protocol::AccountId& account, cons
   expiries_.erase({login.expiry_time_ms, {session.id, account}});
   if (expiry_time_ms != UINT64_MAX) expiries_.insert({expiry_time_ms, {session.id, account}});
   login = {key, expiry_time_ms, &entry};
+}
+
+void Sessions::log_in_validator(Session& session, const protocol::PublicKey& consensus_key) {
+  if (!std::exchange(session.validator_key, consensus_key)) ++validator_session_count_;
 }
 
 void Sessions::log_out(Session& session, const protocol::AccountId& account) {

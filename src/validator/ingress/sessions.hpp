@@ -32,8 +32,9 @@ struct Session {
 
   bool has_hello = false;
   bool is_subscribed = false;
-  protocol::Epoch known_epoch;      // The trader holds the proofs up to it.
-  protocol::Epoch announced_epoch;  // The last one sent in a Status.
+  std::optional<protocol::PublicKey> validator_key;  // Set if another ingress has logged in with its consensus key.
+  protocol::Epoch known_epoch;                       // The trader holds the proofs up to it.
+  protocol::Epoch announced_epoch;                   // The last one sent in a Status.
 
   boost::unordered_flat_map<protocol::AccountId, ActiveLogin, FixedBytesHash> logins;
   ConnectionUsage usage;
@@ -62,7 +63,9 @@ class Sessions {
   // The logins whose key expires before `time_ms`.
   std::vector<LoginId> find_expired_logins(uint64_t time_ms) const;
 
-  size_t get_session_count() const { return sessions_.size(); }
+  void log_in_validator(Session& session, const protocol::PublicKey& consensus_key);
+
+  size_t get_trader_session_count() const { return sessions_.size() - validator_session_count_; }
   size_t get_login_count() const { return login_count_; }
 
  private:
@@ -74,6 +77,7 @@ class Sessions {
   std::set<std::pair<uint64_t, LoginId>> expiries_;  // Of trade-only keys.
   SessionId last_id_ = 0;
   size_t login_count_ = 0;
+  size_t validator_session_count_ = 0;
 };
 
 }  // namespace tuvalo::ingress

@@ -61,7 +61,35 @@ class VirtualLoop final : public net::Loop, public net::Network, public Clock {
   }
 
   void connect(net::ConnectOptions options, net::ConnectHandler on_connect) override {
-    post_after(4 * one_way_delay, [this, options, on_connect] {
+    open_connection(options, on_connect, true);
+  }
+
+  // The loop as validators use it. The connections that they open are neither counted nor filtered.
+  class ValidatorLoop final : public net::Loop, public net::Network {
+   public:
+    explicit ValidatorLoop(VirtualLoop& loop) : loop_(loop) {}
+
+    net::Network& get_network() override { return *this; }
+    void post(Task task) override { loop_.post(std::move(task)); }
+    void post_after(Duration delay, Task task) override { loop_.post_after(delay, std::move(task)); }
+    Result<std::unique_ptr<net::Listener>> listen(net::ListenOptions options, net::AcceptHandler on_accept) override {
+      return loop_.listen(std::move(options), std::move(on_accept));
+    }
+    void adopt(net::ConnectionPtr connection, net::AcceptHandler on_adopted) override {
+      loop_.adopt(connection, on_adopted);
+    }
+    void connect(net::ConnectOptions options, net::ConnectHandler on_connect) override {
+      loop_.open_connection(options, on_connect, false);
+    }
+
+   private:
+    VirtualLoop& loop_;
+  };
+  ValidatorLoop validator_loop{*this};
+
+ private:
+  void open_connection(const net::ConnectOptions& options, const net::ConnectHandler& on_connect, bool is_trader) {
+    post_after(4 * one_way_delay, [this, options, on_connect, is_trader] {
       const uint16_t port = options.address.port;
       if (silent_ports.contains(port)) return post_after(options.timeout, [=] { on_connect(make_error("timeout")); });
       const auto found = servers_.find(port);
@@ -71,6 +99,7 @@ class VirtualLoop final : public net::Loop, public net::Network, public Clock {
       const net::ChannelBinding binding = crypto::hash_encoded("test/binding", ++connection_count_);
       const auto client = std::make_shared<Endpoint>(*this, options.address, binding, false);
       const auto server = std::make_shared<Endpoint>(*this, options.address, binding, true);
+      client->is_trader = server->is_trader = is_trader;
       client->peer = server;
       server->peer = client;
       found->second->on_accept(server);
@@ -78,7 +107,6 @@ class VirtualLoop final : public net::Loop, public net::Network, public Clock {
     });
   }
 
- private:
   struct Server final : net::Listener {
     Server(VirtualLoop& owner, net::ListenOptions listen_options, net::AcceptHandler handler)
         : loop(owner), options(std::move(listen_options)), on_accept(std::move(handler)) {
@@ -104,9 +132,10 @@ class VirtualLoop final : public net::Loop, public net::Network, public Clock {
     void send(net::SharedFrame frame) override { send(ByteView(*frame)); }
     void send(ByteView frame) override {
       Bytes bytes(frame.begin(), frame.end());
-      if (is_closed || (is_server && loop.filter_server_frame && !loop.filter_server_frame(address.port, bytes)))
+      if (is_closed ||
+          (is_server && is_trader && loop.filter_server_frame && !loop.filter_server_frame(address.port, bytes)))
         return;
-      ++loop.frame_count;
+      if (is_trader) ++loop.frame_count;
       transmit(std::move(bytes));
     }
     size_t get_queued_bytes() const override { return 0; }
@@ -150,6 +179,7 @@ class VirtualLoop final : public net::Loop, public net::Network, public Clock {
     net::Address address;
     net::ChannelBinding binding;
     bool is_server;
+    bool is_trader = true;
     Instant arrival_time;  // Of the last frame sent, which no later one may overtake.
     bool is_reading = false;
     bool is_closed = false;

@@ -11,11 +11,12 @@
 namespace tuvalo::ingress {
 
 struct WaitingOrder {
-  crypto::Envelope envelope;
+  crypto::PlainOrder order;
   SessionId session = 0;
   protocol::Expiry expiry;
   bool is_priority = false;
   Instant arrival_time;
+  bool needs_promise = false;
 };
 
 class WaitQueue {

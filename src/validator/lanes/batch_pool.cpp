@@ -108,8 +108,7 @@ void BatchPool::refund(Entry& entry) {
   usage.byte_count -= entry.batch->body.get_byte_count();
 }
 
-std::vector<Hash> BatchPool::evict(protocol::Height height, size_t max_byte_count,
-                                   const std::function<bool(const protocol::LaneTip&)>& is_kept) {
+std::vector<Hash> BatchPool::evict(protocol::Height height, size_t max_byte_count) {
   std::vector<Hash> digests;
   for (; !use_order_.empty(); use_order_.pop_front()) {
     const auto& [used_height, digest] = use_order_.front();
@@ -117,11 +116,6 @@ std::vector<Hash> BatchPool::evict(protocol::Height height, size_t max_byte_coun
     if (used_height >= height && !is_over_limit) break;
     const auto found = entries_.find(digest);
     if (found == entries_.end() || found->second.last_used_height != used_height) continue;
-    if (is_kept(found->second.batch->get_tip())) {
-      found->second.last_used_height = std::max(height, finalized_height_);
-      use_order_.emplace_back(found->second.last_used_height, digest);
-      continue;
-    }
     refund(found->second);
     byte_count_ -= found->second.batch->body.get_byte_count();
     const protocol::BatchHeader& header = found->second.batch->header;

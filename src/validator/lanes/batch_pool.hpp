@@ -1,10 +1,9 @@
 // The batches that a validator holds in memory, by digest: a cache of its log. A lane's unsolicited batches are bounded
-// until a block or a promise uses them, so one validator cannot fill another's memory.
+// until a block uses them, so one validator cannot fill another's memory.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
-#include <functional>
 #include <set>
 
 #include "protocol/batch.hpp"
@@ -15,7 +14,7 @@ enum class Origin : uint8_t {
   own,        // signed by this validator
   owner,      // from the lane's validator over an authenticated connection
   verified,   // from anyone, with a signature that has been checked
-  announced,  // fetched because its lane's validator asked for a promise
+  announced,  // fetched because its lane's validator announced it
   requested,  // fetched for a block
 };
 
@@ -54,9 +53,7 @@ class BatchPool {
 
   void set_finalized_height(protocol::Height height) { finalized_height_ = height; }
   // Evicts the batches last used before `height`, and older ones first down to `max_byte_count`. Returns their digests.
-  // A batch that passes `is_kept` starts a new retention period instead.
-  std::vector<protocol::Hash> evict(protocol::Height height, size_t max_byte_count,
-                                    const std::function<bool(const protocol::LaneTip&)>& is_kept);
+  std::vector<protocol::Hash> evict(protocol::Height height, size_t max_byte_count);
 
   size_t get_byte_count() const { return byte_count_; }
   uint64_t get_inserted_byte_count(protocol::ValidatorIndex lane) const;

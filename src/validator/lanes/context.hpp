@@ -20,7 +20,6 @@ struct LaneOptions {
 // What consensus currently expects.
 struct LeaderView {
   std::vector<ValidatorIndex> upcoming_leaders;  // the next two that are live and yet to propose
-  std::optional<protocol::Round> promise_round;  // the round for which this validator may make promises
   std::vector<ValidatorIndex> suspected;         // ascending
   std::vector<ValidatorIndex> silent;            // ascending
   bool operator==(const LeaderView&) const = default;

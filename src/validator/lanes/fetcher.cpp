@@ -11,7 +11,7 @@ constexpr Duration max_retry_interval = 300ms;
 constexpr int suspected_holder_attempt_period = 3;
 // An expired request counts as progress, so whoever still needs the batch asks again.
 constexpr Duration request_lifetime = 2s;
-// A lane's validator can ask for promises on any number of batches that do not exist.
+// A lane's validator can announce any number of batches that do not exist.
 constexpr size_t max_announced_request_count = 16;
 
 constexpr size_t max_reply_bytes = protocol::max_peer_frame_bytes / 4;
@@ -39,7 +39,7 @@ Chain Fetcher::require_chain(const LaneTip& from, const LaneTip& to, ValidatorIn
     Request& request = found->second;
     const bool replaces_holder = context_.is_silent(request.holder) && !context_.is_silent(holder);
     if (origin == Origin::requested && (std::exchange(request.origin, origin) != origin || replaces_holder)) {
-      // The backoff of a fetch for a promise, or for a dead leader's block, can exceed the round timeout, so it
+      // The backoff of a fetch for an announced tip, or for a dead leader's block, can exceed the round timeout, so it
       // restarts with this block's proposer.
       request.message = {chain.missing, from.sequence};
       request.holder = holder;

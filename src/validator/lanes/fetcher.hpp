@@ -14,7 +14,7 @@ class Fetcher {
 
   // Returns the chain between two tips. If it is incomplete, reads the rest from the log, asks `holder` for it after
   // the fetch delay, then the other validators in turn. `origin` is `requested` for a block's batches and `announced`
-  // for a promise's.
+  // for an announced tip's.
   Chain require_chain(const LaneTip& from, const LaneTip& to, ValidatorIndex holder, Origin origin);
   bool is_required_by_block(const protocol::Hash& digest) const;
 

@@ -5,13 +5,14 @@
 namespace tuvalo::lanes {
 namespace {
 
-constexpr Duration request_retry_interval = 200ms;
+constexpr Duration announcement_retry_interval = 200ms;
 constexpr Duration min_pause_duration = 10ms;
 
 }  // namespace
 
-void LaneWriter::submit(BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) {
-  submissions_.push_back({token, std::move(body), digest});
+void LaneWriter::submit(BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest,
+                        bool is_relayed) {
+  submissions_.push_back({token, std::move(body), digest, is_relayed});
   append_submissions();
 }
 
@@ -36,13 +37,15 @@ void LaneWriter::append_submissions() {
         protocol::Batch{protocol::Hashed(header), signature, std::move(submission.body)});
     outstanding_byte_count_ += byte_count;
 
-    disseminate(outstanding_.emplace_back(Outstanding{submission.token, batch, context_.now}));
+    disseminate(outstanding_.emplace_back(Outstanding{submission.token, batch, context_.now}), submission.is_relayed);
     context_.store_batch(batch, Origin::own);
   }
 }
 
-void LaneWriter::disseminate(Outstanding& entry) {
-  const std::optional<ValidatorIndex> relay = relay_planner_.choose_relay(entry.batch->body.get_byte_count());
+void LaneWriter::disseminate(Outstanding& entry, bool is_relayed) {
+  const size_t byte_count = entry.batch->body.get_byte_count();
+  const std::optional<ValidatorIndex> relay =
+      is_relayed ? relay_planner_.assign_relay(byte_count) : relay_planner_.choose_relay(byte_count);
   std::vector<ValidatorIndex> recipients =
       relay ? context_.view.upcoming_leaders : context_.list_peers(context_.own_index);
   if (relay) {
@@ -53,7 +56,7 @@ void LaneWriter::disseminate(Outstanding& entry) {
   context_.commands.emplace_back(SendMessage{std::move(recipients), BatchMessage{entry.batch}, true});
 }
 
-// A new leader cannot promise a batch before it has all predecessors, so it gets those that a relay may still hold.
+// A new leader cannot propose a batch before it has all predecessors, so it gets those that a relay may still hold.
 void LaneWriter::send_relayed_batches(ValidatorIndex leader) {
   for (Outstanding& entry : outstanding_) {
     if (!entry.direct_recipients || std::ranges::count(*entry.direct_recipients, leader) > 0 ||
@@ -65,27 +68,20 @@ void LaneWriter::send_relayed_batches(ValidatorIndex leader) {
   }
 }
 
-std::optional<PromiseRequest> LaneWriter::request_promises() {
+void LaneWriter::announce_tip() {
   const auto& leaders = context_.view.upcoming_leaders;
   std::erase_if(leaders_, [&](const auto& entry) { return std::ranges::count(leaders, entry.first) == 0; });
-  if (outstanding_.empty()) return std::nullopt;
+  if (outstanding_.empty()) return;
 
-  std::optional<PromiseRequest> own_request;
   const LaneTip tip = get_tip();
   for (const ValidatorIndex leader : leaders) {
+    if (leader == context_.own_index) continue;
     LeaderState& state = leaders_[leader];
-    if (state.requested_tip == tip && state.request_time + request_retry_interval > context_.now) continue;
-    const auto first_unpromised = std::ranges::find(outstanding_, false, &Outstanding::is_promised);
-    const PromiseRequest request{tip, tip.sequence - (outstanding_.end() - first_unpromised)};
-    if (leader == context_.own_index) {
-      own_request = request;
-    } else {
-      send_relayed_batches(leader);
-      context_.send(leader, request);
-    }
+    if (state.announced_tip == tip && state.announcement_time + announcement_retry_interval > context_.now) continue;
+    send_relayed_batches(leader);
+    context_.send(leader, TipAnnouncement{tip});
     state = {tip, context_.now};
   }
-  return own_request;
 }
 
 std::optional<size_t> LaneWriter::find_outstanding(const LaneTip& tip) const {
@@ -100,28 +96,13 @@ std::optional<BatchToken> LaneWriter::find_token(const LaneTip& tip) const {
   return index ? std::optional(outstanding_[*index].token) : std::nullopt;
 }
 
-bool LaneWriter::is_useful(const protocol::Promise& promise) const {
-  return std::ranges::any_of(promise.batches, [this](const LaneTip& tip) {
-    const auto index = find_outstanding(tip);
-    return index && !outstanding_[*index].is_promised;
-  });
-}
-
-void LaneWriter::on_promise(const std::shared_ptr<const protocol::SignedPromise>& promise) {
-  for (const LaneTip& tip : promise->promise.batches) {
-    const auto index = find_outstanding(tip);
-    if (!index || std::exchange(outstanding_[*index].is_promised, true)) continue;
-    const Outstanding& entry = outstanding_[*index];
-    context_.commands.emplace_back(DeliverPromise{entry.token, entry.batch->header, promise});
-  }
-}
-
-void LaneWriter::acknowledge_batches(const std::vector<LaneTip>& tips) {
-  for (const LaneTip& tip : tips) {
-    const auto index = find_outstanding(tip);
-    if (!index || std::exchange(outstanding_[*index].is_acknowledged, true)) continue;
-    add_round_trip(context_.now - outstanding_[*index].send_time);
-    context_.commands.emplace_back(AcknowledgeToken{outstanding_[*index].token});
+void LaneWriter::on_acknowledgement(const LaneTip& tip) {
+  const std::optional<size_t> last_index = find_outstanding(tip);
+  for (size_t index = 0; last_index && index <= *last_index; ++index) {
+    Outstanding& entry = outstanding_[index];
+    if (std::exchange(entry.is_acknowledged, true)) continue;
+    add_round_trip(context_.now - entry.send_time);
+    context_.commands.emplace_back(AcknowledgeToken{entry.token});
   }
 }
 
@@ -141,10 +122,14 @@ void LaneWriter::on_tips_finalized() {
     }
   }
   if (!outstanding_.empty() && (outstanding_.front().batch->get_previous_tip() != finalized ||
-                                !outstanding_.front().batch->is_includable_in(context_.committee->get_epoch()))) {
+                                !outstanding_.front().batch->is_includable_in(*context_.committee))) {
     rebuild();
   }
   append_submissions();
+}
+
+void LaneWriter::restore_evicted_batches() {
+  for (const Outstanding& entry : outstanding_) context_.store_batch(entry.batch, Origin::own);
 }
 
 void LaneWriter::rebuild() {
@@ -162,9 +147,10 @@ bool LaneWriter::is_paused() const {
          outstanding_.back().send_time + min_pause_duration < context_.now;
 }
 
-size_t LaneWriter::get_free_order_count() const {
-  if (!submissions_.empty() || outstanding_.size() == protocol::max_lane_batch_count) return 0;
-  return (protocol::max_lane_bytes - outstanding_byte_count_) / crypto::envelope_size;
+LaneRoom LaneWriter::get_room() const {
+  if (!submissions_.empty()) return {};
+  return {protocol::max_lane_batch_count - outstanding_.size(),
+          (protocol::max_lane_bytes - outstanding_byte_count_) / sizeof(crypto::SealedEntry)};
 }
 
 }  // namespace tuvalo::lanes

@@ -18,19 +18,21 @@ Lanes::Lanes(const LaneOptions& options, ValidatorIndex own_index, const crypto:
   context_.pool.set_finalized_height(finalized_height_);
 }
 
-void Lanes::submit_batch(Instant now, BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) {
+void Lanes::submit_batch(Instant now, BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest,
+                         bool is_relayed) {
   context_.now = now;
-  writer_.submit(token, std::move(body), digest);
+  writer_.submit(token, std::move(body), digest, is_relayed);
+  if (flushed_sequence_) on_proposal_due();
 }
 
 void Lanes::on_message(Instant now, ValidatorIndex sender, Message message) {
   context_.now = now;
   std::visit(Overloaded{
                  [&](const BatchMessage& batch) { on_batch(sender, batch); },
-                 [&](const PromiseRequest& request) {
-                   if (request.tip.lane == sender) keeper_.on_request(request);
+                 [&](const TipAnnouncement& announcement) {
+                   if (announcement.tip.lane == sender) selector_.on_announcement(announcement);
                  },
-                 [&](protocol::SignedPromise& promise) { on_promise(sender, std::move(promise)); },
+                 [&](const TipAcknowledgement& acknowledgement) { writer_.on_acknowledgement(acknowledgement.tip); },
                  [&](const BatchRequest& request) { fetcher_.on_request(sender, request); },
                  [&](const BatchReply& reply) { fetcher_.on_reply(sender, reply); },
              },
@@ -62,6 +64,7 @@ void Lanes::on_batch(ValidatorIndex sender, const BatchMessage& message) {
   if (is_required) context_.store_batch(batch, Origin::requested);
   const bool is_new = context_.store_batch(batch, is_from_owner ? Origin::owner : Origin::verified);
   fetcher_.on_batch_stored(digest);
+  if (is_from_owner) selector_.on_batch_pushed(batch->get_tip());
   if (is_new && is_from_owner && message.relay_exclusions) {
     std::vector<ValidatorIndex> peers = context_.list_peers(sender);
     std::erase_if(peers, [&](ValidatorIndex peer) { return std::ranges::count(*message.relay_exclusions, peer) > 0; });
@@ -70,26 +73,12 @@ void Lanes::on_batch(ValidatorIndex sender, const BatchMessage& message) {
   }
 }
 
-void Lanes::on_promise(ValidatorIndex sender, protocol::SignedPromise promise) {
-  const protocol::Committee& committee = *context_.committee;
-  const protocol::Promise& statement = promise.promise;
-  if (statement.epoch != committee.get_epoch() || committee.get_leader(statement.round) != sender) return;
-  writer_.acknowledge_batches(statement.batches);
-  if (!writer_.is_useful(statement)) return;
-  // Unchecked, a faulty leader's promise would displace the other leader's and get this validator blamed by traders.
-  if (!crypto::verify_signature(committee.find_validator(sender)->consensus_key,
-                                compute_signing_hash(committee.get_chain_id(), statement), promise.signature)) {
-    return;
-  }
-  writer_.on_promise(std::make_shared<const protocol::SignedPromise>(std::move(promise)));
-}
-
 void Lanes::on_tick(Instant now) {
   context_.now = now;
   fetcher_.on_tick();
   // Measured as quiet, a paused lane would send its whole backlog to every peer.
   if (!writer_.is_paused()) relay_planner_.on_tick();
-  keeper_.check_proposed_tips();
+  selector_.check_proposed_tips();
 }
 
 void Lanes::set_committee(protocol::CommitteePtr committee, ValidatorIndex own_index, const crypto::SigningKey& key) {
@@ -100,39 +89,44 @@ void Lanes::set_committee(protocol::CommitteePtr committee, ValidatorIndex own_i
   context_.committee = std::move(committee);
   context_.view = {};
   if (has_new_identity) writer_.rebuild();
-  keeper_.on_epoch_started();
+  selector_.retry_announcements();
   payload_checks_.clear();
 }
 
-void Lanes::set_leader_view(LeaderView view) {
-  if (view.promise_round != context_.view.promise_round) keeper_.retry_requests();
-  context_.view = std::move(view);
+void Lanes::set_leader_view(LeaderView view) { context_.view = std::move(view); }
+
+std::vector<BatchPtr> Lanes::find_batches(const LaneTips& from, const LaneTips& to) const {
+  std::vector<BatchPtr> batches;
+  for (const LaneTip& tip : to) {
+    std::ranges::move(context_.pool.find_chain(get_lane_tip(from, tip.lane), tip).batches, std::back_inserter(batches));
+  }
+  return batches;
 }
 
-void Lanes::on_block_finalized(const protocol::Block& block) {
-  if (block.height <= finalized_height_) return;
+std::vector<BatchPtr> Lanes::on_block_finalized(const protocol::Block& block) {
+  if (block.height <= finalized_height_) return {};
   finalized_height_ = block.height;
   context_.pool.set_finalized_height(block.height);
-  for (const LaneTip& tip : block.payload.lane_tips) {
-    context_.pool.retain(context_.pool.find_chain(get_lane_tip(context_.finalized_tips, tip.lane), tip).batches);
-  }
+  std::vector<BatchPtr> batches = find_batches(context_.finalized_tips, block.payload.lane_tips);
+  context_.pool.retain(batches);
   context_.finalized_tips = block.payload.lane_tips;
   writer_.on_tips_finalized();
-  keeper_.retry_requests();
+  selector_.retry_announcements();
   std::erase_if(payload_checks_, [&](const PayloadCheck& check) { return check.block->height <= block.height; });
+  return batches;
 }
 
 std::vector<protocol::Hash> Lanes::on_block_executed(protocol::Height height) {
   const protocol::Height first_kept(height.value - std::min(height.value, retained_block_count));
-  // Any other batch can be read from the log, but a proposal cannot wait for the disk and must keep its promises.
-  const auto is_kept = [this](const LaneTip& tip) { return keeper_.is_promised(tip); };
-  return context_.pool.evict(first_kept, context_.options.max_pool_bytes, is_kept);
+  return context_.pool.evict(first_kept, context_.options.max_pool_bytes);
 }
 
-LaneTips Lanes::build_tips(Instant now, protocol::Round round, const LaneTips& parent_tips,
-                           const AvailabilityTest& is_available) {
+LaneTips Lanes::build_tips(Instant now, const LaneTips& parent_tips, const AvailabilityTest& is_available,
+                           const BatchTest& is_timely) {
   context_.now = now;
-  return keeper_.build_tips(round, parent_tips, is_available);
+  writer_.restore_evicted_batches();
+  selector_.on_announcement({writer_.get_tip()});
+  return selector_.build_tips(parent_tips, is_available, is_timely);
 }
 
 Chain Lanes::require_batches(const LaneTips& parent_tips, const protocol::Block& block) {
@@ -161,8 +155,9 @@ void Lanes::check_payload(Instant now, protocol::BlockPtr block, protocol::Block
   }
   // The other voters are waiting for whatever this validator has deferred since the proposal was due.
   const uint64_t own_sequence = get_lane_tip(block->payload.lane_tips, context_.own_index).sequence;
-  if (own_sequence > flushed_sequence_ || has_deferred_relay_) context_.commands.emplace_back(FlushMessages{});
-  flushed_sequence_ = 0;
+  if (own_sequence > flushed_sequence_.value_or(0) || has_deferred_relay_)
+    context_.commands.emplace_back(FlushMessages{});
+  flushed_sequence_.reset();
   PayloadCheck check{std::move(block), std::move(parent)};
   if (try_finish(check)) return;
   if (payload_checks_.size() == max_payload_check_count) payload_checks_.pop_front();
@@ -176,10 +171,14 @@ bool Lanes::try_finish(const PayloadCheck& check) {
   const bool is_valid = std::ranges::all_of(chain.batches, [&](const BatchPtr& batch) {
     // A tip vouches for its predecessors through the hash chain.
     const bool is_tip = batch->get_tip() == get_lane_tip(block.payload.lane_tips, batch->header.lane);
-    return batch->is_includable_in(block.epoch) &&
+    return batch->is_includable_in(*context_.committee) &&
            (!is_tip || context_.pool.check_authenticity(batch->header.hash, *context_.committee));
   });
-  if (is_valid) context_.commands.emplace_back(AcceptPayload{check.block, chain.batches});
+  size_t order_count = 0;
+  for (const BatchPtr& batch : chain.batches) order_count += batch->body.get_order_count();
+  if (is_valid && block.payload.arrival_ranks.is_within(check.parent->payload.arrival_ranks, order_count)) {
+    context_.commands.emplace_back(AcceptPayload{check.block, chain.batches});
+  }
   return true;
 }
 
@@ -202,13 +201,13 @@ std::optional<std::vector<BatchPtr>> Lanes::collect_batches(Instant now, const L
 
 std::vector<Command> Lanes::take_commands(Instant now) {
   context_.now = now;
-  if (const auto own_request = writer_.request_promises()) keeper_.on_request(*own_request);
+  writer_.announce_tip();
   if (fetcher_.take_progress()) {
     std::erase_if(payload_checks_, [this](const PayloadCheck& check) { return try_finish(check); });
-    keeper_.retry_requests();
+    selector_.retry_announcements();
     context_.commands.emplace_back(RetryCollection{});
   }
-  if (const auto promise = keeper_.make_promise()) writer_.on_promise(promise);
+  selector_.acknowledge_tips();
   return std::exchange(context_.commands, {});
 }
 

@@ -1,9 +1,8 @@
-// Dissemination and pre-confirmation, as a state machine with no I/O or clock. After any number of events, call
-// take_commands(): requests that arrived together share one promise signature.
+// Dissemination of batches, as a state machine with no I/O or clock. After any number of events, call take_commands().
 #pragma once
 
 #include "lanes/lane_writer.hpp"
-#include "lanes/promise_keeper.hpp"
+#include "lanes/tip_selector.hpp"
 
 namespace tuvalo::lanes {
 
@@ -12,20 +11,25 @@ class Lanes {
   Lanes(const LaneOptions& options, ValidatorIndex own_index, const crypto::SigningKey& key,
         protocol::CommitteePtr committee, const protocol::Block& finalized_block);
 
-  void submit_batch(Instant now, BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest);
+  void submit_batch(Instant now, BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest,
+                    bool is_relayed = false);
   void on_message(Instant now, ValidatorIndex sender, Message message);
   void on_batches_loaded(Instant now, std::optional<ValidatorIndex> peer, BatchReply reply);
   void on_tick(Instant now);
 
   void set_committee(protocol::CommitteePtr committee, ValidatorIndex own_index, const crypto::SigningKey& key);
   void set_leader_view(LeaderView view);
-  void on_block_finalized(const protocol::Block& block);
+  // Returns the newly final batches that are in the pool.
+  std::vector<BatchPtr> on_block_finalized(const protocol::Block& block);
   // Returns the digests of the batches that are no longer kept.
   std::vector<protocol::Hash> on_block_executed(protocol::Height height);
 
-  LaneTips build_tips(Instant now, protocol::Round round, const LaneTips& parent_tips,
-                      const AvailabilityTest& is_available);
-  // Sends the deferred batches now, so that they reach the voters together with the proposal and not a hop after it.
+  LaneTips build_tips(Instant now, const LaneTips& parent_tips, const AvailabilityTest& is_available,
+                      const BatchTest& is_timely);
+  // The batches after `from` and up to `to`, as far as the pool links them to `to`.
+  std::vector<BatchPtr> find_batches(const LaneTips& from, const LaneTips& to) const;
+  const LaneTips& get_finalized_tips() const { return context_.finalized_tips; }
+  // Until the proposal comes, no batch is deferred, so each reaches the voters with it and not a hop after it.
   void on_proposal_due();
   // Leads to an AcceptPayload command once the block's batches are here, unless its tips are invalid.
   void check_payload(Instant now, protocol::BlockPtr block, protocol::BlockPtr parent);
@@ -38,7 +42,7 @@ class Lanes {
 
   std::vector<Command> take_commands(Instant now);
 
-  size_t get_free_order_count() const { return writer_.get_free_order_count(); }
+  LaneRoom get_room() const { return writer_.get_room(); }
   // The token of an outstanding batch of this validator's lane.
   std::optional<BatchToken> find_token(const LaneTip& tip) const { return writer_.find_token(tip); }
   size_t get_pool_byte_count() const { return context_.pool.get_byte_count(); }
@@ -53,7 +57,6 @@ class Lanes {
 
   bool is_replayed(const protocol::BatchHeader& header) const;
   void on_batch(ValidatorIndex sender, const BatchMessage& message);
-  void on_promise(ValidatorIndex sender, protocol::SignedPromise promise);
   // The union of the chains of all lanes that the block advances.
   Chain require_batches(const LaneTips& parent_tips, const protocol::Block& block);
   // Returns false while batches are missing.
@@ -63,11 +66,11 @@ class Lanes {
   Fetcher fetcher_{context_};
   RelayPlanner relay_planner_{context_};
   LaneWriter writer_{context_, relay_planner_};
-  PromiseKeeper keeper_{context_, fetcher_};
+  TipSelector selector_{context_, fetcher_};
   protocol::Height finalized_height_;
   std::deque<PayloadCheck> payload_checks_;
-  // Of this lane, at on_proposal_due().
-  uint64_t flushed_sequence_ = 0;
+  // Of this lane. It is set while a proposal is due.
+  std::optional<uint64_t> flushed_sequence_;
   bool has_deferred_relay_ = false;
 };
 

@@ -17,9 +17,8 @@ class LanesTest : public testing::Test {
  protected:
   struct Node {
     std::unique_ptr<Lanes> lanes;
-    std::vector<DeliverPromise> promises;
-    std::vector<BatchToken> acknowledged_tokens;
-    std::vector<BatchToken> released_tokens;
+    std::vector<uint64_t> acknowledged_tokens;
+    std::vector<uint64_t> released_tokens;
     std::vector<BlockPtr> accepted_blocks;
     std::map<protocol::Hash, BatchPtr> log;
     size_t stored_batch_count = 0;
@@ -33,14 +32,18 @@ class LanesTest : public testing::Test {
 
   void restart(ValidatorIndex index) {
     nodes[index] = {std::make_unique<Lanes>(options, index, validators.keys[index], validators.committee, *genesis)};
-    nodes[index].lanes->set_leader_view(
-        {{1, 2}, index == 1 || index == 2 ? std::optional(Round(index)) : std::nullopt});
+    nodes[index].lanes->set_leader_view({{1, 2}});
   }
 
-  void submit(ValidatorIndex lane, BatchToken token, size_t envelope_count = 1) {
-    protocol::BatchBody body{std::vector<crypto::Envelope>(envelope_count, {static_cast<uint8_t>(token)})};
+  static protocol::BatchBody make_body(uint64_t token, size_t order_count = 1) {
+    return {
+        crypto::seal_orders({}, 1, std::vector<crypto::PlainOrder>(order_count, {{{static_cast<uint8_t>(token)}}}))};
+  }
+
+  void submit(ValidatorIndex lane, uint64_t token, size_t order_count = 1) {
+    protocol::BatchBody body = make_body(token, order_count);
     const auto digest = body.compute_digest();
-    nodes[lane].lanes->submit_batch(now, token, std::move(body), digest);
+    nodes[lane].lanes->submit_batch(now, BatchToken(token), std::move(body), digest);
     run_until_idle();
   }
 
@@ -64,19 +67,19 @@ class LanesTest : public testing::Test {
         Node& node = nodes[index];
         for (const Command& command : node.lanes->take_commands(now)) {
           is_idle = false;
-          std::visit(Overloaded{[&](const SendMessage& send) { deliver(index, send); },
-                                [&](const StoreBatch& store) {
-                                  ++node.stored_batch_count;
-                                  node.log.emplace(store.batch->header.hash, store.batch);
-                                },
-                                [&](const FlushMessages&) { ++node.flush_count; },
-                                [&](const LoadBatches& load) { load_batches(node, load); },
-                                [&](const DeliverPromise& promise) { node.promises.push_back(promise); },
-                                [&](const AcknowledgeToken& ack) { node.acknowledged_tokens.push_back(ack.token); },
-                                [&](const ReleaseToken& release) { node.released_tokens.push_back(release.token); },
-                                [&](const AcceptPayload& accept) { node.accepted_blocks.push_back(accept.block); },
-                                [](const auto&) {}},
-                     command);
+          std::visit(
+              Overloaded{[&](const SendMessage& send) { deliver(index, send); },
+                         [&](const StoreBatch& store) {
+                           ++node.stored_batch_count;
+                           node.log.emplace(store.batch->header.hash, store.batch);
+                         },
+                         [&](const FlushMessages&) { ++node.flush_count; },
+                         [&](const LoadBatches& load) { load_batches(node, load); },
+                         [&](const AcknowledgeToken& ack) { node.acknowledged_tokens.push_back(ack.token.value); },
+                         [&](const ReleaseToken& release) { node.released_tokens.push_back(release.token.value); },
+                         [&](const AcceptPayload& accept) { node.accepted_blocks.push_back(accept.block); },
+                         [](const auto&) {}},
+              command);
         }
       }
     }
@@ -97,8 +100,11 @@ class LanesTest : public testing::Test {
   BlockPtr propose(ValidatorIndex leader, const BlockPtr& parent) {
     const auto is_available = [](const protocol::Hash&) { return false; };
     return make_block(leader, parent,
-                      nodes[leader].lanes->build_tips(now, Round(leader), parent->payload.lane_tips, is_available));
+                      nodes[leader].lanes->build_tips(now, parent->payload.lane_tips, is_available, is_timely));
   }
+
+  // Of a validator that has sent one batch and received none.
+  LaneTip get_only_tip(ValidatorIndex lane) const { return nodes[lane].log.begin()->second->get_tip(); }
 
   bool is_accepted_by(ValidatorIndex voter, const BlockPtr& block, const BlockPtr& parent) {
     nodes[voter].lanes->check_payload(now, block, parent);
@@ -130,18 +136,19 @@ class LanesTest : public testing::Test {
   LaneOptions options;
   std::vector<Node> nodes;
   Instant now{1s};
+  BatchTest is_timely = [](const protocol::Batch&) { return true; };
   std::function<bool(ValidatorIndex sender, ValidatorIndex recipient)> is_lost = [](auto, auto) { return false; };
 };
 
-TEST_F(LanesTest, PromisedBatchIsProposedAcceptedAndReleased) {
+TEST_F(LanesTest, BatchIsProposedAcceptedAndReleased) {
   submit(0, 7);
-  ASSERT_EQ(nodes[0].promises.size(), 1);
+  ASSERT_EQ(nodes[0].acknowledged_tokens.size(), 1);
   const BlockPtr block = propose(1, genesis);
-  EXPECT_EQ(block->payload.lane_tips, nodes[0].promises[0].promise->promise.batches);
+  EXPECT_EQ(block->payload.lane_tips, LaneTips{get_only_tip(0)});
   EXPECT_TRUE(is_accepted_by(5, block, genesis));
   EXPECT_EQ(nodes[5].lanes->get_fetch_count(), 0);
   finalize(block);
-  EXPECT_EQ(nodes[0].released_tokens, std::vector<BatchToken>{7});
+  EXPECT_EQ(nodes[0].released_tokens, std::vector<uint64_t>{7});
 }
 
 TEST_F(LanesTest, ProposalFlushesOnlyALaneThatGrewAfterItWasDue) {
@@ -155,31 +162,37 @@ TEST_F(LanesTest, ProposalFlushesOnlyALaneThatGrewAfterItWasDue) {
   EXPECT_EQ(nodes[5].flush_count, 2);
 }
 
-TEST_F(LanesTest, SecondLeaderPromisesWhenTheFirstIsDead) {
+TEST_F(LanesTest, SecondLeaderAcknowledgesWhenTheFirstIsDead) {
   is_lost = [](auto, auto recipient) { return recipient == 1; };
   submit(0, 1);
-  ASSERT_EQ(nodes[0].promises.size(), 1);
-  EXPECT_EQ(nodes[0].promises[0].promise->promise.round, Round(2));
+  EXPECT_EQ(nodes[0].acknowledged_tokens.size(), 1);
 }
 
-TEST_F(LanesTest, PromiseOutlastsAJumpInHeight) {
-  submit(0, 1);
-  ASSERT_EQ(nodes[0].promises.size(), 1);
+TEST_F(LanesTest, LeaderProposesItsOwnBatchesAfterAJumpInHeight) {
+  submit(1, 1);
   nodes[1].lanes->on_block_finalized({.height = protocol::Height(100)});
   nodes[1].lanes->on_block_executed(protocol::Height(100));
-  EXPECT_EQ(propose(1, genesis)->payload.lane_tips, nodes[0].promises[0].promise->promise.batches);
+  EXPECT_EQ(propose(1, genesis)->payload.lane_tips, LaneTips{get_only_tip(1)});
 }
 
-TEST_F(LanesTest, LeaderMakesNoPromiseAfterItsProposal) {
-  is_lost = [](auto, auto recipient) { return recipient == 2; };
-  propose(1, genesis);
+TEST_F(LanesTest, BlockReachesTheLastTimelyBatch) {
+  for (uint64_t token = 1; token <= 3; ++token) submit(0, token);
+  is_timely = [](const protocol::Batch& batch) { return batch.header.sequence == 2; };
+  EXPECT_EQ(propose(1, genesis)->payload.lane_tips.at(0).sequence, 2);
+}
+
+TEST_F(LanesTest, VoterRejectsMoreRanksThanOrders) {
   submit(0, 1);
-  EXPECT_TRUE(nodes[0].promises.empty());
+  protocol::Block block = *propose(1, genesis);
+  for (const bool is_expected : {true, false}) {
+    block.payload.arrival_ranks.carried.append(7);
+    EXPECT_EQ(is_accepted_by(5, std::make_shared<protocol::Hashed<protocol::Block>>(block), genesis), is_expected);
+  }
 }
 
 TEST_F(LanesTest, VoterFetchesWithheldBatchesFromTheProposer) {
   is_lost = [](auto sender, auto recipient) { return sender == 0 && recipient == 5; };
-  for (BatchToken token = 1; token <= 3; ++token) submit(0, token);
+  for (uint64_t token = 1; token <= 3; ++token) submit(0, token);
   EXPECT_TRUE(is_accepted_by(5, propose(1, genesis), genesis));
   EXPECT_EQ(nodes[5].stored_batch_count, 3);
 }
@@ -190,7 +203,7 @@ TEST_F(LanesTest, VoterWaitsLongerForBatchesWhileItsOwnAreAcknowledgedLate) {
   now += 80ms;
   is_lost = [](auto sender, auto recipient) { return sender == 0 && recipient >= 4; };
   inject_message(5, 2, BatchMessage{nodes[5].log.begin()->second});
-  inject_message(5, 2, PromiseRequest{nodes[5].log.begin()->second->get_tip()});
+  inject_message(5, 2, TipAnnouncement{nodes[5].log.begin()->second->get_tip()});
   submit(0, 1);
   const BlockPtr block = propose(1, genesis);
   for (const ValidatorIndex voter : {4, 5}) nodes[voter].lanes->check_payload(now, block, genesis);
@@ -204,22 +217,21 @@ TEST_F(LanesTest, VoterWaitsLongerForBatchesWhileItsOwnAreAcknowledgedLate) {
   EXPECT_EQ(nodes[5].accepted_blocks.size(), 1);
 }
 
-TEST_F(LanesTest, OnlyAPeersPromiseAcknowledgesABatch) {
+TEST_F(LanesTest, OnlyAPeerAcknowledgesABatch) {
   is_lost = [](auto sender, auto) { return sender == 1; };
   submit(1, 1);
-  EXPECT_EQ(nodes[1].promises.size(), 1);
   EXPECT_TRUE(nodes[1].acknowledged_tokens.empty());
   for (const ValidatorIndex lane : {0, 2}) submit(lane, 2);
   is_lost = [](auto, auto) { return false; };
   for (const ValidatorIndex lane : {0, 2}) submit(lane, 3);
-  EXPECT_EQ(nodes[0].acknowledged_tokens, (std::vector<BatchToken>{2, 3}));
-  EXPECT_EQ(nodes[2].acknowledged_tokens, std::vector<BatchToken>{3});
+  EXPECT_EQ(nodes[0].acknowledged_tokens, (std::vector<uint64_t>{2, 3}));
+  EXPECT_EQ(nodes[2].acknowledged_tokens, (std::vector<uint64_t>{2, 3}));
 }
 
-TEST_F(LanesTest, LaneLosesPromisesOnlyIfItsOwnCopiesMissTheFetchDelay) {
+TEST_F(LanesTest, LaneLosesAcknowledgementsOnlyIfItsOwnCopiesMissTheFetchDelay) {
   // Validator 2 fetches each batch early, and gets lane 4's own copy just afterwards.
   BlockPtr parent = genesis;
-  for (BatchToken token = 1; token <= 8; ++token) {
+  for (uint64_t token = 1; token <= 8; ++token) {
     const ValidatorIndex lane = 4 + token % 2;
     is_lost = [](auto sender, auto recipient) { return sender >= 4 && recipient == 2; };
     submit(lane, token);
@@ -234,34 +246,24 @@ TEST_F(LanesTest, LaneLosesPromisesOnlyIfItsOwnCopiesMissTheFetchDelay) {
   }
   is_lost = [](auto /*sender*/, auto recipient) { return recipient == 1; };
   for (const ValidatorIndex lane : {4, 5}) submit(lane, 9);
-  EXPECT_EQ(nodes[4].promises.back().token, 9);
-  EXPECT_NE(nodes[5].promises.empty() ? 0 : nodes[5].promises.back().token, 9);
-}
-
-TEST_F(LanesTest, LeaderKeepsItsPromiseWhenTheLaneSignsARival) {
-  submit(0, 1);
-  const LaneTips promised = nodes[0].promises[0].promise->promise.batches;
-  restart(0);
-  submit(0, 2);
-  submit(0, 3);
-  EXPECT_TRUE(nodes[0].promises.empty());
-  EXPECT_EQ(propose(1, genesis)->payload.lane_tips, promised);
+  EXPECT_EQ(nodes[4].acknowledged_tokens.back(), 9);
+  EXPECT_NE(nodes[5].acknowledged_tokens.empty() ? 0 : nodes[5].acknowledged_tokens.back(), 9);
 }
 
 TEST_F(LanesTest, LaneIsRebuiltOnAFinalizedRival) {
   submit(0, 1);
+  const BlockPtr first = propose(1, genesis);
   restart(0);
   submit(0, 2);
-  const BlockPtr first = propose(1, genesis);
   finalize(first);
-  ASSERT_EQ(nodes[0].promises.size(), 1);
-  EXPECT_EQ(nodes[0].promises[0].header.sequence, 2);
-  finalize(propose(2, first));
-  EXPECT_EQ(nodes[0].released_tokens, std::vector<BatchToken>{2});
+  const BlockPtr second = propose(2, first);
+  EXPECT_EQ(second->payload.lane_tips.at(0).sequence, 2);
+  finalize(second);
+  EXPECT_EQ(nodes[0].released_tokens, std::vector<uint64_t>{2});
 }
 
 TEST_F(LanesTest, VoterRejectsABatchThatItsLaneDidNotSign) {
-  protocol::BatchBody body{{crypto::Envelope{}}};
+  protocol::BatchBody body = make_body(1);
   const protocol::BatchHeader header{protocol::Epoch(1), 0, 1, {}, body.compute_digest()};
   const auto forged = std::make_shared<protocol::Batch>(protocol::Batch{protocol::Hashed(header), {}, body});
   nodes[1].log.emplace(forged->header.hash, forged);
@@ -274,7 +276,7 @@ TEST_F(LanesTest, LaneWithABadSignatureCostsALeaderOneProposalAtMost) {
     const auto sent = std::make_shared<protocol::Batch>(*batch);
     if (!is_signed) sent->signature = {};
     inject_message(0, 1, BatchMessage{sent});
-    inject_message(0, 1, PromiseRequest{batch->get_tip()});
+    inject_message(0, 1, TipAnnouncement{batch->get_tip()});
   };
   const BatchPtr first = sign_batch(0, {});
   request_promise(first, false);
@@ -343,11 +345,11 @@ TEST_F(LanesTest, FloodOfRequestsCausesFewReadsOfTheLog) {
   EXPECT_EQ(nodes[1].lanes->take_commands(now).size(), 8);
 }
 
-TEST_F(LanesTest, PromiseRequestsDoNotLiftALanesQuota) {
+TEST_F(LanesTest, AnnouncementsDoNotLiftALanesQuota) {
   const size_t quota_batch_count = 3 * protocol::max_lane_batch_count;
   for (uint32_t index = 0; index < quota_batch_count + 10; ++index) {
     const BatchPtr rival = sign_batch(0, {0, 0, crypto::hash_encoded("test", index)});
-    inject_message(0, 1, PromiseRequest{rival->get_tip()});
+    inject_message(0, 1, TipAnnouncement{rival->get_tip()});
     inject_message(0, 1, BatchMessage{rival});
   }
   EXPECT_EQ(nodes[1].stored_batch_count, quota_batch_count);
@@ -357,9 +359,9 @@ TEST_F(LanesTest, PromiseRequestsDoNotLiftALanesQuota) {
   EXPECT_TRUE(is_accepted_by(1, propose(2, genesis), genesis));
 }
 
-TEST_F(LanesTest, PromiseRequestsForAbsentBatchesCauseFewFetches) {
+TEST_F(LanesTest, AnnouncementsOfAbsentBatchesCauseFewFetches) {
   for (uint32_t index = 0; index < 1000; ++index) {
-    inject_message(0, 1, PromiseRequest{{0, 1, crypto::hash_encoded("test", index)}});
+    inject_message(0, 1, TipAnnouncement{{0, 1, crypto::hash_encoded("test", index)}});
   }
   advance(options.fetch_delay);
   EXPECT_EQ(nodes[1].lanes->get_fetch_count(), 16);
@@ -377,21 +379,21 @@ TEST_F(LanesTest, LaneResumesAfterItsBatchesWereLostForManyBlocks) {
   is_lost = [](auto, auto) { return false; };
   advance(200ms);
   advance(options.fetch_delay);
-  EXPECT_EQ(nodes[0].promises.size(), 1);
+  EXPECT_EQ(nodes[0].acknowledged_tokens.size(), 1);
   const BlockPtr block = propose(1, parent);
   EXPECT_TRUE(is_accepted_by(5, block, parent));
   finalize(block);
-  EXPECT_EQ(nodes[0].released_tokens, std::vector<BatchToken>{1});
+  EXPECT_EQ(nodes[0].released_tokens, std::vector<uint64_t>{1});
 }
 
 TEST_F(LanesTest, LeaderFetchesFromASuspectedValidatorThatIsTheOnlyHolder) {
-  nodes[1].lanes->set_leader_view({{1, 2}, Round(1), {0}});
+  nodes[1].lanes->set_leader_view({{1, 2}, {0}});
   is_lost = [](auto sender, auto) { return sender == 0; };
   submit(0, 1);
   is_lost = [](auto sender, auto recipient) { return sender == 0 && recipient != 1; };
   for (int count = 0; count < 10; ++count) advance(50ms);
-  ASSERT_EQ(nodes[0].promises.size(), 1);
-  EXPECT_EQ(propose(1, genesis)->payload.lane_tips, nodes[0].promises[0].promise->promise.batches);
+  ASSERT_EQ(nodes[0].acknowledged_tokens.size(), 1);
+  EXPECT_EQ(propose(1, genesis)->payload.lane_tips, LaneTips{get_only_tip(0)});
 }
 
 TEST_F(LanesTest, VoterDoesNotWaitForTheBatchOfASilentValidator) {
@@ -436,21 +438,21 @@ TEST_F(LanesTest, VoterAsksTheNewestProposerThatIsNotSilent) {
 TEST_F(LanesTest, ProposalResetsTheBackoffOfAPendingFetch) {
   is_lost = [](auto sender, auto) { return sender == 0; };
   submit(0, 1);
-  const BatchPtr batch = sign_batch(0, {}, {std::vector<crypto::Envelope>(1, {1})});
-  inject_message(0, 1, PromiseRequest{batch->get_tip()});
+  const BatchPtr batch = sign_batch(0, {}, make_body(1));
+  inject_message(0, 1, TipAnnouncement{batch->get_tip()});
   for (int count = 0; count < 16; ++count) advance(50ms);
   is_lost = [](auto, auto) { return false; };
   EXPECT_TRUE(is_accepted_by(1, make_block(0, genesis, {batch->get_tip()}), genesis));
 }
 
 TEST_F(LanesTest, OutstandingBatchesAlwaysFitOneBlock) {
-  for (BatchToken token = 1; token <= protocol::max_lane_batch_count + 1; ++token) submit(0, token);
-  EXPECT_EQ(nodes[0].lanes->get_free_order_count(), 0);
-  EXPECT_EQ(nodes[0].promises.size(), protocol::max_lane_batch_count);
+  for (uint64_t token = 1; token <= protocol::max_lane_batch_count + 1; ++token) submit(0, token);
+  EXPECT_EQ(nodes[0].lanes->get_room().order_count, 0);
+  EXPECT_EQ(nodes[0].acknowledged_tokens.size(), protocol::max_lane_batch_count);
   const BlockPtr block = propose(1, genesis);
   EXPECT_TRUE(is_accepted_by(5, block, genesis));
   finalize(block);
-  EXPECT_EQ(nodes[0].promises.size(), protocol::max_lane_batch_count + 1);
+  EXPECT_EQ(nodes[0].acknowledged_tokens.size(), protocol::max_lane_batch_count + 1);
 }
 
 TEST_F(LanesTest, HotLaneIsRelayed) {
@@ -463,7 +465,7 @@ TEST_F(LanesTest, HotLaneIsRelayed) {
   submit(0, 2, 100);
   EXPECT_EQ(nodes[0].sent_batch_count, 3);
   for (const Node& node : nodes) EXPECT_EQ(node.stored_batch_count, 2);
-  EXPECT_EQ(nodes[0].promises.size(), 2);
+  EXPECT_EQ(nodes[0].acknowledged_tokens.size(), 2);
 }
 
 TEST_F(LanesTest, HotLaneIsStillRelayedAfterAPause) {

@@ -3,6 +3,7 @@
 
 #include <variant>
 
+#include "lanes/batch_token.hpp"
 #include "protocol/block.hpp"
 
 namespace tuvalo::lanes {
@@ -21,10 +22,15 @@ struct BatchMessage {
 };
 
 // Asks an upcoming leader to include the sender's lane up to `tip`.
-struct PromiseRequest {
+struct TipAnnouncement {
   LaneTip tip;
-  uint64_t promised_sequence = 0;  // the sender already holds promises up to this batch
-  TUVALO_FIELDS(tip, promised_sequence)
+  TUVALO_FIELDS(tip)
+};
+
+// The leader holds the lane up to `tip`.
+struct TipAcknowledgement {
+  LaneTip tip;
+  TUVALO_FIELDS(tip)
 };
 
 // Asks for `tip` and its predecessors after `after_sequence`.
@@ -39,10 +45,7 @@ struct BatchReply {
   TUVALO_FIELDS(batches)
 };
 
-using Message = std::variant<BatchMessage, PromiseRequest, protocol::SignedPromise, BatchRequest, BatchReply>;
-
-// Names a submitted batch body until it is final, across rebuilds of the lane.
-using BatchToken = uint64_t;
+using Message = std::variant<BatchMessage, TipAnnouncement, TipAcknowledgement, BatchRequest, BatchReply>;
 
 struct SendMessage {
   std::vector<ValidatorIndex> recipients;
@@ -62,19 +65,13 @@ struct LoadBatches {
   size_t max_byte_count = 0;
   std::optional<ValidatorIndex> peer;  // that asked for them, unless this validator needs them itself
 };
-// The first promise for a batch of this validator's lane.
-struct DeliverPromise {
-  BatchToken token = 0;
-  protocol::BatchHeader header;
-  std::shared_ptr<const protocol::SignedPromise> promise;
-};
 // A peer holds this validator's lane up to this batch.
 struct AcknowledgeToken {
-  BatchToken token = 0;
+  BatchToken token;
 };
 // A batch of this validator's lane is final.
 struct ReleaseToken {
-  BatchToken token = 0;
+  BatchToken token;
   protocol::Hash digest{};
 };
 // The block's lane tips are valid and every batch of it has been named in a StoreBatch.
@@ -85,7 +82,7 @@ struct AcceptPayload {
 // A batch that collect_batches() lacked has arrived.
 struct RetryCollection {};
 
-using Command = std::variant<SendMessage, FlushMessages, StoreBatch, LoadBatches, DeliverPromise, AcknowledgeToken,
-                             ReleaseToken, AcceptPayload, RetryCollection>;
+using Command = std::variant<SendMessage, FlushMessages, StoreBatch, LoadBatches, AcknowledgeToken, ReleaseToken,
+                             AcceptPayload, RetryCollection>;
 
 }  // namespace tuvalo::lanes

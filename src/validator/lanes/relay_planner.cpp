@@ -42,7 +42,10 @@ std::optional<ValidatorIndex> RelayPlanner::choose_relay(size_t byte_count) {
   relay_debt_bytes_ += relayed_share_ * byte_count;
   if (relayed_share_ == 0 || relay_debt_bytes_ < byte_count / 2.0) return std::nullopt;
   relay_debt_bytes_ -= byte_count;
+  return assign_relay(byte_count);
+}
 
+std::optional<ValidatorIndex> RelayPlanner::assign_relay(size_t byte_count) {
   std::optional<ValidatorIndex> relay;
   double lowest_cost = 0;
   for (const protocol::ValidatorInfo& validator : context_.committee->get_validators()) {

@@ -16,6 +16,8 @@ class RelayPlanner {
   void on_tick();
   // Returns who forwards this validator's next batch, or nothing if it is sent directly.
   std::optional<ValidatorIndex> choose_relay(size_t byte_count);
+  // Like choose_relay(), for a batch that is to be relayed if any peer has spare bandwidth.
+  std::optional<ValidatorIndex> assign_relay(size_t byte_count);
   // The share of this lane's bytes that is relayed.
   double get_relayed_share() const { return relayed_share_; }
 

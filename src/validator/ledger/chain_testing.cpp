@@ -8,7 +8,7 @@ namespace tuvalo::ledger {
 using namespace protocol;
 using storage::require_value;
 
-constexpr size_t batch_envelope_count = 1000;
+constexpr size_t batch_order_count = 1000;
 
 TestChain::TestChain(uint64_t epoch_blocks) {
   genesis = {.name = "test",
@@ -53,9 +53,11 @@ void TestChain::add_block(size_t extra_order_count) {
 
   std::vector<BatchBody> bodies(1);
   if (state_.get_pending_epoch()) bodies[0].records.push_back(make_key_announcement(*state_.get_pending_epoch()));
-  for (const crypto::Envelope& envelope : make_orders(block, extra_order_count)) {
-    if (bodies.back().envelopes.size() == batch_envelope_count) bodies.emplace_back();
-    bodies.back().envelopes.push_back(envelope);
+  const std::vector<crypto::PlainOrder> orders = make_orders(block, extra_order_count);
+  for (size_t offset = 0; offset < orders.size(); offset += batch_order_count) {
+    if (offset > 0) bodies.emplace_back();
+    const auto part = std::span(orders).subspan(offset, std::min(batch_order_count, orders.size() - offset));
+    bodies.back().orders = epoch_keys.find_key(block.epoch)->seal_batch(part).orders;
   }
   std::vector<VerifiedBatch> batches;
   for (BatchBody& body : bodies) {
@@ -105,19 +107,17 @@ Bytes TestChain::make_key_announcement(const PendingEpoch& pending) {
 }
 
 // They are unsigned, because execution takes signatures on the verdict's word.
-std::vector<crypto::Envelope> TestChain::make_orders(const Block& block, size_t extra_order_count) {
+std::vector<crypto::PlainOrder> TestChain::make_orders(const Block& block, size_t extra_order_count) {
   const execution::EpochKeyPtr key = epoch_keys.find_key(block.epoch);
   if (key == nullptr) return {};
   const crypto::EpochPublicKeys public_keys = key->get_secret().derive_public_keys();
-  auto sealer = require_value(
-      crypto::EnvelopeSealer::create(chain_id, block.epoch.value, public_keys, genesis.proof_iteration_count, random_));
-  std::vector<crypto::Envelope> envelopes;
+  std::vector<crypto::PlainOrder> orders;
   const auto add_order = [&](size_t trader_index, const ActionBody& body) {
-    envelopes.push_back(sealer.seal({encode_action({{block.height, UINT64_MAX}, body}),
-                                     traders_[trader_index].account_key.get_public_key(),
-                                     {},
-                                     random_.generate_bytes<16>()}));
-    key->borrow_opener()->mask(envelopes.back());
+    const crypto::SignedAction action{encode_action({{block.height, UINT64_MAX}, body}),
+                                      traders_[trader_index].account_key.get_public_key(),
+                                      {},
+                                      random_.generate_bytes<16>()};
+    orders.push_back(crypto::make_plain_order(chain_id, action, {}));
   };
   const auto add_cancel = [&](size_t trader_index) {
     add_order(trader_index, AccountAction{get_account_id(trader_index), CancelOrder{random_.generate_u64()}});
@@ -132,7 +132,7 @@ std::vector<crypto::Envelope> TestChain::make_orders(const Block& block, size_t 
     }
   }
   for (size_t index = 0; index < extra_order_count; ++index) add_cancel(0);
-  return envelopes;
+  return orders;
 }
 
 }  // namespace tuvalo::ledger

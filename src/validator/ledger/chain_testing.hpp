@@ -39,7 +39,7 @@ class TestChain {
   template <class Statement>
   protocol::SignatureSet sign_by_first(const Statement& statement, size_t signer_count) const;
   Bytes make_key_announcement(const protocol::PendingEpoch& pending);
-  std::vector<crypto::Envelope> make_orders(const protocol::Block& block, size_t extra_order_count);
+  std::vector<crypto::PlainOrder> make_orders(const protocol::Block& block, size_t extra_order_count);
 
   crypto::SeededRandom random_{1};
   InlinePool pool_;

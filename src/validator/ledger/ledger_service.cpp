@@ -111,7 +111,7 @@ void LedgerService::on_block_proposed(BlockPtr block, const std::vector<BatchPtr
   // Decryption, at least, is taken off the path to the result.
   context_.runners.compute.post([&compute = context_.runners.compute, batches, keys = keys_] {
     compute.run_parallel(batches.size(), prefetch_task_batch_count, [&](size_t begin, size_t end) {
-      for (size_t i = begin; i < end; ++i) execution::prefetch_envelopes(*batches[i], keys);
+      for (size_t i = begin; i < end; ++i) execution::prefetch_orders(*batches[i], keys);
     });
   });
 }

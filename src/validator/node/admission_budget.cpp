@@ -12,7 +12,7 @@ constexpr double cancel_limit_seconds = 0.4;
 // Settling a cascade of 11,000 liquidations puts execution over 12 blocks behind for a moment.
 constexpr uint64_t order_limit_block_count = 22;
 constexpr uint64_t cancel_limit_block_count = 25;
-constexpr int64_t lane_reserve_count = protocol::max_lane_bytes / crypto::envelope_size / 8;
+constexpr int64_t lane_reserve_count = protocol::max_lane_bytes / sizeof(crypto::SealedEntry) / 8;
 // Every batch costs all validators packets and signatures. While checks wait for the same cores, fewer and larger
 // batches leave them more time (journal/overload.md).
 constexpr Duration check_delay_per_batch_interval = 8ms;

@@ -7,7 +7,7 @@
 namespace tuvalo::node {
 namespace {
 
-constexpr size_t lane_order_count = protocol::max_lane_bytes / crypto::envelope_size;
+constexpr size_t lane_order_count = protocol::max_lane_bytes / sizeof(crypto::SealedEntry);
 
 // Orders are refused at a backlog of 3,000, and cancels at 4,000.
 class AdmissionBudgetTest : public testing::Test {

@@ -40,7 +40,8 @@ class CheckDispatcherTest : public testing::Test {
         crypto::EnvelopeSealer::create(chain_id, 1, secret.derive_public_keys(), proof_iteration_count, random).value();
     for (size_t index = 0; index < 20; ++index) {
       const auto action = crypto::sign_action(chain_id, key, {}, random.generate_bytes<16>());
-      crypto::VerificationItem& item = items.emplace_back(crypto::make_verification_item(sealer.seal(action), action));
+      crypto::VerificationItem& item = items.emplace_back(crypto::make_verification_item(
+          crypto::make_plain_order(chain_id, action, crypto::get_proof(sealer.seal(action)))));
       if (index % 4 == 1) item.proof[0] ^= 1;
       if (index % 4 == 2) item.signature[40] ^= 1;
       expected_flags.push_back(index % 4 == 0 || index % 4 == 3 ? 1 : 0);

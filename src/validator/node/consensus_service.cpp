@@ -78,6 +78,7 @@ void ConsensusService::run_commands() {
     for (consensus::Command& command : commands) run_command(command);
   }
   lanes_.update_leader_view(*consensus_);
+  leader_.update_view(*consensus_);
   schedule_deadline();
 }
 
@@ -87,10 +88,7 @@ void ConsensusService::run_command(consensus::Command& command) {
       [&](SendMessage& send) { context_.transport.send({send.peer}, std::move(send.message), send.is_deferrable); },
       [&](BroadcastMessage& broadcast) { context_.transport.broadcast(std::move(broadcast.message)); },
       [&](PersistSafetyRecord& persist) { persist_safety_record(std::move(persist.record)); },
-      [&](BuildPayload& request) {
-        consensus_->on_payload_built(context_.clock.get_now(), request.round, request.parent->hash,
-                                     build_payload(request));
-      },
+      [&](BuildPayload& request) { leader_.request_payload(consensus_->get_committee(), request); },
       [&](RequirePayload& request) {
         handlers_.on_proposal(request.block);
         lanes_.require_payload(request.block, request.parent);
@@ -125,21 +123,25 @@ void ConsensusService::persist_safety_record(Bytes record) {
   });
 }
 
-protocol::Payload ConsensusService::build_payload(const consensus::BuildPayload& request) {
-  protocol::Payload payload{lanes_.build_tips(request.round, *request.parent)};
-  if (!newest_certificate_) return payload;
+void ConsensusService::on_payload_built(const consensus::BuildPayload& request, protocol::Payload payload) {
+  add_certificate(*request.parent, payload);
+  consensus_->on_payload_built(context_.clock.get_now(), request.round, request.parent->hash, std::move(payload));
+  run_commands();
+}
+
+void ConsensusService::add_certificate(const protocol::Block& parent, protocol::Payload& payload) const {
+  if (!newest_certificate_) return;
   const protocol::ResultHeader& header = newest_certificate_->header;
-  const auto& recorded = request.parent->payload.result_certificate;
-  if (header.epoch != consensus_->get_committee()->get_epoch() || header.height > request.parent->height ||
+  const auto& recorded = parent.payload.result_certificate;
+  if (header.epoch != consensus_->get_committee()->get_epoch() || header.height > parent.height ||
       (recorded && recorded->header.height >= header.height)) {
-    return payload;
+    return;
   }
   if (header.next_epoch_hash) {
-    if (!next_epoch_ || compute_hash(*next_epoch_) != header.next_epoch_hash) return payload;
+    if (!next_epoch_ || compute_hash(*next_epoch_) != header.next_epoch_hash) return;
     payload.next_epoch = next_epoch_;
   }
   payload.result_certificate = newest_certificate_;
-  return payload;
 }
 
 // The core loop's regular tick covers everything else.

@@ -1,7 +1,7 @@
 // Runs consensus: its timers, its safety record on disk, and its requests to the lanes.
 #pragma once
 
-#include "node/lane_service.hpp"
+#include "node/leader_service.hpp"
 #include "storage/safety_file.hpp"
 
 namespace tuvalo::node {
@@ -17,8 +17,9 @@ class ConsensusService {
     std::function<void(const protocol::Evidence& evidence)> on_evidence;
   };
 
-  ConsensusService(ValidatorContext& context, TaskRunner& disk, LaneService& lanes, Handlers handlers)
-      : context_(context), disk_(disk), lanes_(lanes), handlers_(std::move(handlers)) {}
+  ConsensusService(ValidatorContext& context, TaskRunner& disk, LaneService& lanes, LeaderService& leader,
+                   Handlers handlers)
+      : context_(context), disk_(disk), lanes_(lanes), leader_(leader), handlers_(std::move(handlers)) {}
 
   // Reads the safety record on the calling thread. A missing or damaged one is no error: consensus then waits until
   // it has caught up with a moving chain.
@@ -28,6 +29,7 @@ class ConsensusService {
   void on_tick();
   void on_message(protocol::ValidatorIndex sender, const consensus::Message& message);
   void on_connection_lost(protocol::ValidatorIndex peer);
+  void on_payload_built(const consensus::BuildPayload& request, protocol::Payload payload);
   void on_payload_synced(const protocol::BlockPtr& block);
   void on_block_executed(protocol::Height height, const std::optional<protocol::EpochInfo>& next_epoch);
   void on_certified(const protocol::ResultCertificate& certificate) { newest_certificate_ = certificate; }
@@ -39,12 +41,13 @@ class ConsensusService {
   void run_commands();
   void run_command(consensus::Command& command);
   void persist_safety_record(Bytes record);
-  protocol::Payload build_payload(const consensus::BuildPayload& request);
+  void add_certificate(const protocol::Block& parent, protocol::Payload& payload) const;
   void schedule_deadline();
 
   ValidatorContext& context_;
   TaskRunner& disk_;
   LaneService& lanes_;
+  LeaderService& leader_;
   Handlers handlers_;
   std::unique_ptr<consensus::Consensus> consensus_;
   std::optional<storage::SafetyFile> safety_file_;  // used on `disk_`

@@ -6,8 +6,8 @@ using protocol::ReadFailure;
 
 namespace {
 
-// A leader answers every batch of every lane, and its packet rate sets the tail of pre-confirmation. This keeps it
-// near 5,000 requests a second (journal/dissemination.md).
+// A leader gets every batch of every lane at once. This keeps it near 5,000 packets a second
+// (journal/dissemination.md).
 Duration choose_batch_interval(const ValidatorConfig& config, size_t validator_count) {
   constexpr Duration interval_per_validator = 190us;
   if (config.batch_interval > 0us) return config.batch_interval;
@@ -28,7 +28,11 @@ Result<> IngressService::start(WorkerPool& login_pool, const crypto::SigningKey&
 void IngressService::submit_batch(ingress::BatchToken token, protocol::BatchBody body,
                                   const protocol::BodyDigest& digest) {
   context_.core.post(
-      [this, token, body = std::move(body), digest]() mutable { on_batch_(token, std::move(body), digest); });
+      [this, token, body = std::move(body), digest]() mutable { handlers_.on_batch(token, std::move(body), digest); });
+}
+
+void IngressService::track_promises(promises::PromisedOrders promised) {
+  context_.core.post([this, promised = std::move(promised)]() mutable { handlers_.on_promised(std::move(promised)); });
 }
 
 void IngressService::read_state(std::function<void(const execution::State*)> read) {

@@ -8,11 +8,14 @@ namespace tuvalo::node {
 
 class IngressService final : private ingress::Backend {
  public:
-  using BatchHandler = std::function<void(ingress::BatchToken, protocol::BatchBody, const protocol::BodyDigest&)>;
+  // They run on the core loop.
+  struct Handlers {
+    std::function<void(ingress::BatchToken, protocol::BatchBody, const protocol::BodyDigest&)> on_batch;
+    std::function<void(promises::PromisedOrders)> on_promised;
+  };
 
-  // `on_batch` runs on the core loop.
-  IngressService(ValidatorContext& context, net::Loop& loop, BatchHandler on_batch)
-      : context_(context), loop_(loop), on_batch_(std::move(on_batch)) {}
+  IngressService(ValidatorContext& context, net::Loop& loop, Handlers handlers)
+      : context_(context), loop_(loop), handlers_(std::move(handlers)) {}
 
   [[nodiscard]] Result<> start(WorkerPool& login_pool, const crypto::SigningKey& key, size_t validator_count);
   Duration get_batch_interval() const { return batch_interval_; }
@@ -25,6 +28,7 @@ class IngressService final : private ingress::Backend {
 
  private:
   void submit_batch(ingress::BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) override;
+  void track_promises(promises::PromisedOrders promised) override;
   void read_trade_key_expiries(std::vector<ingress::TradeKeyQuery> queries,
                                ingress::ReadHandler<std::vector<std::optional<uint64_t>>> on_read) override;
   void read_update_heights(std::vector<protocol::AccountId> accounts, protocol::Height height,
@@ -39,7 +43,7 @@ class IngressService final : private ingress::Backend {
 
   ValidatorContext& context_;
   net::Loop& loop_;
-  BatchHandler on_batch_;
+  Handlers handlers_;
   Duration batch_interval_{};
   std::shared_ptr<ingress::Ingress> ingress_;
 };

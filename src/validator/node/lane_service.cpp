@@ -1,24 +1,27 @@
 #include "node/lane_service.hpp"
 
 #include "node/admission_budget.hpp"
+#include "protocol/limits.hpp"
 #include "util/overloaded.hpp"
 
 namespace tuvalo::node {
 namespace {
 
-// The ingress's tokens start above it.
-constexpr lanes::BatchToken record_token = 0;
+constexpr size_t reserved_batch_count = 96;
+// Carried orders are split over up to this many relays, so a large share costs the leader one copy.
+constexpr size_t max_carry_batch_count = 16;
+constexpr size_t min_relayed_order_count = 128;
+static_assert(promises::max_credit_count <= max_carry_batch_count * protocol::max_batch_order_count);
 // Longer than the gap that a failed leader causes.
 constexpr Duration halt_age = 250ms;
 
 }  // namespace
 
 LaneService::LaneService(ValidatorContext& context, IngressService& ingress, const protocol::CommitteePtr& committee,
-                         const ledger::RecoveredLedger& recovered,
-                         std::function<void(const protocol::BlockPtr&)> on_payload_synced)
+                         const ledger::RecoveredLedger& recovered, Handlers handlers)
     : context_(context),
       ingress_(ingress),
-      on_payload_synced_(std::move(on_payload_synced)),
+      handlers_(std::move(handlers)),
       identity_(find_identity(*committee, context.config.consensus_keys)),
       lanes_(context.config.lanes, identity_.index, identity_.key, committee, *recovered.finalized_block),
       verification_(context, committee, std::bind_front(&LaneService::on_rejection, this)),
@@ -33,17 +36,41 @@ void LaneService::submit_batch(ingress::BatchToken token, protocol::BatchBody bo
     congestion_.on_finalized(now, token);
     return ingress_.post([token](ingress::Ingress& ingress) { ingress.on_abandoned(token); });
   }
-  own_batches_.push_back({token, now});
-  lanes_.submit_batch(now, token.value, std::move(body), digest);
+  own_batches_.push_back({token});
+  lanes_.submit_batch(now, token, std::move(body), digest);
   drain_.request();
 }
 
 bool LaneService::submit_record(Bytes record) {
-  if (!identity_.is_member() || lanes_.get_free_order_count() == 0) return false;
+  if (get_free_order_count() == 0) return false;
   protocol::BatchBody body{.records = {std::move(record)}};
   const protocol::BodyDigest digest = body.compute_digest();
-  lanes_.submit_batch(context_.clock.get_now(), record_token, std::move(body), digest);
+  lanes_.submit_batch(context_.clock.get_now(), {}, std::move(body), digest);
   drain_.request();
+  return true;
+}
+
+size_t LaneService::get_free_order_count() const {
+  const lanes::LaneRoom room = lanes_.get_room();
+  if (!identity_.is_member() || room.batch_count <= reserved_batch_count) return 0;
+  return room.order_count - std::min<size_t>(room.order_count, promises::max_credit_count);
+}
+
+bool LaneService::carry_orders(const execution::EpochKey& key, std::span<const crypto::PlainOrder> orders) {
+  const size_t batch_order_count = std::clamp((orders.size() + max_carry_batch_count - 1) / max_carry_batch_count,
+                                              min_relayed_order_count, protocol::max_batch_order_count);
+  const lanes::LaneRoom room = lanes_.get_room();
+  if (!identity_.is_member() || orders.size() > std::min(room.order_count, room.batch_count * batch_order_count))
+    return false;
+  const bool is_relayed = orders.size() > min_relayed_order_count;
+  for (size_t offset = 0; offset < orders.size(); offset += batch_order_count) {
+    protocol::BatchBody body =
+        key.seal_batch(orders.subspan(offset, std::min(batch_order_count, orders.size() - offset)));
+    const protocol::BodyDigest digest = body.compute_digest();
+    lanes_.submit_batch(context_.clock.get_now(), {}, std::move(body), digest, is_relayed);
+  }
+  // The caller goes on to build a block, so Handlers::on_batch must have run.
+  run_commands();
   return true;
 }
 
@@ -66,7 +93,7 @@ void LaneService::send_budget(Instant now, const consensus::Consensus& consensus
       .capacity_per_second = verification_.estimate_capacity(),
       .undecided_order_count = verification_.get_scheduler().get_undecided_order_count(),
       .own_pending_order_count = own_batches_.empty() ? 0 : (submitted_token_ - executed_token_).value,
-      .free_lane_order_count = identity_.is_member() ? lanes_.get_free_order_count() : 0,
+      .free_lane_order_count = get_free_order_count(),
       .lane_count = consensus.get_committee()->get_validators().size(),
       .unexecuted_block_count = finalized_height_.value - std::min(finalized_height_.value, executed_height),
       .local_check_delay = verification_.get_dispatcher().get_connected_verifier_count() == 0
@@ -82,6 +109,7 @@ void LaneService::send_budget(Instant now, const consensus::Consensus& consensus
        .block_interval = std::chrono::milliseconds(context_.config.genesis.block_interval_ms),
        .batch_interval = std::chrono::round<Duration>(ingress_.get_batch_interval() * budget.batch_interval_factor),
        .quorum_round_trip = consensus.get_quorum_round_trip()});
+  budget.is_direct_path_open = budget.order_count > 0 && !congestion_.is_congested(now);
   ingress_.post([budget](ingress::Ingress& ingress) { ingress.set_budget(budget); });
 }
 
@@ -93,7 +121,7 @@ void LaneService::on_epoch_started(const protocol::CommitteePtr& committee) {
 }
 
 void LaneService::update_leader_view(const consensus::Consensus& consensus) {
-  lanes::LeaderView view{.promise_round = consensus.get_promise_round()};
+  lanes::LeaderView view;
   for (const consensus::LeaderSlot& slot : consensus.get_upcoming_leaders(2))
     view.upcoming_leaders.push_back(slot.leader);
   for (const protocol::ValidatorInfo& validator : consensus.get_committee()->get_validators()) {
@@ -116,11 +144,11 @@ void LaneService::expect_proposal(std::optional<Instant> due_time) {
   });
 }
 
-protocol::LaneTips LaneService::build_tips(protocol::Round round, const protocol::Block& parent) {
+protocol::LaneTips LaneService::build_tips(const protocol::Block& parent, const lanes::BatchTest& is_timely) {
   drain_.request();
   return lanes_.build_tips(
-      context_.clock.get_now(), round, parent.payload.lane_tips,
-      [this](const protocol::Hash& digest) { return verification_.get_scheduler().is_decided(digest); });
+      context_.clock.get_now(), parent.payload.lane_tips,
+      [this](const protocol::Hash& digest) { return verification_.get_scheduler().is_decided(digest); }, is_timely);
 }
 
 void LaneService::require_payload(const protocol::BlockPtr& block, const protocol::BlockPtr& parent) {
@@ -137,17 +165,18 @@ void LaneService::sync_payload(const protocol::BlockPtr& block) {
   context_.ledger.append_block(block);
   context_.ledger.sync_log([this, block, start_time] {
     context_.metrics.observe(Stage::log_sync, context_.clock.get_now() - start_time);
-    on_payload_synced_(block);
+    handlers_.on_payload_synced(block);
   });
 }
 
-void LaneService::on_block_finalized(const protocol::Block& block) {
+std::vector<protocol::BatchPtr> LaneService::on_block_finalized(const protocol::Block& block) {
   finalized_height_ = std::max(finalized_height_, block.height);
   finalized_time_ = context_.clock.get_now();
-  lanes_.on_block_finalized(block);
+  std::vector<protocol::BatchPtr> batches = lanes_.on_block_finalized(block);
   // The pool's byte limit must also hold while execution stands still, as during a snapshot download.
   evict_batches(context_.ledger.get_status().executed_height);
   drain_.request();
+  return batches;
 }
 
 std::optional<protocol::FullBlock> LaneService::collect_block(const protocol::LaneTips& parent_tips,
@@ -197,23 +226,21 @@ void LaneService::on_block_executed(protocol::Height height) {
 }
 
 LaneService::OwnBatch* LaneService::find_own_batch(lanes::BatchToken token) {
-  const auto found = std::ranges::lower_bound(own_batches_, ingress::BatchToken(token), {}, &OwnBatch::token);
-  return found != own_batches_.end() && found->token.value == token ? &*found : nullptr;
+  const auto found = std::ranges::lower_bound(own_batches_, token, {}, &OwnBatch::token);
+  return found != own_batches_.end() && found->token == token ? &*found : nullptr;
 }
 
 void LaneService::on_rejection(const verification::RejectEnvelopes& rejection) {
   std::optional<lanes::BatchToken> token = lanes_.find_token(rejection.batch->get_tip());
   const auto finalized = std::ranges::find(own_batches_, rejection.batch->header.hash, &OwnBatch::digest);
-  if (finalized != own_batches_.end()) token = finalized->token.value;
+  if (finalized != own_batches_.end()) token = finalized->token;
   if (!token) return;
-  ingress_.post([token, verdict = rejection.verdict](ingress::Ingress& ingress) {
-    ingress.on_verdict(ingress::BatchToken(*token), verdict);
-  });
+  ingress_.post(
+      [token, verdict = rejection.verdict](ingress::Ingress& ingress) { ingress.on_verdict(*token, verdict); });
 }
 
 void LaneService::run_commands() {
   const Instant now = context_.clock.get_now();
-  std::vector<lanes::DeliverPromise> promises;
   // One acknowledgement of all batches gives a better rate sample than one of each.
   ingress::BatchToken finalized_token;
   const Overloaded run_command{
@@ -223,16 +250,11 @@ void LaneService::run_commands() {
       [&](lanes::FlushMessages& /*flush*/) { context_.transport.flush_deferred(); },
       [&](lanes::StoreBatch& store) {
         verification_.edit_scheduler().on_batch(now, store.batch);
+        handlers_.on_batch(store.batch);
         context_.ledger.append_batch(std::move(store.batch));
       },
       [&](lanes::LoadBatches& load) { load_batches(load); },
-      [&](lanes::DeliverPromise& promise) {
-        const OwnBatch* batch = find_own_batch(promise.token);
-        if (batch == nullptr) return;
-        context_.metrics.observe(Stage::promise, now - batch->submit_time);
-        promises.push_back(std::move(promise));
-      },
-      [&](lanes::AcknowledgeToken& ack) { congestion_.on_promised(now, ingress::BatchToken(ack.token)); },
+      [&](lanes::AcknowledgeToken& ack) { congestion_.on_promised(now, ack.token); },
       [&](lanes::ReleaseToken& release) {
         if (OwnBatch* batch = find_own_batch(release.token)) {
           batch->digest = release.digest;
@@ -242,17 +264,13 @@ void LaneService::run_commands() {
       },
       [&](lanes::AcceptPayload& accept) {
         sync_payload(accept.block);
+        handlers_.on_payload_accepted(accept);
         context_.ledger.on_block_proposed(accept.block, accept.batches);
       },
       [&](lanes::RetryCollection& /*retry*/) { context_.ledger.retry_collection(); },
   };
   for (lanes::Command& command : lanes_.take_commands(now)) std::visit(run_command, command);
   congestion_.on_finalized(now, finalized_token);
-  if (promises.empty()) return;
-  ingress_.post([promises = std::move(promises)](ingress::Ingress& ingress) {
-    for (const auto& [token, header, promise] : promises)
-      ingress.on_promise(ingress::BatchToken(token), header, *promise);
-  });
 }
 
 void LaneService::export_metrics() const {
@@ -260,7 +278,7 @@ void LaneService::export_metrics() const {
   const verification::Scheduler& scheduler = verification_.get_scheduler();
   metrics.set_value("batch_pool_bytes", "Order bodies held in memory", lanes_.get_pool_byte_count());
   metrics.set_value("batch_fetches_total", "Requests for missing batches", lanes_.get_fetch_count());
-  metrics.set_value("lane_free_orders", "Room left in this validator's lane", lanes_.get_free_order_count());
+  metrics.set_value("lane_free_orders", "Room left in this validator's lane", get_free_order_count());
   metrics.set_value("lane_congested", "1 while congestion control paces this lane",
                     congestion_.is_congested(context_.clock.get_now()) ? 1 : 0);
   metrics.set_value("lane_relayed_ratio", "Share of this lane's bytes that peers relay", lanes_.get_relayed_share());

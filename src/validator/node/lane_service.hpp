@@ -10,39 +10,49 @@ namespace tuvalo::node {
 
 class LaneService {
  public:
-  // `on_payload_synced` receives a block of require_payload() once it and its batches are durable.
+  struct Handlers {
+    std::function<void(const protocol::BatchPtr& batch)> on_batch;
+    // For a block of require_payload(): once its batches are here, and once they and the block are durable.
+    std::function<void(const lanes::AcceptPayload& accepted)> on_payload_accepted;
+    std::function<void(const protocol::BlockPtr& block)> on_payload_synced;
+  };
+
   LaneService(ValidatorContext& context, IngressService& ingress, const protocol::CommitteePtr& committee,
-              const ledger::RecoveredLedger& recovered,
-              std::function<void(const protocol::BlockPtr&)> on_payload_synced);
+              const ledger::RecoveredLedger& recovered, Handlers handlers);
 
   void submit_batch(ingress::BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest);
   // Returns false if the lane has no room, as during a halt, or this validator has no lane.
   bool submit_record(Bytes record);
+  // Puts promised orders in the room that the lane reserves for them. Returns false if that is used up.
+  bool carry_orders(const execution::EpochKey& key, std::span<const crypto::PlainOrder> orders);
   void on_message(protocol::ValidatorIndex sender, lanes::Message message);
   void on_tick(Instant now, consensus::Consensus& consensus);
 
   void on_epoch_started(const protocol::CommitteePtr& committee);
-  // Call it whenever consensus has had an event, so that no promise is made on a stale view.
+  // Call it whenever consensus has had an event.
   void update_leader_view(const consensus::Consensus& consensus);
-  protocol::LaneTips build_tips(protocol::Round round, const protocol::Block& parent);
+  protocol::LaneTips build_tips(const protocol::Block& parent, const lanes::BatchTest& is_timely);
   void require_payload(const protocol::BlockPtr& block, const protocol::BlockPtr& parent);
-  void on_block_finalized(const protocol::Block& block);
+  std::vector<protocol::BatchPtr> on_block_finalized(const protocol::Block& block);
   std::optional<protocol::FullBlock> collect_block(const protocol::LaneTips& parent_tips,
                                                    const protocol::BlockPtr& block, bool may_fetch);
   void on_block_executed(protocol::Height height);
 
   VerificationService& get_verification() { return verification_; }
+  const lanes::Lanes& get_lanes() const { return lanes_; }
+  protocol::ValidatorIndex get_own_lane() const { return identity_.index; }
   void export_metrics() const;
 
  private:
   // A batch of this lane that the ingress still tracks.
   struct OwnBatch {
     ingress::BatchToken token;
-    Instant submit_time;
     protocol::Hash digest{};                           // once final
     std::optional<protocol::Height> finalized_height;  // an upper bound
   };
 
+  // Apart from the room reserved for promised orders.
+  size_t get_free_order_count() const;
   void evict_batches(protocol::Height executed_height);
   void load_batches(const lanes::LoadBatches& load);
   void expect_proposal(std::optional<Instant> due_time);
@@ -54,7 +64,7 @@ class LaneService {
 
   ValidatorContext& context_;
   IngressService& ingress_;
-  std::function<void(const protocol::BlockPtr&)> on_payload_synced_;
+  Handlers handlers_;
   Identity identity_;
   lanes::Lanes lanes_;
   VerificationService verification_;

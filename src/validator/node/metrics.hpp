@@ -10,7 +10,7 @@ namespace tuvalo::node {
 
 // The steps of an order's path through a validator.
 enum class Stage : uint8_t {
-  promise,      // batch submitted, to first promise
+  cutoff,       // last promise, to payload built
   payload,      // proposal received, to every batch held
   log_sync,     // every batch held, to synced
   safety_sync,  // one write of the safety record

@@ -32,6 +32,7 @@ void ValidatorCore::on_tick(Instant due_time) {
   ledger_->on_tick();
   consensus_->on_tick();
   lanes_->on_tick(now, consensus_->get_consensus());
+  leader_->on_tick(now);
   keys_->on_tick(now);
   update_status();
   if (status_.state == ChainState::live) feeds_->on_tick(now);
@@ -84,7 +85,7 @@ void ValidatorCore::update_peers() {
 
 void ValidatorCore::on_finalized(const protocol::BlockPtr& block) {
   timeline_.finish_stage(block->height, Stage::consensus);
-  lanes_->on_block_finalized(*block);
+  leader_->on_finalized(block->height, lanes_->on_block_finalized(*block));
   ledger_->on_block_finalized(block);
   if (environment_.on_block_finalized) environment_.on_block_finalized(block);
 }
@@ -119,6 +120,7 @@ void ValidatorCore::on_committee(const protocol::CommitteePtr& committee, const 
 void ValidatorCore::on_keys(const execution::KeyRing& keys) {
   ledger_->set_key_ring(keys);
   lanes_->get_verification().set_keys(keys);
+  leader_->set_keys(keys);
   feeds_->set_epoch_keys(keys);
   ingress_->post([keys](ingress::Ingress& ingress) { ingress.set_keys(keys); });
 }

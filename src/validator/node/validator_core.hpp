@@ -54,6 +54,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   void on_fatal_error(const Error& error) override { environment_.on_fatal_error(error); }
 
   void on_peer_message(protocol::ValidatorIndex sender, transport::PeerMessage message);
+  void create_order_services(const ledger::RecoveredLedger& recovered);
   void on_tick(Instant due_time);
   void on_finalized(const protocol::BlockPtr& block);
   void advance_execution(const ledger::LoadedState& state);
@@ -83,6 +84,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   std::optional<ValidatorContext> context_;
   std::optional<IngressService> ingress_;
   std::optional<LaneService> lanes_;
+  std::optional<LeaderService> leader_;
   std::optional<ConsensusService> consensus_;
   std::optional<KeyService> keys_;
   std::optional<FeedService> feeds_;

@@ -8,7 +8,14 @@ void export_ingress_metrics(Metrics& metrics, const ingress::Statistics& statist
   metrics.set_value("trader_connections", "Open connections of traders", statistics.connection_count);
   metrics.set_value("waiting_orders", "Orders that wait for the congestion window", statistics.waiting_order_count);
   metrics.set_value("admitted_orders_total", "Orders admitted to this lane", statistics.admitted_count);
-  metrics.set_value("preconfirmed_orders_total", "Orders of this lane with a promise", statistics.preconfirmed_count);
+  metrics.set_value("preconfirmed_orders_total", "Orders of light clients with a promise",
+                    statistics.preconfirmed_count);
+  metrics.set_value("promised_orders_total", "Orders that this validator promised as a leader",
+                    statistics.promised_count);
+  for (size_t i = 0; i < statistics.decline_counts.size(); ++i) {
+    metrics.set_value("declined_promise_requests_total", "Requests for promises that this validator declined",
+                      std::string(get_name(static_cast<protocol::DeclineReason>(i))), statistics.decline_counts[i]);
+  }
   metrics.set_value("batches_total", "Batches of orders in this lane", statistics.batch_count);
   for (size_t i = 0; i < statistics.refusal_counts.size(); ++i) {
     metrics.set_value("refused_orders_total", "Orders refused before pre-confirmation",
@@ -76,6 +83,7 @@ void ValidatorCore::export_metrics() {
   export_consensus_metrics(metrics_, consensus_->get_consensus().get_counters());
   export_ledger_metrics(metrics_, *ledger_);
   lanes_->export_metrics();
+  leader_->export_metrics();
   feeds_->export_metrics();
 }
 

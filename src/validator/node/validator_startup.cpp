@@ -49,6 +49,24 @@ Result<ledger::RecoveredLedger> ValidatorCore::open_ledger() {
       {runners, clock_, environment_.file_system, {config_.storage_key, environment_.random}, checker_, *this});
 }
 
+void ValidatorCore::create_order_services(const ledger::RecoveredLedger& recovered) {
+  ingress_.emplace(*context_, create_network_loop("ingress"),
+                   IngressService::Handlers{
+                       [this](ingress::BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) {
+                         lanes_->submit_batch(token, std::move(body), digest);
+                       },
+                       [this](promises::PromisedOrders promised) { leader_->on_promised(std::move(promised)); }});
+  lanes_.emplace(
+      *context_, *ingress_, committee_, recovered,
+      LaneService::Handlers{[this](const protocol::BatchPtr& batch) { leader_->on_batch(batch); },
+                            [this](const lanes::AcceptPayload& accepted) { leader_->on_payload_accepted(accepted); },
+                            [this](const protocol::BlockPtr& block) { consensus_->on_payload_synced(block); }});
+  leader_.emplace(*context_, *ingress_, *lanes_, recovered.finalized_block->height,
+                  [this](const consensus::BuildPayload& request, protocol::Payload payload) {
+                    consensus_->on_payload_built(request, std::move(payload));
+                  });
+}
+
 Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered) {
   net::Runtime& runtime = environment_.runtime;
   const auto on_message = std::bind_front(&ValidatorCore::on_peer_message, this);
@@ -73,15 +91,10 @@ Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered
                           on_message);
   context_.emplace(config_, runtime, clock_, environment_.file_system, environment_.random, core_, compute_,
                    *live_transport_, *ledger_, metrics_, environment_.on_fatal_error);
-  ingress_.emplace(*context_, create_network_loop("ingress"),
-                   [this](ingress::BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) {
-                     lanes_->submit_batch(token, std::move(body), digest);
-                   });
-  lanes_.emplace(*context_, *ingress_, committee_, recovered,
-                 [this](const protocol::BlockPtr& block) { consensus_->on_payload_synced(block); });
+  create_order_services(recovered);
   TaskRunner& safety = runtime.create_loop("safety", Priority::latency_critical);
   consensus_.emplace(
-      *context_, safety, *lanes_,
+      *context_, safety, *lanes_, *leader_,
       ConsensusService::Handlers{[this](const protocol::BlockPtr& block) { timeline_.on_proposal(block->height); },
                                  std::bind_front(&ValidatorCore::on_finalized, this),
                                  std::bind_front(&ValidatorCore::on_epoch_started, this),

@@ -90,7 +90,7 @@ void VerificationService::run_commands() {
 }
 
 void VerificationService::check_batch(const protocol::BatchPtr& batch, const execution::KeyRing& keys) {
-  const auto opened = execution::open_envelopes(*batch, keys);
+  const auto opened = execution::make_verification_items(*batch, keys);
   if (!opened) return report_verdict(batch, std::nullopt);
 
   std::vector<crypto::VerificationItem> items;
@@ -98,7 +98,7 @@ void VerificationService::check_batch(const protocol::BatchPtr& batch, const exe
   std::vector<bool> is_opened(opened->size());
   for (size_t i = 0; i < opened->size(); ++i) {
     is_opened[i] = (*opened)[i].has_value();
-    if (is_opened[i]) items.push_back(crypto::make_verification_item(batch->body.envelopes[i], *(*opened)[i]));
+    if (is_opened[i]) items.push_back(*(*opened)[i]);
   }
   dispatcher_.check_items(std::move(items), [this, batch, is_opened = std::move(is_opened)](const Bytes& valid_flags) {
     protocol::Verdict verdict;

@@ -7,7 +7,8 @@
 namespace tuvalo::node {
 
 inline constexpr size_t max_request_item_count = 2048;
-inline constexpr size_t max_verifier_frame_bytes = 64 + max_request_item_count * crypto::VerificationItem::encoded_size;
+inline constexpr size_t max_verifier_frame_bytes =
+    64 + max_request_item_count * crypto::VerificationItem::max_encoded_size;
 
 // The verifier's first frame.
 struct VerifierGreeting {

@@ -3,16 +3,6 @@
 #include <spdlog/spdlog.h>
 
 namespace tuvalo::transport {
-namespace {
-
-// Such a message does not wait for the other peers' sockets to be read.
-bool is_awaited_by_trader(const PeerMessage& message) {
-  const auto* inner = std::get_if<lanes::Message>(&message);
-  return inner != nullptr && (std::holds_alternative<lanes::PromiseRequest>(*inner) ||
-                              std::holds_alternative<protocol::SignedPromise>(*inner));
-}
-
-}  // namespace
 
 PeerTransport::PeerTransport(net::Loop& core, const std::vector<net::Loop*>& mesh_loops, const Clock& clock,
                              MeshOptions options, MessageHandler on_message)
@@ -124,7 +114,6 @@ void PeerTransport::on_frame(protocol::ValidatorIndex sender, ByteView frame, Fr
     shard.inbox = std::make_shared<std::vector<Incoming>>();
     shard.loop.post([this, &shard] { deliver_inbox(shard); });
   }
-  if (is_awaited_by_trader(*message)) shard.loop.defer([this, &shard] { deliver_inbox(shard); });
   shard.inbox->push_back({sender, std::move(*message), std::move(charge)});
 }
 

@@ -20,7 +20,7 @@ constexpr Duration missing_key_retry_delay = 100ms;
 bool is_well_formed(const protocol::Verdict& verdict) {
   const auto& indexes = verdict.invalid_indexes;
   return std::ranges::adjacent_find(indexes, std::greater_equal{}) == indexes.end() &&
-         (indexes.empty() || indexes.back() < protocol::max_batch_envelope_count);
+         (indexes.empty() || indexes.back() < protocol::max_batch_order_count);
 }
 
 }  // namespace
@@ -48,9 +48,9 @@ void Scheduler::on_batch(Instant now, const protocol::BatchPtr& batch) {
   Entry& entry = entries_[digest];
   if (entry.batch) return;
   entry.batch = batch;
-  undecided_order_count_ += batch->body.envelopes.size();
+  undecided_order_count_ += batch->body.get_order_count();
   if (entry.verdict) return announce_decision(entry);
-  if (batch->body.envelopes.empty()) return decide(entry, {});
+  if (batch->body.get_order_count() == 0) return decide(entry, {});
 
   const RankList& ranks = ranking_.get_rank_list(digest);
   entry.arrival_time = now;
@@ -116,7 +116,7 @@ void Scheduler::decide(Entry& entry, protocol::Verdict verdict) {
 }
 
 void Scheduler::announce_decision(Entry& entry) {
-  undecided_order_count_ -= entry.batch->body.envelopes.size();
+  undecided_order_count_ -= entry.batch->body.get_order_count();
   if (entry.batch->header.lane == own_index_ && !entry.verdict->invalid_indexes.empty()) {
     commands_.emplace_back(RejectEnvelopes{entry.batch, *entry.verdict});
   }
@@ -133,7 +133,7 @@ void Scheduler::release_requirement(Entry& entry) {
 void Scheduler::on_batch_checked(Instant now, const protocol::BatchPtr& batch,
                                  std::optional<protocol::Verdict> verdict) {
   const Hash& digest = batch->header.hash;
-  started_order_count_ -= batch->body.envelopes.size();
+  started_order_count_ -= batch->body.get_order_count();
   std::erase_if(started_checks_, [&](const StartedCheck& check) { return check.tip.digest == digest; });
   const auto found = entries_.find(digest);
   const bool is_undecided = found != entries_.end() && found->second.batch && !found->second.verdict;
@@ -143,7 +143,7 @@ void Scheduler::on_batch_checked(Instant now, const protocol::BatchPtr& batch,
     step_ins_.emplace(now + missing_key_retry_delay, digest);
     return;
   }
-  checked_order_count_ += batch->body.envelopes.size();
+  checked_order_count_ += batch->body.get_order_count();
   has_urgent_report_ |= is_undecided && is_proposed(batch->get_tip());
   outgoing_.reports.push_back({digest, *verdict});
   if (is_undecided) decide(found->second, std::move(*verdict));
@@ -214,7 +214,7 @@ void Scheduler::forget_batches(const std::vector<Hash>& digests) {
     const auto found = entries_.find(digest);
     if (found == entries_.end()) continue;
     Entry& entry = found->second;
-    if (entry.batch && !entry.verdict) undecided_order_count_ -= entry.batch->body.envelopes.size();
+    if (entry.batch && !entry.verdict) undecided_order_count_ -= entry.batch->body.get_order_count();
     release_requirement(entry);
     entries_.erase(found);
   }
@@ -266,9 +266,9 @@ void Scheduler::start_check(const Hash& digest, Instant due_time, bool is_step_i
   if (found == entries_.end()) return;
   Entry& entry = found->second;
   if (!entry.batch || entry.verdict || std::exchange(entry.progress, Progress::started) == Progress::started) return;
-  started_order_count_ += entry.batch->body.envelopes.size();
+  started_order_count_ += entry.batch->body.get_order_count();
   started_checks_.push_back({entry.batch->get_tip(), due_time, is_step_in});
-  if (is_step_in) stepped_in_order_count_ += entry.batch->body.envelopes.size();
+  if (is_step_in) stepped_in_order_count_ += entry.batch->body.get_order_count();
   commands_.emplace_back(CheckBatch{entry.batch});
 }
 

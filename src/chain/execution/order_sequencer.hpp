@@ -1,0 +1,23 @@
+// Puts a block's orders in the order of their arrival ranks, and keeps the deferred ones for the next block.
+#pragma once
+
+#include "execution/opened_block.hpp"
+
+namespace tuvalo::execution {
+
+struct SequencedOrders {
+  std::vector<const OpenedOrder*> sequence;  // into the block's orders and `inherited`
+  std::vector<OpenedOrder> inherited;
+};
+
+class OrderSequencer {
+ public:
+  SequencedOrders sequence_orders(const OpenedBlock& block);
+
+  TUVALO_FIELDS(deferred_)
+
+ private:
+  std::vector<OpenedOrder> deferred_;
+};
+
+}  // namespace tuvalo::execution

@@ -1,0 +1,34 @@
+#include "protocol/arrival_ranks.hpp"
+
+namespace tuvalo::protocol {
+
+void RankList::append(ArrivalRank rank) {
+  if (!runs_.empty() && runs_.back().rank == rank && runs_.back().repeat_count < UINT8_MAX) {
+    ++runs_.back().repeat_count;
+  } else {
+    runs_.push_back({rank});
+  }
+}
+
+std::vector<ArrivalRank> RankList::expand(size_t order_count) const {
+  std::vector<ArrivalRank> ranks;
+  ranks.reserve(order_count);
+  for (auto run = runs_.begin(); run != runs_.end() && ranks.size() < order_count; ++run) {
+    ranks.insert(ranks.end(), run->repeat_count + 1, run->rank);
+  }
+  ranks.resize(order_count);
+  return ranks;
+}
+
+size_t RankList::count_orders(ArrivalRank lowest_rank) const {
+  size_t order_count = 0;
+  for (const Run& run : runs_) order_count += run.rank >= lowest_rank ? run.repeat_count + 1 : 0;
+  return order_count;
+}
+
+bool ArrivalRanks::is_within(const ArrivalRanks& parent, size_t order_count) const {
+  return carried.count_orders() <= order_count &&
+         inherited.count_orders() <= parent.carried.count_orders(deferred_rank);
+}
+
+}  // namespace tuvalo::protocol

@@ -1,0 +1,45 @@
+// The order in which a block's leader first saw the block's orders. They execute by ascending rank, and in the order
+// of the block's batches within a rank.
+//
+// A block takes whole batches, so it may carry orders that its leader saw only after it had stopped promising. Those
+// are deferred: they execute in the next block, whose leader ranks them among its own.
+#pragma once
+
+#include "util/codec.hpp"
+
+namespace tuvalo::protocol {
+
+using ArrivalRank = uint8_t;
+inline constexpr ArrivalRank deferred_rank = UINT8_MAX;
+
+// One rank per order, run-length encoded.
+class RankList {
+ public:
+  void append(ArrivalRank rank);
+  // Exactly `order_count` ranks. Those that the list lacks are 0.
+  std::vector<ArrivalRank> expand(size_t order_count) const;
+  size_t count_orders(ArrivalRank lowest_rank = 0) const;
+  bool is_empty() const { return runs_.empty(); }
+
+  TUVALO_FIELDS(runs_)
+
+ private:
+  struct Run {
+    ArrivalRank rank = 0;
+    uint8_t repeat_count = 0;  // the run has one more order than this
+    TUVALO_FIELDS(rank, repeat_count)
+  };
+  std::vector<Run> runs_;
+};
+
+struct ArrivalRanks {
+  RankList inherited;  // of the orders that the parent deferred, which cannot be deferred again
+  RankList carried;    // of the orders in the block's batches
+  TUVALO_FIELDS(inherited, carried)
+
+  bool is_empty() const { return inherited.is_empty() && carried.is_empty(); }
+  // Whether no list is longer than its orders, which keeps a faulty leader from padding the chain.
+  bool is_within(const ArrivalRanks& parent, size_t order_count) const;
+};
+
+}  // namespace tuvalo::protocol

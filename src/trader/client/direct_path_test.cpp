@@ -1,0 +1,149 @@
+#include "client/client_testing.hpp"
+
+namespace tuvalo::client {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// A client of validator 0, on links with a round trip of 4 ms.
+struct DirectPathTest : testing::Test {
+  TestChain chain{7};
+  TestClient trader{chain};
+  protocol::AccountId account = trader.add_account({make_test_key(0)});
+  size_t unconfirmed_light_count = 0;  // The scripted chain can save an order sooner than two round trips.
+
+  DirectPathTest() { chain.loop.one_way_delay = 2ms; }
+
+  // At 400 orders/s.
+  void send_orders_for(Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 10ms) {
+      trader.submit(account, 4);
+      chain.loop.run_for(10ms);
+    }
+  }
+
+  // In virtual time.
+  Duration measure_preconfirmation() {
+    const Instant start = chain.loop.get_now();
+    trader.submit(account);
+    EXPECT_TRUE(chain.loop.run_until(
+        [&] { return !trader.preconfirmed.empty() && trader.preconfirmed.back() == trader.submitted.back(); }));
+    return chain.loop.get_now() - start;
+  }
+
+  size_t count_connections() const {
+    size_t count = 0;
+    for (const auto& validator : chain.validators) {
+      if (validator.ingress) count += validator.ingress->get_statistics().connection_count;
+    }
+    return count;
+  }
+
+  // Returns 10 ms into a round in which validator 0 is not one of the next four leaders.
+  void become_direct() {
+    send_orders_for(500ms);
+    ASSERT_TRUE(chain.loop.run_until([&] { return chain.get_upcoming_leader(0) == 0; }));
+    ASSERT_TRUE(chain.loop.run_until([&] { return chain.get_upcoming_leader(0) == 1; }));
+    chain.loop.run_for(10ms);
+    ASSERT_TRUE(trader.client->is_direct_path_ready());
+    unconfirmed_light_count = trader.submitted.size() - trader.preconfirmed.size();
+  }
+
+  void expect_all_preconfirmed_and_saved() {
+    ASSERT_TRUE(trader.wait_until_resolved());
+    EXPECT_THAT(trader.saved, testing::UnorderedElementsAreArray(trader.submitted));
+    EXPECT_THAT(trader.preconfirmed, SizeIs(trader.submitted.size() - unconfirmed_light_count));
+  }
+};
+
+TEST_F(DirectPathTest, LinksExistOnlyWhileTheClientIsBusy) {
+  for (int step = 0; step < 30; ++step) {
+    trader.submit(account);
+    chain.loop.run_for(100ms);
+  }
+  EXPECT_EQ(count_connections(), 1);
+  send_orders_for(200ms);
+  EXPECT_EQ(count_connections(), 7);
+  chain.loop.run_for(62s);
+  EXPECT_EQ(count_connections(), 1);
+  EXPECT_THAT(trader.errors, IsEmpty());
+}
+
+TEST_F(DirectPathTest, APreconfirmationTakesOneRoundTripWhereALightClientNeedsTwo) {
+  ASSERT_TRUE(chain.loop.run_until([&] { return chain.get_upcoming_leader(0) == 1; }));
+  EXPECT_EQ(measure_preconfirmation(), 8ms);
+  become_direct();
+  EXPECT_EQ(measure_preconfirmation(), 4ms);
+  expect_all_preconfirmed_and_saved();
+}
+
+TEST_F(DirectPathTest, ASilentLeaderCostsNothingAndTwoCostAHedge) {
+  become_direct();
+  chain.loop.silent_ports.insert(TestChain::get_port(1));
+  EXPECT_EQ(measure_preconfirmation(), 4ms);
+  chain.loop.silent_ports.insert(TestChain::get_port(2));
+  EXPECT_EQ(measure_preconfirmation(), 9ms);
+  EXPECT_THAT(trader.errors, IsEmpty());
+}
+
+TEST_F(DirectPathTest, ADeadValidatorCostsNothingAndIsReplacedWithoutAHandshake) {
+  become_direct();
+  chain.validators[0].ingress.reset();
+  EXPECT_EQ(measure_preconfirmation(), 4ms);
+  EXPECT_NE(trader.client->get_status().validator.value_or(0), 0);
+  send_orders_for(1s);
+  expect_all_preconfirmed_and_saved();
+}
+
+TEST_F(DirectPathTest, ASilentValidatorCostsNothingAndIsLeft) {
+  become_direct();
+  chain.loop.silent_ports.insert(TestChain::get_port(0));
+  for (int count = 0; count < 50; ++count) EXPECT_EQ(measure_preconfirmation(), 4ms);
+  EXPECT_THAT(trader.errors, SizeIs(1));
+  expect_all_preconfirmed_and_saved();
+}
+
+TEST_F(DirectPathTest, ASlowValidatorCostsNothingAndIsKept) {
+  become_direct();
+  chain.loop.server_delays[TestChain::get_port(0)] = 5ms;
+  for (int count = 0; count < 500; ++count) EXPECT_LE(measure_preconfirmation(), 9ms);
+  EXPECT_THAT(trader.errors, IsEmpty());
+}
+
+TEST_F(DirectPathTest, ADelayThatAllValidatorsShareCausesNoMove) {
+  become_direct();
+  for (size_t index = 0; index < chain.validators.size(); ++index) {
+    chain.loop.server_delays[TestChain::get_port(index)] = 40ms;
+  }
+  send_orders_for(3s);
+  EXPECT_THAT(trader.errors, IsEmpty());
+}
+
+TEST_F(DirectPathTest, AnotherValidatorsDeathIsNoError) {
+  become_direct();
+  chain.validators[3].ingress.reset();
+  send_orders_for(1s);
+  EXPECT_THAT(trader.errors, IsEmpty());
+  expect_all_preconfirmed_and_saved();
+}
+
+TEST_F(DirectPathTest, WithoutCreditTheClientGoesThroughItsValidator) {
+  become_direct();
+  for (size_t index = 1; index < chain.validators.size(); ++index)
+    chain.validators[index].budget.is_direct_path_open = false;
+  send_orders_for(100ms);
+  EXPECT_EQ(measure_preconfirmation(), 8ms);
+}
+
+TEST_F(DirectPathTest, AMoveWorksAroundAnEpochChange) {
+  become_direct();
+  chain.is_epoch_ending = true;
+  send_orders_for(200ms);
+  chain.validators[0].ingress.reset();
+  EXPECT_LT(measure_preconfirmation(), 15ms);
+  expect_all_preconfirmed_and_saved();
+}
+
+}  // namespace
+}  // namespace tuvalo::client

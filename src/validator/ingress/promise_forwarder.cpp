@@ -1,0 +1,121 @@
+#include "ingress/promise_forwarder.hpp"
+
+namespace tuvalo::ingress {
+
+using protocol::Preconfirmation;
+using protocol::PromiseRouter;
+using protocol::ValidatorIndex;
+
+PromiseForwarder::PromiseForwarder(net::Loop& loop, const Clock& clock, Handlers handlers)
+    : clock_(clock),
+      handlers_(std::move(handlers)),
+      connections_(loop, std::bind_front(&PromiseForwarder::on_message, this)),
+      router_([this](ValidatorIndex leader) { return leader == view_->own_index || connections_.is_ready(leader); }) {}
+
+void PromiseForwarder::set_view(const LeaderView& view, const protocol::LeaderSchedule& schedule) {
+  view_ = view;
+  router_.set_schedule(clock_.get_now(), schedule);
+  if (is_active_) connections_.connect_to_leaders(clock_.get_now(), view);
+}
+
+void PromiseForwarder::activate() {
+  if (!std::exchange(is_active_, true) && view_) connections_.connect_to_leaders(clock_.get_now(), *view_);
+}
+
+void PromiseForwarder::add_order(const crypto::PlainOrder& order, SessionId session, BatchToken token) {
+  activate();
+  const uint64_t number = get_end();
+  PendingOrder& pending = orders_.emplace_back(PendingOrder{order, session, token, clock_.get_now()});
+  const auto [newest, is_new] = newest_numbers_.try_emplace(order.fingerprint.commitment, number);
+  if (!is_new) pending.previous_copy_number = std::exchange(newest->second, number);
+}
+
+void PromiseForwarder::forget_orders(BatchToken token) {
+  for (; !orders_.empty() && (orders_.front().is_answered || orders_.front().token <= token); ++begin_) {
+    const auto newest = newest_numbers_.find(orders_.front().order.fingerprint.commitment);
+    if (newest != newest_numbers_.end() && newest->second == begin_) newest_numbers_.erase(newest);
+    orders_.pop_front();
+  }
+}
+
+PromiseForwarder::PendingOrder* PromiseForwarder::find_order(std::optional<uint64_t> number) {
+  return number && *number >= begin_ ? &orders_[*number - begin_] : nullptr;
+}
+
+PromiseForwarder::PendingOrder* PromiseForwarder::find_newest_copy(const protocol::OrderId& id) {
+  const auto found = newest_numbers_.find(id);
+  return found != newest_numbers_.end() ? find_order(found->second) : nullptr;
+}
+
+std::optional<Instant> PromiseForwarder::send_requests() {
+  forget_orders({});
+  if (orders_.empty()) return std::nullopt;
+  const Instant now = clock_.get_now();
+  const bool is_packet_full = get_end() - sent_end_ >= protocol::max_submit_envelope_count;
+  if (now < router_.get_next_packet_time() && !is_packet_full) return router_.get_next_packet_time();
+  const PromiseRouter::UnansweredOrder oldest{begin_, orders_.front().arrival_time};
+  sent_end_ = get_end();
+  for (const PromiseRouter::Request& request : router_.plan_requests(now, sent_end_, oldest)) send_request(request);
+  return PromiseRouter::get_retry_time(now, oldest);
+}
+
+void PromiseForwarder::send_request(const PromiseRouter::Request& request) {
+  const bool is_local = request.leader == view_->own_index;
+  protocol::TraderMessage message = protocol::ForwardedOrders{};
+  auto& forwarded = std::get<protocol::ForwardedOrders>(message).orders;
+  for (uint64_t number = std::max(request.begin, begin_); number < request.end; ++number) {
+    const PendingOrder& pending = orders_[number - begin_];
+    if (!pending.is_answered && !is_local) forwarded.emplace_back(pending.order.signed_action, pending.order.proof);
+    if (!pending.is_answered && is_local && !handlers_.promise_locally(pending.order)) {
+      return router_.on_declined(clock_.get_now(), request.leader);
+    }
+    if (forwarded.size() < (number + 1 == request.end ? 1 : protocol::max_submit_envelope_count)) continue;
+    if (!connections_.is_ready(request.leader)) return router_.on_declined(clock_.get_now(), request.leader);
+    connections_.send(request.leader, std::make_shared<const Bytes>(encode(message)));
+    forwarded.clear();
+  }
+}
+
+void PromiseForwarder::on_message(ValidatorIndex leader, const protocol::ValidatorMessage& message) {
+  if (const auto* preconfirmation = std::get_if<Preconfirmation>(&message))
+    on_preconfirmation(leader, *preconfirmation);
+  if (std::holds_alternative<protocol::PromiseDeclined>(message)) router_.on_declined(clock_.get_now(), leader);
+}
+
+void PromiseForwarder::on_preconfirmation(ValidatorIndex leader, const Preconfirmation& preconfirmation) {
+  router_.on_promised(leader);
+  const auto& [promise, group_path, indexes, orders, proof] = preconfirmation;
+  const auto is_awaited = [this](const crypto::OrderFingerprint& order) {
+    return newest_numbers_.contains(order.commitment);
+  };
+  if (std::ranges::none_of(orders, is_awaited) || promise.promise.epoch != view_->committee->get_epoch()) return;
+  // Unchecked, a faulty leader's promise would displace the other leader's and get this validator blamed by traders.
+  const crypto::MerkleTree tree(protocol::compute_promise_leaves(orders));
+  if (crypto::compute_root_from_path(tree.get_root(), group_path) != promise.promise.root ||
+      (leader != view_->own_index && !promise.has_valid_signature(*view_->committee))) {
+    return router_.on_declined(clock_.get_now(), leader);
+  }
+
+  std::map<SessionId, Preconfirmation> replies;
+  for (uint32_t index = 0; index < orders.size(); ++index) {
+    PendingOrder* copy = find_newest_copy(orders[index].commitment);
+    if (copy == nullptr || copy->order.fingerprint != orders[index]) continue;
+    newest_numbers_.erase(orders[index].commitment);
+    for (; copy != nullptr; copy = find_order(copy->previous_copy_number)) {
+      copy->is_answered = true;
+      if (copy->order.fingerprint != orders[index]) continue;
+      Preconfirmation& reply = replies[copy->session];
+      if (!reply.indexes.empty() && reply.indexes.back() == index) continue;
+      reply.indexes.push_back(index);
+      reply.orders.push_back(orders[index]);
+    }
+  }
+  for (auto& [session, reply] : replies) {
+    reply.promise = promise;
+    reply.group_path = group_path;
+    reply.proof = tree.get_multi_proof(reply.indexes);
+    handlers_.on_preconfirmed(session, std::move(reply));
+  }
+}
+
+}  // namespace tuvalo::ingress

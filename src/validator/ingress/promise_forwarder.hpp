@@ -1,0 +1,63 @@
+// Asks the leaders for promises on behalf of light clients, as a direct client does for itself, and gives each client
+// its own part of the first reply.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+
+#include "ingress/batcher.hpp"
+#include "ingress/leader_connections.hpp"
+#include "protocol/promise_router.hpp"
+
+namespace tuvalo::ingress {
+
+class PromiseForwarder {
+ public:
+  struct Handlers {
+    // This validator is the leader to ask. Returns false if it declines.
+    std::function<bool(const crypto::PlainOrder& order)> promise_locally;
+    std::function<void(SessionId session, protocol::Preconfirmation preconfirmation)> on_preconfirmed;
+  };
+
+  PromiseForwarder(net::Loop& loop, const Clock& clock, Handlers handlers);
+
+  void set_view(const LeaderView& view, const protocol::LeaderSchedule& schedule);
+  // From now on, connections to upcoming leaders are opened ahead of the orders.
+  void activate();
+  // `token` is that of a batch that would end with this order.
+  void add_order(const crypto::PlainOrder& order, SessionId session, BatchToken token);
+  // Stops asking for the orders up to `token`.
+  void forget_orders(BatchToken token);
+  void on_preconfirmation(protocol::ValidatorIndex leader, const protocol::Preconfirmation& preconfirmation);
+  // Sends the requests that are due. Returns when to call it again.
+  std::optional<Instant> send_requests();
+
+ private:
+  struct PendingOrder {
+    crypto::PlainOrder order;
+    SessionId session = 0;
+    BatchToken token;
+    Instant arrival_time;
+    std::optional<uint64_t> previous_copy_number;  // of an earlier pending order with the same commitment
+    bool is_answered = false;
+  };
+
+  uint64_t get_end() const { return begin_ + orders_.size(); }
+  PendingOrder* find_order(std::optional<uint64_t> number);
+  PendingOrder* find_newest_copy(const protocol::OrderId& id);
+  void send_request(const protocol::PromiseRouter::Request& request);
+  void on_message(protocol::ValidatorIndex leader, const protocol::ValidatorMessage& message);
+
+  const Clock& clock_;
+  Handlers handlers_;
+  std::optional<LeaderView> view_;
+  bool is_active_ = false;
+  LeaderConnections connections_;
+  protocol::PromiseRouter router_;
+  std::deque<PendingOrder> orders_;
+  uint64_t begin_ = 0;  // the number of orders_.front()
+  uint64_t sent_end_ = 0;
+  boost::unordered_flat_map<protocol::OrderId, uint64_t, FixedBytesHash> newest_numbers_;
+};
+
+}  // namespace tuvalo::ingress

@@ -1,0 +1,183 @@
+#include "ingress/server.hpp"
+
+namespace tuvalo::ingress {
+namespace {
+
+using protocol::DeclineReason;
+using protocol::PromiseDeclined;
+
+// Session ids start above it.
+constexpr promises::RequesterId own_forwarder_id = 0;
+// The block builder gets promised orders this often, and not once per signature, which would wake its thread each time.
+constexpr Duration handover_interval = 2ms;
+// Together these keep a leader below about 80,000 requests a second.
+constexpr Duration packet_interval_per_requester = 12us;
+constexpr Duration min_packet_interval = 250us;
+
+}  // namespace
+
+void Server::set_reservation(std::optional<promises::Reservation> reservation) {
+  sign_promise();
+  hand_over_promised_orders();
+  if (signer_) requester_count_ = std::exchange(requesters_, {}).size();
+  signer_.reset();
+  if (reservation) signer_.emplace(chain_id_, std::move(*reservation));
+}
+
+void Server::return_credits(std::span<const promises::CreditReturn> credits) {
+  const Instant now = get_now();
+  for (const promises::CreditReturn& returned : credits) credits_.return_credits(now, returned);
+}
+
+protocol::LeaderSchedule Server::make_schedule() const {
+  const Duration interval =
+      std::max(min_packet_interval, packet_interval_per_requester * static_cast<int64_t>(requester_count_));
+  protocol::LeaderSchedule schedule{.packet_interval_us = static_cast<uint32_t>(interval / 1us)};
+  if (!leader_view_) return schedule;
+  const Instant now = get_now();
+  for (const auto& [leader, cutoff_time] : leader_view_->slots) {
+    schedule.slots.push_back({leader, static_cast<uint32_t>(std::clamp<Duration>(cutoff_time - now, 0us, 1h) / 1us)});
+  }
+  return schedule;
+}
+
+void Server::set_leader_view(const LeaderView& view) {
+  leader_view_ = view;
+  forwarder_.set_view(view, make_schedule());
+  forward_orders();
+  std::erase_if(schedule_subscribers_, [this](SessionId id) { return sessions_.find(id) == nullptr; });
+  if (std::exchange(next_schedule_recipient_, SessionId{0}) == std::nullopt) push_next_schedules();
+}
+
+void Server::push_next_schedules() {
+  auto id = schedule_subscribers_.lower_bound(*next_schedule_recipient_);
+  for (size_t count = 0; count < max_task_recipient_count && id != schedule_subscribers_.end(); ++count, ++id) {
+    if (Session* session = sessions_.find(*id)) push_schedule(*session);
+  }
+  next_schedule_recipient_ = id != schedule_subscribers_.end() ? std::optional(*id) : std::nullopt;
+  if (next_schedule_recipient_) schedule(Duration::zero(), &Server::push_next_schedules);
+}
+
+// Without credit here there is probably none at the leaders, and a client's orders had better pass admission first.
+void Server::push_schedule(Session& session) {
+  send(session, is_direct_path_open_ ? make_schedule() : protocol::LeaderSchedule{});
+}
+
+Server::Handled Server::handle(Session& session, const protocol::Subscribe& request) {
+  session.is_subscribed = request.has_updates;
+  if (request.has_leader_schedule) {
+    schedule_subscribers_.insert(session.id);
+    push_schedule(session);
+  } else {
+    schedule_subscribers_.erase(session.id);
+  }
+  return {};
+}
+
+bool Server::is_promising() const {
+  return signer_ && signer_->get_slot().epoch == get_epoch() && openers_.contains(get_epoch()) && takes_orders();
+}
+
+// An order that the ingress would refuse by name gets no promise and no reply.
+bool Server::promise_order(promises::RequesterId requester, const promises::PayerId& payer,
+                           const crypto::PlainOrder& order, Instant now) {
+  if (admission_.check_expiry(protocol::decode_expiry(order.signed_action.action))) return true;
+  if (!credits_.take_credit(now, payer)) return false;
+  signer_->add_order(requester, {order, payer, now});
+  ++statistics_.promised_count;
+  // The task runs once the loop has read every socket that is ready, so one signature covers them all.
+  if (!std::exchange(is_signing_posted_, true)) schedule(Duration::zero(), &Server::sign_promise);
+  if (!std::exchange(is_handover_timer_set_, true)) schedule(handover_interval, &Server::hand_over_promised_orders);
+  return true;
+}
+
+Server::Handled Server::decline(Session& session, DeclineReason reason) {
+  ++statistics_.decline_counts.at(static_cast<size_t>(reason));
+  send(session, PromiseDeclined{reason});
+  return {};
+}
+
+Server::Handled Server::handle(Session& session, const protocol::PromiseRequest& request) {
+  const Instant now = get_now();
+  TUVALO_TRY(charge_orders(session, request.envelopes.size(), now));
+  if (!is_promising()) return decline(session, DeclineReason::not_leading);
+  if (!is_direct_path_open_) return decline(session, DeclineReason::no_credit);
+  requesters_.insert(session.id);
+  for (const crypto::Envelope& envelope : request.envelopes) {
+    // The client's own validator may have entered the next epoch first.
+    if (crypto::get_key_epoch(envelope) > get_epoch().value) return decline(session, DeclineReason::not_leading);
+    const crypto::PlainOrder order = TUVALO_TRY(open_envelope(session, envelope, now));
+    const std::optional<protocol::Action> action = protocol::decode_action(order.signed_action.action);
+    const auto* login = action ? find_login(session, *action, order.signed_action.signer) : nullptr;
+    if (login != nullptr && !promise_order(session.id, login->first, order, now)) {
+      return decline(session, DeclineReason::no_credit);
+    }
+  }
+  return {};
+}
+
+bool Server::is_consensus_key(const protocol::PublicKey& key) const {
+  return !epoch_proofs_.empty() &&
+         std::ranges::count(epoch_proofs_.back().info.validators, key, &protocol::ValidatorInfo::consensus_key) > 0;
+}
+
+Server::Handled Server::handle(Session& session, const protocol::ForwardedOrders& request) {
+  if (!session.validator_key || !is_consensus_key(*session.validator_key)) {
+    return make_disconnect(DisconnectReason::invalid_login, "only a validator of this epoch may send ForwardedOrders");
+  }
+  const Instant now = get_now();
+  TUVALO_TRY(charge_orders(session, request.orders.size(), now));
+  if (!is_promising()) return decline(session, DeclineReason::not_leading);
+  requesters_.insert(session.id);
+  const promises::PayerId payer = crypto::derive_account_id(*session.validator_key);
+  for (const auto& [signed_action, proof] : request.orders) {
+    if (!promise_order(session.id, payer, crypto::make_plain_order(chain_id_, signed_action, proof), now)) {
+      return decline(session, DeclineReason::no_credit);
+    }
+  }
+  return {};
+}
+
+void Server::sign_promise() {
+  is_signing_posted_ = false;
+  if (!signer_) return;
+  for (auto& [requester, preconfirmation] : signer_->sign_promise()) {
+    if (requester == own_forwarder_id) {
+      forwarder_.on_preconfirmation(leader_view_->own_index, preconfirmation);
+    } else if (Session* session = sessions_.find(requester)) {
+      send(*session, std::move(preconfirmation));
+    }
+  }
+}
+
+void Server::hand_over_promised_orders() {
+  is_handover_timer_set_ = false;
+  if (!signer_) return;
+  promises::PromisedOrders promised = signer_->take_orders();
+  if (!promised.orders.empty()) environment_.backend.track_promises(std::move(promised));
+}
+
+PromiseForwarder::Handlers Server::make_forwarder_handlers() {
+  const auto promise_locally = [this](const crypto::PlainOrder& order) {
+    return is_promising() && promise_order(own_forwarder_id, {}, order, get_now());
+  };
+  const auto on_preconfirmed = [this](SessionId id, protocol::Preconfirmation preconfirmation) {
+    statistics_.preconfirmed_count += preconfirmation.orders.size();
+    if (Session* session = sessions_.find(id)) send(*session, std::move(preconfirmation));
+  };
+  return {promise_locally, on_preconfirmed};
+}
+
+void Server::forward_orders() {
+  const std::optional<Instant> deadline = forwarder_.send_requests();
+  if (!deadline || *deadline >= forward_deadline_) return;
+  forward_deadline_ = *deadline;
+  environment_.loop.post_after(*deadline - get_now(), [weak = weak_from_this(), deadline] {
+    const auto server = weak.lock();
+    if (!server || server->forward_deadline_ != deadline) return;
+    server->forward_deadline_ = Instant::max();
+    server->forward_orders();
+  });
+}
+
+}  // namespace tuvalo::ingress

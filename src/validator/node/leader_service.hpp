@@ -1,0 +1,67 @@
+// This validator's turns as leader: hands the ingress the right to promise, and builds a payload that keeps every
+// promise made under it.
+//
+// When the proposal is due, the leader stops promising. That is the cutoff. It waits briefly for the promised orders
+// that are still on their way through other lanes, and carries the rest itself. If it cannot, it does not propose,
+// which voids its promises instead of breaking them.
+#pragma once
+
+#include "node/lane_service.hpp"
+#include "promises/promise_tracker.hpp"
+
+namespace tuvalo::node {
+
+class LeaderService {
+ public:
+  using PayloadHandler = std::function<void(const consensus::BuildPayload& request, protocol::Payload payload)>;
+
+  // `on_payload` is never called from inside a call to this object.
+  LeaderService(ValidatorContext& context, IngressService& ingress, LaneService& lanes,
+                protocol::Height finalized_height, PayloadHandler on_payload);
+
+  void set_keys(const execution::KeyRing& keys);
+  // Call it whenever consensus has had an event.
+  void update_view(const consensus::Consensus& consensus);
+  void request_payload(const protocol::CommitteePtr& committee, const consensus::BuildPayload& request);
+  void on_promised(promises::PromisedOrders promised) { tracker_.on_promised(std::move(promised)); }
+  void on_batch(const protocol::BatchPtr& batch);
+  void on_payload_accepted(const lanes::AcceptPayload& accepted) { last_accepted_ = accepted; }
+  void on_finalized(protocol::Height height, std::span<const protocol::BatchPtr> batches);
+  void on_tick(Instant now);
+  void export_metrics() const;
+
+ private:
+  struct PendingPayload {
+    promises::Slot slot;
+    consensus::BuildPayload request;
+    protocol::ProtocolVersion version = 0;
+    std::optional<Instant> cutoff_time;  // empty until the ingress has handed over its last promise
+  };
+
+  void update_reservation(const consensus::Consensus& consensus);
+  void update_schedule(const consensus::Consensus& consensus);
+  void on_cutoff(const promises::Slot& slot, Instant time);
+  void try_build_payload();
+  std::optional<protocol::Payload> build_payload(const PendingPayload& pending);
+  protocol::ArrivalRanks rank_orders(const PendingPayload& pending, const protocol::LaneTips& tips) const;
+  void carry_orders(std::span<const crypto::PlainOrder> orders);
+
+  ValidatorContext& context_;
+  IngressService& ingress_;
+  LaneService& lanes_;
+  PayloadHandler on_payload_;
+  execution::KeyRing keys_;
+  promises::PromiseTracker tracker_;
+  net::CoalescedTask build_task_{context_.core, [this] { try_build_payload(); }};
+
+  promises::Slot current_slot_;
+  promises::Slot closed_slot_;  // nothing more may be promised up to it
+  std::optional<promises::Slot> reserved_slot_;
+  std::optional<ingress::LeaderView> sent_view_;
+  std::optional<PendingPayload> pending_;
+  std::optional<lanes::AcceptPayload> last_accepted_;
+  protocol::Height finalized_height_;
+  uint64_t carried_order_count_ = 0;
+};
+
+}  // namespace tuvalo::node

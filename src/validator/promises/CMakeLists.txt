@@ -1,0 +1,1 @@
+tuvalo_add_library(promises PUBLIC tuvalo_execution)

@@ -1,0 +1,145 @@
+#include "promises/promise_tracker.hpp"
+
+#include <ranges>
+
+#include "protocol/limits.hpp"
+
+namespace tuvalo::promises {
+namespace {
+
+using namespace protocol;
+
+// Batches are decrypted only while there are promises to match. A slot's first promise also looks this far back.
+constexpr Duration match_lookback = 10ms;
+// Orders that arrive within one such interval may share a rank.
+constexpr Duration rank_interval = 500us;
+constexpr ArrivalRank last_rank = deferred_rank - 1;
+// An epoch has no more blocks than rounds, and a deferred order is judged by the block that carries it.
+constexpr Round last_previous_key_round{previous_key_blocks};
+
+ArrivalRank compute_rank(Instant arrival_time, Instant cutoff_time) {
+  if (arrival_time > cutoff_time) return deferred_rank;
+  if (arrival_time < cutoff_time - last_rank * rank_interval) return 0;
+  return static_cast<ArrivalRank>(last_rank - (cutoff_time - arrival_time) / rank_interval);
+}
+
+}  // namespace
+
+// A faulty ingress must not be able to pass off a copy that cannot execute, by its key or by its witness.
+BatchFingerprints PromiseTracker::read_fingerprints(const Slot& slot, const Batch& batch) const {
+  const Epoch key_epoch(batch.body.orders.entries.key_epoch);
+  const bool is_key_in_use =
+      key_epoch == slot.epoch || (key_epoch + 1 == slot.epoch && slot.round <= last_previous_key_round);
+  const execution::EpochKeyPtr key = is_key_in_use ? keys_.find_key(key_epoch) : nullptr;
+  const auto orders = key ? key->open_batch(batch) : nullptr;
+  if (!orders) return {};
+  const execution::VerificationItems items = execution::make_verification_items(batch, keys_).value();
+  BatchFingerprints fingerprints(items.size());
+  for (size_t i = 0; i < items.size(); ++i) {
+    if (items[i]) fingerprints[i] = (*orders)[i]->fingerprint;
+  }
+  return fingerprints;
+}
+
+void PromiseTracker::on_batch(Instant now, const BatchPtr& batch) {
+  if (batch->body.get_order_count() == 0) return;
+  const Hash& digest = batch->header.hash;
+  if (!batches_.try_emplace(digest, SeenBatch{batch, now, finalized_height_}).second) return;
+  arrival_order_.push_back(digest);
+  for (auto& [slot, promises] : slots_) promises.add_batch(digest, read_fingerprints(slot, *batch));
+}
+
+void PromiseTracker::on_finalized(Height height, std::span<const BatchPtr> batches) {
+  finalized_height_ = std::max(finalized_height_, height);
+  for (const BatchPtr& batch : batches) {
+    if (const auto found = batches_.find(batch->header.hash); found != batches_.end()) found->second.is_final = true;
+  }
+  for (; !arrival_order_.empty(); arrival_order_.pop_front()) {
+    const Hash& digest = arrival_order_.front();
+    if (batches_.at(digest).finalized_height + max_promise_ancestor_count >= finalized_height_) break;
+    batches_.erase(digest);
+    for (auto& [slot, promises] : slots_) promises.forget_batch(digest);
+  }
+}
+
+void PromiseTracker::on_promised(PromisedOrders promised) {
+  if (promised.orders.empty()) return;
+  const Instant lookback_time = promised.orders.front().arrival_time - match_lookback;
+  const auto [entry, is_new] = slots_.try_emplace(promised.slot, credit_returns_);
+  entry->second.add_promised_orders(std::move(promised.orders));
+  if (!is_new) return;
+  for (const Hash& digest : std::views::reverse(arrival_order_)) {
+    const SeenBatch& seen = batches_.at(digest);
+    if (seen.arrival_time < lookback_time) break;
+    if (const BatchPtr batch = seen.batch.lock())
+      entry->second.add_batch(digest, read_fingerprints(promised.slot, *batch));
+  }
+}
+
+bool PromiseTracker::are_all_in_lanes(const Slot& slot) const {
+  const auto found = slots_.find(slot);
+  return found == slots_.end() || found->second.are_all_in_lanes();
+}
+
+// A promise for a round that has passed is void, and its order still reaches a lane before the slot is forgotten.
+std::vector<crypto::PlainOrder> PromiseTracker::take_missing_orders(const Slot& slot, Instant time) {
+  std::vector<crypto::PlainOrder> orders;
+  for (auto entry = slots_.begin(); entry != slots_.end() && entry->first <= slot;) {
+    std::ranges::copy(entry->second.take_missing_orders(time), std::back_inserter(orders));
+    entry = entry->first < slot && entry->second.are_all_in_lanes() ? slots_.erase(entry) : std::next(entry);
+  }
+  return orders;
+}
+
+std::vector<crypto::PlainOrder> PromiseTracker::find_uncarried_orders(
+    const Slot& slot, Height height, std::span<const BatchPtr> unfinalized_batches) const {
+  const auto promises = slots_.find(slot);
+  if (promises == slots_.end()) return {};
+  const auto is_recent = [&](const SeenBatch& seen) {
+    return seen.finalized_height + max_promise_ancestor_count >= height;
+  };
+  std::vector<Hash> digests;
+  for (const auto& [digest, seen] : batches_) {
+    if (seen.is_final && is_recent(seen)) digests.push_back(digest);
+  }
+  for (const BatchPtr& batch : unfinalized_batches) {
+    const auto found = batches_.find(batch->header.hash);
+    if (found != batches_.end() && is_recent(found->second)) digests.push_back(found->first);
+  }
+  return promises->second.find_orders_outside(digests);
+}
+
+std::vector<Instant> PromiseTracker::get_arrival_times(const Slot& slot, const Batch& batch) const {
+  const auto seen = batches_.find(batch.header.hash);
+  std::vector times(batch.body.get_order_count(), seen != batches_.end() ? seen->second.arrival_time : Instant::min());
+  if (const auto found = slots_.find(slot); found != slots_.end())
+    found->second.apply_promise_times(batch.header.hash, times);
+  return times;
+}
+
+bool PromiseTracker::is_timely(const Slot& slot, const Batch& batch, Instant cutoff_time) const {
+  const std::vector<Instant> times = get_arrival_times(slot, batch);
+  return times.empty() || std::ranges::min(times) <= cutoff_time;
+}
+
+ArrivalRanks PromiseTracker::rank_orders(const Slot& slot, Instant cutoff_time, const FullBlock* parent,
+                                         std::span<const VerifiedBatch> batches) const {
+  const auto list_ranks = [&](std::span<const VerifiedBatch> entries) {
+    std::vector<ArrivalRank> ranks;
+    for (const VerifiedBatch& entry : entries) {
+      for (const Instant time : get_arrival_times(slot, *entry.batch)) ranks.push_back(compute_rank(time, cutoff_time));
+    }
+    return ranks;
+  };
+  ArrivalRanks result;
+  for (const ArrivalRank rank : list_ranks(batches)) result.carried.append(rank);
+  if (parent == nullptr) return result;
+  const std::vector<ArrivalRank> ranks = list_ranks(parent->batches);
+  const std::vector<ArrivalRank> parent_ranks = parent->block->payload.arrival_ranks.carried.expand(ranks.size());
+  for (size_t i = 0; i < ranks.size(); ++i) {
+    if (parent_ranks[i] == deferred_rank) result.inherited.append(ranks[i]);
+  }
+  return result;
+}
+
+}  // namespace tuvalo::promises

@@ -1,0 +1,135 @@
+#include "promises/promise_tracker.hpp"
+
+#include <gmock/gmock.h>
+
+#include "promises/promise_credits.hpp"
+
+namespace tuvalo::promises {
+namespace {
+
+using namespace protocol;
+using crypto::PlainOrder;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class PromiseTrackerTest : public testing::Test {
+ protected:
+  PromiseTrackerTest() { tracker.set_keys(keys); }
+
+  static PlainOrder make_order(uint8_t id, const crypto::Proof& proof = {}) {
+    return crypto::make_plain_order({1}, {.salt = {id}}, proof);
+  }
+  void promise(const PlainOrder& order) { tracker.on_promised({slot, {{order, {7}, now += 1ms}}}); }
+  BatchPtr receive_body(BatchBody body) {
+    const Hashed header(BatchHeader{slot.epoch, 0, ++batch_count, {}, body.compute_digest()});
+    auto batch = std::make_shared<const Batch>(Batch{header, {}, std::move(body)});
+    tracker.on_batch(now += 1ms, batch);
+    return batch;
+  }
+  BatchPtr receive_batch(const std::vector<PlainOrder>& orders, Epoch key_epoch = Epoch(2)) {
+    return receive_body(keys.find_key(key_epoch)->seal_batch(orders));
+  }
+  std::vector<PlainOrder> find_uncarried(const std::vector<BatchPtr>& batches, uint64_t height = 11) const {
+    return tracker.find_uncarried_orders(slot, Height(height), batches);
+  }
+  int64_t take_credit_count(bool is_carried) {
+    int64_t count = 0;
+    for (const CreditReturn& credit : tracker.take_credit_returns())
+      count += credit.is_carried == is_carried ? credit.order_count : 0;
+    return count;
+  }
+
+  execution::KeyRing keys = execution::KeyRing({1})
+                                .with_secret(Epoch(1), crypto::EpochSecret(Hash{1}))
+                                .with_secret(Epoch(2), crypto::EpochSecret(Hash{2}));
+  Slot slot{Epoch(2), Round(100)};
+  PromiseTracker tracker{Height(10)};
+  Instant now{1h};
+  uint64_t batch_count = 0;
+  PlainOrder first = make_order(1);
+  PlainOrder second = make_order(2);
+};
+
+TEST_F(PromiseTrackerTest, ACopyInALaneKeepsThePromiseWhicheverComesFirst) {
+  const BatchPtr early = receive_batch({first});
+  promise(first);
+  promise(second);
+  promise(second);
+  EXPECT_FALSE(tracker.are_all_in_lanes(slot));
+  const BatchPtr late = receive_batch({second});
+  EXPECT_TRUE(tracker.are_all_in_lanes(slot));
+  EXPECT_THAT(find_uncarried({early, late}), IsEmpty());
+  EXPECT_EQ(take_credit_count(false), 3);
+}
+
+TEST_F(PromiseTrackerTest, ABatchThatTheBlockDoesNotReachKeepsNoPromise) {
+  promise(first);
+  receive_batch({first});
+  EXPECT_THAT(find_uncarried({receive_batch({second})}), ElementsAre(first));
+}
+
+TEST_F(PromiseTrackerTest, ACopyThatCannotExecuteKeepsNoPromise) {
+  promise(first);
+  BatchBody altered = keys.find_key(Epoch(2))->seal_batch({&first, 1});
+  altered.orders.witnesses[0].back() ^= 1;
+  const std::vector batches{receive_batch({make_order(1, {9})}), receive_body(altered),
+                            receive_batch({first}, Epoch(1))};
+  EXPECT_FALSE(tracker.are_all_in_lanes(slot));
+  EXPECT_THAT(find_uncarried(batches), ElementsAre(first));
+}
+
+TEST_F(PromiseTrackerTest, AFinalBatchCountsOnlyWithinTheAncestorsThatThePromiseNames) {
+  promise(first);
+  tracker.on_finalized(Height(11), std::vector{receive_batch({first})});
+  EXPECT_THAT(find_uncarried({}, 10 + max_promise_ancestor_count), IsEmpty());
+  EXPECT_THAT(find_uncarried({}, 12 + max_promise_ancestor_count), ElementsAre(first));
+}
+
+TEST_F(PromiseTrackerTest, AMissingOrderIsCarriedOnceItsRoundHasComeOrPassed) {
+  promise(first);
+  promise(second);
+  EXPECT_THAT(tracker.take_missing_orders({slot.epoch, slot.round - 1}, now), IsEmpty());
+  EXPECT_THAT(tracker.take_missing_orders(slot, now - 1ms), ElementsAre(first));
+  EXPECT_THAT(tracker.take_missing_orders({slot.epoch + 1, Round(1)}, now), ElementsAre(second));
+  EXPECT_EQ(take_credit_count(true), 2);
+}
+
+TEST_F(PromiseTrackerTest, RanksFollowFirstSightAndDeferWhatCameAfterTheCutoff) {
+  promise(first);
+  const BatchPtr unpromised = receive_batch({make_order(3)});
+  promise(second);
+  const Instant cutoff_time = now;
+  const BatchPtr straddling = receive_batch({second, make_order(4), first});
+  EXPECT_TRUE(tracker.is_timely(slot, *straddling, cutoff_time));
+  EXPECT_FALSE(tracker.is_timely(slot, *receive_batch({make_order(5)}), cutoff_time));
+  Block block;
+  block.payload.arrival_ranks =
+      tracker.rank_orders(slot, cutoff_time, nullptr, std::vector<VerifiedBatch>{{unpromised}, {straddling}});
+  EXPECT_THAT(block.payload.arrival_ranks.carried.expand(4), ElementsAre(252, 254, deferred_rank, 250));
+
+  const FullBlock parent{std::make_shared<Hashed<Block>>(block), {{unpromised}, {straddling}}};
+  const RankList inherited =
+      tracker.rank_orders({slot.epoch, slot.round + 1}, cutoff_time + 50ms, &parent, {}).inherited;
+  EXPECT_EQ(inherited.count_orders(), 1);
+  EXPECT_THAT(inherited.expand(1), ElementsAre(254 - 98));
+}
+
+TEST(PromiseCreditsTest, CarriedOrdersCostTheirPayerAloneUntilTheDebtHasRunOut) {
+  PromiseCredits credits;
+  const auto use_all_credit = [&](Instant now, const PayerId& payer, bool is_carried) {
+    int64_t count = 0;
+    while (credits.take_credit(now, payer)) ++count;
+    credits.return_credits(now, {payer, count, is_carried});
+    credits.forget_idle_payers(now);
+    return count;
+  };
+  const Instant start_time{1h};
+  EXPECT_EQ(use_all_credit(start_time, {1}, false), max_credit_count / 2);
+  EXPECT_EQ(use_all_credit(start_time, {1}, true), max_credit_count / 2);
+  EXPECT_EQ(use_all_credit(start_time + 1s, {1}, true), 200);
+  EXPECT_EQ(use_all_credit(start_time + 1s, {2}, false), max_credit_count / 2);
+  EXPECT_EQ(use_all_credit(start_time + 2min, {1}, false), max_credit_count / 2);
+}
+
+}  // namespace
+}  // namespace tuvalo::promises

@@ -1,0 +1,40 @@
+// What the thread that signs promises and the thread that builds blocks tell each other.
+#pragma once
+
+#include "protocol/action.hpp"
+#include "protocol/promise.hpp"
+#include "util/time.hpp"
+
+namespace tuvalo::promises {
+
+// The most promised orders that may be missing from the lanes at once. The leader's lane reserves room for them.
+inline constexpr int64_t max_credit_count = 24'576;
+
+struct Slot {
+  protocol::Epoch epoch;
+  protocol::Round round;
+  auto operator<=>(const Slot&) const = default;
+};
+
+// Whose credit a promise takes: the trader's account, or that of the consensus key of an ingress that asks for it.
+using PayerId = protocol::AccountId;
+
+struct PromisedOrder {
+  crypto::PlainOrder order;
+  PayerId payer{};
+  Instant arrival_time;
+};
+
+struct PromisedOrders {
+  Slot slot;
+  std::vector<PromisedOrder> orders;
+};
+
+// Promised orders that are now in a lane.
+struct CreditReturn {
+  PayerId payer{};
+  int64_t order_count = 0;
+  bool is_carried = false;  // in the leader's own, because no other delivered them
+};
+
+}  // namespace tuvalo::promises

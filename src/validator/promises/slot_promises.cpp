@@ -1,0 +1,97 @@
+#include "promises/slot_promises.hpp"
+
+namespace tuvalo::promises {
+
+uint32_t SlotPromises::find_or_add_state(const crypto::OrderFingerprint& fingerprint) {
+  const auto [entry, is_new] = state_indexes_.try_emplace(fingerprint, states_.size());
+  if (is_new) states_.emplace_back();
+  return entry->second;
+}
+
+void SlotPromises::return_credit(const PayerId& payer, bool is_carried) {
+  if (credit_returns_.empty() || credit_returns_.back().payer != payer ||
+      credit_returns_.back().is_carried != is_carried) {
+    credit_returns_.push_back({payer, 0, is_carried});
+  }
+  ++credit_returns_.back().order_count;
+}
+
+void SlotPromises::mark_in_lane(OrderState& state, bool is_carried) {
+  if (std::exchange(state.is_in_lane, true) || state.promised == nullptr) return;
+  --missing_count_;
+  return_credit(state.promised->payer, is_carried);
+}
+
+void SlotPromises::add_promised_orders(std::vector<PromisedOrder> orders) {
+  std::vector<uint32_t> indexes;
+  indexes.reserve(orders.size());
+  // A repeated request must take no memory.
+  std::erase_if(orders, [&](const PromisedOrder& order) {
+    const uint32_t index = find_or_add_state(order.order.fingerprint);
+    OrderState& state = states_[index];
+    const bool is_repeated = state.promise_time != Instant::max();
+    if (is_repeated || state.is_in_lane) return_credit(order.payer, false);
+    if (is_repeated) return true;
+    state.promise_time = order.arrival_time;
+    indexes.push_back(index);
+    return false;
+  });
+  if (orders.empty()) return;
+  orders.shrink_to_fit();
+  const std::vector<PromisedOrder>& stored = promised_orders_.emplace_back(std::move(orders));
+  for (size_t i = 0; i < stored.size(); ++i) {
+    OrderState& state = states_[indexes[i]];
+    state.promised = &stored[i];
+    if (state.is_in_lane) continue;
+    ++missing_count_;
+    awaited_indexes_.push_back(indexes[i]);
+  }
+}
+
+void SlotPromises::add_batch(const protocol::Hash& digest, const BatchFingerprints& fingerprints) {
+  std::vector<uint32_t> indexes(fingerprints.size(), no_index);
+  for (size_t i = 0; i < fingerprints.size(); ++i) {
+    if (!fingerprints[i]) continue;
+    indexes[i] = find_or_add_state(*fingerprints[i]);
+    mark_in_lane(states_[indexes[i]], false);
+  }
+  batches_.insert_or_assign(digest, std::move(indexes));
+}
+
+std::vector<crypto::PlainOrder> SlotPromises::take_missing_orders(Instant time) {
+  std::vector<crypto::PlainOrder> orders;
+  for (; !awaited_indexes_.empty(); awaited_indexes_.pop_front()) {
+    OrderState& state = states_[awaited_indexes_.front()];
+    if (state.promise_time > time) break;
+    if (!state.is_in_lane) orders.push_back(state.promised->order);
+    mark_in_lane(state, true);
+  }
+  return orders;
+}
+
+std::vector<crypto::PlainOrder> SlotPromises::find_orders_outside(std::span<const protocol::Hash> digests) const {
+  std::vector<bool> is_inside(states_.size());
+  for (const protocol::Hash& digest : digests) {
+    const auto found = batches_.find(digest);
+    if (found == batches_.end()) continue;
+    for (const uint32_t index : found->second) {
+      if (index != no_index) is_inside[index] = true;
+    }
+  }
+  std::vector<crypto::PlainOrder> orders;
+  for (size_t index = 0; index < states_.size(); ++index) {
+    if (!is_inside[index] && states_[index].promised != nullptr) orders.push_back(states_[index].promised->order);
+  }
+  return orders;
+}
+
+void SlotPromises::apply_promise_times(const protocol::Hash& digest, std::span<Instant> arrival_times) const {
+  const auto found = batches_.find(digest);
+  if (found == batches_.end()) return;
+  for (size_t i = 0; i < found->second.size(); ++i) {
+    const uint32_t index = found->second[i];
+    if (index != no_index) arrival_times[i] = std::min(arrival_times[i], states_[index].promise_time);
+  }
+}
+
+}  // namespace tuvalo::promises
