@@ -228,6 +228,17 @@ void expect_silence_violations(const RecordedRun& run) {
 }
 
 void expect_promise_violations(const RecordedRun& run) {
+  for (const bool has_bodies : {true, false}) {
+    expect_violation(run, "P3 .*promised order", [&](Evidence& evidence) {
+      evidence.has_bodies = has_bodies;
+      const auto results = run.get_node().read_range<PublishedResult>(
+          "results", evidence.get_saved_order().saved_height - 12, 6, without_outputs);
+      for (const PublishedResult& result : results) {
+        if (!result.block.is_epoch_tail())
+          evidence.get_saved_order().preconfirmation = {0, result.block.epoch, result.block.round};
+      }
+    });
+  }
   // Histories of release 0.3.0 promise batches. Two beyond a block's tip, of which only the second is promised for that
   // block's round.
   const Block block =
@@ -320,23 +331,24 @@ void expect_privacy_violations(const RecordedRun& run) {
   const auto expect_leak = [&](const std::string& pattern, const auto& plant) {
     PublishedResult result = run.get_node().read_range<PublishedResult>("results", update.height, 1).at(0);
     FullBlock bodies = run.get_node().read_range<FullBlock>("blocks", update.height, 1).at(0);
-    std::erase_if(bodies.batches, [](const VerifiedBatch& batch) { return batch.envelopes.empty(); });
-    plant(result.outputs, bodies.batches.at(0).envelopes);
+    std::erase_if(bodies.batches, [](const VerifiedBatch& batch) { return batch.entries.empty(); });
+    plant(result.outputs, bodies.batches.at(0));
     const CertifiedBlock block{result, bodies};
     Findings findings;
     check_published_data(block, std::array{HeightRecords{.updates = {{0, update}}}}, findings);
     OutputRegistry().add_outputs(block.result, findings);
     EXPECT_THAT(findings.get_messages(), Contains(ContainsRegex(pattern)));
   };
+  expect_leak("P5 .*an envelope", [&](auto&, auto& batch) { std::ranges::copy(update.account, &batch.entries[0][3]); });
   expect_leak("P5 .*an envelope",
-              [&](auto&, auto& envelopes) { std::ranges::copy(update.account, &envelopes[0].ciphertext[3]); });
+              [&](auto&, auto& batch) { std::ranges::copy(update.account, &batch.witnesses[0].proof[3]); });
   expect_leak("P5 .*an output",
               [&](auto& outputs, auto&) { std::ranges::copy(update.account, &outputs[0].sealed_note[3]); });
   expect_leak("P5 .*not padded", [](auto& outputs, auto&) { outputs.resize(2); });
   expect_leak("P5 .*repeats", [](auto& outputs, auto&) { outputs[1].address = outputs[0].address; });
-  expect_leak("P5 .*same session key", [](auto&, auto& envelopes) {
-    envelopes.push_back(envelopes[0]);
-    envelopes.back().commitment[0] ^= 1;
+  expect_leak("P5 .*same session key", [](auto&, auto& batch) {
+    batch.envelopes.resize(2);
+    batch.envelopes.back().commitment[0] ^= 1;
   });
 }
 

@@ -125,8 +125,9 @@ class Auditor {
 
   void link_blocks(Chunk& chunk) {
     if (!chunk.empty() && chunk[0].block.result.block.height != cluster_.get_chain().size()) chunk.clear();
-    for (const HeightData& data : chunk) {
+    for (HeightData& data : chunk) {
       cluster_.append_block(data.block.result);
+      data.block.arrivals = sequencer_.add_block(data.block.result, data.block.bodies);
       outputs_.add_outputs(data.block.result, findings_);
     }
   }
@@ -193,6 +194,7 @@ class Auditor {
   AnswerChecker answers_{options_.answers, findings_};
   PromiseChecker promises_{findings_};
   OutputRegistry outputs_;
+  ArrivalSequencer sequencer_;
   OrderedSection linking_;
   OrderedSection checking_promises_;
   OrderedSection recomputing_;

@@ -130,6 +130,11 @@ struct LaneTip {
   Hash digest;
 };
 
+struct RankRun {
+  uint8_t rank;
+  uint8_t repeat_count;  // The run has one more order than this.
+};
+
 struct Block {
   uint32_t epoch;
   uint64_t round;
@@ -141,8 +146,16 @@ struct Block {
   std::vector<LaneTip> lane_tips;
   std::optional<ResultCertificate> result_certificate;
   std::optional<EpochInfo> next_epoch;
+  std::vector<RankRun> inherited_ranks;
+  std::vector<RankRun> carried_ranks;
 
   int get_version() const { return (flags >> 1) + 1; }
+  bool is_epoch_tail() const { return (flags & 1) != 0; }
+  static void visit_fields(auto& self, const auto& visit) {
+    visit(self.epoch, self.round, self.height, self.flags, self.proposer, self.time_ms, self.parent, self.lane_tips,
+          self.result_certificate, self.next_epoch);
+    if (self.get_version() > 1) visit(self.inherited_ranks, self.carried_ranks);
+  }
 };
 
 struct OraclePrice {
@@ -219,6 +232,7 @@ struct PublishedResult {
   std::vector<StealthOutput> outputs;
 };
 
+// An order in a batch of protocol version 1.
 struct Envelope {
   uint32_t key_epoch;
   ByteArray<16> mask_tag;
@@ -229,22 +243,45 @@ struct Envelope {
   ByteArray<128> proof;
 };
 
+struct Witness {
+  Hash commitment;
+  Signature sealed_signature;
+  ByteArray<128> proof;
+};
+
 struct BatchHeader {
   uint32_t epoch;
   uint16_t lane;
   uint64_t sequence;
   Hash previous_digest;
   uint32_t order_count;
-  Hash order_root;
+  Hash witness_hash;  // Without entries, the Merkle root over the ids of the envelopes.
   Hash content_hash;
 };
 
 struct VerifiedBatch {
   BatchHeader header;
   Signature signature;
+  uint32_t envelope_count;  // UINT32_MAX announces entries and witnesses instead.
   std::vector<Envelope> envelopes;
+  uint32_t key_epoch;
+  ByteArray<16> nonce;
+  std::vector<ByteArray<160>> entries;
+  std::vector<Witness> witnesses;
   std::vector<std::string> records;
   std::vector<uint16_t> invalid_indexes;
+
+  static void visit_fields(auto& self, const auto& visit) {
+    visit(self.header, self.signature, self.envelope_count);
+    if (self.envelope_count == UINT32_MAX) {
+      visit(self.key_epoch, self.nonce, self.entries, self.witnesses);
+    } else if constexpr (requires { self.envelopes.clear(); }) {
+      if (self.envelope_count > UINT16_MAX) throw DecodeError("a batch has too many envelopes");
+      self.envelopes.resize(self.envelope_count);
+    }
+    for (auto& envelope : self.envelopes) visit(envelope);
+    visit(self.records, self.invalid_indexes);
+  }
 };
 
 struct FullBlock {

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <deque>
 
+#include "audit/arrival_sequencer.hpp"
 #include "audit/certificates.hpp"
 #include "audit/findings.hpp"
 #include "audit/read_log.hpp"
@@ -14,6 +15,7 @@ namespace tuvalo::audit {
 struct CertifiedBlock {
   PublishedResult result;
   std::optional<FullBlock> bodies;  // Absent if the block has no order, or every node has pruned it.
+  BlockArrivals arrivals{};         // Set once the parent is known.
 };
 
 struct ChainEntry {

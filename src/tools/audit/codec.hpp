@@ -41,6 +41,12 @@ std::string_view view_bytes(const T& value) {
   return {reinterpret_cast<const char*>(&value), sizeof value};
 }
 
+template <class T>
+  requires std::has_unique_object_representations_v<T>
+std::string_view view_element_bytes(const std::vector<T>& values) {
+  return {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(T)};
+}
+
 // A type whose fields depend on earlier ones defines `static void visit_fields(auto& self, const auto& visit)`.
 template <class T, class Visit>
 void visit_fields(T& value, const Visit& visit) {
@@ -62,7 +68,7 @@ void read_value(std::string_view& input, T& value) {
     value = byte == 1;
   } else if constexpr (Scalar<T>) {
     if (input.size() < sizeof value) throw DecodeError("the input ends early");
-    std::memcpy(&value, input.data(), sizeof value);
+    input.copy(reinterpret_cast<char*>(&value), sizeof value);
     input.remove_prefix(sizeof value);
   } else if constexpr (is_instance<T, std::optional>) {
     bool is_present = false;

@@ -5,7 +5,8 @@
 namespace tuvalo::audit {
 namespace {
 
-constexpr Height previous_key_blocks = 40;
+// An order may be deferred by one block, and then wait for three.
+constexpr Height max_execution_delay_blocks = 4;
 // A client must have an order's outcome or its drop once this many blocks have followed its expiry.
 constexpr Height max_resolution_blocks = 60;
 constexpr Height expired_generation_blocks = 64;
@@ -29,23 +30,24 @@ void OrderLedger::add_orders(const HeightRecords& records) {
   }
 }
 
-uint64_t OrderLedger::find_orders_in_bodies(const FullBlock& bodies) {
-  const uint32_t epoch = bodies.block.epoch;
-  const bool is_previous_key_usable = height_ < epoch_first_height_ + previous_key_blocks;
+bool OrderLedger::may_be_in_pruned_block(const OrderRecord& record) const {
+  return pruned_height_ != 0 && pruned_height_ + max_expiry_blocks >= record.expiry_height;
+}
+
+uint64_t OrderLedger::find_carried_orders(std::span<const CarriedOrder> carried_orders, bool are_presented) {
   uint64_t known_count = 0;
-  uint32_t position = 0;
-  for (const VerifiedBatch& batch : bodies.batches) {
-    for (size_t index = 0; index < batch.envelopes.size(); ++index, ++position) {
-      const Envelope& envelope = batch.envelopes[index];
-      const auto entry = orders_by_id_.find(envelope.commitment);
-      known_count += entry == orders_by_id_.end() ? has_expired(envelope.commitment)
-                                                  : entry->second->record.resolution != Resolution::unresolved;
-      const bool has_usable_key =
-          envelope.key_epoch == epoch || (is_previous_key_usable && envelope.key_epoch + 1 == epoch);
-      if (!has_usable_key || std::ranges::binary_search(batch.invalid_indexes, index)) continue;
-      if (entry != orders_by_id_.end() && entry->second->arrival.height == 0)
-        entry->second->arrival = {height_, position};
+  for (uint32_t index = 0; index < carried_orders.size(); ++index) {
+    const CarriedOrder& carried = carried_orders[index];
+    const auto entry = orders_by_id_.find(carried.id);
+    if (entry == orders_by_id_.end()) {
+      known_count += carried.height == height_ && has_expired(carried.id);
+      continue;
     }
+    Order& order = *entry->second;
+    known_count += carried.height == height_ && order.record.resolution != Resolution::unresolved;
+    if (may_be_in_pruned_block(order.record)) continue;
+    if (order.carried_height == 0) order.carried_height = carried.height;
+    if (are_presented && carried.is_valid && order.arrival.height == 0) order.arrival = {height_, index};
   }
   return known_count;
 }
@@ -71,8 +73,7 @@ OrderLedger::Order* OrderLedger::accept_outcome(TraderIndex trader, const OrderO
                             describe_order(order.record), order.outcome_height, height_);
     return nullptr;
   }
-  if (order.arrival.height == 0 &&
-      (pruned_height_ == 0 || pruned_height_ + max_expiry_blocks < order.record.expiry_height)) {
+  if (order.arrival.height == 0 && !may_be_in_pruned_block(order.record)) {
     findings_.add_violation(Promise::finality, "{} was saved at height {}, but no block holds it",
                             describe_order(order.record), height_);
   }
@@ -101,7 +102,6 @@ void OrderLedger::check_update_link(const UpdateRecord& record) {
 void OrderLedger::add_block(const CertifiedBlock& block, const HeightRecords& records, BlockOrders& orders) {
   const Block& header = block.result.block;
   height_ = header.height;
-  if (header.parent.round == 0) epoch_first_height_ = height_;
   preconfirmations_.add_block(header);
   add_orders(records);
   if (height_ % expired_generation_blocks == 0) {
@@ -110,11 +110,9 @@ void OrderLedger::add_block(const CertifiedBlock& block, const HeightRecords& re
   }
   retire_orders(height_ - 1);
 
-  if (block.bodies) {
-    orders.known_envelope_count += find_orders_in_bodies(*block.bodies);
-  } else if (block.result.certificate.header.order_count > 0) {
-    pruned_height_ = height_;
-  }
+  if (block.arrivals.is_pruned) pruned_height_ = height_;
+  orders.known_envelope_count += find_carried_orders(block.arrivals.presented, true);
+  orders.known_envelope_count += find_carried_orders(block.arrivals.deferred, false);
   std::vector<std::pair<const OrderOutcome*, const Order*>> outcomes;
   for (const UpdateRecord& record : records.updates) {
     check_update_link(record);
@@ -134,7 +132,12 @@ void OrderLedger::add_block(const CertifiedBlock& block, const HeightRecords& re
 
 void OrderLedger::check_resolution(const Order& order) {
   const OrderRecord& record = order.record;
-  const Height carried_height = order.arrival.height != 0 ? order.arrival.height : order.outcome_height;
+  const Height executed_height = std::max(order.arrival.height, order.outcome_height);
+  // Without the bodies, the outcome gives a lower bound.
+  const Height carried_height =
+      order.carried_height != 0 || order.outcome_height == 0
+          ? order.carried_height
+          : std::max(order.outcome_height, max_execution_delay_blocks + 1) - max_execution_delay_blocks;
   switch (record.resolution) {
     case Resolution::finalized:
       preconfirmations_.count_order(record, carried_height);
@@ -150,9 +153,9 @@ void OrderLedger::check_resolution(const Order& order) {
     case Resolution::not_sent:
       ++counts_[record.refusal || record.resolution == Resolution::not_sent ? "orders_refused" : "orders_dropped"];
       // A run may end before the outcome of an action that it already knows to be skipped.
-      if (carried_height == 0 || order.was_skipped || (order.outcome_height == 0 && streams_.can_skip(record))) return;
+      if (executed_height == 0 || order.was_skipped || (order.outcome_height == 0 && streams_.can_skip(record))) return;
       return findings_.add_violation(Promise::no_silence, "{} was reported as dropped, but executed at height {}",
-                                     describe_order(record), std::max(carried_height, order.outcome_height));
+                                     describe_order(record), executed_height);
     case Resolution::unknown:
       return findings_.add_violation(Promise::no_silence, "the SDK gave up on {}", describe_order(record));
     case Resolution::unresolved:

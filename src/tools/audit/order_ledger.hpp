@@ -30,7 +30,8 @@ class OrderLedger {
  private:
   struct Order {
     OrderRecord record;
-    Arrival arrival{};  // Of its first valid copy. Zero if no stored body holds one.
+    Arrival arrival{};          // Of its first valid copy. Zero if no stored body holds one.
+    Height carried_height = 0;  // Of its first copy, valid or not.
     Height outcome_height = 0;
     bool was_skipped = false;
   };
@@ -41,7 +42,8 @@ class OrderLedger {
 
   void add_orders(const HeightRecords& records);
   // Returns the number of envelopes that the history explains.
-  uint64_t find_orders_in_bodies(const FullBlock& bodies);
+  uint64_t find_carried_orders(std::span<const CarriedOrder> carried_orders, bool are_presented);
+  bool may_be_in_pruned_block(const OrderRecord& record) const;
   bool has_expired(const Hash& id) const;
   Order* accept_outcome(TraderIndex trader, const OrderOutcome& outcome);
   void check_update_link(const UpdateRecord& record);
@@ -50,7 +52,6 @@ class OrderLedger {
 
   Findings& findings_;
   Height height_ = 0;
-  Height epoch_first_height_ = 0;
   Height pruned_height_ = 0;  // The last whose bodies no node holds.
   std::map<Height, std::deque<Order>> orders_by_expiry_;
   boost::unordered_flat_map<Hash, Order*, IdHash> orders_by_id_;

@@ -1,4 +1,5 @@
-// What became of one history's pre-confirmed orders, and how many blocks that took. P3 allows every case.
+// What became of one history's pre-confirmed orders, and how many blocks that took.
+// From protocol version 2, an order that the final block of its promised round misses violates P3.
 #pragma once
 
 #include "audit/findings.hpp"
@@ -10,18 +11,26 @@ class PreconfirmationCounter {
  public:
   explicit PreconfirmationCounter(Findings& findings) : findings_(findings) {}
 
-  void add_block(const Block& block) { heights_by_round_[{block.epoch, block.round}] = block.height; }
+  void add_block(const Block& block) {
+    blocks_by_round_[{block.epoch, block.round}] = {block.height, block.get_version(), block.is_epoch_tail()};
+  }
   // Takes every order, before any that was saved at or above its height is counted.
   void add_order(const OrderRecord& record);
-  // Takes a saved or dropped order once the block of its expiry is added. `executed_height` is 0 if it never executed.
-  void count_order(const OrderRecord& record, Height executed_height);
+  // Takes a saved or dropped order once the block of its expiry is added. `carried_height` is 0 if no block has it.
+  void count_order(const OrderRecord& record, Height carried_height);
   void finish();
 
  private:
+  struct FinalBlock {
+    Height height = 0;
+    int version = 0;
+    bool is_epoch_tail = false;
+  };
+
   uint64_t count_blocks_until_saved(const OrderRecord& record) const;
 
   Findings& findings_;
-  std::map<std::pair<uint32_t, uint64_t>, Height> heights_by_round_;
+  std::map<std::pair<uint32_t, uint64_t>, FinalBlock> blocks_by_round_;
   std::vector<int64_t> saved_times_us_;  // By height: when the history first saw an order saved there.
   Height first_saved_height_ = UINT64_MAX;
   Histogram block_counts_;

@@ -49,7 +49,9 @@ void check_settlements(const UpdateRecord& record, const PatternSet& addresses, 
 void check_envelopes(const FullBlock& bodies, const PatternSet& secrets, Findings& findings) {
   PatternSet session_keys;
   for (const VerifiedBatch& batch : bodies.batches) {
-    if (contains_pattern(encode_values(batch.envelopes), secrets)) {
+    if (contains_pattern(encode_values(batch.envelopes), secrets) ||
+        contains_pattern(view_element_bytes(batch.entries), secrets) ||
+        contains_pattern(view_element_bytes(batch.witnesses), secrets)) {
       findings.add_violation(Promise::privacy, "an envelope of block {} shows an account, or a price and a size",
                              bodies.block.height);
     }

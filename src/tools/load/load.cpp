@@ -16,6 +16,8 @@ constexpr size_t max_unresolved_count = 2'000'000;
 constexpr Duration setup_timeout = 30s;
 // A chain that is still stalled after this long is not merely restarting, and the run measures it as it is.
 constexpr Duration max_initial_stall = 10s;
+// A validator may be down for the whole run.
+constexpr Duration direct_path_timeout = 3s;
 constexpr Duration progress_interval = 2s;
 // Outside a halt, every order has its outcome this long after it was sent.
 constexpr Duration priority_pairing_delay = 5s;
@@ -97,6 +99,7 @@ class LoadRun {
     Result<> prepared = log_in().and_then([this] { return apply_setup_events(); });
     if (options_.is_interrupted()) return make_error("interrupted before the clock started");
     TUVALO_TRY(prepared);
+    wait_for_direct_paths();
     TUVALO_TRY(schedule_start(output));
     const Duration initial_cpu_time = get_process_cpu_time();
     TUVALO_TRY(send_workload());
@@ -168,6 +171,12 @@ class LoadRun {
     }
     if (wait_until([&] { return monitor_.get_height().value > 0; }, setup_timeout)) return {};
     return make_error("no validator of the devnet in {} has shown a finalized block", devnet_.directory.string());
+  }
+
+  void wait_for_direct_paths() {
+    const auto is_ready = [&] { return std::ranges::all_of(clients_.get_senders(), &Sender::are_direct_paths_ready); };
+    if (!wait_until(is_ready, direct_path_timeout))
+      progress_ << "starting before every client has reached every validator\n";
   }
 
   void feed_event(const trace::TraceEvent& event) {

@@ -31,7 +31,8 @@ Result<> Sender::add_client(client::ClientOptions options, const std::vector<con
   options.signing_pool = &context_.signing_pool;
   auto client =
       TUVALO_TRY(client::start_client(options, {loop_, context_.clock, crypto::get_system_random(), tracker_}));
-  loop_.post([this, client = std::move(client), traders] {
+  loop_.post([this, client = std::move(client), traders, path = options.promise_path] {
+    if (path == client::PromisePath::direct) direct_clients_.push_back(client.get());
     clients_.push_back(client);
     for (const Trader* trader : traders) {
       tracker_.add_trader(trader->account, trader->index);
@@ -49,6 +50,14 @@ Result<protocol::MarketsSnapshot> Sender::read_markets() {
     clients_.front()->read_markets(
         [reply](Result<protocol::MarketsSnapshot> markets) { reply->set_value(std::move(markets)); });
   });
+  return future.get();
+}
+
+bool Sender::are_direct_paths_ready() {
+  const auto reply = std::make_shared<std::promise<bool>>();
+  auto future = reply->get_future();
+  loop_.post(
+      [this, reply] { reply->set_value(std::ranges::all_of(direct_clients_, &client::Client::is_direct_path_ready)); });
   return future.get();
 }
 

@@ -46,6 +46,8 @@ class Sender {
   // Starts a client and logs `traders` in. Their `client_index` is get_client_count() before the call.
   [[nodiscard]] Result<> add_client(client::ClientOptions options, const std::vector<const Trader*>& traders);
   size_t get_client_count() const { return client_count_; }
+  // Blocks until the loop has asked its clients.
+  bool are_direct_paths_ready();
   // Blocks until the first client has an answer.
   [[nodiscard]] Result<protocol::MarketsSnapshot> read_markets();
 
@@ -81,6 +83,7 @@ class Sender {
   // Used on the loop only.
   OrderTracker tracker_;
   std::vector<std::shared_ptr<client::Client>> clients_;
+  std::vector<const client::Client*> direct_clients_;
   Instant start_time_;
   std::deque<std::shared_ptr<Chunk>> chunks_;  // While it is not empty, a call of send_due_orders() is pending.
   size_t next_index_ = 0;                      // In the first chunk.
