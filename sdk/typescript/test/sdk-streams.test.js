@@ -22,7 +22,7 @@ const cancelAll = { kind: "cancelAll", market: 0, scope: "all" };
 let devnet;
 
 before(async () => {
-  devnet = await Devnet.start("--traders", 5, "--markets", 1, "--observers", 0);
+  devnet = await Devnet.start("--traders", 4, "--markets", 1, "--observers", 0);
 });
 after(() => devnet.stop());
 
@@ -130,41 +130,34 @@ test("an action that directly follows a registration executes after it", async (
   assert.ok(cancelled.height > registered.height);
 });
 
-/** Sends `submitFirst` through one validator alone, and `submitLast` through another alone. */
-async function submitAcrossFailover({ trader, network, submitFirst, submitLast }) {
+test("after a halt and a failover, no order rests that preceded a cancel-all", async (context) => {
+  const { trader, network } = await connectDelayingTrader(context, 3, 0);
+  const order = await makeOrder(trader, "buy");
+  const placeOrder = () => trader.placeOrder({ ...order, clientOrderId: allocateClientOrderId() }, expiryBlocks);
+  const submitCancelAll = () => trader.submitOperation(cancelAll, expiryBlocks);
+  // Copies that are sent again after the failover are lost, as when a full validator refuses them.
   const sendOnce = async (submit) => {
     network.isDelaying = false;
     const handle = submit();
-    while (handle.progress.state === "queued") await sleep(1);
+    while (handle.progress.state === "queued") await sleep(10);
     network.isDelaying = true;
     return handle;
   };
-  const first = await sendOnce(submitFirst);
-  const { validator } = trader.getStatus();
-  await waitUntil("the trader has moved", () => ![validator, undefined].includes(trader.getStatus().validator));
-  return [first, await sendOnce(submitLast)];
-}
+  await submitUntilEffective(placeOrder);
 
-test("after a halt and a failover, no order rests that preceded a cancel-all", async (context) => {
-  const bots = [];
-  // They move in opposite directions, so whichever lane a block takes first, a cancel-all overtakes an order.
-  for (const validator of [0, 1]) {
-    const { trader, network } = await connectDelayingTrader(context, 3 + validator, validator);
-    const order = await makeOrder(trader, "buy");
-    const submitFirst = () => trader.placeOrder({ ...order, clientOrderId: allocateClientOrderId() }, expiryBlocks);
-    await submitUntilEffective(submitFirst);
-    bots.push({ trader, network, submitFirst, submitLast: () => trader.submitOperation(cancelAll, expiryBlocks) });
-  }
+  const handles = [];
   const paused = (await devnet.readNodes()).validators.slice(2);
   for (const { pid } of paused) process.kill(pid, "SIGSTOP");
-  const handles = await Promise.all(bots.map(submitAcrossFailover)).finally(() => {
+  try {
+    while (handles.length < 15) handles.push(await sendOnce(placeOrder));
+    const { validator } = trader.getStatus();
+    await waitUntil("the trader has moved", () => ![validator, undefined].includes(trader.getStatus().validator));
+    handles.push(await sendOnce(submitCancelAll));
+  } finally {
     for (const { pid } of paused) process.kill(pid, "SIGCONT");
-  });
-  const results = await Promise.all(handles.flat().map((handle) => handle.waitUntilFinal(timeoutMs)));
-  for (const [index, { trader, network, submitLast }] of bots.entries()) {
-    network.isDelaying = false;
-    const { state, refusal } = results[2 * index + 1];
-    if (state !== "saved" || refusal !== undefined) await submitUntilEffective(submitLast);
-    assert.deepEqual(await readOpenOrders(trader), []);
   }
+  const { state, refusal } = (await Promise.all(handles.map((handle) => handle.waitUntilFinal(timeoutMs)))).at(-1);
+  network.isDelaying = false;
+  if (state !== "saved" || refusal !== undefined) await submitUntilEffective(submitCancelAll);
+  assert.deepEqual(await readOpenOrders(trader), []);
 });
