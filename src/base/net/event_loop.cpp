@@ -7,8 +7,8 @@ namespace tuvalo::net {
 
 using std::chrono::steady_clock;
 
-EventLoop::EventLoop(std::string_view name, Priority priority, WorkerPool& handshake_pool, WorkerPool& resolver_pool)
-    : network_(std::make_unique<TcpNetwork>(*this, handshake_pool, resolver_pool)),
+EventLoop::EventLoop(std::string_view name, Priority priority, WorkerPool& handshake_pool, Resolver& resolver)
+    : network_(std::make_unique<TcpNetwork>(*this, handshake_pool, resolver)),
       thread_(start_thread(std::string(name), priority, [this] { run_thread(); })) {}
 
 EventLoop::~EventLoop() = default;

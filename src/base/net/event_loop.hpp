@@ -11,12 +11,13 @@
 
 namespace tuvalo::net {
 
+class Resolver;
 class TcpNetwork;
 
 class EventLoop final : public Loop {
  public:
-  // TLS handshakes are computed on `handshake_pool`, and host names are resolved on `resolver_pool`.
-  EventLoop(std::string_view name, Priority priority, WorkerPool& handshake_pool, WorkerPool& resolver_pool);
+  // TLS handshakes are computed on `handshake_pool`.
+  EventLoop(std::string_view name, Priority priority, WorkerPool& handshake_pool, Resolver& resolver);
   ~EventLoop() override;
 
   void post(Task task) override;

@@ -2,6 +2,8 @@
 
 #include <netinet/tcp.h>
 
+#include "net/resolver.hpp"
+
 namespace tuvalo::net {
 
 Handshake::Handshake(EventLoop& loop, WorkerPool& pool, TlsContext context, Handler on_finish)
@@ -11,23 +13,16 @@ Handshake::Handshake(EventLoop& loop, WorkerPool& pool, TlsContext context, Hand
       on_finish_(std::move(on_finish)),
       link_{.socket = Socket(loop.get_poller())} {}
 
-void Handshake::start_as_client(const ConnectOptions& options, WorkerPool& resolver_pool) {
+void Handshake::start_as_client(const ConnectOptions& options, Resolver& resolver) {
   server_key_ = options.server_key;
   link_.remote_address = options.address;
   start_timer(options.timeout);
 
-  // A numeric address must not wait behind another connection's slow name lookup.
-  ErrorCode parse_error;
-  const asio::ip::address ip = asio::ip::make_address(options.address.host, parse_error);
-  if (!parse_error) return connect_socket({{ip, options.address.port}}, {});
-
-  resolver_pool.post([self = shared_from_this(), address = options.address]() mutable {
-    ErrorCode error;
-    std::vector<Tcp::endpoint> endpoints = resolve_address(address, error);
-    EventLoop& loop = self->loop_;
-    loop.post(
-        [self = std::move(self), endpoints = std::move(endpoints), error] { self->connect_socket(endpoints, error); });
-  });
+  resolver.resolve(options.address,
+                   [self = shared_from_this()](const std::vector<Tcp::endpoint>& endpoints, ErrorCode error) mutable {
+                     EventLoop& loop = self->loop_;
+                     loop.post([self = std::move(self), endpoints, error] { self->connect_socket(endpoints, error); });
+                   });
 }
 
 void Handshake::start_as_server(Socket socket, Address remote_address, std::shared_ptr<void> listener_slot,

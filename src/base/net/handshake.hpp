@@ -13,8 +13,8 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   // `on_finish` is called once, on the loop.
   Handshake(EventLoop& loop, WorkerPool& pool, TlsContext context, Handler on_finish);
 
-  // A host name is resolved on `resolver_pool`.
-  void start_as_client(const ConnectOptions& options, WorkerPool& resolver_pool);
+  // A host name is resolved on `resolver`.
+  void start_as_client(const ConnectOptions& options, Resolver& resolver);
   void start_as_server(Socket socket, Address remote_address, std::shared_ptr<void> listener_slot, Duration timeout);
 
  private:

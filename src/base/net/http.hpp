@@ -77,7 +77,10 @@ struct HttpServerOptions {
   Address address;
   size_t thread_count = 1;
   Priority priority = Priority::normal;
+  // Past either limit, connections that wait for their clients are reset. See connection_table.hpp.
   size_t max_connection_count = 1024;
+  size_t max_unsent_response_bytes = size_t{128} << 20;
+  // Also bounds a chunk line and a trailer.
   size_t max_header_bytes = size_t{16} << 10;
   // Also bounds an incoming WebSocket message.
   size_t max_body_bytes = size_t{1} << 20;

@@ -2,21 +2,26 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
+#include <future>
 
-#include "net/asio_helpers.hpp"
 #include "net/http.hpp"
+#include "net/http_parser.hpp"
+#include "net/resolver.hpp"
 
 namespace tuvalo::net {
 
 namespace http = boost::beast::http;
 using Request = http::request<http::string_body>;
 
+constexpr size_t max_header_bytes = 64 << 10;
+constexpr size_t read_bytes = 64 << 10;
+
 // Each step is an asynchronous operation that is run until the deadline, because Asio's blocking calls have no timeout.
 struct HttpClient::State {
   Result<Url> url;
   HttpClientOptions options;
   asio::io_context context{1};
-  Tcp::resolver resolver{context};
+  Resolver resolver = Resolver();
   Tcp::socket socket{context};
   std::optional<asio::ssl::context> tls_context;
   std::optional<asio::ssl::stream<Tcp::socket&>> tls_stream;
@@ -34,7 +39,6 @@ struct HttpClient::State {
     context.restart();
     context.run_until(deadline);
     if (!outcome) {
-      resolver.cancel();
       disconnect();
       context.restart();
       context.run();
@@ -50,16 +54,20 @@ struct HttpClient::State {
     return socket.is_open() && recv(socket.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) < 0 && errno == EAGAIN;
   }
 
+  Result<std::vector<Tcp::endpoint>> resolve_host() {
+    const auto promise = std::make_shared<std::promise<Result<std::vector<Tcp::endpoint>>>>();
+    auto future = promise->get_future();
+    resolver.resolve(url->address, [promise](const std::vector<Tcp::endpoint>& endpoints, ErrorCode error) {
+      if (error) return promise->set_value(make_error("{}", error.message()));
+      promise->set_value(endpoints);
+    });
+    if (future.wait_until(deadline) == std::future_status::ready) return future.get();
+    return make_error("timeout after {} ms in the name lookup", options.timeout / 1ms);
+  }
+
   Result<> connect() {
     disconnect();
-    Tcp::resolver::results_type endpoints;
-    TUVALO_TRY(run_operation([&](auto on_finish) {
-      resolver.async_resolve(url->address.host, std::to_string(url->address.port),
-                             [&endpoints, on_finish](ErrorCode error, Tcp::resolver::results_type results) {
-                               endpoints = std::move(results);
-                               on_finish(error);
-                             });
-    }));
+    const std::vector<Tcp::endpoint> endpoints = TUVALO_TRY(resolve_host());
     TUVALO_TRY(run_operation([&](auto on_finish) { asio::async_connect(socket, endpoints, on_finish); }));
     ErrorCode ignored;
     socket.set_option(Tcp::no_delay(true), ignored);  // NOLINT(bugprone-unused-return-value)
@@ -82,11 +90,8 @@ struct HttpClient::State {
   template <class Stream>
   Result<HttpResponse> exchange_messages(Stream& stream, const Request& request) {
     TUVALO_TRY(run_operation([&](auto on_finish) { http::async_write(stream, request, on_finish); }));
-    boost::beast::flat_buffer buffer;
-    buffer.reserve(size_t{64} << 10);  // Beast reads no more than the buffer's capacity at a time.
-    http::response_parser<http::string_body> parser;
-    parser.body_limit(options.max_body_bytes);
-    parser.header_limit(uint32_t{64} << 10);
+    boost::beast::flat_buffer buffer = make_read_buffer(max_header_bytes, read_bytes);
+    BoundedParser<false> parser(max_header_bytes, options.max_body_bytes);
     parser.skip(request.method() == http::verb::head);
     TUVALO_TRY(run_operation([&](auto on_finish) { http::async_read(stream, buffer, parser, on_finish); }));
 

@@ -2,6 +2,7 @@
 #include <boost/beast/http.hpp>
 #include <boost/beast/websocket/rfc6455.hpp>
 
+#include "net/http_parser.hpp"
 #include "net/http_worker.hpp"
 #include "net/thread.hpp"
 #include "util/assert.hpp"
@@ -11,7 +12,9 @@ namespace {
 
 namespace http = beast::http;
 
-constexpr size_t max_field_bytes = 65'000;
+using RequestParser = BoundedParser<true>;
+
+constexpr int max_kernel_unsent_bytes = 64 << 10;
 
 Result<HttpRequest> convert_request(BeastRequest& message, const Address& remote_address) {
   const std::string_view target = message.target();
@@ -31,29 +34,31 @@ std::string remove_line_breaks(std::string text) {
   return text;
 }
 
-// Beast's own parser throws for a field that its 16-bit lengths cannot hold, which would end the process.
-class RequestParser final : public http::request_parser<http::string_body> {
-  void on_field_impl(http::field field, beast::string_view name, beast::string_view value, ErrorCode& error) override {
-    if (name.size() + value.size() <= max_field_bytes) return get().insert(field, name, value);
-    error = http::error::header_limit;
-  }
-};
+// The request is not read, so a client that has sent one may see a reset instead.
+void refuse_connection(Tcp::socket& socket, size_t max_connection_count) {
+  const std::string response = fmt::format(
+      "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n\r\nall {} connections are busy; retry later\n",
+      max_connection_count);
+  ::send(socket.native_handle(), response.data(), response.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+}
 
 // Reads one request, waits for its answer, writes it, and repeats. Its pending operation keeps it alive.
 class HttpSession : public std::enable_shared_from_this<HttpSession> {
  public:
-  HttpSession(HttpConnection connection, const HttpHandler& handler)
-      : connection_(std::move(connection)), handler_(handler), reply_timer_(connection_.stream.get_executor()) {
-    ErrorCode ignored;
-    connection_.stream.socket().set_option(Tcp::no_delay(true), ignored);  // NOLINT(bugprone-unused-return-value)
-    remote_address_ = to_address(connection_.stream.socket().remote_endpoint(ignored));
-    buffer_.reserve(read_bytes);
+  HttpSession(HttpConnection connection, const HttpHandler& handler, Address remote_address)
+      : connection_(std::move(connection)),
+        handler_(handler),
+        remote_address_(std::move(remote_address)),
+        buffer_(make_read_buffer(connection_.options.max_header_bytes, read_bytes)),
+        reply_timer_(connection_.stream.get_executor()) {
+    set_option(Tcp::no_delay(true));
+    // Otherwise each unread response holds megabytes of the kernel's TCP memory, which all of the host's sockets share.
+    set_option(asio::detail::socket_option::integer<IPPROTO_TCP, TCP_NOTSENT_LOWAT>(max_kernel_unsent_bytes));
   }
 
   void read_request() {
-    parser_.emplace();
-    parser_->header_limit(connection_.options.max_header_bytes);
-    parser_->body_limit(connection_.options.max_body_bytes);
+    parser_.emplace(connection_.options.max_header_bytes, connection_.options.max_body_bytes);
+    mark_waiting(0);
     connection_.stream.expires_after(connection_.options.transfer_timeout);
     http::async_read(connection_.stream, buffer_, *parser_,
                      [self = shared_from_this()](ErrorCode error, size_t) { self->handle_request(error); });
@@ -77,6 +82,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession> {
     response_.keep_alive(parser_->is_done() && parser_->get().keep_alive());
     response_.content_length(response.body.size());
     if (parser_->get().method() != http::verb::head) response_.body() = std::move(response.body);
+    mark_waiting(response_.body().capacity());
     connection_.stream.expires_after(connection_.options.transfer_timeout);
     http::async_write(connection_.stream, response_, [self = shared_from_this()](ErrorCode error, size_t) {
       if (error) return;
@@ -96,6 +102,24 @@ class HttpSession : public std::enable_shared_from_this<HttpSession> {
 
   void handle_request(ErrorCode error);
 
+  void set_option(const auto& option) {
+    ErrorCode ignored;
+    connection_.stream.socket().set_option(option, ignored);  // NOLINT(bugprone-unused-return-value)
+  }
+
+  void mark_waiting(size_t response_bytes) {
+    connection_.server_slot->mark_waiting(response_bytes,
+                                          [weak_self = weak_from_this(), mailbox = connection_.mailbox] {
+                                            mailbox->post([weak_self] {
+                                              const auto self = weak_self.lock();
+                                              if (!self) return;
+                                              // A reset also frees the kernel's buffers.
+                                              self->set_option(Tcp::socket::linger(true, 0));
+                                              self->connection_.stream.close();
+                                            });
+                                          });
+  }
+
   void write_error(unsigned status, const std::string& cause) {
     const auto& make_response = connection_.options.make_error_response;
     write_response(make_response ? make_response(status, cause) : HttpResponse{status, "text/plain", cause + "\n"});
@@ -107,7 +131,9 @@ class HttpSession : public std::enable_shared_from_this<HttpSession> {
       write_error(413, fmt::format("the request body exceeds {} bytes", options.max_body_bytes));
     } else if (error == http::error::header_limit) {
       write_error(431, fmt::format("the request header exceeds {} bytes, or one field {}", options.max_header_bytes,
-                                   max_field_bytes));
+                                   RequestParser::max_field_bytes));
+    } else if (error == http::error::buffer_overflow) {
+      write_error(431, fmt::format("a header line, chunk line or trailer exceeds {} bytes", options.max_header_bytes));
     } else if (error != http::error::end_of_stream &&
                error.category() == make_error_code(http::error::bad_method).category()) {
       write_error(400, "malformed HTTP request: " + error.message());
@@ -117,7 +143,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession> {
   // Closing with unread input would reset the connection, and the client could lose the response.
   void discard_input() {
     buffer_.clear();
-    connection_.stream.async_read_some(buffer_.prepare(16 * read_bytes),
+    connection_.stream.async_read_some(buffer_.prepare(buffer_.max_size()),
                                        [self = shared_from_this()](ErrorCode error, size_t) {
                                          if (!error) self->discard_input();
                                        });
@@ -174,6 +200,7 @@ void HttpSession::handle_request(ErrorCode error) {
   Result<HttpRequest> request = convert_request(parser_->get(), remote_address_);
   if (!request) return write_error(400, request.error().message);
 
+  connection_.server_slot->mark_busy();
   const uint64_t number = next_answer_number_;
   reply_timer_.expires_after(connection_.options.reply_timeout);
   reply_timer_.async_wait([self = shared_from_this(), number](ErrorCode) {
@@ -229,21 +256,28 @@ class BeastServer final : public HttpServer {
         retry_timer_.expires_after(accept_retry_delay);
         return retry_timer_.async_wait([this](ErrorCode) { accept_next(); });
       }
-      if (static_cast<size_t>(slots_.use_count()) <= options_.max_connection_count) {
-        auto session = std::make_shared<HttpSession>(
-            HttpConnection{HttpStream(std::move(socket)), options_, worker.mailbox, slots_}, handler_);
-        asio::post(worker.context, [session = std::move(session)] { session->read_request(); });
-      }
+      start_session(worker, std::move(socket));
       accept_next();
     });
   }
 
+  void start_session(Worker& worker, Tcp::socket socket) {
+    ErrorCode ignored;
+    Address remote_address = to_address(socket.remote_endpoint(ignored));
+    auto slot = connections_.add_connection(remote_address.host);
+    if (!slot) return refuse_connection(socket, options_.max_connection_count);
+    auto session = std::make_shared<HttpSession>(
+        HttpConnection{HttpStream(std::move(socket)), options_, worker.mailbox, std::move(slot)}, handler_,
+        std::move(remote_address));
+    asio::post(worker.context, [session = std::move(session)] { session->read_request(); });
+  }
+
   HttpServerOptions options_;
   HttpHandler handler_;
+  ConnectionTable connections_{options_.max_connection_count, options_.max_unsent_response_bytes};
   std::vector<Worker> workers_;
   std::optional<Tcp::acceptor> acceptor_;
   asio::steady_timer retry_timer_{workers_.front().context};
-  std::shared_ptr<void> slots_ = std::make_shared<char>();  // Every open connection holds one copy.
   size_t accepted_count_ = 0;
 };
 

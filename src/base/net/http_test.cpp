@@ -6,6 +6,7 @@
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 #include <future>
+#include <list>
 
 #include "net/asio_helpers.hpp"
 
@@ -120,6 +121,61 @@ TEST_F(HttpTest, RefusesHeaderFieldAbove64KiBWhenHeaderLimitIsHigher) {
     EXPECT_THAT(read_until(socket, "\r\n"), HasSubstr(" 431 "));
   }
   EXPECT_EQ(client.get("/?a=" + text).value().status, 200);
+}
+
+// The rest of a message after its first line: 4 MB of a header, a field, a chunk line or a trailer that does not end.
+std::vector<std::string> make_endless_parts() {
+  const std::string chunked = "Transfer-Encoding: chunked\r\n\r\n";
+  const std::string line(4'000'000, 'x');
+  std::string fields;
+  while (fields.size() < line.size()) fields += "a: b\r\n";
+  return {fields, "a: " + line, chunked + "1;" + line, chunked + "0\r\n" + fields, chunked + "0\r\na: " + line};
+}
+
+TEST_F(HttpTest, RefusesEndlessHeaderChunkLineAndTrailer) {
+  start_server(reply_with_port);
+  for (const std::string& part : make_endless_parts()) {
+    Tcp::socket socket = send_raw_request("POST / HTTP/1.1\r\n" + part.substr(0, 100'000));
+    EXPECT_THAT(read_until(socket, "exceeds 16384 bytes"), HasSubstr(" 431 "));
+  }
+}
+
+TEST_F(HttpTest, ClientRefusesEndlessHeaderChunkLineAndTrailer) {
+  Tcp::acceptor acceptor = open_acceptor(context, options.address, false).value();
+  for (const std::string& part : make_endless_parts()) {
+    Tcp::socket socket(context);
+    const std::jthread sender([&] {
+      acceptor.accept(socket);
+      ErrorCode reset;
+      asio::write(socket, asio::buffer("HTTP/1.1 200 OK\r\n" + part), reset);
+    });
+    HttpClient client("http://" + to_string(to_address(acceptor.local_endpoint())), {.timeout = 60s});
+    EXPECT_THAT(client.get("/").error().message, testing::ContainsRegex("header limit|buffer overflow"));
+  }
+}
+
+TEST_F(HttpTest, IdleConnectionsAndUnfinishedRequestsLockNobodyOut) {
+  options.max_connection_count = 16;
+  options.thread_count = 1;
+  HttpClient client = start_server(reply_with_port);
+  std::list<Tcp::socket> sockets;
+  for (int i = 0; i < 160; ++i) sockets.push_back(send_raw_request(i % 2 == 0 ? "" : "GET / HT"));
+  EXPECT_EQ(client.get("/").value().status, 200);
+}
+
+TEST_F(HttpTest, ResetsUnreadResponseAtTheByteLimit) {
+  constexpr size_t body_bytes = 32 << 20;
+  options.max_unsent_response_bytes = body_bytes * 3 / 2;
+  HttpClient client = start_server([](const HttpRequest&, const ResponderPtr& responder) {
+    responder->reply({.body = std::string(body_bytes, 'x')});
+  });
+  Tcp::socket unread = send_raw_request("GET / HTTP/1.1\r\nConnection: close\r\n\r\n");
+  read_until(unread, "\r\n");
+  EXPECT_EQ(client.get("/").value().body.size(), body_bytes);
+  std::string rest;
+  ErrorCode error;
+  asio::read(unread, asio::dynamic_buffer(rest), error);
+  EXPECT_EQ(error, asio::error::connection_reset);
 }
 
 TEST_F(HttpTest, AnswersUnansweredRequestAndIgnoresLateReply) {

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "net/asio_helpers.hpp"
+#include "net/connection_table.hpp"
 #include "net/http.hpp"
 #include "util/task_runner.hpp"
 
@@ -41,7 +42,7 @@ struct HttpConnection {
   HttpStream stream;
   const HttpServerOptions& options;
   std::shared_ptr<HttpMailbox> mailbox;
-  std::shared_ptr<void> server_slot;  // Counts toward max_connection_count while it is held.
+  std::unique_ptr<ConnectionTable::Slot> server_slot;
 };
 
 void start_websocket_session(HttpConnection connection, const BeastRequest& request, WebSocketHandlers handlers);

@@ -8,6 +8,7 @@
 
 #include "net/asio_helpers.hpp"
 #include "net/event_loop.hpp"
+#include "net/resolver.hpp"
 #include "net/thread_pool.hpp"
 
 namespace tuvalo::net {
@@ -32,7 +33,7 @@ struct SystemRuntime::State {
   SystemClock clock;
   std::mutex mutex;
   WorkerPool* handshake_pool = nullptr;
-  WorkerPool* resolver_pool = nullptr;
+  Resolver resolver;
   std::vector<std::unique_ptr<EventLoop>> loops;
   std::vector<std::unique_ptr<ThreadPool>> pools;
 };
@@ -41,12 +42,12 @@ SystemRuntime::SystemRuntime() : state_(std::make_unique<State>()) {
   raise_open_file_limit();
   state_->handshake_pool =
       &create_pool("tls", std::clamp<size_t>(get_available_core_count() / 4, 1, 4), Priority::normal);
-  state_->resolver_pool = &create_pool("resolver", 1, Priority::normal);
 }
 
 // A task may own an object of another loop, so every task is destroyed before any loop is.
 SystemRuntime::~SystemRuntime() {
   stop();
+  state_->resolver.cancel_requests();
   for (const auto& pool : state_->pools) pool->discard_tasks();
   for (const auto& loop : state_->loops) loop->discard_tasks();
 }
@@ -56,7 +57,7 @@ const Clock& SystemRuntime::get_clock() const { return state_->clock; }
 Loop& SystemRuntime::create_loop(std::string_view name, Priority priority) {
   const std::lock_guard lock(state_->mutex);
   return *state_->loops.emplace_back(
-      std::make_unique<EventLoop>(name, priority, *state_->handshake_pool, *state_->resolver_pool));
+      std::make_unique<EventLoop>(name, priority, *state_->handshake_pool, state_->resolver));
 }
 
 WorkerPool& SystemRuntime::create_pool(std::string_view name, size_t thread_count, Priority priority) {

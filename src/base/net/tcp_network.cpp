@@ -110,7 +110,7 @@ void TcpNetwork::connect(ConnectOptions options, ConnectHandler on_connect) {
   };
   loop_.post([this, options = std::move(options), on_finish = std::move(on_finish)] {
     std::make_shared<Handshake>(loop_, handshake_pool_, get_client_context(options.identity), on_finish)
-        ->start_as_client(options, resolver_pool_);
+        ->start_as_client(options, resolver_);
   });
 }
 

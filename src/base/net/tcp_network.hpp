@@ -9,8 +9,8 @@ namespace tuvalo::net {
 
 class TcpNetwork final : public Network {
  public:
-  TcpNetwork(EventLoop& loop, WorkerPool& handshake_pool, WorkerPool& resolver_pool)
-      : loop_(loop), handshake_pool_(handshake_pool), resolver_pool_(resolver_pool) {}
+  TcpNetwork(EventLoop& loop, WorkerPool& handshake_pool, Resolver& resolver)
+      : loop_(loop), handshake_pool_(handshake_pool), resolver_(resolver) {}
 
   [[nodiscard]] Result<std::unique_ptr<Listener>> listen(ListenOptions options, AcceptHandler on_accept) override;
   void connect(ConnectOptions options, ConnectHandler on_connect) override;
@@ -28,7 +28,7 @@ class TcpNetwork final : public Network {
 
   EventLoop& loop_;
   WorkerPool& handshake_pool_;
-  WorkerPool& resolver_pool_;
+  Resolver& resolver_;
   TransferBuffers buffers_;
   std::map<std::optional<TlsPublicKey>, TlsContext> client_contexts_;
   boost::intrusive::list<TcpConnection, boost::intrusive::constant_time_size<false>> connections_;

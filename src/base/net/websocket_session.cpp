@@ -69,7 +69,7 @@ class WebSocketSession : public std::enable_shared_from_this<WebSocketSession> {
   websocket::stream<HttpStream::socket_type, /*deflateSupported=*/false> stream_;
   const HttpServerOptions& options_;
   std::shared_ptr<HttpMailbox> mailbox_;
-  std::shared_ptr<void> server_slot_;
+  std::unique_ptr<ConnectionTable::Slot> server_slot_;
   WebSocketHandlers handlers_;
   beast::flat_buffer buffer_;
   std::deque<std::string> queue_;  // The front is being written.
