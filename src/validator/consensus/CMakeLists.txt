@@ -1,1 +1,1 @@
-tuvalo_add_library(consensus PUBLIC tuvalo_protocol PRIVATE spdlog::spdlog)
+tuvalo_add_library(consensus PUBLIC tuvalo_health tuvalo_protocol PRIVATE spdlog::spdlog)

@@ -6,7 +6,8 @@ namespace tuvalo::consensus {
 
 Bytes make_genesis_safety_record() { return encode_safety_record({}); }
 
-Result<std::unique_ptr<Consensus>> Consensus::create(StartState state, SignatureChecker& checker, Instant now,
+Result<std::unique_ptr<Consensus>> Consensus::create(StartState state, SignatureChecker& checker,
+                                                     health::PeerHealthTable& peers, Instant now,
                                                      uint64_t wall_time_ms) {
   const Epoch expected_epoch = get_next_block_epoch(*state.finalized_block);
   if (state.committee->get_epoch() != expected_epoch) {
@@ -15,7 +16,7 @@ Result<std::unique_ptr<Consensus>> Consensus::create(StartState state, Signature
   std::optional<SafetyRecord> record;
   if (state.safety_record) record = TUVALO_TRY(decode_safety_record(*state.safety_record));
   return std::unique_ptr<Consensus>(
-      new Consensus(std::make_unique<Replica>(std::move(state), std::move(record), checker, now, wall_time_ms)));
+      new Consensus(std::make_unique<Replica>(std::move(state), std::move(record), checker, peers, now, wall_time_ms)));
 }
 
 Consensus::Consensus(std::unique_ptr<Replica> replica) : replica_(std::move(replica)) {}
@@ -34,12 +35,12 @@ void Consensus::on_message(Instant now, ValidatorIndex sender, const Message& me
 
 void Consensus::on_peer_activity(Instant now, ValidatorIndex peer) {
   replica_->set_time(now);
-  if (peer != get_own_index()) replica_->detector_.on_message(now, peer);
+  if (peer != get_own_index()) replica_->peers_.on_message(now, peer);
 }
 
 void Consensus::on_connection_lost(Instant now, ValidatorIndex peer) {
   replica_->set_time(now);
-  replica_->detector_.on_connection_lost(peer);
+  replica_->peers_.on_connection_lost(peer);
   replica_->send_heartbeats();
   replica_->advance();
 }
@@ -62,6 +63,7 @@ void Consensus::on_payload_available(Instant now, const Hash& block_hash) {
 void Consensus::on_block_executed(Instant now, Height height) {
   replica_->set_time(now);
   replica_->executed_height_ = height;
+  replica_->peers_.set_own_executed_height(height);
   replica_->executed_at_ = now;
   replica_->advance();
 }
@@ -73,8 +75,6 @@ void Consensus::add_committee(Instant now, const CommitteePtr& committee) {
 }
 
 void Consensus::set_ready_to_lead(bool is_ready) { replica_->is_ready_to_lead_ = is_ready; }
-
-void Consensus::set_node_value(uint32_t value) { replica_->node_value_ = value; }
 
 bool Consensus::has_commands() const { return !replica_->commands_.empty(); }
 
@@ -93,16 +93,9 @@ std::optional<Instant> Consensus::get_next_proposal_time() const {
   return replica_->pacemaker_.get_proposal_time();
 }
 
-bool Consensus::is_suspected(ValidatorIndex validator) const {
-  const FailureDetector& detector = replica_->detector_;
-  return validator == get_own_index() ? detector.is_suspected_by_quorum(validator) : detector.is_suspected(validator);
-}
+uint64_t Consensus::get_chain_time_ms(Instant now) const { return replica_->clock_.get_time_ms(now); }
 
-bool Consensus::is_silent(ValidatorIndex peer) const { return replica_->detector_.is_silent(peer); }
-
-Duration Consensus::get_quorum_round_trip() const { return replica_->detector_.get_quorum_round_trip(); }
-
-uint32_t Consensus::get_node_value(ValidatorIndex peer) const { return replica_->detector_.get_node_value(peer); }
+Duration Consensus::get_host_clock_offset() const { return replica_->clock_.get_host_clock_offset(); }
 
 const CommitteePtr& Consensus::get_committee() const { return replica_->epoch_->committee; }
 

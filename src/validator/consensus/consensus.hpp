@@ -46,9 +46,11 @@ class Replica;
 
 class Consensus {
  public:
-  // Fails if the safety record does not decode. `checker` must outlive the result.
+  // Fails if the safety record does not decode. `checker` and `peers` must outlive the result, which keeps `peers` up
+  // to date.
   [[nodiscard]] static Result<std::unique_ptr<Consensus>> create(StartState state, SignatureChecker& checker,
-                                                                 Instant now, uint64_t wall_time_ms);
+                                                                 health::PeerHealthTable& peers, Instant now,
+                                                                 uint64_t wall_time_ms);
   ~Consensus();
 
   // Call at get_next_deadline(), and at least every max_tick_interval.
@@ -63,13 +65,11 @@ class Consensus {
   void on_payload_built(Instant now, Round round, const Hash& parent_hash, protocol::Payload payload);
   void on_payload_available(Instant now, const Hash& block_hash);
   void on_block_executed(Instant now, Height height);
-  // Makes a later epoch's committee known; pass each one that an epoch proof yields. The epoch starts here once a peer
+  // Pass every proven committee, in order from epoch 0. A later epoch starts here once a peer
   // proves that the previous one has ended, because an epoch proof alone does not show that.
   void add_committee(Instant now, const CommitteePtr& committee);
   // While false, peers skip this validator's rounds. Initially true.
   void set_ready_to_lead(bool is_ready);
-  // An opaque value that heartbeats carry to peers.
-  void set_node_value(uint32_t value);
 
   bool has_commands() const;
   [[nodiscard]] std::vector<Command> take_commands();
@@ -83,15 +83,11 @@ class Consensus {
   std::optional<Round> get_promise_round() const;
   // When the current round's leader is expected to propose. Absent once it has.
   std::optional<Instant> get_next_proposal_time() const;
-  // Whether `validator` is silent, lagging or distant, or recently failed to lead. For this one, whether a quorum says
-  // so.
-  bool is_suspected(ValidatorIndex validator) const;
-  // Whether `peer` is disconnected, or has sent nothing for longer than its heartbeats allow.
-  bool is_silent(ValidatorIndex peer) const;
-  // The time in which a quorum answers this validator, at best over the last half second.
-  Duration get_quorum_round_trip() const;
-  // Zero before the peer's first heartbeat.
-  uint32_t get_node_value(ValidatorIndex peer) const;
+
+  // The committee's time, which blocks and oracle reports carry. See chain_clock.hpp.
+  uint64_t get_chain_time_ms(Instant now) const;
+  // This host's wall clock minus the median of the committee's.
+  Duration get_host_clock_offset() const;
 
   const CommitteePtr& get_committee() const;
   // Absent while this validator is not a member of the current committee.

@@ -3,6 +3,8 @@
 #pragma once
 
 #include "consensus/certificates.hpp"
+#include "health/peer_health.hpp"
+#include "protocol/trading.hpp"
 
 namespace tuvalo::consensus {
 
@@ -47,28 +49,44 @@ struct Progress {
   TUVALO_FIELDS(epoch, round, qc_round, finalized_height)
 };
 
-struct RoundTripProbe {
-  uint64_t sent_us = 0;  // on the sender's monotonic clock
-  // The receiver's latest `sent_us` plus the time for which the sender held it.
-  std::optional<uint64_t> echo_us;
-  TUVALO_FIELDS(sent_us, echo_us)
+struct ClockReading {
+  uint64_t wall_time_ms = 0;
+  std::optional<uint64_t> chain_time_ms;  // absent until the sender has compared its clock with a quorum's
+  TUVALO_FIELDS(wall_time_ms, chain_time_ms)
+};
+
+struct Probe {
+  health::RoundTripProbe round_trip;
+  ClockReading clock;
+  TUVALO_FIELDS(round_trip, clock)
 };
 
 // Unsigned and non-binding: it affects timing, never safety.
 struct Heartbeat {
-  std::optional<RoundTripProbe> probe;  // only in heartbeats that the transport does not defer
+  std::optional<Probe> probe;  // only in heartbeats that the transport does not defer
   Progress progress;
-  Height executed_height;
+  health::HealthReport report;
   std::optional<Round> first_leader_round;  // the sender proposes in no earlier round; absent if in none at all
-  std::vector<ValidatorIndex> suspects;
-  uint32_t node_value = 0;
-  TUVALO_FIELDS(probe, progress, executed_height, first_leader_round, suspects, node_value)
+  std::vector<ValidatorIndex> suspects;     // the leaders whose rounds the sender would skip
+  TUVALO_FIELDS(probe, progress, report, first_leader_round, suspects)
 };
+
+// How far a validator's safety record is known to cover everything that it has signed. See restart_rule.hpp.
+//   missing      lost, or contradicted by a peer
+//   unannounced  a newcomer's, which has signed nothing, and may not sign before a quorum has stored its announcement
+//   provisional  an announced newcomer's, complete for the current epoch only
+TUVALO_NAMED_ENUM(RecordState, missing, unannounced, provisional, complete)
+
+// What a validator's disk says of a peer's announcement in the current epoch.
+//   absent  it has certainly acknowledged none
+//   stored  it will never answer `absent` again, even after a crash
+TUVALO_NAMED_ENUM(AnnouncementState, absent, unsynced, stored)
 
 struct StatusRequest {
   uint64_t nonce = 0;
   Height finalized_height;
-  TUVALO_FIELDS(nonce, finalized_height)
+  std::optional<Epoch> announced_epoch;  // the sender started without a record, and is about to sign in this epoch
+  TUVALO_FIELDS(nonce, finalized_height, announced_epoch)
 };
 
 // The newest statement of each type that one validator holds from another.
@@ -84,7 +102,9 @@ struct StatusResponse {
   std::optional<ProvenBlock> finalized;  // present if it is above the request's height
   RoundCertificates certificates;
   LatestSignatures requester_signatures;
-  TUVALO_FIELDS(nonce, finalized, certificates, requester_signatures)
+  RecordState record_state = RecordState::missing;
+  AnnouncementState requester_announcement = AnnouncementState::unsynced;
+  TUVALO_FIELDS(nonce, finalized, certificates, requester_signatures, record_state, requester_announcement)
 };
 
 // Asks for a block and its ancestors above `known_height`.

@@ -1,5 +1,7 @@
 #include "consensus/pacemaker.hpp"
 
+#include "consensus/chain_clock.hpp"
+
 namespace tuvalo::consensus {
 namespace {
 
@@ -22,28 +24,18 @@ constexpr Duration max_catch_up_per_block = 15ms;
 // Toward the past it doubles with each timed-out round, so that clock skew delays the chain but does not halt it.
 // Toward the future it is fixed, or faulty leaders could fail rounds on purpose and then expire every order with one
 // block.
-constexpr uint64_t block_time_tolerance_ms = 1000;
+constexpr uint64_t block_time_tolerance_ms = block_time_tolerance / 1ms;
 constexpr uint64_t max_tolerance_exponent = 16;
 
 uint64_t to_milliseconds(Duration duration) { return static_cast<uint64_t>(duration / 1ms); }
 
 }  // namespace
 
-Pacemaker::Pacemaker(Duration block_interval, Instant now, uint64_t wall_time_ms)
+Pacemaker::Pacemaker(Duration block_interval, Instant now)
     : block_interval_(block_interval),
       proposal_timeout_(min_proposal_timeout, max_proposal_timeout),
       round_entered_at_(now),
-      parent_proposed_at_(now - block_interval) {
-  set_wall_time(now, wall_time_ms);
-}
-
-void Pacemaker::set_wall_time(Instant now, uint64_t wall_time_ms) {
-  wall_clock_offset_ = std::chrono::milliseconds(wall_time_ms) - now.time_since_epoch();
-}
-
-uint64_t Pacemaker::get_wall_time_ms(Instant now) const {
-  return to_milliseconds(now.time_since_epoch() + wall_clock_offset_);
-}
+      parent_proposed_at_(now - block_interval) {}
 
 void Pacemaker::discount_stall(Instant now, Duration stall) {
   if (get_slot_start() < now) round_entered_at_ = std::min(get_slot_start() + stall, now);
@@ -89,15 +81,11 @@ Instant Pacemaker::get_next_proposal_time(Instant proposed_at) const {
   return get_child_proposal_time(get_scheduled_time(proposed_at), proposed_at);
 }
 
-uint64_t Pacemaker::choose_block_time_ms(const Block& parent, Instant now) const {
-  return std::max(get_wall_time_ms(now), parent.time_ms + 1);
-}
-
-bool Pacemaker::is_block_time_acceptable(const Block& block, const Block& parent, Instant now,
+bool Pacemaker::is_block_time_acceptable(const Block& block, const Block& parent, uint64_t chain_time_ms,
                                          Duration round_trip) const {
-  const uint64_t expected_ms = std::max(get_wall_time_ms(now), parent.time_ms + 1);
+  const uint64_t expected_ms = std::max(chain_time_ms, parent.time_ms + 1);
   // Above the clock, the allowance is not measured from the parent, or each block could add it again.
-  if (block.time_ms > expected_ms) return block.time_ms - get_wall_time_ms(now) <= block_time_tolerance_ms;
+  if (block.time_ms > expected_ms) return block.time_ms - chain_time_ms <= block_time_tolerance_ms;
   const uint64_t tolerance_ms = block_time_tolerance_ms << std::min(timed_out_round_count_, max_tolerance_exponent);
   return expected_ms - block.time_ms <= tolerance_ms + to_milliseconds(round_trip);
 }

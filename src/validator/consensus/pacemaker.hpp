@@ -2,8 +2,8 @@
 // reset on progress. Nothing here affects safety.
 #pragma once
 
-#include "consensus/adaptive_timeout.hpp"
 #include "consensus/certificates.hpp"
+#include "health/adaptive_timeout.hpp"
 #include "util/time.hpp"
 
 namespace tuvalo::consensus {
@@ -12,9 +12,8 @@ enum class RoundEnd : uint8_t { certified, skipped, timed_out };
 
 class Pacemaker {
  public:
-  Pacemaker(Duration block_interval, Instant now, uint64_t wall_time_ms);
+  Pacemaker(Duration block_interval, Instant now);
 
-  void set_wall_time(Instant now, uint64_t wall_time_ms);
   // This process did not run for `stall` before `now`. Extends the round by the part in which a proposal was due.
   void discount_stall(Instant now, Duration stall);
 
@@ -27,8 +26,8 @@ class Pacemaker {
   Instant get_proposal_time() const;
   // When the child of the current round's block is due, if that block is proposed at `proposed_at` and certified.
   Instant get_next_proposal_time(Instant proposed_at) const;
-  uint64_t choose_block_time_ms(const Block& parent, Instant now) const;
-  bool is_block_time_acceptable(const Block& block, const Block& parent, Instant now, Duration round_trip) const;
+  bool is_block_time_acceptable(const Block& block, const Block& parent, uint64_t chain_time_ms,
+                                Duration round_trip) const;
 
   Instant get_round_deadline(Duration round_trip) const;
   // Whether the round has lasted longer than skipping its leader would have.
@@ -38,14 +37,12 @@ class Pacemaker {
   bool may_skip_leader(Instant now) const;
 
  private:
-  uint64_t get_wall_time_ms(Instant now) const;
   Instant get_scheduled_time(Instant proposed_at) const;
   Instant get_child_proposal_time(Instant scheduled_at, Instant proposed_at) const;
   Instant get_slot_start() const { return std::max(round_entered_at_, parent_proposed_at_ + block_interval_); }
 
   Duration block_interval_;
-  AdaptiveTimeout proposal_timeout_;
-  Duration wall_clock_offset_{};
+  health::AdaptiveTimeout proposal_timeout_;
   Instant round_entered_at_;
   Instant parent_proposed_at_;
   Instant parent_scheduled_at_ = parent_proposed_at_;

@@ -100,7 +100,9 @@ TEST(BlockRate, ChainSurvivesClocksThatDifferByMinutes) {
 TEST(BlockRate, FailedRoundsDoNotAdmitABlockFromTheFuture) {
   Swarm swarm(make_options(4));
   swarm.nodes[2].clock_skew_ms = 5'000;
-  swarm.filter = [](size_t from, size_t, const Message& message) {
+  swarm.filter = [](size_t from, size_t to, const Message& message) -> std::optional<Duration> {
+    // Without its peers' clock readings, validator 2 proposes its own time.
+    if (to == 2 && std::holds_alternative<Heartbeat>(message)) return std::nullopt;
     return from != 2 && std::holds_alternative<Proposal>(message) ? std::nullopt : std::optional(Duration());
   };
   swarm.start_all();
@@ -319,7 +321,7 @@ TEST(LeaderFailure, DistantMinorityCostsNothing) {
   swarm.filter = [](size_t from, size_t to, const Message&) { return (from >= 5) != (to >= 5) ? 100ms : 0ms; };
   swarm.start_and_settle();
   EXPECT_LE(measure_blocks(swarm, 0, 5s).max_gap_ms, 58);
-  EXPECT_TRUE(swarm.nodes[0].consensus->is_suspected(6));
+  EXPECT_TRUE(swarm.nodes[0].peers->get_health(6).is_distant);
   EXPECT_GE(swarm.get_height(6) + 4, swarm.get_height(0));
 }
 

@@ -160,11 +160,73 @@ TEST_F(Recovery, LeaderAddsLateVotesToTheParentCertificate) {
   }
 }
 
-TEST_F(Recovery, HeartbeatsCarryTheNodeValue) {
+TEST_F(Recovery, HeartbeatsCarryTheVerificationBacklog) {
   Swarm& swarm = start_swarm();
-  get_consensus(1).set_node_value(77);
+  swarm.nodes[1].peers->set_own_verification_backlog_ms(77);
   swarm.run_for(70ms);
-  EXPECT_EQ(get_consensus(0).get_node_value(1), 77U);
+  EXPECT_EQ(swarm.nodes[0].peers->get_health(1).report.verification_backlog_ms, 77U);
+}
+
+// Validator 4 joins in epoch 1 with an empty disk, and cannot execute, like a newcomer before its first snapshot.
+class Newcomer : public SwarmTest {
+ protected:
+  Swarm& run_until_joined(uint64_t seed = 1, uint64_t stake = 10) {
+    Swarm& swarm = swarm_.emplace(SwarmOptions{seed, {{10, 10, 10, 10, 0}, {10, 10, 10, 10, stake}}, 150});
+    swarm.nodes[4].disk.safety_record.reset();
+    swarm.nodes[4].execution_latency = 1h;
+    for (size_t i = 0; i < 4; ++i) swarm.start(i);
+    EXPECT_TRUE(swarm.wait_for_blocks(151, 20s));
+    return swarm;
+  }
+
+  void lose_record(size_t node_index) {
+    swarm_->crash(node_index);
+    swarm_->nodes[node_index].disk.safety_record.reset();
+    swarm_->start(node_index);
+  }
+
+  bool wait_for_progress() {
+    const Height height = swarm_->get_height(0) + 10;
+    return swarm_->run_until([&] { return swarm_->get_height(0) >= height; }, 3s);
+  }
+};
+
+TEST_F(Newcomer, EndsTheHaltAfterAPeerLosesItsRecord) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    Swarm& swarm = run_until_joined(seed, 10 + seed % 10);
+    if (seed % 2 == 0) swarm.start(4);
+    swarm.run_for(swarm.draw(0ms, 300ms));
+    lose_record(3);
+    swarm.start(4);
+    swarm.run_for(swarm.draw(0ms, 200ms));
+    if (seed % 3 == 0) restart_all();
+    ASSERT_TRUE(wait_for_progress()) << "seed " << seed;
+    EXPECT_TRUE(swarm.run_until([&] { return get_consensus(3).is_voting(); }, 1s));
+    EXPECT_EQ(swarm.auditor.get_violation(), "");
+  }
+}
+
+TEST_F(Newcomer, IsNotNewAgainAfterItLosesItsOwnRecord) {
+  Swarm& swarm = run_until_joined();
+  swarm.start(4);
+  swarm.run_for(500ms);
+  swarm.crash(3);
+  ASSERT_TRUE(wait_for_progress());
+  // The restart erases its signatures from the peers' memory, so only the stored announcement is left.
+  lose_record(3);
+  lose_record(4);
+  restart_all();
+  EXPECT_FALSE(wait_for_progress());
+  EXPECT_FALSE(swarm.nodes[4].disk.safety_record);
+}
+
+TEST_F(Newcomer, SignsNothingBeforeAQuorumStoresItsAnnouncement) {
+  Swarm& swarm = run_until_joined();
+  swarm.crash(3);
+  swarm.start(4);
+  EXPECT_FALSE(wait_for_progress());
+  lose_record(3);
+  EXPECT_TRUE(wait_for_progress());
 }
 
 // radixdlt/babylon-node PR 243

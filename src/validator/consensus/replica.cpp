@@ -26,24 +26,29 @@ std::optional<Epoch> get_message_epoch(const Message& message) {
 
 }  // namespace
 
-Replica::Replica(StartState state, std::optional<SafetyRecord> record, SignatureChecker& checker, Instant now,
-                 uint64_t wall_time_ms)
+Replica::Replica(StartState state, std::optional<SafetyRecord> record, SignatureChecker& checker,
+                 health::PeerHealthTable& peers, Instant now, uint64_t wall_time_ms)
     : checker_(checker),
+      peers_(peers),
       keys_(std::move(state.keys)),
       nonce_(state.nonce),
       block_interval_(state.block_interval),
       now_(now),
       rules_(record ? record->voting : VotingState{}),
       leader_round_limit_(record ? record->leader_round_limit : Round()),
-      has_record_(record.has_value()),
+      recorded_state_(record ? record->state : RecordState::missing),
+      announced_peers_(record ? record->announced_peers : std::nullopt),
       recorded_finality_(record ? record->finalized : std::nullopt),
       finalizer_(state.finalized_block),
-      pacemaker_(state.block_interval, now, wall_time_ms),
-      detector_(now),
-      restart_(record.has_value()),
+      pacemaker_(state.block_interval, now),
+      clock_(now, wall_time_ms),
+      reputation_(peers),
+      restart_(recorded_state_),
       executed_height_(state.finalized_block->height),
       executed_at_(now) {
   tree_.insert(state.finalized_block);
+  clock_.on_certified_time(state.finalized_block->time_ms);
+  peers_.set_own_executed_height(executed_height_);
   enter_epoch(std::move(state.committee));
   std::ranges::stable_sort(state.recovered_blocks, {}, [](const BlockPtr& block) { return block->epoch; });
   for (BlockPtr& block : state.recovered_blocks) {
@@ -57,13 +62,14 @@ void Replica::set_time(Instant now) {
   if (now - now_ > stall_threshold) {
     const Duration stall = now - now_ - max_tick_interval;
     pacemaker_.discount_stall(now, stall);
-    detector_.discount_stall(stall);
+    peers_.discount_stall(stall);
   }
   now_ = now;
 }
 
 void Replica::on_tick(uint64_t wall_time_ms) {
-  pacemaker_.set_wall_time(now_, wall_time_ms);
+  clock_.set_wall_time(now_, wall_time_ms);
+  clock_.update(now_, get_committee(), epoch_->own_index);
   send_heartbeats();
   advance();
   send_requests();
@@ -71,7 +77,7 @@ void Replica::on_tick(uint64_t wall_time_ms) {
 
 void Replica::on_message(ValidatorIndex sender, const Message& message) {
   if (sender == epoch_->own_index) return;
-  detector_.on_message(now_, sender);
+  peers_.on_message(now_, sender);
   remember_signature(sender, message);
   dispatch(sender, message);
   advance();
@@ -119,20 +125,25 @@ bool Replica::release_synced_messages() {
   const Message message = std::move(found->message);
   held_messages_.erase(found);
   commands_.emplace_back(BroadcastMessage{message});
-  detector_.on_broadcast(now_, make_heartbeat(), commands_);
+  if (const auto plan = heartbeat_timer_.plan_after_broadcast(now_)) send_to_peers(make_heartbeat(), *plan);
   if (epoch_->own_index) dispatch(*epoch_->own_index, message);
   return true;
 }
 
 void Replica::write_safety_record() {
-  if (!has_record_) return;
+  // Writing a record before the restart rule allows it would make the loss of the old one undetectable.
+  if (!has_record()) return;
+  if (recorded_state_ != restart_.get_record_state()) {
+    recorded_state_ = restart_.get_record_state();
+    record_state_revision_ = revisions_.mark_changed();
+  }
   if (may_sign() && leader_round_limit_ < get_round() + max_promise_lead_rounds) revisions_.mark_changed();
   if (!revisions_.try_start_write()) return;
   if (may_sign()) leader_round_limit_ = std::max(leader_round_limit_, get_round() + leader_reservation_rounds);
   written_leader_round_limit_ = {rules_.get_epoch(), leader_round_limit_};
   const std::optional<ProvenBlock>& finalized = recorded_finality_ ? recorded_finality_ : finalizer_.get_proven_block();
-  commands_.emplace_back(
-      PersistSafetyRecord{encode_safety_record({rules_.get_state(), leader_round_limit_, finalized})});
+  commands_.emplace_back(PersistSafetyRecord{
+      encode_safety_record({rules_.get_state(), leader_round_limit_, finalized, recorded_state_, announced_peers_})});
 }
 
 void Replica::on_safety_record_synced() {
@@ -158,8 +169,8 @@ void Replica::advance_finality() {
   // The node learns of a new epoch's blocks only once this validator can prove, after any crash, that the old one
   // ended.
   const bool is_report_due = finalizer_.get_reported_height() < finalizer_.get_newest_block()->height;
-  if (is_report_due && revisions_.is_synced(epoch_->first_revision)) {
-    finalizer_.report(tree_, now_, executed_height_, detector_.get_certified_height(), commands_);
+  if (is_report_due && (!has_record() || revisions_.is_synced(epoch_->first_revision))) {
+    finalizer_.report(tree_, now_, executed_height_, peers_.get_certified_height(), commands_);
   }
 }
 
@@ -167,6 +178,7 @@ void Replica::finalize(const ProvenBlock& proven) {
   if (recorded_finality_ && recorded_finality_->block->height <= proven.block->height) recorded_finality_.reset();
   if (!finalizer_.add(proven, commands_)) return;
   tree_.insert(proven.block);
+  clock_.on_certified_time(proven.block->time_ms);
   restart_.on_block_finalized(now_, *proven.block);
   const Epoch epoch = get_next_block_epoch(*proven.block);
   if (epoch <= get_epoch()) return;
@@ -179,7 +191,7 @@ void Replica::finalize(const ProvenBlock& proven) {
   const CommitteePtr committee = later_committees_.at(epoch);
   commands_.emplace_back(EpochStarted{committee});
   enter_epoch(committee);
-  if (has_record_) epoch_->first_revision = revisions_.mark_changed();
+  if (has_record()) epoch_->first_revision = revisions_.mark_changed();
   for (const auto& [key, message] : std::exchange(next_epoch_messages_, {})) dispatch(key.second, message);
 }
 
@@ -193,6 +205,7 @@ void Replica::learn_committee(const Block& block) {
 }
 
 void Replica::add_committee(const CommitteePtr& committee) {
+  restart_.add_to_history(*committee);
   const Epoch epoch = committee->get_epoch();
   if (epoch <= get_epoch()) return;
   later_committees_.try_emplace(epoch, committee);
@@ -211,7 +224,10 @@ void Replica::enter_epoch(CommitteePtr committee) {
   const BlockPtr& finalized = finalizer_.get_newest_block();
   if (get_finalized_round() == Round()) state.start_hash = finalized->hash;
   state.highest.qc = make_epoch_start_qc(epoch, finalized->hash);
+  restart_.enter_epoch(now_, state.committee, state.own_index, rules_.get_epoch());
   if (rules_.get_epoch() < epoch) {
+    announced_peers_.reset();
+    if (has_record()) announced_peers_.emplace();
     rules_ = SafetyRules({.lock = state.highest});
     leader_round_limit_ = Round();
   } else if (rules_.get_epoch() == epoch) {
@@ -222,9 +238,9 @@ void Replica::enter_epoch(CommitteePtr committee) {
 
   later_committees_.erase(later_committees_.begin(), later_committees_.upper_bound(epoch));
   held_messages_.clear();
-  restart_.enter_epoch(now_, state.committee, state.own_index);
   next_inquiry_at_ = now_;
-  detector_.set_committee(now_, state.committee, state.own_index);
+  peers_.set_committee(now_, state.committee, state.own_index);
+  reputation_.set_committee(state.committee, state.own_index);
   pacemaker_.enter_round(now_, RoundEnd::certified);
 }
 
@@ -239,10 +255,10 @@ bool Replica::is_voting() const {
   if (!may_sign()) return false;
   const auto keeps_up = [&](Height executed_height) {
     return finalizer_.get_newest_block()->height - std::min(executed_height, finalizer_.get_newest_block()->height) <=
-           Height(max_execution_lag_blocks);
+           Height(health::max_execution_lag_blocks);
   };
   if (keeps_up(executed_height_)) return true;
-  return now_ - executed_at_ > stopped_execution_timeout && keeps_up(detector_.get_certified_height());
+  return now_ - executed_at_ > stopped_execution_timeout && keeps_up(peers_.get_certified_height());
 }
 
 std::optional<Instant> Replica::get_next_deadline() const {
@@ -250,8 +266,8 @@ std::optional<Instant> Replica::get_next_deadline() const {
   const auto consider = [&](Instant instant) {
     if (instant > now_ && instant < deadline.value_or(now_ + max_tick_interval)) deadline = instant;
   };
-  consider(pacemaker_.get_round_deadline(detector_.get_quorum_round_trip()));
-  consider(detector_.get_next_silence_deadline());
+  consider(pacemaker_.get_round_deadline(peers_.get_quorum_round_trip()));
+  consider(peers_.get_next_silence_deadline());
   consider(epoch_->round.next_proposal_request);
   if (find_proposal_parent()) consider(pacemaker_.get_proposal_time());
   return deadline;

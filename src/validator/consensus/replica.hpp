@@ -6,9 +6,11 @@
 //   replica_peers.cpp    heartbeats, leader queries, status and block requests, and the restart inquiry
 #pragma once
 
+#include "consensus/chain_clock.hpp"
 #include "consensus/consensus.hpp"
-#include "consensus/failure_detector.hpp"
 #include "consensus/finalizer.hpp"
+#include "consensus/heartbeat_timer.hpp"
+#include "consensus/leader_reputation.hpp"
 #include "consensus/pacemaker.hpp"
 #include "consensus/restart_rule.hpp"
 #include "consensus/safety_record.hpp"
@@ -19,8 +21,8 @@ namespace tuvalo::consensus {
 
 class Replica {
  public:
-  Replica(StartState state, std::optional<SafetyRecord> record, SignatureChecker& checker, Instant now,
-          uint64_t wall_time_ms);
+  Replica(StartState state, std::optional<SafetyRecord> record, SignatureChecker& checker,
+          health::PeerHealthTable& peers, Instant now, uint64_t wall_time_ms);
 
  private:
   friend class Consensus;
@@ -115,12 +117,16 @@ class Replica {
   Result<> handle(ValidatorIndex sender, const BlockRequest& request);
   Result<> handle(ValidatorIndex sender, const BlockResponse& response);
   void remember_signature(ValidatorIndex sender, const Message& message);
+  void store_announcement(ValidatorIndex peer);
+  AnnouncementState get_announcement_state(ValidatorIndex peer) const;
   bool contradicts_record(const LatestSignatures& signatures);
   bool try_spend_response_budget(ValidatorIndex peer);
   void try_finish_restart();
   void send_heartbeats();
+  void send_to_peers(Heartbeat heartbeat, HeartbeatPlan plan);
   Heartbeat make_heartbeat() const;
   void send_requests();
+  std::optional<ValidatorIndex> choose_peer(size_t offset, size_t attempt) const;
   std::optional<Round> get_first_leader_round() const;
   bool is_abstaining(Round round) const;
   bool should_skip_leader() const;
@@ -134,6 +140,7 @@ class Replica {
   // Round 0 until a block of this epoch is final.
   Round get_finalized_round() const;
   bool may_sign() const { return epoch_->own_index && restart_.may_sign() && rules_.get_epoch() == get_epoch(); }
+  bool has_record() const { return restart_.get_record_state() != RecordState::missing; }
   bool is_voting() const;
   std::optional<Instant> get_next_deadline() const;
 
@@ -143,6 +150,7 @@ class Replica {
   }
 
   SignatureChecker& checker_;
+  health::PeerHealthTable& peers_;
   const std::vector<crypto::SigningKey> keys_;
   const uint64_t nonce_;
   const Duration block_interval_;
@@ -152,8 +160,10 @@ class Replica {
 
   SafetyRules rules_;
   Round leader_round_limit_;
-  // False while the record is lost. Writing one before the restart rule has passed would make the loss undetectable.
-  bool has_record_;
+  RecordState recorded_state_;  // as of revision `record_state_revision_`
+  uint64_t record_state_revision_ = 0;
+  std::optional<std::vector<ValidatorIndex>> announced_peers_;  // as of revision `announcement_revision_`
+  uint64_t announcement_revision_ = 0;
   RecordRevisions revisions_;
   std::pair<Epoch, Round> written_leader_round_limit_;
   std::vector<HeldMessage> held_messages_;
@@ -167,14 +177,15 @@ class Replica {
   BlockTree tree_;
   Finalizer finalizer_;
   Pacemaker pacemaker_;
-  FailureDetector detector_;
+  ChainClock clock_;
+  LeaderReputation reputation_;
+  HeartbeatTimer heartbeat_timer_;
   RestartRule restart_;
   StatusPoller poller_;
 
   Height executed_height_;
   Instant executed_at_;
   bool is_ready_to_lead_ = true;
-  uint32_t node_value_ = 0;
   boost::container::flat_map<ValidatorIndex, LatestSignatures> latest_signatures_;
   boost::container::flat_map<ValidatorIndex, Instant> response_budgets_;
   Instant next_inquiry_at_;

@@ -31,7 +31,12 @@ Progress Replica::get_progress() const {
 
 Result<> Replica::handle(ValidatorIndex sender, const Heartbeat& heartbeat) {
   const Progress own = get_progress();
-  detector_.on_heartbeat(now_, sender, heartbeat, own.finalized_height);
+  peers_.on_report(sender, heartbeat.report, heartbeat.progress.finalized_height, own.finalized_height);
+  if (const auto round_trip =
+          heartbeat.probe ? peers_.on_probe(now_, sender, heartbeat.probe->round_trip) : std::nullopt) {
+    clock_.on_reading(now_, sender, heartbeat.probe->clock, *round_trip);
+  }
+  reputation_.on_heartbeat(sender, heartbeat);
   poller_.on_progress(now_, sender, heartbeat.progress, own);
   return {};
 }
@@ -54,11 +59,30 @@ bool Replica::try_spend_response_budget(ValidatorIndex peer) {
   return true;
 }
 
+void Replica::store_announcement(ValidatorIndex peer) {
+  if (!announced_peers_ || std::ranges::count(*announced_peers_, peer) > 0) return;
+  announced_peers_->push_back(peer);
+  announcement_revision_ = revisions_.mark_changed();
+}
+
+// Without the list, this validator answers `absent` to nobody for the rest of the epoch.
+AnnouncementState Replica::get_announcement_state(ValidatorIndex peer) const {
+  if (announced_peers_ && std::ranges::count(*announced_peers_, peer) == 0) return AnnouncementState::absent;
+  return !has_record() || revisions_.is_synced(announcement_revision_) ? AnnouncementState::stored
+                                                                       : AnnouncementState::unsynced;
+}
+
 Result<> Replica::handle(ValidatorIndex sender, const StatusRequest& request) {
   // Until this validator is back in the epoch of its record, its certificates would understate what it has seen.
   const bool is_behind_record = rules_.get_epoch() > get_epoch();
   if (is_behind_record || !try_spend_response_budget(sender)) return {};
-  StatusResponse response{request.nonce, std::nullopt, epoch_->highest, latest_signatures_[sender]};
+  if (request.announced_epoch == get_epoch()) store_announcement(sender);
+  StatusResponse response{request.nonce,
+                          std::nullopt,
+                          epoch_->highest,
+                          latest_signatures_[sender],
+                          restart_.get_record_state(),
+                          get_announcement_state(sender)};
   const std::optional<ProvenBlock>& proven = finalizer_.get_proven_block();
   if (proven && proven->block->height > request.finalized_height) response.finalized = proven;
   commands_.emplace_back(SendMessage{sender, std::move(response)});
@@ -82,8 +106,9 @@ Result<> Replica::handle(ValidatorIndex sender, const StatusResponse& response) 
     return {};
   }
   if (epoch == get_epoch()) TUVALO_TRY(learn_certificates(response.certificates.qc, response.certificates.tc));
-  if (response.nonce == nonce_ && !restart_.may_sign()) {
-    restart_.on_response(sender, contradicts_record(response.requester_signatures));
+  if (response.nonce == nonce_ && !restart_.may_sign() && rules_.get_epoch() == get_epoch()) {
+    restart_.on_response(sender, response, contradicts_record(response.requester_signatures));
+    if (!has_record()) announced_peers_.reset();
   }
   return {};
 }
@@ -103,14 +128,13 @@ bool Replica::contradicts_record(const LatestSignatures& signatures) {
 void Replica::try_finish_restart() {
   if (rules_.get_epoch() != get_epoch()) return;
   const std::optional<Round> last_unsafe_round =
-      restart_.try_finish(now_, epoch_->highest, executed_height_, detector_.get_quorum_round_trip());
+      restart_.try_finish(now_, epoch_->highest, executed_height_, peers_.get_quorum_round_trip());
   if (!last_unsafe_round) return;
   rules_.resume(epoch_->highest, *last_unsafe_round);
   if (*last_unsafe_round > Round()) {
     epoch_->first_leader_round = std::max(leader_round_limit_, *last_unsafe_round + max_promise_lead_rounds) + 1;
   }
-  has_record_ = true;
-  revisions_.mark_changed();
+  announcement_revision_ = revisions_.mark_changed();
   pacemaker_.enter_round(now_, RoundEnd::certified);
   spdlog::info("consensus signs again in epoch {}: votes after round {}, proposals from round {}", get_epoch(),
                *last_unsafe_round, epoch_->first_leader_round);
@@ -134,7 +158,9 @@ Result<> Replica::handle(ValidatorIndex /*sender*/, const BlockResponse& respons
 
 void Replica::send_requests() {
   const Progress own = get_progress();
-  const StatusRequest status_request{nonce_, own.finalized_height};
+  StatusRequest status_request{nonce_, own.finalized_height};
+  if (restart_.should_announce() && (!has_record() || revisions_.is_synced(record_state_revision_)))
+    status_request.announced_epoch = get_epoch();
   if (!restart_.may_sign() && now_ >= next_inquiry_at_) {
     next_inquiry_at_ = now_ + inquiry_interval;
     for (const protocol::ValidatorInfo& validator : get_committee().get_validators()) {
@@ -145,10 +171,10 @@ void Replica::send_requests() {
   }
   if (const auto peer = poller_.take_peer_to_ask(now_, own)) commands_.emplace_back(SendMessage{*peer, status_request});
 
-  const Duration retry_interval = fetch_retry_interval + detector_.get_quorum_round_trip() / 2;
+  const Duration retry_interval = fetch_retry_interval + peers_.get_quorum_round_trip() / 2;
   for (const auto& [block_hash, attempt] : tree_.take_due_fetches(now_, retry_interval)) {
     const size_t first_peer = block_hash[0] + epoch_->own_index.value_or(0);
-    if (const auto peer = detector_.choose_peer(first_peer, attempt)) {
+    if (const auto peer = choose_peer(first_peer, attempt)) {
       commands_.emplace_back(SendMessage{*peer, BlockRequest{block_hash, finalizer_.get_reported_height()}});
     }
   }
@@ -160,21 +186,44 @@ void Replica::send_requests() {
   }
 }
 
+// Cycles through the peers as `attempt` grows. An impaired one may be a block's only holder, so it is asked too, but
+// not at first.
+std::optional<ValidatorIndex> Replica::choose_peer(size_t offset, size_t attempt) const {
+  std::vector<ValidatorIndex> candidates = peers_.list_peers();
+  std::erase_if(candidates, [&](ValidatorIndex peer) {
+    return attempt == 0 ? peers_.get_health(peer).is_impaired() : peers_.get_health(peer).is_silent;
+  });
+  if (candidates.empty()) return std::nullopt;
+  return candidates[(offset + attempt) % candidates.size()];
+}
+
 void Replica::send_heartbeats() {
   const std::vector<LeaderSlot> slots = get_upcoming_leaders(heartbeating_leader_count);
   // The current leader stays watched after its proposal, because voters may need batches that only it holds.
   std::vector<ValidatorIndex> leaders{get_committee().get_leader(get_round())};
   for (const LeaderSlot& slot : slots) leaders.push_back(slot.leader);
-  detector_.update(now_, std::span(leaders).first(std::min(leaders.size(), watched_leader_count + 1)));
+  peers_.update(now_, std::span(leaders).first(std::min(leaders.size(), watched_leader_count + 1)));
+  reputation_.update(now_);
   const bool is_upcoming_leader = std::ranges::find(leaders, epoch_->own_index) != leaders.end();
-  detector_.send_heartbeats(now_, make_heartbeat(), is_upcoming_leader, commands_);
+  Heartbeat heartbeat = make_heartbeat();
+  if (const auto plan = heartbeat_timer_.plan_on_tick(now_, heartbeat, is_upcoming_leader))
+    send_to_peers(std::move(heartbeat), *plan);
+}
+
+void Replica::send_to_peers(Heartbeat heartbeat, HeartbeatPlan plan) {
+  if (plan.has_probe) peers_.update_quorum_round_trip();
+  for (const ValidatorIndex peer : peers_.list_peers()) {
+    if (plan.has_probe) heartbeat.probe = Probe{peers_.make_probe(now_, peer), clock_.make_reading(now_)};
+    commands_.emplace_back(SendMessage{peer, heartbeat, plan.is_deferrable});
+  }
+  heartbeat_timer_.on_sent(now_, std::move(heartbeat), plan);
 }
 
 Heartbeat Replica::make_heartbeat() const {
   return {.progress = get_progress(),
-          .executed_height = executed_height_,
+          .report = peers_.get_own_report(),
           .first_leader_round = get_first_leader_round(),
-          .node_value = node_value_};
+          .suspects = reputation_.get_suspects()};
 }
 
 // A validator that only follows says whether it could lead, so that it loses no turn when it joins.
@@ -185,7 +234,7 @@ std::optional<Round> Replica::get_first_leader_round() const {
 
 bool Replica::is_abstaining(Round round) const {
   const ValidatorIndex leader = get_committee().get_leader(round);
-  if (leader != epoch_->own_index) return detector_.is_abstaining(leader, round);
+  if (leader != epoch_->own_index) return reputation_.is_abstaining(leader, round);
   const std::optional<Round> first_round = get_first_leader_round();
   return !first_round || round < *first_round;
 }
@@ -195,7 +244,7 @@ bool Replica::should_skip_leader() const {
   if (rules_.is_timeout_only(round)) return true;
   if (!pacemaker_.may_skip_leader(now_)) return false;
   if (is_abstaining(round) && !epoch_->proposals.contains(round)) return true;
-  return detector_.is_suspected_by_quorum(get_committee().get_leader(round));
+  return reputation_.is_suspected_by_quorum(get_committee().get_leader(round));
 }
 
 std::vector<LeaderSlot> Replica::get_upcoming_leaders(size_t count) const {
@@ -211,9 +260,7 @@ std::vector<LeaderSlot> Replica::get_upcoming_leaders(size_t count) const {
   slots.reserve(count);
   for (Round round = first_round; round < first_round + max_leader_search_rounds && slots.size() < count; ++round) {
     const ValidatorIndex leader = get_committee().get_leader(round);
-    const bool is_own = leader == epoch_->own_index;
-    const bool is_suspected = is_own ? detector_.is_suspected_by_quorum(leader) : detector_.is_suspected(leader);
-    if (is_suspected || is_abstaining(round)) continue;
+    if (reputation_.is_suspected(leader) || is_abstaining(round)) continue;
     if (std::ranges::find(slots, leader, &LeaderSlot::leader) == slots.end())
       slots.push_back({round, leader, proposal_time});
     proposal_time = std::max(proposal_time, now_) + block_interval_;

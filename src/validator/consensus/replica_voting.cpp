@@ -40,9 +40,9 @@ Result<> Replica::handle(ValidatorIndex /*sender*/, const Proposal& proposal) {
   }
   TUVALO_TRY(check_justification(proposal));
   TUVALO_TRY(learn_certificates(block.parent, proposal.tc));
-  const Duration transit = std::min(detector_.get_round_trip(leader), detector_.get_quorum_round_trip()) / 2;
+  const Duration transit = std::min(peers_.get_round_trip(leader), peers_.get_quorum_round_trip()) / 2;
   epoch_->proposals.emplace(block.round, ReceivedProposal{proposal, now_ - transit});
-  if (block.round == get_round()) pacemaker_.on_proposal(now_, detector_.get_quorum_round_trip());
+  if (block.round == get_round()) pacemaker_.on_proposal(now_, peers_.get_quorum_round_trip());
   if (block.hash == epoch_->highest.qc.statement.block_hash) tree_.insert(proposal.block);
   return {};
 }
@@ -126,7 +126,7 @@ void Replica::adopt_qc(QuorumCertificate qc) {
     proposed_at = received->second.proposed_at;
   }
   pacemaker_.on_block_certified(now_, proposed_at);
-  detector_.on_leader_succeeded(get_committee().get_leader(certified.round));
+  reputation_.on_leader_succeeded(get_committee().get_leader(certified.round));
   if (epoch_->highest.tc && epoch_->highest.tc->round <= certified.round) epoch_->highest.tc.reset();
   if (ends_round) enter_round(RoundEnd::certified);
 }
@@ -134,10 +134,10 @@ void Replica::adopt_qc(QuorumCertificate qc) {
 void Replica::adopt_tc(TimeoutCertificate tc) {
   const ValidatorIndex leader = get_committee().get_leader(tc.round);
   // A leader that abstains toward some validators only is not skipped in time, and must be penalized by those too.
-  const bool was_skipped = (is_abstaining(tc.round) || detector_.is_suspected_by_quorum(leader)) &&
-                           !pacemaker_.is_overdue(now_, detector_.get_quorum_round_trip());
+  const bool was_skipped = (is_abstaining(tc.round) || reputation_.is_suspected_by_quorum(leader)) &&
+                           !pacemaker_.is_overdue(now_, peers_.get_quorum_round_trip());
   const bool is_failure = tc.round == get_round() && !was_skipped && !rules_.is_timeout_only(tc.round);
-  if (is_failure) detector_.on_leader_failed(now_, leader, block_interval_);
+  if (is_failure) reputation_.on_leader_failed(now_, leader, block_interval_);
   ++(is_failure ? counters_.timed_out_round_count : counters_.skipped_round_count);
   epoch_->highest.tc = std::move(tc);
   enter_round(is_failure ? RoundEnd::timed_out : RoundEnd::skipped);
@@ -171,7 +171,10 @@ void Replica::try_vote() {
   if (received.is_handled || round + 1 < get_round() || !is_voting()) return;
   const BlockPtr& block = received.proposal.block;
   const BlockPtr parent = tree_.find_or_fetch(block->get_parent_hash(), now_);
-  if (!parent || !pacemaker_.is_block_time_acceptable(*block, *parent, now_, detector_.get_quorum_round_trip())) return;
+  if (!parent) return;
+  clock_.on_certified_time(parent->time_ms);
+  if (!pacemaker_.is_block_time_acceptable(*block, *parent, clock_.get_time_ms(now_), peers_.get_quorum_round_trip()))
+    return;
   received.is_handled = true;
   const Result<> validity = check_block(get_committee(), *block, *parent, checker_);
   count_if_invalid(validity);
@@ -198,8 +201,8 @@ void Replica::try_timeout() {
   if (state.timeout_sent_at) {
     const bool is_held = !state.timeouts.contains(*epoch_->own_index);
     if (is_held || now_ - *state.timeout_sent_at < timeout_rebroadcast_interval) return;
-  } else if (now_ < pacemaker_.get_round_deadline(detector_.get_quorum_round_trip()) &&
-             !state.timeouts.is_quorum_lost(get_committee(), detector_) && !should_skip_leader()) {
+  } else if (now_ < pacemaker_.get_round_deadline(peers_.get_quorum_round_trip()) &&
+             !state.timeouts.is_quorum_lost(get_committee(), peers_) && !should_skip_leader()) {
     return;
   }
   const VotingState& recorded = rules_.get_state();
@@ -249,16 +252,16 @@ void Replica::propose(const BlockPtr& parent, protocol::Payload payload) {
   epoch_->round.has_proposed = true;
   QuorumCertificate qc = epoch_->highest.qc;
   if (qc.statement.round > Round()) epoch_->votes.add_late_signatures(qc.statement, qc.signatures);
-  const auto block =
-      std::make_shared<const protocol::Hashed<Block>>(Block{.epoch = get_epoch(),
-                                                            .round = get_round(),
-                                                            .height = get_child_height(*parent, get_epoch()),
-                                                            .is_epoch_tail = is_epoch_tail_parent(*parent, get_epoch()),
-                                                            .proposer = *epoch_->own_index,
-                                                            .time_ms = pacemaker_.choose_block_time_ms(*parent, now_),
-                                                            .parent = std::move(qc),
-                                                            .payload = std::move(payload),
-                                                            .version = get_committee().get_version()});
+  const auto block = std::make_shared<const protocol::Hashed<Block>>(
+      Block{.epoch = get_epoch(),
+            .round = get_round(),
+            .height = get_child_height(*parent, get_epoch()),
+            .is_epoch_tail = is_epoch_tail_parent(*parent, get_epoch()),
+            .proposer = *epoch_->own_index,
+            .time_ms = std::max(clock_.get_time_ms(now_), parent->time_ms + 1),
+            .parent = std::move(qc),
+            .payload = std::move(payload),
+            .version = get_committee().get_version()});
   // The synced leader_round_limit already covers this round.
   held_messages_.push_back(
       {Proposal{block, epoch_->highest.tc, sign(protocol::ProposalStatement{get_block_ref(*block)})}});

@@ -1,6 +1,7 @@
 // The durable state of consensus, and the bookkeeping of which revision of it is synced.
 #pragma once
 
+#include "consensus/messages.hpp"
 #include "consensus/safety_rules.hpp"
 
 namespace tuvalo::consensus {
@@ -11,7 +12,10 @@ struct SafetyRecord {
   Round leader_round_limit;
   // Kept so that a validator that has left an epoch can always prove to its peers that the epoch ended.
   std::optional<ProvenBlock> finalized;
-  TUVALO_FIELDS(voting, leader_round_limit, finalized)
+  RecordState state = RecordState::complete;
+  // The peers that have announced in this epoch. Absent if this validator may have forgotten some.
+  std::optional<std::vector<ValidatorIndex>> announced_peers;
+  TUVALO_FIELDS(voting, leader_round_limit, finalized, since_format<2>, state, announced_peers)
 };
 
 Bytes encode_safety_record(const SafetyRecord& record);

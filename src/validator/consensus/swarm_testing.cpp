@@ -51,7 +51,11 @@ void Swarm::start(size_t node_index) {
                    disk.executed_block,
                    disk.logged_blocks,
                    random_()};
-  node.consensus = Consensus::create(std::move(state), checker_, now_, get_wall_time_ms() + node.clock_skew_ms).value();
+  node.peers = std::make_unique<health::PeerHealthTable>(now_);
+  node.consensus =
+      Consensus::create(std::move(state), checker_, *node.peers, now_, get_wall_time_ms() + node.clock_skew_ms).value();
+  for (Epoch epoch; epoch <= get_next_block_epoch(*disk.executed_block); ++epoch)
+    node.consensus->add_committee(now_, get_committee(epoch));
   node.paused_until = now_;
   schedule(node_index, {}, [this, node_index](Node&) { tick(node_index); });
 }

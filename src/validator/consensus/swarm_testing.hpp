@@ -34,6 +34,7 @@ class Swarm {
     ValidatorIndex index = 0;
     bool is_honest = true;
     Disk disk;
+    std::unique_ptr<health::PeerHealthTable> peers;
     std::unique_ptr<Consensus> consensus;  // null while stopped
     uint64_t incarnation = 0;
     Instant paused_until;

@@ -93,11 +93,11 @@ std::optional<TimeoutCertificate> TimeoutCollector::add(const Committee& committ
   return certificate;
 }
 
-bool TimeoutCollector::is_quorum_lost(const Committee& committee, const FailureDetector& detector) const {
+bool TimeoutCollector::is_quorum_lost(const Committee& committee, const health::PeerHealthTable& peers) const {
   if (entries_.empty()) return false;
   Stake remaining_stake;
   for (const protocol::ValidatorInfo& validator : committee.get_validators()) {
-    if (!contains(validator.index) && detector.can_vote(validator.index)) remaining_stake += validator.stake;
+    if (!contains(validator.index) && peers.get_health(validator.index).can_vote()) remaining_stake += validator.stake;
   }
   return !committee.is_reached(Threshold::quorum, remaining_stake);
 }

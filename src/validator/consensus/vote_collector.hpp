@@ -5,7 +5,7 @@
 #include <boost/container/flat_map.hpp>
 #include <map>
 
-#include "consensus/failure_detector.hpp"
+#include "consensus/commands.hpp"
 
 namespace tuvalo::consensus {
 
@@ -59,7 +59,7 @@ class TimeoutCollector {
   std::optional<TimeoutCertificate> add(const Committee& committee, ValidatorIndex signer,
                                         const SignedTimeout& timeout);
   // Whether some validator has timed out, and those that can still vote are less than a quorum.
-  bool is_quorum_lost(const Committee& committee, const FailureDetector& detector) const;
+  bool is_quorum_lost(const Committee& committee, const health::PeerHealthTable& peers) const;
 
  private:
   boost::container::flat_map<ValidatorIndex, TimeoutCertificate::Entry> entries_;

@@ -7,7 +7,7 @@
 
 #include "util/time.hpp"
 
-namespace tuvalo::consensus {
+namespace tuvalo::health {
 
 class AdaptiveTimeout {
  public:
@@ -37,4 +37,4 @@ class AdaptiveTimeout {
   Instant window_end_;
 };
 
-}  // namespace tuvalo::consensus
+}  // namespace tuvalo::health

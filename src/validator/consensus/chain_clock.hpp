@@ -1,0 +1,52 @@
+// The time that validators put into blocks and oracle reports. It runs on the monotonic clock, and slews toward the
+// stake-weighted median of the committee's wall clocks. A minority of wrong clocks therefore has no effect, and
+// intervals of block time stay within 5% of real time after a majority is corrected. journal/block-time.md has the
+// alternatives.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+
+#include "consensus/messages.hpp"
+
+namespace tuvalo::consensus {
+
+// How far a block's time may be from a voter's chain clock.
+inline constexpr Duration block_time_tolerance = 1s;
+
+class ChainClock {
+ public:
+  ChainClock(Instant now, uint64_t wall_time_ms);
+
+  void set_wall_time(Instant now, uint64_t wall_time_ms);
+  // `reading` left `sender` at most `round_trip` ago.
+  void on_reading(Instant now, ValidatorIndex sender, const ClockReading& reading, Duration round_trip);
+  // A quorum has voted for a block of time `time_ms`.
+  void on_certified_time(uint64_t time_ms) { certified_time_ms_ = std::max(certified_time_ms_, time_ms); }
+  // Adjusts the clock, if a quorum has sent recent readings.
+  void update(Instant now, const Committee& committee, std::optional<ValidatorIndex> own_index);
+
+  // Until the first adjustment, this is the host's wall clock.
+  uint64_t get_time_ms(Instant now) const;
+  ClockReading make_reading(Instant now) const;
+  // The host's wall clock minus the median, as of the last adjustment.
+  Duration get_host_clock_offset() const { return host_clock_offset_; }
+
+ private:
+  // A clock is stored as its origin: what it showed when this process's monotonic clock showed zero.
+  struct Sample {
+    Instant received_at;
+    Duration uncertainty;  // the true origins are up to this much later
+    Duration wall_origin;
+    std::optional<Duration> chain_origin;
+  };
+
+  Duration wall_origin_{};
+  std::optional<Duration> chain_origin_;
+  boost::container::flat_map<ValidatorIndex, Sample> samples_;
+  uint64_t certified_time_ms_ = 0;
+  Duration host_clock_offset_{};
+  Instant updated_at_;
+  Duration time_behind_{};  // for how long the committee's chain clocks have trailed its wall clocks
+};
+
+}  // namespace tuvalo::consensus

@@ -1,0 +1,111 @@
+// Block time while the wall clocks of one, some or all validators step.
+#include <gtest/gtest.h>
+
+#include "consensus/swarm_testing.hpp"
+
+namespace tuvalo::consensus {
+namespace {
+
+class BlockTime : public testing::Test {
+ protected:
+  void set_skews(std::initializer_list<int64_t> skews_ms) {
+    for (size_t i = 0; const int64_t skew_ms : skews_ms) swarm.nodes[i++].clock_skew_ms = skew_ms;
+  }
+
+  double get_error_ms() const {
+    return static_cast<double>(swarm.nodes[0].disk.executed_block->time_ms) -
+           static_cast<double>(swarm.get_wall_time_ms());
+  }
+
+  // In every second, 20 blocks advance block time by a second, within the slew rate and one block.
+  void expect_real_rate(int second_count) {
+    for (int second = 0; second < second_count; ++second) {
+      const double error_ms = get_error_ms();
+      const Height height = swarm.get_height(0);
+      swarm.run_for(1s);
+      ASSERT_NEAR(get_error_ms(), error_ms, 110) << "second " << second;
+      ASSERT_GE(swarm.get_height(0), height + 19) << "second " << second;
+    }
+  }
+
+  void TearDown() override { EXPECT_EQ(swarm.auditor.get_violation(), ""); }
+
+  Swarm swarm{SwarmOptions{}};
+};
+
+TEST_F(BlockTime, KeepsItsRateAndConvergesAfterFastClocksAreCorrected) {
+  set_skews({5'000, 5'000, 5'000, 5'000});
+  swarm.start_and_settle();
+  set_skews({0, 0, 0, 0});
+  expect_real_rate(102);
+  EXPECT_NEAR(get_error_ms(), 0, 60);
+}
+
+TEST_F(BlockTime, KeepsItsRateThroughRestartsWhileItIsAhead) {
+  set_skews({60'000, 60'000, 60'000, 60'000});
+  swarm.start_and_settle();
+  set_skews({0, 0, 0, 0});
+  swarm.crash(1);
+  swarm.start(1);
+  swarm.run_for(2s);
+  swarm.crash(2);
+  swarm.run_for(500ms);
+  expect_real_rate(3);
+  for (size_t i = 0; i < 4; ++i) swarm.crash(i);
+  swarm.start_all();
+  ASSERT_TRUE(swarm.wait_for_blocks(3, 2s));
+  expect_real_rate(3);
+}
+
+TEST_F(BlockTime, KeepsItsRateThroughShortStepsOfAnyClocks) {
+  swarm.start_and_settle();
+  for (const int64_t step_ms : {60'000LL, -60'000LL, 31'536'000'000LL}) {
+    for (Swarm::Node& node : swarm.nodes) {
+      node.clock_skew_ms = step_ms;
+      expect_real_rate(2);
+    }
+    set_skews({0, 0, 0, 0});
+    expect_real_rate(7);
+    EXPECT_NEAR(get_error_ms(), 0, 60);
+  }
+}
+
+TEST_F(BlockTime, StepsForwardAfterSlowClocksAreCorrected) {
+  set_skews({-3'600'000, -3'600'000, -3'600'000, -3'600'000});
+  swarm.start_and_settle();
+  set_skews({0, 0, 0, 0});
+  expect_real_rate(29);
+  EXPECT_TRUE(swarm.wait_for_blocks(32, 2s));
+  expect_real_rate(2);
+  EXPECT_NEAR(get_error_ms(), 0, 60);
+}
+
+TEST_F(BlockTime, IgnoresOneWrongClockThatTheQuorumNeeds) {
+  swarm.start_and_settle();
+  for (const int64_t skew_ms : {-3'000, 3'000, 86'400'000}) {
+    set_skews({0, 0, skew_ms, 0});
+    swarm.crash(2);
+    swarm.start_all();
+    swarm.run_for(3s);
+    swarm.crash(3);
+    swarm.run_for(500ms);
+    expect_real_rate(5);
+    EXPECT_NEAR(get_error_ms(), 0, 60);
+    EXPECT_LE(abs(swarm.nodes[2].consensus->get_host_clock_offset() - 1ms * skew_ms), 10ms);
+    EXPECT_LE(abs(swarm.nodes[0].consensus->get_host_clock_offset()), 10ms);
+  }
+}
+
+TEST_F(BlockTime, DelayedReadingsMoveNoClock) {
+  swarm.start_and_settle();
+  swarm.filter = [](size_t, size_t, const Message&) { return 3s; };
+  swarm.run_for(10s);
+  for (const Swarm::Node& node : swarm.nodes) {
+    EXPECT_LE(
+        std::abs(static_cast<int64_t>(node.consensus->get_chain_time_ms(swarm.get_now()) - swarm.get_wall_time_ms())),
+        5);
+  }
+}
+
+}  // namespace
+}  // namespace tuvalo::consensus

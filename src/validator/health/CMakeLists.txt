@@ -1,0 +1,1 @@
+tuvalo_add_library(health PUBLIC tuvalo_protocol)

@@ -1,0 +1,193 @@
+#include "health/peer_health.hpp"
+
+#include "protocol/limits.hpp"
+
+namespace tuvalo::health {
+namespace {
+
+using protocol::Stake;
+using protocol::Threshold;
+
+// Each covers a heartbeat interval, the transport's deferral and a scheduling delay.
+constexpr Duration min_watched_silence_timeout = 34ms;
+constexpr Duration max_watched_silence_timeout = 48ms;
+constexpr Duration idle_silence_timeout = 150ms;
+constexpr Duration non_member_lifetime = 5s;
+
+constexpr Duration distant_round_trip_margin = 40ms;
+constexpr Duration max_round_trip = 30s;
+constexpr uint64_t max_lag_blocks = 3;
+
+uint64_t to_microseconds(Instant instant) { return static_cast<uint64_t>(instant.time_since_epoch().count()); }
+
+}  // namespace
+
+PeerHealthTable::PeerHealthTable(Instant now)
+    : started_at_(now), watched_silence_timeout_(min_watched_silence_timeout, max_watched_silence_timeout) {}
+
+void PeerHealthTable::set_committee(Instant now, protocol::CommitteePtr committee,
+                                    std::optional<ValidatorIndex> own_index) {
+  committee_ = std::move(committee);
+  own_index_ = own_index;
+  own_stake_ = own_index ? committee_->get_stake(*own_index) : Stake();
+  for (const protocol::ValidatorInfo& validator : committee_->get_validators()) {
+    peers_.try_emplace(validator.index, Peer{now});
+  }
+  if (own_index) peers_.erase(*own_index);
+  for (auto& [index, peer] : peers_) peer.stake = committee_->get_stake(index);
+}
+
+void PeerHealthTable::discount_stall(Duration stall) {
+  for (auto& [index, peer] : peers_) {
+    if (peer.health.is_silent) continue;
+    peer.last_heard_at += stall;
+    if (peer.watched_since) *peer.watched_since += stall;
+  }
+}
+
+void PeerHealthTable::on_message(Instant now, ValidatorIndex sender) {
+  Peer& peer = peers_[sender];
+  if (peer.watched_since) {
+    const Duration silence = now - std::max(peer.last_heard_at, *peer.watched_since);
+    watched_silence_timeout_.add_sample(now, silence, quorum_round_trip_);
+  }
+  peer.last_heard_at = now;
+  peer.health.is_silent = false;
+}
+
+void PeerHealthTable::on_connection_lost(ValidatorIndex peer) {
+  if (const auto found = peers_.find(peer); found != peers_.end()) found->second.health.is_silent = true;
+}
+
+void PeerHealthTable::on_report(ValidatorIndex sender, const HealthReport& report, Height finalized_height,
+                                Height own_finalized_height) {
+  if (report.impaired_peers.size() > protocol::max_validator_count || !std::ranges::is_sorted(report.impaired_peers))
+    return;
+  PeerHealth& health = peers_[sender].health;
+  health.report = report;
+  health.is_lagging =
+      finalized_height < own_finalized_height && (own_finalized_height - finalized_height).value > max_lag_blocks;
+}
+
+std::optional<Duration> PeerHealthTable::on_probe(Instant now, ValidatorIndex sender, const RoundTripProbe& probe) {
+  Peer& peer = peers_[sender];
+  peer.probe_clock_offset = Duration(static_cast<int64_t>(probe.sent_us - to_microseconds(now)));
+  // An echo from outside this range answers a probe of an earlier process.
+  if (!probe.echo_us || *probe.echo_us < to_microseconds(started_at_) || *probe.echo_us > to_microseconds(now)) {
+    return std::nullopt;
+  }
+  const Duration round_trip(to_microseconds(now) - *probe.echo_us);
+  if (peer.round_trips.size() == peer.round_trips.capacity()) peer.round_trips.erase(peer.round_trips.begin());
+  peer.round_trips.push_back(std::min(round_trip, max_round_trip));
+  return round_trip;
+}
+
+RoundTripProbe PeerHealthTable::make_probe(Instant now, ValidatorIndex peer) const {
+  RoundTripProbe probe{to_microseconds(now)};
+  if (const std::optional<Duration> offset = peers_.at(peer).probe_clock_offset) {
+    probe.echo_us = probe.sent_us + static_cast<uint64_t>(offset->count());
+  }
+  return probe;
+}
+
+void PeerHealthTable::update_silence(Instant now, Peer& peer, bool is_watched) {
+  if (!is_watched) peer.watched_since.reset();
+  if (is_watched && !peer.watched_since) peer.watched_since = now;
+  Instant deadline = peer.last_heard_at + idle_silence_timeout + quorum_round_trip_;
+  if (peer.watched_since) {
+    deadline = std::min(deadline, std::max(peer.last_heard_at, *peer.watched_since) +
+                                      watched_silence_timeout_.get_timeout(quorum_round_trip_));
+  }
+  if (now >= deadline) peer.health.is_silent = true;
+  if (!peer.health.is_silent) next_silence_deadline_ = std::min(next_silence_deadline_, deadline);
+}
+
+void PeerHealthTable::update(Instant now, std::span<const ValidatorIndex> watched_peers) {
+  own_.report.impaired_peers.clear();
+  next_silence_deadline_ = Instant::max();
+  update_certified_height();
+  for (auto entry = peers_.begin(); entry != peers_.end();) {
+    auto& [index, peer] = *entry;
+    const bool is_member = peer.stake != Stake();
+    if (!is_member && now - peer.last_heard_at > non_member_lifetime) {
+      entry = peers_.erase(entry);
+      continue;
+    }
+    update_silence(now, peer, std::ranges::find(watched_peers, index) != watched_peers.end());
+    PeerHealth& health = peer.health;
+    health.is_distant = peer.get_round_trip() > 2 * quorum_round_trip_ + distant_round_trip_margin;
+    const Height executed_height = std::min(health.report.executed_height, certified_height_);
+    health.is_catching_up = executed_height + max_execution_lag_blocks < certified_height_;
+    if (health.is_impaired() && is_member) own_.report.impaired_peers.push_back(index);
+    ++entry;
+  }
+}
+
+void PeerHealthTable::update_certified_height() {
+  std::vector<std::pair<Height, Stake>> claims;
+  claims.reserve(peers_.size());
+  for (const auto& [index, peer] : peers_) claims.emplace_back(peer.health.report.executed_height, peer.stake);
+  std::ranges::sort(claims, std::greater());
+  certified_height_ = {};
+  Stake total;
+  for (const auto& [height, stake] : claims) {
+    total += stake;
+    if (!committee_->is_reached(Threshold::one_honest, total)) continue;
+    certified_height_ = height;
+    return;
+  }
+}
+
+void PeerHealthTable::update_quorum_round_trip() {
+  std::vector<std::pair<Duration, Stake>> samples;
+  if (own_index_) samples.emplace_back(Duration(), own_stake_);
+  for (const auto& [index, peer] : peers_) {
+    if (peer.stake != Stake() && !peer.health.is_silent && !peer.round_trips.empty()) {
+      samples.emplace_back(peer.get_round_trip(), peer.stake);
+    }
+  }
+  std::ranges::sort(samples);
+  Stake total;
+  for (const auto& [round_trip, stake] : samples) {
+    quorum_round_trip_ = round_trip;
+    total += stake;
+    if (committee_->is_reached(Threshold::quorum, total)) break;
+  }
+}
+
+const PeerHealth& PeerHealthTable::get_health(ValidatorIndex validator) const {
+  static const PeerHealth unknown{.is_silent = true};
+  if (const auto found = peers_.find(validator); found != peers_.end()) return found->second.health;
+  return validator == own_index_ ? own_ : unknown;
+}
+
+std::vector<ValidatorIndex> PeerHealthTable::list_peers() const {
+  std::vector<ValidatorIndex> indexes;
+  indexes.reserve(peers_.size());
+  for (const auto& [index, peer] : peers_) indexes.push_back(index);
+  return indexes;
+}
+
+bool PeerHealthTable::is_impaired(ValidatorIndex validator) const {
+  if (validator != own_index_) return get_health(validator).is_impaired();
+  Stake stake;
+  for (const auto& [index, peer] : peers_) {
+    if (!peer.health.is_silent && peer.health.report.lists_as_impaired(validator)) stake += peer.stake;
+  }
+  return committee_->is_reached(Threshold::quorum, stake);
+}
+
+bool PeerHealthTable::has_heard_quorum_since(Instant time) const {
+  Stake stake = own_stake_;
+  for (const auto& [index, peer] : peers_) {
+    if (peer.probe_clock_offset && peer.last_heard_at > time) stake += peer.stake;
+  }
+  return committee_->is_reached(Threshold::quorum, stake);
+}
+
+Duration PeerHealthTable::get_round_trip(ValidatorIndex peer) const {
+  const auto found = peers_.find(peer);
+  return found != peers_.end() ? found->second.get_round_trip() : Duration();
+}
+
+}  // namespace tuvalo::health
