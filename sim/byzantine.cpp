@@ -76,10 +76,10 @@ class Rewriter {
 
   bool rewrite(consensus::Heartbeat& heartbeat) {
     if (!has(Misbehavior::lie_about_progress)) return true;
-    heartbeat.executed_height = heartbeat.progress.finalized_height = draw_false_height();
+    heartbeat.report.executed_height = heartbeat.progress.finalized_height = draw_false_height();
     heartbeat.progress.epoch = heartbeat.progress.epoch + scheduler_.draw(2);
-    heartbeat.suspects = {0, 1, 2, 3, 4, 5, 6};
-    heartbeat.node_value = UINT32_MAX;
+    heartbeat.report.impaired_peers = heartbeat.suspects = {0, 1, 2, 3, 4, 5, 6};
+    heartbeat.report.verification_backlog_ms.reset();
     return true;
   }
 

@@ -84,7 +84,8 @@ Cluster::~Cluster() {
 Host& Cluster::add_host(ValidatorIndex validator) {
   Host& host = hosts.emplace_back(hosts.size(), validator);
   host.disk = std::make_unique<storage::MemoryFileSystem>();
-  TUVALO_ASSERT(node::initialize_data_directory(*host.disk, data_directory));
+  // A validator that joins later starts on an empty disk.
+  if (validator < genesis.validators.size()) TUVALO_ASSERT(node::initialize_data_directory(*host.disk, data_directory));
   return host;
 }
 

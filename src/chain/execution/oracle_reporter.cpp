@@ -18,12 +18,12 @@ Result<> OracleReporter::set_prices(std::span<const OraclePrice> prices, Instant
   return {};
 }
 
-std::optional<Bytes> OracleReporter::poll_report(Instant now, uint64_t wall_time_ms) {
+std::optional<Bytes> OracleReporter::poll_report(Instant now, uint64_t chain_time_ms) {
   const Duration interval = has_changed_ ? min_report_interval : max_report_interval;
   if (last_report_time_ && now - *last_report_time_ < interval) return std::nullopt;
   last_report_time_ = now;
   has_changed_ = false;
-  OracleReport report{wall_time_ms};
+  OracleReport report{chain_time_ms};
   for (const Observation& observation : observations_) {
     report.prices.push_back(now - observation.time <= max_price_age ? observation.price : Price());
   }

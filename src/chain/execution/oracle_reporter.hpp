@@ -21,7 +21,7 @@ class OracleReporter {
   // Takes all of `prices` or, if a market id is out of range or a price is not positive, none.
   [[nodiscard]] Result<> set_prices(std::span<const protocol::OraclePrice> prices, Instant now);
   // Returns a record for this validator's lane if one is due. Call it at least every `min_report_interval`.
-  std::optional<Bytes> poll_report(Instant now, uint64_t wall_time_ms);
+  std::optional<Bytes> poll_report(Instant now, uint64_t chain_time_ms);
   // The markets whose price a report at `now` would hold.
   size_t count_fresh_prices(Instant now) const;
 

@@ -2,25 +2,15 @@
 
 namespace tuvalo::protocol {
 
-constexpr size_t generation_entry_count = 4096;
-
 Hash SignatureChecker::compute_entry(const PublicKey& key, const Hash& message, const Signature& signature) {
   return crypto::hash_encoded("tuvalo/checked-signature", key, message, signature);
 }
 
-void SignatureChecker::remember(const Hash& entry) {
-  if (recent_.size() >= generation_entry_count) {
-    older_.swap(recent_);
-    recent_.clear();
-  }
-  recent_.insert(entry);
-}
-
 bool SignatureChecker::is_valid(const PublicKey& key, const Hash& message, const Signature& signature) {
   const Hash entry = compute_entry(key, message, signature);
-  if (is_remembered(entry)) return true;
+  if (verified_.contains(entry)) return true;
   if (!crypto::verify_signature(key, message, signature)) return false;
-  remember(entry);
+  verified_.insert(entry);
   return true;
 }
 
@@ -50,7 +40,8 @@ std::vector<ValidatorIndex> SignatureChecker::verify_message(const Committee& co
     const ValidatorInfo* validator = committee.find_validator(signer);
     if (validator == nullptr) {
       invalid_signers.push_back(signer);
-    } else if (const Hash entry = compute_entry(validator->consensus_key, message, signature); !is_remembered(entry)) {
+    } else if (const Hash entry = compute_entry(validator->consensus_key, message, signature);
+               !verified_.contains(entry)) {
       inputs.push_back({validator->consensus_key, message, signature});
       entries.emplace_back(signer, entry);
     }
@@ -58,7 +49,7 @@ std::vector<ValidatorIndex> SignatureChecker::verify_message(const Committee& co
   const std::vector<bool> verdicts = crypto::verify_signatures(inputs);
   for (size_t i = 0; i < entries.size(); ++i) {
     if (verdicts[i]) {
-      remember(entries[i].second);
+      verified_.insert(entries[i].second);
     } else {
       invalid_signers.push_back(entries[i].first);
     }

@@ -1,9 +1,8 @@
 // Checks validators' signatures. A vote comes back inside certificates, so recent valid signatures are remembered.
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
-
 #include "protocol/committee.hpp"
+#include "protocol/verified_cache.hpp"
 
 namespace tuvalo::protocol {
 
@@ -44,23 +43,18 @@ class SignatureChecker {
   Signature sign(const ChainId& chain_id, const Statement& statement, const crypto::SigningKey& key) {
     const Hash message = compute_signing_hash(chain_id, statement);
     const Signature signature = key.sign(message);
-    remember(compute_entry(key.get_public_key(), message, signature));
+    verified_.insert(compute_entry(key.get_public_key(), message, signature));
     return signature;
   }
 
  private:
-  using Entries = boost::unordered_flat_set<Hash, FixedBytesHash>;
-
   static Hash compute_entry(const PublicKey& key, const Hash& message, const Signature& signature);
   Result<> check_message(const Committee& committee, const Hash& message, const SignatureSet& signatures,
                          Threshold threshold);
   std::vector<ValidatorIndex> verify_message(const Committee& committee, const Hash& message,
                                              std::span<const ValidatorSignature> signatures);
-  bool is_remembered(const Hash& entry) const { return recent_.contains(entry) || older_.contains(entry); }
-  void remember(const Hash& entry);
 
-  Entries recent_;
-  Entries older_;
+  VerifiedCache verified_{4096};
 };
 
 }  // namespace tuvalo::protocol

@@ -4,8 +4,6 @@ namespace tuvalo::client {
 
 using protocol::Hash;
 
-constexpr size_t generation_entry_count = 8192;
-
 Result<std::shared_ptr<ChainVerifier>> ChainVerifier::create(const protocol::Genesis& genesis) {
   auto verifier = std::make_shared<ChainVerifier>(genesis.compute_chain_id());
   TUVALO_TRY(verifier->add_genesis(std::make_shared<const protocol::Genesis>(genesis)));
@@ -57,15 +55,11 @@ Result<> ChainVerifier::add_epoch_proof(const protocol::EpochProof& proof) {
 Result<> ChainVerifier::check_once(const Hash& fingerprint, const std::function<Result<>()>& check) {
   {
     const std::lock_guard lock(mutex_);
-    if (recent_.contains(fingerprint) || older_.contains(fingerprint)) return {};
+    if (verified_.contains(fingerprint)) return {};
   }
   TUVALO_TRY(check());
   const std::lock_guard lock(mutex_);
-  if (recent_.size() >= generation_entry_count) {
-    older_.swap(recent_);
-    recent_.clear();
-  }
-  recent_.insert(fingerprint);
+  verified_.insert(fingerprint);
   return {};
 }
 

@@ -38,15 +38,12 @@ class ChainVerifier {
   // Runs `check` without the lock, unless `fingerprint` passed it recently.
   Result<> check_once(const protocol::Hash& fingerprint, const std::function<Result<>()>& check);
 
-  using Fingerprints = boost::unordered_flat_set<protocol::Hash, FixedBytesHash>;
-
   protocol::ChainId chain_id_;
   mutable std::mutex mutex_;
   std::shared_ptr<const protocol::Genesis> genesis_;
   std::vector<protocol::CommitteePtr> committees_;  // By epoch.
   std::vector<protocol::Height> proof_heights_;     // By epoch: of the result that announced it.
-  Fingerprints recent_;
-  Fingerprints older_;
+  protocol::VerifiedCache verified_{8192};
 };
 
 }  // namespace tuvalo::client

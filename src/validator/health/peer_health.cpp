@@ -12,6 +12,7 @@ using protocol::Threshold;
 constexpr Duration min_watched_silence_timeout = 34ms;
 constexpr Duration max_watched_silence_timeout = 48ms;
 constexpr Duration idle_silence_timeout = 150ms;
+constexpr Duration connectivity_timeout = 1s;
 constexpr Duration non_member_lifetime = 5s;
 
 constexpr Duration distant_round_trip_margin = 40ms;
@@ -177,12 +178,14 @@ bool PeerHealthTable::is_impaired(ValidatorIndex validator) const {
   return committee_->is_reached(Threshold::quorum, stake);
 }
 
-bool PeerHealthTable::has_heard_quorum_since(Instant time) const {
+Connectivity PeerHealthTable::get_connectivity(Instant now) const {
   Stake stake = own_stake_;
   for (const auto& [index, peer] : peers_) {
-    if (peer.probe_clock_offset && peer.last_heard_at > time) stake += peer.stake;
+    if (peer.probe_clock_offset && now - peer.last_heard_at < connectivity_timeout) stake += peer.stake;
   }
-  return committee_->is_reached(Threshold::quorum, stake);
+  if (committee_->is_reached(Threshold::quorum, stake)) return Connectivity::quorum;
+  return stake > own_stake_ && committee_->is_reached(Threshold::one_honest, stake) ? Connectivity::below_quorum
+                                                                                    : Connectivity::cut_off;
 }
 
 Duration PeerHealthTable::get_round_trip(ValidatorIndex peer) const {

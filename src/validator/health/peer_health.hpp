@@ -45,6 +45,13 @@ struct PeerHealth {
   bool can_vote() const { return !is_silent && !is_catching_up; }
 };
 
+// By the stake of a validator and of the peers that it has heard in the last second.
+enum class Connectivity : uint8_t {
+  cut_off,  // no peer, or at most a third of stake
+  below_quorum,
+  quorum,
+};
+
 // Not thread-safe.
 class PeerHealthTable {
  public:
@@ -77,8 +84,7 @@ class PeerHealthTable {
   std::vector<ValidatorIndex> list_peers() const;
   // For this validator itself, whether a quorum reports it so.
   bool is_impaired(ValidatorIndex validator) const;
-  // Whether this validator and the peers that sent a message after `time` are a quorum.
-  bool has_heard_quorum_since(Instant time) const;
+  Connectivity get_connectivity(Instant now) const;
 
   // The least of the recent samples, which leaves out scheduling delays.
   Duration get_round_trip(ValidatorIndex peer) const;

@@ -34,8 +34,8 @@ Result<> ConsensusService::open(const protocol::CommitteePtr& committee, const l
   } else {
     spdlog::warn("no usable safety record ({}); signing nothing until caught up", file.error().message);
   }
-  consensus_ = TUVALO_TRY(consensus::Consensus::create(std::move(state), checker, context_.clock.get_now(),
-                                                       context_.clock.get_wall_time_ms()));
+  consensus_ = TUVALO_TRY(consensus::Consensus::create(std::move(state), checker, context_.peers,
+                                                       context_.clock.get_now(), context_.clock.get_wall_time_ms()));
   return {};
 }
 

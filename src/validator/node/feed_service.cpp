@@ -41,12 +41,12 @@ void FeedService::count_queued_deposits(std::function<void(size_t)> on_done) {
   });
 }
 
-void FeedService::on_tick(Instant now) {
+void FeedService::on_tick(Instant now, uint64_t chain_time_ms) {
   if (now >= next_repeat_time_) {
     next_repeat_time_ = now + execution::OracleReporter::max_price_age / 4;
     for (const auto& [market, price] : held_prices_) TUVALO_ASSERT(reporter_->set_prices({&price, 1}, now).has_value());
   }
-  if (auto report = reporter_->poll_report(now, context_.clock.get_wall_time_ms())) submit_record_(std::move(*report));
+  if (auto report = reporter_->poll_report(now, chain_time_ms)) submit_record_(std::move(*report));
 }
 
 void FeedService::on_block_executed() {

@@ -22,7 +22,7 @@ class FeedService {
   void set_key(const crypto::SigningKey& key);
   void set_epoch_keys(const execution::KeyRing& keys) { epoch_keys_ = keys; }
   // Call both only while the validator is live.
-  void on_tick(Instant now);
+  void on_tick(Instant now, uint64_t chain_time_ms);
   void on_block_executed();
   void export_metrics() const;
 

@@ -108,7 +108,7 @@ void LaneService::send_budget(Instant now, const consensus::Consensus& consensus
       {.finalized_height = finalized_height_,
        .block_interval = std::chrono::milliseconds(context_.config.genesis.block_interval_ms),
        .batch_interval = std::chrono::round<Duration>(ingress_.get_batch_interval() * budget.batch_interval_factor),
-       .quorum_round_trip = consensus.get_quorum_round_trip()});
+       .quorum_round_trip = context_.peers.get_quorum_round_trip()});
   budget.is_direct_path_open = budget.order_count > 0 && !congestion_.is_congested(now);
   ingress_.post([budget](ingress::Ingress& ingress) { ingress.set_budget(budget); });
 }
@@ -125,9 +125,9 @@ void LaneService::update_leader_view(const consensus::Consensus& consensus) {
   for (const consensus::LeaderSlot& slot : consensus.get_upcoming_leaders(2))
     view.upcoming_leaders.push_back(slot.leader);
   for (const protocol::ValidatorInfo& validator : consensus.get_committee()->get_validators()) {
-    if (validator.index != identity_.index && consensus.is_suspected(validator.index))
+    if (validator.index != identity_.index && context_.peers.is_impaired(validator.index))
       view.suspected.push_back(validator.index);
-    if (consensus.is_silent(validator.index)) view.silent.push_back(validator.index);
+    if (context_.peers.get_health(validator.index).is_silent) view.silent.push_back(validator.index);
   }
   suspected_count_ = view.suspected.size();
   lanes_.set_leader_view(std::move(view));

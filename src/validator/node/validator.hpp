@@ -21,6 +21,10 @@ struct ValidatorStatus {
   bool is_voting = false;
   protocol::Epoch newest_known_epoch;  // whose committee is proven
   ledger::HistoryStatus history;
+  bool is_quorum_reachable = false;
+  Duration clock_offset{};  // this host's wall clock minus the median of the committee's
+
+  bool is_clock_synchronized() const { return abs(clock_offset) <= 1s; }
 };
 
 // The references must outlive the validator.

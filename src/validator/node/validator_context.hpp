@@ -1,6 +1,7 @@
 // What the services of one validator share. Unless stated otherwise, a service is used on the core loop alone.
 #pragma once
 
+#include "health/peer_health.hpp"
 #include "ledger/ledger.hpp"
 #include "node/metrics.hpp"
 #include "node/validator_config.hpp"
@@ -35,6 +36,7 @@ struct ValidatorContext {
   net::Loop& core;
   WorkerPool& compute;
   transport::PeerTransport& transport;
+  health::PeerHealthTable& peers;
   ledger::Ledger& ledger;
   Metrics& metrics;
   // Stops the validator. Thread-safe.

@@ -35,26 +35,33 @@ void ValidatorCore::on_tick(Instant due_time) {
   leader_->on_tick(now);
   keys_->on_tick(now);
   update_status();
-  if (status_.state == ChainState::live) feeds_->on_tick(now);
+  if (status_.state == ChainState::live) feeds_->on_tick(now, get_chain_time_ms());
   core_.post_after(tick_interval, [this, due_time = clock_.get_now() + tick_interval] { on_tick(due_time); });
 }
 
 void ValidatorCore::update_status() {
   const ledger::LedgerStatus ledger = ledger_->get_status();
-  timeline_.set_newest_certified(ledger.certified_height, ledger.certified_time_ms);
+  timeline_.set_newest_certified(ledger.certified_height, ledger.certified_time_ms, get_chain_time_ms());
   const consensus::Consensus& consensus = consensus_->get_consensus();
+  const health::Connectivity connectivity = peers_.get_connectivity(clock_.get_now());
   ValidatorStatus status{ChainState::live,
                          ledger.certified_height,
                          timeline_.get_age(),
                          committee_->get_epoch(),
                          consensus.get_current_slot().leader,
-                         consensus.is_voting(),
+                         consensus.is_voting() && connectivity != health::Connectivity::cut_off,
                          committees_.back()->get_epoch()};
   status.history = ledger.history;
+  status.is_quorum_reachable = connectivity == health::Connectivity::quorum;
+  status.clock_offset = consensus.get_host_clock_offset();
   status.state = ingress::get_state_at_age(status.state, status.age);
   // A validator that has left the set hears nothing more, so it must not pass its last height off as a halt.
   if (!ledger.is_caught_up || !consensus.get_own_index()) status.state = ChainState::catching_up;
 
+  if (status.is_clock_synchronized() != status_.is_clock_synchronized()) {
+    spdlog::log(status.is_clock_synchronized() ? spdlog::level::info : spdlog::level::warn,
+                "this host's clock is {:+} ms from the median of the validators' clocks", status.clock_offset / 1ms);
+  }
   if (status.state != status_.state || status.is_voting != status_.is_voting) {
     spdlog::info("{} at height {}, {}", get_name(status.state), status.finalized_height,
                  status.is_voting ? "voting" : "not voting");
@@ -165,7 +172,7 @@ void ValidatorCore::on_state_loaded(const ledger::LoadedState& state) {
   spdlog::info("loaded the state of height {}", state.block->height);
   // With the chain halted, no later block would set the age.
   if (state.block->height > protocol::Height(0))
-    timeline_.set_newest_certified(state.block->height, state.block->time_ms);
+    timeline_.set_newest_certified(state.block->height, state.block->time_ms, get_chain_time_ms());
   advance_execution(state);
 }
 

@@ -65,6 +65,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   transport::PeerTransport& get_transport(const catch_up::Message& message);
   void update_peers();
   void update_status();
+  uint64_t get_chain_time_ms() { return consensus_->get_consensus().get_chain_time_ms(clock_.get_now()); }
 
   ValidatorConfig config_;
   ValidatorEnvironment environment_;
@@ -76,6 +77,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   Metrics metrics_;
   BlockTimeline timeline_{clock_, metrics_};
   protocol::SignatureChecker checker_;
+  health::PeerHealthTable peers_{clock_.get_now()};
 
   std::unique_ptr<storage::DirectoryLock> directory_lock_;
   std::optional<transport::PeerTransport> live_transport_;

@@ -38,12 +38,15 @@ Result<> ValidatorHttp::start() {
 
 net::HttpResponse ValidatorHttp::make_status_response(bool is_health_check) const {
   const ValidatorStatus status = validator_.get_status();
-  const bool is_healthy =
-      status.state == protocol::ChainState::live && status.is_voting && !status.history.is_backfilling;
+  const bool is_healthy = status.state == protocol::ChainState::live && status.is_voting &&
+                          status.is_clock_synchronized() && !status.history.is_backfilling;
   return api_.make_json_response({{"state", get_name(status.state)},
                                   {"epoch", status.epoch.value},
                                   {"leader", status.leader},
                                   {"is_voting", status.is_voting},
+                                  {"is_quorum_reachable", status.is_quorum_reachable},
+                                  {"clock_offset_ms", status.clock_offset / 1ms},
+                                  {"is_clock_synchronized", status.is_clock_synchronized()},
                                   {"is_backfilling", status.history.is_backfilling},
                                   {"history_start_height", status.history.start_height.value},
                                   {"update_start_height", status.history.update_start_height.value},
@@ -57,20 +60,28 @@ Validator::Completion ValidatorHttp::make_completion(Responder responder) const 
   };
 }
 
-void ValidatorHttp::handle_public_request(net::HttpRequest request, const Responder& responder) {
-  const bool is_get = request.method == "GET";
-  if (is_get && (request.path == "/v1/status" || request.path == "/v1/health")) {
+bool ValidatorHttp::handle_monitoring_request(const net::HttpRequest& request, const Responder& responder,
+                                              MetricsCache& metrics) {
+  if (request.method != "GET") return false;
+  if (request.path == "/v1/status" || request.path == "/v1/health") {
     responder->reply(make_status_response(request.path == "/v1/health"));
-  } else if (is_get && request.path == "/metrics") {
-    validator_.format_metrics([this, responder](std::string text) {
-      responder->reply(api_.add_tip_headers({200, "text/plain; version=0.0.4", std::move(text)}));
-    });
-  } else if (!state_endpoints_.handle_request(request, responder)) {
-    api_.handle_request(std::move(request), responder);
+    return true;
   }
+  if (request.path != "/metrics") return false;
+  const auto reply = [this, responder](const std::string& text) {
+    responder->reply(api_.add_tip_headers({200, "text/plain; version=0.0.4", text}));
+  };
+  if (!metrics.try_read(reply)) responder->reply(api_.make_error_response(503, "too many reads are waiting; retry"));
+  return true;
+}
+
+void ValidatorHttp::handle_public_request(net::HttpRequest request, const Responder& responder) {
+  if (handle_monitoring_request(request, responder, public_metrics_)) return;
+  if (!state_endpoints_.handle_request(request, responder)) api_.handle_request(std::move(request), responder);
 }
 
 void ValidatorHttp::handle_operator_request(const net::HttpRequest& request, const Responder& responder) {
+  if (handle_monitoring_request(request, responder, operator_metrics_)) return;
   const std::string_view authorization = net::find_header(request.headers, "Authorization").value_or("");
   if (config_.operator_token.empty() ||
       !crypto::is_equal_in_constant_time(to_bytes(authorization), to_bytes("Bearer " + config_.operator_token))) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/public_api.hpp"
+#include "node/metrics_cache.hpp"
 #include "node/state_endpoints.hpp"
 #include "node/validator.hpp"
 
@@ -20,6 +21,8 @@ class ValidatorHttp {
  private:
   using Responder = std::shared_ptr<net::HttpResponder>;
 
+  // Returns false for a request other than status, health and metrics.
+  bool handle_monitoring_request(const net::HttpRequest& request, const Responder& responder, MetricsCache& metrics);
   void handle_operator_request(const net::HttpRequest& request, const Responder& responder);
   net::HttpResponse make_status_response(bool is_health_check) const;
   Validator::Completion make_completion(Responder responder) const;
@@ -28,6 +31,8 @@ class ValidatorHttp {
   Validator& validator_;
   api::PublicApi api_;
   StateEndpoints state_endpoints_;
+  MetricsCache public_metrics_{validator_};
+  MetricsCache operator_metrics_{validator_};
   std::unique_ptr<net::HttpServer> public_server_;
   std::unique_ptr<net::HttpServer> operator_server_;
 };

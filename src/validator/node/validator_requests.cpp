@@ -76,6 +76,13 @@ void ValidatorCore::export_metrics() {
   metrics_.set_value("finalized_age_seconds", "Age of that block", std::chrono::duration<double>(status_.age).count());
   metrics_.set_value("epoch", "Current epoch", status_.epoch.value);
   metrics_.set_value("is_voting", "1 while this validator votes", status_.is_voting ? 1 : 0);
+  metrics_.set_value("is_quorum_reachable", "1 while this validator and the peers that it hears are a quorum",
+                     status_.is_quorum_reachable ? 1 : 0);
+  metrics_.set_value("clock_offset_seconds", "This host's clock minus the median of the validators' clocks",
+                     std::chrono::duration<double>(status_.clock_offset).count());
+  metrics_.set_value(
+      "block_time_offset_seconds", "The chain's clock minus this host's",
+      (static_cast<double>(get_chain_time_ms()) - static_cast<double>(clock_.get_wall_time_ms())) / 1000);
   metrics_.set_value("validators", "Size of the committee", committee_->get_validators().size());
   metrics_.set_value("connected_peers", "Validators connected", live_transport_->get_connected_count());
   metrics_.set_value("peer_sent_bytes_total", "Bytes sent to validators, catch-up excluded",

@@ -90,7 +90,7 @@ Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered
                                                  .silence_timeout = bulk_silence_timeout},
                           on_message);
   context_.emplace(config_, runtime, clock_, environment_.file_system, environment_.random, core_, compute_,
-                   *live_transport_, *ledger_, metrics_, environment_.on_fatal_error);
+                   *live_transport_, peers_, *ledger_, metrics_, environment_.on_fatal_error);
   create_order_services(recovered);
   TaskRunner& safety = runtime.create_loop("safety", Priority::latency_critical);
   consensus_.emplace(
@@ -124,9 +124,7 @@ Result<> ValidatorCore::start() {
   // No peer is admitted and no trader is served before this task.
   core_.post([this] {
     for (const protocol::CommitteePtr& committee : committees_) keys_->on_committee(committee);
-    for (size_t epoch = committee_->get_epoch().value + 1; epoch < committees_.size(); ++epoch) {
-      consensus_->add_committee(committees_[epoch]);
-    }
+    for (const protocol::CommitteePtr& committee : committees_) consensus_->add_committee(committee);
     announce_epochs();
     update_peers();
     on_tick(clock_.get_now());

@@ -11,15 +11,6 @@ constexpr size_t min_window_order_count = 32;
 // A validator is overloaded when its backlog exceeds the median by a quarter and this much. Shorter delays are
 // cheaper to cover by stepping in.
 constexpr uint32_t overload_margin_ms = 50;
-// Reported in place of a backlog by a validator that takes no duties, so that its peers do not wait for its verdicts.
-constexpr uint32_t no_duties_value = UINT32_MAX;
-
-// Distant and lagging validators are suspected too. Peers skip a suspect, so its own checks would be of no use.
-bool takes_duties(const consensus::Consensus& consensus, protocol::ValidatorIndex validator) {
-  if (consensus.is_suspected(validator)) return false;
-  if (validator == consensus.get_own_index()) return consensus.is_voting();
-  return consensus.get_node_value(validator) != no_duties_value;
-}
 
 }  // namespace
 
@@ -39,15 +30,17 @@ VerificationService::VerificationService(ValidatorContext& context, const protoc
 
 void VerificationService::on_tick(Instant now, consensus::Consensus& consensus) {
   const auto own_backlog_ms = static_cast<uint32_t>(scheduler_.get_backlog(now) / 1ms);
-  consensus.set_node_value(consensus.is_voting() ? own_backlog_ms : no_duties_value);
+  health::PeerHealthTable& peers = context_.peers;
+  peers.set_own_verification_backlog_ms(consensus.is_voting() ? std::optional(own_backlog_ms) : std::nullopt);
 
   verification::Availability availability;
   std::vector<std::pair<uint64_t, protocol::ValidatorIndex>> backlogs_ms;
   for (const auto& validator : consensus.get_committee()->get_validators()) {
     const protocol::ValidatorIndex index = validator.index;
-    if (takes_duties(consensus, index)) {
-      const bool is_own = index == consensus.get_own_index();
-      backlogs_ms.emplace_back(is_own ? own_backlog_ms : consensus.get_node_value(index), index);
+    // Peers skip an impaired validator, so its own checks would be of no use.
+    const std::optional<uint32_t> backlog_ms = peers.get_health(index).report.verification_backlog_ms;
+    if (backlog_ms && !peers.is_impaired(index)) {
+      backlogs_ms.emplace_back(*backlog_ms, index);
     } else {
       availability.down.insert(index);
     }

@@ -1,0 +1,55 @@
+#include "health/peer_health.hpp"
+
+#include <gmock/gmock.h>
+
+#include "protocol/committee_testing.hpp"
+
+namespace tuvalo::health {
+namespace {
+
+class PeerHealthTest : public testing::Test {
+ protected:
+  PeerHealthTest() { table.set_committee(now, keys.committee, 0); }
+
+  void hear(ValidatorIndex peer, Duration round_trip = 1ms, uint64_t finalized_height = 100,
+            uint64_t executed_height = 100) {
+    table.on_message(now, peer);
+    table.on_probe(now, peer, {.echo_us = (now - round_trip).time_since_epoch().count()});
+    table.on_report(peer, {Height(executed_height)}, Height(finalized_height), Height(100));
+  }
+
+  protocol::TestCommittee keys{std::vector<uint64_t>(7, 1)};
+  Instant now{1h};
+  PeerHealthTable table{now};
+};
+
+TEST_F(PeerHealthTest, KeepsEachCauseApart) {
+  now += 1s;
+  hear(1);
+  hear(2);
+  hear(3, 1ms, 90);
+  hear(4, 1ms, 100, 10);
+  hear(5, 200ms);
+  table.update_quorum_round_trip();
+  table.update(now, {});
+  for (ValidatorIndex peer = 0; peer < 7; ++peer) {
+    const PeerHealth& health = table.get_health(peer);
+    EXPECT_EQ(health.is_lagging, peer == 3);
+    EXPECT_EQ(health.is_catching_up && !health.is_silent, peer == 4);
+    EXPECT_EQ(health.is_distant, peer == 5);
+    EXPECT_EQ(health.is_silent, peer == 6);
+  }
+  EXPECT_THAT(table.get_own_report().impaired_peers, testing::ElementsAre(3, 4, 5, 6));
+}
+
+TEST_F(PeerHealthTest, ConnectivityFollowsTheStakeHeardInTheLastSecond) {
+  EXPECT_EQ(table.get_connectivity(now), Connectivity::cut_off);
+  for (const ValidatorIndex peer : {1, 2}) hear(peer);
+  EXPECT_EQ(table.get_connectivity(now), Connectivity::below_quorum);
+  for (const ValidatorIndex peer : {3, 4}) hear(peer);
+  EXPECT_EQ(table.get_connectivity(now), Connectivity::quorum);
+  EXPECT_EQ(table.get_connectivity(now + 1s), Connectivity::cut_off);
+}
+
+}  // namespace
+}  // namespace tuvalo::health
