@@ -129,10 +129,14 @@ end:
   od
 }
 
+/* After its first epoch, a newcomer without a record counts as one more lost disk. */
+#define misses_first_epoch (epoch == 1 && (!has(with_record, NEWCOMER) || is_record_unannounced))
+
 active proctype run_chain() {
   do
   :: d_step {
-       epoch < LAST_EPOCH && is_quorum(signing) ->
+       epoch < LAST_EPOCH && is_quorum(signing) && !(misses_first_epoch && lost_disk_count == LOST_DISKS) ->
+       lost_disk_count = lost_disk_count + misses_first_epoch;
        epoch++;
        with_record = with_record & ~(is_record_unannounced << NEWCOMER);
        is_record_unannounced = false;
@@ -140,7 +144,9 @@ active proctype run_chain() {
        absent_answers = 0;
        stored_answers = 0
      }
+#if !defined(BYZANTINE)
   :: d_step { !have_faults_stopped -> have_faults_stopped = true }
+#endif
   :: timeout -> break
   od;
 #if !defined(BYZANTINE)
