@@ -58,12 +58,12 @@ export function setContent(id, ...children) {
 
 /**
  * Calls `handle` with the data attributes of each clicked element whose `data-action` is `action`.
- * @type {(action: string, handle: (data: Record<string, string>) => unknown) => void}
+ * @type {(action: string, handle: (data: Record<string, string>, event: MouseEvent) => unknown) => void}
  */
 export function onAction(action, handle) {
-  document.addEventListener("click", ({ target }) => {
-    const element = target instanceof Element && target.closest(`[data-action="${action}"]`);
-    if (element instanceof HTMLElement) handle(/** @type {Record<string, string>} */ (element.dataset));
+  document.addEventListener("click", (event) => {
+    const element = event.target instanceof Element && event.target.closest(`[data-action="${action}"]`);
+    if (element instanceof HTMLElement) handle(/** @type {Record<string, string>} */ (element.dataset), event);
   });
 }
 

@@ -5,14 +5,6 @@ export function formatDecimal(decimal) {
   return String(decimal).replace(/\d+/, (digits) => digits.replace(/\B(?=(\d{3})+$)/g, ","));
 }
 
-/** `count` times the decimal `unit`, exactly. @type {(count: number, unit: string) => string} */
-export function formatMultiple(count, unit) {
-  const scale = unit.split(".")[1]?.length ?? 0;
-  const digits = String(BigInt(Math.abs(count)) * BigInt(unit.replace(".", ""))).padStart(scale + 1, "0");
-  const text = scale > 0 ? `${digits.slice(0, -scale)}.${digits.slice(-scale)}` : digits;
-  return formatDecimal(count < 0 ? `-${text}` : text);
-}
-
 /** Rounds to cents. @param {string | number} usd */
 export const formatMoney = (usd) =>
   formatDecimal(

@@ -18,12 +18,17 @@ export class Chain {
   validators = [];
   /** Consecutive, newest first. @type {Block[]} */
   blocks = [];
+  /** The observer's state, if it answers. @type {string | undefined} */
+  state;
+  /** During a halt, what each validator tells the observer. @type {{index: number, state: string}[]} */
+  validatorStates = [];
 
   async updateValidators() {
     const reply = await fetchJson("v1/chain");
     // The address now serves another chain, as after a devnet is made again.
     if (this.id && this.id !== reply.chain_id) location.reload();
     ({ name: this.name, chain_id: this.id, epoch: this.epoch, validators: this.validators } = reply);
+    this.validatorStates = this.state === "stalled" ? (await fetchJson("v1/explorer/validators")).validators : [];
   }
 
   async updateBlocks() {

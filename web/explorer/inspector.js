@@ -1,10 +1,12 @@
 // One block, with everything that the public can see of an order in it.
-import { createElement, createFacts, createHash, createSpan, setContent } from "../common/dom.js";
+import { createElement, createFacts, createHash, createSpan, getElement, setContent } from "../common/dom.js";
 import { formatDateTime, formatDecimal } from "../common/format.js";
 import { fetchJson, ReplyError } from "../common/polling.js";
 
 /** @import { Block, Chain } from "./chain.js" */
 /** @typedef {{order_id: string, lane: number, key_epoch: number, envelope: string}} PublicOrder */
+
+const outputsPerPage = 32;
 
 /** @type {(chain: Chain, order: PublicOrder) => HTMLElement} */
 function createOrder(chain, order) {
@@ -22,12 +24,35 @@ function createOrder(chain, order) {
   return createElement("div", { class: "order" }, facts, envelope);
 }
 
-/** @type {(chain: Chain, height: number) => Promise<Node[]>} */
-async function fetchBlockContent(chain, height) {
+/** @type {(block: Block, firstIndex: number, addresses: string[], foundAddress?: string) => HTMLElement[]} */
+function createOutputs({ height, output_count: outputCount }, firstIndex, addresses, foundAddress) {
+  const endIndex = firstIndex + addresses.length;
+  const range = addresses.length > 0 ? `${formatDecimal(firstIndex + 1)} to ${formatDecimal(endIndex)}` : "none";
+  const createPageButton = (/** @type {string} */ label, /** @type {number} */ from) =>
+    createElement("button", { class: "link", "data-action": "page", "data-height": height, "data-from": from }, label);
+  const createAddress = (/** @type {string} */ address) =>
+    address === foundAddress ? createElement("mark", {}, createHash(address)) : createHash(address);
+  return [
+    createElement(
+      "h3",
+      {},
+      createSpan("", `Settlement outputs: ${range} of ${formatDecimal(outputCount)}`),
+      firstIndex > 0 ? createPageButton("Previous", Math.max(firstIndex - outputsPerPage, 0)) : "",
+      endIndex < outputCount ? createPageButton("Next", endIndex) : "",
+    ),
+    createElement("p", {}, "One-time stealth addresses, mixed with padding. Only a trader's viewer key links them."),
+    createElement("div", { class: "addresses" }, ...addresses.map(createAddress)),
+  ];
+}
+
+/** @type {(chain: Chain, height: number, firstIndex: number, foundAddress?: string) => Promise<Node[]>} */
+async function fetchBlockContent(chain, height, firstIndex, foundAddress) {
   /** @type {[Block & {result_root: string, epoch: number}, {orders: PublicOrder[], stealth_addresses: string[]}]} */
   const [block, sample] = await Promise.all([
     fetchJson(`v1/blocks/${height}`),
-    height > 0 ? fetchJson(`v1/explorer/sample?height=${height}`) : { orders: [], stealth_addresses: [] },
+    height > 0
+      ? fetchJson(`v1/explorer/sample?height=${height}&from=${firstIndex}&count=${outputsPerPage}`)
+      : { orders: [], stealth_addresses: [] },
   ]);
   const [order] = sample.orders;
   const absence =
@@ -41,20 +66,39 @@ async function fetchBlockContent(chain, height) {
       ["Hash", createHash(block.hash)],
       ["Result root", createHash(block.result_root)],
     ]),
-    createElement("h3", {}, "What the public sees of an order"),
+    createElement(
+      "h3",
+      {},
+      `What the public sees of an order${order ? `: the first of ${formatDecimal(block.order_count)}` : ""}`,
+    ),
     order ? createOrder(chain, order) : createElement("p", {}, absence),
-    createElement("h3", {}, "What the public sees of a settlement"),
-    createElement("p", {}, "One-time stealth addresses, mixed with padding. Only a trader's viewer key links them."),
-    createElement("div", { class: "addresses" }, ...sample.stealth_addresses.map(createHash)),
+    ...createOutputs(block, firstIndex, sample.stealth_addresses, foundAddress),
   ];
 }
 
-/** @type {(chain: Chain, height: number) => Promise<void>} */
-export async function showBlock(chain, height) {
-  const content = await fetchBlockContent(chain, height).catch((error) => {
-    if (!(error instanceof ReplyError)) throw error;
-    return [createElement("p", { class: "empty" }, `The observer says: ${error.message}.`)];
-  });
+/** Rethrows any error that is not the observer's reply. @param {unknown} error */
+function describeReplyError(error) {
+  if (!(error instanceof ReplyError)) throw error;
+  return [createElement("p", { class: "empty" }, `The observer says: ${error.message}.`)];
+}
+
+/** @type {(chain: Chain, height: number, firstIndex: number, foundAddress?: string) => Promise<void>} */
+export async function showBlock(chain, height, firstIndex, foundAddress) {
+  const content = await fetchBlockContent(chain, height, firstIndex, foundAddress).catch(describeReplyError);
   setContent("block-title", `Block ${formatDecimal(height)}`);
   setContent("block", ...content);
+}
+
+/** Shows the block that holds `address`, and marks it. @type {(chain: Chain, address: string) => Promise<void>} */
+export async function showAddress(chain, address) {
+  const findMark = () => getElement("block").querySelector("mark");
+  if (findMark()?.textContent === address) return;
+  try {
+    const { height, index } = await fetchJson(`v1/explorer/output?address=${address}`);
+    await showBlock(chain, height, index - (index % outputsPerPage), address);
+    findMark()?.scrollIntoView({ block: "nearest" });
+  } catch (error) {
+    setContent("block", ...describeReplyError(error));
+    setContent("block-title", "Stealth address");
+  }
 }

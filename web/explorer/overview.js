@@ -9,7 +9,7 @@ import {
   setContent,
   setTable,
 } from "../common/dom.js";
-import { formatDecimal, formatDuration, formatTime } from "../common/format.js";
+import { formatDecimal, formatDuration, formatName, formatTime } from "../common/format.js";
 
 /** @import { Block, Chain, Validator } from "./chain.js" */
 /** @import { ChainStatus } from "../common/chain_status.js" */
@@ -74,18 +74,29 @@ function createShareBar(share) {
 }
 
 /** @param {Chain} chain */
-export function renderValidators({ validators, blocks }) {
+export function renderValidators({ validators, blocks, state, validatorStates }) {
   const totalStake = validators.reduce((sum, validator) => sum + validator.stake, 0);
   const formatStake = (/** @type {number} */ microUsd) => formatDecimal(Math.floor(microUsd / 1e6));
   const countProposals = (/** @type {Validator} */ { index }) =>
-    blocks.filter((block) => block.proposer === index).length || createSpan("warning", "none");
+    blocks.filter((block) => block.proposer === index).length;
+  // Blocks from before a halt say nothing about a validator now.
+  const createStatus = (/** @type {Validator} */ validator) => {
+    if (state === "live") {
+      return countProposals(validator) > 0
+        ? createSpan("badge good", "Proposing")
+        : createSpan("badge warning", "No recent block");
+    }
+    const reportedState = validatorStates.find(({ index }) => index === validator.index)?.state ?? "unknown";
+    return createSpan(reportedState === "no_reply" ? "badge bad" : "badge warning", formatName(reportedState));
+  };
   /** @type {Column<Validator>[]} */
   const columns = [
     ["Index", (validator) => validator.index, "muted"],
     ["Name", (validator) => validator.name, "fill"],
     ["Stake, USD", (validator) => formatStake(validator.stake), "number"],
     ["Share", (validator) => createShareBar(validator.stake / totalStake), "fill"],
-    ["Recent blocks", countProposals, "number"],
+    ["Recent blocks", (validator) => (state === "live" ? countProposals(validator) : "–"), "number"],
+    ["Status", createStatus],
   ];
   setContent("total-stake", `${formatStake(totalStake)} USD at stake`);
   setTable(

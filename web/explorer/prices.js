@@ -1,21 +1,23 @@
-// The oracle prices, each with its change over the last minute, or since the page was opened.
+// The markets' states and oracle prices, each with its change over the last minute, or since the page was opened.
 import { createSpan, createSvgElement, setTable } from "../common/dom.js";
 import { formatDecimal, formatTime } from "../common/format.js";
-import { fetchJson } from "../common/polling.js";
+import { createMarketBadge } from "../common/market_state.js";
+import { fetchJson, ReplyError } from "../common/polling.js";
 
 /**
- * `name` and `price` are absent for a market that was listed after the genesis.
- * @typedef {{market: number, name?: string, price?: string, price_ticks: number, time_ms: number}} Price
+ * A market has no price unless a recent block set one, and no name if the observer lacks the block that listed it.
+ * @typedef {{market: number, name?: string, state?: string, is_price_stale?: boolean, price?: string,
+ *   price_ticks?: number, time_ms?: number}} Price
  */
 
 const maxSampleCount = 60;
-const sparklineWidth = 120;
+const sparklineWidth = 90;
 /** Prices in ticks, oldest first, by market. @type {number[][]} */
 const histories = [];
 
 /** @param {Price} price */
 function createSparkline({ market }) {
-  const samples = histories[market];
+  const samples = histories[market] ?? [];
   const [low, high] = [Math.min(...samples), Math.max(...samples)];
   const getY = (/** @type {number} */ ticks) => (high > low ? 18 - (16 * (ticks - low)) / (high - low) : 10);
   const getX = (/** @type {number} */ index) => (sparklineWidth * index) / Math.max(samples.length - 1, 1);
@@ -26,6 +28,7 @@ function createSparkline({ market }) {
 
 /** @param {Price} price */
 function createChange({ market, price_ticks: ticks }) {
+  if (!ticks) return "–";
   const percent = 100 * (ticks / histories[market][0] - 1);
   if (percent === 0) return createSpan("muted", "0.00%");
   return createSpan(percent > 0 ? "good" : "bad", `${percent > 0 ? "+" : ""}${percent.toFixed(2)}%`);
@@ -34,17 +37,34 @@ function createChange({ market, price_ticks: ticks }) {
 /** @type {import("../common/dom.js").Column<Price>[]} */
 const columns = [
   ["Market", (price) => price.name ?? `Market ${price.market}`],
-  ["Price, USD", (price) => formatDecimal(price.price ?? `${price.price_ticks} ticks`), "number"],
+  [
+    "State",
+    (price) =>
+      createMarketBadge(price.is_price_stale && price.state === "trading" ? "stale_price" : (price.state ?? "unknown")),
+  ],
+  [
+    "Price, USD",
+    (price) => formatDecimal(price.price ?? (price.price_ticks ? `${price.price_ticks} ticks` : "–")),
+    "number",
+  ],
   ["Change", createChange, "number"],
   ["Trend", createSparkline],
-  ["Set at, UTC", (price) => formatTime(price.time_ms), "number muted"],
+  ["Set at, UTC", (price) => (price.time_ms ? formatTime(price.time_ms) : "–"), "number muted"],
 ];
 
 export async function updatePrices() {
   /** @type {{prices: Price[]}} */
   const { prices } = await fetchJson("v1/explorer/prices");
-  for (const { market, price_ticks: ticks } of prices) {
+  /** An observer that is still indexing its older blocks lists no markets. @type {{markets: Price[]}} */
+  const { markets } = await fetchJson("v1/explorer/markets").catch((error) => {
+    if (!(error instanceof ReplyError)) throw error;
+    return { markets: [] };
+  });
+  const rows = new Map(markets.map((entry) => [entry.market, entry]));
+  for (const price of prices) {
+    const { market, price_ticks: ticks = 0 } = price;
+    rows.set(market, { ...rows.get(market), ...price });
     histories[market] = [...(histories[market] ?? []), ticks].slice(-maxSampleCount);
   }
-  setTable("prices", columns, prices, "No recent block sets a price.");
+  setTable("prices", columns, [...rows.values()], "No market is listed.");
 }

@@ -3,16 +3,17 @@ import { fetchJson } from "../common/polling.js";
 
 /**
  * @typedef {{apiKey: string, apiSecret: string}} Credentials
- * @typedef {{symbol: string, baseAsset: string, tick: string, lot: string}} Market
+ * @typedef {{symbol: string, baseAsset: string, tick: string, lot: string, state: string}} Market
  * @typedef {{symbol: string, markPrice: string, lastFundingRate: string, nextFundingTime: number}} Quote
  * @typedef {{symbol: string, positionAmt: string, entryPrice: string, markPrice: string, notional: string,
  *   unrealizedProfit: string, liquidationPrice: string, leverage: string, marginType: string}} Position
  * @typedef {{totalWalletBalance: string, totalUnrealizedProfit: string, totalMarginBalance: string,
- *   totalInitialMargin: string, totalMaintMargin: string, availableBalance: string, positions: Position[]}} Account
+ *   totalInitialMargin: string, totalMaintMargin: string, availableBalance: string, positions: Position[],
+ *   assets: {maxWithdrawAmount: string}[]}} Account
  * @typedef {{clientOrderId: string, symbol: string, side: string, type: string, status: string, price: string,
  *   stopPrice: string, origQty: string, executedQty: string, avgPrice: string, reduceOnly: boolean, time: number,
- *   stage: string, reason: ?string, submitTimeUs: ?number, preconfirmedTimeUs: ?number, savedTimeUs: ?number,
- *   height: ?number}} Order
+ *   stage: string, reason: ?string, reasonText?: ?string,
+ *   submitTimeUs: ?number, preconfirmedTimeUs: ?number, savedTimeUs: ?number, height: ?number}} Order
  */
 
 const storageKey = "credentials";
@@ -29,7 +30,7 @@ export function readCredentials() {
   const fragment = new URLSearchParams(location.hash.slice(1));
   const [apiKey, apiSecret] = [fragment.get("api_key"), fragment.get("api_secret")];
   if (apiKey && apiSecret) storeCredentials({ apiKey, apiSecret });
-  history.replaceState(null, "", location.pathname);
+  history.replaceState(null, "", location.pathname + location.search);
   return JSON.parse(sessionStorage.getItem(storageKey) ?? "null");
 }
 
@@ -75,12 +76,14 @@ export class Gateway {
 
 /** By symbol, in the order of listing. @returns {Promise<Map<string, Market>>} */
 export async function fetchMarkets() {
-  /** @type {{symbols: {symbol: string, baseAsset: string, filters: Record<string, string>[]}[]}} */
+  /** @type {{symbols: {symbol: string, baseAsset: string, marketState: string, isMarkStale: boolean,
+   *   filters: Record<string, string>[]}[]}} */
   const { symbols } = await fetchJson("fapi/v1/exchangeInfo");
   return new Map(
-    symbols.map(({ symbol, baseAsset, filters }) => {
+    symbols.map(({ symbol, baseAsset, marketState, isMarkStale, filters }) => {
       const { tickSize, stepSize } = Object.assign({}, ...filters);
-      return [symbol, { symbol, baseAsset, tick: tickSize, lot: stepSize }];
+      const state = marketState === "trading" && isMarkStale ? "stale_price" : marketState;
+      return [symbol, { symbol, baseAsset, tick: tickSize, lot: stepSize, state }];
     }),
   );
 }

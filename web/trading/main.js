@@ -30,7 +30,7 @@ addEventListener("hashchange", logIn);
 logIn();
 
 watchChainStatus("tuvalo/v1/status", "gateway", (status) => {
-  workspace?.ticket.setChainLive(status?.state === "live");
+  workspace?.setChainStatus(status);
   if (status)
     setContent(
       "finality",

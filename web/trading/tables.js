@@ -1,35 +1,23 @@
-// The account's figures, positions, orders and statement.
-import { createElement, createFacts, createHash, createSpan, setContent, setTable } from "../common/dom.js";
-import {
-  formatDateTime,
-  formatDecimal,
-  formatDuration,
-  formatMoney,
-  formatMultiple,
-  formatName,
-  formatTime,
-} from "../common/format.js";
+// The account's figures, positions and recent orders.
+import { createElement, createFacts, createSpan, setContent, setTable } from "../common/dom.js";
+import { formatDecimal, formatDuration, formatMoney, formatName, formatTime } from "../common/format.js";
+import { createMarketBadge } from "../common/market_state.js";
 
 /** @import { Column } from "../common/dom.js" */
 /** @import { Account, Market, Order, Position } from "./gateway.js" */
-/**
- * Money is in micro-USD. Only a fill has a side, a price and a size.
- * @typedef {{height: number, time_ms: number, kind: string, stealth_address: string, amount: number, balance: number,
- *   market?: number, fill_type?: string, side?: string, price_ticks: number, size_lots: number}} StatementEntry
- */
 
 export const maxRowCount = 200;
 
 /** Zero stands for no price. @param {string} price */
-const formatPrice = (price) => (Number(price) > 0 ? formatDecimal(price) : "–");
+export const formatPrice = (price) => (Number(price) > 0 ? formatDecimal(price) : "–");
 /** The gateway gives four more decimals than the tick has; one is enough. @param {string} price */
 const formatAveragePrice = (price) => formatPrice(Number(price).toFixed((price.split(".")[1]?.length ?? 3) - 3));
 
 /** @param {string} side */
-const createSide = (side) => createSpan(side.toUpperCase() === "BUY" ? "good" : "bad", formatName(side));
+export const createSide = (side) => createSpan(side.toUpperCase() === "BUY" ? "good" : "bad", formatName(side));
 
 /** @param {string | number} usd */
-function createProfit(usd) {
+export function createProfit(usd) {
   const text = formatMoney(usd);
   if (text === "0.00") return createSpan("muted", text);
   return Number(usd) > 0 ? createSpan("good", `+${text}`) : createSpan("bad", text);
@@ -43,7 +31,6 @@ function createPositionSize({ positionAmt }) {
 
 /** @type {Column<Position>[]} */
 const positionColumns = [
-  ["Market", (position) => position.symbol],
   ["Size", createPositionSize],
   ["Value", (position) => formatMoney(Math.abs(Number(position.notional))), "number"],
   ["Entry price", (position) => formatAveragePrice(position.entryPrice), "number"],
@@ -54,10 +41,18 @@ const positionColumns = [
   ["", ({ symbol }) => createElement("button", { "data-action": "close", "data-symbol": symbol }, "Close…"), "number"],
 ];
 
-/** @param {Account} account */
-export function renderAccount(account) {
+/** @type {(symbol: string, markets: Map<string, Market>) => HTMLElement} */
+export function createMarketName(symbol, markets) {
+  const state = markets.get(symbol)?.state ?? "trading";
+  return createSpan("", symbol, ...(state === "trading" ? [] : [" ", createMarketBadge(state)]));
+}
+
+/** @type {(account: Account, markets: Map<string, Market>) => void} */
+export function renderAccount(account, markets) {
+  /** @type {Column<Position>} */
+  const marketColumn = ["Market", ({ symbol }) => createMarketName(symbol, markets)];
   const positions = account.positions.filter((position) => Number(position.positionAmt) !== 0);
-  setTable("positions", positionColumns, positions, "No open positions.");
+  setTable("positions", [marketColumn, ...positionColumns], positions, "No open positions.");
   setContent(
     "account",
     createFacts([
@@ -86,10 +81,11 @@ const statusBadges = {
 };
 
 /** The status says what an order did, but only once the order is saved. @param {Order} order */
-export function createStatus({ stage, status, reason }) {
+export function createStatus({ stage, status, reason, reasonText }) {
   const [label, className] = statusBadges[stage === "saved" ? status : stage] ?? [formatName(status), "muted"];
-  return createSpan(
-    `badge ${className}`,
+  return createElement(
+    "span",
+    { class: `badge ${className}`, title: reasonText ?? "" },
     reason && reason !== "requested" ? `${label}: ${formatName(reason).toLowerCase()}` : label,
   );
 }
@@ -99,7 +95,7 @@ const formatLatency = ({ submitTimeUs }, timeUs) =>
   submitTimeUs && timeUs ? formatDuration((timeUs - submitTimeUs) / 1000) : "–";
 
 /** @type {Column<Order>[]} */
-const orderTermColumns = [
+export const orderTermColumns = [
   ["Time, UTC", (order) => formatTime(order.time), "muted"],
   [
     "Client order id",
@@ -109,7 +105,7 @@ const orderTermColumns = [
   ["Market", (order) => order.symbol],
   ["Side", (order) => createSide(order.side)],
   ["Price", (order) => (order.type.endsWith("MARKET") ? "Market" : formatPrice(order.price)), "number"],
-  ["Size", (order) => formatDecimal(order.origQty), "number"],
+  ["Size", (order) => (Number(order.origQty) > 0 ? formatDecimal(order.origQty) : "Position"), "number"],
   ["Filled", (order) => formatDecimal(order.executedQty), "number"],
 ];
 
@@ -125,45 +121,4 @@ export function renderRecentOrders(orders) {
   ];
   setContent("activity-note", "Pre-confirmed: a leader promised to include it. Saved: it executed in a final block.");
   setTable("activity", columns, orders, "No orders yet.");
-}
-
-/** @param {Order[]} orders */
-export function renderOpenOrders(orders) {
-  const createCancelButton = (/** @type {Order} */ { symbol, clientOrderId }) =>
-    createElement("button", { "data-action": "cancel", "data-symbol": symbol, "data-id": clientOrderId }, "Cancel");
-  /** @type {Column<Order>[]} */
-  const columns = [
-    ...orderTermColumns,
-    ["Type", (order) => formatName(order.type) + (order.reduceOnly ? ", reduce only" : "")],
-    ["Trigger", (order) => formatPrice(order.stopPrice), "number"],
-    ["", createCancelButton, "number"],
-  ];
-  setContent("activity-note", orders.length > maxRowCount ? `The newest ${maxRowCount}` : "");
-  setTable("activity", columns, orders.slice(0, maxRowCount), "No open orders.");
-}
-
-/** @type {(entries: StatementEntry[], markets: Market[]) => void} */
-export function renderStatement(entries, markets) {
-  const getMarket = (/** @type {StatementEntry} */ { market }) => (market === undefined ? undefined : markets[market]);
-  /** @type {(entry: StatementEntry, count: number, unit: "tick" | "lot") => string} */
-  const formatFillValue = (entry, count, unit) => {
-    const market = getMarket(entry);
-    return entry.kind === "fill" && market ? formatMultiple(count, market[unit]) : "";
-  };
-  /** @type {Column<StatementEntry>[]} */
-  const columns = [
-    ["Time, UTC", (entry) => formatDateTime(entry.time_ms), "muted"],
-    ["Block", (entry) => formatDecimal(entry.height), "number muted"],
-    ["Kind", (entry) => formatName(entry.fill_type ? `${entry.fill_type} fill` : entry.kind)],
-    ["Market", (entry) => getMarket(entry)?.symbol ?? ""],
-    ["Side", (entry) => (entry.side ? createSide(entry.side) : "")],
-    ["Price", (entry) => formatFillValue(entry, entry.price_ticks, "tick"), "number"],
-    ["Size", (entry) => formatFillValue(entry, entry.size_lots, "lot"), "number"],
-    ["Amount", (entry) => createProfit(entry.amount / 1e6), "number"],
-    ["Balance", (entry) => formatMoney(entry.balance / 1e6), "number"],
-    ["Stealth address", (entry) => createHash(entry.stealth_address), "fill"],
-  ];
-  const scope = entries.length > maxRowCount ? `The newest ${maxRowCount} entries, found` : "Found";
-  setContent("activity-note", `${scope} in public data with the viewer key, and verified.`);
-  setTable("activity", columns, entries.slice(-maxRowCount).reverse(), "No entries.");
 }

@@ -1,15 +1,18 @@
 // Keeps the trading page's panels current.
 import { createElement, createFacts, createSpan, getElement, getInput, onAction, setContent } from "../common/dom.js";
-import { formatDecimal, formatDuration, formatName, getErrorMessage } from "../common/format.js";
+import { formatDecimal, formatDuration, formatName } from "../common/format.js";
 import { fetchJson, startPolling } from "../common/polling.js";
 import { Chart } from "./chart.js";
 import { fetchMarkets } from "./gateway.js";
-import { maxRowCount, renderAccount, renderOpenOrders, renderRecentOrders, renderStatement } from "./tables.js";
+import { OpenOrders } from "./open_orders.js";
+import { Statement } from "./statement.js";
+import { createMarketName, maxRowCount, renderAccount, renderRecentOrders } from "./tables.js";
 import { Ticket } from "./ticket.js";
+import { initializeTransfers, renderWithdrawable } from "./transfers.js";
 
 /** @import { Level } from "./chart.js" */
 /** @import { Account, Gateway, Market, Order, Quote } from "./gateway.js" */
-/** @import { StatementEntry } from "./tables.js" */
+/** @import { ChainStatus } from "../common/chain_status.js" */
 
 const maxChartOrderCount = 8;
 
@@ -19,7 +22,7 @@ const getChoice = (id) => /** @type {HTMLInputElement} */ (getElement(id).queryS
 export class Workspace {
   #gateway;
   #chart = new Chart();
-  #symbol = "";
+  #symbol = new URLSearchParams(location.search).get("market") ?? "";
   /** @type {Map<string, Market>} */
   #markets = new Map();
   /** @type {Quote[]} */
@@ -28,20 +31,24 @@ export class Workspace {
   #account;
   /** @type {Order[]} */
   #recentOrders = [];
-  /** @type {Order[]} */
-  #openOrders = [];
-  /** The entries, or the text to show in their place. @type {StatementEntry[] | string} */
-  #statement = "Reading the statement…";
+  #openOrders;
+  #statement;
+  /** @type {ChainStatus | undefined} */
+  #status;
+  #hasIdentity = false;
   #refreshPrices = () => {};
 
   /** @param {Gateway} gateway */
   constructor(gateway) {
     this.#gateway = gateway;
+    this.#statement = new Statement(gateway);
+    this.ticket = new Ticket(gateway, () => [refreshOrders, refreshOpenOrders, refreshAccount].forEach((run) => run()));
+    this.#openOrders = new OpenOrders(this.ticket, () => this.#renderActivity());
     const refreshOrders = startPolling("the orders", 300, () => this.#updateRecentOrders());
     const refreshOpenOrders = startPolling("the open orders", 700, () => this.#updateOpenOrders());
     const refreshAccount = startPolling("the account", 700, () => this.#updateAccount());
     const refreshStatement = startPolling("the statement", 1000, () => this.#updateStatement());
-    this.ticket = new Ticket(gateway, () => [refreshOrders, refreshOpenOrders, refreshAccount].forEach((run) => run()));
+    startPolling("the markets", 3000, () => this.#updateMarkets());
     this.#refreshPrices = startPolling("the prices", 1000, () =>
       Promise.all([this.#updateQuotes(), this.#updateChart()]),
     );
@@ -53,12 +60,22 @@ export class Workspace {
       refreshStatement();
     });
     onAction("select", ({ symbol }) => this.#selectMarket(symbol));
-    onAction("cancel", ({ symbol, id }) => this.ticket.cancelOrder(symbol, id));
+    onAction("prove", () => {
+      this.#statement.provesCompleteness = true;
+      this.#renderActivity();
+      refreshStatement();
+    });
     onAction("close", ({ symbol }) => {
       this.#selectMarket(symbol);
       const position = this.#findPosition();
       if (position) this.ticket.prepareClose(position);
     });
+  }
+
+  /** @param {ChainStatus} [status] */
+  setChainStatus(status) {
+    this.#status = status;
+    this.ticket.setChainLive(status?.state === "live");
   }
 
   #findPosition() {
@@ -68,17 +85,21 @@ export class Workspace {
   /** @param {string} symbol */
   #selectMarket(symbol) {
     this.#symbol = symbol;
+    history.replaceState(null, "", `?${new URLSearchParams({ market: symbol })}`);
     this.#chart.clear();
     this.#renderMarkets();
     this.#refreshPrices();
   }
 
+  async #updateMarkets() {
+    this.#markets = await fetchMarkets();
+    const [firstSymbol] = this.#markets.keys();
+    if (firstSymbol && !this.#markets.has(this.#symbol)) this.#selectMarket(firstSymbol);
+    this.#renderMarkets();
+  }
+
   async #updateQuotes() {
-    /** @type {Quote[]} */
-    const quotes = await fetchJson("fapi/v1/premiumIndex");
-    if (quotes.length !== this.#markets.size) this.#markets = await fetchMarkets();
-    this.#quotes = quotes;
-    if (!this.#symbol && quotes.length > 0) this.#selectMarket(quotes[0].symbol);
+    this.#quotes = await fetchJson("fapi/v1/premiumIndex");
     this.#renderMarkets();
   }
 
@@ -90,17 +111,22 @@ export class Workspace {
         "data-symbol": symbol,
         "aria-current": String(symbol === this.#symbol),
       };
-      return createElement("button", attributes, symbol, createSpan("muted", formatDecimal(markPrice)));
+      return createElement(
+        "button",
+        attributes,
+        createMarketName(symbol, this.#markets),
+        createSpan("muted", formatDecimal(markPrice)),
+      );
     };
     setContent("markets", ...this.#quotes.filter(({ symbol }) => symbol.includes(filter)).map(createButton));
 
     const market = this.#markets.get(this.#symbol);
     const quote = this.#quotes.find(({ symbol }) => symbol === this.#symbol);
     if (!market || !quote) return;
-    this.ticket.setMarket(market, quote.markPrice);
+    this.ticket.setMarket(market, quote.markPrice, this.#findPosition());
     const leverage = this.#findPosition()?.leverage;
     getInput("leverage").placeholder = leverage ? `Now ${leverage}×` : "The market's default";
-    setContent("market-name", market.symbol);
+    setContent("market-name", createMarketName(market.symbol, this.#markets));
     setContent(
       "market-facts",
       createFacts([
@@ -118,7 +144,7 @@ export class Workspace {
     const samples = await fetchJson(`tuvalo/v1/prices?symbol=${market.symbol}&startTime=${startTimeMs}`);
     if (market.symbol !== this.#symbol) return;
     /** @type {Level[]} */
-    const levels = this.#openOrders
+    const levels = this.#openOrders.orders
       .filter(({ symbol }) => symbol === market.symbol)
       .slice(0, maxChartOrderCount)
       .map(({ side, type, origQty, price, stopPrice }) => ({
@@ -135,10 +161,14 @@ export class Workspace {
   }
 
   async #updateAccount() {
+    if (!this.#hasIdentity) initializeTransfers(await this.#gateway.sendRequest("GET", "tuvalo/v1/account"));
+    this.#hasIdentity = true;
     /** @type {Account} */
     const account = await this.#gateway.sendRequest("GET", "fapi/v3/account");
     this.#account = account;
-    renderAccount(account);
+    renderAccount(account, this.#markets);
+    renderWithdrawable(account);
+    this.#renderMarkets();
   }
 
   async #updateRecentOrders() {
@@ -147,28 +177,23 @@ export class Workspace {
   }
 
   async #updateOpenOrders() {
-    this.#openOrders = await this.#gateway.fetchOpenOrders();
-    setContent("open-label", `Open orders (${this.#openOrders.length})`);
+    const status = this.#status;
+    this.#openOrders.setOrders(await this.#gateway.fetchOpenOrders(), status);
+    setContent("open-label", `Open orders (${this.#openOrders.orders.length})`);
     this.#renderActivity();
   }
 
-  // Each read asks the observer for tag prefixes, so the statement is read only while it is shown and incomplete.
+  // Each read asks the observer for tag prefixes, so the statement is read only while it is shown.
   async #updateStatement() {
     if (getChoice("tabs") !== "statement") return;
-    const lastEntry = typeof this.#statement === "string" ? undefined : this.#statement.at(-1);
-    const [lastTrade] = await this.#gateway.sendRequest("GET", "fapi/v1/userTrades", { limit: "1" });
-    const hasBalance = lastEntry?.balance === Math.round(1e6 * Number(this.#account?.totalWalletBalance));
-    if (lastEntry && hasBalance && lastEntry.height >= (lastTrade?.height ?? 0)) return;
-    this.#statement = await this.#gateway.sendRequest("GET", "tuvalo/v1/statement").catch(getErrorMessage);
+    await this.#statement.updateEntries(this.#status?.finalized_height ?? 0);
     this.#renderActivity();
   }
 
   #renderActivity() {
     const tab = getChoice("tabs");
-    if (tab === "orders") return renderRecentOrders(this.#recentOrders);
-    if (tab === "open") return renderOpenOrders(this.#openOrders);
-    if (typeof this.#statement !== "string") return renderStatement(this.#statement, [...this.#markets.values()]);
-    setContent("activity-note");
-    setContent("activity", createElement("p", { class: "empty" }, this.#statement));
+    if (tab === "orders") renderRecentOrders(this.#recentOrders);
+    else if (tab === "open") this.#openOrders.renderTable();
+    else this.#statement.renderTable();
   }
 }
