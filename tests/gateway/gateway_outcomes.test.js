@@ -1,5 +1,6 @@
 // What a bot concludes from a reply is what happened, through races, halts and liquidations.
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
 import ccxt from "ccxt";
@@ -128,6 +129,23 @@ async function reportLiquidation() {
   assert.equal((await trader.fetchOrders(ETH)).at(-1).id, trade.order);
 }
 
+async function showPausedMarket() {
+  for (const { index, http_url: url } of devnet.validators.slice(0, 3)) {
+    await runTuvalo(
+      "vote",
+      "pause",
+      "ETHUSDC",
+      "--url",
+      url,
+      "--keys",
+      join(devnet.devnet.directory, `validator-${index}/keys`),
+    );
+  }
+  await waitUntil("the market is inactive", async () => !(await trader.loadMarkets(true))[ETH].active);
+  assert.equal(trader.market(ETH).info.marketState, "paused");
+  await assert.rejects(trader.createOrder(ETH, "limit", "buy", 1, 3800, PRECONFIRM), /-4140.*ETHUSDC is paused/);
+}
+
 describe("the gateway's outcomes", () => {
   before(async () => {
     devnet = await GatewayDevnet.start();
@@ -145,4 +163,5 @@ describe("the gateway's outcomes", () => {
   it("executes no order after a failed change of leverage", dependOnSettings);
   it("gives a liquidation an order and an event", reportLiquidation);
   it("answers a batch and a retry as unknown until the drop is proven", reportUnknownInHalt);
+  it("shows a paused market, and refuses its orders in their replies", showPausedMarket);
 });

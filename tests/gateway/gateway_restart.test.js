@@ -108,12 +108,13 @@ async function retryAfterPowerLoss() {
   assert.equal((await gateway.call("GET", "/fapi/v1/order", { orderId })).code, -1007);
   assert.equal(await getPositionLots(gateway), initialLots + 1);
 
-  // Without the order's updates, as after a long outage, the chain refuses the retry.
+  // Without the order's updates, as after a long outage, the ids that the chain remembers identify it.
   process.kill(gateway.pid, "SIGKILL");
   await devnet.waitForHeight((await devnet.getHeight()) + 5);
   await rm(journal, { recursive: true });
   gateway = await devnet.startGateway(1);
-  assert.equal((await placeOrder(gateway, "unsynced", "RESULT")).code, -4116);
+  assert.equal((await placeOrder(gateway, "unsynced", "ACK")).code, -4116);
+  assert.equal((await gateway.call("GET", "/fapi/v1/order", { origClientOrderId: "unsynced" })).code, -1007);
   assert.equal(await getPositionLots(gateway), initialLots + 1);
 }
 

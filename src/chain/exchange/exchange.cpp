@@ -229,6 +229,12 @@ uint32_t Exchange::get_block_work(AccountIndex account) const {
 
 Money Exchange::get_insurance_fund() const { return saturate_money(state_->treasury.insurance_fund); }
 Money Exchange::get_bad_debt() const { return saturate_money(state_->treasury.bad_debt); }
+std::vector<std::pair<protocol::ClientOrderId, protocol::ClientOrderId>> Exchange::list_used_id_runs(
+    AccountIndex account) const {
+  TUVALO_ASSERT(account < get_account_count());
+  return state_->accounts[account].used_ids.list_runs();
+}
+
 uint64_t Exchange::get_resting_order_count() const { return state_->books.get_order_count(); }
 
 Totals Exchange::compute_totals() const { return exchange::compute_totals(*state_); }

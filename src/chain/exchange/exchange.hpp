@@ -99,6 +99,9 @@ class Exchange {
   // The view without `open_orders`, whose cost does not depend on the number of orders.
   protocol::AccountView get_account_summary(AccountIndex account) const;
   protocol::AccountView get_account_view(AccountIndex account) const;
+  // The first and last id of each run of remembered client order ids.
+  std::vector<std::pair<protocol::ClientOrderId, protocol::ClientOrderId>> list_used_id_runs(
+      AccountIndex account) const;
   // Cross equity plus isolated margin, never negative. It backs the account's state and its share of a block's work.
   protocol::Money get_collateral(AccountIndex account) const;
   // The work that the account's actions caused since begin_block(), refused or not. A plain action costs 1, and so does

@@ -38,6 +38,13 @@ class UsedIds {
     return size_t{recent_counts_[0]} + recent_counts_[1];
   }
 
+  // The first and last id of each run, ascending.
+  std::vector<std::pair<protocol::ClientOrderId, protocol::ClientOrderId>> list_runs() const {
+    std::vector<std::pair<protocol::ClientOrderId, protocol::ClientOrderId>> bounds;
+    for (const Run& run : buffer_ ? compute_merged_runs() : runs_) bounds.emplace_back(run.first, run.last);
+    return bounds;
+  }
+
   // Prefetches the highest run, which is all that ascending ids read, and the used lines of the buffer.
   void prefetch() const {
     if (!runs_.empty()) prefetch_line(&runs_.back());

@@ -82,6 +82,12 @@ std::optional<AccountView> State::get_account_summary(const AccountId& account) 
   return index ? std::optional(data_->exchange.get_account_summary(*index)) : std::nullopt;
 }
 
+std::vector<std::pair<ClientOrderId, ClientOrderId>> State::list_used_id_runs(const AccountId& account) const {
+  const auto index = data_->accounts.find_index(account);
+  if (!index) return {};
+  return data_->exchange.list_used_id_runs(*index);
+}
+
 std::optional<AccountView> State::get_account_view(const AccountId& account) const {
   const auto index = data_->accounts.find_index(account);
   return index ? std::optional(data_->exchange.get_account_view(*index)) : std::nullopt;

@@ -39,6 +39,8 @@ class State {
   std::optional<protocol::AccountView> get_account_view(const protocol::AccountId& account) const;
   // The view without its open orders.
   std::optional<protocol::AccountView> get_account_summary(const protocol::AccountId& account) const;
+  std::vector<std::pair<protocol::ClientOrderId, protocol::ClientOrderId>> list_used_id_runs(
+      const protocol::AccountId& account) const;
   std::optional<std::vector<protocol::AuthorizeKey>> get_trade_keys(const protocol::AccountId& account) const;
   // The block time until which `key` may trade for and read `account`, if it may now. It is UINT64_MAX for the
   // account's own key, even before the account registers.

@@ -244,7 +244,9 @@ struct DropReply {
 struct AccountSnapshot {
   Height height;
   AccountView view;
-  TUVALO_FIELDS(height, view)
+  // The first and last id of each run of client order ids that the chain remembers, ascending. Empty in a summary.
+  std::vector<std::pair<ClientOrderId, ClientOrderId>> used_id_runs{};
+  TUVALO_FIELDS(height, view, used_id_runs)
 };
 
 struct AccountReply {

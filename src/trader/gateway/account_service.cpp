@@ -10,6 +10,11 @@ namespace {
 
 constexpr Duration tick_interval = 100ms;
 constexpr uint64_t market_refresh_ticks = 5;
+// A sync starts at each tick, and sooner after this many orders.
+constexpr uint64_t sync_order_count = 256;
+// Orders wait for the disk only past these limits, within which the chain remembers every unsynced order's id.
+constexpr uint64_t max_unsynced_order_count = exchange::remembered_id_runs;
+constexpr uint64_t max_unsynced_blocks = exchange::recent_period_blocks - protocol::max_expiry_blocks;
 constexpr size_t max_unresolved_action_count = 100'000;
 // A validator can lag the block that authorized a new key.
 constexpr Duration authorization_timeout = 3s;
@@ -18,14 +23,6 @@ constexpr Duration authorization_timeout = 3s;
 constexpr LocalOrderId min_first_order_id = uint64_t{1} << 48;
 constexpr LocalOrderId first_order_id_range = uint64_t{1} << 52;
 constexpr LocalOrderId restart_order_id_step = uint64_t{1} << 24;
-
-// Further orders wait for the disk. The chain remembers twice as many of the account's latest ids, so it still
-// knows each order that a power loss took from the journal after all the others have been sent again.
-uint64_t get_max_unsynced_order_count(protocol::Money balance) {
-  const int64_t backed_count =
-      exchange::base_id_runs + std::max<int64_t>(balance.value, 0) / exchange::collateral_per_id_run;
-  return std::min<uint64_t>(backed_count, exchange::remembered_id_runs) / 2;
-}
 
 }  // namespace
 
@@ -126,11 +123,11 @@ void AccountService::load_account() {
     if (!snapshot || snapshot->height < store_.get_update_height()) {
       return environment_.loop.post_after(snapshot ? 0ms : 1000ms, [this] { load_account(); });
     }
-    balance_ = snapshot->view.balance;
-    AccountLoaded record{*snapshot, *client_->get_delivered_height(account_), get_time_us()};
+    AccountLoaded record{{snapshot->height, snapshot->view}, *client_->get_delivered_height(account_), get_time_us()};
     for (const protocol::OpenOrderView& open : snapshot->view.open_orders) {
       record.tick_lot_values.push_back(markets_->get_market(open.order.market).parameters.tick_lot_value);
     }
+    apply(UsedIdsLoaded{snapshot->used_id_runs});
     apply(std::move(record));
     journal_.flush();
     check_readiness();
@@ -153,18 +150,19 @@ void AccountService::tick() {
 }
 
 void AccountService::sync_journal() {
-  journal_.start_sync([this, order_count = placed_order_count_] {
-    synced_order_count_ = order_count;
+  journal_.start_sync([this, order_count = std::ssize(unsynced_order_heights_)] {
+    unsynced_order_heights_.erase(unsynced_order_heights_.begin(), unsynced_order_heights_.begin() + order_count);
     requests_.poll(environment_.clock.get_now());
-    if (is_sync_due()) sync_journal();
+    if (unsynced_order_heights_.size() >= sync_order_count) sync_journal();
   });
 }
 
-bool AccountService::is_sync_due() const {
-  return placed_order_count_ - synced_order_count_ >= get_max_unsynced_order_count(balance_) / 4;
-}
-
-const Order* AccountService::resolve_order_name(const std::string& name) {
+ApiResult<const Order*> AccountService::resolve_order_name(const std::string& name) {
+  if (store_.is_unseen_name(name)) {
+    return make_api_error(ErrorCode::outcome_unknown,
+                          "An order with this client order id was accepted and has ended, but its updates are not "
+                          "available. The statement has its fills.");
+  }
   const Order* order = store_.find_order_by_name(name);
   if (order == nullptr || order->name == name) return order;
   apply(OrderNamed{order->id, name});
@@ -176,9 +174,12 @@ void AccountService::enqueue(QueuedRequest request) {
 }
 
 bool AccountService::is_ready_for(const protocol::PlaceOrder& order) const {
-  if (get_status().state == client::ClientState::stalled && !order.reduce_only) return true;  // submit() refuses it.
-  return placed_order_count_ - synced_order_count_ < get_max_unsynced_order_count(balance_) &&
-         pending_settings_.get_dependency(order) != SettingsDependency::earlier;
+  const client::ClientStatus status = get_status();
+  if (status.state == client::ClientState::stalled && !order.reduce_only) return true;  // submit() refuses it.
+  if (unsynced_order_heights_.size() >= max_unsynced_order_count) return false;
+  if (!unsynced_order_heights_.empty() && status.height > unsynced_order_heights_.front() + max_unsynced_blocks)
+    return false;
+  return pending_settings_.get_dependency(order) != SettingsDependency::earlier;
 }
 
 ApiResult<> AccountService::submit(Submission submission, ProgressHandler on_progress) {
@@ -220,8 +221,8 @@ ApiResult<> AccountService::submit(Submission submission, ProgressHandler on_pro
   waiters_.emplace_hint(waiters_.end(), last_tag_,
                         Waiter{environment_.clock.get_now() + request_timeout_, submission.market,
                                submission.awaits_outcome, std::move(on_progress)});
-  if (order != nullptr) ++placed_order_count_;
-  if (is_sync_due()) sync_journal();
+  if (order != nullptr) unsynced_order_heights_.push_back(status.height);
+  if (unsynced_order_heights_.size() >= sync_order_count) sync_journal();
   return {};
 }
 
@@ -317,7 +318,6 @@ void AccountService::resolve_action(const client::OrderRef& order, const ApiResu
 }
 
 void AccountService::on_update(const protocol::ResultHeader& header, const protocol::AccountUpdate& update) {
-  balance_ = update.balance;
   UpdateSaved record{update, header.time_ms, get_time_us()};
   for (const protocol::TradingEvent& event : update.events) {
     if (const auto* fill = std::get_if<protocol::FillEvent>(&event)) {

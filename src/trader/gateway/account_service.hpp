@@ -57,8 +57,9 @@ class AccountService final : private client::Listener {
   client::ClientStatus get_status() const { return client_->get_status(); }
   uint64_t get_time_ms() const { return environment_.clock.get_wall_time_ms(); }
 
-  // Also restores the name of an order that the gateway knew only from the chain.
-  const Order* resolve_order_name(const std::string& name);
+  // Also restores the name of an order that the gateway knew only from the chain. Returns null for an unused name, and
+  // fails for a name whose order the gateway has not seen.
+  [[nodiscard]] ApiResult<const Order*> resolve_order_name(const std::string& name);
 
   void enqueue(QueuedRequest request);
   // Whether `order` may be passed to submit() now.
@@ -109,7 +110,6 @@ class AccountService final : private client::Listener {
   void apply(const Record& record);
   void publish_account_changes(std::vector<AccountChange> changes);
   void sync_journal();
-  bool is_sync_due() const;
   void start_account_read();
   void resolve_action(const client::OrderRef& order, const ApiResult<Progress>& progress);
   void fail(const Error& error);
@@ -125,7 +125,6 @@ class AccountService final : private client::Listener {
   OrderStore store_;
   MarketsPtr markets_;
   protocol::Height markets_height_;
-  protocol::Money balance_;  // Zero until this run has seen it.
   PendingSettings pending_settings_;
   RequestQueue requests_;
 
@@ -140,8 +139,7 @@ class AccountService final : private client::Listener {
   std::optional<Instant> unauthorized_since_;
   Instant error_log_time_;
   uint64_t tick_count_ = 0;
-  uint64_t placed_order_count_ = 0;
-  uint64_t synced_order_count_ = 0;
+  std::deque<protocol::Height> unsynced_order_heights_;  // When each was sent.
   size_t delayed_publication_count_ = 0;
   uint64_t last_tag_ = 0;
   std::map<uint64_t, Waiter> waiters_;  // By tag, and so by deadline.

@@ -30,6 +30,7 @@ Result<client::ClientOptions> make_client_options(const Config& config) {
     options.verifier = std::make_shared<client::ChainVerifier>(*config.chain_id);
   }
   options.seeds = TUVALO_TRY(read_seeds(config));
+  options.promise_path = client::PromisePath::direct;
   // A trader has one gateway, so frequent probes cost little, and it notices silence before an order does.
   options.timeouts.idle_probe_delay = options.timeouts.unresolved_probe_delay;
   return options;
@@ -140,7 +141,8 @@ Result<> run_gateway(const Config& config, const Options& options) {
   const Clock& clock = runtime.get_clock();
   net::Loop& loop = runtime.create_loop("account", net::Priority::latency_critical);
   net::Loop& query_loop = runtime.create_loop("query", net::Priority::normal);
-  const JournalEnvironment disk{storage::get_posix_file_system(), runtime.create_loop("sync", net::Priority::normal),
+  const JournalEnvironment disk{storage::get_posix_file_system(),
+                                runtime.create_loop("sync", net::Priority::latency_critical),
                                 runtime.create_loop("compaction", net::Priority::background)};
   StreamHub streams(credentials.api_secret, runtime.create_loop("stream", net::Priority::normal), clock);
   MarketDataService market_data(disk, query_loop, clock, streams);

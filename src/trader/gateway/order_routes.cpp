@@ -30,7 +30,7 @@ ApiResult<const Order*> find_order(AccountService& account, const Parameters& pa
   const OrderStore& store = account.get_store();
   const Order* order = nullptr;
   if (const auto name = parameters.find_any({"origClientOrderId", "clientAlgoId"}); name && !parameters.find(id_name)) {
-    order = account.resolve_order_name(std::string(*name));
+    order = TUVALO_TRY(account.resolve_order_name(std::string(*name)));
   } else {
     const uint64_t id = TUVALO_TRY(parameters.get_integer(id_name));
     order = store.find_order(id);
@@ -76,11 +76,13 @@ ApiResult<> submit_order(AccountService& account, OrderRequest request, Describe
   if (request.name.empty()) {
     order.client_order_id = id;
     request.name = fmt::format("order_{}", id);
-  } else if (const Order* earlier = account.resolve_order_name(request.name);
-             earlier != nullptr && !earlier->had_no_effect()) {
-    refuse_duplicate(account, earlier->id, reply);
-    return {};
   } else {
+    const ApiResult<const Order*> earlier = account.resolve_order_name(request.name);
+    if (!earlier) return tl::unexpected(ApiError{ErrorCode::duplicate_client_order_id, earlier.error().message});
+    if (*earlier != nullptr && !(*earlier)->had_no_effect()) {
+      refuse_duplicate(account, (*earlier)->id, reply);
+      return {};
+    }
     order.client_order_id = derive_chain_order_id(request.name);
   }
   const bool awaits_outcome =

@@ -10,6 +10,7 @@ using namespace protocol;
 
 // A checkpoint of format 1 has no version, and starts with a boolean.
 constexpr uint8_t checkpoint_format_version = 2;
+constexpr size_t max_excess_order_count = 2'048;
 
 // For an order that another client of the account placed.
 std::string make_external_name(ClientOrderId id) { return fmt::format("external_{}", id); }
@@ -60,7 +61,9 @@ std::optional<TradingAction> decode_trading_action(const crypto::SignedAction& s
 }
 
 void OrderStore::apply(const Record& record, std::vector<OrderChange>* changes) {
-  forget_old_orders();
+  // Forgetting a block's orders at once would delay the next request, so each record forgets a few.
+  const size_t excess_count = ended_ids_.size() - std::min(ended_ids_.size(), max_ended_order_count);
+  forget_old_orders(excess_count > max_excess_order_count ? excess_count : std::min<size_t>(excess_count, 2));
   changes_ = changes;
   std::visit([this](const auto& alternative) { apply_record(alternative); }, record);
   changes_ = nullptr;
@@ -96,6 +99,15 @@ void OrderStore::apply_record(const OrderNamed& record) {
   erase_name(found->second);
   found->second.name = record.name;
   ids_by_name_[record.name] = record.id;
+}
+
+void OrderStore::apply_record(const UsedIdsLoaded& record) {
+  if (unseen_chain_ids_.size() > max_ended_order_count) unseen_chain_ids_.clear();
+  for (const auto& [first, last] : record.runs) {
+    // A derived id is a hash, and so a run of its own.
+    const Order* known = find_order_by_chain_id(first);
+    if (first == last && (known == nullptr || known->had_no_effect())) unseen_chain_ids_.insert(first);
+  }
 }
 
 void OrderStore::apply_record(const ActionSent& record) {
@@ -290,6 +302,7 @@ void OrderStore::apply_record(const AccountLoaded& record) {
 }
 
 Order& OrderStore::adopt_order(const PlaceOrder& terms, uint64_t time_ms) {
+  unseen_chain_ids_.erase(terms.client_order_id);
   const Order* known = find_order_by_chain_id(terms.client_order_id);
   if (known == nullptr) return add_order(terms, make_external_name(terms.client_order_id), time_ms);
   if (known->has_ended() && known->status != OrderStatus::unknown) return add_order(terms, known->name, time_ms);
@@ -351,8 +364,8 @@ void OrderStore::report_change(ChangeKind kind, const Order& order, const Trade*
   if (changes_ != nullptr) changes_->push_back({kind, order, trade != nullptr ? std::optional(*trade) : std::nullopt});
 }
 
-void OrderStore::forget_old_orders() {
-  for (; ended_ids_.size() > max_ended_order_count; ended_ids_.pop_front()) {
+void OrderStore::forget_old_orders(size_t order_count) {
+  for (; order_count > 0; --order_count, ended_ids_.pop_front()) {
     const auto node = orders_.extract(ended_ids_.front());
     erase_name(node.mapped());
     erase_entry(ids_by_chain_id_, node.mapped().terms.client_order_id, node.key());
@@ -408,6 +421,10 @@ const Order* OrderStore::find_order_by_name(const std::string& name) const {
   return found != ids_by_name_.end() ? find_order(found->second) : find_order_by_chain_id(derive_chain_order_id(name));
 }
 
+bool OrderStore::is_unseen_name(std::string_view name) const {
+  return !unseen_chain_ids_.empty() && unseen_chain_ids_.contains(derive_chain_order_id(name));
+}
+
 bool OrderStore::is_skipped_id(LocalOrderId id) const {
   const auto range = skipped_ranges_.upper_bound(id);
   return range != skipped_ranges_.end() && range->second <= id;
@@ -430,14 +447,15 @@ Result<OrderStore> OrderStore::decode_checkpoint(ByteView bytes) {
 
 void OrderStore::encode_to(Encoder& encoder) const {
   encoder.write(identity_, first_height_, update_height_, last_sequence_, last_trade_id_, pending_actions_,
-                isolated_markets_, orders_, ended_ids_, trades_, has_started_numbering_, skipped_ranges_, incomes_);
+                isolated_markets_, orders_, ended_ids_, trades_, has_started_numbering_, skipped_ranges_, incomes_,
+                unseen_chain_ids_);
 }
 
 void OrderStore::decode_from(Decoder& decoder) {
   decoder.read(identity_, first_height_, update_height_, last_sequence_, last_trade_id_, pending_actions_,
                isolated_markets_, orders_, ended_ids_, trades_);
   if (decoder.get_format_version() >= 2) {
-    decoder.read(has_started_numbering_, skipped_ranges_, incomes_);
+    decoder.read(has_started_numbering_, skipped_ranges_, incomes_, unseen_chain_ids_);
   } else {
     for (auto& [id, order] : orders_) order.id = id;
     for (Trade& trade : trades_) {

@@ -103,7 +103,12 @@ struct UpdateSaved {
 };
 // At the first start and after missed updates. The snapshot is no older than the last update.
 struct AccountLoaded {
-  protocol::AccountSnapshot snapshot;
+  struct Snapshot {
+    protocol::Height height;
+    protocol::AccountView view;
+    TUVALO_FIELDS(height, view)
+  };
+  Snapshot snapshot;
   protocol::Height delivered_height;
   uint64_t time_us = 0;
   std::vector<int64_t> tick_lot_values;  // One per open order.
@@ -127,8 +132,13 @@ struct OrderNamed {
   std::string name;
   TUVALO_FIELDS(id, name)
 };
+// The chain has accepted orders with these ids, and the gateway may never see their updates.
+struct UsedIdsLoaded {
+  std::vector<std::pair<protocol::ClientOrderId, protocol::ClientOrderId>> runs;
+  TUVALO_FIELDS(runs)
+};
 using Record = std::variant<GatewayStarted, ActionSent, ActionPreconfirmed, ActionRefused, ActionExpired, UpdateSaved,
-                            AccountLoaded, NumberingStarted, OrderNamed>;
+                            AccountLoaded, NumberingStarted, OrderNamed, UsedIdsLoaded>;
 
 struct PendingAction {
   uint64_t sequence = 0;
@@ -177,6 +187,8 @@ class OrderStore {
   // Each returns the latest such order.
   const Order* find_order_by_chain_id(protocol::ClientOrderId id) const;
   const Order* find_order_by_name(const std::string& name) const;
+  // Whether the chain is known to have accepted an order of this name that the store did not have.
+  bool is_unseen_name(std::string_view name) const;
   // Whether a restart passed over `id`. If a bot holds such an id, a power loss took the order's record.
   bool is_skipped_id(LocalOrderId id) const;
   const std::map<LocalOrderId, Order>& get_orders() const { return orders_; }
@@ -193,6 +205,7 @@ class OrderStore {
   void apply_record(const GatewayStarted& record);
   void apply_record(const NumberingStarted& record);
   void apply_record(const OrderNamed& record);
+  void apply_record(const UsedIdsLoaded& record);
   void apply_record(const ActionSent& record);
   void apply_record(const ActionPreconfirmed& record);
   void apply_record(const ActionRefused& record);
@@ -215,7 +228,7 @@ class OrderStore {
   void end_order(Order& order, OrderStatus status, std::string_view reason, const Trade* trade = nullptr);
   void report_change(ChangeKind kind, const Order& order, const Trade* trade = nullptr);
   void finish_action(const protocol::OrderId& id, std::string_view failure_reason);
-  void forget_old_orders();
+  void forget_old_orders(size_t order_count);
   void erase_name(const Order& order);
   void build_indexes();
 
@@ -232,6 +245,7 @@ class OrderStore {
   bool has_started_numbering_ = false;
   std::map<LocalOrderId, LocalOrderId> skipped_ranges_;  // The first id of each range, by the id that follows it.
   std::deque<Income> incomes_;
+  std::set<protocol::ClientOrderId> unseen_chain_ids_;
 
   std::set<LocalOrderId> unended_ids_;
   std::unordered_map<std::string, LocalOrderId> ids_by_name_;

@@ -83,8 +83,11 @@ void IngressService::read_account(const protocol::AccountId& account, protocol::
       on_read(tl::unexpected(ReadFailure::unknown_account));
       return 0;
     }
-    const uint64_t item_count = view->positions.size() + view->open_orders.size();
-    on_read(protocol::AccountSnapshot{state->get_height(), std::move(*view)});
+    protocol::AccountSnapshot snapshot{state->get_height(), std::move(*view)};
+    if (detail != protocol::AccountDetail::summary) snapshot.used_id_runs = state->list_used_id_runs(account);
+    const uint64_t item_count =
+        snapshot.view.positions.size() + snapshot.view.open_orders.size() + snapshot.used_id_runs.size();
+    on_read(std::move(snapshot));
     return item_count;
   };
   context_.core.post([=, this] { context_.ledger.read_account_state(account, read); });

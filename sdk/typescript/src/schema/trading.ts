@@ -246,6 +246,7 @@ export const AccountSnapshot = struct({
   withdrawable: i64,
   positions: list(PositionView),
   openOrders: list(struct({ order: PlaceOrder, filledSize: i64 })),
+  usedIdRuns: list(struct({ first: u64, last: u64 })),
 });
 export type AccountSnapshot = Infer<typeof AccountSnapshot>;
 
