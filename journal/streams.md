@@ -26,7 +26,7 @@ because it has forgotten the stream. And after one refusal, everything that a bu
 | Too many actions wait | Skip the gap at once | Refusing the newcomer could refuse a cancel-all in favour of a lost order |
 | Too many streams | Refuse; the account key has a reserve | Eviction lets an old action run after a later one. One shared limit lets a stolen trade key block its own revocation |
 | Resumed actions, and `Register` | The client holds later actions back | Continuing the old stream reuses sequences that a crash kept out of the journal. An unregistered account has no collateral to back waiting state |
-| Padding | Also the three blocks after one with orders | Otherwise 32 outputs in an empty block show that an action waited, so that it was no cancel, or that it filled |
+| Padding | Also every block in which a carried order can still execute | Otherwise 32 outputs in an empty block show that an action waited, so that it was no cancel, or that it filled |
 
 ## Cost
 
