@@ -62,7 +62,7 @@ class FormatSamplesTest : public testing::Test {
 // Two accounts with a position each, and one resting order.
 Bytes make_snapshot() {
   using namespace protocol;
-  execution::TestChain chain;
+  execution::ExecutedChain chain;
   const std::array traders{chain.add_trader(0), chain.add_trader(1)};
   chain.run_blocks(20);
   chain.submit(traders[0], TradingAction(PlaceOrder{1, 0, Side::sell, execution::test_price, Size(5)}));
@@ -225,7 +225,7 @@ TEST_F(FormatSamplesTest, OperatorKeyOpens) {
 }
 
 TEST_F(FormatSamplesTest, GenesisAndWithdrawalProofOpen) {
-  api::TestChainBuilder chain;
+  api::SyntheticChain chain;
   const protocol::WithdrawalAuthorization authorization{{1}, protocol::Money(25'000'000), {2}};
   const protocol::EpochProof epoch_proof = chain.produce_block({.ends_epoch = true}).epoch_proof.value();
   api::PublishedResult result = chain.produce_block({.withdrawal_hashes = {compute_hash(authorization)}}).result;

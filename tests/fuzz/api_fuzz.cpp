@@ -27,8 +27,8 @@ struct ReplyChecker {
 using Body = std::variant<PublishedResult, CompleteBuckets, IndexSummary, LookupRequest, LookupReply,
                           protocol::FullBlock, protocol::EpochProof, protocol::Genesis, ledger::HeightHistory>;
 
-const TestChain& get_chain() {
-  static TestChain chain;
+const ServedChain& get_chain() {
+  static ServedChain chain;
   while (chain.get_height() < protocol::Height(4)) chain.add_block({.bodies = {chain.make_body(2)}});
   return chain;
 }

@@ -22,7 +22,7 @@ class ChainDriver {
     chain.run_blocks(2);
   }
 
-  TestChain chain{make_genesis()};
+  ExecutedChain chain{make_genesis()};
 
  private:
   static Genesis make_genesis() {

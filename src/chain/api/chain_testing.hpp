@@ -6,7 +6,7 @@
 
 #include "api/api_client.hpp"
 #include "api/public_api.hpp"
-#include "protocol/committee_testing.hpp"
+#include "protocol/chain_testing.hpp"
 #include "protocol/note.hpp"
 #include "storage/storage_testing.hpp"
 
@@ -70,7 +70,7 @@ struct TestBlockContents {
 };
 
 // Produces consecutive certified blocks, and stores nothing.
-class TestChainBuilder {
+class SyntheticChain : public protocol::TestChain {
  public:
   struct Produced {
     PublishedResult result;
@@ -78,52 +78,19 @@ class TestChainBuilder {
     std::optional<protocol::EpochProof> epoch_proof;
   };
 
-  explicit TestChainBuilder(std::string name = "test") {
-    genesis = {std::move(name), crypto::ProofProfile::none, 0};
-    genesis.markets = {{.name = "BTCUSDC"}};
-    for (const protocol::ValidatorInfo& info : signers_.committee->get_validators()) {
-      genesis.validators.push_back(
-          {{info.name, info.consensus_key, info.tls_key, {"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3", "127.0.0.1:4"}},
-           crypto::SigningKey::from_seed(info.tls_key).get_public_key(),
-           info.stake});
-    }
-    last_root_ = chain_id = genesis.compute_chain_id();
-    committee = require_value(protocol::create_genesis_committee(genesis));
-    last_block_ = protocol::make_genesis_block(chain_id);
-  }
-
-  static crypto::EpochSecret get_secret(protocol::Epoch epoch) {
-    return crypto::EpochSecret(crypto::hash_encoded("test/epoch-secret", epoch));
-  }
-
-  protocol::Height get_height() const { return last_block_->height; }
-
-  protocol::SignatureSet sign_result(const protocol::ResultCertificate& certificate, size_t signer_count) const {
-    protocol::SignatureSet signatures;
-    const protocol::Hash message = protocol::compute_signing_hash(chain_id, certificate.get_statement());
-    for (size_t signer = 0; signer < signer_count; ++signer) {
-      signatures.push_back({static_cast<protocol::ValidatorIndex>(signer), signers_.keys[signer].sign(message)});
-    }
-    return signatures;
-  }
+  explicit SyntheticChain(std::string name = "test") : TestChain(make_genesis(std::move(name))) {}
 
   // The certificate has 2 of the 4 validators' signatures, or 3 at the end of an epoch.
   Produced produce_block(const TestBlockContents& contents) {
     Produced produced;
     PublishedResult& result = produced.result;
-    protocol::Block block{committee->get_epoch(), last_block_->round + 1, last_block_->height + 1};
-    block.time_ms = 1'800'000'000'000 + 50 * block.height.value;
-    block.payload.lane_tips = last_block_->payload.lane_tips;
+    protocol::Block block = start_block(1'800'000'000'000 + 50 * (get_height().value + 1));
     protocol::ResultHeader header{block.epoch, block.height, {}, block.time_ms, last_root_, history_.get_root()};
     for (const protocol::BatchBody& body : contents.bodies) {
-      const protocol::LaneTip tip = protocol::get_lane_tip(block.payload.lane_tips, 0);
-      const protocol::Hashed batch_header(
-          protocol::BatchHeader{block.epoch, 0, tip.sequence + 1, tip.digest, body.compute_digest()});
-      produced.batches.push_back({std::make_shared<protocol::Batch>(batch_header, protocol::Signature{}, body)});
-      protocol::set_lane_tip(block.payload.lane_tips, produced.batches.back().batch->get_tip());
+      produced.batches.push_back(append_batch(block, 0, body));
       header.order_count += body.get_order_count();
     }
-    last_block_ = result.block = std::make_shared<protocol::Hashed<protocol::Block>>(block);
+    result.block = finish_block(std::move(block));
     result.public_result.withdrawal_hashes = contents.withdrawal_hashes;
     result.public_result.market_changes = contents.market_changes;
     result.public_result.market_states = contents.market_states;
@@ -133,24 +100,23 @@ class TestChainBuilder {
     header.output_count = result.outputs.size();
     header.output_root = build_output_tree(result.outputs).get_root();
     header.public_hash = protocol::compute_hash(result.public_result);
-    if (contents.ends_epoch) {
-      const protocol::Epoch epoch = block.epoch + 1;
-      produced.epoch_proof = {{}, {epoch, committee->get_validators(), get_secret(epoch).derive_public_keys()}};
-      header.next_epoch_hash = protocol::compute_hash(produced.epoch_proof->info);
-      committee = require_value(protocol::Committee::create(chain_id, produced.epoch_proof->info));
-    }
-    result.certificate.header = protocol::Hashed(header);
-    result.certificate.signatures = sign_result(result.certificate, contents.ends_epoch ? 3 : 2);
-    if (produced.epoch_proof) produced.epoch_proof->certificate = result.certificate;
+    if (contents.ends_epoch) end_epoch(header);
+    result.certificate = certify_result(header);
+    if (contents.ends_epoch) produced.epoch_proof = {result.certificate, committee->get_info()};
     history_.append(last_root_ = result.certificate.header.hash);
     return produced;
   }
 
-  protocol::Genesis genesis;
-  protocol::ChainId chain_id{};
-  protocol::CommitteePtr committee;  // of the next block
-
  private:
+  static protocol::Genesis make_genesis(std::string name) {
+    protocol::Genesis made = protocol::make_test_genesis();
+    made.name = std::move(name);
+    for (auto& validator : made.validators) {
+      validator.descriptor.addresses = {"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3", "127.0.0.1:4"};
+    }
+    return made;
+  }
+
   crypto::StealthOutput make_fill(TestAccount& account) {
     const protocol::Epoch epoch = committee->get_epoch();
     const auto channel = crypto::StealthChannel::derive_for_validator(
@@ -178,17 +144,15 @@ class TestChainBuilder {
     return outputs;
   }
 
-  const protocol::TestCommittee signers_{{1, 1, 1, 1}};
   std::mt19937_64 random_{1};
-  protocol::BlockPtr last_block_;
-  protocol::Hash last_root_{};
+  protocol::Hash last_root_ = chain_id;
   crypto::MerkleAccumulator history_;
 };
 
 // Stores and serves its blocks as a validator does. It starts at height 1, which ends epoch 0.
-class TestChain : public TestChainBuilder {
+class ServedChain : public SyntheticChain {
  public:
-  explicit TestChain(std::string name = "test") : TestChainBuilder(std::move(name)) {
+  explicit ServedChain(std::string name = "test") : SyntheticChain(std::move(name)) {
     add_block({.dummy_count = 0, .ends_epoch = true});
   }
 

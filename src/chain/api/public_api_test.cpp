@@ -12,7 +12,7 @@ namespace {
 namespace json = boost::json;
 using protocol::Height;
 
-json::object get_json(const TestChain& chain, std::string_view target, unsigned expected_status = 200,
+json::object get_json(const ServedChain& chain, std::string_view target, unsigned expected_status = 200,
                       std::string_view method = "GET") {
   const net::HttpResponse response = chain.api.answer_request(make_request(method, target));
   EXPECT_EQ(response.status, expected_status) << target;
@@ -23,7 +23,7 @@ json::object get_json(const TestChain& chain, std::string_view target, unsigned 
 }
 
 TEST(PublicApi, DescribesBlocksAndTheChain) {
-  TestChain chain;
+  ServedChain chain;
   const PublishedResult result = chain.add_block({.bodies = {chain.make_body(3)}});
   const json::object block = get_json(chain, "/v1/blocks/2");
   EXPECT_EQ(block.at("hash").as_string(), to_hex(result.block->hash));
@@ -38,7 +38,7 @@ TEST(PublicApi, DescribesBlocksAndTheChain) {
 }
 
 TEST(PublicApi, ErrorsNameTheirCauseAndCarryTheTip) {
-  const TestChain chain;
+  const ServedChain chain;
   const std::vector<std::tuple<std::string, unsigned, std::string>> cases{
       {"/v1/blocks/2", 404, "block 2 is not final"},
       {"/v1/blocks/18446744073709551615", 404, "not final"},
@@ -58,7 +58,7 @@ TEST(PublicApi, ErrorsNameTheirCauseAndCarryTheTip) {
 }
 
 TEST(PublicApi, ServesRangesThatVerify) {
-  TestChain chain;
+  ServedChain chain;
   for (int count = 0; count < 5; ++count) chain.add_block({.bodies = {chain.make_body(2), chain.make_body(1)}});
   ApiClient client = connect_directly(chain.api);
   EXPECT_EQ(require_value(client.get_genesis()), chain.genesis);
@@ -78,7 +78,7 @@ TEST(PublicApi, ServesRangesThatVerify) {
 }
 
 TEST(PublicApi, DamageIsReportedWithoutAPath) {
-  TestChain chain;
+  ServedChain chain;
   storage::flip_bit(chain.disk, "/results/blocks/000000000000.heights", 17 * 32 + 5);
   EXPECT_THAT(json::serialize(get_json(chain, "/v1/blocks/1", 503)), testing::Not(testing::HasSubstr("/results")));
 }
@@ -98,7 +98,7 @@ TEST(PublicApi, RefusesRequestsPastItsBacklog) {
     void accept_websocket(net::WebSocketHandlers) override { ADD_FAILURE(); }
     std::map<unsigned, int> counts;
   };
-  const TestChain chain;
+  const ServedChain chain;
   PublicApi api({chain.genesis, *chain.results, *chain.log, [] { return ChainTip{}; }, pool});
   const auto responder = std::make_shared<CountingResponder>();
   for (int round = 0; round < 2; ++round) {
@@ -109,7 +109,7 @@ TEST(PublicApi, RefusesRequestsPastItsBacklog) {
 }
 
 TEST(CompleteBucket, ProvesEveryPrefixAndRefusesAShortenedRange) {
-  TestChain chain;
+  ServedChain chain;
   for (const size_t output_count : {0, 1, 2, 50}) {
     const PublishedResult result = chain.add_block({.dummy_count = output_count});
     const crypto::MerkleTree tree = build_output_tree(result.outputs);

@@ -23,9 +23,9 @@ class OrdersTest : public testing::Test {
     return chain.submit(chain.sign(key, {chain.get_expiry(), AccountAction{alice.get_account_id(), operation}}));
   }
 
-  TestChain chain{make_short_epoch_genesis()};
+  ExecutedChain chain{make_short_epoch_genesis()};
   crypto::TraderKeys alice = chain.add_trader(0);
-  crypto::SigningKey trade_key = make_test_key("test/trade-key", 0);
+  crypto::SigningKey trade_key = make_role_key("test/trade-key", 0);
 };
 
 TEST_F(OrdersTest, AnOrderExecutesOnceHoweverOftenItIsIncluded) {

@@ -26,7 +26,7 @@ class RecordsTest : public testing::Test {
     return attester.apply_request({}, &chain.state).value();
   }
 
-  TestChain chain{make_test_genesis({3'000, 2'000, 1'667, 3'333})};
+  ExecutedChain chain{make_test_genesis({3'000, 2'000, 1'667, 3'333})};
   crypto::TraderKeys alice = chain.add_trader(0, to_usd(1));
   DepositAttester attester{make_consensus_key(0), chain.random};
 };

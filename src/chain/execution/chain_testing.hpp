@@ -8,60 +8,26 @@
 #include "execution/deposit_seal.hpp"
 #include "execution/settler.hpp"
 #include "execution/state.hpp"
-#include "protocol/limits.hpp"
+#include "protocol/chain_testing.hpp"
 
 namespace tuvalo::execution {
 
 using namespace protocol;
 
-constexpr Money to_usd(int64_t usd) { return Money(usd * micro_usd_per_usd); }
-constexpr Stake to_stake(uint64_t usd) { return Stake(usd * micro_usd_per_usd); }
-
-inline crypto::SigningKey make_test_key(std::string_view role, uint64_t index) {
-  return crypto::SigningKey::from_seed(crypto::hash_encoded(role, index));
-}
-inline crypto::SigningKey make_consensus_key(uint64_t index) { return make_test_key("test/consensus-key", index); }
-inline crypto::SigningKey make_operator_key(uint64_t index) { return make_test_key("test/operator-key", index); }
-inline crypto::TraderKeys make_trader(uint64_t index) {
-  return crypto::TraderKeys::from_seed(crypto::hash_encoded("test/trader", index));
-}
-
-inline ValidatorDescriptor make_descriptor(uint64_t index) {
-  return {fmt::format("validator-{}", index), make_consensus_key(index).get_public_key(),
-          crypto::hash_encoded("test/tls-key", index)};
-}
-
-// One market whose price starts at `test_price`, where one lot is worth 100 USD.
-inline constexpr Price test_price{1'000'000};
-
-inline Genesis make_test_genesis(const std::vector<uint64_t>& stakes_usd = {10'000, 10'000, 10'000, 10'000}) {
-  Genesis genesis{.name = "test", .proof_profile = crypto::ProofProfile::none, .proof_iteration_count = 0};
-  genesis.markets = {{.name = "BTCUSDC"}};
-  for (const uint64_t stake : stakes_usd) {
-    const size_t index = genesis.validators.size();
-    genesis.validators.push_back({make_descriptor(index), make_operator_key(index).get_public_key(), to_stake(stake)});
-  }
-  return genesis;
-}
-
-class TestChain {
+class ExecutedChain : public TestChain {
  public:
   // Runs until epoch 1 has begun, in protocol `version`.
-  explicit TestChain(const Genesis& genesis = make_test_genesis(), ProtocolVersion version = latest_protocol_version)
-      : state(State::create(genesis).value()),
-        chain_id(state.get_chain_id()),
+  explicit ExecutedChain(const Genesis& chain_genesis = make_test_genesis(),
+                         ProtocolVersion version = latest_protocol_version)
+      : TestChain(chain_genesis),
+        state(State::create(genesis).value()),
         settler(chain_id),
         keys(chain_id),
         prices(genesis.markets.size(), test_price),
-        is_dealing_version_1(version == first_protocol_version),
-        last_block(make_genesis_block(chain_id)) {
+        is_dealing_version_1(version == first_protocol_version) {
     run_to_next_epoch();
   }
 
-  static crypto::EpochSecret get_secret(Epoch epoch) {
-    return crypto::EpochSecret(crypto::hash_encoded("test/epoch-secret", epoch));
-  }
-  Epoch get_epoch() const { return state.get_cursor().epoch; }
   Expiry get_expiry() const { return {state.get_height() + default_expiry_blocks, UINT64_MAX}; }
 
   crypto::SignedAction sign(const crypto::SigningKey& key, const Action& action) {
@@ -123,11 +89,11 @@ class TestChain {
     const EpochKeyPtr key = keys.find_key(key_epoch.value_or(get_epoch()));
     add_batch(0, orders.empty() ? BatchBody() : key->seal_batch(std::exchange(orders, {})), std::exchange(verdict, {}));
     for (Bytes& record : std::exchange(records_, {})) add_batch(full.batches.size(), {{}, {std::move(record)}}, {});
-    Block block{
-        .epoch = epoch, .round = last_block->round + 1, .height = last_block->height + 1, .time_ms = time_ms += 50};
+    Block block = start_block(time_ms += 50);
+    block.epoch = epoch;
     block.payload.lane_tips = lane_tips;
     block.version = state.get_next_epoch() ? state.get_next_epoch()->version : state.get_committee()->get_version();
-    full.block = last_block = std::make_shared<Hashed<Block>>(std::move(block));
+    full.block = finish_block(std::move(block));
     return full;
   }
 
@@ -135,6 +101,7 @@ class TestChain {
     blocks.push_back(make_block());
     const OpenedBlockPtr opened = open_block(blocks.back(), state.get_cursor(), keys, pool).value();
     results.push_back(settler.settle(state.apply(opened), pool));
+    committee = state.get_committee();
     return *results.back();
   }
   void run_blocks(uint64_t count) {
@@ -182,7 +149,6 @@ class TestChain {
   }
 
   State state;
-  ChainId chain_id;
   Settler settler;
   KeyRing keys;
   InlinePool pool;
@@ -199,7 +165,6 @@ class TestChain {
   Verdict verdict;                         // on `orders`
   LaneTips lane_tips;                      // of the next block
 
-  BlockPtr last_block;
   std::vector<FullBlock> blocks;
   std::vector<BlockResultPtr> results;
 

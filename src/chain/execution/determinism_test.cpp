@@ -8,7 +8,7 @@ namespace {
 // Aptos halted on 18 October 2023 because a failure path was not deterministic. Builds by g++ and by clang must both
 // reach this root, through refusals of every stage. It is the root of release 0.3.0, so it must never change.
 TEST(Determinism, ResultRootIsPinnedAcrossCompilers) {
-  TestChain chain(make_test_genesis(), first_protocol_version);
+  ExecutedChain chain(make_test_genesis(), first_protocol_version);
   std::vector<crypto::TraderKeys> traders;
   traders.reserve(4);
   for (uint64_t index = 0; index < 3; ++index) traders.push_back(chain.add_trader(index, to_usd(500)));

@@ -107,7 +107,7 @@ class Workload {
   uint64_t batch_count_ = 0;
 
  public:
-  TestChain chain;
+  ExecutedChain chain;
   // Before `blocks`.
   State state;
   Settler settler;

@@ -26,7 +26,7 @@ Genesis make_short_epoch_genesis() {
 }
 
 // Leveraged trading over three epochs, with withdrawals and a crash that liquidates.
-std::vector<crypto::TraderKeys> run_random_trading(TestChain& chain) {
+std::vector<crypto::TraderKeys> run_random_trading(ExecutedChain& chain) {
   std::vector<crypto::TraderKeys> traders;
   traders.reserve(8);
   for (int i = 0; i < 8; ++i) traders.push_back(chain.add_trader(i, to_usd(i < 4 ? 100 : 100'000)));
@@ -48,14 +48,15 @@ std::vector<crypto::TraderKeys> run_random_trading(TestChain& chain) {
 }
 
 // What a viewer key finds in the public outputs alone.
-std::vector<std::pair<Note, crypto::StealthAddress>> scan_notes(const TestChain& chain, const crypto::ViewerKey& key) {
+std::vector<std::pair<Note, crypto::StealthAddress>> scan_notes(const ExecutedChain& chain,
+                                                                const crypto::ViewerKey& key) {
   std::map<crypto::StealthTag, crypto::StealthOutput> outputs;
   for (const BlockResultPtr& result : chain.results) {
     for (const auto& output : result->outputs) EXPECT_TRUE(outputs.emplace(output.tag, output).second);
   }
   std::vector<std::pair<Note, crypto::StealthAddress>> notes;
   for (Epoch epoch(1); epoch <= chain.get_epoch(); ++epoch) {
-    const auto public_keys = TestChain::get_secret(epoch).derive_public_keys();
+    const auto public_keys = ExecutedChain::get_secret(epoch).derive_public_keys();
     const auto channel = *crypto::StealthChannel::derive_for_viewer(chain.chain_id, epoch.value, public_keys, key);
     for (uint64_t index = 0; outputs.contains(channel.derive_tag(index)); ++index) {
       const crypto::StealthOutput& output = outputs.at(channel.derive_tag(index));
@@ -67,7 +68,7 @@ std::vector<std::pair<Note, crypto::StealthAddress>> scan_notes(const TestChain&
 }
 
 TEST(SettlerTest, NotesAddUpToTheBalanceAndMatchTheUpdates) {
-  TestChain chain(make_short_epoch_genesis());
+  ExecutedChain chain(make_short_epoch_genesis());
   size_t liquidation_count = 0;
   for (const crypto::TraderKeys& trader : run_random_trading(chain)) {
     std::vector<crypto::StealthAddress> addresses;
@@ -101,7 +102,7 @@ TEST(SettlerTest, NotesAddUpToTheBalanceAndMatchTheUpdates) {
 }
 
 TEST(SettlerTest, ResultsDoNotDependOnThePoolOrOnRestoringFromSnapshots) {
-  TestChain chain(make_short_epoch_genesis());
+  ExecutedChain chain(make_short_epoch_genesis());
   run_random_trading(chain);
   State state = State::create(make_short_epoch_genesis()).value();
   Settler settler(chain.chain_id);
@@ -119,7 +120,7 @@ TEST(SettlerTest, ResultsDoNotDependOnThePoolOrOnRestoringFromSnapshots) {
 }
 
 TEST(SettlerTest, AnOutcomeHoldsOnlyItsOwnAccountsEvents) {
-  TestChain chain;
+  ExecutedChain chain;
   const auto maker = chain.add_trader(0);
   const auto taker = chain.add_trader(1);
   chain.submit(maker, PlaceOrder{1, 0, Side::sell, test_price, Size(3)});
@@ -136,7 +137,7 @@ TEST(SettlerTest, AnOutcomeHoldsOnlyItsOwnAccountsEvents) {
 
 TEST(SettlerTest, CountsDoNotShowWhetherAnOrderFilled) {
   for (const Price price : {test_price, test_price - 1}) {
-    TestChain chain;
+    ExecutedChain chain;
     const auto maker = chain.add_trader(0);
     const auto taker = chain.add_trader(1);
     chain.submit(maker, PlaceOrder{1, 0, Side::sell, test_price, Size(100)});
@@ -150,7 +151,7 @@ TEST(SettlerTest, CountsDoNotShowWhetherAnOrderFilled) {
 }
 
 TEST(SettlerTest, AnIdleChainWritesFewOutputs) {
-  TestChain chain;
+  ExecutedChain chain;
   chain.run_blocks(1'000);
   const auto padded_count =
       std::ranges::count_if(chain.results, [](const auto& result) { return !result->outputs.empty(); });
@@ -159,7 +160,7 @@ TEST(SettlerTest, AnIdleChainWritesFewOutputs) {
 }
 
 TEST(SettlerTest, CoverFillsBothTreesAsADepositDoes) {
-  TestChain chain;
+  ExecutedChain chain;
   chain.run_blocks(1'000);
   for (const BlockResultPtr& result : chain.results) {
     EXPECT_EQ(result->outputs.empty(), result->header.update_root == AccountUpdates().get_root())
@@ -168,7 +169,7 @@ TEST(SettlerTest, CoverFillsBothTreesAsADepositDoes) {
 }
 
 TEST(SettlerTest, CheckResultNamesTheAlteredPart) {
-  TestChain chain;
+  ExecutedChain chain;
   chain.add_trader(0);
   BlockResult result = *chain.results.back();
   result.updates = decode<AccountUpdates>(encode(result.updates)).value();
@@ -182,7 +183,7 @@ TEST(SettlerTest, CheckResultNamesTheAlteredPart) {
 }
 
 TEST(SettlerTest, AWithdrawalIsProvenOfflineByAQuorumOnly) {
-  TestChain chain;
+  ExecutedChain chain;
   const auto certify = [&](const BlockResult& result, ValidatorIndex signer_count) {
     ResultCertificate certificate{result.header};
     const Hash message = compute_signing_hash(chain.chain_id, certificate.get_statement());

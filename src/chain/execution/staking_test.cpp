@@ -72,7 +72,7 @@ class StakingTest : public testing::Test {
     return make_equivocation(signer, Statement{{chain.get_epoch(), Round(5), {1}}},
                              Statement{{chain.get_epoch(), Round(5), {2}}});
   }
-  std::string run_evidence(const Evidence& evidence) { return run_record(evidence, make_test_key("test/anyone", 0)); }
+  std::string run_evidence(const Evidence& evidence) { return run_record(evidence, make_role_key("test/anyone", 0)); }
 
   void expect_conservation() const {
     const StakingView view = chain.state.get_staking_view();
@@ -87,7 +87,7 @@ class StakingTest : public testing::Test {
   }
   void TearDown() override { expect_conservation(); }
 
-  TestChain chain;
+  ExecutedChain chain;
 };
 
 TEST_F(StakingTest, JoiningNeedsABondAndAQuorumAndRampsUp) {

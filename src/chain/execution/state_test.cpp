@@ -26,7 +26,7 @@ TEST(StateTest, AnInvalidGenesisIsRefusedNamingTheField) {
 }
 
 TEST(StateTest, ATruncatedSnapshotIsRefused) {
-  TestChain chain;
+  ExecutedChain chain;
   chain.add_trader(0);
   const Bytes snapshot = encode(chain.state);
   for (size_t size = 0; size < snapshot.size(); size += 7)
@@ -34,7 +34,7 @@ TEST(StateTest, ATruncatedSnapshotIsRefused) {
 }
 
 TEST(StateTest, ResultsCommitToTheirHistory) {
-  TestChain chain;
+  ExecutedChain chain;
   chain.run_blocks(10);
   std::vector<Hash> roots;
   for (const BlockResultPtr& result : chain.results) {
@@ -48,7 +48,7 @@ TEST(StateTest, SettledFundingRatesArePublished) {
   Genesis genesis = make_test_genesis();
   genesis.parameters.oracle_report_max_age_ms = 600'000;
   genesis.markets[0].oracle_max_age_ms = 600'000;
-  TestChain chain(genesis);
+  ExecutedChain chain(genesis);
   std::vector<FundingRate> rates;
   for (uint64_t elapsed_ms = 0; elapsed_ms < funding_interval_ms + 60'000; elapsed_ms += 2'000) {
     chain.time_ms += 1'950;

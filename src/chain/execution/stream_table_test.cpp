@@ -43,7 +43,7 @@ class StreamsTest : public testing::Test {
   AccountView get_view() const { return chain.state.get_account_view(alice.get_account_id()).value(); }
 
   void use_trade_key() {
-    signer = make_test_key("test/trade-key", 0);
+    signer = make_role_key("test/trade-key", 0);
     ASSERT_EQ(chain.run_order(chain.submit(alice, AuthorizeKey{signer.get_public_key(), UINT64_MAX})), "ok");
   }
   void use_unfunded_account() {
@@ -52,7 +52,7 @@ class StreamsTest : public testing::Test {
     ASSERT_EQ(chain.run_order(chain.submit_registration(alice)), "ok");
   }
 
-  TestChain chain;
+  ExecutedChain chain;
   crypto::TraderKeys alice = chain.add_trader(0);
   crypto::SigningKey signer = alice.account_key;
 };
@@ -188,7 +188,7 @@ TEST_F(StreamsTest, OutputCountsDoNotShowWhetherAnActionWaited) {
 }
 
 TEST_F(StreamsTest, InVersion1TheActionsOfVersion2AreMalformed) {
-  TestChain old_chain(make_test_genesis(), first_protocol_version);
+  ExecutedChain old_chain(make_test_genesis(), first_protocol_version);
   old_chain.add_trader(0);
   const Action action{old_chain.get_expiry(), AccountAction{alice.get_account_id(), make_order(1), make_position(1)}};
   EXPECT_EQ(old_chain.run_order(old_chain.submit(old_chain.sign(signer, action))), "malformed_action");

@@ -18,7 +18,7 @@ void delete_search_keys(const storage::Path& data_directory) {
 }
 
 TEST(Archive, FindsAddressesAndMarketChangesAlsoInAnIndexOfAnEarlierRelease) {
-  api::TestChain chain;
+  api::ServedChain chain;
   const api::PublishedResult result = chain.add_block({.market_changes = {{1, {.name = "SOLUSDC"}}}});
   for (int index = 0; index < 70; ++index) chain.add_block({.ends_epoch = index % 30 == 0});
   TestObserver observer(chain);

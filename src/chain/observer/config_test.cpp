@@ -16,7 +16,7 @@ using testing::HasSubstr;
 Result<ObserverConfig> parse_config(const std::string& text) {
   const storage::TemporaryDirectory directory;
   TUVALO_TRY(launch::create_text_file(directory.get_path() / "genesis.toml",
-                                      launch::format_genesis(api::TestChainBuilder().genesis)));
+                                      launch::format_genesis(api::SyntheticChain().genesis)));
   TUVALO_TRY(launch::create_text_file(directory.get_path() / "observer.toml", text));
   return read_observer_config(directory.get_path() / "observer.toml");
 }

@@ -11,7 +11,7 @@ namespace {
 
 using api::connect_directly;
 using api::make_filter;
-using api::TestChain;
+using api::ServedChain;
 using protocol::Height;
 using testing::HasSubstr;
 using Results = std::vector<api::PublishedResult>;
@@ -43,7 +43,7 @@ class FollowerTest : public testing::Test {
               encode(require_value(expected.get_full_blocks(first + 1, 1000))));
   }
 
-  TestChain chain;
+  ServedChain chain;
   std::ostringstream log;
 
  private:
@@ -97,7 +97,7 @@ TEST_F(FollowerTest, NamesAnUpstreamThatAltersDataAndUsesTheNext) {
 }
 
 TEST_F(FollowerTest, LeavesAnUpstreamThatStopsAdvancing) {
-  const TestChain stalled;
+  const ServedChain stalled;
   TestObserver observer(chain.genesis, {connect_directly(stalled.api), connect_directly(chain.api)});
   observer.poll_upstream();
   expect_same_data(observer);

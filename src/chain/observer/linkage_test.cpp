@@ -189,7 +189,7 @@ class LinkageTest : public testing::Test {
   }
 
   std::mt19937_64 random{1};
-  TestChain chain{make_genesis()};
+  ExecutedChain chain{make_genesis()};
   std::vector<crypto::TraderKeys> traders;
   std::vector<crypto::EnvelopeSealer> sealers;
 };

@@ -13,7 +13,7 @@ constexpr size_t block_count = 60;
 
 // Follows another observer over loopback. The argument is the number of outputs in a block.
 void follow_chain(benchmark::State& state) {
-  api::TestChain chain;
+  api::ServedChain chain;
   const std::vector bodies(batches_per_block, chain.make_body(envelopes_per_batch));
   while (chain.get_height().value <= block_count) {
     chain.add_block({.dummy_count = static_cast<size_t>(state.range(0)), .bodies = bodies});

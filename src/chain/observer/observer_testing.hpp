@@ -16,7 +16,7 @@ class TestObserver {
     config.data_directory = directory_.get_path();
     restart();
   }
-  explicit TestObserver(const api::TestChain& chain, ObserverConfig settings = {})
+  explicit TestObserver(const api::ServedChain& chain, ObserverConfig settings = {})
       : TestObserver(chain.genesis, {api::connect_directly(chain.api)}, std::move(settings)) {}
 
   // Closes the archive without a sync, calls `while_stopped`, and opens it again.

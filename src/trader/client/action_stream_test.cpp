@@ -33,7 +33,7 @@ TEST(ActionStream, DoesNotRequireAPredecessorThatIsKnownToHaveTakenEffect) {
 }
 
 struct ClientStreamTest : testing::Test {
-  TestChain chain;
+  ScriptedChain chain;
   TestClient trader{chain};
   protocol::AccountId account = trader.add_account({make_test_key(0)});
 

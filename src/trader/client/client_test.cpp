@@ -12,7 +12,7 @@ using testing::IsEmpty;
 using testing::SizeIs;
 
 struct ClientTest : testing::Test {
-  TestChain chain{7};
+  ScriptedChain chain{7};
   TestClient trader{chain};
   AccountId account = trader.add_account({make_test_key(0)});
 
@@ -60,7 +60,7 @@ TEST_F(ClientTest, KeepsTheOrderWhenSignaturesFinishOutOfOrderAndLate) {
 }
 
 TEST(LightClient, ASteadyFlowSharesMessagesAndALoneOrderDoesNotWait) {
-  TestChain chain;
+  ScriptedChain chain;
   TestClient trader(chain, 1, nullptr, nullptr, PromisePath::light);
   const AccountId account = trader.add_account({make_test_key(0)});
   trader.submit(account);
@@ -81,7 +81,7 @@ TEST_F(ClientTest, StoredPromiseVerifiesLater) {
   const auto stored = decode<protocol::Preconfirmation>(encode(trader.last_preconfirmed->message)).value();
   const auto verifier = std::make_shared<ChainVerifier>(chain.chain_id);
   Listener listener;
-  const auto client = start_client({verifier, {{"127.0.0.1", TestChain::get_port(1)}}},
+  const auto client = start_client({verifier, {{"127.0.0.1", ScriptedChain::get_port(1)}}},
                                    {chain.loop, chain.loop, trader.random, listener});
   chain.loop.run_for(100ms);
   EXPECT_EQ(verifier->verify_preconfirmation(stored).value(), trader.last_preconfirmed->leader);
@@ -115,29 +115,29 @@ TEST_F(ClientTest, MovesAtOnceWhenItsValidatorDies) {
 }
 
 TEST_F(ClientTest, MovesWithin100MsWhenItsValidatorGoesSilent) {
-  chain.loop.silent_ports.insert(TestChain::get_port(0));
+  chain.loop.silent_ports.insert(ScriptedChain::get_port(0));
   EXPECT_LT(measure_preconfirmation(), 100ms);
   ASSERT_TRUE(trader.wait_until_resolved());
   EXPECT_EQ(trader.saved, trader.submitted);
 }
 
 TEST_F(ClientTest, MovesWithin100MsAgainWhenTheNextValidatorGoesSilent) {
-  chain.loop.silent_ports.insert(TestChain::get_port(0));
+  chain.loop.silent_ports.insert(ScriptedChain::get_port(0));
   measure_preconfirmation();
   ASSERT_TRUE(trader.wait_until_resolved());
-  chain.loop.silent_ports = {TestChain::get_port(trader.client->get_status().validator.value())};
+  chain.loop.silent_ports = {ScriptedChain::get_port(trader.client->get_status().validator.value())};
   EXPECT_LT(measure_preconfirmation(), 100ms);
 }
 
 TEST_F(ClientTest, PassesOtherSilentValidatorsBeforeTheOrderExpires) {
-  for (const size_t index : {0, 1, 2, 3, 4}) chain.loop.silent_ports.insert(TestChain::get_port(index));
+  for (const size_t index : {0, 1, 2, 3, 4}) chain.loop.silent_ports.insert(ScriptedChain::get_port(index));
   trader.submit(account);
   ASSERT_TRUE(chain.loop.run_until([&] { return !trader.saved.empty(); }, 400ms));
 }
 
 TEST_F(ClientTest, LeavesAValidatorThatIsCutOffFromTheOthers) {
   chain.validators[0].is_cut_off = true;
-  chain.validators[0].ingress->set_leader_view({chain.committee, 0, chain.keys[0]});
+  chain.validators[0].ingress->set_leader_view({chain.committee, 0, chain.validator_keys[0]});
   trader.submit(account, 5);
   ASSERT_TRUE(trader.wait_until_resolved());
   EXPECT_EQ(trader.saved, trader.submitted);
@@ -145,7 +145,7 @@ TEST_F(ClientTest, LeavesAValidatorThatIsCutOffFromTheOthers) {
 }
 
 TEST(DistantClient, StaysWithItsValidator) {
-  TestChain chain;
+  ScriptedChain chain;
   chain.loop.one_way_delay = 100ms;
   TestClient trader(chain);
   const AccountId account = trader.add_account({make_test_key(0)});
@@ -206,11 +206,11 @@ TEST_F(ClientTest, RefusalIsProvisionalUntilTheDrop) {
 }
 
 TEST(DropProof, SlowHandshakesDoNotMakeTheClientAskEveryValidator) {
-  TestChain chain{21};
+  ScriptedChain chain{21};
   TestClient trader(chain);
   const AccountId account = trader.add_account({make_test_key(0)});
   chain.validators[0].budget = {};
-  for (size_t index = 1; index < 21; ++index) chain.loop.server_delays[TestChain::get_port(index)] = 700ms;
+  for (size_t index = 1; index < 21; ++index) chain.loop.server_delays[ScriptedChain::get_port(index)] = 700ms;
   chain.loop.run_for(50ms);
   trader.submit(account);
   chain.loop.run_for(1100ms);
@@ -226,7 +226,7 @@ TEST(DropProof, SlowHandshakesDoNotMakeTheClientAskEveryValidator) {
 
 TEST_F(ClientTest, ProvesADropThroughTheOnlyValidatorsThatAnswer) {
   for (const size_t index : {1, 2}) chain.validators[index].ingress.reset();
-  for (const size_t index : {5, 6}) chain.loop.silent_ports.insert(TestChain::get_port(index));
+  for (const size_t index : {5, 6}) chain.loop.silent_ports.insert(ScriptedChain::get_port(index));
   chain.is_losing_batches = true;
   trader.submit(account);
   EXPECT_TRUE(chain.loop.run_until([&] { return !trader.dropped.empty(); }, 1500ms));
@@ -278,7 +278,7 @@ TEST_F(ClientTest, ReportsAStallWhenNoValidatorAnswers) {
 TEST_F(ClientTest, MissesNoUpdateAcrossAReconnection) {
   std::vector<Height> expected{deposit()};
   chain.loop.run_for(10ms);
-  chain.loop.silent_ports.insert(TestChain::get_port(0));
+  chain.loop.silent_ports.insert(ScriptedChain::get_port(0));
   for (int i = 0; i < 100; ++i) expected.push_back(deposit());
   chain.loop.run_for(3s);
   EXPECT_EQ(trader.update_heights, expected);
@@ -390,7 +390,7 @@ TEST_F(ClientTest, SealsAnUnresolvedOrderAgainWhenItsKeyRunsOut) {
 }
 
 TEST(NewClient, FollowsMoreEpochsThanOneMessageHolds) {
-  TestChain chain;
+  ScriptedChain chain;
   for (int i = 0; i < 100; ++i) {
     chain.is_epoch_ending = true;
     chain.make_block();
@@ -426,7 +426,7 @@ TEST_F(ClientTest, TradeKeyWorksUntilItIsRevoked) {
 TEST_F(ClientTest, ReadsMoveWithTheClientAndFailWithoutAValidator) {
   std::optional<Result<protocol::AccountSnapshot>> snapshot;
   std::optional<Result<protocol::MarketsSnapshot>> markets;
-  chain.loop.silent_ports.insert(TestChain::get_port(0));
+  chain.loop.silent_ports.insert(ScriptedChain::get_port(0));
   trader.client->read_account(account, [&](const auto& result) { snapshot = result; });
   ASSERT_TRUE(chain.loop.run_until([&] { return snapshot.has_value(); }));
   EXPECT_EQ(snapshot->value().view.balance, protocol::Money(7));
@@ -438,10 +438,10 @@ TEST_F(ClientTest, ReadsMoveWithTheClientAndFailWithoutAValidator) {
 }
 
 TEST(ManyClients, SpreadOverTheValidators) {
-  TestChain chain;
+  ScriptedChain chain;
   crypto::SeededRandom random(1);
   Listener listener;
-  const auto verifier = ChainVerifier::create(*chain.genesis).value();
+  const auto verifier = ChainVerifier::create(chain.genesis).value();
   std::vector<std::shared_ptr<Client>> clients(200);
   for (auto& client : clients) client = start_client({verifier}, {chain.loop, chain.loop, random, listener}).value();
   chain.loop.run_for(100ms);

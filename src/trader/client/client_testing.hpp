@@ -10,10 +10,10 @@ namespace tuvalo::client {
 
 using ingress::get_account_id;
 using ingress::make_test_key;
-using ingress::TestChain;
+using ingress::ScriptedChain;
 
 struct TestClient final : Listener {
-  TestChain& chain;
+  ScriptedChain& chain;
   crypto::SeededRandom random;
   std::shared_ptr<Client> client;
 
@@ -28,12 +28,12 @@ struct TestClient final : Listener {
   PreconfirmedPtr last_preconfirmed;
 
   // Connects to validator 0, knowing only the chain id and that address.
-  explicit TestClient(TestChain& test_chain, uint64_t seed = 1, WorkerPool* signing_pool = nullptr,
+  explicit TestClient(ScriptedChain& test_chain, uint64_t seed = 1, WorkerPool* signing_pool = nullptr,
                       std::shared_ptr<SharedActivity> shared_activity = nullptr,
                       PromisePath promise_path = PromisePath::automatic)
       : chain(test_chain), random(seed) {
     const ClientOptions options{.verifier = std::make_shared<ChainVerifier>(chain.chain_id),
-                                .seeds = {{"127.0.0.1", TestChain::get_port(0)}},
+                                .seeds = {{"127.0.0.1", ScriptedChain::get_port(0)}},
                                 .preferred_validator = 0,
                                 .signing_pool = signing_pool,
                                 .shared_activity = std::move(shared_activity),
@@ -84,10 +84,10 @@ struct TestClient final : Listener {
 
 // Passes each `Message` that validators 0 to `validator_count` - 1 send to `change`, which returns false to discard it.
 template <class Message>
-void intercept_messages(TestChain& chain, size_t validator_count, const std::function<bool(Message&)>& change) {
+void intercept_messages(ScriptedChain& chain, size_t validator_count, const std::function<bool(Message&)>& change) {
   chain.loop.filter_server_frame = [=](uint16_t port, Bytes& frame) {
     auto message = decode<protocol::ValidatorMessage>(frame).value();
-    if (port >= TestChain::get_port(validator_count) || !std::holds_alternative<Message>(message)) return true;
+    if (port >= ScriptedChain::get_port(validator_count) || !std::holds_alternative<Message>(message)) return true;
     const bool is_kept = change(std::get<Message>(message));
     frame = encode(message);
     return is_kept;

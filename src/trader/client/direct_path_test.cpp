@@ -8,7 +8,7 @@ using testing::SizeIs;
 
 // A client of validator 0, on links with a round trip of 4 ms.
 struct DirectPathTest : testing::Test {
-  TestChain chain{7};
+  ScriptedChain chain{7};
   TestClient trader{chain};
   protocol::AccountId account = trader.add_account({make_test_key(0)});
   size_t unconfirmed_light_count = 0;  // The scripted chain can save an order sooner than two round trips.
@@ -80,9 +80,9 @@ TEST_F(DirectPathTest, APreconfirmationTakesOneRoundTripWhereALightClientNeedsTw
 
 TEST_F(DirectPathTest, ASilentLeaderCostsNothingAndTwoCostAHedge) {
   become_direct();
-  chain.loop.silent_ports.insert(TestChain::get_port(1));
+  chain.loop.silent_ports.insert(ScriptedChain::get_port(1));
   EXPECT_EQ(measure_preconfirmation(), 4ms);
-  chain.loop.silent_ports.insert(TestChain::get_port(2));
+  chain.loop.silent_ports.insert(ScriptedChain::get_port(2));
   EXPECT_EQ(measure_preconfirmation(), 9ms);
   EXPECT_THAT(trader.errors, IsEmpty());
 }
@@ -98,7 +98,7 @@ TEST_F(DirectPathTest, ADeadValidatorCostsNothingAndIsReplacedWithoutAHandshake)
 
 TEST_F(DirectPathTest, ASilentValidatorCostsNothingAndIsLeft) {
   become_direct();
-  chain.loop.silent_ports.insert(TestChain::get_port(0));
+  chain.loop.silent_ports.insert(ScriptedChain::get_port(0));
   for (int count = 0; count < 50; ++count) EXPECT_EQ(measure_preconfirmation(), 4ms);
   EXPECT_THAT(trader.errors, SizeIs(1));
   expect_all_preconfirmed_and_saved();
@@ -106,7 +106,7 @@ TEST_F(DirectPathTest, ASilentValidatorCostsNothingAndIsLeft) {
 
 TEST_F(DirectPathTest, ASlowValidatorCostsNothingAndIsKept) {
   become_direct();
-  chain.loop.server_delays[TestChain::get_port(0)] = 5ms;
+  chain.loop.server_delays[ScriptedChain::get_port(0)] = 5ms;
   for (int count = 0; count < 500; ++count) EXPECT_LE(measure_preconfirmation(), 9ms);
   EXPECT_THAT(trader.errors, IsEmpty());
 }
@@ -114,7 +114,7 @@ TEST_F(DirectPathTest, ASlowValidatorCostsNothingAndIsKept) {
 TEST_F(DirectPathTest, ADelayThatAllValidatorsShareCausesNoMove) {
   become_direct();
   for (size_t index = 0; index < chain.validators.size(); ++index) {
-    chain.loop.server_delays[TestChain::get_port(index)] = 40ms;
+    chain.loop.server_delays[ScriptedChain::get_port(index)] = 40ms;
   }
   send_orders_for(3s);
   EXPECT_THAT(trader.errors, IsEmpty());

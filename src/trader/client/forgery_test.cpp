@@ -12,7 +12,7 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 
 struct ForgeryTest : testing::Test {
-  TestChain chain{7};
+  ScriptedChain chain{7};
   TestClient trader{chain};
   protocol::AccountId account = trader.add_account({make_test_key(0)});
 
@@ -35,7 +35,8 @@ struct ForgeryTest : testing::Test {
 TEST_F(ForgeryTest, PromiseSignedByAValidatorThatDoesNotLeadTheRound) {
   expect_rejection<Preconfirmation>("not signed by its leader", [&](Preconfirmation& message) {
     const protocol::Promise& promise = message.promise.promise;
-    const crypto::SigningKey& key = chain.keys[(chain.committee->get_leader(promise.round) + 1) % chain.keys.size()];
+    const crypto::SigningKey& key =
+        chain.validator_keys[(chain.committee->get_leader(promise.round) + 1) % chain.validator_keys.size()];
     message.promise.signature = key.sign(protocol::compute_signing_hash(chain.chain_id, promise));
   });
 }
@@ -51,7 +52,7 @@ TEST_F(ForgeryTest, PromiseOfAnotherWitnessIsIgnored) {
     const protocol::Hash group_root = crypto::compute_merkle_root(protocol::compute_promise_leaves(message.orders));
     protocol::Promise& promise = message.promise.promise;
     promise.root = crypto::compute_root_from_path(group_root, message.group_path).value();
-    message.promise.signature = chain.keys[chain.committee->get_leader(promise.round)].sign(
+    message.promise.signature = chain.validator_keys[chain.committee->get_leader(promise.round)].sign(
         protocol::compute_signing_hash(chain.chain_id, promise));
     return true;
   });
@@ -91,7 +92,8 @@ TEST_F(ForgeryTest, ResultSignedByTheValidatorsOfAnEpochLongPast) {
     protocol::ResultHeader header = message.certificate.header;
     header.epoch = protocol::Epoch(1);
     message.certificate.header = protocol::Hashed(header);
-    message.certificate.signatures = chain.sign_by_first(message.certificate.get_statement(), chain.keys.size());
+    message.certificate.signatures =
+        chain.sign_by_first(message.certificate.get_statement(), chain.validator_keys.size());
   });
 }
 

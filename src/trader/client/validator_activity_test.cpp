@@ -7,7 +7,7 @@ using testing::IsEmpty;
 
 // Twenty clients of validator 0.
 struct SharedActivityTest : testing::Test {
-  TestChain chain{7};
+  ScriptedChain chain{7};
   std::deque<TestClient> traders;
   std::vector<protocol::AccountId> accounts;
   size_t status_count = 0;
@@ -75,7 +75,7 @@ TEST_F(SharedActivityTest, IdleClientsMoveToTheNewEpochKey) {
 
 TEST_F(SharedActivityTest, AllClientsLeaveASilentValidatorAsSoonAsIndependentOnes) {
   run_with_updates(10);
-  chain.loop.silent_ports.insert(TestChain::get_port(0));
+  chain.loop.silent_ports.insert(ScriptedChain::get_port(0));
   traders[1].submit(accounts[1]);
   chain.loop.run_for(100ms);
   EXPECT_EQ(traders[1].preconfirmed, traders[1].submitted);

@@ -19,11 +19,11 @@ std::string format_hex_list(const std::vector<protocol::OrderId>& ids) {
 }
 
 TEST(ProtocolVectors, MatchThePublishedFile) {
-  TestChain chain;
+  ScriptedChain chain;
   std::vector<std::string> frames;
   chain.loop.filter_server_frame = [&](uint16_t port, Bytes& frame) {
     frames.push_back(
-        fmt::format(R"(    {{"validator": {}, "hex": "{}"}})", port - TestChain::get_port(0), to_hex(frame)));
+        fmt::format(R"(    {{"validator": {}, "hex": "{}"}})", port - ScriptedChain::get_port(0), to_hex(frame)));
     return true;
   };
   TestClient trader(chain);

@@ -41,7 +41,7 @@ struct FilledArchive {
   }
 
   storage::TemporaryDirectory directory;
-  api::TestChainBuilder chain;
+  api::SyntheticChain chain;
   api::TestAccount account{1};
   std::unique_ptr<observer::Archive> archive;
 };
@@ -97,7 +97,7 @@ BENCHMARK(build_statement)
 // What an ERC-5564 scan pays for every output of the chain: a key exchange and a hash.
 void exchange_key_per_output(benchmark::State& state) {
   const api::TestAccount account(1);
-  const crypto::EpochPublicKeys keys = api::TestChainBuilder::get_secret(protocol::Epoch(1)).derive_public_keys();
+  const crypto::EpochPublicKeys keys = api::SyntheticChain::get_secret(protocol::Epoch(1)).derive_public_keys();
   for ([[maybe_unused]] const auto iteration : state) {
     benchmark::DoNotOptimize(crypto::compute_sha256(
         crypto::compute_shared_point(account.keys.viewer_key.secret, keys.stealth_key).value().bytes));

@@ -67,7 +67,7 @@ class StatementTest : public testing::Test {
 
   TestAccount account{1};
   TestAccount other{2};
-  api::TestChain chain;
+  api::ServedChain chain;
   observer::TestObserver observer{chain};
 };
 
@@ -157,7 +157,9 @@ TEST_F(StatementTest, NamesAnObserverThatOmitsAnyNote) {
                 HasSubstr("omitted"));
   }
   const auto omit_all = make_filter<LookupReply>("/v1/raw/lookup", [](LookupReply& reply) { reply.clear(); });
-  EXPECT_THAT(get_error(omit_all, {.proves_completeness = true}), HasSubstr("omitted note 0 of epoch 1"));
+  // With larger buckets, the check of their expected size can fail first.
+  EXPECT_THAT(get_error(omit_all, {.bucket_size = 1, .proves_completeness = true}),
+              HasSubstr("omitted note 0 of epoch 1"));
 }
 
 TEST_F(StatementTest, NoticesAnOmittedFillThatLeftTheBalanceUnchanged) {

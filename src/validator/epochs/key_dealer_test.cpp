@@ -33,7 +33,7 @@ class KeyDealerTest : public testing::Test {
     chain.submit_record(OperatorRequest{0, Height(100), Leave{}}, make_operator_key(4));
     chain.run_blocks(min_epoch_blocks);
     for (size_t index = 0; index < nodes.size(); ++index) {
-      nodes[index].disk = {{Epoch(1), TestChain::get_secret(Epoch(1))}};
+      nodes[index].disk = {{Epoch(1), ExecutedChain::get_secret(Epoch(1))}};
       start_node(index);
     }
   }
@@ -82,7 +82,7 @@ class KeyDealerTest : public testing::Test {
            key->get_secret().derive_public_keys() == chain.state.get_next_epoch()->keys;
   }
 
-  TestChain chain{make_genesis()};
+  ExecutedChain chain{make_genesis()};
   std::array<Node, 5> nodes;
   Instant now;
   std::set<ValidatorIndex> recipients;

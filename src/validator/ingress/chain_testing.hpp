@@ -4,14 +4,14 @@
 
 #include "ingress/ingress.hpp"
 #include "ingress/virtual_loop_testing.hpp"
-#include "protocol/limits.hpp"
+#include "protocol/chain_testing.hpp"
 
 namespace tuvalo::ingress {
 
-class TestChain {
+class ScriptedChain : public protocol::TestChain {
  public:
   struct Validator final : Backend {
-    Validator(TestChain& owner, protocol::ValidatorIndex validator_index) : chain(owner), index(validator_index) {}
+    Validator(ScriptedChain& owner, protocol::ValidatorIndex validator_index) : chain(owner), index(validator_index) {}
 
     void submit_batch(BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) override {
       batch_sizes.push_back(body.get_order_count());
@@ -68,7 +68,7 @@ class TestChain {
       on_read(protocol::MarketsSnapshot{chain.get_height(), {{.parameters = {.name = "BTCUSDC"}}}});
     }
 
-    TestChain& chain;
+    ScriptedChain& chain;
     protocol::ValidatorIndex index;
     std::shared_ptr<Ingress> ingress;  // Reset it to kill the validator.
     Budget budget{{}, 100'000, 1'000};
@@ -96,10 +96,6 @@ class TestChain {
 
   VirtualLoop loop;
   LoginPool login_pool;
-  std::shared_ptr<protocol::Genesis> genesis = std::make_shared<protocol::Genesis>();
-  protocol::ChainId chain_id{};
-  std::vector<crypto::SigningKey> keys;
-  protocol::CommitteePtr committee;
   std::deque<Validator> validators;
 
   bool is_halted = false;
@@ -114,44 +110,22 @@ class TestChain {
 
   static uint16_t get_port(size_t validator_index) { return 1000 + validator_index; }
 
-  explicit TestChain(size_t validator_count = 4, Options options = {}) {
-    *genesis = {.name = "test",
-                .proof_profile = crypto::ProofProfile::none,
-                .proof_iteration_count = crypto::get_iteration_count(crypto::ProofProfile::none)};
-    for (size_t index = 0; index < validator_count; ++index) {
-      keys.push_back(crypto::SigningKey::from_seed(crypto::hash_encoded("test/consensus-key", index)));
-      const protocol::ValidatorDescriptor descriptor{"validator",
-                                                     keys.back().get_public_key(),
-                                                     crypto::hash_encoded("test/tls-key", index),
-                                                     {.client = fmt::format("127.0.0.1:{}", get_port(index))}};
-      genesis->validators.push_back({descriptor, keys.back().get_public_key(), protocol::Stake(1)});
-    }
-    chain_id = genesis->compute_chain_id();
-    committee = protocol::create_genesis_committee(*genesis).value();
+  explicit ScriptedChain(size_t validator_count = 4, Options options = {}) : TestChain(make_genesis(validator_count)) {
+    const auto shared_genesis = std::make_shared<protocol::Genesis>(genesis);
     key_ring_ = execution::KeyRing(chain_id);
     for (size_t index = 0; index < validator_count; ++index) {
       options.address = {"127.0.0.1", get_port(index)};
-      options.identity.public_key = genesis->validators[index].descriptor.tls_key;
+      options.identity.public_key = genesis.validators[index].descriptor.tls_key;
       Validator& validator = validators.emplace_back(*this, index);
-      validator.ingress =
-          start_ingress(options, {loop.validator_loop, loop, login_pool, validator, genesis, keys[index]}).value();
+      validator.ingress = start_ingress(options, {loop.validator_loop, loop, login_pool, validator, shared_genesis,
+                                                  validator_keys[index]})
+                              .value();
     }
     tick();
   }
 
-  protocol::Height get_height() const { return protocol::Height(results_.size()); }
-  protocol::Epoch get_epoch() const { return committee->get_epoch(); }
   protocol::ValidatorIndex get_upcoming_leader(uint64_t offset) const {
     return committee->get_leader(protocol::Round(results_.size() + 1 + offset));
-  }
-
-  template <class Statement>
-  protocol::SignatureSet sign_by_first(const Statement& statement, size_t signer_count) const {
-    protocol::SignatureSet signatures;
-    for (size_t signer = 0; signer < signer_count; ++signer) {
-      signatures.emplace_back(signer, keys[signer].sign(protocol::compute_signing_hash(chain_id, statement)));
-    }
-    return signatures;
   }
 
   void make_block() {
@@ -164,32 +138,26 @@ class TestChain {
     result->updates = seal_updates(updates);
     result->revoked_keys = std::exchange(revoked_keys, {});
 
-    protocol::EpochInfo next_epoch{get_epoch() + 1, committee->get_validators(), {}, next_version};
+    finish_block(start_block(loop.get_wall_time_ms()));
     protocol::ResultHeader header{.epoch = get_epoch(),
-                                  .height = get_height() + 1,
+                                  .height = get_height(),
                                   .time_ms = loop.get_wall_time_ms(),
                                   .update_root = result->updates.get_root()};
     const bool is_boundary = std::exchange(is_epoch_ending, false);
     if (is_boundary) {
-      const crypto::EpochSecret secret(crypto::hash_encoded("test/epoch-secret", next_epoch.epoch));
-      key_ring_ = key_ring_.with_secret(next_epoch.epoch, secret);
-      next_epoch.keys = secret.derive_public_keys();
-      header.next_epoch_hash = protocol::compute_hash(next_epoch);
-    }
-    result->header = protocol::Hashed(header);
-    protocol::ResultCertificate certificate{result->header};
-    certificate.signatures = sign_by_first(certificate.get_statement(), (is_boundary ? 2 : 1) * keys.size() / 3 + 1);
-    results_.emplace_back(result, certificate.signatures);
-    if (is_boundary) {
-      committee = protocol::Committee::create(chain_id, next_epoch).value();
+      end_epoch(header, next_version);
+      key_ring_ = key_ring_.with_secret(get_epoch(), get_secret(get_epoch()));
       epoch_start_height_ = get_height();
     }
+    const protocol::ResultCertificate certificate = certify_result(header);
+    result->header = certificate.header;
+    results_.emplace_back(result, certificate.signatures);
     for (Validator& validator : validators) {
       if (!validator.ingress || validator.is_cut_off) continue;
       validator.result_time = loop.get_now();
       validator.ingress->on_result(result, certificate.signatures);
       validator.ingress->set_keys(key_ring_);
-      if (is_boundary) validator.ingress->enter_epoch({certificate, next_epoch});
+      if (is_boundary) validator.ingress->enter_epoch({certificate, committee->get_info()});
       announce_leaders(validator);
     }
   }
@@ -201,6 +169,20 @@ class TestChain {
     protocol::BatchBody body;
     protocol::BodyDigest digest;
   };
+
+  // The published protocol vectors belong to this genesis.
+  static protocol::Genesis make_genesis(size_t validator_count) {
+    protocol::Genesis made = protocol::make_test_genesis(std::vector<uint64_t>(validator_count, 1));
+    made.markets.clear();
+    for (size_t index = 0; index < validator_count; ++index) {
+      auto& [descriptor, operator_key, stake] = made.validators[index];
+      operator_key = descriptor.consensus_key;
+      stake = protocol::Stake(1);
+      descriptor.name = "validator";
+      descriptor.addresses.client = fmt::format("127.0.0.1:{}", get_port(index));
+    }
+    return made;
+  }
 
   void tick() {
     if (!is_halted) make_block();
@@ -216,9 +198,9 @@ class TestChain {
   }
 
   void announce_leaders(const Validator& validator) const {
-    LeaderView view{committee, validator.index, keys[validator.index]};
+    LeaderView view{committee, validator.index, validator_keys[validator.index]};
     std::optional<promises::Reservation> reservation;
-    for (size_t offset = 0; offset < std::min<size_t>(keys.size(), 5); ++offset) {
+    for (size_t offset = 0; offset < std::min<size_t>(validator_keys.size(), 5); ++offset) {
       view.slots.push_back({get_upcoming_leader(offset), loop.get_now() + static_cast<int>(offset + 1) * 50ms});
       if (view.slots.back().leader != validator.index) continue;
       reservation = {{get_epoch(), protocol::Round(results_.size() + 1 + offset)}, view.key};
@@ -236,7 +218,7 @@ class TestChain {
     const auto orders = key_ring_.find_key(key_epoch)->open_batch(full);
     for (size_t index = 0; index < items.size(); ++index) {
       const execution::DecryptedOrder& opened = *(*orders)[index];
-      if (!crypto::verify_item(items[index].value(), genesis->proof_iteration_count)) {
+      if (!crypto::verify_item(items[index].value(), genesis.proof_iteration_count)) {
         verdict.invalid_indexes.push_back(index);
         continue;
       }

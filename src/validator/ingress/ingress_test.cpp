@@ -13,7 +13,7 @@ using testing::SizeIs;
 
 // Speaks the protocol by hand to validator 0.
 struct RawTrader {
-  TestChain& chain;
+  ScriptedChain& chain;
   crypto::SigningKey key;
   AccountId account;
   crypto::SeededRandom random;
@@ -21,9 +21,9 @@ struct RawTrader {
   net::ConnectionPtr connection;
   std::vector<ValidatorMessage> received;
 
-  RawTrader(TestChain& test_chain, size_t index)
+  RawTrader(ScriptedChain& test_chain, size_t index)
       : chain(test_chain), key(make_test_key(index)), account(get_account_id(key)), random(index) {
-    chain.loop.connect({.address = {"127.0.0.1", TestChain::get_port(0)}, .server_key = std::nullopt},
+    chain.loop.connect({.address = {"127.0.0.1", ScriptedChain::get_port(0)}, .server_key = std::nullopt},
                        [this](Result<net::ConnectionPtr> opened) { connection = opened.value(); });
     chain.loop.run_until([&] { return connection != nullptr; });
     connection->start({[this](ByteView frame) { received.push_back(decode<ValidatorMessage>(frame).value()); },
@@ -32,7 +32,7 @@ struct RawTrader {
 
   crypto::EnvelopeSealer create_sealer() {
     return crypto::EnvelopeSealer::create(chain.chain_id, chain.get_epoch().value, *chain.committee->get_info().keys,
-                                          chain.genesis->proof_iteration_count, random)
+                                          chain.genesis.proof_iteration_count, random)
         .value();
   }
   void send(const TraderMessage& message) const { connection->send(encode(message)); }
@@ -86,8 +86,8 @@ struct RawTrader {
 };
 
 struct IngressTest : testing::Test {
-  TestChain chain;
-  TestChain::Validator& validator = chain.validators[0];
+  ScriptedChain chain;
+  ScriptedChain::Validator& validator = chain.validators[0];
   RawTrader trader{chain, 0};
 
   void set_budget(int64_t order_count, int64_t reserve_count) {
@@ -448,7 +448,7 @@ TEST_F(IngressTest, ATraderWhoSkipsItsIngressUsesUpOnlyItsOwnCredit) {
 }
 
 TEST(IngressQuotas, ApplyToAConnectionAndToAnAccountAcrossConnections) {
-  TestChain chain(4, {.connection_order_quota = {10, 20}, .account_order_quota = {10, 30}});
+  ScriptedChain chain(4, {.connection_order_quota = {10, 20}, .account_order_quota = {10, 30}});
   RawTrader first(chain, 0);
   RawTrader second(chain, 0);
   first.log_in();

@@ -16,7 +16,7 @@ class BlockQueueTest : public testing::Test {
   }
   const FullBlock& get_block(uint64_t height) const { return chain.get_block(Height(height)); }
 
-  TestChain chain;
+  TradingChain chain;
   BlockQueue queue{get_block(0).block};
 };
 

@@ -80,7 +80,7 @@ TEST_F(CatchUpTest, EmptyDiskTakesASnapshotAndSignsNothingOld) {
 
 TEST_F(CatchUpTest, NextSnapshotDuringADownloadCausesNoSecondDownload) {
   // No epoch adds a snapshot between the fourth and the fifth.
-  cluster.run_to_height(5 * TestChain::snapshot_blocks - 2);
+  cluster.run_to_height(5 * TradingChain::snapshot_blocks - 2);
   size_t chunk_count = 0;
   count_replies<ChunkReply>(chunk_count, 5ms);
   cluster.is_halted = true;
@@ -93,13 +93,13 @@ TEST_F(CatchUpTest, NextSnapshotDuringADownloadCausesNoSecondDownload) {
   };
   ASSERT_TRUE(wait_until_recovered());
   EXPECT_EQ(validator.get_counters().downloaded_snapshot_count, 1);
-  EXPECT_GE(validator.get_counters().fetched_block_count, TestChain::snapshot_blocks - 2);
+  EXPECT_GE(validator.get_counters().fetched_block_count, TradingChain::snapshot_blocks - 2);
 }
 
 TEST_F(CatchUpTest, OldDiskCatchesUpWhileTheChainIsHalted) {
   cluster.run_to_height(70);
   auto old_disk = validator.disk->copy_disk();
-  cluster.run_to_height(5 * TestChain::snapshot_blocks);
+  cluster.run_to_height(5 * TradingChain::snapshot_blocks);
   cluster.is_halted = true;
   validator.kill();
   validator.disk = std::move(old_disk);

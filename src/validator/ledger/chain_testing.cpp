@@ -10,42 +10,31 @@ using storage::require_value;
 
 constexpr size_t batch_order_count = 1000;
 
-TestChain::TestChain(uint64_t epoch_blocks) {
-  genesis = {.name = "test",
-             .proof_profile = crypto::ProofProfile::none,
-             .proof_iteration_count = crypto::get_iteration_count(crypto::ProofProfile::none),
-             .snapshot_blocks = snapshot_blocks,
-             .parameters = {.epoch_blocks = epoch_blocks},
-             .markets = {{.name = "BTCUSDC"}}};
-  for (size_t index = 0; index < validator_count; ++index) {
-    validator_keys.push_back(crypto::SigningKey::from_seed(crypto::hash_encoded("test/consensus-key", index)));
-    const auto make_address = [&](size_t offset) { return fmt::format("127.0.0.1:{}", 1000 + 4 * index + offset); };
-    const ValidatorDescriptor descriptor{fmt::format("validator-{}", index),
-                                         validator_keys.back().get_public_key(),
-                                         crypto::hash_encoded("test/tls-key", index),
-                                         {make_address(0), make_address(1), make_address(2), make_address(3)}};
-    const auto operator_key = crypto::SigningKey::from_seed(crypto::hash_encoded("test/operator-key", index));
-    genesis.validators.push_back({descriptor, operator_key.get_public_key(), default_min_bond});
-  }
-  for (size_t index = 0; index < trader_count; ++index) {
-    traders_.push_back(crypto::TraderKeys::from_seed(crypto::hash_encoded("test/trader", index)));
-  }
-  chain_id = genesis.compute_chain_id();
+namespace {
+
+Genesis make_genesis(uint64_t epoch_blocks) {
+  Genesis genesis = make_test_genesis();
+  genesis.snapshot_blocks = TradingChain::snapshot_blocks;
+  genesis.parameters.epoch_blocks = epoch_blocks;
+  return genesis;
+}
+
+}  // namespace
+
+TradingChain::TradingChain(uint64_t epoch_blocks) : TestChain(make_genesis(epoch_blocks)) {
+  for (size_t index = 0; index < trader_count; ++index) traders_.push_back(make_trader(index));
   epoch_keys = execution::KeyRing(chain_id);
   state_ = require_value(execution::State::create(genesis));
   settler_ = execution::Settler(chain_id);
-  blocks_.push_back({make_genesis_block(chain_id)});
+  blocks_.push_back({last_block});
   results_.emplace_back();
 }
 
-void TestChain::add_block(size_t extra_order_count) {
-  const BlockPtr parent = blocks_.back().block;
-  Block block{.epoch = parent->epoch + (parent->payload.next_epoch ? 1 : 0),
-              .round = parent->round + 1,
-              .height = parent->height + 1,
-              .time_ms = parent->time_ms + (parent->height + 1 == late_block_height ? 51 : 50),
-              .parent = {{{parent->epoch, parent->round, parent->hash}}},
-              .payload = {parent->payload.lane_tips}};
+void TradingChain::add_block(size_t extra_order_count) {
+  const BlockPtr parent = last_block;
+  if (parent->payload.next_epoch) committee = require_value(Committee::create(chain_id, *parent->payload.next_epoch));
+  Block block = start_block(parent->time_ms + (parent->height + 1 == late_block_height ? 51 : 50));
+  block.parent = {{{parent->epoch, parent->round, parent->hash}}};
   if (!parent->payload.next_epoch && state_.get_next_epoch()) {
     block.payload.result_certificate = make_certificate(parent->height, 3);
     block.payload.next_epoch = state_.get_next_epoch();
@@ -61,27 +50,24 @@ void TestChain::add_block(size_t extra_order_count) {
   }
   std::vector<VerifiedBatch> batches;
   for (BatchBody& body : bodies) {
-    const LaneTip tip = get_lane_tip(block.payload.lane_tips, (block.height.value + batches.size()) % validator_count);
-    const Hashed header(BatchHeader{block.epoch, tip.lane, tip.sequence + 1, tip.digest, body.compute_digest()});
-    batches.push_back({std::make_shared<Batch>(Batch{header, {}, std::move(body)})});
-    set_lane_tip(block.payload.lane_tips, batches.back().batch->get_tip());
+    batches.push_back(append_batch(block, (block.height.value + batches.size()) % validator_count, std::move(body)));
   }
   sort_for_execution(batches, block.height);
   if (block.height == invalid_order_height) batches[0].verdict.invalid_indexes = {0};
-  blocks_.push_back({std::make_shared<Hashed<Block>>(block), std::move(batches)});
+  blocks_.push_back({finish_block(block), std::move(batches)});
   const auto opened = execution::open_block(blocks_.back(), state_.get_cursor(), epoch_keys, pool_).value();
   results_.push_back(settler_.settle(state_.apply(opened), pool_));
 }
 
-ResultCertificate TestChain::make_certificate(Height height, size_t signer_count) const {
+ResultCertificate TradingChain::make_certificate(Height height, size_t signer_count) const {
   ResultCertificate certificate{get_result(height).header};
-  certificate.signatures = sign_by_first(certificate.get_statement(), signer_count);
+  certificate.signatures = sign_result(certificate, signer_count);
   return certificate;
 }
 
-AccountId TestChain::get_account_id(size_t trader_index) const { return traders_[trader_index].get_account_id(); }
+AccountId TradingChain::get_account_id(size_t trader_index) const { return traders_[trader_index].get_account_id(); }
 
-std::vector<Height> TestChain::get_update_heights(size_t trader_index) const {
+std::vector<Height> TradingChain::get_update_heights(size_t trader_index) const {
   std::vector<Height> heights;
   for (Height height(1); height <= get_height(); ++height) {
     if (get_result(height).updates.find_index(get_account_id(trader_index))) heights.push_back(height);
@@ -89,25 +75,15 @@ std::vector<Height> TestChain::get_update_heights(size_t trader_index) const {
   return heights;
 }
 
-template <class Statement>
-SignatureSet TestChain::sign_by_first(const Statement& statement, size_t signer_count) const {
-  SignatureSet signatures;
-  for (size_t signer = 0; signer < signer_count; ++signer) {
-    signatures.push_back(
-        {static_cast<ValidatorIndex>(signer), validator_keys[signer].sign(compute_signing_hash(chain_id, statement))});
-  }
-  return signatures;
-}
-
-Bytes TestChain::make_key_announcement(const PendingEpoch& pending) {
-  const crypto::EpochSecret secret(crypto::hash_encoded("test/epoch-secret", pending.epoch));
+Bytes TradingChain::make_key_announcement(const PendingEpoch& pending) {
+  const crypto::EpochSecret secret = get_secret(pending.epoch);
   epoch_keys = epoch_keys.with_secret(pending.epoch, secret);
   const KeyAcknowledgement statement{compute_hash(pending), secret.derive_public_keys()};
   return sign_record(chain_id, KeyAnnouncement{statement, sign_by_first(statement, 3)}, validator_keys[0]);
 }
 
 // They are unsigned, because execution takes signatures on the verdict's word.
-std::vector<crypto::PlainOrder> TestChain::make_orders(const Block& block, size_t extra_order_count) {
+std::vector<crypto::PlainOrder> TradingChain::make_orders(const Block& block, size_t extra_order_count) {
   const execution::EpochKeyPtr key = epoch_keys.find_key(block.epoch);
   if (key == nullptr) return {};
   const crypto::EpochPublicKeys public_keys = key->get_secret().derive_public_keys();

@@ -94,7 +94,7 @@ void TestValidator::send_message(ValidatorIndex peer, Message message) {
 }
 
 void TestValidator::broadcast_message(Message message) {
-  for (size_t peer = 0; peer < TestChain::validator_count; ++peer) {
+  for (size_t peer = 0; peer < TradingChain::validator_count; ++peer) {
     if (peer != index_) send_message(peer, message);
   }
 }
@@ -160,7 +160,7 @@ void TestValidator::publish_keys() { ledger->set_key_ring(chain->epoch_keys.with
 
 TestCluster::TestCluster(uint64_t epoch_blocks) : chain(epoch_blocks) {
   spdlog::set_level(spdlog::level::off);
-  for (size_t index = 0; index < TestChain::validator_count; ++index) validators.emplace_back(*this, index).start();
+  for (size_t index = 0; index < TradingChain::validator_count; ++index) validators.emplace_back(*this, index).start();
   schedule(50ms, [this] { tick(); });
 }
 

@@ -1,4 +1,4 @@
-// Real ledgers on a virtual clock, network and disk, under a scripted consensus that finalizes a TestChain. Every
+// Real ledgers on a virtual clock, network and disk, under a scripted consensus that finalizes a TradingChain. Every
 // result that a ledger reports as certified is compared with the chain's, and no validator may sign two roots.
 #pragma once
 
@@ -45,7 +45,7 @@ class TestValidator final : Host, TaskRunner, WorkerPool {
   bool is_current() const;
   bool has_all_history() const;
 
-  const TestChain* chain;     // the branch that this validator is expected to follow
+  const TradingChain* chain;  // the branch that this validator is expected to follow
   bool has_consensus = true;  // whether it receives the cluster's new blocks
   LedgerOptions options;
   std::unique_ptr<storage::MemoryFileSystem> disk = std::make_unique<storage::MemoryFileSystem>();
@@ -117,7 +117,7 @@ class TestCluster final : public Clock {
   void run_to_height(uint64_t height);
   void add_block(size_t extra_order_count = 0);
 
-  TestChain chain;
+  TradingChain chain;
   std::deque<TestValidator> validators;
   bool is_halted = false;
   // Sees each message and may change it. Returns its delay, or nothing to lose it.

@@ -68,13 +68,13 @@ class ForkTest : public testing::Test {
                 testing::ThrowsMessage<std::runtime_error>(HasSubstr("/data/fork-evidence")));
   }
 
-  static EpochProof find_newest_epoch_proof(const TestChain& chain) {
+  static EpochProof find_newest_epoch_proof(const TradingChain& chain) {
     for (Height height = chain.get_height();; height = height - 1) {
       if (auto proof = chain.get_block(height).block->get_epoch_proof()) return *proof;
     }
   }
 
-  TestChain branch;
+  TradingChain branch;
   TestCluster cluster;
   TestValidator& validator = cluster.validators[3];
 };

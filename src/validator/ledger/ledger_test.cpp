@@ -57,7 +57,7 @@ class LedgerTest : public testing::Test {
   }
 
   TestCluster cluster;
-  TestChain& chain = cluster.chain;
+  TradingChain& chain = cluster.chain;
   TestValidator& validator = cluster.validators[3];
 };
 
@@ -70,12 +70,12 @@ TEST_F(LedgerTest, CertifiesAndStoresEveryBlockAcrossEpochsWithoutFetching) {
     EXPECT_EQ(each.newest_epoch, Epoch(3));
     EXPECT_EQ(each.sent_vote_count, 3 * 250);
     EXPECT_EQ(each.get_counters().fetched_block_count, 0);
-    EXPECT_GE(each.get_counters().taken_snapshot_count, 250 / TestChain::snapshot_blocks);
+    EXPECT_GE(each.get_counters().taken_snapshot_count, 250 / TradingChain::snapshot_blocks);
   }
 }
 
 TEST_F(LedgerTest, RestartReplaysOnlyTheBlocksAfterTheNewestSnapshot) {
-  cluster.run_to_height(2 * TestChain::snapshot_blocks + 10);
+  cluster.run_to_height(2 * TradingChain::snapshot_blocks + 10);
   cluster.is_halted = true;
   cluster.run_for(2s);
   validator.kill();
@@ -102,7 +102,7 @@ TEST(LedgerPowerLossTest, PowerLossEverywhereLosesNoFinalizedBlock) {
   for (uint64_t seed = 0; seed < 8; ++seed) {
     SCOPED_TRACE(seed);
     TestCluster cluster;
-    cluster.run_to_height(TestChain::snapshot_blocks - 12 + 4 * seed);
+    cluster.run_to_height(TradingChain::snapshot_blocks - 12 + 4 * seed);
     cluster.is_halted = true;
     for (TestValidator& validator : cluster.validators) {
       validator.kill();
@@ -214,7 +214,7 @@ TEST_F(LedgerTest, PagesOfUpdatesAreCompleteForBusyAndQuietAccounts) {
   cluster.run_to_height(140);
   // Afterwards the heights up to the snapshot are only in the store, and the rest in memory too.
   restart_and_halt();
-  for (size_t trader_index = 0; trader_index < TestChain::trader_count; ++trader_index) {
+  for (size_t trader_index = 0; trader_index < TradingChain::trader_count; ++trader_index) {
     std::vector<Height> heights;
     while (true) {
       const auto page = read_page(trader_index, heights.empty() ? Height(0) : heights.back(), 7).value();

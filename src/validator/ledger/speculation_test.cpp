@@ -57,8 +57,8 @@ TEST_F(SpeculationTest, InvalidOrderInEveryBlockCostsOneWrongGuessPerLane) {
     cluster.run_to_height(height);
   }
   EXPECT_TRUE(validator.is_current());
-  EXPECT_EQ(validator.get_counters().discarded_speculation_count, TestChain::validator_count);
-  EXPECT_EQ(get_confirmed_count(), confirmed_count + 200 - TestChain::validator_count);
+  EXPECT_EQ(validator.get_counters().discarded_speculation_count, TradingChain::validator_count);
+  EXPECT_EQ(get_confirmed_count(), confirmed_count + 200 - TradingChain::validator_count);
 
   // Afterwards, speculation stops waiting for verdicts.
   cluster.run_to_height(230 + SuspectLanes::expiry_block_count);
