@@ -119,7 +119,7 @@ void Cluster::start(Host& host) {
        [this, &host](const execution::BlockResultPtr& result) { checker.on_executed(host.id, result); }});
   if (const Result<> started = host.validator->start(); !started) return on_fatal_error(host, started.error());
   host.validator->set_prices({{0, oracle_price}}, true, [](const Result<>&) {});
-  if (!deposits_.empty()) host.validator->add_deposits(deposits_, [](const Result<>&) {});
+  if (!deposits_.empty()) host.validator->apply_deposit_request({deposits_}, [](const auto&) {});
 }
 
 void Cluster::start_all() {
@@ -165,7 +165,7 @@ void Cluster::replace_disk(Host& host, std::unique_ptr<storage::MemoryFileSystem
 void Cluster::add_deposit(protocol::DepositTarget target, const protocol::AccountId& account, uint64_t amount_usd) {
   deposits_.push_back({deposits_.size(), target, account, protocol::Money(amount_usd * protocol::micro_usd_per_usd)});
   for (Host& host : hosts) {
-    if (host.validator) host.validator->add_deposits({deposits_.back()}, [](const Result<>&) {});
+    if (host.validator) host.validator->apply_deposit_request({{deposits_.back()}}, [](const auto&) {});
   }
 }
 

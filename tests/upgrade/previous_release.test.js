@@ -7,7 +7,7 @@ import { after, before, test } from "node:test";
 
 import { Gateway } from "../harness/gateway.js";
 import { Devnet, runProgram, runTuvalo, waitUntil } from "../harness/devnet.js";
-import * as observations from "./observations.js";
+import * as observations from "../harness/observations.js";
 
 const devnet = new Devnet();
 let expected, validators, observer;
@@ -103,6 +103,13 @@ test("an old withdrawal proof verifies, and a new one authorizes the same", asyn
     await verifyProof(await observations.proveWithdrawal(devnet, validators[1], expected.withdrawal)),
     report,
   );
+});
+
+test("a deposit that version 1 credited is reported, and not queued again", async () => {
+  const { body } = await observations.callOperator(devnet, validators[0], "/v1/deposits", {
+    deposits: [expected.deposit],
+  });
+  assert.deepEqual([body.queued_count, body.unverified_ids], [0, [expected.deposit.id]]);
 });
 
 test("the gateway remembers its orders, and trading goes on against an old resting order", async () => {

@@ -10,7 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { GatewayDevnet } from "../gateway/gateway_devnet.js";
 import { Devnet, runProgram, runTuvalo } from "../harness/devnet.js";
-import * as observations from "./observations.js";
+import * as observations from "../harness/observations.js";
 
 const { parseKeyFile, Trader } = await import(resolve(process.argv[2]));
 
@@ -62,7 +62,7 @@ async function attestDeposit(fields) {
   const deposit = { id: 1_000_000 + deposits.length, ...fields };
   deposits.push(deposit);
   for (const validator of validators) {
-    await observations.postToOperator(devnet, validator, "/v1/deposits", { deposits: [deposit] });
+    await observations.callOperator(devnet, validator, "/v1/deposits", { deposits: [deposit] });
   }
 }
 
@@ -128,22 +128,19 @@ async function runLoad(markets, lastHeight) {
   }
 }
 
-function runAsOperator(index, ...command) {
-  const keyDirectory = join(devnet.directory, `validator-${index}/keys`);
-  return runTuvalo(...command, "--keys", keyDirectory, "--url", validators[0].http_url);
-}
-
 // The last epoch is long, so only the upgrade can end it.
 async function runOperators() {
   const path = join(devnet.scratchDirectory, "parameters.toml");
   await writeFile(path, "epoch_blocks = 72000\n");
-  await Promise.all([0, 1, 2].map((index) => runAsOperator(index, "vote", "parameters", "--file", path)));
+  await Promise.all(
+    [0, 1, 2].map((index) => observations.runAsOperator(devnet, index, "vote", "parameters", "--file", path)),
+  );
   const account = (await runTuvalo("stake", "id", "--keys", join(devnet.directory, "validator-0/keys"))).trim();
   await attestDeposit({ target: "operator_balance", account, amount: 100_000_000 });
   await attestDeposit({ target: "insurance_fund", amount: 500_000_000 });
   await chain.waitForHeight((await chain.getHeight()) + 10);
   const options = ["--amount", 5, "--destination", "00".repeat(20), "--output", `${path}.proof`];
-  await runAsOperator(0, "stake", "withdraw", ...options);
+  await observations.runAsOperator(devnet, 0, "stake", "withdraw", ...options);
 }
 
 async function placeGatewayOrders(gateway) {

@@ -122,10 +122,8 @@ std::vector<std::string> NodeStatus::list_problems() const {
   std::vector<std::string> problems;
   if (!is_quorum_reachable) problems.emplace_back("cannot reach a quorum");
   if (!is_clock_synchronized) problems.push_back(fmt::format("clock offset {:+} ms", clock_offset_ms));
-  if (is_backfilling || missing_history_blocks > 0) {
-    problems.push_back(
-        fmt::format("{} {} blocks of history", is_backfilling ? "fetching" : "lacks", missing_history_blocks));
-  }
+  if (missing_history_blocks > 0) problems.push_back(fmt::format("lacks {} blocks of history", missing_history_blocks));
+  if (is_backfilling) problems.emplace_back("fetching history");
   return problems;
 }
 

@@ -64,6 +64,8 @@ Result<protocol::DepositTarget> parse_target(std::string_view name) {
   return make_error("field \"target\" must be account, operator_balance or insurance_fund");
 }
 
+Result<uint64_t> read_id(const json::value& value) { return read_field<uint64_t>({{"id", value}}, "id"); }
+
 Result<protocol::Deposit> read_deposit(const json::value& value) {
   const json::object& object = *TUVALO_TRY(read_object(value, {"id", "target", "account", "amount"}));
   protocol::Deposit deposit;
@@ -91,9 +93,12 @@ Result<PriceRequest> parse_price_request(std::string_view body) {
   return PriceRequest{TUVALO_TRY(read_list(object, "prices", read_price)), is_held};
 }
 
-Result<std::vector<protocol::Deposit>> parse_deposit_request(std::string_view body) {
+Result<execution::DepositRequest> parse_deposit_request(std::string_view body) {
   const json::value value = TUVALO_TRY(parse_json(body));
-  return read_list(*TUVALO_TRY(read_object(value, {"deposits"})), "deposits", read_deposit);
+  const json::object& object = *TUVALO_TRY(read_object(value, {"deposits", "retracted_ids"}));
+  execution::DepositRequest request{TUVALO_TRY(read_list(object, "deposits", read_deposit))};
+  if (object.contains("retracted_ids")) request.retracted_ids = TUVALO_TRY(read_list(object, "retracted_ids", read_id));
+  return request;
 }
 
 }  // namespace tuvalo::node

@@ -1,7 +1,7 @@
 // The JSON bodies that an operator's feeds post to its validator. docs/operations.md shows them.
 #pragma once
 
-#include "protocol/public_result.hpp"
+#include "execution/deposit_attester.hpp"
 
 namespace tuvalo::node {
 
@@ -12,6 +12,6 @@ struct PriceRequest {
 
 // Each error names the entry and the field.
 [[nodiscard]] Result<PriceRequest> parse_price_request(std::string_view body);
-[[nodiscard]] Result<std::vector<protocol::Deposit>> parse_deposit_request(std::string_view body);
+[[nodiscard]] Result<execution::DepositRequest> parse_deposit_request(std::string_view body);
 
 }  // namespace tuvalo::node

@@ -43,20 +43,27 @@ TEST(FeedRequestsTest, NamesTheFaultOfAPriceRequest) {
 }
 
 TEST(FeedRequestsTest, ReadsDepositsForEachTarget) {
-  const auto deposits = parse_deposit_request(fmt::format(R"({{"deposits":[
+  const auto request = parse_deposit_request(fmt::format(R"({{"deposits":[
       {{"id":18446744073709551615,"account":"{0}","amount":5}},
       {{"id":2,"target":"operator_balance","account":"{0}","amount":6}},
       {{"id":3,"target":"insurance_fund","amount":7}}]}})",
-                                                          account_hex))
-                            .value();
+                                                         account_hex))
+                           .value();
   const auto account = parse_fixed_hex<16>(account_hex).value();
   const auto get_fields = [&](size_t index) {
-    const protocol::Deposit& deposit = deposits.at(index);
+    const protocol::Deposit& deposit = request.deposits.at(index);
     return std::tuple(deposit.id, deposit.target, deposit.account, deposit.amount.value);
   };
   EXPECT_EQ(get_fields(0), std::tuple(UINT64_MAX, DepositTarget::account, account, 5));
   EXPECT_EQ(get_fields(1), std::tuple(2U, DepositTarget::operator_balance, account, 6));
   EXPECT_EQ(get_fields(2), std::tuple(3U, DepositTarget::insurance_fund, protocol::AccountId{}, 7));
+}
+
+TEST(FeedRequestsTest, ReadsRetractedIds) {
+  EXPECT_THAT(parse_deposit_request(R"({"deposits":[],"retracted_ids":[7,0]})")->retracted_ids,
+              testing::ElementsAre(7, 0));
+  EXPECT_THAT(get_error(parse_deposit_request(R"({"deposits":[],"retracted_ids":[7,-1]})")),
+              HasSubstr("retracted_ids[1]"));
 }
 
 TEST(FeedRequestsTest, NamesTheFaultOfADeposit) {

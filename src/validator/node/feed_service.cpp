@@ -1,13 +1,15 @@
 #include "node/feed_service.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "execution/version_reporter.hpp"
 #include "util/assert.hpp"
 
 namespace tuvalo::node {
 
-FeedService::FeedService(ValidatorContext& context, TaskRunner& execution, const crypto::SigningKey& key,
+FeedService::FeedService(ValidatorContext& context, const crypto::SigningKey& key,
                          std::function<void(Bytes record)> submit_record)
-    : context_(context), execution_(execution), submit_record_(std::move(submit_record)) {
+    : context_(context), submit_record_(std::move(submit_record)) {
   set_key(key);
 }
 
@@ -28,16 +30,16 @@ Result<> FeedService::set_prices(const std::vector<protocol::OraclePrice>& price
   return {};
 }
 
-void FeedService::add_deposits(std::vector<protocol::Deposit> deposits, std::function<void(Result<>)> on_done) {
-  context_.ledger.read_state([attester = attester_, deposits = std::move(deposits),
+void FeedService::apply_deposit_request(execution::DepositRequest request, Validator::DepositHandler on_done) {
+  context_.ledger.read_state([attester = attester_, request = std::move(request),
                               on_done = std::move(on_done)](const execution::State* state) {
-    on_done(attester->apply_request({deposits}, state).map([](const auto&) {}));
-  });
-}
-
-void FeedService::count_queued_deposits(std::function<void(size_t)> on_done) {
-  execution_.post([attester = attester_, on_done = std::move(on_done)] {
-    on_done(attester->apply_request({}, nullptr)->queued_count);
+    const auto status = attester->apply_request(request, state);
+    if (!status) spdlog::warn("refused the operator's deposits: {}", status.error().message);
+    if (status && !status->unverified_ids.empty()) {
+      spdlog::warn("ignored {} deposits, from id {}, that protocol version 1 credited with unknown contents",
+                   status->unverified_ids.size(), status->unverified_ids.front());
+    }
+    on_done(status);
   });
 }
 

@@ -3,20 +3,20 @@
 
 #include "execution/deposit_attester.hpp"
 #include "execution/oracle_reporter.hpp"
+#include "node/validator.hpp"
 #include "node/validator_context.hpp"
 
 namespace tuvalo::node {
 
 class FeedService {
  public:
-  FeedService(ValidatorContext& context, TaskRunner& execution, const crypto::SigningKey& key,
+  FeedService(ValidatorContext& context, const crypto::SigningKey& key,
               std::function<void(Bytes record)> submit_record);
 
   // A held price is reported until it is set again. Any other goes stale unless the feed repeats it.
   [[nodiscard]] Result<> set_prices(const std::vector<protocol::OraclePrice>& prices, bool is_held);
-  // Both call `on_done` on the execution runner.
-  void add_deposits(std::vector<protocol::Deposit> deposits, std::function<void(Result<>)> on_done);
-  void count_queued_deposits(std::function<void(size_t)> on_done);
+  // Calls `on_done` on the execution runner.
+  void apply_deposit_request(execution::DepositRequest request, Validator::DepositHandler on_done);
 
   // Prices and deposits given before a change of key must be fed again.
   void set_key(const crypto::SigningKey& key);
@@ -28,7 +28,6 @@ class FeedService {
 
  private:
   ValidatorContext& context_;
-  TaskRunner& execution_;
   std::function<void(Bytes record)> submit_record_;
   std::optional<crypto::SigningKey> key_;
   execution::KeyRing epoch_keys_;

@@ -2,6 +2,7 @@
 // so the simulator runs it unchanged.
 #pragma once
 
+#include "execution/deposit_attester.hpp"
 #include "execution/settler.hpp"
 #include "execution/state.hpp"
 #include "ledger/history_status.hpp"
@@ -25,6 +26,7 @@ struct ValidatorStatus {
   Duration clock_offset{};  // this host's wall clock minus the median of the committee's
 
   bool is_clock_synchronized() const { return abs(clock_offset) <= 1s; }
+  protocol::ProtocolVersion protocol_version = protocol::first_protocol_version;  // of `epoch`
 };
 
 // The references must outlive the validator.
@@ -44,6 +46,7 @@ struct ValidatorEnvironment {
 class Validator {
  public:
   using Completion = std::function<void(Result<>)>;
+  using DepositHandler = std::function<void(const Result<execution::DepositQueueStatus>&)>;
 
   virtual ~Validator() = default;
 
@@ -60,9 +63,8 @@ class Validator {
 
   // A held price is reported until it is set again.
   virtual void set_prices(std::vector<protocol::OraclePrice> prices, bool is_held, Completion on_done) = 0;
-  virtual void add_deposits(std::vector<protocol::Deposit> deposits, Completion on_done) = 0;
-  // The deposits that are not yet known to be credited.
-  virtual void count_queued_deposits(std::function<void(size_t)> on_done) = 0;
+  // An empty request only reads the status.
+  virtual void apply_deposit_request(execution::DepositRequest request, DepositHandler on_done) = 0;
   // Puts a signed operator request or evidence into the lane, if the current state would accept it.
   virtual void submit_record(Bytes record, Completion on_done) = 0;
   // Takes untrusted proofs of consecutive epochs, at most catch_up::max_epoch_proof_count.

@@ -54,6 +54,7 @@ void ValidatorCore::update_status() {
   status.history = ledger.history;
   status.is_quorum_reachable = connectivity == health::Connectivity::quorum;
   status.clock_offset = consensus.get_host_clock_offset();
+  status.protocol_version = committee_->get_version();
   status.state = ingress::get_state_at_age(status.state, status.age);
   // A validator that has left the set hears nothing more, so it must not pass its last height off as a halt.
   if (!ledger.is_caught_up || !consensus.get_own_index()) status.state = ChainState::catching_up;

@@ -25,8 +25,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   const storage::ResultStore& get_result_store() const override { return ledger_->get_result_store(); }
   const storage::BatchLog& get_batch_log() const override { return ledger_->get_batch_log(); }
   void set_prices(std::vector<protocol::OraclePrice> prices, bool is_held, Completion on_done) override;
-  void add_deposits(std::vector<protocol::Deposit> deposits, Completion on_done) override;
-  void count_queued_deposits(std::function<void(size_t)> on_done) override;
+  void apply_deposit_request(execution::DepositRequest request, DepositHandler on_done) override;
   void submit_record(Bytes record, Completion on_done) override;
   void add_epoch_proofs(std::vector<protocol::EpochProof> proofs) override;
 

@@ -2,7 +2,8 @@
 
 #include <boost/json.hpp>
 
-#include "node/feed_requests.hpp"
+#include "node/operator_endpoints.hpp"
+#include "protocol/supported_version.hpp"
 
 namespace tuvalo::node {
 namespace {
@@ -42,6 +43,9 @@ net::HttpResponse ValidatorHttp::make_status_response(bool is_health_check) cons
                           status.is_clock_synchronized() && !status.history.is_backfilling;
   return api_.make_json_response({{"state", get_name(status.state)},
                                   {"epoch", status.epoch.value},
+                                  {"release", protocol::get_release()},
+                                  {"protocol_version", status.protocol_version},
+                                  {"supported_protocol_version", protocol::get_supported_version()},
                                   {"leader", status.leader},
                                   {"is_voting", status.is_voting},
                                   {"is_quorum_reachable", status.is_quorum_reachable},
@@ -52,12 +56,6 @@ net::HttpResponse ValidatorHttp::make_status_response(bool is_health_check) cons
                                   {"update_start_height", status.history.update_start_height.value},
                                   {"missing_history_blocks", status.history.missing_block_count}},
                                  is_health_check && !is_healthy ? 503 : 200);
-}
-
-Validator::Completion ValidatorHttp::make_completion(Responder responder) const {
-  return [this, responder = std::move(responder)](const Result<>& result) {
-    responder->reply(result ? api_.make_json_response({}) : api_.make_error_response(400, result.error().message));
-  };
 }
 
 bool ValidatorHttp::handle_monitoring_request(const net::HttpRequest& request, const Responder& responder,
@@ -88,22 +86,7 @@ void ValidatorHttp::handle_operator_request(const net::HttpRequest& request, con
     return responder->reply(
         api_.make_error_response(401, "the Authorization header lacks the operator's bearer token"));
   }
-  const Validator::Completion complete = make_completion(responder);
-  const std::string route = request.method + " " + request.path;
-  if (route == "POST /v1/oracle") {
-    auto parsed = parse_price_request(request.body);
-    if (!parsed) return complete(tl::unexpected(parsed.error()));
-    validator_.set_prices(std::move(parsed->prices), parsed->is_held, complete);
-  } else if (route == "POST /v1/deposits") {
-    auto deposits = parse_deposit_request(request.body);
-    if (!deposits) return complete(tl::unexpected(deposits.error()));
-    validator_.add_deposits(std::move(*deposits), complete);
-  } else if (route == "GET /v1/deposits") {
-    validator_.count_queued_deposits(
-        [this, responder](size_t count) { responder->reply(api_.make_json_response({{"queued_count", count}})); });
-  } else {
-    responder->reply(api_.make_error_response(404, "the operator's listener has no such endpoint"));
-  }
+  route_operator_request(validator_, api_, request, responder);
 }
 
 }  // namespace tuvalo::node

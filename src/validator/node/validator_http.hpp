@@ -25,7 +25,6 @@ class ValidatorHttp {
   bool handle_monitoring_request(const net::HttpRequest& request, const Responder& responder, MetricsCache& metrics);
   void handle_operator_request(const net::HttpRequest& request, const Responder& responder);
   net::HttpResponse make_status_response(bool is_health_check) const;
-  Validator::Completion make_completion(Responder responder) const;
 
   const ValidatorConfig& config_;
   Validator& validator_;

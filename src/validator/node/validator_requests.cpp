@@ -116,14 +116,10 @@ void ValidatorCore::set_prices(std::vector<protocol::OraclePrice> prices, bool i
   });
 }
 
-void ValidatorCore::add_deposits(std::vector<protocol::Deposit> deposits, Completion on_done) {
-  core_.post([this, deposits = std::move(deposits), on_done = std::move(on_done)]() mutable {
-    feeds_->add_deposits(std::move(deposits), std::move(on_done));
+void ValidatorCore::apply_deposit_request(execution::DepositRequest request, DepositHandler on_done) {
+  core_.post([this, request = std::move(request), on_done = std::move(on_done)]() mutable {
+    feeds_->apply_deposit_request(std::move(request), std::move(on_done));
   });
-}
-
-void ValidatorCore::count_queued_deposits(std::function<void(size_t)> on_done) {
-  core_.post([this, on_done = std::move(on_done)] { feeds_->count_queued_deposits(on_done); });
 }
 
 void ValidatorCore::submit_record(Bytes record, Completion on_done) {

@@ -100,7 +100,7 @@ Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered
                                  std::bind_front(&ValidatorCore::on_epoch_started, this),
                                  std::bind_front(&ValidatorCore::submit_evidence, this)});
   keys_.emplace(*context_, safety, KeyService::Handlers{submit_record, std::bind_front(&ValidatorCore::on_keys, this)});
-  feeds_.emplace(*context_, execution_, key, submit_record);
+  feeds_.emplace(*context_, key, submit_record);
 
   TUVALO_TRY(keys_->load_secrets());
   TUVALO_TRY(consensus_->open(committee_, recovered, checker_));

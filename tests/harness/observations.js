@@ -1,8 +1,8 @@
-// Reads what an upgrade must preserve, through documented interfaces only, so the same code runs on both releases.
+// Reads and drives a devnet through documented interfaces only, so the same code runs on release 0.3.0.
 import { readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 
-import { runTuvalo, sourceDirectory, waitUntil } from "../harness/devnet.js";
+import { runTuvalo, sourceDirectory, waitUntil } from "./devnet.js";
 
 export const samplePath = join(sourceDirectory, "tests/samples/release-0.3.0.tar.xz");
 
@@ -58,14 +58,20 @@ export async function proveWithdrawal(devnet, node, { id, amount, destination, h
   return readFile(path, "base64");
 }
 
-/** Posts `body` to the operator listener of `validator`, and resolves to `{status, body}`. */
-export async function postToOperator(devnet, validator, target, body) {
+export async function runAsOperator(devnet, validatorIndex, ...command) {
+  const { validators } = await devnet.readNodes();
+  const keyDirectory = join(devnet.directory, `validator-${validatorIndex}/keys`);
+  return runTuvalo(...command, "--keys", keyDirectory, "--url", validators[0].http_url);
+}
+
+/** Calls the operator listener of `validator`, with POST if there is a `body`. Resolves to `{status, body}`. */
+export async function callOperator(devnet, validator, target, body) {
   const token = await readFile(join(devnet.directory, `validator-${validator.index}/keys/operator.token`), "utf8");
-  const headers = { Authorization: `Bearer ${token.trim()}` };
-  const response = await fetch(validator.operator_url + target, {
-    method: "POST",
+  const options = {
+    method: body ? "POST" : "GET",
     body: JSON.stringify(body),
-    headers,
-  });
+    headers: { Authorization: `Bearer ${token.trim()}` },
+  };
+  const response = await fetch(validator.operator_url + target, options);
   return { status: response.status, body: await response.json() };
 }

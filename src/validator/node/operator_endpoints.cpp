@@ -1,0 +1,53 @@
+#include "node/operator_endpoints.hpp"
+
+#include <boost/json.hpp>
+
+#include "node/feed_requests.hpp"
+
+namespace tuvalo::node {
+namespace {
+
+namespace json = boost::json;
+
+net::HttpResponse make_deposit_response(const api::PublicApi& api,
+                                        const Result<execution::DepositQueueStatus>& status) {
+  if (!status) return api.make_error_response(400, status.error().message);
+  return api.make_json_response({{"queued_count", status->queued_count},
+                                 {"conflicting_ids", json::value_from(status->conflicting_ids)},
+                                 {"unverified_ids", json::value_from(status->unverified_ids)}});
+}
+
+net::HttpResponse make_solvency_response(const api::PublicApi& api, const execution::State* state) {
+  if (state == nullptr) return api.make_error_response(503, "the validator is catching up");
+  const exchange::Exchange& exchange = state->get_exchange();
+  return api.make_json_response({{"insurance_fund_micro_usd", exchange.get_insurance_fund().value},
+                                 {"bad_debt_micro_usd", exchange.get_bad_debt().value}});
+}
+
+}  // namespace
+
+void route_operator_request(Validator& validator, const api::PublicApi& api, const net::HttpRequest& request,
+                            const std::shared_ptr<net::HttpResponder>& responder) {
+  const auto complete = [&api, responder](const Result<>& result) {
+    responder->reply(result ? api.make_json_response({}) : api.make_error_response(400, result.error().message));
+  };
+  const std::string route = request.method + " " + request.path;
+  if (route == "POST /v1/oracle") {
+    auto parsed = parse_price_request(request.body);
+    if (!parsed) return complete(tl::unexpected(parsed.error()));
+    validator.set_prices(std::move(parsed->prices), parsed->is_held, complete);
+  } else if (route == "POST /v1/deposits" || route == "GET /v1/deposits") {
+    auto parsed = request.method == "GET" ? execution::DepositRequest() : parse_deposit_request(request.body);
+    if (!parsed) return complete(tl::unexpected(parsed.error()));
+    validator.apply_deposit_request(std::move(*parsed), [&api, responder](const auto& status) {
+      responder->reply(make_deposit_response(api, status));
+    });
+  } else if (route == "GET /v1/solvency") {
+    validator.read_state(
+        [&api, responder](const auto* state) { responder->reply(make_solvency_response(api, state)); });
+  } else {
+    responder->reply(api.make_error_response(404, "the operator's listener has no such endpoint"));
+  }
+}
+
+}  // namespace tuvalo::node
