@@ -1,6 +1,7 @@
 #include "exchange/bulk_cancel.hpp"
 
 #include "exchange/open_orders.hpp"
+#include "exchange/prefetch.hpp"
 
 namespace tuvalo::exchange {
 namespace {
@@ -142,6 +143,16 @@ void remove_cancelled_orders(State& state) {
     // An entry with nothing left is not encoded, so it must not move the cursor.
     if (count > 0) state.next_removal_account = entry->first + 1;
     entry = count < deferred_cancels_per_turn ? accounts.erase(entry) : std::next(entry);
+  }
+}
+
+void detach_cancelled_prefix(State& state, MarketId market, Side side, int64_t limit_price) {
+  SweepPrefetcher prefetcher(state);
+  while (true) {
+    const OrderIndex index = state.books.find_match(market, side, limit_price);
+    if (index == no_index || !is_cancelled(state, state.books[index])) return;
+    prefetcher.skip(state.books[index]);
+    state.books.detach(index);
   }
 }
 

@@ -34,13 +34,13 @@ inline bool is_cancelled(const State& state, const Order& order) {
   return order.generation != position.get_order_list(order.reduce_only).generation;
 }
 
+// Detaches the cancelled orders that precede the first open one within `limit_price`.
+void detach_cancelled_prefix(State& state, MarketId market, Side side, int64_t limit_price);
+
 // OrderBooks::find_match() without cancelled orders.
 inline OrderIndex find_open_match(State& state, MarketId market, Side side, int64_t limit_price) {
-  while (true) {
-    const OrderIndex index = state.books.find_match(market, side, limit_price);
-    if (index == no_index || !is_cancelled(state, state.books[index])) return index;
-    state.books.detach(index);
-  }
+  if (!state.cancelled_orders.empty()) detach_cancelled_prefix(state, market, side, limit_price);
+  return state.books.find_match(market, side, limit_price);
 }
 
 // OrderBooks::visit_orders() up to `limit_price`, without cancelled orders.

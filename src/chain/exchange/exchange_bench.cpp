@@ -2,6 +2,7 @@
 #include <benchmark/benchmark.h>
 #include <sys/resource.h>
 
+#include <ctime>
 #include <random>
 
 #include "exchange/exchange_testing.hpp"
@@ -10,12 +11,27 @@ namespace tuvalo::exchange {
 namespace {
 
 using protocol::MarketId;
-using Clock = std::chrono::steady_clock;
 
+// Processor time, which other processes disturb less than elapsed time.
 double measure_seconds(auto&& work) {
-  const auto start = Clock::now();
+  const std::clock_t start = std::clock();
   work();
-  return std::chrono::duration<double>(Clock::now() - start).count();
+  return static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
+}
+
+using Actions = std::vector<std::pair<AccountIndex, protocol::TradingAction>>;
+
+void run_actions(TestVenue& venue, const Actions& actions, bool should_prefetch = true) {
+  Exchange& exchange = venue.exchange;
+  std::vector<PendingAction> pending;
+  pending.reserve(actions.size());
+  for (const auto& [account, action] : actions) pending.push_back({account, &action});
+  for (size_t index = 0; index < pending.size(); ++index) {
+    if (should_prefetch && index % prefetch_batch_size == 0) exchange.prefetch(std::span(pending).subspan(index));
+    benchmark::DoNotOptimize(exchange.apply(pending[index].account, *pending[index].action));
+  }
+  exchange.end_block();
+  exchange.begin_block(++venue.height, venue.time_ms += 50);
 }
 
 // At `scale` 10: 400,000 accounts with a position each and 1.1M resting orders in 120 markets, with 100,000 price
@@ -63,16 +79,8 @@ class LargeVenue : public TestVenue {
   size_t run_block(bool should_prefetch) {
     for (MarketId market = height % 10; market < market_count; market += 10)
       set_price(mark + static_cast<int64_t>(height % 7), market);
-    std::vector<PendingAction> pending;
-    pending.reserve(actions_.size());
-    for (const auto& [account, action] : actions_) pending.push_back({account, &action});
-    for (size_t index = 0; index < pending.size(); ++index) {
-      if (should_prefetch && index % prefetch_batch_size == 0) exchange.prefetch(std::span(pending).subspan(index));
-      benchmark::DoNotOptimize(exchange.apply(pending[index].account, *pending[index].action));
-    }
-    exchange.end_block();
-    exchange.begin_block(++height, time_ms += 50);
-    return pending.size();
+    run_actions(*this, actions_, should_prefetch);
+    return actions_.size();
   }
 
  private:
@@ -100,7 +108,7 @@ class LargeVenue : public TestVenue {
   std::mt19937_64 random_{1};
   std::vector<uint32_t> last_ids_;
   std::vector<std::pair<AccountIndex, protocol::PlaceOrder>> orders_;
-  std::vector<std::pair<AccountIndex, protocol::TradingAction>> actions_;
+  Actions actions_;
 };
 
 void measure_scale(benchmark::State& state) {
@@ -138,20 +146,28 @@ BENCHMARK(measure_snapshot)->Iterations(1);
 
 void measure_cascade(benchmark::State& state) {
   while (state.KeepRunning()) {
-    CascadeVenue venue;
+    const auto scale = static_cast<uint32_t>(state.range(0));
+    CascadeVenue venue(protocol::latest_protocol_version, scale);
     venue.crash();
     double worst_seconds = 0;
     int block_count = 0;
-    for (size_t handled = 0; handled < CascadeVenue::liquidation_count; ++block_count) {
+    for (size_t handled = 0; handled < size_t{CascadeVenue::liquidation_count} * scale; ++block_count) {
       worst_seconds = std::max(worst_seconds, measure_seconds([&] { venue.exchange.end_block(); }));
       handled += select_events<protocol::LiquidationEvent>(venue.exchange.get_events()).size();
       venue.exchange.begin_block(++venue.height, venue.time_ms += 50);
+      for (MarketId market = 0; market < CascadeVenue::market_count; ++market) venue.set_price(900, market);
     }
     state.counters["blocks"] = block_count;
     state.SetIterationTime(worst_seconds);
   }
 }
-BENCHMARK(measure_cascade)->Iterations(1)->UseManualTime()->Unit(benchmark::kMillisecond);
+BENCHMARK(measure_cascade)
+    ->ArgName("scale")
+    ->Arg(2)
+    ->Arg(20)
+    ->Iterations(1)
+    ->UseManualTime()
+    ->Unit(benchmark::kMillisecond);
 
 // One order fills 40,000 resting orders of as many accounts.
 void measure_sweep(benchmark::State& state) {
@@ -170,6 +186,42 @@ void measure_sweep(benchmark::State& state) {
   }
 }
 BENCHMARK(measure_sweep)->Iterations(3)->UseManualTime()->Unit(benchmark::kMillisecond);
+
+// 1.1M orders of `accounts` makers fill one book, and then sweeps of 10,000 orders alternate with their replacement.
+void measure_large_book(benchmark::State& state) {
+  constexpr int64_t mark = 1'000'000;
+  constexpr int64_t orders_per_block = 10'000;
+  TestVenue venue;
+  venue.add_market(make_test_market(), mark);
+  std::vector<protocol::ClientOrderId> last_ids(state.range(0));
+  for (size_t count = 0; count < last_ids.size(); ++count)
+    venue.add_account(to_usd(4'000'000'000'000 / state.range(0)));
+  const AccountIndex taker = venue.add_account(to_usd(100'000'000'000));
+  std::mt19937_64 random(1);
+  const auto run_blocks = [&](int block_count, bool has_sweep) {
+    double seconds = 0;
+    for (int block = 0; block < block_count; ++block) {
+      const int64_t sign = block % 2 == 0 ? 1 : -1;
+      Actions actions;
+      if (has_sweep) actions.emplace_back(taker, venue.make_order(-sign * orders_per_block, mark - sign * 50'000));
+      for (int count = 0; count < orders_per_block; ++count) {
+        const auto account = static_cast<AccountIndex>(random() % last_ids.size());
+        protocol::PlaceOrder order = venue.make_order(sign, mark - sign * static_cast<int64_t>(1 + random() % 50'000));
+        order.client_order_id = ++last_ids[account];
+        actions.emplace_back(account, order);
+      }
+      venue.set_price(mark);
+      seconds += measure_seconds([&] { run_actions(venue, actions); });
+    }
+    return seconds;
+  };
+  while (state.KeepRunning()) {
+    state.counters["placements_per_s"] = 110 * orders_per_block / run_blocks(110, false);
+    state.counters["placements_per_s_with_sweeps"] = 50 * orders_per_block / run_blocks(50, true);
+    TUVALO_ASSERT(venue.exchange.get_resting_order_count() == 110 * orders_per_block);
+  }
+}
+BENCHMARK(measure_large_book)->ArgName("accounts")->Arg(2'000)->Arg(40'000)->Arg(400'000)->Iterations(1);
 
 void measure_cancel_all(benchmark::State& state) {
   while (state.KeepRunning()) {

@@ -110,19 +110,19 @@ std::vector<Event> select_events(std::span<const AccountEvent> events, std::opti
 }
 
 // 40,000 cross-margined accounts with three positions each in 120 markets priced at 1,000. After crash(), exactly
-// 11,000 are under water, most of them beyond what the book and the fund can absorb.
+// 11,000 are under water, most of them beyond what the book and the fund can absorb. `scale` multiplies both counts.
 class CascadeVenue : public TestVenue {
  public:
   static constexpr uint32_t liquidation_count = 11'000;
   static constexpr protocol::MarketId market_count = 120;
 
-  explicit CascadeVenue(protocol::ProtocolVersion first_version = protocol::latest_protocol_version)
+  explicit CascadeVenue(protocol::ProtocolVersion first_version = protocol::latest_protocol_version, uint32_t scale = 1)
       : TestVenue(first_version) {
     for (int market = 0; market < market_count; ++market)
       add_market(make_test_market(fmt::format("M{}", market)), 1'000);
-    for (uint32_t pair = 0; pair < 20'000; ++pair) {
+    for (uint32_t pair = 0; pair < 20'000 * scale; ++pair) {
       // A fall to 900 costs each long 3,000 and leaves a maintenance margin of 1,350.
-      const int64_t balance = pair < liquidation_count ? 3'000 + pair * 7'919 % 1'350 : 4'350 + pair;
+      const int64_t balance = pair < liquidation_count * scale ? 3'000 + pair * 7'919 % 1'350 : 4'350 + pair;
       const AccountIndex buyer = add_account(to_usd(balance));
       const AccountIndex seller = add_account(to_usd(4'000 + pair));
       for (const uint32_t market : {0U, 1 + pair % 9, 10 + pair % 110}) trade(buyer, seller, 10, 1'000, market);

@@ -1,6 +1,5 @@
 #include "exchange/matching.hpp"
 
-#include <boost/container/static_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "exchange/bulk_cancel.hpp"
@@ -93,17 +92,6 @@ void execute_trade(State& state, Market& market, OrderIndex index, Taker& taker,
   settle_trade(state, market, maker, {taker.account, taker.client_order_id, type, taker.remaining_size, trade.taker});
 }
 
-// A sweep meets one cold account after another.
-void prefetch_makers(const State& state, const Market& market, Side side) {
-  boost::container::static_vector<AccountIndex, AccountPrefetcher::batch_size> makers;
-  state.books.visit_orders(market.id, side, [&](const Order& order) {
-    makers.push_back(order.account);
-    state.books.prefetch_neighbors(order);
-    return makers.size() < makers.capacity();
-  });
-  AccountPrefetcher(state, market.id).advance(makers.begin(), makers.end());
-}
-
 bool take_step(Taker& taker) {
   taker.is_out_of_steps = taker.steps_left <= 0;
   if (!taker.is_out_of_steps) --taker.steps_left;
@@ -155,8 +143,8 @@ bool simulate_match(State& state, const Market& market, Taker& taker) {
 }  // namespace
 
 std::optional<CancelReason> match(State& state, Market& market, Taker& taker) {
-  for (size_t step = 1; taker.remaining_size > 0; ++step) {
-    if (step % AccountPrefetcher::batch_size == 0) prefetch_makers(state, market, get_opposite(taker.side));
+  SweepPrefetcher prefetcher(state);
+  while (taker.remaining_size > 0) {
     if (taker.reduce_only && state.accounts[taker.account].positions.find(market.id)->size == 0) {
       return CancelReason::reduce_only;
     }
@@ -165,6 +153,7 @@ std::optional<CancelReason> match(State& state, Market& market, Taker& taker) {
     if (!take_step(taker)) return CancelReason::match_limit;
 
     const Order& order = state.books[index];
+    prefetcher.advance(order);
     if (taker.bankruptcy_price) charge_valuation(state, state.accounts[order.account]);
     const Ledger maker_ledger = copy_ledger(state, order.account, market.id);
     const auto trade =

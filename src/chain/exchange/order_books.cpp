@@ -4,6 +4,11 @@ namespace tuvalo::exchange {
 
 OrderKeyHash::OrderKeyHash() : seed_(FixedBytesHash{}(FixedBytes<32>{})) {}
 
+OrderBooks::OrderBooks() {
+  // The shards fill at the same rate, so with equal thresholds all would double in the same block.
+  for (uint32_t shard = 0; shard < shard_count; ++shard) shards_[shard] = OrderTable(32 + 32 * shard / shard_count);
+}
+
 void OrderBooks::prefetch_neighbors(const Order& order) const {
   if (order.page == no_index) return;
   prefetch_line(&pages_[order.page].occupied);

@@ -92,6 +92,7 @@ class OrderKeyHash {
 
 class OrderBooks {
  public:
+  OrderBooks();
   void add_market() { books_.emplace_back(); }
   uint32_t get_order_count() const { return orders_.get_count(); }
   const Order& operator[](OrderIndex index) const { return orders_[index]; }
@@ -123,9 +124,6 @@ class OrderBooks {
     return pages_[book.best_page].levels[get_level_slot(book.best_key)].first;
   }
 
-  // Prefetches what remove() writes.
-  void prefetch_neighbors(const Order& order) const;
-
   // Queues `order` last at its price, and links it first in `list`.
   void insert(const Order& order, OrderList& list) { attach(insert_detached(order, list)); }
   // A detached order can be found by its key and through `list`, but is in no price level.
@@ -143,6 +141,18 @@ class OrderBooks {
     OrderIndex first = no_index;
     OrderIndex last = no_index;
   };
+
+  // For prefetching: the level that an order would join, or null if finding it would take a search. It reads no page.
+  const Level* find_cached_level(MarketId market, Side side, int64_t price) const {
+    const int64_t key = get_sign(side) * price;
+    const CachedDirectory& cached = books_[market][side].cache[get_cache_slot(get_directory_key(key))];
+    if (cached.key != get_directory_key(key)) return nullptr;
+    const Directory& directory = directories_[cached.index];
+    if ((directory.occupied >> get_page_slot(key) & 1) == 0) return nullptr;
+    return &pages_[directory.pages[get_page_slot(key)]].levels[get_level_slot(key)];
+  }
+  // Prefetches what remove() writes.
+  void prefetch_neighbors(const Order& order) const;
 
   // Calls `visit(price, level)`, best price first, while it returns true.
   void visit_levels(MarketId market, Side side, auto&& visit) const {
@@ -171,6 +181,21 @@ class OrderBooks {
   void visit_list(const OrderList& list, auto&& visit) const {
     for (OrderIndex index = list.first; index != no_index; index = orders_[index].next_in_position) {
       visit(index, orders_[index]);
+    }
+  }
+
+  // Follows the `next` links from all of `cursors` in lockstep, so that the cache misses of different chains overlap.
+  // Calls `visit(chain_index, order)` for the first `max_length` orders of each chain.
+  void visit_chains(std::span<OrderIndex> cursors, OrderIndex Order::* next, size_t max_length, auto&& visit) const {
+    for (bool has_more = true; has_more && max_length-- > 0;) {
+      has_more = false;
+      for (size_t chain = 0; chain < cursors.size(); ++chain) {
+        if (cursors[chain] == no_index) continue;
+        visit(chain, orders_[cursors[chain]]);
+        cursors[chain] = orders_[cursors[chain]].*next;
+        if (cursors[chain] != no_index) prefetch_line(&orders_[cursors[chain]]);
+        has_more = true;
+      }
     }
   }
 
@@ -286,8 +311,8 @@ inline void OrderBooks::attach(OrderIndex index) {
   book.best_page = key > book.best_key ? order.page : book.best_page;
   book.best_key = std::max(book.best_key, key);
   Page& page = pages_[order.page];
-  page.occupied |= 1U << get_level_slot(key);
   Level& level = page.levels[get_level_slot(key)];
+  if (level.last == no_index) page.occupied |= 1U << get_level_slot(key);
   order.previous_in_level = level.last;
   order.next_in_level = no_index;
   (level.last == no_index ? level.first : orders_[level.last].next_in_level) = index;

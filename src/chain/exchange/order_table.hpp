@@ -1,6 +1,6 @@
 // A hash table from the 32-bit hash of an order's key to the order's index, with linear probing.
 // Keys are compared in the orders themselves, so a slot takes 8 bytes, a lookup reads one cache line of the table, and
-// that line can be prefetched. It is at most a quarter full.
+// that line can be prefetched. It doubles at a load between a quarter and a half.
 #pragma once
 
 #include <utility>
@@ -11,6 +11,10 @@ namespace tuvalo::exchange {
 
 class OrderTable {
  public:
+  OrderTable() = default;
+  // `max_load` is in 1/128 of the capacity.
+  explicit OrderTable(uint32_t max_load) : max_load_(max_load) {}
+
   void prefetch(uint32_t hash) const { prefetch_line(&slots_[hash & mask_]); }
 
   // Returns the index stored under `hash` for which `is_match(index)` holds, or `no_index`.
@@ -23,7 +27,7 @@ class OrderTable {
 
   // Requires that `index` is not stored.
   void insert(uint32_t hash, uint32_t index) {
-    if (++count_ > mask_ / 4) [[unlikely]]
+    if (++count_ > uint64_t{mask_} * max_load_ / 128) [[unlikely]]
       double_capacity();
     store_entry({hash, index});
   }
@@ -67,6 +71,7 @@ class OrderTable {
   std::vector<Slot> slots_ = std::vector<Slot>(initial_capacity);
   uint32_t mask_ = initial_capacity - 1;
   uint32_t count_ = 0;
+  uint32_t max_load_ = 32;
 };
 
 }  // namespace tuvalo::exchange

@@ -8,6 +8,11 @@ namespace {
 // An account with a stale valuation reads all of its positions. Those with many are market makers, and already cached.
 constexpr size_t max_prefetched_positions = 6;
 
+// Smaller books stay in the cache, and looking up their levels twice only costs time.
+constexpr uint32_t min_orders_to_prefetch_levels = 1 << 15;
+
+using Levels = boost::container::static_vector<const OrderBooks::Level*, prefetch_batch_size>;
+
 struct Target {
   const Account* account;
   size_t key_hash;
@@ -25,7 +30,7 @@ struct Batch {
 };
 
 void collect_targets(const State& state, std::span<const PendingAction> actions, Batch& batch) {
-  for (const auto& [account, action] : actions.first(std::min(actions.size(), prefetch_batch_size))) {
+  for (const auto& [account, action] : actions) {
     if (account >= state.accounts.get_count()) continue;
     const Account* owner = &state.accounts[account];
     prefetch_objects(std::span(owner, 1));
@@ -53,6 +58,16 @@ void collect_targets(const State& state, std::span<const PendingAction> actions,
   }
 }
 
+void prefetch_levels(const State& state, std::span<const PendingAction> actions, Levels& levels) {
+  for (const PendingAction& pending : actions) {
+    const auto* order = std::get_if<protocol::PlaceOrder>(pending.action);
+    if (order == nullptr || order->market >= state.markets.size() || order->price.value <= 0) continue;
+    if (const auto* level = state.books.find_cached_level(order->market, order->side, order->price.value)) {
+      prefetch_line(levels.emplace_back(level));
+    }
+  }
+}
+
 }  // namespace
 
 void prefetch_positions(const Account& account, MarketId market) {
@@ -65,8 +80,11 @@ void prefetch_positions(const Account& account, MarketId market) {
 }
 
 void prefetch_actions(const State& state, std::span<const PendingAction> actions) {
+  actions = actions.first(std::min(actions.size(), prefetch_batch_size));
   Batch batch;
   collect_targets(state, actions, batch);
+  Levels levels;
+  if (state.books.get_order_count() >= min_orders_to_prefetch_levels) prefetch_levels(state, actions, levels);
   boost::container::static_vector<const Order*, prefetch_batch_size> orders;
   for (const Target& target : batch.get_removals()) {
     const OrderIndex index = state.books.find_probable_order(target.key_hash);
@@ -79,6 +97,9 @@ void prefetch_actions(const State& state, std::span<const PendingAction> actions
     prefetch_positions(*target.account, target.market);
     target.account->used_ids.prefetch();
   }
+  for (const OrderBooks::Level* level : levels) {
+    if (level->last != no_index) prefetch_line(&state.books[level->last]);
+  }
   for (const Order* order : orders) state.books.prefetch_neighbors(*order);
   for (const Target& target : batch.get_placements()) {
     const Position* position = target.account->positions.find(target.market);
@@ -86,6 +107,33 @@ void prefetch_actions(const State& state, std::span<const PendingAction> actions
       prefetch_line(&state.books[position->plain_orders.first]);
     }
   }
+}
+
+void SweepPrefetcher::prefetch_next_levels(const Order& best) {
+  const OrderBooks& books = state_.books;
+  if (get_sign(best.side) * best.price > last_level_key_) return;
+  boost::container::static_vector<OrderIndex, 64> cursors;
+  books.visit_levels(best.market, best.side, [&](int64_t price, const OrderBooks::Level& level) {
+    prefetch_line(&books[cursors.emplace_back(level.first)]);
+    last_level_key_ = get_sign(best.side) * price - 1;
+    return cursors.size() < std::min(cursors.capacity(), step_count_);
+  });
+  // The look-ahead grows with the sweep, so what it wastes is proportional to the steps taken.
+  books.visit_chains({cursors.data(), cursors.size()}, &Order::next_in_level, std::min<size_t>(step_count_ / 16, 128),
+                     [](size_t /*chain*/, const Order& /*order*/) {});
+}
+
+void SweepPrefetcher::prefetch_batch(const Order& best) {
+  prefetch_next_levels(best);
+  const OrderBooks& books = state_.books;
+  boost::container::static_vector<AccountIndex, AccountPrefetcher::batch_size> makers;
+  books.visit_orders(best.market, best.side, [&](const Order& order) {
+    makers.push_back(order.account);
+    books.prefetch_neighbors(order);
+    books.prefetch_slot(books.compute_hash({order.account, order.client_order_id}));
+    return makers.size() < makers.capacity();
+  });
+  AccountPrefetcher(state_, best.market).advance(makers.begin(), makers.end());
 }
 
 }  // namespace tuvalo::exchange

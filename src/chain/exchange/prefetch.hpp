@@ -37,4 +37,26 @@ class AccountPrefetcher {
   size_t call_count_ = 0;
 };
 
+// For a taker that meets one cold order and account after another: call advance() with each best order.
+class SweepPrefetcher {
+ public:
+  explicit SweepPrefetcher(const State& state) : state_(state) {}
+
+  void advance(const Order& best) {
+    if (++step_count_ % AccountPrefetcher::batch_size == 0) prefetch_batch(best);
+  }
+  // For a caller that reads neither the accounts nor the order table.
+  void skip(const Order& best) {
+    if (++step_count_ % AccountPrefetcher::batch_size == 0) prefetch_next_levels(best);
+  }
+
+ private:
+  void prefetch_next_levels(const Order& best);
+  void prefetch_batch(const Order& best);
+
+  const State& state_;
+  size_t step_count_ = 0;
+  int64_t last_level_key_ = INT64_MAX;  // Levels with sign x price above it were loaded.
+};
+
 }  // namespace tuvalo::exchange

@@ -47,14 +47,34 @@ void visit_order_lists(auto& state, auto&& visit) {
   }
 }
 
+// Writes the ids of each list, newest first.
+void encode_list_orders(Encoder& encoder, const State& state) {
+  constexpr size_t lists_per_batch = 32;
+  std::vector<OrderIndex> cursors;
+  std::vector<size_t> offsets;
+  std::vector<ClientOrderId> ids;
+  const auto write_batch = [&] {
+    state.books.visit_chains(cursors, &Order::next_in_position, SIZE_MAX,
+                             [&](size_t chain, const Order& order) { ids[offsets[chain]++] = order.client_order_id; });
+    for (const ClientOrderId id : ids) encoder.write(id);
+    cursors.clear();
+    offsets.clear();
+    ids.clear();
+  };
+  visit_order_lists(state, [&](AccountIndex /*account*/, const Position& /*position*/, const OrderList& list) {
+    cursors.push_back(list.first);
+    offsets.push_back(ids.size());
+    ids.resize(ids.size() + list.count);
+    if (cursors.size() == lists_per_batch) write_batch();
+  });
+  write_batch();
+}
+
 // The part of the state that version 1 does not have.
 void encode_deferred_work(Encoder& encoder, const State& state) {
   encoder.write(state.fired_switch_heights, state.next_removal_account, state.interrupted_liquidation,
                 state.ranking_equities);
-  visit_order_lists(state, [&](AccountIndex /*account*/, const Position& /*position*/, const OrderList& list) {
-    state.books.visit_list(list,
-                           [&](OrderIndex /*index*/, const Order& order) { encoder.write(order.client_order_id); });
-  });
+  encode_list_orders(encoder, state);
   for (const auto& [account, lists] : state.cancelled_orders) {
     for (const CancelledList& list : lists) {
       encoder.write(true, account, state.books[list.orders.first].market, list.reason, list.orders.count);
@@ -335,7 +355,7 @@ class StateDecoder {
 
 Bytes encode_state(const State& state) {
   Bytes bytes;
-  bytes.reserve(size_t{192} * state.accounts.get_count() + size_t{40} * state.books.get_order_count());
+  bytes.reserve(size_t{192} * state.accounts.get_count() + size_t{48} * state.books.get_order_count());
   Encoder encoder(bytes);
   encoder.write(uint16_t{state.version}, state.height, state.time_ms, state.funding_sample_time_ms,
                 state.trigger_sequence, state.discovery_wait_blocks, state.treasury,

@@ -9,8 +9,10 @@ namespace {
 constexpr uint64_t max_counter_distance = 256;
 constexpr size_t max_run_count = 2 * remembered_id_runs;
 
+using RunBytes = boost::container::small_vector<uint8_t, 256>;
+
 // Unsigned LEB128.
-void append_varint(Bytes& bytes, uint64_t value) {
+void append_varint(RunBytes& bytes, uint64_t value) {
   for (; value >= 0x80; value >>= 7) bytes.push_back(static_cast<uint8_t>(value | 0x80));
   bytes.push_back(static_cast<uint8_t>(value));
 }
@@ -113,15 +115,14 @@ void UsedIds::encode_to(Encoder& encoder, bool is_version_1) const {
       for (const Run& run : runs) encoder.write(run);
       return;
     }
-    Bytes bytes;
-    bytes.reserve(8 * runs.size());
+    RunBytes bytes;
     uint64_t previous_id = 0;
     for (const Run& run : runs) {
       append_varint(bytes, run.first - std::exchange(previous_id, run.last));
       append_varint(bytes, run.last - run.first);
       append_varint(bytes, insert_count_ - run.last_insert);
     }
-    encoder.write_bytes(bytes);
+    encoder.write_bytes({bytes.data(), bytes.size()});
     encoder.write(recent_period_, recent_counts_);
   };
   buffer_ ? write_runs(compute_merged_runs()) : write_runs(runs_);
