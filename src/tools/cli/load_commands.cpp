@@ -41,6 +41,8 @@ void add_workload_options(Command& command, load::Options& options) {
   command.add_option("--withdrawal-rate", options.extra_rates.withdrawals, "Withdrawals per second");
   command.add_option("--connections", options.connection_count,
                      "SDK clients of this shard; by default all shards together have at least 64");
+  command.add_option("--max-client-rate", options.max_client_rate,
+                     "A generated trader gets one client per this many orders per second; 0 for one only");
   command.add_option("--send-interval-us", options.send_interval_us, "Orders due within this time share a packet");
   command.add_option("--independent-probes", options.has_independent_probes,
                      "Each light client sends its own status requests, as in a process of its own");

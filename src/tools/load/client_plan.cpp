@@ -11,6 +11,14 @@ constexpr size_t default_broker_count = 14;
 // With more than this in all shards, they stand for small traders rather than for brokers.
 constexpr size_t max_direct_broker_count = 256;
 
+// A trace promises each trader's order of events, which only one stream keeps.
+uint64_t count_trader_clients(const Options& options, uint64_t action_count, uint64_t total_action_count) {
+  if (options.trace_path || options.connection_count > 0 || options.max_client_rate == 0 || action_count == 0) return 1;
+  const uint64_t peak_rate =
+      std::ranges::max(options.rate_schedule, {}, &trace::RateStep::actions_per_second).actions_per_second;
+  return 1 + peak_rate * action_count / total_action_count / options.max_client_rate;
+}
+
 void assign_threads(std::vector<PlannedClient>& clients, size_t thread_count) {
   std::ranges::stable_sort(clients, std::greater(), &PlannedClient::action_count);
   std::vector<uint64_t> thread_loads(thread_count);
@@ -30,13 +38,16 @@ std::vector<PlannedClient> plan_clients(const Options& options, std::span<const 
   std::ranges::stable_sort(ranking, std::greater(), [&](uint32_t trader) { return action_counts[trader]; });
 
   const bool has_fixed_count = options.connection_count > 0;
+  const uint64_t total_action_count = std::reduce(action_counts.begin(), action_counts.end());
   std::vector<PlannedClient> clients;
   std::vector<uint32_t> other_traders;
   for (size_t rank = 0; rank < ranking.size(); ++rank) {
     const uint32_t trader = ranking[rank];
     if (trader % options.shard_count != options.shard_index) continue;
     if (rank < dedicated_client_count && (!has_fixed_count || clients.size() + 1 < options.connection_count)) {
-      clients.push_back({{trader}, action_counts[trader]});
+      const size_t count =
+          std::min(count_trader_clients(options, action_counts[trader], total_action_count), thread_count);
+      clients.insert(clients.end(), count, {{trader}, action_counts[trader] / count});
     } else {
       other_traders.push_back(trader);
     }

@@ -39,6 +39,16 @@ TEST(ClientPlan, DominantTraderHasAThreadOfItsOwn) {
   EXPECT_EQ(std::ranges::count(clients, clients[0].thread_index, &PlannedClient::thread_index), 1);
 }
 
+TEST(ClientPlan, GeneratedTraderThatOneThreadCannotCarryGetsSeveralClients) {
+  const auto count_clients = [](const Options& options) {
+    return std::ranges::count(plan_clients(options, make_action_counts(), 4), std::vector<uint32_t>{999},
+                              &PlannedClient::traders);
+  };
+  EXPECT_EQ(count_clients({.rate_schedule = {{0, 1'000}, {5, 200'000}}}), 3);
+  EXPECT_EQ(count_clients({.rate_schedule = {{0, 200'000}}, .max_client_rate = 0}), 1);
+  EXPECT_EQ(count_clients({.trace_path = "trace", .rate_schedule = {{0, 200'000}}}), 1);
+}
+
 TEST(ClientPlan, WithOneClientPerTraderAllButTheBusiestAreLight) {
   const auto clients = plan_clients({.connection_count = 5'000}, make_action_counts(), 4);
   EXPECT_EQ(clients.size(), 1'000);

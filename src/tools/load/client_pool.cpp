@@ -7,6 +7,8 @@ namespace {
 
 // Clients hear of a block only if it touches their accounts, so one more asks this often, to time every block.
 constexpr Duration block_poll_interval = 10ms;
+// Consecutive orders use the same client, so that a batch stays together.
+constexpr uint64_t ids_per_client_turn = 256;
 
 }  // namespace
 
@@ -24,27 +26,36 @@ Result<> ClientPool::connect(const devnet::Devnet& devnet, std::span<const uint6
     for (size_t position = begin; position < end; ++position) {
       const auto index = static_cast<uint32_t>(position * options_.shard_count + options_.shard_index);
       const crypto::TraderKeys keys = devnet.derive_trader_keys(index);
-      traders_[position] = Trader{index, keys.account_key, keys.get_account_id()};
+      traders_[position].push_back({index, keys.account_key, keys.get_account_id()});
     }
   });
 
   const size_t validator_count = devnet.genesis.validators.size();
   // Clients of similar load get different validators, and each shard starts at another validator.
   size_t next_validator = options_.shard_index * validator_count / options_.shard_count;
+  std::map<uint32_t, protocol::ValidatorIndex> validators_by_trader;
   const auto shared_activity = options_.has_independent_probes ? nullptr : std::make_shared<client::SharedActivity>();
   for (const PlannedClient& planned : plan_clients(options_, action_counts, senders_.size())) {
     Sender& sender = *senders_[planned.thread_index];
+    // A trader's clients use one validator, so its lane is as hot as with one client.
+    const auto [entry, is_first_client] =
+        validators_by_trader.try_emplace(planned.traders.front(), next_validator % validator_count);
+    std::deque<Trader>& copies = traders_[planned.traders.front() / options_.shard_count];
+    if (is_first_client) {
+      ++next_validator;
+    } else {
+      copies.push_back(copies.front());
+      copies.front().progress->has_several_clients = true;
+    }
     std::vector<const Trader*> members;
     for (const uint32_t index : planned.traders) {
-      Trader& trader = *traders_[index / options_.shard_count];
+      Trader& trader = traders_[index / options_.shard_count].back();
       trader.sender_index = planned.thread_index;
       trader.client_index = sender.get_client_count();
       trader.origin = {planned.traders.front(), planned.is_light};
       members.push_back(&trader);
     }
-    client::ClientOptions options{
-        .verifier = context_.verifier,
-        .preferred_validator = static_cast<protocol::ValidatorIndex>(next_validator++ % validator_count)};
+    client::ClientOptions options{.verifier = context_.verifier, .preferred_validator = entry->second};
     options.promise_path = planned.is_light ? client::PromisePath::light : client::PromisePath::direct;
     if (planned.is_light) {
       options.shared_activity = shared_activity;
@@ -57,6 +68,11 @@ Result<> ClientPool::connect(const devnet::Devnet& devnet, std::span<const uint6
   }
   return senders_.front()->add_client(
       {.verifier = context_.verifier, .timeouts = {.idle_probe_delay = block_poll_interval}}, {});
+}
+
+const Trader& ClientPool::get_trader(uint32_t index, protocol::ClientOrderId id) const {
+  const std::deque<Trader>& copies = traders_.at(index / options_.shard_count);
+  return copies[id / ids_per_client_turn % copies.size()];
 }
 
 PoolProgress ClientPool::get_progress() const {

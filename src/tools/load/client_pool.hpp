@@ -27,8 +27,8 @@ class ClientPool {
   [[nodiscard]] Result<> connect(const devnet::Devnet& devnet, std::span<const uint64_t> action_counts);
 
   size_t get_trader_count() const { return traders_.size(); }
-  // `index` must belong to the shard.
-  const Trader& get_trader(uint32_t index) const { return *traders_.at(index / options_.shard_count); }
+  // `index` must belong to the shard. Of a trader's several clients, it selects the one that handles the order `id`.
+  const Trader& get_trader(uint32_t index, protocol::ClientOrderId id = 0) const;
   const std::vector<std::unique_ptr<Sender>>& get_senders() const { return senders_; }
 
   PoolProgress get_progress() const;
@@ -38,7 +38,7 @@ class ClientPool {
  private:
   SenderContext context_;
   const Options& options_;
-  std::vector<std::optional<Trader>> traders_;
+  std::vector<std::deque<Trader>> traders_;  // With one element for each client of the trader.
   std::vector<std::unique_ptr<Sender>> senders_;
   std::array<uint64_t, 2> client_counts_{};  // Direct, then light.
 };

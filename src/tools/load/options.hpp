@@ -45,6 +45,9 @@ struct Options {
   uint32_t signing_thread_count = 0;
   // SDK clients of this shard, at most one per trader. Zero is at least 64 over all shards; see client_plan.hpp.
   uint32_t connection_count = 0;
+  // A generated trader with a higher mean rate gets several clients, because one thread cannot seal its bursts in time.
+  // Zero never splits a trader. See journal/load-generator.md.
+  uint64_t max_client_rate = 32'000;
   // A connection's orders that are due within this time share a packet. The wait counts toward their latency, and shows
   // as send lag.
   uint32_t send_interval_us = 250;

@@ -144,9 +144,13 @@ void OrderTracker::on_unknown(const client::OrderRef& order, client::UnknownCaus
 }
 
 void OrderTracker::on_update(const protocol::ResultHeader& /*header*/, const protocol::AccountUpdate& update) {
-  Trader& trader = traders_.at(update.account);
+  const Trader& trader = traders_.at(update.account);
+  uint64_t last_height = trader.progress->update_height;
+  do {
+    if (trader.progress->has_several_clients && update.height.value <= last_height) return;
+  } while (!trader.progress->update_height.compare_exchange_weak(last_height, update.height.value));
   // A client on a lagging validator can start below its trader's registration, which is no part of the run.
-  if (!std::exchange(trader.has_update, true) && update.is_registered && update.previous_height.value == 0) return;
+  if (last_height == 0 && update.is_registered && update.previous_height.value == 0) return;
   for (const protocol::TradingEvent& event : update.events) {
     statistics_.fill_count += is_counted_fill(event);
     statistics_.liquidation_count += std::holds_alternative<protocol::LiquidationEvent>(event);
@@ -156,7 +160,7 @@ void OrderTracker::on_update(const protocol::ResultHeader& /*header*/, const pro
 }
 
 void OrderTracker::on_login(const protocol::AccountId& account, bool is_authorized) {
-  if (is_authorized && !std::exchange(traders_.at(account).has_logged_in, true)) ++progress_.login_count;
+  if (is_authorized && !traders_.at(account).progress->has_logged_in.exchange(true)) ++progress_.login_count;
 }
 
 void OrderTracker::on_result(const protocol::Hashed<protocol::ResultHeader>& header) {

@@ -20,6 +20,13 @@ struct TrackerProgress {
   std::atomic<uint64_t> failed_count = 0;  // Resolved without executing.
 };
 
+// Shared by a trader's clients, each of which gets every update of the account.
+struct TraderProgress {
+  std::atomic<bool> has_several_clients = false;
+  std::atomic<bool> has_logged_in = false;
+  std::atomic<uint64_t> update_height = 0;
+};
+
 struct OrderOrigin {
   uint32_t client_id = 0;  // Unique in the run.
   bool is_light = false;
@@ -32,7 +39,10 @@ class OrderTracker final : public client::Listener {
                HistoryWriter* history)
       : runner_(runner), clock_(clock), monitor_(monitor), priority_(priority), history_(history) {}
 
-  void add_trader(const protocol::AccountId& account, uint32_t trader) { traders_[account] = {.index = trader}; }
+  void add_trader(const protocol::AccountId& account, uint32_t trader,
+                  std::shared_ptr<TraderProgress> progress = std::make_shared<TraderProgress>()) {
+    traders_[account] = {trader, std::move(progress)};
+  }
   void set_start_time(Instant start_time) { start_time_ = start_time; }
 
   // Counts the order as sent now, and returns the tag to submit it with.
@@ -59,8 +69,7 @@ class OrderTracker final : public client::Listener {
  private:
   struct Trader {
     uint32_t index = 0;
-    bool has_logged_in = false;
-    bool has_update = false;
+    std::shared_ptr<TraderProgress> progress;
   };
 
   struct Order : OrderRecord {

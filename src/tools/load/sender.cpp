@@ -35,7 +35,7 @@ Result<> Sender::add_client(client::ClientOptions options, const std::vector<con
     if (path == client::PromisePath::direct) direct_clients_.push_back(client.get());
     clients_.push_back(client);
     for (const Trader* trader : traders) {
-      tracker_.add_trader(trader->account, trader->index);
+      tracker_.add_trader(trader->account, trader->index, trader->progress);
       TUVALO_ASSERT(client->add_account({.key = trader->key}).has_value());
     }
   });

@@ -16,6 +16,7 @@ struct Trader {
   size_t sender_index = 0;
   size_t client_index = 0;  // Among the sender's clients.
   OrderOrigin origin{};
+  std::shared_ptr<TraderProgress> progress = std::make_shared<TraderProgress>();
 };
 
 struct ScheduledAction {
