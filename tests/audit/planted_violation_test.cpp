@@ -367,6 +367,17 @@ TEST(AuditTest, PassesRealRunAndFailsOnEachPlantedViolation) {
   expect_privacy_violations(run);
 }
 
+TEST(AuditTest, PassesATraderThatSendsThroughSeveralStreams) {
+  const harness::Cluster cluster({"--validators", "1", "--observers", "0"});
+  cluster.finish_load(*cluster.start_load(
+      {"--duration=2", "--top-trader-percent=90", "--max-client-rate=500", "--connection-threads=2"}));
+  std::set<uint64_t> stream_ids;
+  for (const OrderRecord& order : HistoryFile(cluster.get_path("history")).read_records(summary_frame_height).orders) {
+    if (order.trader == 0) stream_ids.insert(order.stream.id);
+  }
+  EXPECT_EQ(stream_ids.size(), 2);
+}
+
 TEST(AuditTest, ChecksSeveralRunsOnOneChainAndSaysWhenAHistoryIsMissing) {
   const harness::Cluster cluster({"--validators", "1", "--observers", "0"});
   const std::string directory = cluster.get_devnet().directory;

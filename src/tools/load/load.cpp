@@ -74,6 +74,16 @@ protocol::AccountOperation make_operation(const trace::TraceEvent& event, protoc
   return action;
 }
 
+// Zero for an event that names no order.
+protocol::ClientOrderId find_order_id(const trace::TraceEvent& event) {
+  protocol::ClientOrderId id = 0;
+  const auto read_id = [&id](const auto& alternative) {
+    if constexpr (requires { alternative.client_order_id; }) id = alternative.client_order_id;
+  };
+  if (const auto* action = std::get_if<protocol::TradingAction>(&event.payload)) std::visit(read_id, *action);
+  return id;
+}
+
 class LoadRun {
  public:
   LoadRun(const Options& options, const devnet::Devnet& devnet, Workload workload, devnet::Feeder& feeder,
@@ -271,7 +281,7 @@ class LoadRun {
         control_loop_.post_after(delay, [this, event] { feed_event(event); });
         continue;
       }
-      const Trader& trader = clients_.get_trader(event.trader);
+      const Trader& trader = clients_.get_trader(event.trader, find_order_id(event));
       chunks[trader.sender_index].push_back({&trader, time, make_operation(event, id_offset)});
       if (chunks[trader.sender_index].size() < max_chunk_size) continue;
       flush_chunk(trader.sender_index);
