@@ -57,3 +57,23 @@ over 256 blocks and then busy for over 256, all older than the results in memory
 another connection while this one is down. Every validator gives the same answer, so the SDK reported retained updates as
 missed. It was found by reading. A search now keeps its two bounds and goes to the back of the queue. A per-account cache of
 bounds across requests was the alternative, but the client rotates through validators, so each would start from nothing.
+
+## Reads of the state
+
+120 reads by a maker with 100,000 orders ran on the execution thread, and other traders' orders expired. The connection was charged
+for each reply, but only afterwards, when all 120 were already queued.
+
+| Where to read | Cost |
+|---|---|
+| The live state, in slices between blocks | A view must be of one height, so it cannot be sliced |
+| The speculative copy | It holds blocks that are not final, and is not always there |
+| A fourth copy | A third more memory and another apply per block |
+| **The copy that takes snapshots** | Reads wait while it is serialized |
+
+That copy now applies a block when it is certified, not once it is stored, and another thread writes its files, so a read never waits for a
+disk. Because it holds only certified blocks, the queue of reads that waited for certification went away. Logins still read the live
+state: a revocation could overtake an answer from the replica and leave the revoked key logged in.
+
+A quota per account alone lets ten large accounts take ten times as much. Multiplying the charge by the number of readers leaves a
+large debt after a crowd has gone. So one budget of 400,000 items a second repays all debts in equal shares every 10 ms. Bystanders' latency
+under such reads was not measured on real processes.

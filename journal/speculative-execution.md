@@ -45,3 +45,30 @@ rounds. Finality follows the proposal by only 4 ms there, which bounds the gain.
 
 So it gains about 11 ms for 0.25 vCPUs. It does nothing for a cascade, whose blocks take longer than their interval: the crash's second is
 at 406 ms, against 393 before. On hosts whose memory had never been touched, that second was at 893.
+
+## Invalid orders
+
+The pause of 100 blocks after a wrong guess let one bad signature every 5 s turn speculation off. Without a pause, one per block would make
+the replica copy the state in every block. Tracking signers fails because keys are free. Speculation now uses decided verdicts, and from the second
+invalid block on it waits for those of the affected lanes. My first version waited from the first invalid block, and the test
+showed 5 of 20 blocks lost when verdicts come late. With an invalid order in each of 200 blocks, moving over four lanes, and verdicts ahead of finality, 196
+guesses are right.
+
+## The ledger's part of a cascade
+
+One validator, proof `none`, 100,000 orders/s, 20,091 liquidations, three compute threads, built with `-O1` on a busy 32-vCPU machine with
+AVX-512 IFMA. Extra processor time in the crash, from `perf`:
+
+| Work | Seconds |
+|---|---|
+| Settlement | About 0.65 |
+| Apply, on each of three states | About 0.15 |
+| Archive | About 0.09 |
+
+Settlement is the largest part, at about 6 µs per output, of which a third is curve arithmetic and the rest flat. In `execution_bench` at 150,000 orders/s
+on four threads, eight blocks take 14-26 ms to apply and 18-38 ms to settle: each step fits the interval, and their sum barely does. Speculation runs them
+in sequence, and nothing could be submitted until it ended. The live state then applied the same block again before the next one. Now a block that becomes final is
+applied by the live state at once, while its speculation settles.
+
+I could not show the gain. Three alternating pairs at a load average of 32 to 45 differed more within a version than between them. In the run above, at a load
+average of 23, finality p99 was 148 ms in the crash's second and 85 to 156 in the others.

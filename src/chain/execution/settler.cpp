@@ -93,7 +93,7 @@ class BlockSettlement {
     // Each tree has sequential steps, which overlap with the work on the other.
     pool.run_for_each(2, 1, [&](size_t task) {
       if (task == 0) {
-        result.updates = commit_updates(pool);
+        result.updates = commit_updates(result.dummy_ids, pool);
       } else {
         result.outputs = sort_outputs();
         header.output_root = compute_output_root(result.outputs, pool);
@@ -210,12 +210,18 @@ class BlockSettlement {
     return sorted;
   }
 
-  AccountUpdates commit_updates(WorkerPool& pool) {
+  AccountUpdates commit_updates(std::vector<AccountId>& dummy_ids, WorkerPool& pool) {
     std::vector<Hash> leaves(get_padded_count(updates_.size(), "update-count"));
+    if (effects_.block->block->version > first_protocol_version) dummy_ids.resize(leaves.size() - updates_.size());
     pool.run_for_each(leaves.size(), task_account_count, [&](size_t index) {
       leaves[index] = index < updates_.size() ? updates_[index].compute_leaf_hash()
                                               : secret_.compute_prf("dummy-update", height_.value, index);
     });
+    for (size_t index = 0; index < dummy_ids.size(); ++index) {
+      Hash& leaf = leaves[updates_.size() + index];
+      dummy_ids[index] = crypto::truncate_bytes<sizeof(AccountId)>(leaf);
+      leaf = compute_dummy_leaf(dummy_ids[index]);
+    }
     return {std::move(updates_), leaves};
   }
 

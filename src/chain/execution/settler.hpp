@@ -36,6 +36,11 @@ class AccountUpdates {
   crypto::MerkleTree tree_{{}};
 };
 
+// From protocol version 2 a dummy leaf is the hash of a secret id, so that a peer cannot pass an update off as one.
+inline protocol::Hash compute_dummy_leaf(const protocol::AccountId& id) {
+  return crypto::hash_encoded("tuvalo/dummy-update", id);
+}
+
 struct BlockResult {
   protocol::Hashed<protocol::ResultHeader> header;
   protocol::PublicResult public_result;
@@ -50,6 +55,7 @@ struct BlockResult {
 
   // Private to validators.
   AccountUpdates updates;
+  std::vector<protocol::AccountId> dummy_ids;  // empty in version 1
   std::vector<RevokedKey> revoked_keys;
 };
 using BlockResultPtr = std::shared_ptr<const BlockResult>;

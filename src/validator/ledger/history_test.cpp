@@ -74,6 +74,26 @@ TEST_F(HistoryTest, UpdatesComeFromTheOnlyPeerThatRetainsThem) {
   EXPECT_EQ(validator.ledger->get_status().history.missing_block_count, 0);
 }
 
+TEST_F(HistoryTest, PeerCannotPassAnUpdateOffAsPadding) {
+  cluster.run_to_height(130);
+  size_t forged_count = 0;
+  cluster.filter_message = [&](ValidatorIndex, ValidatorIndex, Message& message) {
+    auto* reply = std::get_if<HistoryReply>(&message);
+    if (reply == nullptr || reply->request.part != HistoryPart::updates || forged_count > 0) return 1ms;
+    ++forged_count;
+    auto updates = Decoder(reply->slice).read<std::vector<storage::StoredUpdate>>();
+    for (storage::StoredUpdate& update : updates)
+      update = {crypto::truncate_bytes<sizeof(AccountId)>(update.leaf), update.leaf};
+    reply->slice = encode(updates);
+    reply->total_bytes = reply->slice.size();
+    return 1ms;
+  };
+  replace_disk(validator);
+  ASSERT_TRUE(wait_until_healthy(validator));
+  EXPECT_EQ(forged_count, 1);
+  EXPECT_TRUE(validator.ledger->get_result_store().get_update(Height(120), cluster.chain.get_account_id(0)).value());
+}
+
 TEST_F(HistoryTest, BackfillWaitsForAStoppedPeerThatMayHoldTheOnlyCopy) {
   cluster.run_to_height(130);
   withhold_part(HistoryPart::results, 2);
