@@ -81,10 +81,63 @@ class ClusterTest : public testing::Test {
 using Epochs = ClusterTest;
 using Byzantine = ClusterTest;
 using CatchUp = ClusterTest;
+using Clocks = ClusterTest;
 using Partition = ClusterTest;
 using Retention = ClusterTest;
 using ShippedFault = ClusterTest;
 using Verification = ClusterTest;
+
+TEST_F(Epochs, NewcomerEndsTheHaltAfterAPeerLosesItsDisk) {
+  start();
+  Operators operators(*cluster);
+  Host& newcomer = operators.join(10'000);
+  ASSERT_TRUE(wait_until([&] { return cluster->is_member(newcomer); }));
+  run_for(500ms);
+  cluster->kill(get_host(3));
+  empty_disk(3);
+  cluster->start_all();
+  expect_clean_history();
+}
+
+TEST_F(Clocks, MarkFollowsTheFeedsAfterFastClocksAreCorrected) {
+  start();
+  const auto get_result = [&] { return cluster->checker.find_result(cluster->checker.get_executed_height()); };
+  for (Host& host : cluster->hosts) host.conditions.clock_skew_ms = 60'000;
+  run_for(32s);
+  for (Host& host : cluster->hosts) host.conditions.clock_skew_ms = 0;
+  run_for(1s);
+  const uint64_t time_ms = get_result()->header.time_ms;
+  ASSERT_GT(time_ms, get_host(0).process->get_wall_time_ms() + 59'000);
+
+  const protocol::Price price(oracle_price.value + 100);
+  for (Host& host : cluster->hosts) host.validator->set_prices({{0, price}}, true, [](const Result<>&) {});
+  run_for(2s);
+  EXPECT_NEAR(get_result()->header.time_ms - time_ms, 2'000, 160);
+  std::optional<protocol::Price> mark;
+  get_host(0).validator->read_state(
+      [&](const execution::State* state) { mark = state->get_markets().at(0).status.oracle_price; });
+  run_for(20ms);
+  EXPECT_EQ(mark, price);
+  expect_clean_history();
+}
+
+TEST_F(Clocks, StatusShowsAWrongClockAndAValidatorThatIsCutOff) {
+  start();
+  get_host(2).conditions.clock_skew_ms = -3'000;
+  for (HostId peer = 0; peer < 3; ++peer) cluster->fabric.cut_link(3, peer);
+  run_for(4s);
+  for (HostId host = 0; host < 4; ++host) {
+    const node::ValidatorStatus status = get_host(host).validator->get_status();
+    EXPECT_EQ(status.is_clock_synchronized(), host != 2);
+    EXPECT_EQ(status.is_voting, host != 3);
+    EXPECT_EQ(status.is_quorum_reachable, host != 3);
+  }
+  const Height height = cluster->checker.get_finalized_height();
+  run_for(2s);
+  EXPECT_GE(cluster->checker.get_finalized_height(), height + 39);
+  cluster->fabric.heal_links();
+  expect_clean_history();
+}
 
 TEST_F(Epochs, ValidatorsJoinLeaveAndChangeStake) {
   start({.stakes_usd = {10'000, 10'000, 10'000, 10'000, 10'000}});

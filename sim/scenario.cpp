@@ -16,7 +16,8 @@ constexpr size_t trader_count = 3;  // The last is faulty.
 constexpr Duration recovery_timeout = 20s;
 
 TUVALO_NAMED_ENUM(Fault, kill, restart, cut_power, cut_all_power, tear_write, pause, partition, halt, lose_packets,
-                  add_delay, reset_connections, skew_clock, slow_machine, damage_disk, misbehave, swap_twins, heal)
+                  add_delay, reset_connections, skew_clock, step_clocks, slow_machine, damage_disk, misbehave,
+                  swap_twins, heal)
 
 // Validator 0 may be Byzantine, and the last genesis validator may lose its disk. In a set of four or five only one of
 // them is faulty. Their stake stays under a third, even after an honest validator has left and another is jailed.
@@ -131,6 +132,8 @@ class Scenario {
       case Fault::skew_clock:
         draw_machine(host).clock_skew_ms = static_cast<int64_t>(scheduler_.draw(800)) - 400;
         return;
+      case Fault::step_clocks:
+        return step_clocks();
       case Fault::slow_machine:
         (scheduler_.draw_chance(50) ? host.conditions.disk_latency : host.conditions.compute_latency) =
             scheduler_.draw(1ms, 80ms);
@@ -190,6 +193,17 @@ class Scenario {
     scheduler_.run_for(scheduler_.draw(500ms, 2500ms));
     if (checker_.get_finalized_height() > height + 3) checker_.fail("P4: blocks became final without a quorum");
     cluster_.fabric.heal_links();
+  }
+
+  // Steps the clocks of any set of validators, and corrects them some seconds later.
+  void step_clocks() {
+    const int64_t skew_ms = std::array{-60'000, -3'000, 3'000, 60'000}[scheduler_.draw(4)];
+    const uint64_t host_percent = 25 * (1 + scheduler_.draw(4));
+    for (Host& host : cluster_.hosts) {
+      if (!scheduler_.draw_chance(host_percent)) continue;
+      host.conditions.clock_skew_ms = skew_ms;
+      scheduler_.run_after(scheduler_.draw(1s, 4s), [&host] { host.conditions.clock_skew_ms = 0; });
+    }
   }
 
   void keep_down_for_epochs() {

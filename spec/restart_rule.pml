@@ -91,14 +91,13 @@ inline lose_disk(validator) {
 #endif
 
 #define is_asked(validator) (epoch > 0 && validator != NEWCOMER && !has(signing, NEWCOMER))
-#define is_announcing (is_record_unannounced || has(with_fresh_block, NEWCOMER))
 
 active [5] proctype run_validator() {
 end:
   do
   :: d_step { !have_faults_stopped -> clear_memory(_pid) } /* a restart */
   :: d_step { !have_faults_stopped && lost_disk_count < LOST_DISKS -> lose_disk(_pid) }
-  :: d_step { is_asked(_pid) && is_announcing && has(without_announcement, _pid) -> remove(without_announcement, _pid) }
+  :: d_step { is_asked(_pid) && is_record_unannounced && has(without_announcement, _pid) -> remove(without_announcement, _pid) }
   :: d_step {
        is_asked(_pid) && may_be_new && !has(with_record, NEWCOMER) &&
        !has(absent_answers, _pid) && (has(without_announcement, _pid) || lies(_pid)) ->
@@ -109,7 +108,9 @@ end:
        add(stored_answers, _pid)
      }
   :: d_step {
-       _pid == NEWCOMER && !has(with_record, _pid) && may_be_new && is_quorum(absent_answers | 1 << NEWCOMER) ->
+       _pid == NEWCOMER && !has(with_record, _pid) &&
+       (has(with_fresh_block, _pid) && epoch > 0 || may_be_new && is_quorum(absent_answers | 1 << NEWCOMER)) ->
+       have_forgotten = have_forgotten & ~(with_fresh_block & 1 << _pid);
        add(with_record, _pid);
        absent_answers = 0;
        is_record_unannounced = true
@@ -117,7 +118,7 @@ end:
   :: d_step { is_quorum(signing) && !has(signing | with_fresh_block, _pid) -> add(with_fresh_block, _pid) }
   :: d_step {
        !has(signing, _pid) && (has(with_fresh_block, _pid) || may_resume_in_halt(_pid)) &&
-       (_pid != NEWCOMER || epoch > 0 && is_announced) ->
+       (_pid != NEWCOMER || has(with_record, _pid) && is_announced) ->
        have_forgotten = have_forgotten & ~(with_fresh_block & 1 << _pid);
        assert(!has(have_forgotten, _pid));
        clear_memory(_pid);

@@ -73,7 +73,7 @@ struct Heartbeat {
 
 // How far a validator's safety record is known to cover everything that it has signed. See restart_rule.hpp.
 //   missing      lost, or contradicted by a peer
-//   unannounced  a newcomer's, which has signed nothing, and may not sign before a quorum has stored its announcement
+//   unannounced  new, and its owner may not sign before a quorum has stored its announcement
 //   provisional  an announced newcomer's, complete for the current epoch only
 TUVALO_NAMED_ENUM(RecordState, missing, unannounced, provisional, complete)
 

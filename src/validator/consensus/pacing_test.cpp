@@ -278,6 +278,17 @@ TEST(LeaderFailure, SixConsecutiveDeadLeadersAreSkippedBeforeTheirSlots) {
   EXPECT_LE(timing.max_gap_ms, 60);
 }
 
+TEST(LeaderFailure, SixConsecutiveLeadersThatFallSilentAtAnyMomentLeaveNoGapOver120Ms) {
+  for (Duration offset = 0ms; offset <= 48ms; offset += 4ms) {
+    Swarm swarm(make_options(21, offset.count()));
+    swarm.start_and_settle();
+    wait_for_turn(swarm, 5);
+    swarm.run_for(offset);
+    for (size_t i = 5; i < 11; ++i) swarm.crash(i);
+    EXPECT_LE(measure_blocks(swarm, 0, 500ms).max_gap_ms, 120) << offset.count() << " us";
+  }
+}
+
 // Returns the longest block gap when one validator gets a proposal too late.
 int64_t delay_one_proposal(Swarm& swarm) {
   wait_for_turn(swarm, 1);

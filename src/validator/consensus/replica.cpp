@@ -132,8 +132,12 @@ bool Replica::release_synced_messages() {
 
 void Replica::write_safety_record() {
   // Writing a record before the restart rule allows it would make the loss of the old one undetectable.
-  if (!has_record()) return;
+  if (!has_record()) {
+    recorded_state_ = RecordState::missing;
+    return;
+  }
   if (recorded_state_ != restart_.get_record_state()) {
+    rules_.raise_lock(epoch_->highest);
     recorded_state_ = restart_.get_record_state();
     record_state_revision_ = revisions_.mark_changed();
   }

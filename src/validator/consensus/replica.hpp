@@ -122,6 +122,7 @@ class Replica {
   bool contradicts_record(const LatestSignatures& signatures);
   bool try_spend_response_budget(ValidatorIndex peer);
   void try_finish_restart();
+  std::vector<ValidatorIndex> watch_leaders();
   void send_heartbeats();
   void send_to_peers(Heartbeat heartbeat, HeartbeatPlan plan);
   Heartbeat make_heartbeat() const;
@@ -188,6 +189,7 @@ class Replica {
   bool is_ready_to_lead_ = true;
   boost::container::flat_map<ValidatorIndex, LatestSignatures> latest_signatures_;
   boost::container::flat_map<ValidatorIndex, Instant> response_budgets_;
+  Instant wide_watch_until_;
   Instant next_inquiry_at_;
   Instant next_later_epoch_notice_at_;
 };

@@ -8,6 +8,10 @@ namespace {
 // A validator sends frequent heartbeats, and makes promises, somewhat before its peers expect it to.
 constexpr size_t watched_leader_count = 2;
 constexpr size_t heartbeating_leader_count = watched_leader_count + 1;
+// When two watched leaders fall quiet together, those after them may have failed too. They are then watched at once,
+// rather than two per timeout.
+constexpr size_t extra_watched_count = 6;
+constexpr Duration wide_watch_duration = 60ms;
 constexpr size_t promising_leader_count = 5;
 constexpr uint64_t max_leader_search_rounds = 64;
 
@@ -134,7 +138,7 @@ void Replica::try_finish_restart() {
   if (*last_unsafe_round > Round()) {
     epoch_->first_leader_round = std::max(leader_round_limit_, *last_unsafe_round + max_promise_lead_rounds) + 1;
   }
-  announcement_revision_ = revisions_.mark_changed();
+  revisions_.mark_changed();
   pacemaker_.enter_round(now_, RoundEnd::certified);
   spdlog::info("consensus signs again in epoch {}: votes after round {}, proposals from round {}", get_epoch(),
                *last_unsafe_round, epoch_->first_leader_round);
@@ -159,7 +163,8 @@ Result<> Replica::handle(ValidatorIndex /*sender*/, const BlockResponse& respons
 void Replica::send_requests() {
   const Progress own = get_progress();
   StatusRequest status_request{nonce_, own.finalized_height};
-  if (restart_.should_announce() && (!has_record() || revisions_.is_synced(record_state_revision_)))
+  // The record comes first, because after its announcement a newcomer cannot prove again that it is new.
+  if (restart_.get_record_state() == RecordState::unannounced && revisions_.is_synced(record_state_revision_))
     status_request.announced_epoch = get_epoch();
   if (!restart_.may_sign() && now_ >= next_inquiry_at_) {
     next_inquiry_at_ = now_ + inquiry_interval;
@@ -197,12 +202,23 @@ std::optional<ValidatorIndex> Replica::choose_peer(size_t offset, size_t attempt
   return candidates[(offset + attempt) % candidates.size()];
 }
 
-void Replica::send_heartbeats() {
-  const std::vector<LeaderSlot> slots = get_upcoming_leaders(heartbeating_leader_count);
+// Returns the leaders that send frequent heartbeats.
+std::vector<ValidatorIndex> Replica::watch_leaders() {
+  const size_t extra_count = now_ < wide_watch_until_ ? extra_watched_count : 0;
   // The current leader stays watched after its proposal, because voters may need batches that only it holds.
   std::vector<ValidatorIndex> leaders{get_committee().get_leader(get_round())};
-  for (const LeaderSlot& slot : slots) leaders.push_back(slot.leader);
-  peers_.update(now_, std::span(leaders).first(std::min(leaders.size(), watched_leader_count + 1)));
+  for (const LeaderSlot& slot : get_upcoming_leaders(heartbeating_leader_count + extra_count))
+    leaders.push_back(slot.leader);
+  peers_.update(now_, std::span(leaders).first(std::min(leaders.size(), watched_leader_count + 1 + extra_count)));
+  return leaders;
+}
+
+void Replica::send_heartbeats() {
+  std::vector<ValidatorIndex> leaders = watch_leaders();
+  if (peers_.get_overdue_count() >= watched_leader_count && now_ >= wide_watch_until_) {
+    wide_watch_until_ = now_ + wide_watch_duration;
+    leaders = watch_leaders();
+  }
   reputation_.update(now_);
   const bool is_upcoming_leader = std::ranges::find(leaders, epoch_->own_index) != leaders.end();
   Heartbeat heartbeat = make_heartbeat();

@@ -40,10 +40,6 @@ bool RestartRule::needs_response_from(ValidatorIndex peer) const {
   return !responders_.contains(peer) || (own_index_ && !is_announced() && !announcement_holders_.contains(peer));
 }
 
-bool RestartRule::should_announce() const {
-  return own_index_ && !is_announced() && (record_state_ == RecordState::unannounced || fresh_block_);
-}
-
 void RestartRule::on_response(ValidatorIndex peer, const StatusResponse& response, bool is_contradicted) {
   if (may_sign_) return;
   const bool is_same_epoch = response.certificates.get_epoch() == committee_->get_epoch();
@@ -101,14 +97,17 @@ std::optional<Round> RestartRule::try_finish(Instant now, const RoundCertificate
     last_unsafe_round_ = certificates.get_ended_round() + 2;
     last_progress_at_ = now;
   }
-  const bool has_caught_up =
-      fresh_block_ && executed_height >= fresh_block_->first && certificates.qc.statement.round >= fresh_block_->second;
+  // A lock on a fresh block covers whatever was signed before. A non-member stays without a record, because it must
+  // announce once it has joined.
+  const bool has_fresh_lock = fresh_block_ && certificates.qc.statement.round >= fresh_block_->second;
+  if (has_fresh_lock && own_index_ && record_state_ == RecordState::missing) {
+    record_state_ = RecordState::unannounced;
+    update_record_state();
+  }
+  const bool has_caught_up = has_fresh_lock && executed_height >= fresh_block_->first;
   const bool is_halted = now - last_progress_at_ > halt_timeout + 2 * round_trip;
-  if (!has_caught_up && !(is_halted && record_state_ != RecordState::missing)) return std::nullopt;
-  // A non-member cannot announce, and with a record it would not announce once it has joined.
-  if (!is_announced() || (!own_index_ && record_state_ == RecordState::missing)) return std::nullopt;
+  if (record_state_ < RecordState::provisional || !(has_caught_up || is_halted)) return std::nullopt;
   may_sign_ = true;
-  if (record_state_ == RecordState::missing) record_state_ = RecordState::complete;
   return last_unsafe_round_;
 }
 

@@ -30,8 +30,6 @@ class RestartRule {
   bool may_sign() const { return may_sign_; }
   RecordState get_record_state() const { return record_state_; }
   bool needs_response_from(ValidatorIndex peer) const;
-  // A newcomer stores its record first, because after the announcement it could not prove again that it is new.
-  bool should_announce() const;
 
   // `is_contradicted`: the peer holds a signature that the safety record does not cover.
   void on_response(ValidatorIndex peer, const StatusResponse& response, bool is_contradicted);

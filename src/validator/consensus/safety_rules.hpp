@@ -27,13 +27,12 @@ class SafetyRules {
   [[nodiscard]] bool try_timeout(Round round, const RoundCertificates& justification);
   [[nodiscard]] bool try_commit_vote(const QuorumCertificate& qc);
 
+  void raise_lock(const RoundCertificates& certificates);
   // After a restart: locks on `highest`, and allows only timeouts through `last_timeout_only_round`.
   void resume(const RoundCertificates& highest, Round last_timeout_only_round);
   bool is_timeout_only(Round round) const { return round <= last_timeout_only_round_; }
 
  private:
-  void raise_lock(const RoundCertificates& certificates);
-
   VotingState state_;
   Round last_timeout_only_round_;
 };

@@ -11,6 +11,8 @@ using protocol::Threshold;
 // Each covers a heartbeat interval, the transport's deferral and a scheduling delay.
 constexpr Duration min_watched_silence_timeout = 34ms;
 constexpr Duration max_watched_silence_timeout = 48ms;
+constexpr Duration overdue_delay = 20ms;
+constexpr Duration overdue_window = 30ms;
 constexpr Duration idle_silence_timeout = 150ms;
 constexpr Duration connectivity_timeout = 1s;
 constexpr Duration non_member_lifetime = 5s;
@@ -53,6 +55,7 @@ void PeerHealthTable::on_message(Instant now, ValidatorIndex sender) {
     watched_silence_timeout_.add_sample(now, silence, quorum_round_trip_);
   }
   peer.last_heard_at = now;
+  peer.overdue_since.reset();
   peer.health.is_silent = false;
 }
 
@@ -96,9 +99,16 @@ void PeerHealthTable::update_silence(Instant now, Peer& peer, bool is_watched) {
   if (is_watched && !peer.watched_since) peer.watched_since = now;
   Instant deadline = peer.last_heard_at + idle_silence_timeout + quorum_round_trip_;
   if (peer.watched_since) {
-    deadline = std::min(deadline, std::max(peer.last_heard_at, *peer.watched_since) +
-                                      watched_silence_timeout_.get_timeout(quorum_round_trip_));
+    const Instant quiet_since = std::max(peer.last_heard_at, *peer.watched_since);
+    deadline = std::min(deadline, quiet_since + watched_silence_timeout_.get_timeout(quorum_round_trip_));
+    const Instant overdue_time = quiet_since + overdue_delay + quorum_round_trip_;
+    if (now < overdue_time) {
+      next_silence_deadline_ = std::min(next_silence_deadline_, overdue_time);
+    } else if (!peer.health.is_silent) {
+      peer.overdue_since = overdue_time;
+    }
   }
+  if (peer.overdue_since && now - *peer.overdue_since < overdue_window) ++overdue_count_;
   if (now >= deadline) peer.health.is_silent = true;
   if (!peer.health.is_silent) next_silence_deadline_ = std::min(next_silence_deadline_, deadline);
 }
@@ -106,6 +116,7 @@ void PeerHealthTable::update_silence(Instant now, Peer& peer, bool is_watched) {
 void PeerHealthTable::update(Instant now, std::span<const ValidatorIndex> watched_peers) {
   own_.report.impaired_peers.clear();
   next_silence_deadline_ = Instant::max();
+  overdue_count_ = 0;
   update_certified_height();
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     auto& [index, peer] = *entry;

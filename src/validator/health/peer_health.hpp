@@ -92,7 +92,9 @@ class PeerHealthTable {
   Duration get_quorum_round_trip() const { return quorum_round_trip_; }
   // As of the last update(), the highest height that more than a third of stake claims to have executed.
   Height get_certified_height() const { return certified_height_; }
-  // As of the last update(), the earliest time at which a peer becomes silent.
+  // As of the last update(), how many watched peers have just fallen quiet.
+  size_t get_overdue_count() const { return overdue_count_; }
+  // As of the last update(), the earliest time at which a peer becomes overdue or silent.
   Instant get_next_silence_deadline() const { return next_silence_deadline_; }
 
  private:
@@ -101,6 +103,7 @@ class PeerHealthTable {
     protocol::Stake stake;  // zero for a non-member
     PeerHealth health;
     std::optional<Instant> watched_since;
+    std::optional<Instant> overdue_since;
     std::optional<Duration> probe_clock_offset;  // its latest probe's sent_us minus the arrival time
     boost::container::static_vector<Duration, 4> round_trips;
 
@@ -120,6 +123,7 @@ class PeerHealthTable {
   Instant next_silence_deadline_ = Instant::max();
   Duration quorum_round_trip_{};
   Height certified_height_;
+  size_t overdue_count_ = 0;
 };
 
 }  // namespace tuvalo::health
