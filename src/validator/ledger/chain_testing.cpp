@@ -49,6 +49,7 @@ void TradingChain::add_block(size_t extra_order_count) {
     bodies.back().orders = epoch_keys.find_key(block.epoch)->seal_batch(part).orders;
   }
   std::vector<VerifiedBatch> batches;
+  batches.reserve(bodies.size());
   for (BatchBody& body : bodies) {
     batches.push_back(append_batch(block, (block.height.value + batches.size()) % validator_count, std::move(body)));
   }
