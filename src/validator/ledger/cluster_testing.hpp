@@ -22,9 +22,11 @@ class DelayedRunner final : public TaskRunner {
   void post_after(Duration extra_delay, Task task) override {
     ++task_count;
     target_.post_after(delay + extra_delay, std::move(task));
+    if (on_next_post) std::exchange(on_next_post, nullptr)();
   }
 
   Duration delay = 100us;
+  Task on_next_post;  // runs before post() returns, as if the posting thread were preempted
   size_t task_count = 0;
 
  private:

@@ -42,7 +42,7 @@ class Executor {
 
   bool has_state() const { return pipeline_ != nullptr; }
   // These five require has_state(), and `block` must be the next one.
-  bool is_idle() const { return pipeline_->block_count == 0 && !pipeline_->speculation; }
+  bool is_idle() const { return pipeline_->block_count == 0 && !pipeline_->is_opening && !pipeline_->speculation; }
   bool can_submit(const protocol::FullBlock& block) const;
   bool has_required_keys(const protocol::Block& block, const execution::KeyRing& keys) const;
   void submit(ReadyBlock block, const execution::KeyRing& keys);

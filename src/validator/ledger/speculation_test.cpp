@@ -89,6 +89,20 @@ TEST_F(SpeculationTest, LaterBlocksAreAppliedWhileASlowSpeculationSettles) {
   EXPECT_EQ(validator.get_counters().result_mismatch_count, 0);
 }
 
+TEST_F(SpeculationTest, NextBlockMayArriveWhileTheTaskThatOpenedASettledBlockIsPreempted) {
+  cluster.run_to_height(30);
+  validator.make_proposal = [&](const FullBlock& block) {
+    return block.block->height == Height(31) ? cluster.chain.get_block(Height(1)) : block;
+  };
+  validator.execution_runner.on_next_post = [&] {
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.chain.get_height() == Height(32); }));
+    EXPECT_EQ(validator.ledger->get_status().executed_height, Height(31));
+    validator.ledger->on_block_finalized(cluster.chain.last_block);
+  };
+  cluster.run_to_height(40);
+  EXPECT_TRUE(validator.is_current());
+}
+
 TEST_F(SpeculationTest, ResultIsDiscardedWhenARivalBlockBecomesFinal) {
   validator.make_proposal = [](FullBlock block) {
     Block rival = *block.block;
