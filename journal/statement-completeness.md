@@ -23,6 +23,3 @@ keep their encoding, so that was not built.
 Units turn ticks into money, so they must be proven like the entries. The observer indexes the heights whose public result
 changes a market, and serves those results under the tip's history root. Asking a validator was rejected: its answer has no
 proof, and a statement must work with every validator down. Scanning all public results costs as much as proving completeness.
-
-The same index finds a stealth address, with one more key per output. The key starts with the epoch, so that compaction leaves
-ended epochs alone; a search pays one seek per epoch for that.

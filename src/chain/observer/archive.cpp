@@ -17,7 +17,7 @@ using storage::ResultPart;
 constexpr size_t max_scanned_count = 4 * api::max_lookup_output_count;
 constexpr size_t buckets_per_task = 64;
 constexpr size_t heights_per_task = 256;
-constexpr size_t heights_per_backfill_step = 64;
+constexpr size_t heights_per_index_step = 64;
 
 tl::unexpected<storage::StorageError> make_history_error() {
   return make_storage_error(ErrorKind::damaged,
@@ -57,6 +57,7 @@ Result<std::unique_ptr<Archive>> Archive::open(const ObserverConfig& config, con
   archive->locks_.push_back(TUVALO_TRY(file_system.lock_directory(body_directory)));
   TUVALO_TRY(file_system.create_directory(index_directory));
   archive->index_ = TUVALO_TRY(TagIndex::open(index_directory / "tags"));
+  archive->address_index_ = TUVALO_TRY(AddressIndex::open(index_directory / "addresses"));
   archive->history_file_.emplace(
       TUVALO_TRY(file_system.open_file(index_directory / "history", storage::OpenMode::create)));
   TUVALO_TRY(file_system.sync_directory(index_directory));
@@ -121,13 +122,12 @@ StorageResult<> Archive::append_result(const VerifiedResult& verified, std::span
   const protocol::Hashed<protocol::ResultHeader>& header = verified.result.certificate.header;
   StorageResult<> stored;
   StorageResult<> indexed;
-  const auto index_result = [&] {
-    indexed = index_->add_outputs(header, verified.result.outputs);
-    if (indexed) indexed = index_->add_search_keys(verified.result);
-  };
-  run_both(pool, [&] { stored = put_absent_parts(verified, batches); }, index_result);
+  run_both(
+      pool, [&] { stored = put_absent_parts(verified, batches); },
+      [&] { indexed = index_->add_outputs(header, verified.result.outputs); });
   TUVALO_TRY(stored);
   TUVALO_TRY(indexed);
+  TUVALO_TRY(index_->add_market_height(verified.result));
   crypto::MerkleAccumulator history = progress_.history;
   TUVALO_TRY(history_file_->append_leaf(history, header.hash));
   const std::lock_guard lock(mutex_);
@@ -147,22 +147,28 @@ StorageResult<> Archive::sync() {
   return log_->prune(progress_.last_block->height);
 }
 
-StorageResult<bool> Archive::backfill_search_keys() {
+StorageResult<> Archive::backfill_market_heights() {
   const Height first_height = get_progress().first_height;
   Height height(backfill_height_);
-  for (size_t count = 0; count < heights_per_backfill_step && height >= first_height; ++count, --height.value) {
-    TUVALO_TRY(index_->add_search_keys(TUVALO_TRY(api::read_published_result(*results_, height))));
+  for (size_t count = 0; count < heights_per_index_step && height >= first_height; ++count, --height.value) {
+    TUVALO_TRY(index_->add_market_height(TUVALO_TRY(api::read_published_result(*results_, height))));
   }
   if (height < first_height) height = Height(0);
   TUVALO_TRY(index_->write_backfill_height(height));
   backfill_height_ = height.value;
-  return height > Height(0);
+  return {};
 }
 
-Result<void, HttpError> Archive::check_backfill_ended() const {
-  const uint64_t height = backfill_height_;
-  if (height == 0) return {};
-  return tl::unexpected(HttpError(404, fmt::format("the blocks up to {} are still being indexed", height)));
+StorageResult<bool> Archive::extend_indexes() {
+  // Statements need the markets, so they come first.
+  if (backfill_height_ > 0) return backfill_market_heights().map([] { return true; });
+  const Progress progress = get_progress();
+  Height height = std::max(TUVALO_TRY(address_index_->read_last_height()) + 1, progress.first_height);
+  for (size_t count = 0; count < heights_per_index_step && height <= progress.last_block->height; ++count, ++height) {
+    const api::PublishedResult result = TUVALO_TRY(api::read_published_result(*results_, height));
+    TUVALO_TRY(address_index_->add_outputs(result.certificate.header, result.outputs));
+  }
+  return height <= progress.last_block->height;
 }
 
 Progress Archive::get_progress() const {
@@ -264,7 +270,9 @@ Result<crypto::MerkleAccumulator, HttpError> Archive::get_history(Height height)
 
 Result<std::vector<api::ProvenPublicResult>, HttpError> Archive::prove_market_results(Height after,
                                                                                       Height tip_height) const {
-  TUVALO_TRY(check_backfill_ended());
+  if (const uint64_t height = backfill_height_; height > 0) {
+    return tl::unexpected(HttpError(404, fmt::format("the blocks up to {} are still being indexed", height)));
+  }
   std::vector<api::ProvenPublicResult> results;
   if (after >= tip_height) return results;
   const protocol::Hashed<protocol::ResultHeader> tip = TUVALO_TRY(get_header(tip_height));
@@ -279,19 +287,19 @@ Result<std::vector<api::ProvenPublicResult>, HttpError> Archive::prove_market_re
 }
 
 Result<OutputPosition, HttpError> Archive::find_address(const crypto::StealthAddress& address) const {
-  Result<void, HttpError> backfill_status = check_backfill_ended();
+  const Height indexed_height = TUVALO_TRY(address_index_->read_last_height());
   const Progress progress = get_progress();
   for (protocol::Epoch epoch = progress.last_block->epoch; epoch.value > 0; --epoch.value) {
-    for (const Height height : TUVALO_TRY(index_->find_address_heights(epoch, address))) {
+    for (const Height height : TUVALO_TRY(address_index_->find_heights(epoch, address))) {
       if (height > progress.last_block->height) break;
       const std::vector<crypto::StealthOutput> outputs = TUVALO_TRY(results_->get_outputs(height)).outputs;
       const auto found = std::ranges::find(outputs, address, &crypto::StealthOutput::address);
       if (found != outputs.end()) return OutputPosition{height, static_cast<uint32_t>(found - outputs.begin())};
     }
   }
-  TUVALO_TRY(backfill_status);
+  if (indexed_height == Height(0)) return tl::unexpected(HttpError(404, "the blocks are still being indexed"));
   return tl::unexpected(HttpError(404, fmt::format("no output of blocks {} to {} has this stealth address",
-                                                   progress.first_height, progress.last_block->height)));
+                                                   progress.first_height, indexed_height)));
 }
 
 }  // namespace tuvalo::observer

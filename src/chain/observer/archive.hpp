@@ -53,9 +53,9 @@ class Archive {
                                                  std::span<const protocol::VerifiedBatch> batches = {});
   // Makes every appended height durable, and prunes bodies.
   [[nodiscard]] StorageResult<> sync();
-  // Adds the search keys of some heights that an earlier release stored, and returns whether more remain. One thread
-  // calls it, which need not be the writer.
-  [[nodiscard]] StorageResult<bool> backfill_search_keys();
+  // Indexes the addresses of some stored heights, and the market changes of some that an earlier release stored.
+  // Returns whether more remain. One thread calls it, which need not be the writer.
+  [[nodiscard]] StorageResult<bool> extend_indexes();
 
   Progress get_progress() const;
   // The first height that damage removed.
@@ -75,7 +75,7 @@ class Archive {
  private:
   Archive() = default;
   Result<> load_progress(const protocol::ChainId& chain_id, const storage::Path& directory);
-  Result<void, api::HttpError> check_backfill_ended() const;
+  StorageResult<> backfill_market_heights();
   StorageResult<api::ProvenHeight> prove_outputs(protocol::Height height, std::span<const OutputPosition> positions,
                                                  const protocol::Hashed<protocol::ResultHeader>& tip,
                                                  const crypto::MerkleNodeReader& read_node) const;
@@ -85,9 +85,10 @@ class Archive {
   std::unique_ptr<storage::ResultStore> results_;
   std::unique_ptr<storage::BatchLog> log_;
   std::unique_ptr<TagIndex> index_;
+  std::unique_ptr<AddressIndex> address_index_;
   std::optional<HistoryFile> history_file_;
   OutputCounts changed_counts_;                // since the last sync
-  std::atomic<uint64_t> backfill_height_ = 0;  // the highest that lacks search keys
+  std::atomic<uint64_t> backfill_height_ = 0;  // the highest whose market changes are not indexed
 
   mutable std::mutex mutex_;  // held to change the two below, and by other threads to read them
   Progress progress_;

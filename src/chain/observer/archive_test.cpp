@@ -10,10 +10,11 @@ using testing::HasSubstr;
 
 // Leaves the index as release 0.3.0 wrote it.
 void delete_search_keys(const storage::Path& data_directory) {
+  std::filesystem::remove_all(data_directory / "index/addresses");
   rocksdb::DB* opened = nullptr;
   ASSERT_TRUE(rocksdb::DB::Open({}, data_directory / "index/tags", &opened).ok());
   const std::unique_ptr<rocksdb::DB> database(opened);
-  ASSERT_TRUE(database->DeleteRange({}, database->DefaultColumnFamily(), "a", "c").ok());
+  ASSERT_TRUE(database->DeleteRange({}, database->DefaultColumnFamily(), "b", "c").ok());
   ASSERT_TRUE(database->DeleteRange({}, database->DefaultColumnFamily(), "m", "n").ok());
 }
 
@@ -24,6 +25,7 @@ TEST(Archive, FindsAddressesAndMarketChangesAlsoInAnIndexOfAnEarlierRelease) {
   TestObserver observer(chain);
   observer.poll_upstream();
   const auto expect_found = [&] {
+    for (bool has_more = true; has_more;) has_more = require_value(observer.archive->extend_indexes());
     EXPECT_EQ(observer.archive->find_address(result.outputs[5].address).value(),
               (OutputPosition{result.block->height, 5}));
     EXPECT_THAT(observer.archive->find_address({1}).error().cause, HasSubstr("no output of blocks 1 to 72"));
@@ -34,11 +36,10 @@ TEST(Archive, FindsAddressesAndMarketChangesAlsoInAnIndexOfAnEarlierRelease) {
   expect_found();
 
   observer.restart([&] { delete_search_keys(observer.config.data_directory); });
-  EXPECT_TRUE(require_value(observer.archive->backfill_search_keys()));
+  EXPECT_TRUE(require_value(observer.archive->extend_indexes()));
   observer.restart();
   EXPECT_THAT(observer.archive->find_address(result.outputs[5].address).error().cause,
               HasSubstr("still being indexed"));
-  EXPECT_FALSE(require_value(observer.archive->backfill_search_keys()));
   expect_found();
 }
 

@@ -86,16 +86,17 @@ Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, net::Ru
   options.make_error_response = std::bind_front(&api::PublicApi::make_error_response, &*self.public_api_);
   self.server_ = TUVALO_TRY(net::start_http_server(options, std::bind_front(&Observer::handle_request, &self)));
   self.loop_.post([&self] { self.poll_upstream(); });
-  net::Loop& backfill_loop = runtime.create_loop("backfill", net::Priority::normal);
-  backfill_loop.post([&] { self.backfill_search_keys(backfill_loop); });
+  net::Loop& index_loop = runtime.create_loop("indexing", net::Priority::normal);
+  index_loop.post([&] { self.extend_indexes(index_loop); });
   return observer;
 }
 
 // The follower repairs a damaged result, and stops the observer if storage has failed, so an error is only retried.
-void Observer::backfill_search_keys(net::Loop& loop) {
-  const StorageResult<bool> has_more = archive_->backfill_search_keys();
-  if (!has_more) spdlog::warn("cannot index older blocks yet: {}", has_more.error().message);
-  if (has_more.value_or(true)) loop.post_after(has_more ? 0s : 5s, [this, &loop] { backfill_search_keys(loop); });
+void Observer::extend_indexes(net::Loop& loop) {
+  const StorageResult<bool> has_more = archive_->extend_indexes();
+  if (!has_more) spdlog::warn("cannot extend the indexes yet: {}", has_more.error().message);
+  const Duration delay = !has_more ? 5000ms : *has_more ? 0ms : 100ms;
+  loop.post_after(delay, [this, &loop] { extend_indexes(loop); });
 }
 
 void Observer::poll_upstream() {

@@ -24,7 +24,7 @@ class Observer {
   Observer(ObserverConfig config, net::Runtime& runtime, std::function<void(Error)> on_failure);
 
   void poll_upstream();
-  void backfill_search_keys(net::Loop& loop);
+  void extend_indexes(net::Loop& loop);
   void handle_request(net::HttpRequest request, std::shared_ptr<net::HttpResponder> responder);
   api::ChainTip get_tip() const;
   net::HttpResponse get_status(bool is_health_check) const;

@@ -1,10 +1,12 @@
 // Keys, with big-endian integers:
 //   't' epoch 4, tag prefix 5, height 6, index 4    no value
-//   'a' epoch 4, address prefix 5, height 6         no value
 //   'm' height 6                                     no value
 //   'b'                                              the backfill height
 //   'c' epoch 4                                      the epoch's output count
 //   'p'                                              the progress
+// In the address index:
+//   'a' epoch 4, address prefix 5, height 6         no value
+//   'p'                                              the last height
 // The epoch comes first, so that compaction never rewrites an ended epoch.
 #include "observer/tag_index.hpp"
 
@@ -66,12 +68,7 @@ StorageResult<> check_status(const rocksdb::Status& status) {
                             status.ToString());
 }
 
-}  // namespace
-
-TagIndex::TagIndex(std::unique_ptr<rocksdb::DB> database) : database_(std::move(database)) {}
-TagIndex::~TagIndex() = default;
-
-StorageResult<std::unique_ptr<TagIndex>> TagIndex::open(const storage::Path& directory) {
+StorageResult<std::unique_ptr<rocksdb::DB>> open_database(const storage::Path& directory) {
   rocksdb::Options options;
   options.create_if_missing = true;
   options.compression = rocksdb::kNoCompression;  // tags are random
@@ -82,7 +79,37 @@ StorageResult<std::unique_ptr<TagIndex>> TagIndex::open(const storage::Path& dir
   options.level_compaction_dynamic_level_bytes = true;
   rocksdb::DB* database = nullptr;
   TUVALO_TRY(check_status(rocksdb::DB::Open(options, directory.string(), &database)));
-  return std::unique_ptr<TagIndex>(new TagIndex(std::unique_ptr<rocksdb::DB>(database)));
+  return std::unique_ptr<rocksdb::DB>(database);
+}
+
+StorageResult<std::optional<protocol::Height>> read_height(rocksdb::DB& database, const char* key) {
+  std::string value;
+  const rocksdb::Status status = database.Get({}, key, &value);
+  if (status.IsNotFound()) return std::nullopt;
+  TUVALO_TRY(check_status(status));
+  return protocol::Height(parse_big_endian(value));
+}
+
+StorageResult<std::vector<protocol::Height>> scan_heights(rocksdb::DB& database, const std::string& key_prefix,
+                                                          protocol::Height first, size_t max_count) {
+  const std::unique_ptr<rocksdb::Iterator> iterator(database.NewIterator({}));
+  std::vector<protocol::Height> heights;
+  for (iterator->Seek(append_height(key_prefix, first));
+       iterator->Valid() && iterator->key().starts_with(key_prefix) && heights.size() < max_count; iterator->Next()) {
+    heights.emplace_back(parse_big_endian(iterator->key().ToStringView().substr(key_prefix.size())));
+  }
+  TUVALO_TRY(check_status(iterator->status()));
+  return heights;
+}
+
+}  // namespace
+
+TagIndex::TagIndex(std::unique_ptr<rocksdb::DB> database) : database_(std::move(database)) {}
+TagIndex::~TagIndex() = default;
+
+StorageResult<std::unique_ptr<TagIndex>> TagIndex::open(const storage::Path& directory) {
+  auto database = TUVALO_TRY(open_database(directory));
+  return std::unique_ptr<TagIndex>(new TagIndex(std::move(database)));
 }
 
 StorageResult<> TagIndex::add_outputs(const protocol::ResultHeader& header,
@@ -119,47 +146,18 @@ StorageResult<std::vector<OutputPosition>> TagIndex::find_outputs(std::span<cons
   return positions;
 }
 
-StorageResult<> TagIndex::add_search_keys(const api::PublishedResult& result) {
-  const protocol::ResultHeader& header = result.certificate.header;
-  rocksdb::WriteBatch batch;
-  for (const crypto::StealthOutput& output : result.outputs) {
-    TUVALO_TRY(
-        check_status(batch.Put(append_height(make_address_key(header.epoch, output.address), header.height), {})));
-  }
-  if (api::changes_markets(result.public_result)) {
-    TUVALO_TRY(check_status(batch.Put(append_height(market_key_prefix, header.height), {})));
-  }
-  return check_status(database_->Write({}, &batch));
-}
-
-StorageResult<std::vector<protocol::Height>> TagIndex::find_heights(const std::string& key_prefix,
-                                                                    protocol::Height first, size_t max_count) const {
-  const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator({}));
-  std::vector<protocol::Height> heights;
-  for (iterator->Seek(append_height(key_prefix, first));
-       iterator->Valid() && iterator->key().starts_with(key_prefix) && heights.size() < max_count; iterator->Next()) {
-    heights.emplace_back(parse_big_endian(iterator->key().ToStringView().substr(key_prefix.size())));
-  }
-  TUVALO_TRY(check_status(iterator->status()));
-  return heights;
-}
-
-StorageResult<std::vector<protocol::Height>> TagIndex::find_address_heights(
-    Epoch epoch, const crypto::StealthAddress& address) const {
-  return find_heights(make_address_key(epoch, address), {}, SIZE_MAX);
+StorageResult<> TagIndex::add_market_height(const api::PublishedResult& result) {
+  if (!api::changes_markets(result.public_result)) return {};
+  return check_status(database_->Put({}, append_height(market_key_prefix, result.block->height), {}));
 }
 
 StorageResult<std::vector<protocol::Height>> TagIndex::find_market_heights(protocol::Height after,
                                                                            size_t max_count) const {
-  return find_heights(market_key_prefix, after + 1, max_count);
+  return scan_heights(*database_, market_key_prefix, after + 1, max_count);
 }
 
 StorageResult<std::optional<protocol::Height>> TagIndex::read_backfill_height() const {
-  std::string value;
-  const rocksdb::Status status = database_->Get({}, backfill_key, &value);
-  if (status.IsNotFound()) return std::nullopt;
-  TUVALO_TRY(check_status(status));
-  return protocol::Height(parse_big_endian(value));
+  return read_height(*database_, backfill_key);
 }
 
 StorageResult<> TagIndex::write_backfill_height(protocol::Height height) {
@@ -195,6 +193,34 @@ StorageResult<OutputCounts> TagIndex::read_output_counts() const {
   }
   TUVALO_TRY(check_status(iterator->status()));
   return counts;
+}
+
+AddressIndex::AddressIndex(std::unique_ptr<rocksdb::DB> database) : database_(std::move(database)) {}
+AddressIndex::~AddressIndex() = default;
+
+StorageResult<std::unique_ptr<AddressIndex>> AddressIndex::open(const storage::Path& directory) {
+  auto database = TUVALO_TRY(open_database(directory));
+  return std::unique_ptr<AddressIndex>(new AddressIndex(std::move(database)));
+}
+
+StorageResult<> AddressIndex::add_outputs(const protocol::ResultHeader& header,
+                                          std::span<const crypto::StealthOutput> outputs) {
+  rocksdb::WriteBatch batch;
+  for (const crypto::StealthOutput& output : outputs) {
+    TUVALO_TRY(
+        check_status(batch.Put(append_height(make_address_key(header.epoch, output.address), header.height), {})));
+  }
+  TUVALO_TRY(check_status(batch.Put(progress_key, append_height({}, header.height))));
+  return check_status(database_->Write({}, &batch));
+}
+
+StorageResult<protocol::Height> AddressIndex::read_last_height() const {
+  return TUVALO_TRY(read_height(*database_, progress_key)).value_or(protocol::Height(0));
+}
+
+StorageResult<std::vector<protocol::Height>> AddressIndex::find_heights(Epoch epoch,
+                                                                        const crypto::StealthAddress& address) const {
+  return scan_heights(*database_, make_address_key(epoch, address), {}, SIZE_MAX);
 }
 
 }  // namespace tuvalo::observer

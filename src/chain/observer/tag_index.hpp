@@ -1,5 +1,5 @@
-// Finds outputs by tag prefix or by address, and the heights that change markets. It is a RocksDB database, which also
-// holds the observer's progress, so that one synced write commits both. Every function is thread-safe.
+// The observer's indexes, each a RocksDB database. TagIndex finds outputs by tag prefix, and the heights that change
+// markets. It also holds the observer's progress, so that one synced write commits both. Every function is thread-safe.
 #pragma once
 
 #include "api/messages.hpp"
@@ -32,15 +32,12 @@ class TagIndex {
   [[nodiscard]] StorageResult<std::vector<OutputPosition>> find_outputs(std::span<const api::EpochBucket> buckets,
                                                                         size_t max_count) const;
 
-  // Adds the height's search keys: those of its addresses, and of its market changes. Adding them again is harmless.
-  [[nodiscard]] StorageResult<> add_search_keys(const api::PublishedResult& result);
-  // The heights of `epoch` that may hold `address`, of which only a prefix is stored.
-  [[nodiscard]] StorageResult<std::vector<protocol::Height>> find_address_heights(
-      protocol::Epoch epoch, const crypto::StealthAddress& address) const;
+  // Adds the height if it changes markets. Adding it again is harmless.
+  [[nodiscard]] StorageResult<> add_market_height(const api::PublishedResult& result);
   // The first `max_count` heights above `after` that change markets.
   [[nodiscard]] StorageResult<std::vector<protocol::Height>> find_market_heights(protocol::Height after,
                                                                                  size_t max_count) const;
-  // The highest height that lacks search keys. Nothing if it was never written.
+  // The highest height that was not yet given to add_market_height(). Nothing if it was never written.
   [[nodiscard]] StorageResult<std::optional<protocol::Height>> read_backfill_height() const;
   [[nodiscard]] StorageResult<> write_backfill_height(protocol::Height height);
 
@@ -53,8 +50,26 @@ class TagIndex {
  private:
   explicit TagIndex(std::unique_ptr<rocksdb::DB> database);
 
-  StorageResult<std::vector<protocol::Height>> find_heights(const std::string& key_prefix, protocol::Height first,
-                                                            size_t max_count) const;
+  std::unique_ptr<rocksdb::DB> database_;
+};
+
+// Finds outputs by address. It is a database of its own, so that its writes never delay the follower's.
+class AddressIndex {
+ public:
+  [[nodiscard]] static StorageResult<std::unique_ptr<AddressIndex>> open(const storage::Path& directory);
+  ~AddressIndex();
+
+  // Heights are added in ascending order. A crash may lose the newest.
+  [[nodiscard]] StorageResult<> add_outputs(const protocol::ResultHeader& header,
+                                            std::span<const crypto::StealthOutput> outputs);
+  // Zero before the first height is added.
+  [[nodiscard]] StorageResult<protocol::Height> read_last_height() const;
+  // The heights of `epoch` that may hold `address`, of which only a prefix is stored.
+  [[nodiscard]] StorageResult<std::vector<protocol::Height>> find_heights(protocol::Epoch epoch,
+                                                                          const crypto::StealthAddress& address) const;
+
+ private:
+  explicit AddressIndex(std::unique_ptr<rocksdb::DB> database);
 
   std::unique_ptr<rocksdb::DB> database_;
 };
