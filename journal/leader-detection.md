@@ -70,3 +70,15 @@ Consensus also no longer arms a 5 ms timer beside the core loop's tick, and the 
 that changes nothing. I had guessed that this bookkeeping was large. `perf` put all of it at 3.5% of a validator's time, against
 37% in the kernel and 23% in signatures, and the gain was not measured alone. No signature was verified twice. About 48 per
 round remain: quorums of votes, commit votes and result votes, and the late votes that count as participation.
+
+**Six consecutive leaders at once.** When 6 of 21 validators fell silent without closing their connections, the swarm (1 ms links,
+virtual time) showed gaps of 110-163 ms, depending on the moment. Only two leaders are watched, so detection took three timeouts in a row.
+Watching eight all the time would about double the frequent heartbeats. Instead the watch widens when two leaders are 20 ms overdue.
+
+| Trigger | Gaps |
+|---|---|
+| Three overdue | 110-166 ms. It never fired: before its proposal the current leader is also the first upcoming one |
+| Two overdue at one tick | 81-151 ms |
+| Two overdue within 30 ms, with a timer at the overdue time and the watch widened in the same tick | 74-120 ms |
+
+The rest is the 45 ms before the slot, 20 + 34 ms of detection, and six rounds of timeouts.

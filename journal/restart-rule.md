@@ -29,3 +29,25 @@ for good on 3 of the first 800 seeds: a newcomer cannot execute until a snapshot
 voting, and with one other validator down the chain never reached that snapshot. Exempting "newcomers" would need the
 previous committee after a restart. Instead any validator whose execution has not moved for 500 ms votes while more than a
 third of stake keeps up. A slow executor still holds the chain back.
+
+**A newcomer.** A fifth validator joined, an old one lost its disk within 40 blocks, and the chain halted for good: both waited for
+a block that needed one of them. The simulator had missed it because it gave newcomers the record of a genesis member.
+
+| Option | Outcome |
+|---|---|
+| Run `tuvalo init` on a newcomer, or keep a marker beside a new key | A restored backup of the marker would make a lost disk look new |
+| Trust peers that hold no signature of it | Its last vote may have reached only a faulty peer, and peers forget signatures in a restart |
+| Sign after a final block, without executing it | Narrows the window, but not for a newcomer that starts during the halt |
+| Announce to a quorum's disks before the first signature, and read that back | Chosen. The two quorums share an honest peer. It adds about two 50 ms inquiry intervals to a start on an empty disk |
+
+The model found two halts in the first version, which had passed the directed tests. A newcomer could announce, restart before it
+had written a record, and never prove again that it was new; the record is now synced first. And a newcomer that misses its whole first
+epoch cannot use the rule, because announcements are kept per committee. That one remains, and counts as a lost disk. The model's first
+form kept every peer's answer in every state and had not finished after 10 minutes and 5 GB. Clearing answers once they are used, with
+two lost disks in place of five, leaves 668,000 states.
+
+Reading the code for this showed that a validator without a record counted toward its peers' quorums of answers, though it may have
+forgotten certificates. It no longer does.
+
+Two cases still wait. A newcomer cannot announce while its running peers are no quorum, so it waits for a stopped peer to return. And
+two newcomers that both lack a record cannot answer for each other, so each needs a quorum from the old members and itself.

@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: The validator is not voting, and is jailed if that lasts.
 
+      - alert: TuvaloClockOffset
+        expr: abs(tuvalo_clock_offset_seconds) > 1 or abs(tuvalo_block_time_offset_seconds) > 1
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: This host's clock is over 1 s from the other validators' clocks or from block time.
+
       - alert: TuvaloResultMismatch
         expr: increase(tuvalo_result_mismatches_total[1h]) > 0
         labels: { severity: critical }

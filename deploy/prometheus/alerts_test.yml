@@ -48,6 +48,20 @@ tests:
 
   - interval: 5s
     input_series:
+      - series: tuvalo_clock_offset_seconds{job="tuvalo-validator",instance="healthy"}
+        values: 0.2x120
+      - series: tuvalo_clock_offset_seconds{job="tuvalo-validator",instance="failing"}
+        values: 0x60 -3x60
+    alert_rule_test:
+      - alertname: TuvaloClockOffset
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: warning }
+            exp_annotations:
+              summary: This host's clock is over 1 s from the other validators' clocks or from block time.
+
+  - interval: 5s
+    input_series:
       - series: tuvalo_result_mismatches_total{job="tuvalo-validator",instance="healthy"}
         values: 0x120
       - series: tuvalo_result_mismatches_total{job="tuvalo-validator",instance="failing"}

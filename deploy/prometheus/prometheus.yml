@@ -9,7 +9,7 @@ rule_files:
 scrape_configs:
   - job_name: tuvalo-validator
     static_configs:
-      - targets: ["127.0.0.1:7403"]
+      - targets: ["127.0.0.1:7404"]
   - job_name: tuvalo-observer
     static_configs:
       - targets: ["127.0.0.1:8080"]

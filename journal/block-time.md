@@ -1,0 +1,35 @@
+# Block time when clocks are wrong
+
+**Problem.** A leader stamped its block with its wall clock, or the parent's time plus 1 ms if that was later. After four clocks
+ran 60 s fast for 3 s and were corrected, block time advanced by 20 ms a second for a minute. Oracle reports, stamped by wall
+clocks, looked 60 s old and were ignored, yet the mark never aged: trades filled 25% off the fed price, and a 2 s dead-man switch
+did not fire. Separately, one clock 3 s slow refused every proposal, so with one of four validators stopped the chain made 2 blocks/s.
+
+Both have one cause: intervals were taken from a clock that can step.
+
+| Option | Why not, or why |
+|---|---|
+| Let block time step back with the clocks | Timestamps are right at once. But expired keys and old oracle reports become valid again, and candles, date ranges and paging by time all assume order. It does nothing for one slow clock. Rejected without building the consensus part |
+| Count staleness and switches in blocks | Wrong across a halt, when they matter most |
+| Advance each block by at least 45 ms | Wrong across a halt too, and oracle reports still miss the window |
+| A chain clock per validator: monotonic time, slewed toward the median of the wall clocks | Chosen. Execution and the SDKs are unchanged, so old blocks replay as before |
+
+**Details that a first draft had wrong.**
+
+- Setting the chain clock to each certified block's time lets a faulty leader add the 1 s tolerance on every turn. Certified
+  times now only bound the clock from below, at 1 s less. A restarted validator takes the median of its peers' chain clocks instead.
+- A reading that a partition held for 5 s looks like a clock that is 5 s slow, on every validator at once. Each reading is therefore
+  a range as wide as its own round trip, and counts as the point nearest to the receiver's clock.
+- A chain clock that never goes back can leave one validator ahead of the rest for twenty times its error. It now returns to the
+  committee's median at a distance of 500 ms. Only block times are monotonic.
+
+**Rates.** At 5%, a 2 s switch fires at most 105 ms late, and an error of 60 s is gone in 20 minutes. At 1% it would last 100.
+The SDKs' estimate of result lag follows a drift of only 1%, so while block time runs slow they add up to 28 blocks to an order's
+expiry height. That delays a drop proof by 1.4 s and changes no outcome, so it was left. A forward step waits 30 s, so a glitch of a
+time source moves block time by 1.5 s at most. Never stepping was rejected: a chain that started an hour behind would need 20 hours.
+
+**Result.** Four real validators on one shared machine, with shifted wall clocks: no trade at the old mark, and the switch fired.
+With one clock 3 s slow and one validator stopped: 20.0 blocks/s, 0 of 24 orders failed, and the offset was reported as -2,998 ms.
+
+**Left open.** A majority that stays far ahead for over 30 s moves block time for twenty times that error. If the whole cluster
+then restarts, its downtime is not counted, because no clock measured it.
