@@ -32,7 +32,7 @@ class MarketDirectory {
   protocol::Height height_;
 };
 
-// An element of the reply of /v1/raw/markets.
+// An element of the reply of /v1/raw/market-changes.
 struct ProvenPublicResult {
   ProvenHeight proof;  // without outputs
   protocol::PublicResult public_result;

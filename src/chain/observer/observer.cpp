@@ -39,7 +39,7 @@ void add_index_routes(api::PublicApi& public_api, const Archive& archive, Worker
     const Height height(TUVALO_TRY(api::get_integer_parameter(request, "height")));
     return api::make_binary_response(TUVALO_TRY(archive.get_history(height)));
   });
-  public_api.add_route("GET", "/v1/raw/markets", [&archive](const net::HttpRequest& request) -> HttpResult {
+  public_api.add_route("GET", "/v1/raw/market-changes", [&archive](const net::HttpRequest& request) -> HttpResult {
     const Height after(TUVALO_TRY(api::get_integer_parameter(request, "after", 0)));
     const Height tip_height(TUVALO_TRY(api::get_integer_parameter(request, "tip")));
     return api::make_binary_response(TUVALO_TRY(archive.prove_market_results(after, tip_height)));

@@ -20,7 +20,7 @@ Result<> update_markets(api::MarketDirectory& markets, api::ApiClient& node,
                         const protocol::Hashed<protocol::ResultHeader>& tip) {
   for (;;) {
     const std::optional<std::string> body = TUVALO_TRY(
-        node.fetch_body(fmt::format("/v1/raw/markets?after={}&tip={}", markets.get_height(), tip.height), true));
+        node.fetch_body(fmt::format("/v1/raw/market-changes?after={}&tip={}", markets.get_height(), tip.height), true));
     if (!body) return {};
     const auto results = TUVALO_TRY(decode<std::vector<api::ProvenPublicResult>>(to_bytes(*body)));
     for (const auto& [proof, public_result] : results) {

@@ -272,7 +272,7 @@ TEST_F(StatementTest, KnowsTheMarketsListedAfterTheGenesisAndRefusesAlteredOnes)
   EXPECT_EQ(statement.markets.get_markets().at(0).state, protocol::MarketState::paused);
   EXPECT_THAT(format_entries(statement.entries, statement.markets, Format::table), HasSubstr("BTCUSDC (paused)"));
   EXPECT_THAT(get_error(make_filter<std::vector<api::ProvenPublicResult>>(
-                  "/v1/raw/markets",
+                  "/v1/raw/market-changes",
                   [](auto& results) { ++results.at(0).public_result.market_changes.at(0).parameters.tick.scale; })),
               HasSubstr("do not match their hash"));
 }
