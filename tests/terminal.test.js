@@ -161,6 +161,14 @@ test("bad input is refused with its cause", async () => {
   assertFailure(await runAsTrader(5, `withdraw 10001 --destination ${destination}`), 1, /insufficient_margin/);
 });
 
+test("devnet up fails on the ports of another devnet", async () => {
+  const [validator] = (await devnet.readNodes()).validators;
+  const basePort = new URL(validator.http_url).port - 3;
+  const options = ["--validators", 1, "--observers", 0, "--traders", 1, "--base-port", basePort];
+  const result = await runTuvaloToExit(["devnet", "up", "--dir", join(devnet.scratchDirectory, "second"), ...options]);
+  assertFailure(result, 1, /Address already in use/);
+});
+
 test("during a halt, reads carry a warning and no order is sent", async () => {
   for (const index of [2, 3]) await devnet.runCommand("down", "--validator", index);
   const read = await waitUntil("balance warns of the halt", async () => {

@@ -81,7 +81,6 @@ Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, net::Ru
   add_index_routes(*self.public_api_, *self.archive_, request_pool);
 
   net::HttpServerOptions options{self.config_.listen};
-  options.max_connection_count = 256;
   options.max_body_bytes = 64 << 10;
   options.make_error_response = std::bind_front(&api::PublicApi::make_error_response, &*self.public_api_);
   self.server_ = TUVALO_TRY(net::start_http_server(options, std::bind_front(&Observer::handle_request, &self)));

@@ -135,7 +135,11 @@ Result<> start_node(const Devnet& devnet, const Node& node, const StartOptions& 
   return {};
 }
 
-Result<> check_live(const Node& node, net::HttpClient& client) {
+Result<> check_live(const Node& node, const std::string& chain_id, net::HttpClient& client) {
+  // The node may not have exited yet although another devnet holds its port.
+  if (TUVALO_TRY(client.get("/v1/chain")).body.find(chain_id) == std::string::npos) {
+    return make_error("{} does not serve the chain {}", node.http_url, chain_id);
+  }
   const net::HttpResponse response = TUVALO_TRY(client.get("/v1/status"));
   json::error_code error;
   const json::value status = json::parse(response.body, error);
@@ -150,13 +154,15 @@ Result<> check_live(const Node& node, net::HttpClient& client) {
 
 // Epoch 0 only deals the first epoch key, and takes no orders.
 Result<> wait_until_live(const Devnet& devnet) {
+  const std::string chain_id = to_hex(devnet.genesis.compute_chain_id());
   for (const Node& node : devnet.nodes) {
     if (node.role == Role::verifier) continue;
     net::HttpClient client(node.http_url, {.timeout = 1s});
     Result<> liveness;
     Result<> running;
-    wait_until(startup_timeout,
-               [&] { return (liveness = check_live(node, client)) || !(running = check_nodes_running(devnet)); });
+    wait_until(startup_timeout, [&] {
+      return (liveness = check_live(node, chain_id, client)) || !(running = check_nodes_running(devnet));
+    });
     TUVALO_TRY(running);
     if (!liveness) {
       return make_error("{} is not live after {} s: {}; see {}", node.get_name(), startup_timeout / 1s,
