@@ -1,5 +1,6 @@
 // Measures the SDK on a new devnet, for single orders and for bursts, and prints one JSON line for each measurement.
-// Usage: node sdk/typescript/bench/latency.js [--threads 0,4] [--burst 10000] [--repeats 3] [--validators 4]
+// Usage: node sdk/typescript/bench/latency.js [--paths light,direct] [--threads 0,4] [--burst 10000] [--repeats 3]
+//        [--validators 4]
 import { monitorEventLoopDelay } from "node:perf_hooks";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
@@ -9,6 +10,7 @@ import { allocateClientOrderId, connectTrader, makeOrder, readKeys, timeoutMs } 
 
 const { values: options } = parseArgs({
   options: {
+    paths: { type: "string", default: "light,direct" },
     threads: { type: "string", default: "0,4" },
     burst: { type: "string", default: "10000" },
     repeats: { type: "string", default: "3" },
@@ -56,9 +58,9 @@ async function printMeasurement(label, startOrders) {
   console.log(JSON.stringify(report));
 }
 
-async function measureTrader(trader, threadCount) {
+async function measureTrader(trader, label) {
   const order = await makeOrder(trader, "buy", { timeInForce: "ioc" });
-  await printMeasurement({ load: "single", threads: threadCount }, async (startMs) => {
+  await printMeasurement({ load: "single", ...label }, async (startMs) => {
     const samples = [];
     for (let index = 0; index < singleOrderCount; ++index) {
       const intendedMs = startMs + index * singleOrderIntervalMs;
@@ -68,7 +70,7 @@ async function measureTrader(trader, threadCount) {
     return samples;
   });
   for (let repeat = 0; repeat < Number(options.repeats); ++repeat) {
-    await printMeasurement({ load: "burst", threads: threadCount }, (startMs) =>
+    await printMeasurement({ load: "burst", ...label }, (startMs) =>
       Array.from({ length: Number(options.burst) }, () => measureOrder(trader, order, startMs)),
     );
   }
@@ -78,8 +80,13 @@ async function measureTrader(trader, threadCount) {
 const devnet = await Devnet.start("--validators", options.validators, "--observers", 0, "--traders", 1, "--markets", 1);
 try {
   for (const signingThreadCount of options.threads.split(",").map(Number)) {
-    const trader = await connectTrader({ after() {} }, devnet, await readKeys(devnet, 0), { signingThreadCount });
-    await measureTrader(trader, signingThreadCount).finally(() => trader.close());
+    for (const promisePath of options.paths.split(",")) {
+      const trader = await connectTrader({ after() {} }, devnet, await readKeys(devnet, 0), {
+        signingThreadCount,
+        promisePath,
+      });
+      await measureTrader(trader, { path: promisePath, threads: signingThreadCount }).finally(() => trader.close());
+    }
   }
 } finally {
   await devnet.stop();

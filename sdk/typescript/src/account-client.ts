@@ -3,13 +3,12 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { equalBytes } from "@noble/curves/utils.js";
 
-import { EnvelopeSealer } from "./crypto/envelope.js";
-import { Prover } from "./crypto/proof.js";
 import { DropProver } from "./drop-prover.js";
-import { toError, UnknownEpochError, UnsupportedVersionError } from "./errors.js";
+import { toError, UnknownEpochError, UnsupportedVersionError, VerificationError } from "./errors.js";
+import { OrderSender } from "./order-sender.js";
+import type { PromisePath } from "./order-sender.js";
 import { OrderTracker } from "./order-tracker.js";
 import type { SignedOrder } from "./order-tracker.js";
-import { maxSubmitEnvelopeCount } from "./schema/messages.js";
 import type { MessageOf, Preconfirmation, ProvenUpdates, ValidatorMessage } from "./schema/messages.js";
 import type { AccountUpdate } from "./schema/trading.js";
 import { Session } from "./session.js";
@@ -35,10 +34,10 @@ export class AccountClient implements SessionHandler {
   readonly session: Session;
   readonly queue: SigningQueue;
   readonly tracker: OrderTracker;
+  private readonly sender: OrderSender;
   private readonly dropProver: DropProver;
   private readonly refusingValidators = new Set<number>();
   private readonly validatorsWithoutUpdates = new Set<number>();
-  private sealer: EnvelopeSealer | undefined;
   /** Of the first refusal since the last pre-confirmation. */
   private firstRefusalTimeMs: number | undefined;
   private hasDeliveredHeight: boolean;
@@ -50,6 +49,7 @@ export class AccountClient implements SessionHandler {
     private readonly context: LinkContext,
     pool: SigningPool,
     private readonly resumeAfter: bigint | undefined,
+    promisePath: PromisePath,
     private readonly listener: AccountListener,
   ) {
     this.session = new Session(context, this);
@@ -57,22 +57,32 @@ export class AccountClient implements SessionHandler {
     this.queue = new SigningQueue(context, this.session, pool, this.tracker.stream, (orders) => this.addOrders(orders));
     this.hasDeliveredHeight = resumeAfter !== undefined;
     this.dropProver = new DropProver(context, (cause, validator) => listener.onFailure(cause, validator));
+    this.sender = new OrderSender(context, this.session, this.tracker, promisePath, {
+      onMessage: (message, leader) => {
+        if (message.kind === "preconfirmation" || message.kind === "promiseDeclined") this.onMessage(message, leader);
+      },
+      onClose: (cause, leader) => {
+        if (cause instanceof VerificationError) listener.onFailure(cause, leader);
+      },
+    });
   }
 
   stop(reason: string): void {
     this.session.stop();
+    this.sender.close();
     this.dropProver.close();
     this.queue.discardOrders(reason);
     this.tracker.abandonOrders(reason);
   }
 
-  onReady(link: ValidatorLink): void {
+  onReady(): void {
     this.firstRefusalTimeMs = undefined;
-    this.sendOrders(link, this.tracker.restartOrders(this.session.head.height, this.session.activeTimeMs));
+    this.sender.sendOrders(this.tracker.restartOrders(this.session.head.height, this.session.activeTimeMs));
     this.queue.scheduleSigning();
   }
 
-  onMessage(message: ValidatorMessage): void {
+  onMessage(message: ValidatorMessage, validator = this.session.validator?.index): void {
+    if (validator !== undefined) this.sender.handleMessage(message, validator);
     try {
       if (message.kind === "loginReply") this.handleLogin(message);
       if (message.kind === "preconfirmation") this.handlePreconfirmation(message);
@@ -96,6 +106,7 @@ export class AccountClient implements SessionHandler {
     }
     if (!this.isProvingDrop && !this.tracker.hasGap && this.tracker.hasOrderExpiredAt(head.height))
       void this.proveDrop();
+    this.sender.maintainLinks();
     this.queue.scheduleSigning();
     this.listener.onTick();
   }
@@ -104,29 +115,17 @@ export class AccountClient implements SessionHandler {
     return this.tracker.unresolvedCount > 0;
   }
 
+  usesDirectPath(): boolean {
+    return this.sender.isDirect;
+  }
+
   getOldestUnconfirmedTimeMs(): number | undefined {
     return this.tracker.getOldestUnconfirmedTimeMs();
   }
 
   private addOrders(orders: SignedOrder[]): void {
     for (const order of orders) this.tracker.addOrder(order, this.session.activeTimeMs);
-    if (this.session.link !== undefined) this.sendOrders(this.session.link, orders);
-  }
-
-  private sendOrders(link: ValidatorLink, orders: SignedOrder[]): void {
-    const { verifier } = this.context;
-    const epoch = this.session.keyEpoch;
-    if (this.sealer?.epoch !== epoch) {
-      const key = { chainId: verifier.chainId, epoch, publicKey: verifier.getEpochKeys(epoch).envelopeKey };
-      this.sealer = new EnvelopeSealer(key, new Prover(verifier.genesis.proofIterationCount));
-    }
-    const { sealer } = this;
-    for (let start = 0; start < orders.length; start += maxSubmitEnvelopeCount) {
-      const envelopes = orders
-        .slice(start, start + maxSubmitEnvelopeCount)
-        .map(({ action }) => sealer.sealAction(action));
-      link.sendMessage({ kind: "submit", envelopes });
-    }
+    this.sender.sendOrders(orders);
   }
 
   private handleLogin({ results: [result] }: MessageOf<"loginReply">): void {
@@ -148,14 +147,16 @@ export class AccountClient implements SessionHandler {
   }
 
   private handlePreconfirmation(evidence: Preconfirmation): void {
+    const awaited = evidence.orders.filter((order) => this.tracker.awaitsPromise(order));
+    // The second leader's promise adds nothing, and is not worth a signature check.
+    if (awaited.length === 0) return;
     const answer = {
       state: "preconfirmed",
       leader: this.context.verifier.verifyPreconfirmation(evidence),
       evidence,
     } as const;
-    for (const orderId of evidence.orderIds) {
-      if (this.tracker.addAnswer(orderId, answer)) this.firstRefusalTimeMs = undefined;
-    }
+    for (const { orderId } of awaited) this.tracker.addAnswer(orderId, answer);
+    this.firstRefusalTimeMs = undefined;
   }
 
   /** Refusals are not signed, so a validator that gives nothing else is left. */

@@ -5,16 +5,15 @@ import { bytesToHex, equalBytes, hexToBytes } from "@noble/curves/utils.js";
 import { encode } from "./codec.js";
 import { Committee } from "./committee.js";
 import { computeTaggedHash } from "./crypto/hash.js";
-import { verifyMerkleProof } from "./crypto/merkle.js";
+import { computeMerkleRoot, verifyMerklePath, verifyMerkleProof } from "./crypto/merkle.js";
 import { VerifyingKey } from "./crypto/schnorr.js";
 import { UnknownEpochError, UnsupportedVersionError, VerificationError } from "./errors.js";
 import { ResultStatement } from "./schema/chain.js";
 import type { EpochProof, EpochPublicKeys, Genesis, ResultCertificate, ValidatorInfo } from "./schema/chain.js";
-import { DropStatement, LeaderPromise } from "./schema/messages.js";
+import { DropStatement, LeaderPromise, protocolVersion } from "./schema/messages.js";
 import type { Preconfirmation, ProvenUpdates } from "./schema/messages.js";
 
 const maxCachedKeyCount = 256;
-const supportedProtocolVersion = 2;
 
 export class ChainVerifier {
   readonly chainId: Uint8Array;
@@ -82,10 +81,10 @@ export class ChainVerifier {
       throw new VerificationError(`the result of height ${height} does not announce this epoch ${info.epoch}`);
     }
     this.verifyCertificate(certificate, 2);
-    if (info.keys !== undefined && info.keys.version > supportedProtocolVersion) {
+    if (info.keys !== undefined && info.keys.version > protocolVersion) {
       throw new UnsupportedVersionError(
         `epoch ${info.epoch} runs protocol version ${info.keys.version}, but this SDK supports up to version ` +
-          `${supportedProtocolVersion}; install a newer release`,
+          `${protocolVersion}; install a newer release`,
       );
     }
     this.announcementHeights.push(height);
@@ -129,19 +128,17 @@ export class ChainVerifier {
   }
 
   /** Returns the index of the leader that promised to include the orders. */
-  verifyPreconfirmation({ promise, signature, header, indexes, orderIds, proof }: Preconfirmation): number {
-    if (!verifyMerkleProof(header.orderRoot, indexes, orderIds, proof)) {
-      throw new VerificationError("a pre-confirmed order is not under its batch's order root");
+  verifyPreconfirmation({ promise, signature, groupPath, indexes, orders, proof }: Preconfirmation): number {
+    const leaves = orders.map((order) => computeTaggedHash("tuvalo/promise-leaf", order.orderId, order.witnessDigest));
+    const groupRoot = computeMerkleRoot(indexes, leaves, proof);
+    if (groupRoot === undefined || !verifyMerklePath(promise.root, groupRoot, groupPath)) {
+      throw new VerificationError(`the promise of round ${promise.round} does not cover its orders`);
     }
-    const isPromised = promise.batches.some(
-      (tip) => tip.lane === header.lane && tip.sequence === header.sequence && equalBytes(tip.digest, header.hash),
-    );
-    if (!isPromised) throw new VerificationError("the promise does not name the pre-confirmed batch");
     if (promise.epoch < this.latestEpoch - 1) {
       throw new VerificationError(`the promise is of epoch ${promise.epoch}, but the latest is ${this.latestEpoch}`);
     }
     const leader = this.getCommittee(promise.epoch).getLeader(promise.round);
-    const digest = this.computeDigest("tuvalo/promise", encode(LeaderPromise, promise));
+    const digest = this.computeDigest("tuvalo/order-promise", encode(LeaderPromise, promise));
     this.verifySignature(leader, digest, signature, `the promise of round ${promise.round}`);
     return leader.index;
   }

@@ -6,6 +6,7 @@ export type { Signer, TraderKeys, ViewerKey } from "./crypto/keys.js";
 export { SigningKey } from "./crypto/schnorr.js";
 export { formatUnits, microUsd, parseUnits } from "./decimal.js";
 export { TimeoutError, UnknownEpochError, UnsupportedVersionError, VerificationError } from "./errors.js";
+export type { PromisePath } from "./order-sender.js";
 export type { AnsweredProgress, FinalProgress, OrderHandle, OrderProgress, Outcome } from "./order.js";
 export type { Genesis } from "./schema/chain.js";
 export { Preconfirmation } from "./schema/messages.js";

@@ -1,17 +1,20 @@
 // The signed, unresolved orders of one account, and its delivered height: every update up to it has been handled.
 // It does no I/O, and takes only verified input.
-import { bytesToHex } from "@noble/hashes/utils.js";
+import { bytesToHex, equalBytes } from "@noble/curves/utils.js";
 
 import { ActionStream } from "./action-stream.js";
 import type { SequencedAction } from "./action-stream.js";
 import type { SignedAction } from "./crypto/envelope.js";
 import type { AnsweredProgress, Order } from "./order.js";
+import type { OrderFingerprint } from "./schema/messages.js";
 import type { AccountUpdate } from "./schema/trading.js";
 
 export interface SignedOrder extends SequencedAction {
   readonly order: Order;
   readonly action: SignedAction;
   readonly expiryHeight: bigint;
+  /** Set when the order is first sealed. */
+  witnessDigest?: Uint8Array;
 }
 
 export class OrderTracker {
@@ -54,24 +57,33 @@ export class OrderTracker {
     const orders: SignedOrder[] = [];
     for (const [id, signed] of this.unresolved) {
       if (this.refusedIds.has(id) || signed.expiryHeight <= verifiedHeight) continue;
-      this.unconfirmedSendTimesMs.set(id, nowMs);
+      if (signed.order.progress.state !== "preconfirmed") this.unconfirmedSendTimesMs.set(id, nowMs);
       orders.push(signed);
     }
     return orders;
   }
 
-  /** Returns false if the order is not unresolved. */
-  addAnswer(orderId: Uint8Array, answer: AnsweredProgress): boolean {
+  isUnanswered({ order }: SignedOrder): boolean {
+    return order.progress.state === "sent";
+  }
+
+  /** A promise of another witness does not count, because that copy may be invalid. */
+  awaitsPromise({ orderId, witnessDigest }: OrderFingerprint): boolean {
+    const signed = this.unresolved.get(bytesToHex(orderId));
+    if (signed?.witnessDigest === undefined) return false;
+    return this.isUnanswered(signed) && equalBytes(signed.witnessDigest, witnessDigest);
+  }
+
+  addAnswer(orderId: Uint8Array, answer: AnsweredProgress): void {
     const id = bytesToHex(orderId);
     const signed = this.unresolved.get(id);
-    if (signed === undefined) return false;
+    if (signed === undefined) return;
     this.unconfirmedSendTimesMs.delete(id);
     if (answer.state === "refused" && signed.order.progress.state !== "preconfirmed") {
       this.refusedIds.add(id);
       this.stream.stopWaitingFor(signed.sequence);
     }
     signed.order.setAnswer(answer);
-    return true;
   }
 
   /** Returns true if `update` is the account's next one. Otherwise it is old, or reveals a gap. */

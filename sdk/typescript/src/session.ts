@@ -18,7 +18,7 @@ const unresolvedProbeDelayMs = 150;
 const idleProbeDelayMs = 1000;
 const probeTimeoutMs = 60;
 const confirmationTimeoutMs = 200;
-const connectTimeoutMs = 500;
+export const connectTimeoutMs = 500;
 const progressTimeoutMs = 1000;
 const maxTimeoutFactor = 32;
 const timeoutFactorHalfLifeMs = 30_000;
@@ -26,12 +26,14 @@ const retryDelayMs = 100;
 
 export interface SessionHandler {
   /** The link is logged in, and the head is verified. */
-  onReady(link: ValidatorLink): void;
+  onReady(): void;
   /** May throw, which closes the link. */
   onMessage(message: ValidatorMessage): void;
   onFailure(cause: Error, validator: number | undefined): void;
   onTick(): void;
   hasUnresolvedOrders(): boolean;
+  /** Whether orders go straight to the leaders, which works without a link too. */
+  usesDirectPath(): boolean;
   /** The `activeTimeMs` at which the oldest order with neither pre-confirmation nor refusal was sent. */
   getOldestUnconfirmedTimeMs(): number | undefined;
 }
@@ -68,7 +70,8 @@ export class Session {
 
   /** False when the head is too old to derive an expiry from, as after a blocked event loop. */
   get canSign(): boolean {
-    return this.link !== undefined && performance.now() - this.head.shownAtMs < 1.5 * idleProbeDelayMs;
+    const canSend = this.link !== undefined || this.handler.usesDirectPath();
+    return canSend && performance.now() - this.head.shownAtMs < 1.5 * idleProbeDelayMs;
   }
 
   /** Runs until `stop`. The seeds are asked first, and again whenever every known validator has failed. */
@@ -119,7 +122,7 @@ export class Session {
   /** Returns for how many milliseconds the validator served. */
   private async useValidator(validator: ValidatorInfo): Promise<number> {
     if (this.isStopped) return 0;
-    const link = (this.attemptedLink = new ValidatorLink(this.context, (message) => this.handleMessage(message)));
+    const link = (this.attemptedLink = new ValidatorLink(this.context, (message) => this.handleMessage(message), true));
     this.validator = validator;
     try {
       await link.open(validator.addresses.client, validator.tlsKey, this.scaleTimeout(connectTimeoutMs));
@@ -130,7 +133,7 @@ export class Session {
       this.connectedAtMs = performance.now();
       this.probeTimeMs = undefined;
       this.link = link;
-      this.handler.onReady(link);
+      this.handler.onReady();
     } catch (error) {
       link.close(toError(error));
     }
@@ -148,7 +151,8 @@ export class Session {
   }
 
   private handleMessage(message: ValidatorMessage): void {
-    this.lastReplyTimeMs = this.activeTimeMs;
+    // Schedules come with every block, and would suppress the status requests that advance the head.
+    if (message.kind !== "leaderSchedule") this.lastReplyTimeMs = this.activeTimeMs;
     try {
       if (message.kind === "status") this.handleStatus(message);
       if (message.kind === "provenUpdates") this.addCertificate(message.certificate);

@@ -10,6 +10,9 @@ import type { Signer, TraderKeys } from "./crypto/keys.js";
 import { SigningKey } from "./crypto/schnorr.js";
 import { StealthChannel } from "./crypto/stealth.js";
 import { TimeoutError, toError } from "./errors.js";
+import { LoginSigner } from "./login-signer.js";
+import { promisePaths } from "./order-sender.js";
+import type { PromisePath } from "./order-sender.js";
 import { Order } from "./order.js";
 import type { OrderHandle } from "./order.js";
 import type { Genesis } from "./schema/chain.js";
@@ -36,6 +39,11 @@ export interface TraderOptions {
   readonly signer: Signer;
   /** Tried first. By default the choice is random, which spreads clients over the validators. */
   readonly preferredValidator?: number;
+  /**
+   * `direct` asks the next leaders for pre-confirmations, over a connection to every validator. `light` has its one
+   * validator ask. `automatic`, the default, is direct while the trader sends 20 orders a second or more.
+   */
+  readonly promisePath?: PromisePath;
   /** Updates above this height are delivered. By default, those from the time of connecting. */
   readonly resumeAfter?: bigint;
   /** At most 4. With 0, the default, orders are signed on the event loop. */
@@ -55,6 +63,8 @@ export interface TraderStatus {
   readonly ageMs: number;
   readonly epoch: number;
   readonly validator: number | undefined;
+  /** The path that an order would take now. */
+  readonly promisePath: "direct" | "light";
   /** Store it and pass it as `resumeAfter` to miss no update across a restart. */
   readonly deliveredHeight: bigint;
 }
@@ -114,11 +124,15 @@ export class Trader extends EventEmitter<TraderEvents> {
     super();
     if (options.seeds.length === 0) throw new Error("seeds must hold at least one validator's address");
     options.seeds.forEach(parseAddress);
-    const { signer, openTransport = openTlsTransport } = options;
-    this.context = { verifier: new ChainVerifier(options.chainId), signer, openTransport };
+    const { signer, openTransport = openTlsTransport, promisePath = "automatic" } = options;
+    if (!promisePaths.includes(promisePath)) {
+      throw new RangeError(`promisePath must be one of ${promisePaths.join(", ")}, not ${promisePath}`);
+    }
+    const verifier = new ChainVerifier(options.chainId);
+    this.context = { verifier, signer, openTransport, loginSigner: new LoginSigner(verifier, signer) };
     this.pool = new SigningPool(signer.key, options.signingThreadCount ?? 0);
     // Listeners run in microtasks, where an exception of theirs cannot pass for a validator's fault.
-    this.client = new AccountClient(this.context, this.pool, options.resumeAfter, {
+    this.client = new AccountClient(this.context, this.pool, options.resumeAfter, promisePath, {
       onUpdate: (update) => queueMicrotask(() => this.emit("update", update)),
       onFailure: (cause, validator) => {
         this.lastFailure = cause.message;
@@ -165,6 +179,7 @@ export class Trader extends EventEmitter<TraderEvents> {
       ageMs: head.getAgeMs(performance.now()),
       epoch: this.context.verifier.latestEpoch,
       validator: link && validator?.index,
+      promisePath: this.client.usesDirectPath() ? "direct" : "light",
       deliveredHeight: this.client.tracker.deliveredHeight,
     };
   }

@@ -4,7 +4,8 @@ import type { ChainVerifier } from "./chain-verifier.js";
 import { decode, encode } from "./codec.js";
 import type { Signer } from "./crypto/keys.js";
 import { TimeoutError, toError } from "./errors.js";
-import { LoginStatement, protocolVersion, TraderMessage, ValidatorMessage } from "./schema/messages.js";
+import type { LoginSigner } from "./login-signer.js";
+import { protocolVersion, TraderMessage, ValidatorMessage } from "./schema/messages.js";
 import type { MessageOf } from "./schema/messages.js";
 import type { OpenTransport, Transport } from "./transport.js";
 
@@ -13,6 +14,7 @@ export interface LinkContext {
   readonly verifier: ChainVerifier;
   readonly openTransport: OpenTransport;
   readonly signer: Signer;
+  readonly loginSigner: LoginSigner;
 }
 
 interface Waiter {
@@ -25,13 +27,15 @@ export class ValidatorLink {
   private readonly waiters = new Set<Waiter>();
   private transport: Transport | undefined;
   private nextRequestId = 1n;
+  private hasLeaderSchedule = false;
   /** Resolves with the cause. */
   readonly closed: Promise<Error>;
 
-  /** A link with `onMessage` subscribes to the account's updates. */
+  /** With `isSubscribed`, the validator pushes the account's updates. */
   constructor(
     private readonly context: LinkContext,
     private readonly onMessage?: (message: ValidatorMessage) => void,
+    private readonly isSubscribed = false,
   ) {
     const { signal } = this.abortController;
     this.closed = new Promise((resolve) => signal.addEventListener("abort", () => resolve(signal.reason as Error)));
@@ -62,13 +66,13 @@ export class ValidatorLink {
       clearTimeout(timer);
     }
     const knownEpoch = verifier.latestEpoch < 0 ? undefined : verifier.latestEpoch;
-    const isSubscribed = this.onMessage !== undefined;
     const hello = {
       kind: "hello",
-      version: protocolVersion,
+      minVersion: protocolVersion,
+      maxVersion: protocolVersion,
       chainId: verifier.chainId,
       knownEpoch,
-      isSubscribed,
+      isSubscribed: this.isSubscribed,
     } as const;
     let status = await this.requestReply(hello, "status", timeoutMs);
     while (status.epoch > verifier.latestEpoch) {
@@ -80,15 +84,18 @@ export class ValidatorLink {
   }
 
   async logIn(timeoutMs: number): Promise<void> {
-    const { verifier, signer } = this.context;
     if (this.transport === undefined) throw new Error("logIn was called before open");
-    const statement = encode(LoginStatement, {
-      channelBinding: this.transport.channelBinding,
-      account: signer.accountId,
-    });
-    const signature = signer.key.signDigest(verifier.computeDigest("tuvalo/login", statement));
-    const logins = [{ account: signer.accountId, key: signer.key.publicKey, signature }];
-    await this.requestReply({ kind: "loginRequest", logins }, "loginReply", timeoutMs);
+    await this.requestReply(
+      this.context.loginSigner.signRequest(this.transport.channelBinding),
+      "loginReply",
+      timeoutMs,
+    );
+  }
+
+  setScheduleSubscription(hasLeaderSchedule: boolean): void {
+    if (this.hasLeaderSchedule === hasLeaderSchedule) return;
+    this.hasLeaderSchedule = hasLeaderSchedule;
+    this.sendMessage({ kind: "subscribe", hasUpdates: this.isSubscribed, hasLeaderSchedule });
   }
 
   sendMessage(message: TraderMessage): void {

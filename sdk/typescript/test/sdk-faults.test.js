@@ -9,10 +9,13 @@ import {
   allocateClientOrderId,
   connectTrader,
   expiryBlocks,
+  getAcceptedIds,
   interceptMessages,
   isSubmitFrame,
   makeOrder,
   readKeys,
+  runWithSignal,
+  signalValidator,
   submitUntilSaved,
   timeoutMs,
 } from "./support.js";
@@ -30,21 +33,6 @@ const flipBit = (bytes) => bytes.with(5, bytes[5] ^ 1);
 const makeIocOrder = (trader) => makeOrder(trader, "buy", { timeInForce: "ioc" });
 const countFailures = (trader, pattern) => trader.failures.filter((error) => pattern.test(error.message)).length;
 
-function getAcceptedIds(trader) {
-  const events = trader.updates.flatMap((update) => update.events);
-  return events.filter((event) => event.kind === "orderAccepted").map((event) => event.order.clientOrderId);
-}
-
-async function signalValidator(index, signal) {
-  process.kill((await devnet.readNodes()).validators[index].pid, signal);
-}
-
-async function waitUntilAllVote() {
-  for (const { http_url: url } of (await devnet.readNodes()).validators) {
-    await waitUntil(`${url} is healthy`, async () => (await fetch(`${url}/v1/health`).catch(() => undefined))?.ok);
-  }
-}
-
 test("an order is pre-confirmed with evidence, and then saved", async (context) => {
   const trader = await connectTrader(context, devnet, keys);
   const { handle, evidence } = await waitUntil("an order is pre-confirmed", async () => {
@@ -53,7 +41,7 @@ test("an order is pre-confirmed with evidence, and then saved", async (context) 
     return answer.state === "preconfirmed" && { handle, evidence: answer.evidence };
   });
   assert.deepEqual(
-    evidence.orderIds.map((id) => Buffer.from(id).toString("hex")),
+    evidence.orders.map(({ orderId }) => Buffer.from(orderId).toString("hex")),
     [handle.id],
   );
   assert.equal((await handle.waitUntilFinal(timeoutMs)).state, "saved");
@@ -156,9 +144,9 @@ test("a withheld update is fetched when the next one reveals the gap", async (co
 });
 
 test("a validator that refuses every order is left, and a refused order that executes is still saved", async (context) => {
-  const refuseOrder = (orderId) => ({ orderId, reason: "overloaded" });
+  const refuseOrder = ({ orderId }) => ({ orderId, reason: "overloaded" });
   const openTransport = interceptMessages((message) =>
-    message.kind === "preconfirmation" ? { kind: "refusals", orders: message.orderIds.map(refuseOrder) } : message,
+    message.kind === "preconfirmation" ? { kind: "refusals", orders: message.orders.map(refuseOrder) } : message,
   );
   const trader = await connectTrader(context, devnet, keys, { openTransport });
   const results = [];
@@ -211,8 +199,7 @@ for (const signal of ["SIGSTOP", "SIGKILL"]) {
     const ids = Array.from({ length: 400 }, allocateClientOrderId);
     const handles = ids.map((clientOrderId) => trader.placeOrder({ ...order, clientOrderId }, expiryBlocks));
     await handles[0].waitForPreconfirmation(timeoutMs);
-    await signalValidator(validator, signal);
-    try {
+    await runWithSignal(devnet, validator, signal, async () => {
       const results = await Promise.all(handles.map((handle) => handle.waitUntilFinal(timeoutMs)));
       assert.deepEqual(
         results.filter(({ state }) => state !== "saved" && state !== "dropped"),
@@ -227,17 +214,14 @@ for (const signal of ["SIGSTOP", "SIGKILL"]) {
       );
       assert.equal((await submitUntilSaved(() => trader.placeOrder(order, expiryBlocks))).state, "saved");
       assert.notEqual(trader.getStatus().validator, validator);
-    } finally {
-      await (signal === "SIGSTOP" ? signalValidator(validator, "SIGCONT") : devnet.runCommand("start"));
-    }
-    await waitUntilAllVote();
+    });
   });
 }
 
 test("in a halt the trader says stalled and drops nothing, and afterwards the order resolves", async (context) => {
   const trader = await connectTrader(context, devnet, keys);
   const order = await makeIocOrder(trader);
-  for (const index of [0, 1]) await signalValidator(index, "SIGSTOP");
+  for (const index of [0, 1]) await signalValidator(devnet, index, "SIGSTOP");
   let handle;
   try {
     await waitUntil(
@@ -250,7 +234,7 @@ test("in a halt the trader says stalled and drops nothing, and afterwards the or
       (error) => error instanceof TimeoutError && /stalled at height/.test(error.message),
     );
   } finally {
-    for (const index of [0, 1]) await signalValidator(index, "SIGCONT");
+    for (const index of [0, 1]) await signalValidator(devnet, index, "SIGCONT");
   }
   assert.ok(["saved", "dropped"].includes((await handle.waitUntilFinal(timeoutMs)).state));
   await waitUntil("the trader is live", () => trader.getStatus().state === "live");

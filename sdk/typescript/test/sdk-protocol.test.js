@@ -69,7 +69,7 @@ test("every frame encodes to itself, and no shorter or longer one decodes", () =
     for (const size of frame.keys()) assert.throws(() => decode(ValidatorMessage, frame.subarray(0, size)), CodecError);
   }
   assert.throws(() => decode(ValidatorMessage, hexToBytes("02ffffffff")), /the input ends/);
-  assert.throws(() => decode(ValidatorMessage, hexToBytes("0c")), /an index below 12, not 12/);
+  assert.throws(() => decode(ValidatorMessage, hexToBytes("0e")), /an index below 14, not 14/);
 });
 
 test("a value outside its field's range is refused, naming the field", () => {
@@ -110,7 +110,7 @@ test("the session verifies, and proves three outcomes and a drop", () => {
     if (message.certificate) verifier.verifyCertificate(message.certificate);
   for (const { message } of findMessages("preconfirmation")) {
     const leader = verifier.verifyPreconfirmation(message);
-    for (const orderId of message.orderIds) tracker.addAnswer(orderId, { state: "preconfirmed", leader });
+    for (const { orderId } of message.orders) tracker.addAnswer(orderId, { state: "preconfirmed", leader });
   }
   assert.deepEqual(getStates(), Array(4).fill("preconfirmed"));
   for (const { message } of findMessages("provenUpdates")) {
@@ -136,6 +136,15 @@ test("an update after a gap resolves nothing", () => {
   tracker.addDropProof(20n, 9n);
   assert.ok(tracker.hasGap);
   assert.equal(order.progress.state, "sent");
+});
+
+test("a promise of an order with another witness is not awaited", () => {
+  const [promised] = findMessages("preconfirmation")[0].message.orders;
+  const tracker = new OrderTracker(0n);
+  const { orderId: commitment, witnessDigest } = promised;
+  tracker.addOrder({ order: new Order(() => ""), action: { commitment }, witnessDigest }, 0);
+  assert.ok(tracker.awaitsPromise(promised));
+  assert.ok(!tracker.awaitsPromise({ ...promised, witnessDigest: new Uint8Array(12) }));
 });
 
 test("a flipped bit anywhere in a pre-confirmation is rejected", () => {

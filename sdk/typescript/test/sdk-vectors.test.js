@@ -8,7 +8,7 @@ import { bytesToHex, concatBytes, hexToBytes, numberToBytesBE } from "@noble/cur
 import { sha256 } from "@noble/hashes/sha2.js";
 import { deriveKeys, formatViewerKey, generatePhrase, parseKeyFile, parseViewerKey, SigningKey } from "@tuvalo/sdk";
 
-import { commitAction, EnvelopeSealer } from "../dist/crypto/envelope.js";
+import { commitAction, computeWitnessDigest, EnvelopeSealer } from "../dist/crypto/envelope.js";
 import { verifyMerklePath, verifyMerkleProof } from "../dist/crypto/merkle.js";
 import { Prover } from "../dist/crypto/proof.js";
 import { VerifyingKey } from "../dist/crypto/schnorr.js";
@@ -61,14 +61,15 @@ test("actions are committed, signed and sealed into the published envelopes", ()
     assert.deepEqual(committed.commitment, expected.commitment);
     const signature = keys.key.signDigest(committed.commitment);
     assert.deepEqual(signature, expected.signature);
-    assert.deepEqual(sealer.sealAction({ ...committed, signature }), expected.unmasked);
+    assert.deepEqual(sealer.sealAction({ ...committed, signature }), expected.envelope);
+    assert.deepEqual(computeWitnessDigest({ ...committed, signature }, expected.envelope), expected.witness_digest);
   }
 });
 
 test("each profile gives the published proof", () => {
-  const { ciphertext_digest: digest, commitment, proofs } = vectors.proof;
+  const { commitment, proofs } = vectors.proof;
   for (const { iteration_count: iterationCount, proof } of proofs) {
-    assert.deepEqual(new Prover(iterationCount).createProof(digest, commitment), proof);
+    assert.deepEqual(new Prover(iterationCount).createProof(commitment), proof);
   }
 });
 

@@ -5,6 +5,7 @@ import { join } from "node:path";
 
 import { decode, encode, openTlsTransport, parseKeyFile, Trader } from "@tuvalo/sdk";
 
+import { waitUntil } from "../../../tests/harness/devnet.js";
 import { ValidatorMessage } from "../dist/schema/messages.js";
 
 export const timeoutMs = 120_000;
@@ -42,6 +43,28 @@ export async function connectTrader(context, devnet, signer, options = {}) {
   trader.on("update", (update) => trader.updates.push(update));
   trader.on("validatorFailure", (error) => trader.failures.push(error));
   return trader.connect();
+}
+
+export function getAcceptedIds(trader) {
+  const events = trader.updates.flatMap((update) => update.events);
+  return events.filter((event) => event.kind === "orderAccepted").map((event) => event.order.clientOrderId);
+}
+
+export async function signalValidator(devnet, index, signal) {
+  process.kill((await devnet.readNodes()).validators[index].pid, signal);
+}
+
+/** Calls `run` while a validator is paused or killed, and returns once every validator is healthy again. */
+export async function runWithSignal(devnet, index, signal, run) {
+  await signalValidator(devnet, index, signal);
+  try {
+    await run();
+  } finally {
+    await (signal === "SIGSTOP" ? signalValidator(devnet, index, "SIGCONT") : devnet.runCommand("start"));
+  }
+  for (const { http_url: url } of (await devnet.readNodes()).validators) {
+    await waitUntil(`${url} is healthy`, async () => (await fetch(`${url}/v1/health`).catch(() => undefined))?.ok);
+  }
 }
 
 let nextClientOrderId = 1n;

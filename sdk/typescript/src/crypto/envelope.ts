@@ -8,8 +8,9 @@ import type { Prover } from "./proof.js";
 
 export const actionSize = 100;
 export const saltSize = 16;
-export const envelopeSize = 448;
-const emptyMaskTag = new Uint8Array(16);
+export const envelopeSize = 432;
+export const witnessDigestSize = 12;
+const proofSize = 128;
 
 export interface CommittedAction {
   readonly action: Uint8Array;
@@ -32,6 +33,12 @@ export function commitAction(
   const action = new Uint8Array(actionSize);
   action.set(unpaddedAction);
   return { action, signer, salt, commitment: computeTaggedHash("tuvalo/commitment", chainId, salt, signer, action) };
+}
+
+/** Names the signature and the proof, which `envelope` ends with. A promise covers one commitment with one witness. */
+export function computeWitnessDigest({ commitment, signature }: SignedAction, envelope: Uint8Array): Uint8Array {
+  const proof = envelope.subarray(-proofSize);
+  return computeTaggedHash("tuvalo/witness", commitment, signature, proof).slice(0, witnessDigestSize);
 }
 
 export interface EnvelopeKey {
@@ -58,15 +65,13 @@ export class EnvelopeSealer {
 
   sealAction({ action, signer, signature, salt, commitment }: SignedAction): Uint8Array {
     const { sequence, ciphertext } = this.sender.sealMessage(commitment, concatBytes(action, signer, signature, salt));
-    const ciphertextDigest = computeTaggedHash("tuvalo/ciphertext", this.encodedEpoch, ciphertext);
     return concatBytes(
       this.encodedEpoch,
-      emptyMaskTag,
       this.sender.encapsulatedKey,
       encode(u64, sequence),
       commitment,
       ciphertext,
-      this.prover.createProof(ciphertextDigest, commitment),
+      this.prover.createProof(commitment),
     );
   }
 }

@@ -32,23 +32,27 @@ function computeParents(nodes: Node[], width: number, siblings: Iterator<Uint8Ar
   return parents;
 }
 
-/** True if `proof` puts each of `leaves`, of which there is at least one, at its index under `root`. */
-export function verifyMerkleProof(
-  root: Uint8Array,
+/** Returns the root under which `proof` puts each of `leaves` at its index, or nothing if it is malformed or empty. */
+export function computeMerkleRoot(
   indexes: readonly number[],
   leaves: readonly Uint8Array[],
   proof: MerkleProof,
-): boolean {
-  if (indexes.length !== leaves.length) return false;
-  if (indexes.some((index, position) => index >= (indexes[position + 1] ?? proof.leafCount))) return false;
+): Uint8Array | undefined {
+  if (indexes.length !== leaves.length) return undefined;
+  if (indexes.some((index, position) => index >= (indexes[position + 1] ?? proof.leafCount))) return undefined;
   let nodes: Node[] | undefined = leaves.map((hash, position) => ({ index: indexes[position] ?? 0, hash }));
   const siblings = proof.siblings.values();
   for (let width = proof.leafCount; nodes !== undefined && width > 1; width = Math.ceil(width / 2)) {
     nodes = computeParents(nodes, width, siblings);
   }
   const top = nodes?.[0];
-  if (top === undefined || siblings.next().done !== true) return false;
-  return equalBytes(computeTaggedHash("tuvalo/merkle-root", encode(u64, BigInt(proof.leafCount)), top.hash), root);
+  if (top === undefined || siblings.next().done !== true) return undefined;
+  return computeTaggedHash("tuvalo/merkle-root", encode(u64, BigInt(proof.leafCount)), top.hash);
+}
+
+export function verifyMerkleProof(root: Uint8Array, ...proven: Parameters<typeof computeMerkleRoot>): boolean {
+  const computedRoot = computeMerkleRoot(...proven);
+  return computedRoot !== undefined && equalBytes(computedRoot, root);
 }
 
 export function verifyMerklePath(

@@ -14,8 +14,8 @@ export class Prover {
     this.multiplier = Fp.pow(base, BigInt(iterationCount));
   }
 
-  createProof(ciphertextDigest: Uint8Array, commitment: Uint8Array): Uint8Array {
-    const start = bytesToNumberBE(computeTaggedHash("tuvalo/proof-start", ciphertextDigest, commitment));
+  createProof(commitment: Uint8Array): Uint8Array {
+    const start = bytesToNumberBE(computeTaggedHash("tuvalo/proof-start", commitment));
     const end = Fp.toBytes(Fp.mul(start, this.multiplier));
     return concatBytes(end, ...[1n, 2n, 3n].map((index) => computePrf(end, "proof", index)));
   }

@@ -103,3 +103,4 @@ export const EpochProof = struct({
 export type EpochProof = Infer<typeof EpochProof>;
 
 export const MerkleMultiProof = struct({ leafCount: u32, siblings: list(bytes32) });
+export const MerklePath = struct({ index: u64, leafCount: u64, siblings: list(bytes32) });

@@ -6,63 +6,57 @@ import {
   bytes64,
   enumeration,
   fixedBytes,
-  hashed,
   list,
   option,
   string,
   struct,
+  u8,
   u16,
   u32,
   u64,
   union,
 } from "../codec.js";
 import type { Codec, Infer } from "../codec.js";
-import { envelopeSize } from "../crypto/envelope.js";
-import { EpochProof, Genesis, MerkleMultiProof, ResultCertificate } from "./chain.js";
+import { envelopeSize, witnessDigestSize } from "../crypto/envelope.js";
+import { EpochProof, Genesis, MerkleMultiProof, MerklePath, ResultCertificate } from "./chain.js";
 import { AccountSnapshot, AccountUpdate, MarketsSnapshot } from "./trading.js";
 
-export const protocolVersion = 1;
+export const protocolVersion = 2;
 export const maxSubmitEnvelopeCount = 512;
 
-export const LoginStatement = struct({ channelBinding: bytes32, account: bytes16 });
+export const LoginStatement = struct({ connectionKey: bytes32, account: bytes16 });
+const Login = struct({ account: bytes16, key: bytes32, signature: bytes64 });
+export type Login = Infer<typeof Login>;
+const Envelopes = list(fixedBytes(envelopeSize));
 
 export const TraderMessage = union({
-  hello: struct({ version: u16, chainId: bytes32, knownEpoch: option(u32), isSubscribed: bool }),
-  loginRequest: struct({ logins: list(struct({ account: bytes16, key: bytes32, signature: bytes64 })) }),
-  submit: struct({ envelopes: list(fixedBytes(envelopeSize)) }),
+  hello: struct({ minVersion: u8, maxVersion: u8, chainId: bytes32, knownEpoch: option(u32), isSubscribed: bool }),
+  loginRequest: struct({ logins: list(Login), connectionKey: bytes32, connectionSignature: bytes64 }),
+  submit: struct({ envelopes: Envelopes, needsPromises: bool }),
   statusRequest: struct({ knownHeight: u64 }),
   updatesRequest: struct({ account: bytes16, after: u64 }),
   dropRequest: struct({ requestId: u64, epoch: u32, height: u64, accounts: list(bytes16) }),
   accountRequest: struct({ requestId: u64, account: bytes16 }),
   marketsRequest: struct({ requestId: u64 }),
+  accountSummaryRequest: struct({ requestId: u64, account: bytes16 }),
+  promiseRequest: struct({ envelopes: Envelopes }),
+  // Only validators send it.
+  forwardedOrders: struct({ orders: list(struct({ signedAction: fixedBytes(212), proof: fixedBytes(128) })) }),
+  subscribe: struct({ hasUpdates: bool, hasLeaderSchedule: bool }),
 });
 export type TraderMessage = Infer<typeof TraderMessage>;
 
-export const LeaderPromise = struct({
-  epoch: u32,
-  round: u64,
-  batches: list(struct({ lane: u16, sequence: u64, digest: bytes32 })),
-});
+export const LeaderPromise = struct({ epoch: u32, round: u64, number: u32, root: bytes32 });
 
-const BatchHeader = hashed(
-  "tuvalo/batch",
-  struct({
-    epoch: u32,
-    lane: u16,
-    sequence: u64,
-    previousDigest: bytes32,
-    orderCount: u32,
-    orderRoot: bytes32,
-    contentHash: bytes32,
-  }),
-);
+const OrderFingerprint = struct({ orderId: bytes32, witnessDigest: fixedBytes(witnessDigestSize) });
+export type OrderFingerprint = Infer<typeof OrderFingerprint>;
 
 export const Preconfirmation = struct({
   promise: LeaderPromise,
   signature: bytes64,
-  header: BatchHeader,
+  groupPath: MerklePath,
   indexes: list(u32),
-  orderIds: list(bytes32),
+  orders: list(OrderFingerprint),
   proof: MerkleMultiProof,
 });
 export type Preconfirmation = Infer<typeof Preconfirmation>;
@@ -126,6 +120,8 @@ export const ValidatorMessage = union({
   dropReply: struct({ requestId: u64, statement: DropStatement, signature: bytes64 }),
   accountReply: defineReadReply(AccountSnapshot),
   marketsReply: defineReadReply(MarketsSnapshot),
+  leaderSchedule: struct({ slots: list(struct({ leader: u16, remainingUs: u32 })), packetIntervalUs: u32 }),
+  promiseDeclined: struct({ reason: enumeration("not_leading", "no_credit") }),
 });
 export type ValidatorMessage = Infer<typeof ValidatorMessage>;
 export type MessageOf<Kind extends ValidatorMessage["kind"]> = Extract<ValidatorMessage, { kind: Kind }>;

@@ -1,7 +1,7 @@
 // Notes and the observer's replies, as docs/statement-protocol.md lists them.
 import { bytes16, bytes32, fixedBytes, hashed, i64, list, struct, u8, u16, u32, u64, union } from "../codec.js";
 import type { Infer } from "../codec.js";
-import { MerkleMultiProof, ResultCertificate, ResultHeader, SignatureSet } from "./chain.js";
+import { MerklePath, MerkleMultiProof, ResultCertificate, ResultHeader, SignatureSet } from "./chain.js";
 import { FillType, Side } from "./trading.js";
 
 export const Note = struct({
@@ -20,7 +20,6 @@ export const Note = struct({
 export type Note = Infer<typeof Note>;
 
 const StealthOutput = hashed("tuvalo/output", struct({ tag: bytes16, address: bytes32, sealedNote: fixedBytes(112) }));
-const MerklePath = struct({ index: u64, leafCount: u64, siblings: list(bytes32) });
 
 export const IndexSummary = struct({
   firstHeight: u64,
