@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/supported_version.hpp"
 #include "sim/process.hpp"
 
 namespace tuvalo::sim {
@@ -29,7 +30,7 @@ class PeerMeshTest : public testing::Test {
                                                      .identity = identity,
                                                      .deferral_interval = deferral_interval,
                                                      .silence_timeout = 6s},
-                              [](protocol::ValidatorIndex, ByteView, transport::FrameCharge) {});
+                              [this](protocol::ValidatorIndex, ByteView, transport::FrameCharge) { ++received_count; });
       const net::ListenOptions options{address, identity, [](const net::TlsPublicKey&) { return true; }};
       listeners.push_back(
           loop.get_network().listen(options, std::bind_front(&transport::PeerMesh::accept, &mesh)).value());
@@ -58,6 +59,7 @@ class PeerMeshTest : public testing::Test {
   std::deque<Process> processes;
   std::deque<transport::PeerMesh> meshes;
   std::vector<std::unique_ptr<net::Listener>> listeners;
+  size_t received_count = 0;
   std::vector<Instant> send_times;
   std::vector<Instant> keepalive_times;
 };
@@ -81,6 +83,30 @@ TEST_F(PeerMeshTest, UrgentFrameTakesTheBacklogAlong) {
   broadcast(100, true);
   broadcast(100, false);
   EXPECT_EQ(send_times.size(), 2 * (host_count - 1));
+}
+
+TEST_F(PeerMeshTest, FramesOfAPeerThatStatesNoVersionAreIgnored) {
+  broadcast(100, false);
+  scheduler.run_for(1s);
+  ASSERT_EQ(received_count, host_count - 1);
+
+  // After this silence every connection is made again, with the empty first frame of release 0.3.0.
+  fabric.edit_conditions(0).filter = [](HostId, uint16_t, const net::SharedFrame&) { return nullptr; };
+  scheduler.run_for(10s);
+  fabric.edit_conditions(0).filter = [](HostId, uint16_t, const net::SharedFrame& frame) {
+    return *frame == protocol::make_version_greeting() ? std::make_shared<const Bytes>() : frame;
+  };
+  scheduler.run_for(30s);
+  ASSERT_GT(meshes.front().get_connected_count(), 0);
+  broadcast(100, false);
+  scheduler.run_for(1s);
+  EXPECT_EQ(received_count, host_count - 1);
+
+  fabric.edit_conditions(0).filter = nullptr;
+  scheduler.run_for(30s);
+  broadcast(100, false);
+  scheduler.run_for(1s);
+  EXPECT_EQ(received_count, 2 * (host_count - 1));
 }
 
 TEST_F(PeerMeshTest, IdleConnectionsCarrySixKeepalivesPerSilenceTimeout) {

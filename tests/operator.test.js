@@ -1,10 +1,12 @@
 // Operators' jobs on a running chain, through the command line and the operator listener.
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
+import { createServer } from "node:http";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
-import { Devnet, runTuvalo, waitUntil } from "./harness/devnet.js";
+import { Devnet, runTuvalo, runTuvaloToExit, waitUntil } from "./harness/devnet.js";
 import { callOperator, fetchJson, readAccount, runAsOperator, runAsTrader } from "./harness/observations.js";
 
 let devnet, validators;
@@ -97,5 +99,38 @@ test("a withdrawal to the zero address or with a wrong checksum is refused", asy
       runAsOperator(devnet, 0, "stake", "withdraw", "--amount", 5, "--destination", destination, ...output),
       cause,
     );
+  }
+});
+
+test("status is degraded by a voting validator with a wrong clock or incomplete history", async (context) => {
+  const chain = await fetchJson(`${validators[0].http_url}/v1/chain`);
+  const healthy = await waitUntil("the validator is healthy", () => fetchJson(`${validators[0].http_url}/v1/health`));
+  let status = healthy;
+  const server = createServer((request, response) =>
+    response.end(JSON.stringify(request.url === "/v1/chain" ? chain : status)),
+  );
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close());
+  const address = `127.0.0.1:${server.address().port}`;
+  chain.validators = [{ ...chain.validators[0], http_address: address }];
+
+  const cases = [
+    [{}, 0, new RegExp(`${healthy.release} +2 +from 1\\n`)],
+    [{ is_clock_synchronized: false, clock_offset_ms: -3_000 }, 3, /clock offset -3000 ms/],
+    [{ is_backfilling: true }, 3, /fetching history/],
+    [{ missing_history_blocks: 40, history_start_height: 41 }, 3, /from 41 +lacks 40 blocks of history/],
+  ];
+  for (const [fields, expectedExitCode, expectedText] of cases) {
+    for (const name of Object.keys(fields)) assert.ok(name in healthy, name);
+    status = { ...healthy, ...fields };
+    const { exitCode, output } = await runTuvaloToExit([
+      "status",
+      "--url",
+      `http://${address}`,
+      "--timeout-ms",
+      60_000,
+    ]);
+    assert.equal(exitCode, expectedExitCode);
+    assert.match(output, expectedText);
   }
 });
