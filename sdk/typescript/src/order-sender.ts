@@ -106,7 +106,10 @@ export class OrderSender {
     const { isDirect, router } = this;
     const nowMs = performance.now();
     const isHeld = isDirect && nowMs < router.nextPacketTimeMs && this.unsentOrders.size < fullPacketOrderCount;
-    if (isHeld && this.unsentOrders.size > 0) return this.scheduleFlush(router.nextPacketTimeMs - nowMs);
+    if (isHeld && this.unsentOrders.size > 0) {
+      this.scheduleFlush(router.nextPacketTimeMs - nowMs);
+      return;
+    }
     const orders = [...this.unsentOrders];
     this.unsentOrders.clear();
     if (isDirect) this.requestPromises(orders, nowMs);
