@@ -79,3 +79,9 @@ A wake-up is cheap on this machine, so the result may differ on hosts where an i
 With these changes and those of [cost-per-order.md](cost-per-order.md), 21 validators finalized 17,700-21,200 of 22,000 orders/s offered,
 alternating with 7,300-10,800 for release 0.2.0. Near that rate the core thread, which is also the network thread there, takes
 46% of all time, and its profile is flat: the kernel 12%, hashing and TLS 9%, signatures 5%, ticks 3%, the allocator 2.5%.
+
+**100 validators.** 100 whole validators without load make 20 blocks/s of virtual time in the simulator, which takes 46 s of processor time
+for 60 blocks and the start (a shared machine, `-O1`, signatures replaced by a hash). The profile is flat: no function of a validator has
+over 3%. Broadcasting heartbeats that have no probe, in place of one message per peer, together with caching the test for a suspected
+leader, gave 50 s in one run: no gain above the noise. The broadcast stayed and the cache went. The simulator omits what grows fastest
+on real hosts: about 170 vote and commit signatures and 200 packets each way per validator and round.

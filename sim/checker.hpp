@@ -44,7 +44,8 @@ class Checker {
   // P3: the action has not executed and never does.
   void on_dropped(const protocol::OrderId& order_id);
   // P4: a read names a final height and does not understate its age.
-  void check_status(size_t host, const node::ValidatorStatus& status);
+  // A block that was final before `started_at` is dated by wall clocks, which may be wrong by `clock_error`.
+  void check_status(size_t host, const node::ValidatorStatus& status, Instant started_at, Duration clock_error);
 
   protocol::Height get_finalized_height() const;
   protocol::Height get_executed_height() const;

@@ -110,6 +110,7 @@ void Cluster::start(Host& host) {
   if (host.validator) return;
   spdlog::info("starting host {}", host.id);
   host.conditions.paused_until = {};
+  host.started_at = scheduler.get_now();
   host.process = &create_process(host.id, host.conditions);
   host.validator = node::create_validator(
       make_config(host),
@@ -211,7 +212,8 @@ void Cluster::log_status() const {
 
 void Cluster::check_statuses() {
   for (const Host& host : hosts) {
-    if (host.validator) checker.check_status(host.id, host.validator->get_status());
+    if (host.validator)
+      checker.check_status(host.id, host.validator->get_status(), host.started_at, injected_clock_error);
   }
   scheduler.run_after(50ms, [this] { check_statuses(); });
 }

@@ -39,6 +39,7 @@ struct Host {
   MachineConditions conditions;
   std::unique_ptr<storage::MemoryFileSystem> disk;
   bool has_failing_disk = false;  // a fatal error is expected
+  Instant started_at;
   Process* process = nullptr;
   std::unique_ptr<node::Validator> validator;  // null while stopped
 };
@@ -79,6 +80,7 @@ class Cluster {
   Fabric fabric;
   Checker checker;
   std::deque<Host> hosts;
+  Duration injected_clock_error{};  // the sum of the steps of wall clocks so far
 
  private:
   node::ValidatorConfig make_config(const Host& host) const;

@@ -198,6 +198,7 @@ class Scenario {
   // Steps the clocks of any set of validators, and corrects them some seconds later.
   void step_clocks() {
     const int64_t skew_ms = std::array{-60'000, -3'000, 3'000, 60'000}[scheduler_.draw(4)];
+    cluster_.injected_clock_error += 1ms * std::abs(skew_ms);
     const uint64_t host_percent = 25 * (1 + scheduler_.draw(4));
     for (Host& host : cluster_.hosts) {
       if (!scheduler_.draw_chance(host_percent)) continue;

@@ -9,12 +9,12 @@ namespace tuvalo::consensus {
 struct SendMessage {
   ValidatorIndex peer = 0;
   Message message;
-  bool is_deferrable = false;  // the transport may hold it for about 10 ms, to share a packet
 };
 
 // To every peer, members of the announced next committee included, but not to this validator.
 struct BroadcastMessage {
   Message message;
+  bool is_deferrable = false;  // the transport may hold it for about 10 ms, to share a packet
 };
 
 // Replace the stored safety record, sync it, then call on_safety_record_synced(). One is outstanding at a time.

@@ -227,10 +227,14 @@ void Replica::send_heartbeats() {
 }
 
 void Replica::send_to_peers(Heartbeat heartbeat, HeartbeatPlan plan) {
-  if (plan.has_probe) peers_.update_quorum_round_trip();
-  for (const ValidatorIndex peer : peers_.list_peers()) {
-    if (plan.has_probe) heartbeat.probe = Probe{peers_.make_probe(now_, peer), clock_.make_reading(now_)};
-    commands_.emplace_back(SendMessage{peer, heartbeat, plan.is_deferrable});
+  if (plan.has_probe) {
+    peers_.update_quorum_round_trip();
+    for (const ValidatorIndex peer : peers_.list_peers()) {
+      heartbeat.probe = Probe{peers_.make_probe(now_, peer), clock_.make_reading(now_)};
+      commands_.emplace_back(SendMessage{peer, heartbeat});
+    }
+  } else {
+    commands_.emplace_back(BroadcastMessage{heartbeat, plan.is_deferrable});
   }
   heartbeat_timer_.on_sent(now_, std::move(heartbeat), plan);
 }

@@ -164,11 +164,6 @@ void Swarm::send(size_t from, size_t to, Message message) {
 }
 
 void Swarm::run(size_t node_index, SendMessage command) {
-  // A deferred message is still in its sender's memory, so a crash loses it.
-  if (std::exchange(command.is_deferrable, false)) {
-    return schedule(node_index, draw({}, max_deferral),
-                    [this, node_index, command](Node&) { run(node_index, command); });
-  }
   for (size_t to = keys_.keys.size(); to < nodes.size(); ++to) {
     if (nodes[to].index == command.peer) send(node_index, to, command.message);
   }
@@ -176,10 +171,19 @@ void Swarm::run(size_t node_index, SendMessage command) {
 }
 
 void Swarm::run(size_t node_index, const BroadcastMessage& command) {
+  // A deferred message is still in its sender's memory, so a crash loses it.
+  if (command.is_deferrable) {
+    for (size_t to = 0; to < nodes.size(); ++to) {
+      if (nodes[to].index == nodes[node_index].index) continue;
+      schedule(node_index, draw({}, max_deferral),
+               [this, node_index, to, message = command.message](Node&) { send(node_index, to, message); });
+    }
+    return;
+  }
   const Node& node = nodes[node_index];
   auditor.on_message(node.index, node.is_honest, command.message);
   if (node.is_honest) check_synced(node, command.message);
-  if (on_broadcast) on_broadcast(node_index, command.message);
+  if (on_broadcast && !std::holds_alternative<Heartbeat>(command.message)) on_broadcast(node_index, command.message);
   for (size_t to = 0; to < nodes.size(); ++to) {
     if (nodes[to].index != node.index) send(node_index, to, command.message);
   }

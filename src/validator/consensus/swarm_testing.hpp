@@ -79,7 +79,7 @@ class Swarm {
   std::vector<Node> nodes;
   Auditor auditor;
   LinkFilter filter;
-  std::function<void(size_t from, const Message& message)> on_broadcast;
+  std::function<void(size_t from, const Message& message)> on_broadcast;  // of signed messages
 
  private:
   struct Event {

@@ -85,8 +85,10 @@ void ConsensusService::run_commands() {
 void ConsensusService::run_command(consensus::Command& command) {
   using namespace consensus;
   const Overloaded visitor{
-      [&](SendMessage& send) { context_.transport.send({send.peer}, std::move(send.message), send.is_deferrable); },
-      [&](BroadcastMessage& broadcast) { context_.transport.broadcast(std::move(broadcast.message)); },
+      [&](SendMessage& send) { context_.transport.send({send.peer}, std::move(send.message)); },
+      [&](BroadcastMessage& broadcast) {
+        context_.transport.broadcast(std::move(broadcast.message), broadcast.is_deferrable);
+      },
       [&](PersistSafetyRecord& persist) { persist_safety_record(std::move(persist.record)); },
       [&](BuildPayload& request) { leader_.request_payload(consensus_->get_committee(), request); },
       [&](RequirePayload& request) {
