@@ -6,7 +6,10 @@
 #include "devnet/host_list.hpp"
 #include "exchange/decimal.hpp"
 #include "fuzz/target.hpp"
+#include "gateway/market_topic.hpp"
 #include "gateway/order_request.hpp"
+#include "gateway/request_guard.hpp"
+#include "gateway/stream_hub.hpp"
 #include "launch/genesis_file.hpp"
 #include "launch/key_files.hpp"
 #include "load/history.hpp"
@@ -111,6 +114,12 @@ std::vector<Bytes> make_feed_request_seeds() {
 
 void run_gateway_request(ByteView input) {
   static const gateway::MarketsPtr markets = gateway::Markets::create_from_genesis(get_workspace().genesis).value();
+  std::ignore = gateway::parse_market_topic(to_text(input));
+  std::ignore = gateway::parse_stream_request({.path = std::string(to_text(input))});
+  if (const auto fields = gateway::Parameters::parse_object(gateway::parse_socket_request(to_text(input)).parameters)) {
+    TUVALO_ASSERT(!gateway::check_signature(*fields, {"key", "secret"}));
+    std::ignore = gateway::parse_order_request(*fields, *markets);
+  }
   const auto parameters =
       gateway::Parameters::parse_request({.method = "POST",
                                           .headers = {{"Content-Type", "application/x-www-form-urlencoded"}},
@@ -128,6 +137,8 @@ std::vector<Bytes> make_gateway_request_seeds() {
   return to_seeds(
       {"symbol=BTCUSDC&side=BUY&type=LIMIT&timeInForce=GTC&quantity=1&price=100&newClientOrderId=a-1",
        "symbol=BTCUSDC&side=SELL&type=STOP_MARKET&quantity=1&stopPrice=90&reduceOnly=true&newOrderRespType=RESULT",
+       "/market/ws/btcusdc@markPrice@1s", "btcusdc@markPriceKline_1m",
+       R"({"id":1,"method":"order.place","params":{"symbol":"BTCUSDC","type":"MARKET","quantity":1,"signature":"00"}})",
        R"(batchOrders=[{"symbol":"BTCUSDC","side":"BUY","type":"MARKET","quantity":1.5,"reduceOnly":false}])"});
 }
 

@@ -58,6 +58,18 @@ void store_validators(const Path& data_directory, const client::ChainVerifier& v
   if (!written) spdlog::warn("{}", written.error().message);
 }
 
+// The observer comes first, and then the validators from a random one on.
+std::vector<std::string> list_node_urls(const Config& config, const client::ChainVerifier& verifier) {
+  const protocol::CommitteePtr committee = verifier.get_latest_committee();
+  std::vector<std::string> urls;
+  for (const protocol::ValidatorInfo& validator : committee->get_validators())
+    urls.push_back("http://" + validator.addresses.http);
+  const auto first_index = static_cast<ptrdiff_t>(crypto::get_system_random().generate_u64() % urls.size());
+  std::ranges::rotate(urls, urls.begin() + first_index);
+  if (config.observer_url) urls.insert(urls.begin(), *config.observer_url);
+  return urls;
+}
+
 class Dispatcher {
  public:
   Dispatcher(const Options& options, const Credentials& credentials, Router& router, StreamHub& streams,
@@ -141,6 +153,7 @@ Result<> run_gateway(const Config& config, const Options& options) {
   const Clock& clock = runtime.get_clock();
   net::Loop& loop = runtime.create_loop("account", net::Priority::latency_critical);
   net::Loop& query_loop = runtime.create_loop("query", net::Priority::normal);
+  net::Loop& backfill_loop = runtime.create_loop("backfill", net::Priority::background);
   const JournalEnvironment disk{storage::get_posix_file_system(),
                                 runtime.create_loop("sync", net::Priority::latency_critical),
                                 runtime.create_loop("compaction", net::Priority::background)};
@@ -154,6 +167,9 @@ Result<> run_gateway(const Config& config, const Options& options) {
   std::unique_ptr<net::HttpServer> server;
   const auto on_ready = [&] {
     store_validators(config.data_directory, *client_options.verifier);
+    query_loop.post([&, urls = list_node_urls(config, *client_options.verifier)] {
+      market_data.start_backfill(backfill_loop, urls);
+    });
     router->set_ready();
     spdlog::info("the gateway listens on {}", to_string(server->get_address()));
     if (options.on_ready) options.on_ready(server->get_address(), credentials);

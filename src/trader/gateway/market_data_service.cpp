@@ -4,8 +4,9 @@
 
 namespace tuvalo::gateway {
 
-// A sample is one validator's word, and one with a time far ahead would hide all later samples.
-constexpr uint64_t max_time_lead_ms = 120'000;
+constexpr Duration backfill_timeout = 2s;
+// An hour takes up to 30 requests, so this bounds the load on the node.
+constexpr Duration backfill_interval = 250ms;
 
 MarketDataService::MarketDataService(JournalEnvironment disk, TaskRunner& loop, const Clock& clock, StreamHub& streams)
     : loop_(loop), clock_(clock), streams_(streams), journal_(disk, loop, [](const Error& error) {
@@ -18,12 +19,39 @@ Result<> MarketDataService::start(const storage::Path& journal_directory) {
   return {};
 }
 
+void MarketDataService::start_backfill(TaskRunner& runner, const std::vector<std::string>& node_urls) {
+  constexpr uint64_t hour_ms = protocol::funding_interval_ms;
+  const uint64_t current_hour = clock_.get_wall_time_ms() / hour_ms;
+  std::set<uint64_t> missing_times_ms;
+  for (uint64_t age = 0; age < MarketHistory::max_hour_count; ++age)
+    missing_times_ms.insert((current_hour - age) * hour_ms);
+  for (const auto& [key, rate] : history_.get_funding_rates()) missing_times_ms.erase(rate.time_ms);
+  backfill_.emplace(std::move(missing_times_ms));
+  for (const std::string& url : node_urls) backfill_nodes_.emplace_back(url, backfill_timeout);
+  runner.post([this, &runner] { continue_backfill(runner); });
+}
+
+void MarketDataService::continue_backfill(TaskRunner& runner) {
+  if (backfill_->is_done() || backfill_nodes_.empty()) return;
+  if (Result<std::vector<FundingRate>> hour = backfill_->read_next_hour(backfill_nodes_.front())) {
+    loop_.post([this, rates = std::move(*hour)] {
+      for (const MarketHistory::Record record : rates) {
+        history_.apply(record);
+        journal_.append(encode(record));
+      }
+    });
+  } else {
+    spdlog::warn("cannot read funding rates from {}: {}", backfill_nodes_.front().get_url(), hour.error().message);
+    backfill_nodes_.pop_front();
+  }
+  runner.post_after(backfill_interval, [this, &runner] { continue_backfill(runner); });
+}
+
 void MarketDataService::on_markets(const MarketsPtr& markets) {
   const uint64_t now_ms = clock_.get_wall_time_ms();
   price_history_.add_prices(*markets);
   for (const Market& market : markets->get_all()) {
-    if (std::max(market.status.oracle_time_ms, market.status.funding_time_ms) > now_ms + max_time_lead_ms) continue;
-    for (const MarketHistory::Record& record : history_.add_sample(market)) journal_.append(encode(record));
+    for (const MarketHistory::Record& record : history_.add_sample(market, now_ms)) journal_.append(encode(record));
   }
   journal_.start_sync([] {});
   for (const std::string& name : streams_.list_market_topics()) publish_topic(name, *markets, now_ms);

@@ -1,6 +1,7 @@
 // Records the markets that the account's client reads, and publishes the market streams.
 #pragma once
 
+#include "gateway/funding_backfill.hpp"
 #include "gateway/journal.hpp"
 #include "gateway/market_history.hpp"
 #include "gateway/market_topic.hpp"
@@ -15,12 +16,15 @@ class MarketDataService {
   MarketDataService(JournalEnvironment disk, TaskRunner& loop, const Clock& clock, StreamHub& streams);
 
   [[nodiscard]] Result<> start(const storage::Path& journal_directory);
+  // Reads the missing funding rates from the first of `node_urls` that answers. `runner` blocks meanwhile.
+  void start_backfill(TaskRunner& runner, const std::vector<std::string>& node_urls);
   void on_markets(const MarketsPtr& markets);
 
   const MarketHistory& get_history() const { return history_; }
   const PriceHistory& get_price_history() const { return price_history_; }
 
  private:
+  void continue_backfill(TaskRunner& runner);
   void publish_topic(const std::string& name, const Markets& markets, uint64_t now_ms);
   std::optional<json::object> describe_event(const MarketTopic& topic, const Market& market, uint64_t now_ms) const;
 
@@ -32,6 +36,9 @@ class MarketDataService {
   PriceHistory price_history_;
   MarketsPtr previous_markets_;
   uint64_t previous_time_ms_ = 0;
+  // Used on the backfill's runner.
+  std::optional<FundingBackfill> backfill_;
+  std::deque<api::ApiClient> backfill_nodes_;
 };
 
 }  // namespace tuvalo::gateway

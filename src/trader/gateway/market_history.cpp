@@ -7,6 +7,8 @@ constexpr uint64_t minute_ms = 60'000;
 constexpr uint64_t hour_ms = 60 * minute_ms;
 constexpr uint64_t day_ms = 24 * hour_ms;
 constexpr uint64_t week_ms = 7 * day_ms;
+// A sample is one validator's word, and one with a time far ahead would hide all later samples.
+constexpr uint64_t max_time_lead_ms = 2 * minute_ms;
 
 uint64_t get_open_time_ms(uint64_t time_ms, uint64_t interval_ms) {
   // Weeks start on Monday, and time 0 was a Thursday.
@@ -45,11 +47,11 @@ ApiResult<uint64_t> parse_interval_ms(std::string_view text) {
                                 std::equal_to());  // "1M" is a month.
 }
 
-std::vector<MarketHistory::Record> MarketHistory::add_sample(const Market& market) {
+std::vector<MarketHistory::Record> MarketHistory::add_sample(const Market& market, uint64_t now_ms) {
   const protocol::MarketStatus& status = market.status;
   const protocol::Price price = status.oracle_price;
   std::vector<Record> records;
-  if (price.value == 0) return records;
+  if (price.value == 0 || status.oracle_time_ms > now_ms + max_time_lead_ms) return records;
   const std::deque<Candle>& minutes = series_[market.id].minutes;
   if (!minutes.empty() && minutes.back().time_ms + minute_ms <= status.oracle_time_ms) {
     records.emplace_back(CandleClosed{market.id, minutes.back()});
@@ -57,11 +59,13 @@ std::vector<MarketHistory::Record> MarketHistory::add_sample(const Market& marke
   apply(CandleClosed{market.id, {status.oracle_time_ms, price, price, price, price}});
 
   const std::pair key(status.funding_time_ms, market.id);
-  if (status.funding_time_ms == 0 || funding_rates_.contains(key)) return records;
+  // An hour with a rate counts as complete, so the old rate of an inactive market is left to the backfill.
+  const bool is_current = status.funding_time_ms != 0 && status.funding_time_ms / hour_ms == now_ms / hour_ms;
+  if (!is_current || funding_rates_.contains(key)) return records;
   FundingRate rate{status.funding_time_ms, market.id, status.funding_rate_ppb};
   if (status.oracle_time_ms <= status.funding_time_ms + market.parameters.oracle_max_age_ms) rate.mark_price = price;
   apply(rate);
-  if (funding_rates_.contains(key)) records.emplace_back(rate);
+  records.emplace_back(rate);
   return records;
 }
 

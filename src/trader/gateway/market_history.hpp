@@ -44,7 +44,7 @@ class MarketHistory {
   static constexpr size_t max_hour_count = size_t{60} * 24;
 
   // Returns the records that make the change durable. The current minute's candle has none.
-  std::vector<Record> add_sample(const Market& market);
+  std::vector<Record> add_sample(const Market& market, uint64_t now_ms);
   void apply(const Record& record);
 
   // Those that open from `start_time_ms` on, ascending. An interval without a sample has no candle.

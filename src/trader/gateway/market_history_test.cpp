@@ -20,7 +20,7 @@ TEST(MarketHistoryTest, BuildsCandlesAndRestoresTheClosedOnes) {
   MarketHistory history;
   MarketHistory restored;
   for (const auto& [time_ms, price] : {std::pair(1'000, 10), {2'000, 14}, {3'000, 9}, {59'999, 11}, {60'000, 20}}) {
-    for (const auto& record : history.add_sample(make_market(time_ms, price))) restored.apply(record);
+    for (const auto& record : history.add_sample(make_market(time_ms, price), time_ms)) restored.apply(record);
   }
   const Candle first_minute = make_candle(0, 10, 14, 9, 11);
   EXPECT_THAT(history.list_candles(0, 60'000), ElementsAre(first_minute, make_candle(60'000, 20, 20, 20, 20)));
@@ -33,7 +33,7 @@ TEST(MarketHistoryTest, BuildsCandlesAndRestoresTheClosedOnes) {
 TEST(MarketHistoryTest, StartsWeeksOnMondayAndDoesNotReadAMonthAsAMinute) {
   constexpr uint64_t monday_time_ms = 1'704'067'200'000;
   MarketHistory history;
-  history.add_sample(make_market(monday_time_ms + 500'000'000, 1));
+  history.add_sample(make_market(monday_time_ms + 500'000'000, 1), 2 * monday_time_ms);
   EXPECT_EQ(history.list_candles(0, parse_interval_ms("1w").value()).at(0).time_ms, monday_time_ms);
   EXPECT_FALSE(parse_interval_ms("1M"));
 }
@@ -42,8 +42,8 @@ TEST(MarketHistoryTest, RecordsEachFundingRateOnceAndForgetsTheOldest) {
   MarketHistory history;
   for (uint64_t hour = 1; hour <= 2 * MarketHistory::max_hour_count; ++hour) {
     const Market market = make_market(hour * 3'600'000, 7, hour * 3'600'000);
-    EXPECT_TRUE(std::holds_alternative<FundingRate>(history.add_sample(market).back()));
-    EXPECT_TRUE(history.add_sample(market).empty());
+    EXPECT_TRUE(std::holds_alternative<FundingRate>(history.add_sample(market, market.status.oracle_time_ms).back()));
+    EXPECT_TRUE(history.add_sample(market, market.status.oracle_time_ms).empty());
   }
   EXPECT_EQ(history.get_funding_rates().size(), MarketHistory::max_hour_count + 1);
   EXPECT_EQ(history.get_funding_rates().begin()->second.rate_ppb, 125);

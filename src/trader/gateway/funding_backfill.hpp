@@ -1,0 +1,26 @@
+// Finds the funding rates of the hours in which the gateway did not run. The first block of each hour publishes them.
+// Like the markets that the gateway reads, they are one node's word.
+#pragma once
+
+#include <set>
+
+#include "api/api_client.hpp"
+#include "gateway/market_history.hpp"
+
+namespace tuvalo::gateway {
+
+// Blocks on the network. Not thread-safe.
+class FundingBackfill {
+ public:
+  // `missing_times_ms` are the starts of the hours to search.
+  explicit FundingBackfill(std::set<uint64_t> missing_times_ms) : missing_times_ms_(std::move(missing_times_ms)) {}
+
+  bool is_done() const { return missing_times_ms_.empty(); }
+  // Searches the latest missing hour. After a failure, that hour is still missing.
+  [[nodiscard]] Result<std::vector<FundingRate>> read_next_hour(api::ApiClient& node);
+
+ private:
+  std::set<uint64_t> missing_times_ms_;
+};
+
+}  // namespace tuvalo::gateway
