@@ -1,5 +1,7 @@
 # The gateway's state and latency
 
+This describes release 0.3.0. `gateway-durability.md`, `gateway-answers.md` and `gateway-latency.md` continue it.
+
 ## Executing no order twice
 
 A gateway can die between sending an order and answering. Three ways to recover were considered, none measured against another:

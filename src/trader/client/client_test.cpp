@@ -430,6 +430,9 @@ TEST_F(ClientTest, ReadsMoveWithTheClientAndFailWithoutAValidator) {
   trader.client->read_account(account, [&](const auto& result) { snapshot = result; });
   ASSERT_TRUE(chain.loop.run_until([&] { return snapshot.has_value(); }));
   EXPECT_EQ(snapshot->value().view.balance, protocol::Money(7));
+  EXPECT_EQ(chain.last_account_detail, protocol::AccountDetail::with_open_orders);
+  trader.client->read_account_summary(account, [](const auto&) {});
+  EXPECT_TRUE(chain.loop.run_until([&] { return chain.last_account_detail == protocol::AccountDetail::summary; }));
 
   for (auto& validator : chain.validators) validator.ingress.reset();
   trader.client->read_markets([&](const auto& result) { markets = result; });

@@ -60,8 +60,9 @@ class ScriptedChain : public protocol::TestChain {
       }
       on_read(updates);
     }
-    void read_account(const protocol::AccountId& /*account*/, protocol::AccountDetail /*detail*/,
+    void read_account(const protocol::AccountId& /*account*/, protocol::AccountDetail detail,
                       ReadHandler<ReadResult<protocol::AccountSnapshot>> on_read) override {
+      chain.last_account_detail = detail;
       on_read(protocol::AccountSnapshot{chain.get_height(), {.balance = protocol::Money(7)}});
     }
     void read_markets(ReadHandler<ReadResult<protocol::MarketsSnapshot>> on_read) override {
@@ -99,6 +100,7 @@ class ScriptedChain : public protocol::TestChain {
   std::deque<Validator> validators;
 
   bool is_halted = false;
+  std::optional<protocol::AccountDetail> last_account_detail;
   bool is_losing_batches = false;  // After pre-confirming them.
   std::map<std::pair<protocol::AccountId, protocol::PublicKey>, uint64_t> trade_keys;
   // These three act on the next block.
