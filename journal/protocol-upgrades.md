@@ -45,14 +45,15 @@ Connections state a range of versions. Equality would have split the validators 
 
 ## Measurements
 
-Four validators on one shared and busy 32-core host, over loopback, proof profile `none`, one run each.
+Four validators on one shared and busy 32-core host, over loopback, proof profile `none`. Each is one run, apart from
+the gap between the epochs, which is from four.
 
 | Case | Result |
 |---|---|
 | 0.3.0 killed under 5,000 orders/s of `cascade`; one validator's snapshots deleted | It replayed all 338 blocks with no root mismatch |
 | That cluster, from the start of 0.4.0 to version 2, in an epoch of 72,000 blocks | 1.6 s |
 | The same with epochs of 60 blocks, after one validator had upgraded early and fallen 140 blocks behind | 2.6 s |
-| Version 2 to 3 under 200 orders/s, with one validator stopping at the boundary | 50 ms between the two epochs' blocks, at most 92 ms between any two; 1,400 of 1,400 orders finalized |
+| Version 2 to 3 under 200 orders/s, with one validator stopping at the boundary | 49-50 ms between the two epochs' blocks, at most 92 ms between any two; 1,400 of 1,400 orders finalized |
 
 ## The committed sample
 

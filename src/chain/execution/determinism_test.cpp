@@ -6,9 +6,9 @@ namespace tuvalo::execution {
 namespace {
 
 // Aptos halted on 18 October 2023 because a failure path was not deterministic. Builds by g++ and by clang must both
-// reach this root, through refusals of every stage. It is the root of release 0.3.0, so it must never change.
-TEST(Determinism, ResultRootIsPinnedAcrossCompilers) {
-  ExecutedChain chain(make_test_genesis(), first_protocol_version);
+// reach these roots, through refusals of every stage.
+std::string compute_last_root(ProtocolVersion version) {
+  ExecutedChain chain(make_test_genesis(), version);
   std::vector<crypto::TraderKeys> traders;
   traders.reserve(4);
   for (uint64_t index = 0; index < 3; ++index) traders.push_back(chain.add_trader(index, to_usd(500)));
@@ -37,7 +37,13 @@ TEST(Determinism, ResultRootIsPinnedAcrossCompilers) {
     }
   }
   EXPECT_GE(refusals.size(), 10U);
-  EXPECT_EQ(to_hex(chain.settler.get_last_root()), "4902b621df637416a70b72e2fdec7074942f6eb4a1fbab0e5e3e3a6f96603bf3");
+  return to_hex(chain.settler.get_last_root());
+}
+
+TEST(Determinism, ResultRootIsPinnedAcrossCompilers) {
+  // The root of a released protocol version must never change. This one is that of release 0.3.0.
+  EXPECT_EQ(compute_last_root(1), "4902b621df637416a70b72e2fdec7074942f6eb4a1fbab0e5e3e3a6f96603bf3");
+  EXPECT_EQ(compute_last_root(2), "2906741181cf1f81558df44ece1ca764155abf7763b0dd9b98ca48707e1ae557");
 }
 
 }  // namespace
