@@ -7,6 +7,7 @@
 #include <boost/asio/write.hpp>
 #include <future>
 #include <list>
+#include <thread>
 
 #include "net/asio_helpers.hpp"
 
