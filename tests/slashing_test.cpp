@@ -91,7 +91,7 @@ TEST(SlashingTest, ATraderHasALeaderSlashedForABrokenPreconfirmation) {
   EXPECT_THAT(run_tuvalo_to_failure(make_submission(cluster, "preconfirmation", held)),
               testing::AnyOf(HasSubstr("not broken"), HasSubstr("binds nobody")));
 
-  // The same batch, promised for a round whose block stopped short of it.
+  // The same order, promised for a round whose block precedes it.
   const ValidatorIndex leader = earlier.block->proposer;
   held.promise.promise.round = earlier.block->round;
   EXPECT_THAT(run_tuvalo_to_failure(make_submission(cluster, "preconfirmation", held)),
@@ -118,6 +118,7 @@ TEST(SlashingTest, ForgedMalformedAndExpiredEvidenceIsRefused) {
               testing::AnyOf(HasSubstr("is not from validator 1"), HasSubstr("expired")));
   EXPECT_THAT(run_tuvalo_to_failure(make_submission(cluster, "submit", first)), HasSubstr("malformed"));
   EXPECT_EQ(require_value(net::HttpClient(cluster.get_url(0)).post("/v1/records", "not a record")).status, 400);
+  EXPECT_EQ(require_value(net::HttpClient(cluster.get_url(0)).post("/v1/raw/absence", "not a promise")).status, 400);
   EXPECT_EQ(fetch_staking_view(cluster).totals.slashed, Stake());
 }
 

@@ -3,6 +3,7 @@
 #include "fuzz/decoder_target.hpp"
 #include "net/framing.hpp"
 #include "node/verifier_protocol.hpp"
+#include "protocol/absence.hpp"
 #include "protocol/action.hpp"
 #include "protocol/client_messages.hpp"
 #include "protocol/note.hpp"
@@ -93,6 +94,7 @@ const Registration registrations[] = {
     {"trader_message", make_decoder_target<TraderMessage>()},
     {"validator_message", make_decoder_target<ValidatorMessage>()},
     {"verifier_message", make_decoder_target<VerifierMessage>()},
+    {"absence", make_decoder_target<std::variant<PromisedLeaves, AbsenceReply>>()},
     {"record", make_decoder_target<SignedRecord>()},
 };
 

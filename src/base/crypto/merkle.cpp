@@ -1,5 +1,6 @@
 #include "crypto/merkle.hpp"
 
+#include <map>
 #include <numeric>
 
 #include "util/assert.hpp"
@@ -60,6 +61,33 @@ void ascend_level(std::vector<uint32_t>& indexes, size_t width, const Visitor& v
     if (is_known) ++position;
   }
   indexes.resize(parent_count);
+}
+
+// Returns the root, and calls visit_node(width of the level, index, hash) for each node below it that is known.
+template <class Visitor>
+std::optional<Hash> fold_multi_proof(std::span<const uint32_t> indexes, std::span<const Hash> leaves,
+                                     const MerkleMultiProof& proof, const Visitor& visit_node) {
+  if (indexes.size() != leaves.size() || !is_valid_index_set(indexes, proof.leaf_count)) return {};
+  std::vector<uint32_t> known(indexes.begin(), indexes.end());
+  std::vector<Hash> nodes(leaves.begin(), leaves.end());
+  size_t used_count = 0;
+  for (uint64_t width = proof.leaf_count; width > 1; width = get_parent_count(width)) {
+    ascend_level(known, width, [&](size_t position, size_t parent_position, Sibling sibling) {
+      Hash node = nodes[position];
+      visit_node(width, known[position], node);
+      if (sibling == Sibling::next_known_node) {
+        visit_node(width, known[position] ^ 1, nodes[position + 1]);
+        node = hash_children(node, nodes[position + 1]);
+      } else if (sibling == Sibling::in_proof && ++used_count <= proof.siblings.size()) {
+        const Hash& other = proof.siblings[used_count - 1];
+        visit_node(width, known[position] ^ 1, other);
+        node = known[position] % 2 == 0 ? hash_children(node, other) : hash_children(other, node);
+      }
+      nodes[parent_position] = node;
+    });
+  }
+  if (used_count != proof.siblings.size()) return {};
+  return hash_root(proof.leaf_count, nodes.front());
 }
 
 // The node over the leaves from `index << level` up to the end of that subtree or of the tree.
@@ -136,24 +164,21 @@ std::optional<Hash> compute_root_from_path(const Hash& leaf, const MerklePath& p
 
 std::optional<Hash> compute_root_from_multi_proof(std::span<const uint32_t> indexes, std::span<const Hash> leaves,
                                                   const MerkleMultiProof& proof) {
-  if (indexes.size() != leaves.size() || !is_valid_index_set(indexes, proof.leaf_count)) return {};
-  std::vector<uint32_t> known(indexes.begin(), indexes.end());
-  std::vector<Hash> nodes(leaves.begin(), leaves.end());
-  size_t used_count = 0;
+  return fold_multi_proof(indexes, leaves, proof, [](uint64_t, uint32_t, const Hash&) {});
+}
+
+MerkleMultiProof narrow_multi_proof(std::span<const uint32_t> indexes, std::span<const Hash> leaves,
+                                    const MerkleMultiProof& proof, std::vector<uint32_t> selected_indexes) {
+  std::map<std::pair<uint64_t, uint32_t>, Hash> nodes;
+  const auto store_node = [&](uint64_t width, uint32_t index, const Hash& node) { nodes[{width, index}] = node; };
+  TUVALO_ASSERT(fold_multi_proof(indexes, leaves, proof, store_node));
+  MerkleMultiProof narrowed{.leaf_count = proof.leaf_count};
   for (uint64_t width = proof.leaf_count; width > 1; width = get_parent_count(width)) {
-    ascend_level(known, width, [&](size_t position, size_t parent_position, Sibling sibling) {
-      Hash node = nodes[position];
-      if (sibling == Sibling::next_known_node) {
-        node = hash_children(node, nodes[position + 1]);
-      } else if (sibling == Sibling::in_proof && ++used_count <= proof.siblings.size()) {
-        const Hash& other = proof.siblings[used_count - 1];
-        node = known[position] % 2 == 0 ? hash_children(node, other) : hash_children(other, node);
-      }
-      nodes[parent_position] = node;
+    ascend_level(selected_indexes, width, [&](size_t position, size_t, Sibling sibling) {
+      if (sibling == Sibling::in_proof) narrowed.siblings.push_back(nodes.at({width, selected_indexes[position] ^ 1}));
     });
   }
-  if (used_count != proof.siblings.size()) return {};
-  return hash_root(proof.leaf_count, nodes.front());
+  return narrowed;
 }
 
 std::optional<Hash> compute_root_from_range_proof(size_t first_index, std::span<const Hash> leaves,

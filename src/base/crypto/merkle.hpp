@@ -59,6 +59,10 @@ Hash compute_merkle_root(std::span<const Hash> leaves);
 [[nodiscard]] std::optional<Hash> compute_root_from_range_proof(size_t first_index, std::span<const Hash> leaves,
                                                                 const MerkleMultiProof& proof);
 
+// Derives the proof of `selected_indexes`, a non-empty ascending subset of `indexes`, from a well-formed proof.
+MerkleMultiProof narrow_multi_proof(std::span<const uint32_t> indexes, std::span<const Hash> leaves,
+                                    const MerkleMultiProof& proof, std::vector<uint32_t> selected_indexes);
+
 // The root of the complete subtree over the leaves [index << level, (index + 1) << level).
 struct MerkleNode {
   uint8_t level = 0;

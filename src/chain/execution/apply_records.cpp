@@ -103,7 +103,7 @@ class RecordApplier {
   }
 
   void apply_evidence(const Evidence& evidence) {
-    const auto offender = state_.evidence_window.verify_evidence(state_.chain_id, evidence);
+    const auto offender = state_.evidence_window.verify_evidence(context_.committee, evidence);
     if (!offender) return;
     const auto penalty = state_.operators.staking.slash(*offender, context_);
     if (penalty) state_.insurance_deposits += Money(static_cast<int64_t>(penalty->value));

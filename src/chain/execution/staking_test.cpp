@@ -437,6 +437,34 @@ TEST_F(BrokenPromiseTest, AKeptVoidForgedOrExpiredPromiseDoesNot) {
   EXPECT_THAT(run_evidence(broken), HasSubstr("expired"));
 }
 
+TEST_F(StakingTest, AnAbsenceSignedByMoreThanAThirdOfStakeSlashesTheLeader) {
+  chain.run_block();
+  const Block block = *chain.last_block;
+  const std::vector<Hash> leaves{Hash{7}};
+  const crypto::MerkleTree tree({crypto::compute_merkle_root(leaves)});
+  const Promise promise{block.epoch, block.round, 0, tree.get_root()};
+  const AbsenceStatement statement{block.epoch, block.round, block.height, 0, leaves[0]};
+  const BrokenPromise broken{{{promise, sign(promise, 0)}, tree.get_path(0), {0}, leaves, {1}},
+                             statement,
+                             {{1, sign(statement, 1)}, {2, sign(statement, 2)}, {9, sign(statement, 9)}}};
+  const auto expect_refusal = [&](const char* cause, const std::function<void(BrokenPromise&)>& alter) {
+    BrokenPromise altered = broken;
+    alter(altered);
+    EXPECT_THAT(run_evidence(altered), HasSubstr(cause));
+  };
+  expect_refusal("more than a third", [](auto& altered) { altered.signatures[1].signer = 3; });
+  expect_refusal("more than a third", [](auto& altered) { altered.statement.height = altered.statement.height - 1; });
+  expect_refusal("ascending", [](auto& altered) { altered.signatures[1] = altered.signatures[0]; });
+  expect_refusal("does not cover", [](auto& altered) { altered.promised.leaves[0] = altered.statement.leaf = {8}; });
+  expect_refusal("does not cover", [](auto& altered) { altered.statement.leaf = {8}; });
+  expect_refusal("not of the promise's epoch", [](auto& altered) { ++altered.promised.promise.promise.round; });
+  expect_refusal("not from validator 0", [](auto& altered) { ++altered.promised.promise.promise.number; });
+  EXPECT_EQ(run_evidence(broken), "ok");
+  EXPECT_EQ(get_operator(0).status, ValidatorStatus::slashed);
+  chain.run_blocks(120);
+  EXPECT_THAT(run_evidence(broken), HasSubstr("expired"));
+}
+
 TEST_F(StakingTest, RandomOperationsConserveStakeAndSurviveSnapshots) {
   std::mt19937_64 random(11);
   for (int step = 0; step < 1'500; ++step) {

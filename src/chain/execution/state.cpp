@@ -144,7 +144,7 @@ Result<> State::check_public_record(const SignedRecord& record) const {
   }
   const auto* evidence = std::get_if<Evidence>(&record.record);
   if (evidence == nullptr) return make_error("only operator requests and evidence can be submitted");
-  const ValidatorIndex offender = TUVALO_TRY(data_->evidence_window.verify_evidence(data_->chain_id, *evidence));
+  const ValidatorIndex offender = TUVALO_TRY(data_->evidence_window.verify_evidence(*data_->committee, *evidence));
   TUVALO_TRY(trial.staking.slash(offender, context));
   return {};
 }

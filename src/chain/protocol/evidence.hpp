@@ -3,6 +3,7 @@
 
 #include "crypto/merkle.hpp"
 #include "protocol/block.hpp"
+#include "protocol/promise.hpp"
 
 namespace tuvalo::protocol {
 
@@ -52,7 +53,27 @@ struct BrokenBatchPromise {
   TUVALO_FIELDS(promise, block, headers)
 };
 
-using Evidence = std::variant<Equivocation<ProposalStatement>, Equivocation<VoteStatement>,
-                              Equivocation<CommitStatement>, Equivocation<ResultStatement>, BrokenBatchPromise>;
+// "The final block of this epoch and round is `leader`'s and has this height. Neither it nor any of its last
+// max_promise_ancestor_count ancestors carries the order of `leaf`."
+struct AbsenceStatement {
+  static constexpr std::string_view tag = "tuvalo/absence";
+  Epoch epoch;
+  Round round;
+  Height height;
+  ValidatorIndex leader = 0;
+  Hash leaf{};
+  TUVALO_FIELDS(epoch, round, height, leader, leaf)
+};
+
+struct BrokenPromise {
+  PromisedLeaves promised;  // the statement's leaf alone
+  AbsenceStatement statement;
+  SignatureSet signatures;  // of more than a third of the stake of the epoch in which the evidence executes
+  TUVALO_FIELDS(promised, statement, signatures)
+};
+
+using Evidence =
+    std::variant<Equivocation<ProposalStatement>, Equivocation<VoteStatement>, Equivocation<CommitStatement>,
+                 Equivocation<ResultStatement>, BrokenBatchPromise, BrokenPromise>;
 
 }  // namespace tuvalo::protocol

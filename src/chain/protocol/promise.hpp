@@ -31,7 +31,23 @@ struct SignedPromise {
   bool has_valid_signature(const Committee& committee) const;
 };
 
+Hash compute_promise_leaf(const crypto::OrderFingerprint& order);
 std::vector<Hash> compute_promise_leaves(std::span<const crypto::OrderFingerprint> orders);
+
+// A pre-confirmation with leaves in place of its orders. A leaf depends on the order's encrypted signature, so only
+// validators and the trader can tell which order it is.
+struct PromisedLeaves {
+  SignedPromise promise;
+  crypto::MerklePath group_path;
+  std::vector<uint32_t> indexes;
+  std::vector<Hash> leaves;
+  crypto::MerkleMultiProof proof;
+  TUVALO_FIELDS(promise, group_path, indexes, leaves, proof)
+
+  bool is_under_root() const;
+  // Requires is_under_root(), and a non-empty range within `leaves`.
+  PromisedLeaves select_leaves(size_t offset, size_t count) const;
+};
 
 // Some orders of one group, with the proof that a promise covers them.
 struct Preconfirmation {
@@ -42,7 +58,10 @@ struct Preconfirmation {
   crypto::MerkleMultiProof proof;  // to the group's root
   TUVALO_FIELDS(promise, group_path, indexes, orders, proof)
 
-  bool is_under_root() const;
+  PromisedLeaves compute_leaves() const {
+    return {promise, group_path, indexes, compute_promise_leaves(orders), proof};
+  }
+  bool is_under_root() const { return compute_leaves().is_under_root(); }
 };
 
 struct LeaderSlot {

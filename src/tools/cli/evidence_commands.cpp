@@ -2,6 +2,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/session_options.hpp"
+#include "operator_tools/promise_evidence.hpp"
 #include "operator_tools/proofs.hpp"
 #include "protocol/client_messages.hpp"
 
@@ -17,8 +18,11 @@ Result<Evidence> read_evidence(ChainSession& /*session*/, const std::filesystem:
 }
 
 Result<Evidence> read_broken_promise(ChainSession& session, const std::filesystem::path& path) {
-  const auto held = TUVALO_TRY(read_encoded_file<BatchPreconfirmation>(path));
-  return TUVALO_TRY(operator_tools::build_broken_promise(session.get_client(), held.promise, held.header));
+  if (const auto held = read_encoded_file<BatchPreconfirmation>(path)) {
+    return TUVALO_TRY(operator_tools::build_broken_promise(session.get_client(), held->promise, held->header));
+  }
+  const auto held = TUVALO_TRY(read_encoded_file<Preconfirmation>(path));
+  return TUVALO_TRY(operator_tools::gather_broken_promise(session, held));
 }
 
 void set_submission(Command& command, std::string file_help, EvidenceReader read) {

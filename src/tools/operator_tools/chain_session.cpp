@@ -29,6 +29,7 @@ execution::Operator get_operator(const StakingView& view, const PublicKey& opera
 
 ValidatorIndex get_accused(const Evidence& evidence) {
   return std::visit(Overloaded{[](const BrokenBatchPromise& broken) { return broken.block.proposer; },
+                               [](const BrokenPromise& broken) { return broken.statement.leader; },
                                [](const auto& equivocation) { return equivocation.validator; }},
                     evidence);
 }

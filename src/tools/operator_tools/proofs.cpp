@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "protocol/absence.hpp"
+
 namespace tuvalo::operator_tools {
 
 using namespace protocol;
@@ -24,14 +26,6 @@ Result<> resize_epoch_proofs(api::ApiClient& client, std::vector<EpochProof>& pr
   }
   proofs.resize(proof_count);
   return {};
-}
-
-// It is the server's word, which the proof's verifier checks against its own copy.
-Result<CommitteePtr> fetch_committee(ChainSession& session, Epoch epoch) {
-  if (epoch == Epoch(0)) return create_genesis_committee(session.get_genesis());
-  std::vector<EpochProof> proofs;
-  TUVALO_TRY(resize_epoch_proofs(session.get_client(), proofs, epoch - 1, epoch));
-  return Committee::create(session.get_chain_id(), proofs.front().info);
 }
 
 Result<api::PublishedResult> fetch_result(api::ApiClient& client, Height height) {
@@ -76,25 +70,14 @@ Result<WithdrawalProof> certify_withdrawal(ChainSession& session, WithdrawalProo
                     failure.message);
 }
 
-// Epochs and rounds ascend with the height. The search gallops back from the tip, so it needs no old history.
 Result<BlockPtr> find_block(api::ApiClient& client, Epoch epoch, Round round) {
   TUVALO_TRY(client.get_genesis());  // Updates the tip.
-  const std::pair target(epoch, round);
-  Height low(1);
-  Height high = client.get_tip().finalized_height;
-  Height probe = high;
-  for (uint64_t step = 1; low <= high; step = std::min(2 * step, high.value)) {
-    BlockPtr block = TUVALO_TRY(fetch_result(client, probe)).block;
-    const std::pair found(block->epoch, block->round);
-    if (found == target) return block;
-    if (found < target) {
-      low = probe + 1;
-    } else {
-      high = probe - 1;
-    }
-    if (low <= high) probe = high - std::min(step, (high - low).value / 2);
-  }
-  return make_error("no block of epoch {} and round {} is final, so the promise binds nobody", epoch, round);
+  const auto read_block = [&](Height height) -> Result<BlockPtr> {
+    return TUVALO_TRY(fetch_result(client, height)).block;
+  };
+  BlockPtr block = TUVALO_TRY(find_block_of_round(epoch, round, client.get_tip().finalized_height, read_block));
+  if (!block) return make_void_promise_error(epoch, round);
+  return block;
 }
 
 // The headers of the batches in `lane` after `tip` and before `sequence`, from the blocks after `height`.
@@ -115,6 +98,17 @@ Result<std::vector<BatchHeader>> fetch_headers(api::ApiClient& client, Height he
 }
 
 }  // namespace
+
+Result<CommitteePtr> fetch_committee(ChainSession& session, Epoch epoch) {
+  if (epoch == Epoch(0)) return create_genesis_committee(session.get_genesis());
+  std::vector<EpochProof> proofs;
+  TUVALO_TRY(resize_epoch_proofs(session.get_client(), proofs, epoch - 1, epoch));
+  return Committee::create(session.get_chain_id(), proofs.front().info);
+}
+
+tl::unexpected<Error> make_void_promise_error(Epoch epoch, Round round) {
+  return make_error("no block of epoch {} and round {} is final, so the promise binds nobody", epoch, round);
+}
 
 Result<WithdrawalProof> build_withdrawal_proof(ChainSession& session, const WithdrawalAuthorization& authorization,
                                                Height first_height, Height last_height, Epoch trusted_epoch) {

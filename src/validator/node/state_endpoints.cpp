@@ -148,6 +148,8 @@ json::object describe_staking(const execution::StakingView& view) {
 bool StateEndpoints::handle_request(const net::HttpRequest& request, const Responder& responder) {
   if (request.method == "POST" && request.path == "/v1/records") {
     submit_record(request.body, responder);
+  } else if (request.method == "POST" && request.path == "/v1/raw/absence") {
+    responder->reply(poll_absence(request));
   } else if (request.method == "GET" && std::ranges::count(read_paths, request.path) > 0) {
     read({request.path, responder});
   } else {
@@ -191,6 +193,13 @@ net::HttpResponse StateEndpoints::make_response(const std::string& path, const P
   if (path == "/v1/markets") return api_.make_json_response(describe_markets(state->markets));
   return api_.add_tip_headers(path == "/v1/raw/staking" ? api::make_binary_response(state->staking)
                                                         : api::make_binary_response(state->markets));
+}
+
+net::HttpResponse StateEndpoints::poll_absence(const net::HttpRequest& request) {
+  auto leaves = decode<protocol::PromisedLeaves>(to_bytes(request.body));
+  if (!leaves) return api_.make_error_response(400, leaves.error().message);
+  return api_.add_tip_headers(
+      api::make_binary_response(validator_.poll_absence(request.remote_address.host, std::move(*leaves))));
 }
 
 void StateEndpoints::submit_record(const std::string& body, const Responder& responder) {

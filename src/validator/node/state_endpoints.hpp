@@ -35,6 +35,7 @@ class StateEndpoints {
   void read(Reader reader);
   void answer_waiting_readers(const PublicStatePtr& state);
   net::HttpResponse make_response(const std::string& path, const PublicStatePtr& state) const;
+  net::HttpResponse poll_absence(const net::HttpRequest& request);
   void submit_record(const std::string& body, const Responder& responder);
 
   Validator& validator_;

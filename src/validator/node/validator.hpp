@@ -8,6 +8,7 @@
 #include "ledger/history_status.hpp"
 #include "node/metrics.hpp"
 #include "node/validator_config.hpp"
+#include "protocol/absence.hpp"
 #include "protocol/client_messages.hpp"
 #include "storage/result_store.hpp"
 
@@ -67,6 +68,8 @@ class Validator {
   virtual void apply_deposit_request(execution::DepositRequest request, DepositHandler on_done) = 0;
   // Puts a signed operator request or evidence into the lane, if the current state would accept it.
   virtual void submit_record(Bytes record, Completion on_done) = 0;
+  // Whether the promise was kept. `host` names the caller, who repeats the call while the reply is pending.
+  virtual protocol::AbsenceReply poll_absence(const std::string& host, protocol::PromisedLeaves request) = 0;
   // Takes untrusted proofs of consecutive epochs, at most catch_up::max_epoch_proof_count.
   virtual void add_epoch_proofs(std::vector<protocol::EpochProof> proofs) = 0;
 };

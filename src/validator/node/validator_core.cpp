@@ -121,6 +121,7 @@ void ValidatorCore::on_committee(const protocol::CommitteePtr& committee, const 
   epoch_proofs_.push_back(proof);
   keys_->on_committee(committee);
   consensus_->add_committee(committee);
+  absences_->add_committee(committee);
   announce_epochs();
   update_peers();
 }
@@ -129,6 +130,7 @@ void ValidatorCore::on_keys(const execution::KeyRing& keys) {
   ledger_->set_key_ring(keys);
   lanes_->get_verification().set_keys(keys);
   leader_->set_keys(keys);
+  absences_->set_keys(keys);
   feeds_->set_epoch_keys(keys);
   ingress_->post([keys](ingress::Ingress& ingress) { ingress.set_keys(keys); });
 }

@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "node/absence_service.hpp"
 #include "node/block_timeline.hpp"
 #include "node/consensus_service.hpp"
 #include "node/feed_service.hpp"
@@ -27,6 +28,9 @@ class ValidatorCore final : public Validator, private ledger::Host {
   void set_prices(std::vector<protocol::OraclePrice> prices, bool is_held, Completion on_done) override;
   void apply_deposit_request(execution::DepositRequest request, DepositHandler on_done) override;
   void submit_record(Bytes record, Completion on_done) override;
+  protocol::AbsenceReply poll_absence(const std::string& host, protocol::PromisedLeaves request) override {
+    return absences_->poll_reply(host, std::move(request));
+  }
   void add_epoch_proofs(std::vector<protocol::EpochProof> proofs) override;
 
  private:
@@ -89,6 +93,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   std::optional<ConsensusService> consensus_;
   std::optional<KeyService> keys_;
   std::optional<FeedService> feeds_;
+  std::optional<AbsenceService> absences_;
 
   std::vector<protocol::CommitteePtr> committees_;  // by epoch
   std::vector<protocol::EpochProof> epoch_proofs_;  // epoch_proofs_[e] proves committees_[e + 1]

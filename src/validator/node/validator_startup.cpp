@@ -101,6 +101,8 @@ Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered
                                  std::bind_front(&ValidatorCore::submit_evidence, this)});
   keys_.emplace(*context_, safety, KeyService::Handlers{submit_record, std::bind_front(&ValidatorCore::on_keys, this)});
   feeds_.emplace(*context_, key, submit_record);
+  absences_.emplace(*context_);
+  for (const protocol::CommitteePtr& committee : committees_) absences_->add_committee(committee);
 
   TUVALO_TRY(keys_->load_secrets());
   TUVALO_TRY(consensus_->open(committee_, recovered, checker_));
