@@ -63,7 +63,7 @@ bool has_fired_switch(const State& state, AccountIndex account, MarketId market)
     const auto entry = state.fired_switch_heights.find({account, scope});
     return entry != state.fired_switch_heights.end() && state.height - entry->second <= fired_switch_blocks;
   };
-  return !state.fired_switch_heights.empty() && (has_fired(std::nullopt) || has_fired(market));
+  return has_fired(std::nullopt) || has_fired(market);
 }
 
 }  // namespace tuvalo::exchange

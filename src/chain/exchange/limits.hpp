@@ -57,6 +57,8 @@ inline constexpr int64_t deferred_cancels_per_turn = 16;
 inline constexpr int64_t dead_man_work_per_block = 1 << 15;
 inline constexpr int64_t work_per_dead_man_switch = 8;
 inline constexpr int64_t discovery_work_per_block = 60'000;
+// Review gets what discovery leaves, within these bounds.
+inline constexpr int64_t min_review_work_per_block = 4'000;
 inline constexpr int64_t review_work_per_block = 20'000;
 inline constexpr int64_t liquidation_work_per_block = 30'000;
 // Positions that are valued in one pass over an account cost less than those found one at a time.

@@ -174,7 +174,8 @@ bool was_due_at_every_recent_mark(const Market& market, const PlaceOrder& order)
 
 TradingResult place_plain_order(State& state, AccountIndex account, const PlaceOrder& order) {
   Entry entry = make_entry(state, account, order);
-  if (can_rest(entry.time_in_force) && has_fired_switch(state, account, order.market)) {
+  if (!state.fired_switch_heights.empty() && can_rest(entry.time_in_force) &&
+      has_fired_switch(state, account, order.market)) {
     return refuse(TradingRefusal::dead_man_switch_fired);
   }
   TUVALO_TRY(check_new_entry(state, entry));

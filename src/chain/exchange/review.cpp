@@ -93,10 +93,10 @@ void index_account(State& state, AccountIndex index, const Assessment& assessmen
 bool discover_accounts(State& state, Market& market, Side side, int64_t& work) {
   auto& index = market.review_index[side];
   AccountPrefetcher prefetcher(state, market.id);
-  while (!index.empty() && index.begin()->first > market.get_review_level(side)) {
-    if (--work < 0) return false;
-    prefetcher.advance(index.begin(), index.end(), &RankedAccount::second);
-    const AccountIndex owner = index.extract(index.begin()).value().second;
+  auto entry = index.begin();
+  for (; entry != index.end() && entry->first > market.get_review_level(side) && --work >= 0; ++entry) {
+    prefetcher.advance(entry, index.end(), &RankedAccount::second);
+    const AccountIndex owner = entry->second;
     Account& account = state.accounts[owner];
     account.positions.find(market.id)->review_level = no_level;
     if (std::exchange(state.get_block_work(account).is_discovered, true)) continue;
@@ -108,11 +108,11 @@ bool discover_accounts(State& state, Market& market, Side side, int64_t& work) {
       state.queue_review(owner);
     }
   }
-  return true;
+  index.erase(index.begin(), entry);
+  return index.empty() || index.begin()->first <= market.get_review_level(side);
 }
 
-void drain_review_queue(State& state) {
-  int64_t work = review_work_per_block;
+void drain_review_queue(State& state, int64_t work) {
   AccountPrefetcher prefetcher(state);
   for (size_t count = state.review_queue.size(); count > 0 && work > 0; --count) {
     prefetcher.advance(state.review_queue.begin(), state.review_queue.end());
@@ -136,17 +136,16 @@ void drain_review_queue(State& state) {
 
 bool review_accounts(State& state) {
   int64_t work = discovery_work_per_block;
+  bool is_complete = true;
   // The first market rotates, so that one market's backlog cannot starve another.
-  for (size_t offset = 0; offset < state.markets.size(); ++offset) {
+  for (size_t offset = 0; offset < state.markets.size() && is_complete; ++offset) {
     Market& market = state.markets[(state.height + offset) % state.markets.size()];
-    for (const Side side : both_sides) {
-      if (discover_accounts(state, market, side, work)) continue;
-      drain_review_queue(state);
-      return false;
-    }
+    is_complete =
+        discover_accounts(state, market, Side::buy, work) && discover_accounts(state, market, Side::sell, work);
   }
-  drain_review_queue(state);
-  return true;
+  drain_review_queue(state, state.is_version_1() ? review_work_per_block
+                                                 : std::clamp(work, min_review_work_per_block, review_work_per_block));
+  return is_complete;
 }
 
 }  // namespace tuvalo::exchange
