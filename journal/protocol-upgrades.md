@@ -65,3 +65,6 @@ the gap between the epochs, which is from four.
   certificate and none sees three commit votes. Their safety records showed a lock at round 67, and finality up to round 66.
 - Its clock is set back to 2025, so no test host is behind it. libfaketime failed twice for that: it recursed into jemalloc at start-up,
   and without jemalloc the chain never started. A preloaded wrapper of `clock_gettime` and `gettimeofday` worked.
+
+Two larger samples with other seeds, of 400 blocks and about 2,600 and 3,100 trades, also replayed with no mismatch. They are not
+committed. With one version check removed on purpose (operators' withdrawals to the zero address), the replay test fails.

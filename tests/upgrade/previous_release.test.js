@@ -44,7 +44,8 @@ test("a validator without snapshots or peers replays every block to its certifie
   const finalHeight = expected.blocks.length - 1;
   await waitUntil("the replay has ended", async () => {
     const log = await readFile(validator.log_file, "utf8");
-    assert.doesNotMatch(log, /\berror\b/);
+    assert.doesNotMatch(log, /\b(error|critical)\b/);
+    assert.ok(!(await readMetric(validator, "result_mismatches_total")), log);
     return (await readMetric(validator, "executed_height")) === finalHeight;
   });
   assert.equal(await readMetric(validator, "result_mismatches_total"), 0);
