@@ -57,6 +57,14 @@ AccountUpdate remove_deferred_cancels(Account& account, AccountUpdate update) {
   return update;
 }
 
+uint64_t count_unknown_orders(const PublishedResult& result, const BlockOrders& orders) {
+  // Without the bodies a copy looks like another client's order, but only the latter leaves a gap in the positions.
+  const bool has_positions = orders.is_pruned && result.block.get_version() > 1 && !orders.executed.empty();
+  const uint64_t total_count =
+      has_positions ? orders.executed.back().position + 1 : result.certificate.header.order_count;
+  return total_count - std::min(total_count, orders.known_envelope_count);
+}
+
 void extend_coverage(Account& account, Height run_last_height) {
   account.covered_height =
       std::max(account.covered_height, std::max(run_last_height, run_end_blocks + 1) - run_end_blocks);
@@ -302,8 +310,7 @@ void FillChecker::check_block(const PublishedResult& result, const BlockOrders& 
   model_.height = result.block.height;
   const std::vector<const UpdateRecord*> updates = collect_records(records);
   if (stop_cause_.empty()) {
-    const uint64_t envelope_count = result.certificate.header.order_count;
-    find_missing_inputs(envelope_count - std::min(envelope_count, orders.known_envelope_count), updates);
+    find_missing_inputs(count_unknown_orders(result, orders), updates);
     if (const Objection objection = recompute_block(result, orders.executed, updates)) {
       if (missing_input_.empty())
         findings_.add_violation(Promise::determinism, "wrong result at height {}: {}", model_.height, *objection);

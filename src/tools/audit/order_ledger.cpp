@@ -110,7 +110,8 @@ void OrderLedger::add_block(const CertifiedBlock& block, const HeightRecords& re
   }
   retire_orders(height_ - 1);
 
-  if (block.arrivals.is_pruned) pruned_height_ = height_;
+  orders.is_pruned = block.arrivals.is_pruned;
+  if (orders.is_pruned) pruned_height_ = height_;
   orders.known_envelope_count += find_carried_orders(block.arrivals.presented, true);
   orders.known_envelope_count += find_carried_orders(block.arrivals.deferred, false);
   std::vector<std::pair<const OrderOutcome*, const Order*>> outcomes;
@@ -120,7 +121,7 @@ void OrderLedger::add_block(const CertifiedBlock& block, const HeightRecords& re
       if (const Order* order = accept_outcome(record.trader, outcome)) outcomes.emplace_back(&outcome, order);
     }
   }
-  if (pruned_height_ == height_) orders.known_envelope_count += outcomes.size();
+  if (orders.is_pruned) orders.known_envelope_count += outcomes.size();
   std::ranges::sort(outcomes, {}, [](const auto& entry) { return entry.first->position; });
   for (const auto& [outcome, order] : outcomes) {
     const OrderRecord& record = order->record;

@@ -16,6 +16,7 @@ namespace tuvalo::audit {
 struct BlockOrders {
   std::vector<ExecutedOrder> executed;
   uint64_t known_envelope_count = 0;  // Copies and late orders included, but not those without a known outcome.
+  bool is_pruned = false;
 };
 
 class OrderLedger {

@@ -4,6 +4,7 @@ namespace tuvalo::audit {
 namespace {
 
 constexpr Height max_wait_blocks = 3;
+constexpr Height stream_lifetime_blocks = 40;
 
 bool is_named_cancel(const AccountOperation& operation) {
   const auto* action = std::get_if<TradingAction>(&operation);
@@ -40,6 +41,9 @@ void StreamChecker::add_executed_order(const OrderRecord& record, Height height,
                                    record.trader, height);
   }
   Stream& stream = get_stream(record);
+  // Once the chain has forgotten a stream, an action waits for every predecessor that it names.
+  if (stream.ready.height + stream_lifetime_blocks < height)
+    stream.next_sequence = record.stream.awaited_count == 0 ? sequence : 0;
   const bool is_ordered = !is_named_cancel(record.action);
   if (record.stream.sequence != 0 && (is_ordered || sequence == stream.next_sequence)) {
     stream.ready = sequence == stream.next_sequence ? std::max(stream.ready, order.deadline) : block_end;
@@ -64,8 +68,9 @@ void check_block_order(std::span<const ExecutedOrder> orders, Findings& findings
   Arrival latest;
   for (const ExecutedOrder& order : orders) {
     if (order.deadline < latest) {
-      findings.add_violation(Promise::determinism, "block {} executed its envelope {} before its envelope {}",
-                             latest.height, latest.index, order.arrival.index);
+      findings.add_violation(Promise::determinism,
+                             "block {} executed its envelope {} before its envelope {}, order {} of trader {}",
+                             latest.height, latest.index, order.arrival.index, format_value(order.id), order.trader);
     }
     latest = std::max(latest, order.arrival);
   }

@@ -51,6 +51,12 @@ TEST_F(Streams, FindsAnActionThatIsSkippedOrDelayedWithoutCause) {
                                               HasSubstr("waited until height 17")));
 }
 
+TEST_F(Streams, AnActionMayWaitForAPredecessorThatTheChainHasForgotten) {
+  execute_order(make_record(1), {10, 0}, 10);
+  execute_order(make_record(2), {51, 0}, 54);
+  EXPECT_THAT(collect_messages(), testing::IsEmpty());
+}
+
 TEST_F(Streams, OnlyAnActionThatTheStreamHasPassedCanBeDroppedEarly) {
   execute_order(make_record(3), {10, 0}, 13);
   EXPECT_TRUE(checker.can_skip(make_record(1)));
