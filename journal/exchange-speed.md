@@ -119,3 +119,40 @@ level would have removed the directory cache, but would have added to that worst
 The engine is still at about three times the estimated floor in instructions. What remains is spread over the entry checks,
 the prefetch pass (15% of the time), recomputing the key's hash at each use, and pool indexing. Sweeps and liquidations did
 not gain: their time goes to fills and cache misses, which this pass did not touch.
+
+## Third pass: a book of 1.1M orders
+
+The goal was half of the corpus's rate. The trace places 1.1M orders of 40,000 accounts over 100,000 prices, and then sweeps 40,000
+orders four times. Release 0.3.0 replays it at 1.1-1.6M events/s and this pass at 2.2-3.0M, while the corpus ran at 6.5-8.7M in the same five
+alternating rounds, at a load average of 23 to 31. That is 0.31 of the corpus, so **the goal is missed**.
+
+Each row adds one change. They are `measure_large_book` with 40,000 accounts, in millions of placements per second of processor time,
+three alternating runs. In the second column every placement is matched by one fill.
+
+| Change | Placing | With sweeps | Kept |
+|---|---|---|---|
+| 0.3.0 | 1.70, 1.53, 1.61 | 0.49, 0.47, 0.51 | |
+| Version 2: levels of 8 bytes, holders in a bitmap | 1.79, 1.54, 1.94 | 0.72, 0.52, 0.70 | yes |
+| Prefetch a new order's level and its last order, above 32,768 orders | 2.41, 2.63, 3.64 | 0.51, 0.55, 0.65 | yes |
+| A sweep walks 64 levels in lockstep and prefetches table slots | 2.42, 2.43, 2.78 | 0.70, 0.76, 0.75 | yes |
+| Transparent huge pages for the pools and the order table | 1.70, 1.65, 1.60 | 1.11, 1.06, 1.07 | no |
+
+**Huge pages misled me.** The next binary in each round placed 3.7-5.6M, and I could have credited its unrelated change. It was reusing
+the huge pages that the previous process had just freed. After a pause of 4 s the same binary gave 1.45-1.49M, and 2.5-3.6M without the
+`madvise` call. The kernel's page clearing was then the top cost, presumably because the host backs a whole 2 MiB page on first touch.
+
+Two more changes are within the noise and were kept: the table's shards double at staggered loads between a quarter and a half, and a
+placement writes its page's bitmap only for an empty level. Batches of 64 actions gained nothing.
+
+Of the remaining 365 ns per event, placing takes 135, prefetching 65, the sweeps 70, page faults 50 and rehashing 20. The goal allows about
+260. The next step would be to fault pages in and grow the table off the execution thread.
+
+## The worst block of a crash
+
+With 22,000 liquidations and no orders (`measure_cascade`), the worst block fell from 9.4-11.3 ms to 4.9-7.9, mostly because version 2
+halves the fills per block. With 220,000 it was 129 ms, and 23 in the variant with less discovery below.
+
+In the generated cascade with 20,000 liquidations, the first block also carries a burst of 17,000 actions (4-7 ms) and the stops. Its
+end took 9.8-16.4 ms. Giving review only what discovery leaves, and erasing crossed levels as one range, gave 9.7-13.9, and 14-20 ms for
+the whole block. A third less discovery per block gave 9.4-11.6, but only 7,248 of 11,000 accounts were then liquidated within ten blocks,
+so it was not kept.

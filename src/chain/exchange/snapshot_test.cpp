@@ -2,6 +2,7 @@
 
 #include "crypto/hash.hpp"
 #include "exchange/assertions_testing.hpp"
+#include "exchange/limits.hpp"
 
 namespace tuvalo::exchange {
 namespace {
@@ -32,7 +33,18 @@ class Snapshot : public VenueTest {
     EXPECT_EQ(apply(maker, CancelOrder{999}), "unknown_order");
     set_price(85);
     advance_block(5'000);
+    defer_cancels();
+  }
+
+  // One account uses up the block's bulk cancels, so that the orders of another await removal.
+  void defer_cancels() {
+    const std::array accounts{add_account(to_usd(100'000)), add_account(to_usd(1'000))};
+    for (int count = 0; count < bulk_cancels_per_block; ++count) place(accounts[0], 1, 10);
+    for (int count = 0; count < guaranteed_cancels_per_action; ++count) place(accounts[1], 1, 10);
+    EXPECT_EQ(apply(accounts[1], make_stop(-1, 70)), "ok");
     advance_block();
+    for (const AccountIndex account : accounts) EXPECT_EQ(apply(account, CancelAll{}), "ok");
+    EXPECT_THAT(select_events<OrderCancelledEvent>(exchange.get_events(), accounts[1]), testing::IsEmpty());
   }
 
   Bytes get_body() const {
