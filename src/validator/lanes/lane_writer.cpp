@@ -16,9 +16,18 @@ void LaneWriter::submit(BatchToken token, protocol::BatchBody body, const protoc
   append_submissions();
 }
 
+LaneTip LaneWriter::get_base_tip() const {
+  return unfinalized_base_.value_or(protocol::get_lane_tip(context_.finalized_tips, context_.own_index));
+}
+
 LaneTip LaneWriter::get_tip() const {
-  return outstanding_.empty() ? protocol::get_lane_tip(context_.finalized_tips, context_.own_index)
-                              : outstanding_.back().batch->get_tip();
+  return outstanding_.empty() ? get_base_tip() : outstanding_.back().batch->get_tip();
+}
+
+void LaneWriter::extend_tip(const LaneTip& parent_tip) {
+  if (parent_tip == get_base_tip() || find_outstanding(parent_tip)) return;
+  unfinalized_base_ = parent_tip;
+  rebuild();
 }
 
 void LaneWriter::append_submissions() {
@@ -111,6 +120,7 @@ void LaneWriter::add_round_trip(Duration round_trip) {
 }
 
 void LaneWriter::on_tips_finalized() {
+  unfinalized_base_.reset();
   // An idle lane forgets past congestion.
   if (outstanding_.empty()) add_round_trip(0us);
   const LaneTip finalized = protocol::get_lane_tip(context_.finalized_tips, context_.own_index);

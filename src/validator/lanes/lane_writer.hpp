@@ -27,8 +27,11 @@ class LaneWriter {
   void on_tips_finalized();
   // A proposal cannot wait for them to be read from the log.
   void restore_evicted_batches();
-  // Signs the outstanding bodies again, on top of the finalized tip.
+  // Signs the outstanding bodies again, on top of the finalized tip, or of the one given to extend_tip().
   void rebuild();
+  // Makes the lane descend from `parent_tip`, its tip in a block that is not final. That is a rival if this validator
+  // has restarted since, and a child of that block could then carry nothing in this lane.
+  void extend_tip(const LaneTip& parent_tip);
 
   LaneTip get_tip() const;
   // Whether the lane has stopped sending while its newest batch awaits an acknowledgement.
@@ -57,6 +60,7 @@ class LaneWriter {
     Instant announcement_time;
   };
 
+  LaneTip get_base_tip() const;
   void append_submissions();
   void add_round_trip(Duration round_trip);
   void disseminate(Outstanding& entry, bool is_relayed);
@@ -66,6 +70,7 @@ class LaneWriter {
   Context& context_;
   RelayPlanner& relay_planner_;
   std::deque<Submission> submissions_;
+  std::optional<LaneTip> unfinalized_base_;
   std::deque<Outstanding> outstanding_;
   size_t outstanding_byte_count_ = 0;
   std::map<ValidatorIndex, LeaderState> leaders_;

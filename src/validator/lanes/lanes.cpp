@@ -124,6 +124,7 @@ std::vector<protocol::Hash> Lanes::on_block_executed(protocol::Height height) {
 LaneTips Lanes::build_tips(Instant now, const LaneTips& parent_tips, const AvailabilityTest& is_available,
                            const BatchTest& is_timely) {
   context_.now = now;
+  writer_.extend_tip(get_lane_tip(parent_tips, context_.own_index));
   writer_.restore_evicted_batches();
   selector_.on_announcement({writer_.get_tip()});
   return selector_.build_tips(parent_tips, is_available, is_timely);

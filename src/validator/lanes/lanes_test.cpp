@@ -140,6 +140,19 @@ class LanesTest : public testing::Test {
   std::function<bool(ValidatorIndex sender, ValidatorIndex recipient)> is_lost = [](auto, auto) { return false; };
 };
 
+TEST_F(LanesTest, RestartedLeaderExtendsItsLaneInAnUnfinalizedParent) {
+  submit(1, 7);
+  const BlockPtr parent = propose(1, genesis);
+  restart(1);
+  submit(1, 8);
+  const BlockPtr child = propose(1, parent);
+  EXPECT_EQ(protocol::get_lane_tip(child->payload.lane_tips, 1).sequence, 2);
+  EXPECT_TRUE(is_accepted_by(5, child, parent));
+  finalize(parent);
+  finalize(child);
+  EXPECT_EQ(nodes[1].released_tokens, std::vector<uint64_t>{8});
+}
+
 TEST_F(LanesTest, BatchIsProposedAcceptedAndReleased) {
   submit(0, 7);
   ASSERT_EQ(nodes[0].acknowledged_tokens.size(), 1);
