@@ -8,7 +8,7 @@ target_include_directories(swarm PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(swarm PUBLIC tuvalo_consensus spdlog::spdlog)
 
 add_library(simulator STATIC byzantine.cpp checker.cpp cluster.cpp endpoint.cpp log.cpp network.cpp operators.cpp
-                             process.cpp scenario.cpp scheduler.cpp trader.cpp uplink.cpp)
+                             process.cpp promise_auditor.cpp scenario.cpp scheduler.cpp trader.cpp uplink.cpp)
 target_include_directories(simulator PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(simulator PUBLIC tuvalo_node tuvalo_client spdlog::spdlog)
 
@@ -32,7 +32,12 @@ target_compile_definitions(sim_test PRIVATE TUVALO_SOURCE_DIRECTORY="${PROJECT_S
 target_link_libraries(sim_test PRIVATE simulator swarm GTest::gmock GTest::gtest_main)
 gtest_discover_tests(sim_test DISCOVERY_MODE PRE_TEST TEST_PREFIX sim. PROPERTIES TIMEOUT 900)
 
-tuvalo_write_weakened_rules(${CMAKE_CURRENT_BINARY_DIR}/weakened_safety_rules.cpp)
-add_executable(weakening_test weakening_test.cpp ${CMAKE_CURRENT_BINARY_DIR}/weakened_safety_rules.cpp)
+add_executable(weakening_test weakening_test.cpp)
+tuvalo_add_weakened_rules(weakening_test)
 target_link_libraries(weakening_test PRIVATE swarm GTest::gmock GTest::gtest_main)
 gtest_discover_tests(weakening_test DISCOVERY_MODE PRE_TEST TEST_PREFIX sim. PROPERTIES TIMEOUT 900)
+
+add_executable(leader_weakening_test leader_weakening_test.cpp)
+tuvalo_add_weakened_leader(leader_weakening_test)
+target_link_libraries(leader_weakening_test PRIVATE simulator swarm GTest::gmock GTest::gtest_main)
+gtest_discover_tests(leader_weakening_test DISCOVERY_MODE PRE_TEST TEST_PREFIX sim. PROPERTIES TIMEOUT 900)

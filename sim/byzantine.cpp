@@ -14,6 +14,7 @@ class Rewriter {
   Rewriter(Cluster& cluster, const Host& host, std::set<Misbehavior> misbehaviors)
       : scheduler_(cluster.scheduler),
         checker_(cluster.checker),
+        promises_(cluster.promises),
         chain_id_(cluster.genesis.compute_chain_id()),
         index_(host.validator_index),
         key_(make_consensus_key(index_)),
@@ -85,14 +86,59 @@ class Rewriter {
 
   bool rewrite(lanes::BatchMessage& message) {
     if (has(Misbehavior::censor_traders) || (has(Misbehavior::withhold_batches) && is_victim_)) return false;
-    if (!has(Misbehavior::forge_orders) || message.batch->header.lane != index_) return true;
-    BatchBody body = message.batch->body;
-    BatchHeader header = message.batch->header;
-    for (crypto::SealedEntry& entry : body.orders.entries.entries) entry[(header.sequence * 97) % entry.size()] ^= 1U;
-    header.body = body.compute_digest();
-    message.batch = std::make_shared<const Batch>(Batch{Hashed(header), sign(header), std::move(body)});
-    forged_digests_.push_back(message.batch->header.hash);
+    const bool is_forging = has(Misbehavior::forge_orders) || has(Misbehavior::alter_witnesses) ||
+                            has(Misbehavior::seal_with_old_key) || has(Misbehavior::sign_rival_batches);
+    // The validator repeats its real batches until they are final, so without pauses their number would only grow.
+    const bool is_paused = scheduler_.get_now().time_since_epoch() / 250ms % 2 == 1;
+    if (!is_forging || is_paused || message.batch->header.lane != index_) return true;
+    BatchPtr& forged = forged_batches_[message.batch->header.hash];
+    if (!forged) forged = forge_batch(*message.batch);
+    if (gets_forged_lane()) message.batch = forged;
     return true;
+  }
+
+  bool gets_forged_lane() const { return !has(Misbehavior::sign_rival_batches) || !is_victim_; }
+
+  // Forged batches link to each other, so that peers accept them as a lane.
+  BatchPtr forge_batch(const Batch& batch) {
+    BatchBody body = batch.body;
+    BatchHeader header = batch.header;
+    if (has(Misbehavior::seal_with_old_key)) seal_with_old_key(body.orders);
+    if (has(Misbehavior::forge_orders) || has(Misbehavior::sign_rival_batches)) {
+      for (crypto::SealedEntry& entry : body.orders.entries.entries) entry[(header.sequence * 97) % entry.size()] ^= 1U;
+    }
+    if (has(Misbehavior::alter_witnesses)) {
+      for (crypto::SealedWitness& witness : body.orders.witnesses) flip_bit(witness);
+    }
+    const auto previous = forged_batches_.find(header.previous_digest);
+    if (previous != forged_batches_.end()) header.previous_digest = previous->second->header.hash;
+    header.body = body.compute_digest();
+    if (has(Misbehavior::forge_orders)) forged_digests_.push_back(compute_hash(header));
+    return std::make_shared<const Batch>(Batch{Hashed(header), sign(header), std::move(body)});
+  }
+
+  bool rewrite(lanes::TipAnnouncement& announcement) {
+    // Once a batch of the real lane is final, its rivals are useless, and the next forgery forks the lane again.
+    const Hash final_digest = get_lane_tip(checker_.get_finalized_tips(), index_).digest;
+    const auto rival = forged_batches_.find(final_digest);
+    if (rival != forged_batches_.end() && rival->second->header.hash != final_digest) forged_batches_.clear();
+    const auto forged = forged_batches_.find(announcement.tip.digest);
+    if (forged != forged_batches_.end() && gets_forged_lane()) announcement.tip = forged->second->get_tip();
+    return true;
+  }
+
+  void seal_with_old_key(crypto::SealedOrders& sealed) const {
+    const uint32_t key_epoch = sealed.entries.key_epoch;
+    const crypto::EpochSecret* secret = promises_.find_secret(Epoch(key_epoch));
+    if (secret == nullptr || key_epoch == 1) return;
+    const auto witnesses = crypto::open_witnesses(*secret, sealed.entries, sealed.witnesses);
+    std::vector<crypto::PlainOrder> orders;
+    for (const crypto::OrderEntry& entry : crypto::open_entries(*secret, sealed.entries)) {
+      const crypto::Witness& witness = witnesses.at(orders.size());
+      orders.push_back(crypto::make_plain_order(chain_id_, {entry.action, entry.signer, witness.signature, entry.salt},
+                                                witness.proof));
+    }
+    sealed = crypto::seal_orders(*promises_.find_secret(Epoch(key_epoch - 1)), key_epoch - 1, orders);
   }
 
   bool rewrite(lanes::BatchReply& /*reply*/) { return !has(Misbehavior::withhold_batches); }
@@ -175,6 +221,7 @@ class Rewriter {
 
   Scheduler& scheduler_;
   const Checker& checker_;
+  const PromiseAuditor& promises_;
   ChainId chain_id_;
   ValidatorIndex index_;
   crypto::SigningKey key_;
@@ -182,6 +229,7 @@ class Rewriter {
   uint64_t victims_;  // a bit per host
   bool is_victim_ = false;
   std::vector<Hash> forged_digests_;
+  std::map<Hash, BatchPtr> forged_batches_;  // by the real batch's digest
 };
 
 }  // namespace
@@ -192,6 +240,27 @@ void set_misbehavior(Cluster& cluster, const Host& host, const std::set<Misbehav
   if (misbehaviors.empty()) return;
   cluster.checker.mark_faulty(host.validator_index);
   filter = Rewriter(cluster, host, misbehaviors);
+}
+
+void set_path_misuse(Cluster& cluster, HostId host, const std::set<PathMisuse>& misuses) {
+  Scheduler& scheduler = cluster.scheduler;
+  cluster.fabric.edit_conditions(host).filter =
+      [&scheduler, misuses](HostId, uint16_t, const net::SharedFrame& frame) -> net::SharedFrame {
+    const auto draw_misuse = [&](PathMisuse misuse) { return misuses.contains(misuse) && scheduler.draw_chance(60); };
+    // An envelope ends with its proof, which is outside the ciphertext.
+    const auto corrupt_proofs = [&](std::vector<crypto::Envelope>& envelopes) {
+      for (crypto::Envelope& envelope : envelopes)
+        envelope[envelope.size() - 1 - scheduler.draw(sizeof(crypto::Proof))] ^= 1U;
+    };
+    TraderMessage message = decode<TraderMessage>(*frame).value();
+    if (auto* submit = std::get_if<Submit>(&message)) {
+      if (draw_misuse(PathMisuse::skip_ingress)) return nullptr;
+      if (draw_misuse(PathMisuse::submit_bad_witnesses)) corrupt_proofs(submit->envelopes);
+    }
+    auto* request = std::get_if<PromiseRequest>(&message);
+    if (request != nullptr && draw_misuse(PathMisuse::vary_witnesses)) corrupt_proofs(request->envelopes);
+    return std::make_shared<const Bytes>(encode(message));
+  };
 }
 
 }  // namespace tuvalo::sim

@@ -14,6 +14,9 @@ TUVALO_NAMED_ENUM(Misbehavior,
                   equivocate,          // proposes rival blocks to different peers
                   censor_traders,      // keeps its lane to itself, and tells traders nothing of their orders
                   forge_orders,        // corrupts the envelopes in its batches, and reports them valid
+                  alter_witnesses,     // keeps the entries of its batches, and corrupts their witnesses
+                  seal_with_old_key,   // seals its batches with the previous epoch's key
+                  sign_rival_batches,  // sends some peers another lane, without the orders
                   lie_to_traders,      // signs false drops, and omits updates
                   corrupt_sync,        // serves bad snapshot chunks, blocks and history
                   lie_about_progress,  // claims heights that it lacks, then lowers them
@@ -23,5 +26,13 @@ TUVALO_NAMED_ENUM(Misbehavior,
 
 // Replaces the host's earlier misbehavior. An empty set makes it follow the protocol.
 void set_misbehavior(Cluster& cluster, const Host& host, const std::set<Misbehavior>& misbehaviors);
+
+TUVALO_NAMED_ENUM(PathMisuse,
+                  skip_ingress,          // sends orders to leaders only
+                  vary_witnesses,        // gives each leader another witness, none of them valid
+                  submit_bad_witnesses)  // gives its ingress an invalid witness
+
+// Makes the trader on `host` misuse the direct path in most of its messages.
+void set_path_misuse(Cluster& cluster, HostId host, const std::set<PathMisuse>& misuses);
 
 }  // namespace tuvalo::sim

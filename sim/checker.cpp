@@ -61,7 +61,7 @@ void Checker::record_effects(const execution::BlockResult& result) {
   }
   for (const protocol::StakingEvent& event : result.public_result.staking_events) {
     if (event.kind != protocol::StakingEventKind::slashed) continue;
-    ++slashed_count_;
+    slashed_.insert(*event.validator);
     if (!is_excused(*event.validator)) fail("honest validator {} was slashed at height {}", *event.validator, height);
   }
 }

@@ -55,7 +55,8 @@ class Checker {
   const Execution* find_execution(const protocol::OrderId& order_id) const;
   // Of the epoch that follows the newest finalized block.
   const protocol::EpochInfo& get_epoch_info() const { return epoch_info_; }
-  size_t get_slashed_count() const { return slashed_count_; }
+  size_t get_slashed_count() const { return slashed_.size(); }
+  bool is_slashed(protocol::ValidatorIndex validator) const { return slashed_.contains(validator); }
   size_t get_fill_count() const { return fill_count_; }
 
  private:
@@ -92,7 +93,7 @@ class Checker {
   std::map<protocol::OrderId, OrderedAction> ordered_actions_;
   std::map<StreamKey, StreamHead> stream_heads_;
   std::set<protocol::OrderId> dropped_ids_;
-  size_t slashed_count_ = 0;
+  std::set<protocol::ValidatorIndex> slashed_;
   size_t fill_count_ = 0;
 };
 

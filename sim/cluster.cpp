@@ -71,7 +71,8 @@ Cluster::Cluster(const ClusterOptions& options)
                     .max_pool_bytes = options.max_pool_bytes} {
   set_log_source(&scheduler);
   for (size_t index = 0; index < genesis.validators.size(); ++index) add_host(index);
-  check_statuses();
+  fabric.set_observer(std::bind_front(&PromiseAuditor::on_frame, &promises));
+  run_periodic_checks();
 }
 
 Cluster::~Cluster() {
@@ -210,12 +211,13 @@ void Cluster::log_status() const {
   }
 }
 
-void Cluster::check_statuses() {
+void Cluster::run_periodic_checks() {
   for (const Host& host : hosts) {
     if (host.validator)
       checker.check_status(host.id, host.validator->get_status(), host.started_at, injected_clock_error);
   }
-  scheduler.run_after(50ms, [this] { check_statuses(); });
+  promises.poll();
+  scheduler.run_after(50ms, [this] { run_periodic_checks(); });
 }
 
 }  // namespace tuvalo::sim

@@ -5,6 +5,7 @@
 
 #include "sim/checker.hpp"
 #include "sim/process.hpp"
+#include "sim/promise_auditor.hpp"
 #include "storage/memory_file_system.hpp"
 
 namespace tuvalo::sim {
@@ -79,13 +80,14 @@ class Cluster {
   const protocol::Genesis genesis;
   Fabric fabric;
   Checker checker;
+  PromiseAuditor promises{*this};
   std::deque<Host> hosts;
   Duration injected_clock_error{};  // the sum of the steps of wall clocks so far
 
  private:
   node::ValidatorConfig make_config(const Host& host) const;
   void on_fatal_error(Host& host, const Error& error);
-  void check_statuses();
+  void run_periodic_checks();
 
   bool has_network_threads_;
   lanes::LaneOptions lane_options_;

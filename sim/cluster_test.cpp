@@ -26,7 +26,8 @@ class ClusterTest : public testing::Test {
   // Returns once two traders trade.
   void start(const ClusterOptions& options = {}) {
     cluster.emplace(options).start_all();
-    for (HostId host = 32; host < 34; ++host) traders.emplace_back(*cluster, host);
+    traders.emplace_back(*cluster, 32, TraderOptions{client::PromisePath::direct});
+    traders.emplace_back(*cluster, 33, TraderOptions{client::PromisePath::light});
     ASSERT_TRUE(wait_until([&] { return traders[0].get_saved_count() > 1 && traders[1].get_saved_count() > 1; }));
   }
 
@@ -293,6 +294,14 @@ TEST_P(EachMisbehavior, BreaksNoPromiseThroughFourEpochs) {
 
 INSTANTIATE_TEST_SUITE_P(All, EachMisbehavior, testing::Range(0, static_cast<int>(get_last_value(Misbehavior{})) + 1),
                          [](const auto& info) { return std::string(get_name(static_cast<Misbehavior>(info.param))); });
+
+TEST_F(Byzantine, ALeaderThatBreaksAPromiseIsSlashed) {
+  start({.stakes_usd = std::vector<uint64_t>(5, 10'000)});
+  set_misbehavior(*cluster, get_host(0), {Misbehavior::break_promises});
+  EXPECT_TRUE(wait_until([&] { return cluster->promises.get_broken_count() > 0 && cluster->promises.is_settled(); }));
+  EXPECT_TRUE(cluster->checker.is_slashed(0));
+  expect_clean_history();
+}
 
 TEST_F(Byzantine, TwinsWithHalfTheStakeFork) {
   Cluster& forked = cluster.emplace(ClusterOptions{});

@@ -18,6 +18,7 @@ void Endpoint::resume_reading() {
 void Endpoint::send(net::SharedFrame frame) {
   const std::shared_ptr<Endpoint> peer = peer_.lock();
   if (!peer || is_closed_) return;
+  if (fabric_.observer_) fabric_.observer_(identity_.server_port, *frame);
   if (const FrameFilter& filter = fabric_.conditions_[identity_.socket.host].filter) {
     frame = filter(identity_.peer_host, identity_.server_port, std::move(frame));
     if (!frame) return;

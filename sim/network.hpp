@@ -15,6 +15,8 @@ using HostId = size_t;
 // Sees each frame that a host sends. Returns the frame to send in its place, or null to send none.
 using FrameFilter = std::function<net::SharedFrame(HostId receiver, uint16_t server_port, net::SharedFrame frame)>;
 
+using FrameObserver = std::function<void(uint16_t server_port, const Bytes& frame)>;
+
 struct HostConditions {
   Duration extra_delay{};  // on each of its links, each way
   uint64_t loss_percent = 0;
@@ -34,6 +36,8 @@ class Fabric {
   Fabric(Scheduler& scheduler, Duration max_delay) : scheduler_(scheduler), max_delay_(max_delay) {}
 
   HostConditions& edit_conditions(HostId host) { return conditions_[host]; }
+  // `observer` sees each frame that any host sends, before that host's filter.
+  void set_observer(FrameObserver observer) { observer_ = std::move(observer); }
   // Limits all that `host` sends from now on. Call it at most once for each host.
   void limit_bandwidth(HostId host, uint64_t bytes_per_second) {
     uplinks_.try_emplace(host, scheduler_, bytes_per_second);
@@ -64,6 +68,7 @@ class Fabric {
 
   Scheduler& scheduler_;
   Duration max_delay_;
+  FrameObserver observer_;
   std::map<HostId, HostConditions> conditions_;
   std::map<HostId, Uplink> uplinks_;
   std::set<std::pair<HostId, HostId>> cut_links_;

@@ -12,7 +12,7 @@ namespace {
 using protocol::Height;
 
 constexpr HostId first_trader_host = 32;
-constexpr size_t trader_count = 3;  // The last is faulty.
+constexpr size_t trader_count = 3;
 constexpr Duration recovery_timeout = 20s;
 
 TUVALO_NAMED_ENUM(Fault, kill, restart, cut_power, cut_all_power, tear_write, pause, partition, halt, lose_packets,
@@ -50,8 +50,7 @@ class Scenario {
       twin_ = &cluster_.add_host(0);
       swap_twins();
     }
-    for (size_t i = 0; i < trader_count; ++i)
-      traders_.emplace_back(cluster_, first_trader_host + i, i + 1 == trader_count);
+    add_traders();
     // Each seed leaves some faults out, so that the others go deeper.
     for (uint8_t fault = 0; fault <= static_cast<uint8_t>(get_last_value(Fault{})); ++fault) {
       if (scheduler_.draw_chance(50)) faults_.push_back(static_cast<Fault>(fault));
@@ -74,6 +73,21 @@ class Scenario {
   }
 
  private:
+  // One is direct, one is light and one is faulty. Each often starts on the validator that may be Byzantine.
+  void add_traders() {
+    for (size_t i = 0; i < trader_count; ++i) {
+      TraderOptions options{i == 1 ? client::PromisePath::light : client::PromisePath::direct, i + 1 == trader_count};
+      if (scheduler_.draw_chance(40)) options.preferred_validator = 0;
+      traders_.emplace_back(cluster_, first_trader_host + i, options);
+    }
+    std::set<PathMisuse> misuses;
+    for (const PathMisuse misuse :
+         {PathMisuse::skip_ingress, PathMisuse::vary_witnesses, PathMisuse::submit_bad_witnesses}) {
+      if (scheduler_.draw_chance(35)) misuses.insert(misuse);
+    }
+    set_path_misuse(cluster_, first_trader_host + trader_count - 1, misuses);
+  }
+
   void plan_staking() {
     const size_t validator_count = cluster_.hosts.size();
     if (scheduler_.draw_chance(30)) operators_.add_stake(1, 1 + scheduler_.draw(3'000));
@@ -303,6 +317,7 @@ class Scenario {
       return std::ranges::all_of(traders_, [](const Trader& trader) { return trader.get_unresolved_count() == 0; });
     });
     scheduler_.run_for(200ms);
+    expect_within_timeout("every broken promise is slashed", [&] { return cluster_.promises.is_settled(); });
     for (Trader& trader : traders_) trader.check_history();
   }
 
@@ -314,10 +329,10 @@ class Scenario {
       dropped_count += trader.get_dropped_count();
     }
     const execution::BlockResultPtr result = checker_.find_result(checker_.get_executed_height());
-    return fmt::format("ms={} tasks={} blocks={} epochs={} saved={} dropped={} fills={} slashed={} root={}",
+    return fmt::format("ms={} tasks={} blocks={} epochs={} saved={} dropped={} fills={} slashed={} {} root={}",
                        scheduler_.get_now().time_since_epoch() / 1ms, scheduler_.get_task_count(),
                        checker_.get_finalized_height(), checker_.get_epoch_info().epoch, saved_count, dropped_count,
-                       checker_.get_fill_count(), checker_.get_slashed_count(),
+                       checker_.get_fill_count(), checker_.get_slashed_count(), cluster_.promises.summarize(),
                        result ? to_hex(std::span(result->header.hash).first(8)) : "none");
   }
 

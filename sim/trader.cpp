@@ -12,18 +12,20 @@ std::string format_id(const OrderId& id) { return to_hex(std::span(id).first(4))
 
 }  // namespace
 
-Trader::Trader(Cluster& cluster, HostId host, bool is_faulty)
+Trader::Trader(Cluster& cluster, HostId host, const TraderOptions& options)
     : cluster_(cluster),
       checker_(cluster.checker),
       host_(host),
-      is_faulty_(is_faulty),
+      is_faulty_(options.is_faulty),
       keys_(crypto::TraderKeys::from_seed(crypto::hash_encoded("sim/trader", host))),
       process_(cluster.create_process(host, conditions)),
       loop_(process_.create_loop("client", net::Priority::latency_critical)),
-      client_(client::start_client({.verifier = client::ChainVerifier::create(cluster.genesis).value()},
+      client_(client::start_client({.verifier = client::ChainVerifier::create(cluster.genesis).value(),
+                                    .preferred_validator = options.preferred_validator,
+                                    .promise_path = options.promise_path},
                                    {loop_, process_, process_.get_random(), *this})
                   .value()) {
-  if (!is_faulty) cluster.add_deposit(DepositTarget::account, keys_.get_account_id(), 1'000'000);
+  if (!is_faulty_) cluster.add_deposit(DepositTarget::account, keys_.get_account_id(), 1'000'000);
   loop_.post([this] {
     if (!client_->add_account({keys_.account_key})) checker_.fail("trader {} could not add its account", host_);
     tick();
@@ -41,7 +43,6 @@ void Trader::tick() {
   } else if (is_trading_ && get_unresolved_count() == 0) {
     track(client_->register_account(keys_));
   }
-  audit_promises();
   loop_.post_after(scheduler.draw(1ms, 200ms), [this] { tick(); });
 }
 
@@ -84,6 +85,7 @@ void Trader::submit_faulty_order() {
 
 void Trader::on_signed(const client::OrderRef& order, const crypto::SignedAction& action) {
   checker_.on_signed(order.id, action, is_faulty_);
+  cluster_.promises.on_signed(action);
 }
 
 void Trader::track(const client::SubmitResult& order_id) {
@@ -97,31 +99,6 @@ void Trader::resolve(const client::OrderRef& order, OrderState state) {
   if (std::exchange(orders_.at(order.id), state) != OrderState::sent) {
     checker_.fail("P3: order {} ended twice", format_id(order.id));
   }
-}
-
-void Trader::on_preconfirmed(const client::OrderRef& /*order*/, const client::PreconfirmedPtr& preconfirmed) {
-  if (unaudited_promises_.empty() || unaudited_promises_.back() != preconfirmed) {
-    unaudited_promises_.push_back(preconfirmed);
-  }
-}
-
-// A promised order executes by the block of its round, or a few later if it waits in its stream, unless it expires.
-void Trader::audit_promises() {
-  constexpr uint64_t max_delay_blocks = 4;
-  std::erase_if(unaudited_promises_, [&](const client::PreconfirmedPtr& preconfirmed) {
-    const Promise& promise = preconfirmed->message.promise.promise;
-    const BlockPtr block = checker_.find_block(promise.epoch, promise.round);
-    if (!block) return promise.epoch + 1 < checker_.get_epoch_info().epoch;
-    if (block->height + 2 * max_delay_blocks > checker_.get_executed_height()) return false;
-    for (const crypto::OrderFingerprint& order : preconfirmed->message.orders) {
-      const Checker::Execution* execution = checker_.find_execution(order.commitment);
-      if (execution != nullptr && execution->height > block->height + max_delay_blocks &&
-          !checker_.is_excused(preconfirmed->leader)) {
-        checker_.fail("P3: honest leader {} broke its promise in block {}", preconfirmed->leader, block->height);
-      }
-    }
-    return true;
-  });
 }
 
 void Trader::on_saved(const client::OrderRef& order, const client::Saved& saved) {

@@ -7,11 +7,17 @@
 
 namespace tuvalo::sim {
 
+struct TraderOptions {
+  client::PromisePath promise_path = client::PromisePath::light;
+  // A faulty trader has no collateral, leaves gaps in its streams, repeats sequences and opens too many streams.
+  bool is_faulty = false;
+  std::optional<protocol::ValidatorIndex> preferred_validator{};
+};
+
 class Trader final : client::Listener {
  public:
-  // `host` is an id that no other host has. The trader must be destroyed before the cluster. A faulty one has no
-  // collateral, leaves gaps in its streams, repeats sequences and opens too many streams.
-  Trader(Cluster& cluster, HostId host, bool is_faulty = false);
+  // `host` is an id that no other host has. The trader must be destroyed before the cluster.
+  Trader(Cluster& cluster, HostId host, const TraderOptions& options = {});
   ~Trader() override;
 
   void stop_trading() { is_trading_ = false; }
@@ -32,10 +38,8 @@ class Trader final : client::Listener {
   void submit_faulty_order();
   void track(const client::SubmitResult& order_id);
   void resolve(const client::OrderRef& order, OrderState state);
-  void audit_promises();
 
   void on_signed(const client::OrderRef& order, const crypto::SignedAction& action) override;
-  void on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& preconfirmed) override;
   void on_saved(const client::OrderRef& order, const client::Saved& saved) override;
   void on_dropped(const client::OrderRef& order) override;
   void on_unknown(const client::OrderRef& order, client::UnknownCause cause) override;
@@ -58,7 +62,6 @@ class Trader final : client::Listener {
   protocol::ClientOrderId next_client_order_id_ = 1;
   uint64_t faulty_sequence_ = 1;
   std::map<protocol::OrderId, OrderState> orders_;
-  std::vector<client::PreconfirmedPtr> unaudited_promises_;
   protocol::Height last_update_height_;
   size_t saved_count_ = 0;
   size_t dropped_count_ = 0;

@@ -1,18 +1,31 @@
-# Writes a copy of the safety rules in which each of seven weakenings can be turned on at run time. A test program that
-# links the copy shows that the simulators detect each one, and the production file needs no switch.
-function(tuvalo_write_weakened_rules output)
-  set(input ${PROJECT_SOURCE_DIR}/src/validator/consensus/safety_rules.cpp)
+# Writes copies of production sources in which each weakening can be turned on at run time. A test program that links
+# the copies shows that the simulators detect each one, and the production files need no switch.
+macro(read_source path)
+  set(input ${PROJECT_SOURCE_DIR}/src/validator/${path})
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${input})
   file(READ ${input} text)
+endmacro()
 
-  macro(mutate original replacement)
-    string(FIND "${text}" "${original}" position)
-    if(position EQUAL -1)
-      message(FATAL_ERROR "${input} no longer contains `${original}`: update sim/weakenings.cmake")
-    endif()
-    string(REPLACE "${original}" "${replacement}" text "${text}")
-  endmacro()
+function(mutate original replacement)
+  string(FIND "${text}" "${original}" position)
+  string(REPLACE "${original}" "${replacement}" text "${text}")
+  if(position EQUAL -1)
+    string(PREPEND text "#error ${input} no longer contains `${original}`: update sim/weakenings.cmake\n")
+  endif()
+  set(text "${text}" PARENT_SCOPE)
+endfunction()
 
+function(add_mutated_source target)
+  cmake_path(GET input FILENAME name)
+  set(output ${CMAKE_CURRENT_BINARY_DIR}/weakened_${name})
+  file(CONFIGURE OUTPUT ${output} @ONLY CONTENT "#include \"sim/weakening.hpp\"
+#define WEAK(name) (::tuvalo::sim::active_weakening == ::tuvalo::sim::Weakening::name)
+@text@")
+  target_sources(${target} PRIVATE ${output})
+endfunction()
+
+function(tuvalo_add_weakened_rules target)
+  read_source(consensus/safety_rules.cpp)
   mutate("round <= state_.timeout_round"
          "(WEAK(no_timeout_guard) ? false : WEAK(same_round_timeout_guard) ? round == state_.timeout_round \
                                                                             : round <= state_.timeout_round)")
@@ -23,8 +36,28 @@ function(tuvalo_write_weakened_rules output)
   mutate("&& extends_highest_reported_qc(justification)"
          "&& (WEAK(highest_qc_ignored) || extends_highest_reported_qc(justification))")
   mutate("state_.voted_round = std::max(" "if (!WEAK(vote_after_timeout)) state_.voted_round = std::max(")
+  add_mutated_source(${target})
+endfunction()
 
-  file(CONFIGURE OUTPUT ${output} @ONLY CONTENT "#include \"sim/weakening.hpp\"
-#define WEAK(name) (::tuvalo::sim::active_weakening == ::tuvalo::sim::Weakening::name)
-@text@")
+function(tuvalo_add_weakened_leader target)
+  read_source(node/leader_service.cpp)
+  mutate("slot <= closed_slot_" "!WEAK(promise_after_cutoff) && slot <= closed_slot_")
+  mutate("lanes_.carry_orders(" "!WEAK(orders_not_carried) && lanes_.carry_orders(")
+  mutate("if (uncarried_orders.empty())" "if (WEAK(orders_not_carried) || uncarried_orders.empty())")
+  add_mutated_source(${target})
+
+  read_source(ingress/server_promises.cpp)
+  mutate("  hand_over_promised_orders()" "  if (!WEAK(reservation_not_drained)) hand_over_promised_orders()")
+  add_mutated_source(${target})
+
+  read_source(promises/promise_tracker.cpp)
+  mutate("seen.is_final &&" "(WEAK(rival_batch_counts) || seen.is_final) &&")
+  mutate("if (items[i])" "if (WEAK(altered_witness_counts) || items[i])")
+  mutate("slot.round <= last_previous_key_round" "(WEAK(old_key_counts) || slot.round <= last_previous_key_round)")
+  add_mutated_source(${target})
+
+  read_source(promises/slot_promises.cpp)
+  mutate("try_emplace(fingerprint,"
+         "try_emplace(WEAK(other_witness_counts) ? crypto::OrderFingerprint{fingerprint.commitment} : fingerprint,")
+  add_mutated_source(${target})
 endfunction()
