@@ -135,9 +135,15 @@ void LaneService::update_leader_view(const consensus::Consensus& consensus) {
   expect_proposal(consensus.get_next_proposal_time());
 }
 
+Duration LaneService::get_cutoff_lead() const {
+  return std::min({ingress_.get_batch_interval() + 2 * context_.peers.get_quorum_round_trip(),
+                   context_.config.max_cutoff_wait,
+                   Duration(std::chrono::milliseconds(context_.config.genesis.block_interval_ms)) / 4});
+}
+
 void LaneService::expect_proposal(std::optional<Instant> due_time) {
   if (std::exchange(proposal_due_time_, due_time) == due_time || !due_time) return;
-  context_.core.post_after(*due_time - context_.clock.get_now(), [this, due_time] {
+  context_.core.post_after(*due_time - get_cutoff_lead() - context_.clock.get_now(), [this, due_time] {
     if (due_time != proposal_due_time_) return;
     lanes_.on_proposal_due();
     drain_.request();

@@ -41,6 +41,8 @@ class LaneService {
   VerificationService& get_verification() { return verification_; }
   const lanes::Lanes& get_lanes() const { return lanes_; }
   protocol::ValidatorIndex get_own_lane() const { return identity_.index; }
+  // From a leader's cutoff to its proposal: the time in which an order gets from a trader through a lane to the leader.
+  Duration get_cutoff_lead() const;
   void export_metrics() const;
 
  private:

@@ -11,6 +11,8 @@ using promises::Slot;
 constexpr size_t schedule_slot_count = 5;
 // A schedule whose times have moved by less is not sent again.
 constexpr Duration schedule_tolerance = 8ms;
+// A leader whose parent is this late promises again, or its block would lack the orders of a whole slow round.
+constexpr Duration reopen_delay = 25ms;
 // The next leader carries a promised order that has been in no lane for this long, ahead of its cutoff.
 constexpr Duration carry_age = 25ms;
 
@@ -42,50 +44,73 @@ void LeaderService::set_keys(const execution::KeyRing& keys) {
 void LeaderService::update_view(const consensus::Consensus& consensus) {
   current_slot_ = {consensus.get_committee()->get_epoch(), consensus.get_current_slot().round};
   if (pending_ && pending_->slot < current_slot_) pending_.reset();
-  update_reservation(consensus);
-  update_schedule(consensus);
+  std::vector<consensus::LeaderSlot> slots;
+  // Without a quorum this validator's promises would be void, and its idea of the next leaders wrong.
+  if (context_.peers.get_connectivity(context_.clock.get_now()) != health::Connectivity::cut_off)
+    slots = consensus.get_upcoming_leaders(schedule_slot_count);
+  update_reservation(consensus, slots.empty() ? nullptr : &slots.front());
+  update_schedule(consensus.get_committee(), slots);
 }
 
-void LeaderService::update_reservation(const consensus::Consensus& consensus) {
+void LeaderService::update_reservation(const consensus::Consensus& consensus, const consensus::LeaderSlot* next_slot) {
   std::optional<Slot> slot;
-  if (const auto round = consensus.get_promise_round()) slot = Slot{current_slot_.epoch, *round};
+  if (const auto round = consensus.get_promise_round(); round && next_slot != nullptr)
+    slot = Slot{current_slot_.epoch, *round};
   if (slot <= closed_slot_) slot.reset();
+  if (slot && slot->round == next_slot->round) {
+    const Instant now = context_.clock.get_now();
+    const Instant cutoff_time = next_slot->proposal_time - lanes_.get_cutoff_lead();
+    const bool is_cutoff_due = now >= cutoff_time || (cutoff_ && cutoff_->slot == slot);
+    if (is_cutoff_due && now < next_slot->proposal_time + reopen_delay) return start_cutoff(*slot);
+    if (now < cutoff_time && cutoff_time - now <= consensus::max_tick_interval &&
+        std::exchange(cutoff_timer_time_, cutoff_time) != cutoff_time) {
+      context_.core.post_after(cutoff_time - now, [this, &consensus] { update_view(consensus); });
+    }
+  }
+  if (cutoff_ && cutoff_->slot == slot) cutoff_.reset();
   if (std::exchange(reserved_slot_, slot) == slot) return;
   std::optional<promises::Reservation> reservation;
   if (slot) reservation = {*slot, find_identity(*consensus.get_committee(), context_.config.consensus_keys).key};
   ingress_.post([reservation](ingress::Ingress& ingress) { ingress.set_reservation(reservation); });
 }
 
-void LeaderService::update_schedule(const consensus::Consensus& consensus) {
-  const std::vector<consensus::LeaderSlot> slots = consensus.get_upcoming_leaders(schedule_slot_count);
-  const auto is_unchanged = [](const consensus::LeaderSlot& slot, const ingress::LeaderView::Slot& sent) {
-    return slot.leader == sent.leader && std::chrono::abs(slot.proposal_time - sent.cutoff_time) <= schedule_tolerance;
+void LeaderService::update_schedule(const protocol::CommitteePtr& committee,
+                                    std::span<const consensus::LeaderSlot> slots) {
+  const Duration lead = lanes_.get_cutoff_lead();
+  const auto is_unchanged = [lead](const consensus::LeaderSlot& slot, const ingress::LeaderView::Slot& sent) {
+    return slot.leader == sent.leader &&
+           std::chrono::abs(slot.proposal_time - lead - sent.cutoff_time) <= schedule_tolerance;
   };
-  const protocol::CommitteePtr& committee = consensus.get_committee();
   if (sent_view_ && sent_view_->committee == committee && std::ranges::equal(slots, sent_view_->slots, is_unchanged))
     return;
   const Identity identity = find_identity(*committee, context_.config.consensus_keys);
   sent_view_ = {committee, identity.index, identity.key};
-  for (const consensus::LeaderSlot& slot : slots) sent_view_->slots.push_back({slot.leader, slot.proposal_time});
+  for (const consensus::LeaderSlot& slot : slots) sent_view_->slots.push_back({slot.leader, slot.proposal_time - lead});
   ingress_.post([view = *sent_view_](ingress::Ingress& ingress) { ingress.set_leader_view(view); });
 }
 
 void LeaderService::request_payload(const protocol::CommitteePtr& committee, const consensus::BuildPayload& request) {
   closed_slot_ = current_slot_ = {committee->get_epoch(), request.round};
   pending_ = {closed_slot_, request, committee->get_version()};
+  start_cutoff(closed_slot_);
+  build_task_.request();
+}
+
+void LeaderService::start_cutoff(const Slot& slot) {
+  if (cutoff_ && cutoff_->slot == slot) return;
+  cutoff_ = {slot, ++cutoff_count_};
   reserved_slot_.reset();
   // The reply follows the last promised orders through the core loop's queue.
-  ingress_.post([this, slot = closed_slot_](ingress::Ingress& ingress) {
+  ingress_.post([this, number = cutoff_count_](ingress::Ingress& ingress) {
     ingress.set_reservation(std::nullopt);
-    context_.core.post([this, slot, time = context_.clock.get_now()] { on_cutoff(slot, time); });
+    context_.core.post([this, number, time = context_.clock.get_now()] { on_cutoff(number, time); });
   });
 }
 
-void LeaderService::on_cutoff(const Slot& slot, Instant time) {
-  if (!pending_ || pending_->slot != slot) return;
-  pending_->cutoff_time = time;
+void LeaderService::on_cutoff(uint64_t number, Instant time) {
+  if (!cutoff_ || cutoff_->number != number) return;
+  cutoff_->time = time;
   build_task_.request();
-  if (tracker_.are_all_in_lanes(slot)) return;
   context_.core.post_after(time + context_.config.max_cutoff_wait - context_.clock.get_now(),
                            [this] { try_build_payload(); });
 }
@@ -101,8 +126,8 @@ void LeaderService::on_finalized(protocol::Height height, std::span<const protoc
 }
 
 void LeaderService::try_build_payload() {
-  if (!pending_ || !pending_->cutoff_time) return;
-  const Duration wait = context_.clock.get_now() - *pending_->cutoff_time;
+  if (!pending_ || !cutoff_ || cutoff_->slot != pending_->slot || !cutoff_->time) return;
+  const Duration wait = context_.clock.get_now() - *cutoff_->time;
   if (wait < context_.config.max_cutoff_wait && !tracker_.are_all_in_lanes(pending_->slot)) return;
   const PendingPayload pending = *std::exchange(pending_, std::nullopt);
   // The tracker counts every final batch as carried by an ancestor.
@@ -111,7 +136,7 @@ void LeaderService::try_build_payload() {
   if (!payload) {
     return spdlog::warn("not proposing in round {}: this lane cannot carry the promised orders", pending.slot.round);
   }
-  context_.metrics.observe(Stage::cutoff, context_.clock.get_now() - *pending.cutoff_time);
+  context_.metrics.observe(Stage::cutoff, context_.clock.get_now() - *cutoff_->time);
   on_payload_(pending.request, std::move(*payload));
 }
 
@@ -119,10 +144,10 @@ std::optional<protocol::Payload> LeaderService::build_payload(const PendingPaylo
   const protocol::Block& parent = *pending.request.parent;
   const protocol::ValidatorIndex own_lane = lanes_.get_own_lane();
   const auto is_timely = [&](const protocol::Batch& batch) {
-    return batch.header.lane == own_lane || tracker_.is_timely(pending.slot, batch, *pending.cutoff_time);
+    return batch.header.lane == own_lane || tracker_.is_timely(pending.slot, batch, *cutoff_->time);
   };
   // This charges them to their payers. A miss found below is a lane's fault.
-  carry_orders(tracker_.take_missing_orders(pending.slot, *pending.cutoff_time));
+  carry_orders(tracker_.take_missing_orders(pending.slot, *cutoff_->time));
   for (const bool may_carry : {true, false}) {
     protocol::Payload payload{lanes_.build_tips(parent, is_timely)};
     const lanes::Lanes& lanes = lanes_.get_lanes();
@@ -146,7 +171,7 @@ protocol::ArrivalRanks LeaderService::rank_orders(const PendingPayload& pending,
     full_parent = {parent, sort_batches(last_accepted_->batches, parent->height)};
   }
   return tracker_.rank_orders(
-      pending.slot, *pending.cutoff_time, full_parent ? &*full_parent : nullptr,
+      pending.slot, *cutoff_->time, full_parent ? &*full_parent : nullptr,
       sort_batches(lanes_.get_lanes().find_batches(parent->payload.lane_tips, tips), parent->height + 1));
 }
 

@@ -1,9 +1,9 @@
 // This validator's turns as leader: hands the ingress the right to promise, and builds a payload that keeps every
 // promise made under it.
 //
-// When the proposal is due, the leader stops promising. That is the cutoff. It waits briefly for the promised orders
-// that are still on their way through other lanes, and carries the rest itself. If it cannot, it does not propose,
-// which voids its promises instead of breaking them.
+// Shortly before the proposal is due, the leader stops promising. That is the cutoff. It waits briefly for the promised
+// orders that are still on their way through other lanes, and carries the rest itself. If it cannot, it does not
+// propose, which voids its promises instead of breaking them.
 #pragma once
 
 #include "node/lane_service.hpp"
@@ -31,16 +31,21 @@ class LeaderService {
   void export_metrics() const;
 
  private:
+  struct Cutoff {
+    promises::Slot slot;
+    uint64_t number = 0;
+    std::optional<Instant> time;  // empty until the ingress has handed over its last promise
+  };
   struct PendingPayload {
     promises::Slot slot;
     consensus::BuildPayload request;
     protocol::ProtocolVersion version = 0;
-    std::optional<Instant> cutoff_time;  // empty until the ingress has handed over its last promise
   };
 
-  void update_reservation(const consensus::Consensus& consensus);
-  void update_schedule(const consensus::Consensus& consensus);
-  void on_cutoff(const promises::Slot& slot, Instant time);
+  void update_reservation(const consensus::Consensus& consensus, const consensus::LeaderSlot* next_slot);
+  void update_schedule(const protocol::CommitteePtr& committee, std::span<const consensus::LeaderSlot> slots);
+  void start_cutoff(const promises::Slot& slot);
+  void on_cutoff(uint64_t number, Instant time);
   void try_build_payload();
   std::optional<protocol::Payload> build_payload(const PendingPayload& pending);
   protocol::ArrivalRanks rank_orders(const PendingPayload& pending, const protocol::LaneTips& tips) const;
@@ -58,6 +63,9 @@ class LeaderService {
   promises::Slot closed_slot_;  // nothing more may be promised up to it
   std::optional<promises::Slot> reserved_slot_;
   std::optional<ingress::LeaderView> sent_view_;
+  std::optional<Cutoff> cutoff_;
+  uint64_t cutoff_count_ = 0;
+  Instant cutoff_timer_time_;
   std::optional<PendingPayload> pending_;
   std::optional<lanes::AcceptPayload> last_accepted_;
   protocol::Height finalized_height_;
