@@ -99,3 +99,24 @@ the length of the run. Each pre-confirmed cancel is therefore one trial, against
 the actual send, so the generator's lag does not count as a lost race.
 
 With batch promises and interleaved lanes, on four validators at 4,000 orders/s on one busy host, 1,122 of 7,547 cancels lost (14.9%).
+The same run with direct promises and arrival ranks lost 0 of 7,544.
+
+## A trader that one thread cannot carry
+
+At 400,000 orders/s the busiest maker sends 78,000, and three times that after a price update. Its thread took about 7 µs per order, so it fell
+behind in every burst. Sealing on the signing pool would keep one client, but changes the SDK's send path; it was not built. Instead such a
+trader gets one client per 32,000 orders/s, as a firm would run several processes. They use one validator, so the lane stays as hot. Each
+receives the account's whole update, which costs it about 1.5 µs per order and gives the ingress more to send.
+
+Send lag at p99 in ms of shard 0 of 6, which has 30% of the flow, with 4 connection and 4 signing threads and a history. The build used `-O1`,
+the one validator ran on the same host, and other work kept its 32 cores at a load average of 20 to 45, so the spread is mostly the host's:
+
+| Load of all shards | One client per trader | Several |
+|---|---|---|
+| 400,000/s, alternating | 7.6, 9.4, 6.0 | 1.5, 57 (the validator fell behind), 1.5 |
+| 600,000/s | | 2.9, 2.3, 6.0 |
+| 150,000/s and 60,000 in 50 ms, alternating | 17.5, 3.3, 9.7 | 1.0, 5.4, 2.2 |
+| The same, one series after the other | 10.6, 8.1, 8.4 | 17, 15, 61 |
+
+The shard took 18 µs of processor time per order at 600,000/s, which is 3.2 cores. My first measurement of the split showed no gain, because
+the extra clients logged in and were given no orders. A test now counts the trader's streams.

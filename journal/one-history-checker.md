@@ -48,6 +48,13 @@ there than for limit orders and margin.
 
 A cascade of 720,000 orders on 40,000 accounts (156,000 fills, 2,586 orders refused or dropped under overload) took 8.6 s of processor time,
 3.4 s in all and 1.06 GB, in a build with `-O1` on a busy host. Its 24 workers held 8 blocks each, nearly the whole run. They now hold 2.
+Then 3 million orders in three histories took 24.5 s of processor time, 6.1 s in all and 0.74 GB. At that speed 60 million take two minutes.
+
+That run, in which the validator was overloaded, found a false violation. A client that is 40 blocks behind on its updates signs an action that
+awaits a predecessor which has long executed. The chain has forgotten the stream by then, so the action rightly waits. The checker now forgets too.
+
+The same runs showed a way to miss a true violation. In a pruned block, copies of an order counted as another client's orders, and without
+`--strict` a wrong fill after that would have been a note. Positions of version 2 are dense, so only a gap in them now counts.
 
 ## Other interfaces
 

@@ -11,11 +11,16 @@ constexpr size_t default_broker_count = 14;
 // With more than this in all shards, they stand for small traders rather than for brokers.
 constexpr size_t max_direct_broker_count = 256;
 
+uint64_t find_max_rate(const std::vector<trace::RateStep>& schedule) {
+  return std::ranges::max(schedule, {}, &trace::RateStep::actions_per_second).actions_per_second;
+}
+
 // A trace promises each trader's order of events, which only one stream keeps.
 uint64_t count_trader_clients(const Options& options, uint64_t action_count, uint64_t total_action_count) {
   if (options.trace_path || options.connection_count > 0 || options.max_client_rate == 0 || action_count == 0) return 1;
-  const uint64_t peak_rate =
-      std::ranges::max(options.rate_schedule, {}, &trace::RateStep::actions_per_second).actions_per_second;
+  // The limit is a mean rate, whose own bursts reach three times as much.
+  const uint64_t peak_rate = std::max(find_max_rate(options.rate_schedule),
+                                      find_max_rate(add_bursts(options.rate_schedule, options.bursts)) / 3);
   return 1 + peak_rate * action_count / total_action_count / options.max_client_rate;
 }
 

@@ -46,6 +46,7 @@ TEST(ClientPlan, GeneratedTraderThatOneThreadCannotCarryGetsSeveralClients) {
   };
   EXPECT_EQ(count_clients({.rate_schedule = {{0, 1'000}, {5, 200'000}}}), 3);
   EXPECT_EQ(count_clients({.rate_schedule = {{0, 200'000}}, .max_client_rate = 0}), 1);
+  EXPECT_EQ(count_clients({.bursts = {{1s, 60'000, 50ms}}}), 4);
   EXPECT_EQ(count_clients({.trace_path = "trace", .rate_schedule = {{0, 200'000}}}), 1);
 }
 
