@@ -67,6 +67,7 @@ Cluster::Cluster(const ClusterOptions& options)
       fabric(scheduler, options.max_network_delay),
       checker(scheduler, genesis),
       has_network_threads_(options.has_network_threads),
+      max_body_bytes_(options.max_body_bytes),
       lane_options_{.max_direct_bytes_per_second = options.max_direct_bytes_per_second,
                     .max_pool_bytes = options.max_pool_bytes} {
   set_log_source(&scheduler);
@@ -101,7 +102,7 @@ node::ValidatorConfig Cluster::make_config(const Host& host) const {
           .tls_identity = make_tls_identity(index),
           .storage_key = crypto::SecretKey(crypto::hash_encoded("sim/storage-key", index)),
           .data_directory = data_directory,
-          .max_body_bytes = 1 << 20,
+          .max_body_bytes = max_body_bytes_,
           .listen = {make_address(index, peer_port), make_address(index, sync_port), make_address(index, client_port)},
           .threads = {.has_network_threads = has_network_threads_},
           .lanes = lane_options_};

@@ -32,6 +32,7 @@ struct ClusterOptions {
   bool has_network_threads = true;
   size_t max_pool_bytes = lanes::LaneOptions().max_pool_bytes;
   uint64_t max_direct_bytes_per_second = lanes::LaneOptions().max_direct_bytes_per_second;
+  uint64_t max_body_bytes = 1 << 20;
 };
 
 struct Host {
@@ -90,6 +91,7 @@ class Cluster {
   void run_periodic_checks();
 
   bool has_network_threads_;
+  uint64_t max_body_bytes_;
   lanes::LaneOptions lane_options_;
   std::vector<protocol::Deposit> deposits_;
   std::vector<std::unique_ptr<Process>> processes_;

@@ -44,8 +44,8 @@ const crypto::EpochSecret* PromiseAuditor::find_secret(Epoch epoch) const {
 }
 
 std::string PromiseAuditor::summarize() const {
-  return fmt::format("kept={} void={} broken={} unjudged={}", kept_count_, void_count_, broken_count_,
-                     unjudged_count_ + promises_.size());
+  return fmt::format("kept={} void={} broken={} unprovable={} unjudged={}", kept_count_, void_count_, broken_count_,
+                     unprovable_count_, unjudged_count_ + promises_.size());
 }
 
 void PromiseAuditor::poll() {
@@ -84,6 +84,7 @@ void PromiseAuditor::add_block(const FullBlock& block) {
   if (const auto& next = block.block->payload.next_epoch)
     committees_.push_back(Committee::create(chain_id_, *next).value());
   last_block_ = block.block;
+  batch_counts_.push_back(block.batches.size());
 }
 
 void PromiseAuditor::index_batch(const Block& block, const VerifiedBatch& verified) {
@@ -123,9 +124,28 @@ void PromiseAuditor::judge_promise(const Block& block, const PromisedLeaves& pro
     if (is_carried) continue;
     spdlog::info("validator {} broke a promise in block {}", block.proposer, block.height);
     return open_cases_.push_back(
-        {fmt::format("trader-{}", broken_count_++), block.proposer, promised.select_leaves(i, 1)});
+        {fmt::format("trader-{}", broken_count_++), block.proposer, block.height, promised.select_leaves(i, 1)});
   }
   ++kept_count_;
+}
+
+bool PromiseAuditor::lacks_batches(const Host& host, Height last_height) const {
+  if (!host.validator || host.validator->get_status().finalized_height < last_height) return false;
+  const uint64_t ancestor_count = std::min(max_promise_ancestor_count, last_height.value - 1);
+  for (Height height = last_height - ancestor_count; height <= last_height; ++height) {
+    const auto block = host.validator->get_result_store().get_full_block(height, host.validator->get_batch_log());
+    if (!block || block->batches.size() < batch_counts_.at(height.value - 1)) return true;
+  }
+  return false;
+}
+
+bool PromiseAuditor::is_unprovable(const Case& open_case) const {
+  Stake stake;
+  for (const Host& host : cluster_.hosts) {
+    if (checker_.is_faulty(host.validator_index) || lacks_batches(host, open_case.height)) continue;
+    stake += committees_.back()->get_stake(host.validator_index);
+  }
+  return !committees_.back()->is_reached(Threshold::one_honest, stake);
 }
 
 bool PromiseAuditor::advance_case(Case& open_case) {
@@ -141,7 +161,11 @@ bool PromiseAuditor::advance_case(Case& open_case) {
     open_case.replies[host.validator_index] = reply;
   }
   const auto evidence = assemble_broken_promise(*committees_.back(), open_case.request, open_case.replies);
-  if (!evidence) return false;
+  if (!evidence) {
+    if (!is_unprovable(open_case)) return false;
+    ++unprovable_count_;
+    return true;
+  }
   if (const auto offender = window_.verify_evidence(*committees_.back(), *evidence); !offender) {
     checker_.fail("the evidence of a broken promise is refused: {}", offender.error().message);
   }
