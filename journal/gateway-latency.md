@@ -2,7 +2,7 @@
 
 Release 0.3.0 reported 9.2 ms of added time at p99 and 5,000 orders/s. The target is 1 ms.
 
-These are single 10 s runs of `gateway_bench`: 4 local validators, proof `none`, 32 virtual cores at a load average of 30 to 50.
+These are 10 s runs of `gateway_bench`: 4 local validators, proof `none`, 32 virtual cores at a load average of 30 to 50.
 Release 0.3.0 is a release build, and the other rows are `-O1`. "Real-time" means `SCHED_FIFO` for the benchmark and the
 gateway's order threads, which removes their wait for a core but not the sharing of cores and caches.
 
@@ -13,10 +13,12 @@ gateway's order threads, which removes their wait for a core but not the sharing
 | New, promises through the ingress | normal | HTTP | 1.04 | 7.8 | 111 |
 | The same | real-time | HTTP | 0.32 | 1.1 | 121 |
 | The same | real-time | WebSocket | 0.25 | 0.92 | 118 |
-| New, direct promises | real-time | HTTP | 0.36, 0.43 | 5.5, 1.7 | 176, 181 |
-| The same | real-time | WebSocket | 0.22 | 1.3 | 171 |
+| New, direct promises, four runs | real-time | HTTP | 0.31-0.43 | 1.01, 1.10, 1.7, 5.5 | 175-181 |
+| The same, three runs | real-time | WebSocket | 0.21-0.22 | 0.79, 0.89, 1.3 | 171-178 |
+| With signing in batches, two runs | real-time | HTTP | 0.30-0.31 | 0.98, 1.16 | 171-172 |
+| The same | real-time | WebSocket | 0.20-0.22 | 0.92, 1.02 | 177 |
 
-The target is not shown to be met, and these runs do not show the new gateway to be faster than the old.
+The added time is at the target, not clearly under it. It has not been measured with a release build on an idle machine.
 
 - Much of the tail is the wait for a core. A request needs four wake-ups, and the threads waited 8 to 62 µs per order under
   normal scheduling against 1 to 2.
@@ -28,5 +30,7 @@ The target is not shown to be met, and these runs do not show the new gateway to
   of that, and a request waits behind them. JSON is 5 µs, so a faster formatter was not written.
 - Order lists, `exchangeInfo` and account replies were formatted on the account's loop, and now have a thread of their own. The
   benchmark sends no such query.
+- The actions of one pass of the loop now share a signing step and a write. That gains nothing at a steady 5,000 orders/s. The median
+  time to acknowledge one `batchOrders` of 200 fell from 15.1-16.0 to 9.2-9.7 ms, in three alternating runs.
 
-Not tried: applying an update in slices, and letting the SDK sign in batches with the journal written from `on_signed`.
+Applying an update in slices was not built. Orders sent between two slices would get other ids on a replay of the journal.

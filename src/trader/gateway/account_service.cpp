@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/signing_batch.hpp"
 #include "exchange/limits.hpp"
 #include "gateway/refusals.hpp"
 
@@ -150,6 +151,7 @@ void AccountService::tick() {
 }
 
 void AccountService::sync_journal() {
+  send_actions();
   journal_.start_sync([this, order_count = std::ssize(unsynced_order_heights_)] {
     unsynced_order_heights_.erase(unsynced_order_heights_.begin(), unsynced_order_heights_.begin() + order_count);
     requests_.poll(environment_.clock.get_now());
@@ -204,26 +206,48 @@ ApiResult<> AccountService::submit(Submission submission, ProgressHandler on_pro
   const bool requires_predecessor =
       order != nullptr && pending_settings_.get_dependency(*order) == SettingsDependency::predecessor;
   const protocol::AccountAction body{account_, action, *client_->take_stream_position(account_, requires_predecessor)};
-  const crypto::SignedAction signed_action =
-      crypto::sign_action(chain_id, *key_, protocol::encode_action({*client_->get_expiry(), body}),
-                          crypto::get_system_random().generate_bytes<sizeof(crypto::Salt)>());
-  const protocol::OrderId id = crypto::compute_commitment(chain_id, signed_action);
-  apply(ActionSent{id, signed_action, std::move(submission.order_name), time_us});
-  journal_.flush();
-  if (has_failed_ || !client_->submit_signed(account_, signed_action, ++last_tag_)) {
-    apply(ActionExpired{id, true, time_us});
-    journal_.flush();
-    // If the journal keeps only the first of the two records, the next start sends the action.
-    return make_api_error(ErrorCode::outcome_unknown,
-                          "Execution status unknown: the gateway failed to send the action.");
-  }
+  const crypto::SignedAction unsigned_action{
+      .action = protocol::encode_action({*client_->get_expiry(), body}),
+      .signer = key_->get_public_key(),
+      .salt = crypto::get_system_random().generate_bytes<sizeof(crypto::Salt)>()};
+  const protocol::OrderId id = crypto::compute_commitment(chain_id, unsigned_action);
+  if (unsent_records_.empty()) environment_.loop.defer([this] { send_actions(); });
+  store_.apply(
+      unsent_records_.emplace_back(ActionSent{id, unsigned_action, std::move(submission.order_name), time_us}));
   pending_settings_.add_action(id, action);
-  waiters_.emplace_hint(waiters_.end(), last_tag_,
+  waiters_.emplace_hint(waiters_.end(), ++last_tag_,
                         Waiter{environment_.clock.get_now() + request_timeout_, submission.market,
                                submission.awaits_outcome, std::move(on_progress)});
   if (order != nullptr) unsynced_order_heights_.push_back(status.height);
-  if (unsynced_order_heights_.size() >= sync_order_count) sync_journal();
   return {};
+}
+
+// The actions of one pass of the loop share a signing step and a write. Call it before any other use of the journal,
+// whose records must have the order in which the store applied them.
+void AccountService::send_actions() {
+  if (unsent_records_.empty()) return;
+  std::vector<Record> records = std::exchange(unsent_records_, {});
+  client::SigningBatch batch;
+  for (Record& record : records) {
+    auto& sent = std::get<ActionSent>(record);
+    batch.add(*key_, sent.id, sent.action.signature);
+  }
+  batch.sign_all();
+  for (const Record& record : records) journal_.append(encode(record));
+  journal_.flush();
+  uint64_t tag = last_tag_ - records.size();
+  for (const Record& record : records) {
+    const auto& sent = std::get<ActionSent>(record);
+    ++tag;
+    if (!has_failed_ && client_->submit_signed(account_, sent.action, tag)) continue;
+    environment_.loop.post([this, order = client::OrderRef{account_, sent.id, tag}] {
+      apply(ActionExpired{order.id, true, get_time_us()});
+      // If the journal keeps only the first of the two records, the next start sends the action.
+      resolve_action(order, make_api_error(ErrorCode::outcome_unknown,
+                                           "Execution status unknown: the gateway failed to send the action."));
+    });
+  }
+  if (unsynced_order_heights_.size() >= sync_order_count) sync_journal();
 }
 
 void AccountService::wait_for_outcome(LocalOrderId id, std::function<void(ApiResult<>)> on_settled) {
@@ -345,6 +369,7 @@ void AccountService::on_connection_error(const Error& error) {
 }
 
 void AccountService::apply(const Record& record) {
+  send_actions();
   journal_.append(encode(record));
   const auto* saved = std::get_if<UpdateSaved>(&record);
   const bool is_published = (saved != nullptr || std::holds_alternative<ActionExpired>(record)) &&

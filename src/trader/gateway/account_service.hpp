@@ -109,6 +109,7 @@ class AccountService final : private client::Listener {
   tl::unexpected<ApiError> make_timeout_error() const;
   void apply(const Record& record);
   void publish_account_changes(std::vector<AccountChange> changes);
+  void send_actions();
   void sync_journal();
   void start_account_read();
   void resolve_action(const client::OrderRef& order, const ApiResult<Progress>& progress);
@@ -142,6 +143,7 @@ class AccountService final : private client::Listener {
   std::deque<protocol::Height> unsynced_order_heights_;  // When each was sent.
   size_t delayed_publication_count_ = 0;
   uint64_t last_tag_ = 0;
+  std::vector<Record> unsent_records_;  // The actions with the last tags: in the store, but not yet signed.
   std::map<uint64_t, Waiter> waiters_;  // By tag, and so by deadline.
   std::deque<OrderWaiter> order_waiters_;
   std::vector<AccountHandler> account_readers_;  // They share the next read.
