@@ -46,6 +46,24 @@ bool AccountTable::has_held_deposit(const AccountId& id, Money min_amount) const
   return found != held_deposits_.end() && std::ranges::max(found->second) >= min_amount;
 }
 
+Money AccountTable::sum_held_deposits(const AccountId& id) const {
+  Money sum;
+  if (const auto found = held_deposits_.find(id); found != held_deposits_.end()) {
+    for (const Money amount : found->second) sum.value += std::min(amount.value, INT64_MAX - sum.value);
+  }
+  return sum;
+}
+
+std::vector<AccountId> AccountTable::list_ids() const {
+  std::vector<AccountId> ids;
+  ids.reserve(accounts_.size() + held_deposits_.size());
+  for (const Account& account : accounts_) ids.push_back(account.id);
+  for (const auto& [id, amounts] : held_deposits_) {
+    if (!indexes_.contains(id)) ids.push_back(id);
+  }
+  return ids;
+}
+
 std::vector<Money> AccountTable::take_held_deposits(const AccountId& id) {
   auto node = held_deposits_.extract(id);
   return node ? std::move(node.mapped()) : std::vector<Money>();

@@ -51,6 +51,10 @@ class AccountTable {
   // Credited deposits that wait for their account to register, or for room in a balance at its limit.
   void hold_deposit(const protocol::AccountId& id, protocol::Money amount) { held_deposits_[id].push_back(amount); }
   bool has_held_deposit(const protocol::AccountId& id, protocol::Money min_amount) const;
+  // Saturates.
+  protocol::Money sum_held_deposits(const protocol::AccountId& id) const;
+  // The registered accounts, and then the others that have a held deposit.
+  std::vector<protocol::AccountId> list_ids() const;
   std::vector<protocol::Money> take_held_deposits(const protocol::AccountId& id);
 
   void encode_to(Encoder& encoder) const { encoder.write(accounts_, held_deposits_); }

@@ -13,6 +13,8 @@ namespace {
 constexpr Money min_first_deposit{micro_usd_per_usd};
 // From the block that carries an order to the one with its outcome. Its arrival rank may defer it by one.
 constexpr uint64_t max_outcome_delay_blocks = max_stream_wait_blocks + 1;
+// Every validator checks the possession proof of a Register, also for an account that exists.
+constexpr uint32_t repeated_registration_work = 64;
 
 ActionResult to_action_result(const exchange::TradingResult& result) {
   return result ? ActionResult() : ActionResult(tl::unexpect, result.error());
@@ -34,7 +36,8 @@ class OrderApplier final : public ActionExecutor {
 
   void credit_deposit(const Deposit& deposit) {
     state_.accounts.hold_deposit(deposit.account, deposit.amount);
-    if (const auto index = state_.accounts.find_index(deposit.account)) credit_held_deposits(*index);
+    if (const auto index = state_.accounts.find_index(deposit.account)) return credit_held_deposits(*index);
+    effects_.activities.push_back({deposit.account, state_.accounts.sum_held_deposits(deposit.account)});
   }
 
   void apply_orders(OrderSequence orders) {
@@ -69,6 +72,7 @@ class OrderApplier final : public ActionExecutor {
       if (get_cash_change(event)) ++effects_.accounts[slot].note_count;
     }
     for (TouchedAccount& touched : effects_.accounts) {
+      effects_.activities.push_back(compute_activity(touched));
       if (!touched.index) continue;
       touched.balance = exchange_.get_balance(*touched.index);
       if (touched.note_count > 0) assign_notes(state_.accounts[*touched.index], touched);
@@ -97,6 +101,14 @@ class OrderApplier final : public ActionExecutor {
     }
     exchange_.prefetch({actions.data(), count});
     for (const auto& action : std::span(actions).first(count)) state_.streams.prefetch_streams(action.account);
+  }
+
+  AccountActivity compute_activity(const TouchedAccount& touched) const {
+    const uint32_t action_count = touched.outcome_count;
+    if (!touched.index) return {touched.id, state_.accounts.sum_held_deposits(touched.id), action_count, action_count};
+    const uint32_t work = std::max(action_count, exchange_.get_block_work(*touched.index)) +
+                          repeated_registration_work * touched.repeated_registration_count;
+    return {touched.id, exchange_.get_collateral(*touched.index), action_count, work};
   }
 
   uint32_t get_event_count() const { return static_cast<uint32_t>(exchange_.get_events().size()); }
@@ -208,8 +220,13 @@ class OrderApplier final : public ActionExecutor {
 
   Decision register_account(const OpenedOrder& order) {
     const AccountId id = crypto::derive_account_id(order.signer);
+    const auto existing_index = state_.accounts.find_index(id);
+    if (existing_index) {
+      const uint32_t slot = touch_account(*existing_index);
+      ++effects_.accounts[slot].repeated_registration_count;
+    }
     if (has_expired(order.action.expiry)) return refuse_signer(order.signer, ActionRefusal::expired);
-    if (state_.accounts.find_index(id)) return refuse_signer(order.signer, ActionRefusal::already_registered);
+    if (existing_index) return refuse_signer(order.signer, ActionRefusal::already_registered);
     if (!order.has_valid_possession_proof) return refuse_signer(order.signer, ActionRefusal::invalid_possession_proof);
     if (state_.accounts.get_unfunded_count() >= state_.parameters.max_unfunded_account_count &&
         !state_.accounts.has_held_deposit(id, min_first_deposit)) {

@@ -38,6 +38,18 @@ TEST_F(OrdersTest, AnOrderExecutesOnceHoweverOftenItIsIncluded) {
   EXPECT_EQ(chain.get_outcomes(id), "ok");
 }
 
+TEST_F(OrdersTest, ResultAndStateReportWorkAndCollateralAlsoBeforeRegistration) {
+  const AccountId newcomer{7};
+  chain.deposit(newcomer, to_usd(5));
+  chain.submit(alice, CancelOrder{1});
+  chain.submit_registration(alice);
+  const std::vector<AccountActivity> activities{{newcomer, to_usd(5)},
+                                                {alice.get_account_id(), to_usd(100'000), 2, 2 + 64}};
+  EXPECT_EQ(chain.run_block().activities, activities);
+  const std::vector<AccountActivity> funded{{alice.get_account_id(), to_usd(100'000)}, {newcomer, to_usd(5)}};
+  EXPECT_EQ(chain.state.list_funded_accounts(), funded);
+}
+
 TEST_F(OrdersTest, AnOrderOutsideTheExpiryWindowHasNoOutcome) {
   const Height next = chain.state.get_height() + 1;
   const OrderId past = chain.submit(sign_order(alice.account_key, 1, {next - 1, UINT64_MAX}));

@@ -16,6 +16,15 @@ struct RevokedKey {
   bool operator==(const RevokedKey&) const = default;
 };
 
+// What admission control needs to know of an account after a block. It is neither hashed nor stored.
+struct AccountActivity {
+  protocol::AccountId account{};
+  protocol::Money collateral;  // of an unregistered account: the deposits that wait for it
+  uint32_t action_count = 0;   // refused or not
+  uint32_t work = 0;           // in the units of Exchange::get_block_work(), and at least `action_count`
+  bool operator==(const AccountActivity&) const = default;
+};
+
 // An account that gets an update.
 struct TouchedAccount {
   protocol::AccountId id{};
@@ -27,6 +36,7 @@ struct TouchedAccount {
   uint32_t note_count = 0;
   uint32_t outcome_count = 0;
   uint32_t event_count = 0;
+  uint32_t repeated_registration_count = 0;
 };
 
 // `slot` indexes Effects::accounts, and the event range indexes Effects::events.
@@ -56,6 +66,7 @@ struct Effects {
   std::vector<RawEvent> events;
   std::vector<RawWithdrawal> withdrawals;
   std::vector<RevokedKey> revoked_keys;
+  std::vector<AccountActivity> activities;
   protocol::PublicResult public_result;
   std::optional<protocol::PendingEpoch> pending_epoch;
   std::optional<protocol::EpochInfo> next_epoch;

@@ -113,6 +113,16 @@ Height State::get_latest_update_height(const AccountId& account) const {
   return entry != nullptr ? entry->update_height : Height();
 }
 
+std::vector<AccountActivity> State::list_funded_accounts() const {
+  std::vector<AccountActivity> accounts;
+  for (const AccountId& id : data_->accounts.list_ids()) {
+    const auto index = data_->accounts.find_index(id);
+    const Money collateral = index ? data_->exchange.get_collateral(*index) : data_->accounts.sum_held_deposits(id);
+    if (collateral.value > 0) accounts.push_back({id, collateral});
+  }
+  return accounts;
+}
+
 std::vector<MarketView> State::get_markets() const {
   const exchange::Exchange& exchange = data_->exchange;
   std::vector<MarketView> markets;

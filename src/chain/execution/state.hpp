@@ -50,6 +50,8 @@ class State {
   }
   // Zero for an unregistered account.
   protocol::Height get_latest_update_height(const protocol::AccountId& account) const;
+  // Every account with collateral, registered or not. The counts are zero.
+  std::vector<AccountActivity> list_funded_accounts() const;
   const DepositTracker& get_deposits() const;
   const exchange::Exchange& get_exchange() const;
 
