@@ -41,12 +41,12 @@ endfunction()
 
 function(tuvalo_add_weakened_leader target)
   read_source(node/leader_service.cpp)
-  mutate("slot <= closed_slot_" "!WEAK(promise_after_cutoff) && slot <= closed_slot_")
   mutate("lanes_.carry_orders(" "!WEAK(orders_not_carried) && lanes_.carry_orders(")
   mutate("if (uncarried_orders.empty())" "if (WEAK(orders_not_carried) || uncarried_orders.empty())")
   add_mutated_source(${target})
 
   read_source(ingress/server_promises.cpp)
+  mutate("signer_.reset()" "if (!WEAK(promise_after_cutoff)) signer_.reset()")
   mutate("  hand_over_promised_orders()" "  if (!WEAK(reservation_not_drained)) hand_over_promised_orders()")
   add_mutated_source(${target})
 
