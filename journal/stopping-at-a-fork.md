@@ -27,6 +27,14 @@ height counts as agreeing after 2 s, or a validator with the only copy of old hi
 A wrong result for the *same* block, before it is certified, is still repaired from a snapshot. Nobody has seen that result, so there
 is nothing to preserve, and the usual cause is the host's memory.
 
+## The check chased the replay
+
+Replay paused only once a download had begun. While the check was on its way, the validator therefore certified more blocks, and each
+answer came back for a height that was no longer its last. With replies delayed by 60 ms, it replayed all 300 missed blocks and
+never took the snapshot; on a busy chain that is every body that peers still hold. The simulator's test of snapshot transfers saw no
+transfer in 11 of 17 seeds, and passed or failed with unrelated commits. Replay now pauses from the start of the check, for at most 3 s.
+In one of those seeds the replay of 90 small blocks still ends before any download starts.
+
 ## Left open
 
 Consensus accepts a later finality proof before it has the blocks in between, and votes while execution is within 30 blocks. Holding

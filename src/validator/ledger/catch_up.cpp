@@ -70,6 +70,7 @@ void LedgerService::discard_state() {
 }
 
 void LedgerService::choose_state() {
+  const bool was_confirming = std::exchange(is_confirming_snapshot_, false);
   if (is_loading_ || snapshot_fetcher_.is_active()) return;
   const std::vector<SnapshotOffer> offers = context_.peers.get_trusted_snapshots(context_.committees.get_newest());
   const bool is_stalled = get_wait_duration() >= snapshot_delay;
@@ -85,12 +86,13 @@ void LedgerService::choose_state() {
   const bool is_far_behind = height >= std::max(tip_height, recovered_height_) + min_gain_blocks;
   // Peers that took a snapshot themselves may hold no certificate for a height that was executed here.
   const bool is_uncertified = uncertified_blocks_.size() >= max_lag_blocks && height > executed_block_->height;
-  if (is_far_behind) replay_resumes_at_ = context_.clock.get_now() + replay_pause;
+  if (is_far_behind && !was_confirming) replay_resumes_at_ = context_.clock.get_now() + replay_pause;
   if (is_far_behind || is_uncertified || (is_stalled && height > tip_height)) start_download(offers.front());
 }
 
 void LedgerService::start_download(const SnapshotOffer& offer) {
-  if (fork_detector_.try_confirm_snapshot(offer)) snapshot_fetcher_.start(offer);
+  is_confirming_snapshot_ = !fork_detector_.try_confirm_snapshot(offer);
+  if (!is_confirming_snapshot_) snapshot_fetcher_.start(offer);
 }
 
 void LedgerService::on_snapshot_stored(const SnapshotOffer& offer) {

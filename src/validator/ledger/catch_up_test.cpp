@@ -78,6 +78,21 @@ TEST_F(CatchUpTest, EmptyDiskTakesASnapshotAndSignsNothingOld) {
   EXPECT_TRUE(cluster.run_until([&] { return cluster.validators[0].is_current(); }));
 }
 
+TEST_F(CatchUpTest, ReplayDoesNotOutrunTheForkCheckOfASnapshot) {
+  cluster.run_to_height(330);
+  size_t reply_count = 0;
+  count_replies<ForkCheckReply>(reply_count, 60ms);
+  auto old_disk = validator.disk->copy_disk();
+  cluster.run_to_height(330 + 5 * TradingChain::snapshot_blocks);
+  validator.kill();
+  validator.disk = std::move(old_disk);
+  validator.start();
+  ASSERT_TRUE(wait_until_recovered());
+  EXPECT_GT(reply_count, 0);
+  EXPECT_EQ(validator.get_counters().downloaded_snapshot_count, 1);
+  EXPECT_LT(validator.get_counters().fetched_block_count, 3 * TradingChain::snapshot_blocks);
+}
+
 TEST_F(CatchUpTest, NextSnapshotDuringADownloadCausesNoSecondDownload) {
   // No epoch adds a snapshot between the fourth and the fifth.
   cluster.run_to_height(5 * TradingChain::snapshot_blocks - 2);

@@ -145,7 +145,9 @@ LedgerStatus LedgerService::get_status() const {
 
 void LedgerService::advance() {
   if (context_.has_failed || !executor_.has_state()) return;
-  if (snapshot_fetcher_.is_active() && context_.clock.get_now() < replay_resumes_at_) return;
+  // Each replayed block would also give the fork check a new height to compare.
+  const bool awaits_snapshot = is_confirming_snapshot_ || snapshot_fetcher_.is_active();
+  if (awaits_snapshot && context_.clock.get_now() < replay_resumes_at_) return;
   acquire_blocks();
   submit_block();
   try_speculate();

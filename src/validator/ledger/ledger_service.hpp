@@ -113,6 +113,7 @@ class LedgerService {
   Instant progress_at_{};
   Instant advanced_at_{};
   Instant replay_resumes_at_{};
+  bool is_confirming_snapshot_ = false;  // the fork check before a download is unanswered
   Instant status_sent_at_{};
   Instant ancestor_requested_at_{};
 };
