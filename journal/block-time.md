@@ -31,6 +31,18 @@ time source moves block time by 1.5 s at most. Never stepping was rejected: a ch
 **Result.** Four real validators on one shared machine, with shifted wall clocks: no trade at the old mark, and the switch fired.
 With one clock 3 s slow and one validator stopped: 20.0 blocks/s, 0 of 24 orders failed, and the offset was reported as -2,998 ms.
 
-**Left open.** A majority that stays far ahead for over 30 s moves block time for twenty times that error. If the whole cluster
-then restarts, its downtime is not counted, because no clock measured it. Two of 150 simulator seeds showed that as an
-understated age until the next block. The check of ages now allows the injected clock error, only for blocks from before a process started.
+**Two faults that a review found.**
+
+| Fault | Before | Fix |
+|---|---|---|
+| A majority that is a year ahead, as after a week-number rollover | After 30 s, every later timestamp was wrong for twenty years | The wait grows by 30 s per hour of the step. After 90 s of such clocks, block time was 4.5 s ahead, and right again 90 s later |
+| The whole cluster restarts while block time is ahead | It resumed at the last block's time. Of a 20 s outage none was counted, so marks stayed fresh, switches did not fire and reads understated their age | The safety record keeps the wall time at which the lead will be gone. 19 s are counted |
+
+A wait of half the step would bound the error by twice the fault's duration. But a devnet on a laptop that slept for 8 hours would
+then be behind for 4, instead of 4 minutes. Storing the lead itself was tried first and failed: a validator that had been down longer
+held a larger lead, and block time jumped by 177 ms between leaders.
+
+The simulator had shown the second fault in two of 150 seeds, and its check of ages had been relaxed by the sum of all injected clock
+errors. It now allows only the steps back that came after the block, and only in a process that started after it, which has no other clock.
+
+**Left open.** A majority that is an hour ahead for 30 s leaves timestamps ahead for 20 hours. Intervals stay within 5% meanwhile.

@@ -101,13 +101,18 @@ void Checker::check_drop(const Execution& execution) {
   }
 }
 
-void Checker::check_status(size_t host, const node::ValidatorStatus& status, Instant started_at, Duration clock_error) {
+void Checker::check_status(size_t host, const node::ValidatorStatus& status, Instant started_at) {
   const Height height = status.finalized_height;
   if (height > get_executed_height()) return fail("P4: host {} reports height {}, which is not final", host, height);
   const auto block = blocks_.find(height);
   if (block == blocks_.end() || status.state == protocol::ChainState::catching_up) return;
   const Duration age = scheduler_.get_now() - block->second.finalized_at;
-  if (status.age + age_tolerance + (block->second.finalized_at < started_at ? clock_error : 0us) < age) {
+  Duration tolerance = age_tolerance;
+  for (const auto& [stepped_at, step] : clock_setbacks_) {
+    const Instant finalized_at = block->second.finalized_at;
+    if (finalized_at < started_at && finalized_at < stepped_at + age_tolerance) tolerance += step;
+  }
+  if (status.age + tolerance < age) {
     fail("P4: host {} reports height {} as {} ms old, but it is {} ms old", host, height, status.age / 1ms, age / 1ms);
   }
 }

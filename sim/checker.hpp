@@ -44,8 +44,9 @@ class Checker {
   // P3: the action has not executed and never does.
   void on_dropped(const protocol::OrderId& order_id);
   // P4: a read names a final height and does not understate its age.
-  // A block that was final before `started_at` is dated by wall clocks, which may be wrong by `clock_error`.
-  void check_status(size_t host, const node::ValidatorStatus& status, Instant started_at, Duration clock_error);
+  // Only wall clocks can date a block that was final before `started_at`, so steps back since then are allowed for.
+  void check_status(size_t host, const node::ValidatorStatus& status, Instant started_at);
+  void on_clocks_set_back(Duration step) { clock_setbacks_.emplace_back(scheduler_.get_now(), step); }
 
   protocol::Height get_finalized_height() const;
   protocol::Height get_executed_height() const;
@@ -82,6 +83,7 @@ class Checker {
   void record_effects(const execution::BlockResult& result);
 
   Scheduler& scheduler_;
+  std::vector<std::pair<Instant, Duration>> clock_setbacks_;
   std::string violation_;
   std::set<protocol::ValidatorIndex> faulty_;
   std::set<protocol::ValidatorIndex> excused_;

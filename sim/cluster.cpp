@@ -214,8 +214,7 @@ void Cluster::log_status() const {
 
 void Cluster::run_periodic_checks() {
   for (const Host& host : hosts) {
-    if (host.validator)
-      checker.check_status(host.id, host.validator->get_status(), host.started_at, injected_clock_error);
+    if (host.validator) checker.check_status(host.id, host.validator->get_status(), host.started_at);
   }
   promises.poll();
   scheduler.run_after(50ms, [this] { run_periodic_checks(); });

@@ -83,7 +83,6 @@ class Cluster {
   Checker checker;
   PromiseAuditor promises{*this};
   std::deque<Host> hosts;
-  Duration injected_clock_error{};  // the sum of the steps of wall clocks so far
 
  private:
   node::ValidatorConfig make_config(const Host& host) const;

@@ -9,7 +9,9 @@ constexpr int64_t slew_divisor = 20;
 // A chain clock further than this from the committee's median is set to it.
 constexpr Duration max_disagreement = block_time_tolerance / 2;
 // Block time cannot go back, so wall clocks must stay ahead for this long before it steps forward to them.
-constexpr Duration step_delay = 30s;
+constexpr Duration min_step_delay = 30s;
+// A larger step waits longer in proportion: 12 minutes for a day, and 3 days for a year.
+constexpr Duration max_prompt_step = 1h;
 // Keeps the arithmetic on a faulty peer's reading from overflowing.
 constexpr uint64_t max_time_ms = uint64_t{1} << 50;
 
@@ -31,8 +33,8 @@ Duration compute_median(std::vector<std::pair<Duration, Stake>> values, Stake to
 
 }  // namespace
 
-ChainClock::ChainClock(Instant now, uint64_t wall_time_ms)
-    : wall_origin_(to_origin(wall_time_ms, now)), updated_at_(now) {}
+ChainClock::ChainClock(Instant now, uint64_t wall_time_ms, uint64_t convergence_time_ms)
+    : wall_origin_(to_origin(wall_time_ms, now)), convergence_time_ms_(convergence_time_ms), updated_at_(now) {}
 
 void ChainClock::set_wall_time(Instant now, uint64_t wall_time_ms) { wall_origin_ = to_origin(wall_time_ms, now); }
 
@@ -67,7 +69,7 @@ void ChainClock::update(Instant now, const Committee& committee, std::optional<V
   };
   const Duration wall_median = find_median(wall_origin_, [](const Sample& sample) { return sample.wall_origin; });
   const Duration certified_origin = to_origin(certified_time_ms_, now);
-  const Duration initial_origin = std::max(wall_median, certified_origin);
+  const Duration initial_origin = std::max(add_remaining_lead(wall_median, now), certified_origin);
   Duration origin = chain_origin_.value_or(initial_origin);
   const Duration chain_median =
       find_median(origin, [&](const Sample& sample) { return sample.chain_origin.value_or(initial_origin); });
@@ -75,13 +77,24 @@ void ChainClock::update(Instant now, const Committee& committee, std::optional<V
   if (!chain_origin_ || abs(origin - chain_median) > max_disagreement) origin = chain_median;
   origin += std::clamp(wall_median - origin, -elapsed / slew_divisor, elapsed / slew_divisor);
   time_behind_ = wall_median - chain_median > block_time_tolerance ? time_behind_ + elapsed : 0us;
+  const Duration step_delay =
+      std::max(min_step_delay, (wall_median - chain_median) / (max_prompt_step / min_step_delay));
   if (time_behind_ > step_delay) origin = wall_median;
   // A faulty leader can add the tolerance to its block's time, so following that time fully would let it repeat that.
   chain_origin_ = std::max(origin, certified_origin - block_time_tolerance);
   host_clock_offset_ = wall_origin_ - wall_median;
+  const Duration lead = std::min(*chain_origin_ - wall_median, max_prompt_step);
+  convergence_time_ms_ = lead > update_interval ? to_time_ms(wall_median + slew_divisor * lead, now) : 0;
 }
 
-uint64_t ChainClock::get_time_ms(Instant now) const { return to_time_ms(chain_origin_.value_or(wall_origin_), now); }
+Duration ChainClock::add_remaining_lead(Duration wall_origin, Instant now) const {
+  const Duration lead = (to_origin(convergence_time_ms_, now) - wall_origin) / slew_divisor;
+  return wall_origin + std::clamp(lead, 0us, max_prompt_step);
+}
+
+uint64_t ChainClock::get_time_ms(Instant now) const {
+  return to_time_ms(chain_origin_.value_or(add_remaining_lead(wall_origin_, now)), now);
+}
 
 ClockReading ChainClock::make_reading(Instant now) const {
   return {to_time_ms(wall_origin_, now), chain_origin_ ? std::optional(get_time_ms(now)) : std::nullopt};

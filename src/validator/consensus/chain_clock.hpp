@@ -15,7 +15,8 @@ inline constexpr Duration block_time_tolerance = 1s;
 
 class ChainClock {
  public:
-  ChainClock(Instant now, uint64_t wall_time_ms);
+  // `convergence_time_ms` is get_convergence_time_ms() of the previous process.
+  ChainClock(Instant now, uint64_t wall_time_ms, uint64_t convergence_time_ms);
 
   void set_wall_time(Instant now, uint64_t wall_time_ms);
   // `reading` left `sender` at most `round_trip` ago.
@@ -25,11 +26,14 @@ class ChainClock {
   // Adjusts the clock, if a quorum has sent recent readings.
   void update(Instant now, const Committee& committee, std::optional<ValidatorIndex> own_index);
 
-  // Until the first adjustment, this is the host's wall clock.
+  // Until the first adjustment, this is the host's wall clock plus the remaining lead.
   uint64_t get_time_ms(Instant now) const;
   ClockReading make_reading(Instant now) const;
   // The host's wall clock minus the median, as of the last adjustment.
   Duration get_host_clock_offset() const { return host_clock_offset_; }
+  // The wall time at which this clock will have lost its lead over the wall clocks, or 0 if it has none. Unless that is
+  // stored, block time does not count an outage of the whole cluster that is shorter than the lead.
+  uint64_t get_convergence_time_ms() const { return convergence_time_ms_; }
 
  private:
   // A clock is stored as its origin: what it showed when this process's monotonic clock showed zero.
@@ -40,7 +44,10 @@ class ChainClock {
     std::optional<Duration> chain_origin;
   };
 
+  Duration add_remaining_lead(Duration wall_origin, Instant now) const;
+
   Duration wall_origin_{};
+  uint64_t convergence_time_ms_;
   std::optional<Duration> chain_origin_;
   boost::container::flat_map<ValidatorIndex, Sample> samples_;
   uint64_t certified_time_ms_ = 0;

@@ -57,6 +57,28 @@ TEST_F(BlockTime, KeepsItsRateThroughRestartsWhileItIsAhead) {
   expect_real_rate(3);
 }
 
+TEST_F(BlockTime, CountsAnOutageOfTheWholeClusterWhileItIsAhead) {
+  set_skews({60'000, 60'000, 60'000, 60'000});
+  swarm.start_and_settle();
+  set_skews({0, 0, 0, 0});
+  swarm.run_for(1s);
+  const double error_ms = get_error_ms();
+  for (size_t i = 0; i < 4; ++i) swarm.crash(i);
+  swarm.run_for(20s);
+  swarm.start_all();
+  ASSERT_TRUE(swarm.wait_for_blocks(3, 2s));
+  EXPECT_NEAR(get_error_ms(), error_ms - 20'000 * 0.05, 200);
+}
+
+TEST_F(BlockTime, DoesNotStepToClocksThatAreAYearAheadForMinutes) {
+  swarm.start_and_settle();
+  for (Swarm::Node& node : swarm.nodes) node.clock_skew_ms = 31'536'000'000;
+  expect_real_rate(90);
+  set_skews({0, 0, 0, 0});
+  expect_real_rate(91);
+  EXPECT_NEAR(get_error_ms(), 0, 60);
+}
+
 TEST_F(BlockTime, KeepsItsRateThroughShortStepsOfAnyClocks) {
   swarm.start_and_settle();
   for (const int64_t step_ms : {60'000LL, -60'000LL, 31'536'000'000LL}) {

@@ -100,7 +100,10 @@ TEST(BlockRate, ChainSurvivesClocksThatDifferByMinutes) {
 TEST(BlockRate, FailedRoundsDoNotAdmitABlockFromTheFuture) {
   Swarm swarm(make_options(4));
   swarm.nodes[2].clock_skew_ms = 5'000;
-  swarm.filter = [](size_t from, size_t to, const Message& message) -> std::optional<Duration> {
+  size_t future_proposal_count = 0;
+  swarm.filter = [&](size_t from, size_t to, const Message& message) -> std::optional<Duration> {
+    const auto* proposal = std::get_if<Proposal>(&message);
+    future_proposal_count += proposal != nullptr && proposal->block->time_ms > swarm.get_wall_time_ms() + 4'000;
     // Without its peers' clock readings, validator 2 proposes its own time.
     if (to == 2 && std::holds_alternative<Heartbeat>(message)) return std::nullopt;
     return from != 2 && std::holds_alternative<Proposal>(message) ? std::nullopt : std::optional(Duration());
@@ -108,6 +111,7 @@ TEST(BlockRate, FailedRoundsDoNotAdmitABlockFromTheFuture) {
   swarm.start_all();
   swarm.run_for(30s);
   EXPECT_EQ(swarm.get_height(0), Height());
+  EXPECT_GT(future_proposal_count, 0);
 }
 
 TEST(BlockRate, SchedulingDelaysTimeOutNoRound) {

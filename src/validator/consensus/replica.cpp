@@ -41,7 +41,7 @@ Replica::Replica(StartState state, std::optional<SafetyRecord> record, Signature
       recorded_finality_(record ? record->finalized : std::nullopt),
       finalizer_(state.finalized_block),
       pacemaker_(state.block_interval, now),
-      clock_(now, wall_time_ms),
+      clock_(now, wall_time_ms, record ? record->clock_convergence_time_ms : 0),
       reputation_(peers),
       restart_(recorded_state_),
       executed_height_(state.finalized_block->height),
@@ -146,8 +146,9 @@ void Replica::write_safety_record() {
   if (may_sign()) leader_round_limit_ = std::max(leader_round_limit_, get_round() + leader_reservation_rounds);
   written_leader_round_limit_ = {rules_.get_epoch(), leader_round_limit_};
   const std::optional<ProvenBlock>& finalized = recorded_finality_ ? recorded_finality_ : finalizer_.get_proven_block();
-  commands_.emplace_back(PersistSafetyRecord{
-      encode_safety_record({rules_.get_state(), leader_round_limit_, finalized, recorded_state_, announced_peers_})});
+  commands_.emplace_back(
+      PersistSafetyRecord{encode_safety_record({rules_.get_state(), leader_round_limit_, finalized, recorded_state_,
+                                                announced_peers_, clock_.get_convergence_time_ms()})});
 }
 
 void Replica::on_safety_record_synced() {

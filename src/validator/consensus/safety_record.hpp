@@ -15,7 +15,9 @@ struct SafetyRecord {
   RecordState state = RecordState::complete;
   // The peers that have announced in this epoch. Absent if this validator may have forgotten some.
   std::optional<std::vector<ValidatorIndex>> announced_peers;
-  TUVALO_FIELDS(voting, leader_round_limit, finalized, since_format<2>, state, announced_peers)
+  uint64_t clock_convergence_time_ms = 0;  // ChainClock::get_convergence_time_ms()
+  TUVALO_FIELDS(voting, leader_round_limit, finalized, since_format<2>, state, announced_peers,
+                clock_convergence_time_ms)
 };
 
 Bytes encode_safety_record(const SafetyRecord& record);
