@@ -11,6 +11,9 @@ namespace tuvalo::execution {
 
 using ActionResult = Result<void, protocol::Refusal>;
 
+// The smallest deposit that makes an account funded, and lets it register past the limit of unfunded accounts.
+inline constexpr protocol::Money min_first_deposit{protocol::micro_usd_per_usd};
+
 struct alignas(64) Account {
   // Every order reads these, so they share a cache line.
   protocol::PublicKey key{};

@@ -9,8 +9,6 @@ using exchange::AccountIndex;
 
 namespace {
 
-// Lets an account register once the chain holds its limit of unfunded accounts.
-constexpr Money min_first_deposit{micro_usd_per_usd};
 // From the block that carries an order to the one with its outcome. Its arrival rank may defer it by one.
 constexpr uint64_t max_outcome_delay_blocks = max_stream_wait_blocks + 1;
 // Every validator checks the possession proof of a Register, also for an account that exists.

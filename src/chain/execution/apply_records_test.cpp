@@ -153,6 +153,19 @@ TEST_F(RecordsTest, ACreditedIdIsRefusedWithOtherContents) {
             "deposit 7 is already credited and cannot be retracted");
 }
 
+TEST_F(RecordsTest, AnIdThatVersion1CreditedIsRefusedForAnAccountWithoutADeposit) {
+  ExecutedChain old_chain(make_test_genesis(), first_protocol_version);
+  Deposit deposit{7, DepositTarget::account, old_chain.add_trader(0, to_usd(1)).get_account_id(), to_usd(10)};
+  const Deposit held{8, DepositTarget::account, make_trader(1).get_account_id(), to_usd(10)};
+  for (const ValidatorIndex validator : {0, 1, 2, 3}) old_chain.attest(validator, {deposit, held});
+  old_chain.run_block();
+  EXPECT_EQ(attester.apply_request({{deposit, held}}, &old_chain.state).value().unverified_ids,
+            (std::vector<uint64_t>{7, 8}));
+  deposit.account = make_trader(2).get_account_id();
+  EXPECT_EQ(attester.apply_request({{deposit}}, &old_chain.state).error().message,
+            "deposit 7 is already credited with other contents");
+}
+
 TEST_F(RecordsTest, AQueuedIdThatAQuorumCreditsWithOtherContentsIsReported) {
   Deposit deposit{7, DepositTarget::account, alice.get_account_id(), to_usd(10)};
   ASSERT_TRUE(attester.apply_request({{deposit}}, &chain.state));

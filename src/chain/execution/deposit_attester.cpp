@@ -43,7 +43,9 @@ Result<DepositQueueStatus> DepositAttester::apply_request(const DepositRequest& 
     if (state != nullptr && state->get_deposits().is_credited(id)) {
       if (deposit.is_retraction()) return make_error("deposit {} is already credited and cannot be retracted", id);
       const std::optional<bool> is_match = state->get_deposits().matches_credited(deposit);
-      if (!is_match.value_or(true)) return make_error("deposit {} is already credited with other contents", id);
+      const bool may_match =
+          deposit.target != DepositTarget::account || state->may_have_deposited(deposit.account, deposit.amount);
+      if (!is_match.value_or(may_match)) return make_error("deposit {} is already credited with other contents", id);
       if (!is_match.has_value()) unverified_ids.push_back(id);
     } else if (queued == entries_.end()) {
       ++queued_count;

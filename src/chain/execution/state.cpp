@@ -108,6 +108,12 @@ std::optional<uint64_t> State::get_key_expiry_ms(const AccountId& account, const
   return trade_key != nullptr ? std::optional(trade_key->expiry_time_ms) : std::nullopt;
 }
 
+bool State::may_have_deposited(const AccountId& account, Money amount) const {
+  const Account* entry = data_->accounts.find_account(account);
+  return (entry != nullptr && (entry->is_funded || amount < min_first_deposit)) ||
+         data_->accounts.has_held_deposit(account, amount);
+}
+
 Height State::get_latest_update_height(const AccountId& account) const {
   const Account* entry = data_->accounts.find_account(account);
   return entry != nullptr ? entry->update_height : Height();

@@ -53,6 +53,8 @@ class State {
   // Every account with collateral, registered or not. The counts are zero.
   std::vector<AccountActivity> list_funded_accounts() const;
   const DepositTracker& get_deposits() const;
+  // False if `account` has certainly never been credited a deposit of `amount`.
+  bool may_have_deposited(const protocol::AccountId& account, protocol::Money amount) const;
   const exchange::Exchange& get_exchange() const;
 
   // Public reads.

@@ -160,6 +160,7 @@ TEST_F(StatementTest, NamesAnObserverThatOmitsAnyNote) {
   // With larger buckets, the check of their expected size can fail first.
   EXPECT_THAT(get_error(omit_all, {.bucket_size = 1, .proves_completeness = true}),
               HasSubstr("omitted note 0 of epoch 1"));
+  EXPECT_THAT(get_error(omit_all, {.proves_completeness = true}), HasSubstr("it omitted"));
 }
 
 TEST_F(StatementTest, NoticesAnOmittedFillThatLeftTheBalanceUnchanged) {
