@@ -1,4 +1,5 @@
-// Seeded random markets, marks and version 1 actions. The digests in version_1_test.cpp depend on every draw.
+// Seeded random markets, marks and version 1 actions. The digests in version_1_test.cpp depend on every draw,
+// so no expression may have two draws whose order the language leaves unspecified.
 #pragma once
 
 #include <fmt/format.h>
@@ -87,14 +88,16 @@ class StepSource {
     if (kind < 92)
       return SetLeverage{draw_chance(90) ? market : market_count, pick<uint16_t>({0, 1, 3, 6, 10, 18, 65'535})};
     if (kind < 96) return SetMarginMode{market, pick({MarginMode::cross, MarginMode::isolated})};
-    return TransferIsolatedMargin{market, Money(perturb(draw_money(1).value / pick({-20, -2, 5})))};
+    const Money amount = draw_money(1);
+    return TransferIsolatedMargin{market, Money(perturb(amount.value / pick({-20, -2, 5})))};
   }
 
  private:
   PlaceOrder draw_order(const Exchange& exchange, MarketId market) {
     const int64_t mark = exchange.get_market_status(market).oracle_price.value;
     const auto draw_price = [&] {
-      return Price(perturb(mark + (1 + mark / 100) * draw(-1, 1) * pick({1, 1, 1, 2, 4, 11})));
+      const int64_t sign = draw(-1, 1);
+      return Price(perturb(mark + (1 + mark / 100) * sign * pick({1, 1, 1, 2, 4, 11})));
     };
     PlaceOrder order{draw_chance(3) ? static_cast<uint64_t>(draw(0, 9)) - 5 : ++last_id_, market,
                      pick({Side::buy, Side::sell}), draw_price(),
