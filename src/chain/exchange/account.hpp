@@ -86,6 +86,9 @@ class Positions {
     return position != nullptr ? *position : add(market);
   }
 
+  // Frees the memory of unused positions. It invalidates references too.
+  void release_memory();
+
  private:
   size_t find_index(MarketId market) const {
     size_t index = 0;
@@ -95,6 +98,7 @@ class Positions {
     return index;
   }
   Position& add(MarketId market);
+  void erase_unused();
 
   std::vector<Position> positions_;                      // Ascending by market.
   boost::container::small_vector<MarketId, 8> markets_;  // The same keys, packed so that a search reads few lines.

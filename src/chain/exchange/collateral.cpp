@@ -1,8 +1,23 @@
 #include "exchange/collateral.hpp"
 
 #include "exchange/bulk_cancel.hpp"
+#include "exchange/dead_man_switch.hpp"
+#include "exchange/settings.hpp"
 
 namespace tuvalo::exchange {
+namespace {
+
+int64_t compute_account_steps_left(const State& state, Account& account) {
+  if (state.is_version_1()) return 0;
+  const int64_t collateral = get_collateral(state, account);
+  const int64_t step_count =
+      state.budget.account_steps > 0
+          ? std::min(base_account_steps + collateral / collateral_per_account_step, max_account_steps)
+          : std::min(base_reserved_steps + collateral / collateral_per_reserved_step, max_reserved_steps);
+  return std::max<int64_t>(step_count - state.get_block_work(account).account_steps, 0);
+}
+
+}  // namespace
 
 // The shares sum to half of `shared_size`, so no set of accounts can take another account's.
 int64_t compute_reserved_entries(const State& state, Account& account, size_t table_size, uint32_t shared_size) {
@@ -15,7 +30,7 @@ int64_t compute_reserved_entries(const State& state, Account& account, size_t ta
 void cancel_unbacked_orders(State& state, AccountIndex index) {
   if (state.is_version_1()) return;
   Account& account = state.accounts[index];
-  const int64_t limit = 4 * (base_entries + get_collateral(state, account) / collateral_per_entry);
+  const int64_t limit = unbacked_entry_factor * (base_entries + get_collateral(state, account) / collateral_per_entry);
   if (account.resting_order_count > limit) {
     cancel_orders(state, index, {.scope = protocol::CancelScope::resting}, CancelReason::insufficient_collateral);
   }
@@ -24,7 +39,20 @@ void cancel_unbacked_orders(State& state, AccountIndex index) {
   }
 }
 
-WithdrawalLimit compute_withdrawal_limit(const State& state, const Account& account) {
+void trim_unbacked_state(State& state) {
+  if (state.is_version_1()) return;
+  for (AccountIndex index = state.height % trim_interval_blocks; index < state.accounts.get_count();
+       index += trim_interval_blocks) {
+    Account& account = state.accounts[index];
+    account.used_ids.trim_runs(count_remembered_runs(state, account));
+    reset_idle_settings(state, index,
+                        base_entries + unbacked_entry_factor * (get_collateral(state, account) / collateral_per_entry));
+    if (account.resting_order_count == 0) account.positions.release_memory();
+  }
+}
+
+WithdrawalLimit compute_withdrawal_limit(const State& state, AccountIndex index) {
+  const Account& account = state.accounts[index];
   Wide notional = 0;
   Wide stale_notional = 0;
   for (const Position& position : account.positions) {
@@ -39,7 +67,8 @@ WithdrawalLimit compute_withdrawal_limit(const State& state, const Account& acco
   const auto refusal = stale_notional > 0 ? TradingRefusal::stale_oracle : TradingRefusal::insufficient_margin;
   if (state.is_version_1()) return {stale_notional > 0 ? 0 : free_equity, refusal};
 
-  const int64_t entry_count = std::max<int64_t>({account.resting_order_count, account.trigger_count, base_entries});
+  const int64_t entry_count = std::max<int64_t>(
+      {account.resting_order_count, account.trigger_count, count_switches(state, index), base_entries});
   const int64_t free_collateral =
       std::max<int64_t>(compute_collateral(account, cross) - (entry_count - base_entries) * collateral_per_entry, 0);
   if (free_collateral < std::min<Wide>(free_equity, max_money / 2))
@@ -47,30 +76,28 @@ WithdrawalLimit compute_withdrawal_limit(const State& state, const Account& acco
   return {free_equity, refusal};
 }
 
-namespace {
-
-int64_t compute_account_steps_left(const State& state, Account& account) {
-  if (state.is_version_1()) return 0;
-  const int64_t step_count =
-      std::min(base_account_steps + get_collateral(state, account) / collateral_per_account_step, max_account_steps);
-  return std::max<int64_t>(step_count - state.get_block_work(account).account_steps, 0);
+int64_t compute_step_limit(const State& state, Account& account, StepKind kind) {
+  const BlockBudget& budget = state.budget;
+  if (state.is_version_1()) return std::max(budget.match_steps, version_1::guaranteed_match_steps_per_order);
+  int64_t shared_steps =
+      order_match_steps_per_block - budget.match_steps < shared_step_threshold ? budget.match_steps : 0;
+  if (kind == StepKind::fill_or_kill_check)
+    shared_steps = std::clamp<int64_t>(budget.fill_or_kill_steps, 0, shared_steps);
+  return std::max(compute_account_steps_left(state, account) + shared_steps, guaranteed_match_steps_per_order);
 }
 
-}  // namespace
-
-int64_t compute_step_limit(const State& state, Account& account, int64_t shared_steps) {
-  return std::max(
-      compute_account_steps_left(state, account) + std::max<int64_t>(shared_steps, 0),
-      state.is_version_1() ? version_1::guaranteed_match_steps_per_order : guaranteed_match_steps_per_order);
-}
-
-void charge_steps(State& state, Account& account, int64_t step_count, int64_t& shared_steps) {
+void charge_steps(State& state, Account& account, int64_t step_count, StepKind kind) {
   const int64_t own_steps = std::min(step_count, compute_account_steps_left(state, account));
   BlockWork& work = state.get_block_work(account);
   work.account_steps += own_steps;
   work.total += step_count;
-  shared_steps -= step_count - own_steps;
   state.budget.trigger_steps -= step_count;
+  if (kind == StepKind::fill_or_kill_check && !state.is_version_1()) {
+    state.budget.fill_or_kill_steps -= step_count - own_steps;
+  } else {
+    state.budget.account_steps -= own_steps;
+    state.budget.match_steps -= step_count - own_steps;
+  }
 }
 
 }  // namespace tuvalo::exchange

@@ -33,8 +33,18 @@ int64_t compute_reserved_entries(const State& state, Account& account, size_t ta
   return check_backing(state, account, entry_count);
 }
 
+inline size_t count_remembered_runs(const State& state, Account& account) {
+  if (state.is_version_1()) return remembered_id_runs;
+  const size_t recent_count = account.used_ids.get_recent_count(state.height / recent_period_blocks);
+  const size_t backed_count = base_id_runs + get_collateral(state, account) / collateral_per_id_run;
+  return std::min(std::max(recent_count, backed_count), remembered_id_runs);
+}
+
 // Cancels the orders of an account that has lost most of the collateral that backed them.
 void cancel_unbacked_orders(State& state, AccountIndex index);
+
+// For the accounts whose turn this block is, forgets the ids and resets the settings that no collateral backs any more.
+void trim_unbacked_state(State& state);
 
 struct WithdrawalLimit {
   Wide amount = 0;
@@ -42,12 +52,15 @@ struct WithdrawalLimit {
 };
 
 // What may leave the cross group.
-WithdrawalLimit compute_withdrawal_limit(const State& state, const Account& account);
+WithdrawalLimit compute_withdrawal_limit(const State& state, AccountIndex index);
 
-// The most steps that one order of `account` may take while the block has `shared_steps` left.
-int64_t compute_step_limit(const State& state, Account& account, int64_t shared_steps);
-// Takes `step_count` from the account's own steps first, and the rest from `shared_steps`.
-void charge_steps(State& state, Account& account, int64_t step_count, int64_t& shared_steps);
+// A failed fill-or-kill check pays no fee, so it has shared steps of its own and uses none that fills need.
+enum class StepKind : uint8_t { match, fill_or_kill_check };
+
+// The most steps that the next order of `account` may take.
+int64_t compute_step_limit(const State& state, Account& account, StepKind kind);
+// Takes `step_count` from the account's own steps first, and the rest from the block's shared steps.
+void charge_steps(State& state, Account& account, int64_t step_count, StepKind kind);
 
 // Charges the block's liquidation work for valuing a counterparty, once per block.
 inline void charge_valuation(State& state, Account& account) {

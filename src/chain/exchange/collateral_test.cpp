@@ -71,6 +71,18 @@ TEST_F(Work, SweepThatUsesTheSharedStepsLeavesOthersTheirOwn) {
   EXPECT_EQ(get_position(taker), 464);
 }
 
+TEST_F(Work, ManySweepsFillABoundedNumberOfOrdersAndLeaveOthersTheirReserve) {
+  for (int count = 0; count < 50'000; ++count) place(maker, -1, 100);
+  for (int count = 0; count < 40; ++count) place(add_account(to_usd(100'000)), 1'000, 100);
+  EXPECT_LT(-get_position(maker), account_steps_per_block + shared_step_threshold + 2'000);
+  const AccountIndex taker = add_account(to_usd(100'000));
+  place(taker, 500, 100);
+  EXPECT_EQ(get_position(taker), 9);
+  advance_block();
+  place(taker, 5'000, 100);
+  EXPECT_EQ(get_position(taker), 5'009);
+}
+
 TEST_F(Work, TriggerBacklogDelaysNoOtherMarket) {
   add_trigger_backlog();
   for (const int64_t price : {99, 98}) {
@@ -158,6 +170,34 @@ TEST_F(Work, SettingsAndSwitchesNeedCollateral) {
     EXPECT_EQ(count_backed(account, [&] { return SetDeadManSwitch{next++, 1'000}; }), expected);
     EXPECT_EQ(apply(account, SetDeadManSwitch{0, 2'000}), "ok");
   }
+}
+
+TEST_F(Work, WithdrawnCollateralLeavesLittleState) {
+  for (int index = 2; index < 120; ++index) add_market(make_test_market(fmt::format("M{}", index)), 100);
+  const size_t old_size = encode(exchange).size();
+  const AccountIndex account = add_account(to_usd(1'000'000));
+  for (MarketId id = 0; id < 120; ++id) {
+    ASSERT_EQ(apply(account, SetMarginMode{id, MarginMode::isolated}), "ok");
+    ASSERT_EQ(apply(account, SetDeadManSwitch{id, UINT32_MAX}), "ok");
+  }
+  for (int count = 0; count < 2'000; ++count, ++last_id)
+    ASSERT_EQ(apply(account, CancelOrder{place(account, 1, 90)}), "ok");
+  ASSERT_EQ(apply(account, make_stop(-1, 50, 119)), "ok");
+  const auto count_resets = [&] {
+    size_t count = 0;
+    advance_block();
+    for (uint32_t block = 0; block < trim_interval_blocks; ++block) count += finish_block<MarginSettingsEvent>().size();
+    return count;
+  };
+  EXPECT_EQ(count_resets(), 0);
+
+  EXPECT_EQ(get_view(account).withdrawable, to_usd(1'000'000 - 104));
+  for (MarketId id = 0; id < 120; ++id) ASSERT_EQ(apply(account, SetDeadManSwitch{id, 0}), "ok");
+  ASSERT_EQ(describe(exchange.withdraw(account, to_usd(1'000'000))), "ok");
+  EXPECT_EQ(count_resets(), 103);
+  EXPECT_EQ(get_view(account).positions.back().market, 119);
+  EXPECT_EQ(exchange.list_used_id_runs(account).size(), base_id_runs);
+  EXPECT_LT(encode(exchange).size(), old_size + 1'500);
 }
 
 TEST_F(Work, IdsWithGapsKeepLittleStateAndTheLatestStayUsed) {

@@ -5,6 +5,12 @@
 
 namespace tuvalo::exchange {
 
+int64_t count_switches(const State& state, AccountIndex account) {
+  const auto& deadlines_ms = state.dead_man_deadlines_ms;
+  return std::distance(deadlines_ms.lower_bound({account, std::nullopt}),
+                       deadlines_ms.lower_bound({account + 1, std::nullopt}));
+}
+
 TradingResult apply_action(State& state, AccountIndex account, const protocol::SetDeadManSwitch& action) {
   if (action.timeout_ms != 0 && action.timeout_ms < min_dead_man_timeout_ms)
     return refuse(TradingRefusal::invalid_timeout);
@@ -13,9 +19,7 @@ TradingResult apply_action(State& state, AccountIndex account, const protocol::S
   if (const auto entry = deadlines_ms.extract(key)) {
     state.dead_man_queue.erase({entry.mapped(), key});
   } else if (action.timeout_ms != 0) {
-    const int64_t switch_count = std::distance(deadlines_ms.lower_bound({account, std::nullopt}),
-                                               deadlines_ms.lower_bound({account + 1, std::nullopt}));
-    TUVALO_TRY(check_backing(state, state.accounts[account], switch_count));
+    TUVALO_TRY(check_backing(state, state.accounts[account], count_switches(state, account)));
   }
   state.fired_switch_heights.erase(key);
   if (action.timeout_ms != 0) {

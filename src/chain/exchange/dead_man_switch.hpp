@@ -17,4 +17,6 @@ bool has_expired_switch(const State& state, const Order& order);
 // Whether a switch that covers `market` fired so recently that an order signed before it can still arrive.
 bool has_fired_switch(const State& state, AccountIndex account, MarketId market);
 
+int64_t count_switches(const State& state, AccountIndex account);
+
 }  // namespace tuvalo::exchange

@@ -122,6 +122,7 @@ void Exchange::end_block() {
   fire_triggers(*state_);
   if (run_liquidations(*state_)) close_settled_markets(*state_);
   remove_cancelled_orders(*state_);
+  trim_unbacked_state(*state_);
 }
 
 TradingResult Exchange::set_oracle_price(MarketId market, Price price) {
@@ -141,7 +142,7 @@ TradingResult Exchange::withdraw(AccountIndex account, Money amount) {
   if (account >= get_account_count()) return refuse(TradingRefusal::unknown_account);
   if (amount.value <= 0) return refuse(TradingRefusal::invalid_amount);
   if (state_->treasury.bad_debt > 0) return refuse(TradingRefusal::withdrawals_gated);
-  const WithdrawalLimit limit = compute_withdrawal_limit(*state_, state_->accounts[account]);
+  const WithdrawalLimit limit = compute_withdrawal_limit(*state_, account);
   if (amount.value > limit.amount) return refuse(limit.refusal);
   // Unrealized profit can exceed the deposits until the losing side has been liquidated.
   if (amount.value > state_->treasury.net_deposits) return refuse(TradingRefusal::withdrawals_gated);

@@ -167,9 +167,11 @@ TEST_F(Limits, MatchStepsAreBoundedPerBlock) {
 
   place(taker, 40'000, 100);
   EXPECT_EQ(get_position(taker), 40'000);
+  advance_block();
+  place(taker, 80'000, 100);
   place(taker, 40'000, 100);
-  place(taker, 40'000, 100);
-  EXPECT_EQ(get_position(taker), max_account_steps + order_match_steps_per_block + guaranteed_match_steps_per_order);
+  EXPECT_EQ(get_position(taker),
+            40'000 + max_account_steps + order_match_steps_per_block + guaranteed_match_steps_per_order);
   EXPECT_THAT(finish_block<OrderCancelledEvent>(),
               testing::AllOf(testing::SizeIs(2),
                              testing::Each(testing::Field(&OrderCancelledEvent::reason, CancelReason::match_limit))));

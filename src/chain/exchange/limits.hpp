@@ -33,6 +33,7 @@ inline constexpr uint64_t recent_period_blocks = 64;  // Marks and ids are recen
 inline constexpr int64_t unfunded_entries = 2;
 inline constexpr int64_t base_entries = 16;
 inline constexpr int64_t collateral_per_entry = 1'000'000;
+inline constexpr int64_t unbacked_entry_factor = 4;  // Entries are removed only beyond this multiple of those backed.
 inline constexpr int64_t base_reserved_entries = 8;
 inline constexpr int64_t base_id_runs = 32;  // Runs of consecutive client order ids.
 inline constexpr int64_t collateral_per_id_run = 500'000'000;
@@ -40,11 +41,20 @@ inline constexpr size_t remembered_id_runs = 1'024;  // The most that collateral
 inline constexpr int64_t base_account_steps = 64;
 inline constexpr int64_t collateral_per_account_step = 25'000'000;
 inline constexpr int64_t max_account_steps = 1'024;
+inline constexpr int64_t base_reserved_steps = 8;
+inline constexpr int64_t collateral_per_reserved_step = 100'000'000'000;
+inline constexpr int64_t max_reserved_steps = 64;
+inline constexpr uint32_t trim_interval_blocks = 1'024;  // Between two checks of an account's unbacked state.
 
 // Work per block. A match step is one resting order or one deleveraged account that a taker visits.
 inline constexpr int64_t order_match_steps_per_block = 1 << 16;
+// No order gets shared steps once this many are used, because settling a fill costs several times more than matching
+// it.
+inline constexpr int64_t shared_step_threshold = 8'192;
+// Once all accounts have matched this many of their own steps, each keeps only its reserved steps.
+inline constexpr int64_t account_steps_per_block = 4'096;
 inline constexpr int64_t fill_or_kill_steps_per_block = 1 << 14;
-inline constexpr int64_t guaranteed_match_steps_per_order = 8;
+inline constexpr int64_t guaranteed_match_steps_per_order = 1;
 inline constexpr int64_t liquidation_match_steps_per_block = 4'096;
 inline constexpr int64_t triggers_per_block = 4'096;
 inline constexpr int64_t triggers_per_turn = 64;

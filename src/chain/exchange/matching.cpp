@@ -171,14 +171,12 @@ std::optional<CancelReason> match(State& state, Market& market, Taker& taker) {
 
 TradingResult check_fill_or_kill(State& state, const Market& market, Taker taker) {
   Account& account = state.accounts[taker.account];
-  BlockBudget& budget = state.budget;
-  // A check is free to the sender, so it has a budget of its own and cannot use up the steps of other orders.
-  int64_t& shared_steps = state.is_version_1() ? budget.match_steps : budget.fill_or_kill_steps;
-  const int64_t step_limit = compute_step_limit(state, account, std::min(shared_steps, budget.match_steps));
+  const int64_t step_limit = compute_step_limit(state, account, StepKind::fill_or_kill_check);
   taker.steps_left = step_limit;
   const bool can_fill =
       (state.is_version_1() || has_enough_depth(state, market, taker)) && simulate_match(state, market, taker);
-  if (!can_fill || state.is_version_1()) charge_steps(state, account, step_limit - taker.steps_left, shared_steps);
+  if (!can_fill || state.is_version_1())
+    charge_steps(state, account, step_limit - taker.steps_left, StepKind::fill_or_kill_check);
   if (can_fill) return {};
   return refuse(taker.is_out_of_steps && !state.is_version_1() ? TradingRefusal::work_limit
                                                                : TradingRefusal::fill_or_kill_unfilled);

@@ -123,7 +123,9 @@ std::pair<Integer, TradingRefusal> Model::get_free_equity(AccountIndex account, 
   }
   const Integer amount = std::max<Integer>(
       get_equity(account, group) - reserve - std::max(get_initial(account, group), round_up(notional, 10)), 0);
-  const int64_t backed_count = std::max(count_orders(account, false), count_orders(account, true)) - 16;
+  const int64_t backed_count = std::max({count_orders(account, false), count_orders(account, true),
+                                         std::ssize(traders_[account].dead_man_deadlines_ms)}) -
+                               16;
   const Integer spare = std::max<Integer>(get_collateral(account) - backed_count * 1'000'000, 0);
   if (!group && version_ > 1 && spare < amount) return {spare, TradingRefusal::insufficient_collateral};
   return {amount, reserve > 0 ? TradingRefusal::stale_oracle : TradingRefusal::insufficient_margin};

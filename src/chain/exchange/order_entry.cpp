@@ -51,7 +51,7 @@ Entry make_entry(State& state, AccountIndex index, const PlaceOrder& order) {
   taker.reduce_only = order.reduce_only;
   const bool is_crossing = state.books.is_crossing(order.market, order.side, price) &&
                            find_open_match(state, order.market, get_opposite(order.side), price) != no_index;
-  if (is_crossing) taker.steps_left = compute_step_limit(state, account, state.budget.match_steps);
+  if (is_crossing) taker.steps_left = compute_step_limit(state, account, StepKind::match);
   return {market,
           account,
           account.positions.find_or_add(order.market),
@@ -134,7 +134,7 @@ void execute_entry(State& state, Entry& entry, int64_t filled_size) {
     // A copy, so that the entry of an order that only rests never needs an address.
     Taker matched = taker;
     const std::optional<CancelReason> reason = match(state, entry.market, matched);
-    charge_steps(state, entry.account, taker.steps_left - matched.steps_left, state.budget.match_steps);
+    charge_steps(state, entry.account, taker.steps_left - matched.steps_left, StepKind::match);
     taker.remaining_size = matched.remaining_size;
     if (reason) return cancel_remainder(*reason);
     if (taker.remaining_size == 0) return;
@@ -207,13 +207,6 @@ const TriggerOrder* find_trigger_order(const State& state, const OrderKey& key) 
   state.blocked_id_queue.push_back({key, state.height});
 }
 
-size_t count_remembered_runs(const State& state, Account& account) {
-  if (state.is_version_1()) return remembered_id_runs;
-  const size_t recent_count = account.used_ids.count_recent_insert(state.height / recent_period_blocks);
-  const size_t backed_count = base_id_runs + get_collateral(state, account) / collateral_per_id_run;
-  return std::min(std::max(recent_count, backed_count), remembered_id_runs);
-}
-
 TradingResult check_price(const Market& market, Price price) {
   if (price.value <= 0) return refuse(TradingRefusal::invalid_price);
   return price.value <= market.max_price ? TradingResult() : refuse(TradingRefusal::overflow);
@@ -251,6 +244,7 @@ TradingResult check_order_fields(const State& state, const PlaceOrder& order) {
   }
   TUVALO_TRY(action.trigger == TriggerType::none ? place_plain_order(state, account, action)
                                                  : place_trigger_order(state, account, action));
+  if (!state.is_version_1()) owner.used_ids.count_insert(state.height / recent_period_blocks);
   owner.used_ids.insert(action.client_order_id, count_remembered_runs(state, owner));
   // Each order adds its own removal to the budget, so removal keeps up with any rate of placement.
   ++state.budget.bulk_cancels;

@@ -1,6 +1,9 @@
 #include "exchange/settings.hpp"
 
+#include <bitset>
+
 #include "exchange/collateral.hpp"
+#include "exchange/open_orders.hpp"
 
 namespace tuvalo::exchange {
 namespace {
@@ -68,7 +71,7 @@ TradingResult apply_action(State& state, AccountIndex account, const protocol::T
   }
   if (amount < 0 && !market.is_fresh(state.time_ms)) return refuse(TradingRefusal::stale_oracle);
   const WithdrawalLimit limit =
-      amount > 0 ? compute_withdrawal_limit(state, owner)
+      amount > 0 ? compute_withdrawal_limit(state, account)
                  : WithdrawalLimit{compute_free_equity(compute_position_margins(market, *position),
                                                        multiply(position->get_lots(), market.lot_value))};
   if (std::max(amount, -amount) > limit.amount) return refuse(limit.refusal);
@@ -78,6 +81,18 @@ TradingResult apply_action(State& state, AccountIndex account, const protocol::T
   state.queue_review(account);
   emit_settings(state, account, *position);
   return {};
+}
+
+void reset_idle_settings(State& state, AccountIndex account, int64_t kept_count) {
+  std::bitset<max_market_count> has_trigger;
+  visit_trigger_orders(state, account, [&](const TriggerOrder& trigger) { has_trigger.set(trigger.order.market); });
+  for (Position& position : state.accounts[account].positions) {
+    const bool is_idle = position.size == 0 && !position.has_orders() && !has_trigger[position.market];
+    if (!position.has_settings() || !is_idle || kept_count-- > 0) continue;
+    position.leverage = 0;
+    position.mode = protocol::MarginMode::cross;
+    emit_settings(state, account, position);
+  }
 }
 
 }  // namespace tuvalo::exchange

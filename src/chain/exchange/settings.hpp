@@ -11,6 +11,10 @@ namespace tuvalo::exchange {
 [[nodiscard]] TradingResult apply_action(State& state, AccountIndex account,
                                          const protocol::TransferIsolatedMargin& action);
 
+// Of the markets in which `account` has settings but neither a position nor an order, resets all but the first
+// `kept_count`, with an event for each.
+void reset_idle_settings(State& state, AccountIndex account, int64_t kept_count);
+
 inline uint16_t get_leverage(const Market& market, const Position& position) {
   return position.leverage == 0 ? market.get_max_leverage() : std::min(position.leverage, market.get_max_leverage());
 }

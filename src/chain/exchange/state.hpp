@@ -64,6 +64,7 @@ struct Treasury {
 // The work that the current block can still do.
 struct BlockBudget {
   int64_t match_steps = order_match_steps_per_block;  // Refilled for triggers, and again for liquidations.
+  int64_t account_steps = account_steps_per_block;
   int64_t fill_or_kill_steps = fill_or_kill_steps_per_block;
   int64_t trigger_steps = trigger_steps_per_block;
   int64_t bulk_cancels = bulk_cancels_per_block;

@@ -31,7 +31,9 @@ void fire_triggers(State& state) {
   int64_t turn_size = triggers_per_block;
   if (!state.is_version_1()) {
     turn_size = triggers_per_turn;
-    // Firing stops long before the match steps run out, so an order waits for the next block instead of being cut off.
+    // Firing stops before the shared steps are closed, so an order waits for the next block instead of being cut off.
+    static_assert(trigger_steps_per_block <= shared_step_threshold);
+    state.budget.account_steps = account_steps_per_block;
     state.budget.match_steps = order_match_steps_per_block;
     state.budget.fill_or_kill_steps = fill_or_kill_steps_per_block;
     state.budget.trigger_steps = trigger_steps_per_block;

@@ -54,11 +54,20 @@ void UsedIds::insert(protocol::ClientOrderId id, size_t remembered_count) {
     // An id adds at most one run, so the limit can be reached only by the last id of a batch.
     if (!is_counting && buffered_count_ < buffer_capacity && runs_.size() + buffered_count_ < 2 * remembered_count)
       return;
-    runs_ = compute_merged_runs();
-    buffer_.reset();
-    buffered_count_ = 0;
+    merge_buffer();
   }
   if (runs_.size() >= 2 * remembered_count) forget_older_runs(remembered_count);
+}
+
+void UsedIds::trim_runs(size_t remembered_count) {
+  if (buffer_) merge_buffer();
+  if (runs_.size() >= 2 * remembered_count) forget_older_runs(remembered_count);
+}
+
+void UsedIds::merge_buffer() {
+  runs_ = compute_merged_runs();
+  buffer_.reset();
+  buffered_count_ = 0;
 }
 
 void UsedIds::insert_into_runs(protocol::ClientOrderId id) {

@@ -30,12 +30,17 @@ class UsedIds {
   // Requires that `id` is unused. At twice `remembered_count` runs, all but the latest `remembered_count` are
   // forgotten.
   void insert(protocol::ClientOrderId id, size_t remembered_count = remembered_id_runs);
-  // Counts one insert in `period`, and returns the inserts counted in it and in the previous period.
-  size_t count_recent_insert(uint64_t period) {
+  // Applies the same limit without an insert.
+  void trim_runs(size_t remembered_count);
+  void count_insert(uint64_t period) {
     const auto distance = static_cast<uint16_t>(period - std::exchange(recent_period_, static_cast<uint16_t>(period)));
     if (distance != 0) recent_counts_ = {0, distance == 1 ? recent_counts_[0] : uint16_t{0}};
     if (recent_counts_[0] < remembered_id_runs) ++recent_counts_[0];
-    return size_t{recent_counts_[0]} + recent_counts_[1];
+  }
+  // The inserts counted in `period` and in the previous period.
+  size_t get_recent_count(uint64_t period) const {
+    const auto distance = static_cast<uint16_t>(period - recent_period_);
+    return (distance <= 1 ? size_t{recent_counts_[0]} : 0) + (distance == 0 ? recent_counts_[1] : 0);
   }
 
   // The first and last id of each run, ascending.
@@ -106,6 +111,7 @@ class UsedIds {
 
   void insert_into_runs(protocol::ClientOrderId id);
   Runs compute_merged_runs() const;
+  void merge_buffer();
   void forget_older_runs(size_t remembered_count);
 
   Runs runs_;                       // Ascending, neither overlapping nor adjacent. Not empty while ids are buffered.

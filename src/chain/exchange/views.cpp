@@ -60,7 +60,7 @@ protocol::AccountView make_account_summary(const State& state, AccountIndex acco
       saturate_money(cross.equity),
       saturate_money(cross.initial),
       saturate_money(cross.maintenance),
-      saturate_money(state.treasury.bad_debt > 0 ? 0 : compute_withdrawal_limit(state, owner).amount)};
+      saturate_money(state.treasury.bad_debt > 0 ? 0 : compute_withdrawal_limit(state, account).amount)};
   for (const Position& position : owner.positions) {
     if (!position.is_unused())
       view.positions.push_back(make_position_view(state.markets[position.market], position, cross));

@@ -200,6 +200,52 @@ TEST_F(StreamsTest, AWithdrawalToTheZeroAddressIsRefused) {
   EXPECT_EQ(get_view().balance, to_usd(100'000));
 }
 
+class RecordingExecutor : public ActionExecutor {
+ public:
+  bool execute_action(const ActionRef& action, bool /*has_waited*/) override {
+    sequences[action.account].push_back(action.body.stream.sequence);
+    return true;
+  }
+  void refuse_action(const ActionRef& /*action*/, ActionRefusal refusal) override { refusals.push_back(refusal); }
+  StreamLimits get_limits(const ActionRef& /*action*/) override {
+    return compute_stream_limits(true, true, to_usd(1'000'000));
+  }
+
+  std::map<exchange::AccountIndex, std::vector<uint64_t>> sequences;
+  std::vector<ActionRefusal> refusals;
+};
+
+TEST(StreamTable, AFullTableSkipsGapsAtOnceAndLosesNoAction) {
+  constexpr uint64_t last_sequence = max_waiting_action_count / 2 + 1;
+  StreamTable table;
+  RecordingExecutor executor;
+  const auto add_action = [&](exchange::AccountIndex account, uint64_t sequence) {
+    table.add_action({account, {}, {}, {Height(10), UINT64_MAX}, {{}, CancelAll{}, make_position(sequence)}}, executor);
+  };
+  table.begin_block(Height(1));
+  for (uint64_t sequence = 2; sequence <= last_sequence; ++sequence) {
+    for (const exchange::AccountIndex account : {0, 1}) add_action(account, sequence);
+  }
+  table.end_block(executor);
+  EXPECT_THAT(executor.sequences, IsEmpty());
+
+  table = decode<StreamTable>(encode(table)).value();
+  table.begin_block(Height(2));
+  add_action(2, 2);
+  add_action(2, 1);
+  EXPECT_THAT(executor.refusals, ElementsAre(ActionRefusal::skipped));
+  add_action(0, 1);
+  add_action(2, 4);
+  EXPECT_THAT(executor.sequences[2], ElementsAre(2));
+
+  table.begin_block(Height(2 + max_stream_wait_blocks));
+  table.end_block(executor);
+  EXPECT_THAT(executor.sequences[2], ElementsAre(2, 4));
+  EXPECT_EQ(executor.sequences[0].size(), last_sequence);
+  EXPECT_EQ(executor.sequences[1].size(), last_sequence - 1);
+  for (const auto& [account, sequences] : executor.sequences) EXPECT_TRUE(std::ranges::is_sorted(sequences));
+}
+
 // Copies of three streams' actions are lost, duplicated and delayed at random.
 TEST_F(StreamsTest, RandomDeliveryKeepsTheOrderAndEverySnapshotContinuesIdentically) {
   std::mt19937_64 random(1);

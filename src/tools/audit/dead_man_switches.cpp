@@ -9,6 +9,7 @@ void DeadManSwitches::fire_due_switches() {
   while (!queue_.empty() && queue_.begin()->first <= model_.time_ms) {
     const Key key = queue_.extract(queue_.begin()).value().second;
     deadlines_ms_.erase(key);
+    --model_.accounts[key.first].switch_count;
     if (model_.version > 1) fired_heights_[key] = model_.height;
     model_.cancel_orders(model_.accounts[key.first], key.second, CancelReason::dead_man_switch, CancelScope::resting);
   }
@@ -19,13 +20,14 @@ Decision DeadManSwitches::set_switch(Account& account, const SetDeadManSwitch& a
   const Key key{account.trader, action.market};
   if (const auto armed = deadlines_ms_.extract(key)) {
     queue_.erase({armed.mapped(), key});
-  } else if (action.timeout_ms != 0) {
-    const size_t armed_count = std::distance(deadlines_ms_.lower_bound({account.trader, std::nullopt}),
-                                             deadlines_ms_.lower_bound({account.trader + 1, std::nullopt}));
-    if (!model_.can_back_entry(account, armed_count)) return TradingRefusal::insufficient_collateral;
+    --account.switch_count;
+  } else if (action.timeout_ms != 0 && !model_.can_back_entry(account, account.switch_count)) {
+    return TradingRefusal::insufficient_collateral;
   }
   fired_heights_.erase(key);
-  if (action.timeout_ms != 0) queue_.emplace(deadlines_ms_[key] = model_.time_ms + action.timeout_ms, key);
+  if (action.timeout_ms == 0) return {};
+  queue_.emplace(deadlines_ms_[key] = model_.time_ms + action.timeout_ms, key);
+  ++account.switch_count;
   return {};
 }
 

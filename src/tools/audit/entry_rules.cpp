@@ -119,7 +119,8 @@ Decision check_withdrawal(const ExchangeModel& model, Account& account, int64_t 
   if (stale_notional > 0 && model.version == 1) return TradingRefusal::stale_oracle;
   const Int128 required_margin = std::max(margin.initial, divide_ceiling(notional, 10)) + stale_notional;
   const Int128 required_collateral =
-      (Int128{std::max(account.orders.size(), account.triggers.size())} - free_entry_count) * one_usd;
+      (Int128{std::max({account.orders.size(), account.triggers.size(), account.switch_count})} - free_entry_count) *
+      one_usd;
   if (model.version > 1 && std::min(required_collateral, margin.equity) > required_margin)
     return margin.equity - amount >= required_collateral ? Decision() : TradingRefusal::insufficient_collateral;
   if (margin.equity - amount >= required_margin) return {};

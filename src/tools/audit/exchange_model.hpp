@@ -55,6 +55,7 @@ struct Account {
   boost::container::flat_map<MarketId, Position> positions;
   boost::unordered_flat_map<uint64_t, RestingOrder> orders;
   size_t reduce_only_count = 0;
+  size_t switch_count = 0;
   boost::container::flat_map<uint64_t, TriggerOrder> triggers;
   absl::btree_map<uint64_t, uint64_t> used_id_runs;  // From the first id of a run to its last.
   boost::unordered_flat_set<uint64_t> blocked_ids;
