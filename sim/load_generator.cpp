@@ -7,7 +7,8 @@ namespace tuvalo::sim {
 constexpr Duration send_interval = 1ms;
 constexpr uint64_t cancel_percent = 30;
 
-LoadGenerator::LoadGenerator(Cluster& cluster, HostId host, protocol::ValidatorIndex preferred_validator)
+LoadGenerator::LoadGenerator(Cluster& cluster, HostId host, protocol::ValidatorIndex preferred_validator,
+                             uint64_t deposit_usd)
     : scheduler_(cluster.scheduler),
       keys_(crypto::TraderKeys::from_seed(crypto::hash_encoded("sim/trader", host))),
       process_(cluster.create_process(host, conditions_)),
@@ -16,7 +17,7 @@ LoadGenerator::LoadGenerator(Cluster& cluster, HostId host, protocol::ValidatorI
                                     .preferred_validator = preferred_validator},
                                    {loop_, process_, process_.get_random(), *this})
                   .value()) {
-  cluster.add_deposit(protocol::DepositTarget::account, keys_.get_account_id(), 1'000'000);
+  if (deposit_usd > 0) cluster.add_deposit(protocol::DepositTarget::account, keys_.get_account_id(), deposit_usd);
   loop_.post([this] {
     TUVALO_ASSERT(client_->add_account({keys_.account_key}));
     on_tick();
@@ -39,6 +40,10 @@ void LoadGenerator::submit_order() {
     action = protocol::PlaceOrder{.client_order_id = tag + 1, .price = oracle_price, .size = protocol::Size(1)};
   }
   TUVALO_ASSERT(client_->submit(keys_.get_account_id(), action, {.tag = tag}));
+}
+
+void LoadGenerator::on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& /*preconfirmed*/) {
+  if (is_registered_) records_[order.tag].preconfirmation_delay = scheduler_.get_now() - records_[order.tag].send_time;
 }
 
 void LoadGenerator::on_refused(const client::OrderRef& order, protocol::AdmissionRefusal /*reason*/) {

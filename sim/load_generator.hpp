@@ -11,12 +11,14 @@ struct LoadRecord {
   bool is_cancel = false;
   bool is_refused = false;
   std::optional<Duration> finality_delay;
+  Duration preconfirmation_delay = Duration::max();
 };
 
 class LoadGenerator final : client::Listener {
  public:
   // `host` is an id that no other host has. The generator must be destroyed before the cluster.
-  LoadGenerator(Cluster& cluster, HostId host, protocol::ValidatorIndex preferred_validator);
+  LoadGenerator(Cluster& cluster, HostId host, protocol::ValidatorIndex preferred_validator,
+                uint64_t deposit_usd = 1'000'000);
   ~LoadGenerator() override { process_.stop(); }
 
   bool is_registered() const { return is_registered_; }
@@ -30,6 +32,7 @@ class LoadGenerator final : client::Listener {
   void on_tick();
   void submit_order();
 
+  void on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& preconfirmed) override;
   void on_refused(const client::OrderRef& order, protocol::AdmissionRefusal reason) override;
   void on_saved(const client::OrderRef& order, const client::Saved& saved) override;
 

@@ -1,36 +1,47 @@
-// Whole validators on links of limited bandwidth, offered more and less than those carry.
+// Whole validators with limited links, verification or execution, offered more and less than they carry.
+// --gtest_random_seed=N with --gtest_shuffle runs them on another seed.
 #include <gmock/gmock.h>
 
 #include <ranges>
 
+#include "flow/grant.hpp"
 #include "protocol/supported_version.hpp"
 #include "sim/load_generator.hpp"
+#include "sim/processor_time.hpp"
 #include "transport/peer_transport.hpp"
 
 namespace tuvalo::sim {
 namespace {
 
 constexpr size_t validator_count = 7;
+constexpr size_t checker_count = validator_count / 3 + 1;
 constexpr size_t generators_per_lane = 3;
-// The links carry this many orders, their replies and an idle chain's messages.
 constexpr double capacity_per_second = 20'000;
+// The links carry that many orders, their replies and an idle chain's messages.
+constexpr size_t peer_bytes_per_order =
+    (sizeof(crypto::SealedEntry) + sizeof(crypto::SealedWitness)) * (validator_count - 1);
+constexpr size_t reply_bytes_per_order = 100;
 constexpr double link_bytes_per_second =
-    capacity_per_second *
-        ((sizeof(crypto::SealedEntry) + sizeof(crypto::SealedWitness)) * (validator_count - 1) + 100) /
-        validator_count +
-    600'000;
+    capacity_per_second * (peer_bytes_per_order + reply_bytes_per_order) / validator_count + 600'000;
+
+using flow::Stage;
 
 struct Period {
   Instant start_time;
   Instant end_time;
+  uint64_t block_count = 0;
+
+  bool contains(Instant time) const { return time >= start_time && time < end_time; }
 };
+constexpr Period whole_run{Instant::min(), Instant::max()};
 
 // Of the orders sent in one period.
 struct Summary {
   size_t saved_count = 0;
+  size_t finished_count = 0;  // saved during the period, whenever sent
   size_t refused_count = 0;
   size_t refused_cancel_count = 0;
-  size_t dropped_count = 0;  // and not refused
+  size_t dropped_count = 0;  // and either pre-confirmed or not refused
   Duration max_finality_delay{};
 };
 
@@ -38,49 +49,89 @@ class Overload : public testing::Test {
  protected:
   // The first lane gets `first_share` of the flow, and the other `lane_count` - 1 equal shares.
   void start(double first_share = 1.0 / validator_count, size_t lane_count = validator_count) {
-    cluster.emplace(ClusterOptions{.stakes_usd = std::vector<uint64_t>(validator_count, 10'000),
+    const int seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
+    cluster.emplace(ClusterOptions{.seed = static_cast<uint64_t>(seed),
+                                   .stakes_usd = std::vector<uint64_t>(validator_count, 10'000),
                                    .epoch_blocks = 10'000,
                                    .snapshot_blocks = 10'000,
                                    .max_direct_bytes_per_second = static_cast<uint64_t>(link_bytes_per_second / 8)});
+    processor_time.emplace(cluster->scheduler);
     cluster->start_all();
     ASSERT_TRUE(wait_until([&] { return cluster->has_caught_up(protocol::Height(10)); }));
-    for (const Host& host : cluster->hosts) cluster->fabric.limit_bandwidth(host.id, link_bytes_per_second);
+    limit_capacity();
     for (size_t index = 0; index < lane_count * generators_per_lane; ++index) {
       const size_t lane = index / generators_per_lane;
-      generators.emplace_back(*cluster, 32 + index, lane);
+      add_generator(lane, 1'000'000);
       shares.push_back((lane == 0 ? first_share : (1 - first_share) / (lane_count - 1.0)) / generators_per_lane);
     }
-    ASSERT_TRUE(wait_until([&] { return std::ranges::all_of(generators, &LoadGenerator::is_registered); }));
+    wait_until_registered();
+  }
+
+  void limit_capacity() {
+    const std::chrono::duration<double> order_duration = 1s / capacity_per_second;
+    if (limited_stage == Stage::network) {
+      for (const Host& host : cluster->hosts) cluster->fabric.limit_bandwidth(host.id, link_bytes_per_second);
+    } else if (limited_stage == Stage::verification) {
+      processor_time->check_duration = std::chrono::round<Duration>(order_duration * validator_count / checker_count);
+    } else {
+      processor_time->execution_duration = std::chrono::round<Duration>(order_duration);
+    }
+  }
+
+  LoadGenerator& add_generator(size_t lane, uint64_t deposit_usd) {
+    const HostId host = first_generator_host + generators.size();
+    cluster->fabric.edit_conditions(host).filter = [this](HostId, uint16_t, net::SharedFrame frame) {
+      const auto message = decode<protocol::TraderMessage>(*frame).value();
+      const auto* submit = std::get_if<protocol::Submit>(&message);
+      if (submit != nullptr && submit->needs_promises) light_order_count += submit->envelopes.size();
+      return frame;
+    };
+    return generators.emplace_back(*cluster, host, lane, deposit_usd);
   }
 
   bool wait_until(const std::function<bool()>& condition) { return cluster->scheduler.run_until(condition, 30s); }
 
-  // `load` is a multiple of the capacity.
+  void wait_until_registered() {
+    ASSERT_TRUE(wait_until([&] { return std::ranges::all_of(generators, &LoadGenerator::is_registered); }));
+  }
+
+  // Leaves the clients idle on the direct path.
+  void open_direct_paths() {
+    offer_load(0.1, 1s);
+    offer_load(0, 2s);
+    light_order_count = 0;
+  }
+
+  // `load` is a multiple of the capacity, and is sent by the generators of start().
   Period offer_load(double load, Duration duration) {
-    for (size_t index = 0; index < generators.size(); ++index) {
+    for (size_t index = 0; index < shares.size(); ++index) {
       generators[index].set_rate(load * capacity_per_second * shares[index]);
     }
     const Instant start_time = cluster->scheduler.get_now();
+    const protocol::Height start_height = cluster->checker.get_finalized_height();
     cluster->scheduler.run_for(duration);
-    return {start_time, start_time + duration};
+    return {start_time, start_time + duration, (cluster->checker.get_finalized_height() - start_height).value};
   }
 
   void resolve_orders() {
-    offer_load(0, 1ms);
+    for (LoadGenerator& generator : generators) generator.set_rate(0);
     const auto is_resolved = [](const LoadGenerator& generator) { return generator.get_unresolved_count() == 0; };
     EXPECT_TRUE(wait_until([&] { return std::ranges::all_of(generators, is_resolved); }));
     EXPECT_EQ(cluster->checker.get_violation(), "");
   }
 
-  Summary summarize(Period period = {Instant::min(), Instant::max()}) const {
+  Summary summarize(Period period = whole_run, size_t first_generator = 0, size_t generator_count = UINT16_MAX) const {
     Summary summary;
-    for (const LoadGenerator& generator : generators) {
-      for (const LoadRecord& record : generator.get_records()) {
-        if (record.send_time < period.start_time || record.send_time >= period.end_time) continue;
+    for (size_t index = first_generator; index < std::min(generators.size(), first_generator + generator_count);
+         ++index) {
+      for (const LoadRecord& record : generators[index].get_records()) {
+        summary.finished_count += record.finality_delay && period.contains(record.send_time + *record.finality_delay);
+        if (!period.contains(record.send_time)) continue;
+        const bool is_preconfirmed = record.preconfirmation_delay != Duration::max();
         summary.saved_count += record.finality_delay.has_value();
         summary.refused_count += record.is_refused;
         summary.refused_cancel_count += record.is_refused && record.is_cancel;
-        summary.dropped_count += !record.is_refused && !record.finality_delay;
+        summary.dropped_count += (is_preconfirmed || !record.is_refused) && !record.finality_delay;
         summary.max_finality_delay = std::max(summary.max_finality_delay, record.finality_delay.value_or(0ms));
       }
     }
@@ -89,44 +140,114 @@ class Overload : public testing::Test {
 
   void expect_every_order_saved() {
     resolve_orders();
-    EXPECT_EQ(summarize().refused_count, 0);
-    EXPECT_EQ(summarize().dropped_count, 0);
+    EXPECT_EQ(summarize(whole_run, 0, shares.size()).refused_count, 0);
+    EXPECT_EQ(summarize(whole_run, 0, shares.size()).dropped_count, 0);
   }
 
+  void expect_every_order_saved_on_the_direct_path() {
+    expect_every_order_saved();
+    EXPECT_EQ(light_order_count, 0);
+  }
+
+  static constexpr HostId first_generator_host = 32;
+  Stage limited_stage = Stage::network;
   std::optional<Cluster> cluster;
+  std::optional<ProcessorTime> processor_time;
   std::deque<LoadGenerator> generators;
   std::vector<double> shares;
+  size_t light_order_count = 0;
 };
 
-TEST_F(Overload, TwiceTheCapacityKeepsTheRateAndTheCancelsAndEndsWithTheLoad) {
+class OverloadOf : public Overload, public testing::WithParamInterface<Stage> {
+ protected:
+  OverloadOf() { limited_stage = GetParam(); }
+};
+INSTANTIATE_TEST_SUITE_P(, OverloadOf, testing::Values(Stage::network, Stage::verification, Stage::execution),
+                         [](const auto& test) { return std::string(get_name(test.param)); });
+
+TEST_P(OverloadOf, TwiceTheCapacityKeepsTheRateAndTheCancelsAndEndsWithTheLoad) {
   start();
   offer_load(0.3, 500ms);
-  offer_load(2, 1s);
+  // Execution may fall behind for longer before that counts as overload, as it does in a liquidation cascade.
+  offer_load(2, GetParam() == Stage::execution ? 3s : 1s);
   const Period overload = offer_load(2, 2s);
   offer_load(0.3, 1s);
+  light_order_count = 0;
   const Period recovered = offer_load(0.3, 500ms);
   resolve_orders();
-  // The highest rate without refusals is about 0.9 of the links' capacity. Cancels are 30% of the flow.
-  EXPECT_GT(summarize(overload).saved_count, 0.8 * capacity_per_second * 2);
+  EXPECT_GT(summarize(overload).finished_count, 0.9 * capacity_per_second * 2);
+  if (GetParam() == Stage::network) {
+    EXPECT_GT(summarize(overload).saved_count, 0.9 * capacity_per_second * 2);
+  }
+  EXPECT_GE(overload.block_count, 19 * 2);
+  // Cancels are 30% of the flow.
   EXPECT_LT(summarize(overload).refused_cancel_count, summarize(overload).refused_count / 10);
-  EXPECT_EQ(summarize(overload).dropped_count, 0);
+  EXPECT_EQ(summarize().dropped_count, 0);
   EXPECT_EQ(summarize(recovered).refused_count, 0);
   EXPECT_LT(summarize(recovered).max_finality_delay, 100ms);
+  EXPECT_EQ(light_order_count, 0);
 }
 
-// In the proportions of 60,000 orders in 50 ms, on top of 60,000 a second, on links of 150 MB/s.
-TEST_F(Overload, MicroburstIsAbsorbed) {
+TEST_P(OverloadOf, OneLaneRefusesNothingOnTheQuietLanes) {
+  start(0.9);
+  offer_load(0.3, 500ms);
+  offer_load(2, 3s);
+  resolve_orders();
+  EXPECT_GT(summarize().refused_count, 0);
+  EXPECT_EQ(summarize(whole_run, generators_per_lane).refused_count, 0);
+  EXPECT_EQ(summarize(whole_run, generators_per_lane).dropped_count, 0);
+}
+
+// 0.27 s of the capacity: 60,000 orders in 50 ms, on top of 60,000 a second, where the cluster carries 225,000.
+TEST_P(OverloadOf, MicroburstIsAbsorbed) {
   start();
-  offer_load(0.18, 500ms);
-  offer_load(0.18 + 3.6, 50ms);
-  offer_load(0.18, 1s);
-  expect_every_order_saved();
+  open_direct_paths();
+  offer_load(0.27, 500ms);
+  offer_load(0.27 + 5.4, 50ms);
+  offer_load(0.27, 1s);
+  expect_every_order_saved_on_the_direct_path();
 }
 
-TEST_F(Overload, StepFromIdleWithAHotLaneIsAbsorbed) {
+TEST_P(OverloadOf, StepFromIdleWithAHotLaneIsAbsorbed) {
   start(0.3);
+  open_direct_paths();
   offer_load(0.67, 2s);
-  expect_every_order_saved();
+  expect_every_order_saved_on_the_direct_path();
+}
+
+// In every block some host stalls for 10 to 50 ms. Twice a second the load is 2.5 times its mean of 0.6 for 50 ms.
+TEST_P(OverloadOf, StallingHostsAndRequotesAreAbsorbed) {
+  start(0.3);
+  open_direct_paths();
+  for (int step = 0; step < 80; ++step) {
+    Scheduler& scheduler = cluster->scheduler;
+    cluster->hosts[scheduler.draw(validator_count)].conditions.paused_until =
+        scheduler.get_now() + scheduler.draw(10ms, 50ms);
+    offer_load(step % 10 == 0 ? 1.5 : 0.5, 50ms);
+  }
+  expect_every_order_saved_on_the_direct_path();
+}
+
+TEST_P(OverloadOf, LosingTwoOfSevenValidatorsIsAbsorbed) {
+  start(0.3);
+  open_direct_paths();
+  offer_load(0.5, 500ms);
+  for (const HostId host : {0, 3}) cluster->kill(cluster->hosts[host]);
+  offer_load(0.5, 1500ms);
+  expect_every_order_saved_on_the_direct_path();
+}
+
+// The blocks of 150 ms take 600 ms to execute.
+TEST_F(Overload, LiquidationCascadeIsAbsorbed) {
+  limited_stage = Stage::execution;
+  start(0.3);
+  open_direct_paths();
+  offer_load(0.5, 500ms);
+  processor_time->execution_duration *= 8;
+  offer_load(0.5, 600ms);
+  processor_time->execution_duration /= 8;
+  offer_load(0.5, 1500ms);
+  expect_every_order_saved_on_the_direct_path();
 }
 
 TEST_F(Overload, PausesAndADeadValidatorCauseNoRefusal) {

@@ -31,7 +31,7 @@ class Process final : public net::Runtime, public Clock {
   const Clock& get_clock() const override { return *this; }
   net::Loop& create_loop(std::string_view name, net::Priority priority) override;
   WorkerPool& create_pool(std::string_view name, size_t thread_count, net::Priority priority) override;
-  Instant get_now() const override { return scheduler_.get_now() + monotonic_offset_; }
+  Instant get_now() const override { return scheduler_.get_task_time() + monotonic_offset_; }
   uint64_t get_wall_time_ms() const override;
 
  private:

@@ -15,7 +15,9 @@ void TaskQueue::run_first_task() {
   const Task task = std::move(tasks_.back().task);
   tasks_.pop_back();
   scheduler_.running_host_ = host_;
+  scheduler_.running_queue_ = this;
   task();
+  scheduler_.running_queue_ = nullptr;
   scheduler_.running_host_.reset();
 }
 
@@ -26,8 +28,8 @@ void Scheduler::run_for(Duration duration) {
     wake_ups_.pop();
     now_ = std::max(now_, time);
     if (queue->is_stopped_) continue;
-    if (now_ < queue->paused_until_) {
-      wake_ups_.push({queue->paused_until_, sequence, queue});
+    if (const Instant ready_time = std::max(queue->paused_until_, queue->busy_until_); now_ < ready_time) {
+      wake_ups_.push({ready_time, sequence, queue});
     } else {
       queue->run_first_task();
     }

@@ -41,6 +41,7 @@ class TaskQueue {
 
   Scheduler& scheduler_;
   const Instant& paused_until_;
+  Instant busy_until_;
   std::optional<size_t> host_;
   std::vector<TimedTask> tasks_;  // a heap
   bool is_stopped_ = false;
@@ -52,9 +53,15 @@ class Scheduler {
   explicit Scheduler(uint64_t seed) : random_(seed) {}
 
   Instant get_now() const { return now_; }
+  // Includes the time for which the running task has occupied its queue.
+  Instant get_task_time() const {
+    return running_queue_ != nullptr ? std::max(now_, running_queue_->busy_until_) : now_;
+  }
   std::optional<size_t> get_running_host() const { return running_host_; }
   uint64_t get_task_count() const { return sequence_; }
 
+  // The running task's queue runs no other for `duration`.
+  void occupy_running_queue(Duration duration) { running_queue_->busy_until_ = get_task_time() + duration; }
   // Runs `task` outside every simulated process.
   void run_after(Duration delay, Task task) { own_tasks_.add(now_ + delay, std::move(task)); }
   void run_for(Duration duration);
@@ -82,6 +89,7 @@ class Scheduler {
   std::mt19937_64 random_;
   Instant now_;
   std::optional<size_t> running_host_;
+  TaskQueue* running_queue_ = nullptr;
   uint64_t sequence_ = 0;
   std::priority_queue<WakeUp> wake_ups_;
   const Instant never_paused_{};

@@ -57,7 +57,7 @@ TEST_F(ClientStreamTest, AnActionAwaitsNeitherResolvedNorRefusedOnes) {
   EXPECT_EQ(submit_and_get_position().sequence, 1);
   EXPECT_EQ(submit_and_get_position().awaited_count, 1);
   ASSERT_TRUE(trader.wait_until_resolved());
-  chain.validators[0].budget = {};
+  chain.validators[0].free_counts = {};
   chain.loop.run_for(50ms);
   EXPECT_EQ(submit_and_get_position().awaited_count, 0);
   ASSERT_TRUE(chain.loop.run_until([&] { return !trader.refusals.empty(); }));

@@ -195,7 +195,7 @@ TEST_F(ClientTest, DropsThousandsOfLostOrdersOfManyAccounts) {
 }
 
 TEST_F(ClientTest, RefusalIsProvisionalUntilTheDrop) {
-  chain.validators[0].budget = {};
+  chain.validators[0].free_counts = {};
   chain.loop.run_for(50ms);
   trader.submit(account);
   chain.loop.run_for(100ms);
@@ -209,7 +209,7 @@ TEST(DropProof, SlowHandshakesDoNotMakeTheClientAskEveryValidator) {
   ScriptedChain chain{21};
   TestClient trader(chain);
   const AccountId account = trader.add_account({make_test_key(0)});
-  chain.validators[0].budget = {};
+  chain.validators[0].free_counts = {};
   for (size_t index = 1; index < 21; ++index) chain.loop.server_delays[ScriptedChain::get_port(index)] = 700ms;
   chain.loop.run_for(50ms);
   trader.submit(account);
@@ -242,7 +242,7 @@ TEST_F(ClientTest, AnOrderAfterAQuietPeriodNeedsNoProbe) {
 }
 
 TEST_F(ClientTest, LeavesAValidatorThatRefusesEverything) {
-  chain.validators[0].budget = {};
+  chain.validators[0].free_counts = {};
   for (int i = 0; i < 40; ++i) {
     chain.loop.run_for(50ms);
     trader.submit(account);

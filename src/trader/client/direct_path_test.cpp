@@ -130,8 +130,10 @@ TEST_F(DirectPathTest, AnotherValidatorsDeathIsNoError) {
 
 TEST_F(DirectPathTest, WithoutCreditTheClientGoesThroughItsValidator) {
   become_direct();
-  for (size_t index = 1; index < chain.validators.size(); ++index)
-    chain.validators[index].budget.is_direct_path_open = false;
+  for (size_t index = 1; index < chain.validators.size(); ++index) {
+    chain.validators[index].bottleneck = flow::Stage::network;
+    chain.validators[index].free_counts = {};
+  }
   send_orders_for(100ms);
   EXPECT_EQ(measure_preconfirmation(), 8ms);
 }

@@ -1,1 +1,1 @@
-tuvalo_add_library(ingress PUBLIC tuvalo_execution tuvalo_lanes tuvalo_net tuvalo_promises PRIVATE spdlog::spdlog)
+tuvalo_add_library(ingress PUBLIC tuvalo_execution tuvalo_flow tuvalo_lanes tuvalo_net tuvalo_promises PRIVATE spdlog::spdlog)

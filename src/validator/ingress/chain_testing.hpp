@@ -8,6 +8,23 @@
 
 namespace tuvalo::ingress {
 
+inline crypto::SigningKey make_test_key(size_t index) {
+  return crypto::SigningKey::from_seed(crypto::hash_encoded("test/trader-key", index));
+}
+
+inline protocol::AccountId get_account_id(const crypto::SigningKey& key) {
+  return crypto::derive_account_id(key.get_public_key());
+}
+
+inline constexpr size_t funded_test_account_count = 640;
+
+inline const std::vector<execution::AccountActivity>& get_funded_test_accounts() {
+  static std::vector<execution::AccountActivity> accounts;
+  for (size_t index = accounts.size(); index < funded_test_account_count; ++index)
+    accounts.push_back({get_account_id(make_test_key(index)), protocol::Money(100'000 * protocol::micro_usd_per_usd)});
+  return accounts;
+}
+
 class ScriptedChain : public protocol::TestChain {
  public:
   struct Validator final : Backend {
@@ -69,10 +86,17 @@ class ScriptedChain : public protocol::TestChain {
       on_read(protocol::MarketsSnapshot{chain.get_height(), {{.parameters = {.name = "BTCUSDC"}}}});
     }
 
+    void send_grant() const {
+      flow::Grant grant{free_counts, 100'000, bottleneck, {}, chain.validators.size()};
+      for (int64_t& limit : grant.admission_limits) limit += static_cast<int64_t>(last_token.value);
+      ingress->set_grant(grant, {});
+    }
+
     ScriptedChain& chain;
     protocol::ValidatorIndex index;
     std::shared_ptr<Ingress> ingress;  // Reset it to kill the validator.
-    Budget budget{{}, 100'000, 1'000};
+    std::array<int64_t, flow::priority_count> free_counts{100'000, 100'000, 100'000, 100'000};
+    std::optional<flow::Stage> bottleneck;
     bool is_cut_off = false;          // From the other validators.
     bool is_denying_updates = false;  // Claims that no account has any.
     bool has_history = true;
@@ -122,6 +146,7 @@ class ScriptedChain : public protocol::TestChain {
       validator.ingress = start_ingress(options, {loop.validator_loop, loop, login_pool, validator, shared_genesis,
                                                   validator_keys[index]})
                               .value();
+      validator.ingress->load_collateral({}, get_funded_test_accounts());
     }
     tick();
   }
@@ -193,8 +218,7 @@ class ScriptedChain : public protocol::TestChain {
       const Duration age = loop.get_now() - validator.result_time;
       validator.ingress->set_status(
           {age > 500ms ? protocol::ChainState::stalled : protocol::ChainState::live, get_height(), age});
-      validator.budget.counted_through = validator.last_token;
-      validator.ingress->set_budget(validator.budget);
+      validator.send_grant();
     }
     loop.post_after(50ms, [this] { tick(); });
   }
@@ -276,13 +300,5 @@ class ScriptedChain : public protocol::TestChain {
   std::set<protocol::OrderId> used_ids_;
   std::map<std::pair<protocol::AccountId, uint64_t>, uint64_t> passed_sequences_;
 };
-
-inline crypto::SigningKey make_test_key(size_t index) {
-  return crypto::SigningKey::from_seed(crypto::hash_encoded("test/trader-key", index));
-}
-
-inline protocol::AccountId get_account_id(const crypto::SigningKey& key) {
-  return crypto::derive_account_id(key.get_public_key());
-}
 
 }  // namespace tuvalo::ingress

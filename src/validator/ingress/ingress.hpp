@@ -6,8 +6,11 @@
 
 #include "execution/key_ring.hpp"
 #include "execution/settler.hpp"
-#include "ingress/admission.hpp"
+#include "flow/grant.hpp"
+#include "ingress/backend.hpp"
+#include "ingress/chain_status.hpp"
 #include "ingress/leader_view.hpp"
+#include "ingress/options.hpp"
 #include "net/runtime.hpp"
 #include "promises/promise_signer.hpp"
 
@@ -26,7 +29,6 @@ struct Environment {
 struct Statistics {
   size_t connection_count = 0;
   size_t login_count = 0;
-  size_t waiting_order_count = 0;
   uint64_t admitted_count = 0;
   uint64_t preconfirmed_count = 0;  // Of light clients.
   uint64_t promised_count = 0;      // As a leader.
@@ -50,8 +52,11 @@ class Ingress {
   virtual void set_keys(const execution::KeyRing& keys) = 0;
   // While the state is catching_up, as it is at first, traders are sent to other validators. The age grows by itself.
   virtual void set_status(const ChainStatus& status) = 0;
-  // The first budget is zero. Call it every few milliseconds, because waiting orders leave or time out only here.
-  virtual void set_budget(const Budget& budget) = 0;
+  // Nothing is admitted before the first grant. `ordered_height` is the newest that consensus has finalized.
+  virtual void set_grant(const flow::Grant& grant, protocol::Height ordered_height) = 0;
+  // As in flow::CreditLedger.
+  virtual void load_collateral(protocol::Height height, std::span<const execution::AccountActivity> accounts) = 0;
+  virtual void charge_block(protocol::Height height, std::span<const execution::AccountActivity> activities) = 0;
 
   virtual void set_leader_view(const LeaderView& view) = 0;
   // Before it returns, Backend::track_promises() has had every order promised under the previous reservation.

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "flow/credit_ledger.hpp"
 #include "ingress/chain_testing.hpp"
 
 namespace tuvalo::ingress {
@@ -90,9 +91,9 @@ struct IngressTest : testing::Test {
   ScriptedChain::Validator& validator = chain.validators[0];
   RawTrader trader{chain, 0};
 
-  void set_budget(int64_t order_count, int64_t reserve_count) {
-    validator.budget = {validator.last_token, order_count, reserve_count};
-    validator.ingress->set_budget(validator.budget);
+  void set_free_counts(const std::array<int64_t, flow::priority_count>& free_counts) {
+    validator.free_counts = free_counts;
+    validator.send_grant();
   }
 };
 
@@ -303,7 +304,7 @@ TEST_F(IngressTest, ClosesAnIdleConnection) {
 
 TEST_F(IngressTest, RefusesCancelsAndReduceOnlyOrdersLast) {
   trader.log_in();
-  set_budget(0, 10);
+  set_free_counts({0, 10, 0, 10});
   trader.submit(trader.sign());
   trader.submit(trader.sign(CancelOrder{}));
   trader.submit(trader.sign(PlaceOrder{.reduce_only = true}));
@@ -311,41 +312,33 @@ TEST_F(IngressTest, RefusesCancelsAndReduceOnlyOrdersLast) {
   EXPECT_EQ(validator.ingress->get_statistics().admitted_count, 2);
 }
 
-TEST_F(IngressTest, OrdersWaitForTheWindowAndEnterTheLaneInTheirOrder) {
-  validator.budget.window_end = BatchToken(1);
-  validator.ingress->set_budget(validator.budget);
-  trader.log_in();
-  std::vector<OrderId> order_ids;
-  for (int i = 0; i < 3; ++i) {
-    const crypto::Envelope envelope = trader.sealer.seal(trader.sign(PlaceOrder{}, 20));
-    order_ids.push_back(crypto::get_commitment(envelope));
-    trader.send(Submit{{envelope}});
+TEST_F(IngressTest, UnderPressureOnlyAnAccountAboveItsShareLosesTheDirectPath) {
+  RawTrader other(chain, 1);
+  for (RawTrader* sender : {&trader, &other}) {
+    sender->log_in();
+    sender->send(Subscribe{true, true});
   }
-  EXPECT_THAT(trader.collect<Preconfirmation>(300ms), SizeIs(1));
-  EXPECT_EQ(validator.ingress->get_statistics().waiting_order_count, 2);
-  validator.budget.window_end = BatchToken(3);
-  const auto preconfirmations = trader.collect<Preconfirmation>(100ms);
-  ASSERT_THAT(preconfirmations, SizeIs(2));
-  ASSERT_THAT(preconfirmations[1].orders, SizeIs(2));
-  for (const size_t index : {0, 1}) EXPECT_EQ(preconfirmations[1].orders[index].commitment, order_ids[index + 1]);
-  EXPECT_THAT(trader.collect_refusals(), IsEmpty());
+  trader.send(Submit{trader.seal_orders(500), false});
+  chain.loop.run_for(5ms);
+  validator.bottleneck = flow::Stage::network;
+  validator.send_grant();
+  for (RawTrader* sender : {&trader, &other}) {
+    const std::vector<crypto::Envelope> envelopes = sender->seal_orders(1);
+    sender->send(PromiseRequest{envelopes});
+    sender->send(Submit{envelopes, false});
+  }
+  EXPECT_EQ(trader.collect<PromiseDeclined>().at(0).reason, DeclineReason::no_credit);
+  EXPECT_THAT(other.collect<Preconfirmation>(), SizeIs(1));
+  EXPECT_THAT(trader.collect<LeaderSchedule>(100ms).back().slots, IsEmpty());
+  EXPECT_THAT(other.collect<LeaderSchedule>().back().slots, SizeIs(4));
+  EXPECT_THAT(trader.collect<LeaderSchedule>(200ms).back().slots, SizeIs(4));
 }
 
-TEST_F(IngressTest, WaitingOrderIsRefusedBeforeItExpires) {
-  validator.budget.window_end = {};
-  validator.ingress->set_budget(validator.budget);
-  trader.log_in();
-  trader.submit(trader.sign(PlaceOrder{}, 3));
-  chain.loop.run_for(250ms);
-  EXPECT_THAT(trader.collect_refusals(), ElementsAre(AdmissionRefusal::overloaded));
-  EXPECT_THAT(validator.batch_sizes, IsEmpty());
-}
-
-TEST_F(IngressTest, AFloodLeavesPartOfTheBudgetToOtherConnections) {
+TEST_F(IngressTest, AFloodLeavesPartOfTheGrantToOtherAccounts) {
   RawTrader other(chain, 1);
   trader.log_in();
   other.log_in();
-  set_budget(900, 0);
+  set_free_counts({800, 800, 900, 900});
   trader.submit(trader.sign(), 5000);
   other.submit(other.sign(), 50);
   EXPECT_THAT(trader.collect_refusals(), SizeIs(5000 - 800));
@@ -440,24 +433,23 @@ TEST_F(IngressTest, ATraderWhoSkipsItsIngressUsesUpOnlyItsOwnCredit) {
   trader.log_in();
   other.log_in();
   const PromiseRequest request{trader.seal_orders(500)};
-  for (int count = 0; count < 60; ++count) trader.send(request);
+  for (int count = 0; count < 140; ++count) trader.send(request);
   EXPECT_EQ(trader.collect<PromiseDeclined>().at(0).reason, DeclineReason::no_credit);
-  EXPECT_THAT(validator.promised_orders, SizeIs(promises::max_credit_count / 2));
+  EXPECT_THAT(validator.promised_orders, SizeIs(flow::max_held_promise_count * 4 / 5 + 1));
   other.send(PromiseRequest{other.seal_orders(500)});
   EXPECT_THAT(other.collect<Preconfirmation>().at(0).orders, SizeIs(500));
 }
 
-TEST(IngressQuotas, ApplyToAConnectionAndToAnAccountAcrossConnections) {
-  ScriptedChain chain(4, {.connection_order_quota = {10, 20}, .account_order_quota = {10, 30}});
-  RawTrader first(chain, 0);
-  RawTrader second(chain, 0);
-  first.log_in();
-  second.log_in();
-  first.submit(first.sign(), 21);
-  EXPECT_THAT(first.collect_refusals(), ElementsAre(AdmissionRefusal::connection_quota));
-  second.submit(second.sign(), 11);
-  second.submit(second.sign(CancelAll{}));
-  EXPECT_THAT(second.collect_refusals(), ElementsAre(AdmissionRefusal::account_quota));
+TEST_F(IngressTest, UnfundedAccountsShareOneAllowanceAcrossConnections) {
+  RawTrader first(chain, funded_test_account_count);
+  RawTrader second(chain, funded_test_account_count + 1);
+  for (RawTrader* sender : {&first, &second, &trader}) {
+    sender->log_in();
+    sender->submit(sender->sign(CancelAll{}), 500);
+  }
+  EXPECT_THAT(first.collect_refusals(), IsEmpty());
+  EXPECT_EQ(second.collect_refusals(), std::vector(500, AdmissionRefusal::account_quota));
+  EXPECT_THAT(trader.collect_refusals(), IsEmpty());
 }
 
 }  // namespace

@@ -6,6 +6,8 @@ using protocol::Preconfirmation;
 using protocol::PromiseRouter;
 using protocol::ValidatorIndex;
 
+constexpr Duration unhedged_packet_interval = 5ms;
+
 PromiseForwarder::PromiseForwarder(net::Loop& loop, const Clock& clock, Handlers handlers)
     : clock_(clock),
       handlers_(std::move(handlers)),
@@ -14,7 +16,11 @@ PromiseForwarder::PromiseForwarder(net::Loop& loop, const Clock& clock, Handlers
 
 void PromiseForwarder::set_view(const LeaderView& view, const protocol::LeaderSchedule& schedule) {
   view_ = view;
-  router_.set_schedule(clock_.get_now(), schedule);
+  if (is_hedging_ || schedule.slots.size() < 2) {
+    router_.set_schedule(clock_.get_now(), schedule);
+  } else {
+    router_.set_schedule(clock_.get_now(), {{schedule.slots[1]}, unhedged_packet_interval / 1us});
+  }
   if (is_active_) connections_.connect_to_leaders(clock_.get_now(), view);
 }
 
@@ -55,7 +61,9 @@ std::optional<Instant> PromiseForwarder::send_requests() {
   if (now < router_.get_next_packet_time() && !is_packet_full) return router_.get_next_packet_time();
   const PromiseRouter::UnansweredOrder oldest{begin_, orders_.front().arrival_time};
   sent_end_ = get_end();
-  for (const PromiseRouter::Request& request : router_.plan_requests(now, sent_end_, oldest)) send_request(request);
+  const auto hedged_order = is_hedging_ ? std::optional(oldest) : std::nullopt;
+  for (const PromiseRouter::Request& request : router_.plan_requests(now, sent_end_, hedged_order))
+    send_request(request);
   return PromiseRouter::get_retry_time(now, oldest);
 }
 

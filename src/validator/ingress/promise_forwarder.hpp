@@ -22,6 +22,9 @@ class PromiseForwarder {
   PromiseForwarder(net::Loop& loop, const Clock& clock, Handlers handlers);
 
   void set_view(const LeaderView& view, const protocol::LeaderSchedule& schedule);
+  // Without hedging, from the next view on, each order goes once, to the leader after the next. That one gets the
+  // order's batch before its cutoff even through a queue.
+  void set_hedging(bool is_hedging) { is_hedging_ = is_hedging; }
   // From now on, connections to upcoming leaders are opened ahead of the orders.
   void activate();
   // `token` is that of a batch that would end with this order.
@@ -52,6 +55,7 @@ class PromiseForwarder {
   Handlers handlers_;
   std::optional<LeaderView> view_;
   bool is_active_ = false;
+  bool is_hedging_ = true;
   LeaderConnections connections_;
   protocol::PromiseRouter router_;
   std::deque<PendingOrder> orders_;

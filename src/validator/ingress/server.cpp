@@ -16,12 +16,6 @@ constexpr Duration sweep_interval = 500ms;
 }  // namespace
 
 Result<std::shared_ptr<Ingress>> start_ingress(const Options& options, Environment environment) {
-  for (const Quota& quota : {options.connection_order_quota, options.account_order_quota}) {
-    if (quota.per_second < 1 || quota.per_second > 100'000'000 || quota.burst < 1 || quota.burst > 100'000'000) {
-      return make_error("order quota of {} per second with burst {} is outside 1 to 100000000", quota.per_second,
-                        quota.burst);
-    }
-  }
   auto server = std::make_shared<Server>(options, std::move(environment));
   TUVALO_TRY(server->listen());
   return server;
@@ -33,7 +27,6 @@ Server::Server(const Options& options, Environment environment)
       chain_id_(environment_.genesis->compute_chain_id()),
       genesis_frame_(std::make_shared<const Bytes>(
           encode(protocol::ValidatorMessage(protocol::GenesisReply{environment_.genesis})))),
-      admission_(options),
       batcher_(options.batch_interval) {}
 
 Result<> Server::listen() {
@@ -59,7 +52,6 @@ Statistics Server::get_statistics() const {
   Statistics statistics = statistics_;
   statistics.connection_count = sessions_.get_trader_session_count();
   statistics.login_count = sessions_.get_login_count();
-  statistics.waiting_order_count = wait_queue_.get_order_count();
   return statistics;
 }
 
@@ -82,17 +74,17 @@ void Server::set_keys(const execution::KeyRing& keys) {
   }
 }
 
-void Server::set_budget(const Budget& budget) {
-  admission_.set_budget(budget);
-  is_direct_path_open_ = budget.is_direct_path_open;
-  batcher_.set_interval(std::chrono::round<Duration>(options_.batch_interval * budget.batch_interval_factor));
-  release_waiting_orders();
+void Server::set_grant(const flow::Grant& grant, protocol::Height ordered_height) {
+  credits_.set_grant(grant);
+  expiry_window_.ordered_height = ordered_height;
+  batcher_.set_interval(std::max(options_.batch_interval, grant.min_batch_interval));
+  forwarder_.set_hedging(!grant.bottleneck);
 }
 
 void Server::set_status(const ChainStatus& status) {
   status_ = status;
   status_time_ = get_now();
-  admission_.set_stalled(status.state == protocol::ChainState::stalled);
+  expiry_window_.is_stalled = status.state == protocol::ChainState::stalled;
   if (status.state == protocol::ChainState::catching_up) disconnect_all("the validator fell behind the chain");
 }
 
@@ -196,7 +188,7 @@ void Server::disconnect_all(const std::string& detail) {
 void Server::close_idle_and_slow_sessions() {
   schedule(sweep_interval, &Server::close_idle_and_slow_sessions);
   const Instant now = get_now();
-  credits_.forget_idle_payers(now);
+  credits_.forget_idle_accounts(now);
   std::vector<std::pair<size_t, SessionId>> queues;
   size_t total_bytes = 0;
   for (const SessionId id : sessions_.get_ids()) {

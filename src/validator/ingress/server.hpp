@@ -7,16 +7,15 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
+#include "flow/credit_ledger.hpp"
 #include "ingress/ingress.hpp"
 #include "ingress/promise_forwarder.hpp"
 #include "ingress/sessions.hpp"
-#include "ingress/wait_queue.hpp"
-#include "promises/promise_credits.hpp"
 
 namespace tuvalo::ingress {
 
 // The loop time that one connection may use, in units of one envelope. Past it, reading pauses.
-inline constexpr Quota work_quota{.per_second = 400'000, .burst = 150'000};
+inline constexpr flow::Quota work_quota{.per_second = 400'000, .burst = 150'000};
 inline constexpr int64_t frame_work = 4;
 inline constexpr int64_t key_exchange_work = 100;
 inline constexpr int64_t read_work = 40;
@@ -33,7 +32,13 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void enter_epoch(const protocol::EpochProof& proof) override;
   void set_keys(const execution::KeyRing& keys) override;
   void set_status(const ChainStatus& status) override;
-  void set_budget(const Budget& budget) override;
+  void set_grant(const flow::Grant& grant, protocol::Height ordered_height) override;
+  void load_collateral(protocol::Height height, std::span<const execution::AccountActivity> accounts) override {
+    credits_.load_collateral(height, accounts);
+  }
+  void charge_block(protocol::Height height, std::span<const execution::AccountActivity> activities) override {
+    credits_.charge_block(get_now(), height, activities);
+  }
   void set_leader_view(const LeaderView& view) override;
   void set_reservation(std::optional<promises::Reservation> reservation) override;
   void return_credits(std::span<const promises::CreditReturn> credits) override;
@@ -91,9 +96,6 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   bool takes_orders() const { return epoch_proofs_.back().info.get_version() > protocol::first_protocol_version; }
   std::optional<protocol::AdmissionRefusal> admit(Session& session, const crypto::PlainOrder& order, bool needs_promise,
                                                   Instant now);
-  bool is_window_open() const { return batcher_.get_open_token() < admission_.get_window_end(); }
-  void add_to_batch(const crypto::PlainOrder& order, SessionId session, bool needs_promise);
-  void release_waiting_orders();
   void seal_batch();
   void seal_batch_when_due();
   void on_batch_timer();
@@ -107,14 +109,17 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   Handled decline(Session& session, protocol::DeclineReason reason);
   bool is_promising() const;
   bool is_consensus_key(const protocol::PublicKey& key) const;
-  // Requires is_promising(). Returns false if `payer` has no credit.
-  bool promise_order(promises::RequesterId requester, const promises::PayerId& payer, const crypto::PlainOrder& order,
+  // Both require is_promising(). The first requires a credit that `payer` holds; the second returns false without one.
+  void promise_order(promises::RequesterId requester, const promises::PayerId& payer, const crypto::PlainOrder& order,
                      Instant now);
+  bool promise_admitted_order(promises::RequesterId requester, const promises::PayerId& payer,
+                              const crypto::PlainOrder& order, Instant now);
   void sign_promise();
   void hand_over_promised_orders();
   protocol::LeaderSchedule make_schedule() const;
   void push_next_schedules();
   void push_schedule(Session& session);
+  void close_direct_path(Session& session, Instant now);
   PromiseForwarder::Handlers make_forwarder_handlers();
   void forward_orders();
 
@@ -154,14 +159,12 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   std::deque<SessionId> recipients_;
 
   Sessions sessions_;
-  Admission admission_;
-  WaitQueue wait_queue_;
+  ExpiryWindow expiry_window_;
+  flow::CreditLedger credits_;
   Batcher batcher_;
   bool is_batch_timer_set_ = false;
 
   std::optional<promises::PromiseSigner> signer_;
-  promises::PromiseCredits credits_;
-  bool is_direct_path_open_ = false;
   bool is_signing_posted_ = false;
   bool is_handover_timer_set_ = false;
   boost::unordered_flat_set<SessionId> requesters_;  // Under the current reservation.

@@ -53,7 +53,7 @@ Server::Handled Server::handle(Session& session, const protocol::Submit& submit)
     }
   }
   if (!refusals.orders.empty()) send(session, std::move(refusals));
-  if (submit.needs_promises) forward_orders();
+  if (submit.needs_promises || now < session.rationed_end_time) forward_orders();
   seal_batch_when_due();
   return handled;
 }
@@ -92,46 +92,18 @@ std::optional<AdmissionRefusal> Server::admit(Session& session, const crypto::Pl
   if (!action) return AdmissionRefusal::malformed_action;
   const auto* login = find_login(session, *action, order.signed_action.signer);
   if (login == nullptr) return AdmissionRefusal::not_logged_in;
-  if (const auto refusal = admission_.admit(*action, session.usage, login->second.account->orders, now)) return refusal;
-  if (wait_queue_.get_order_count() == 0 && is_window_open()) {
-    add_to_batch(order, session.id, needs_promise);
-  } else {
-    wait_queue_.push({order, session.id, action->expiry, is_risk_reducing(*action), now, needs_promise});
-  }
-  return std::nullopt;
-}
+  if (const auto refusal = expiry_window_.check_expiry(action->expiry)) return refusal;
+  const std::optional<flow::Denial> denial = credits_.admit_action(now, login->first, flow::classify_action(*action));
+  if (denial == flow::Denial::quota) return AdmissionRefusal::account_quota;
+  if (denial || credits_.is_rationed(now, login->first)) close_direct_path(session, now);
+  if (denial) return expiry_window_.is_stalled ? AdmissionRefusal::stalled : AdmissionRefusal::overloaded;
 
-void Server::add_to_batch(const crypto::PlainOrder& order, SessionId session, bool needs_promise) {
   ++statistics_.admitted_count;
-  batcher_.add(order, session);
-  if (needs_promise) forwarder_.add_order(order, session, batcher_.get_open_token());
+  batcher_.add(order, session.id);
+  if (needs_promise || now < session.rationed_end_time)
+    forwarder_.add_order(order, session.id, batcher_.get_open_token());
   if (batcher_.is_full()) seal_batch();
-}
-
-void Server::release_waiting_orders() {
-  const Instant now = get_now();
-  std::map<SessionId, protocol::Refusals> refusals;
-  for (; wait_queue_.get_order_count() > 0; wait_queue_.pop_oldest()) {
-    const WaitingOrder& order = wait_queue_.get_oldest();
-    Session* session = sessions_.find(order.session);
-    const bool has_timed_out = wait_queue_.check_timeout(now);
-    if (session == nullptr) {
-      // Its trader sends it again elsewhere.
-      admission_.refund(nullptr);
-    } else if (has_timed_out || admission_.is_expiring(order.expiry)) {
-      admission_.refund(&session->usage);
-      const AdmissionRefusal reason = admission_.get_capacity_refusal();
-      ++statistics_.refusal_counts.at(static_cast<size_t>(reason));
-      refusals[order.session].orders.push_back({order.order.fingerprint.commitment, reason});
-    } else if (is_window_open()) {
-      add_to_batch(order.order, order.session, order.needs_promise);
-    } else {
-      break;
-    }
-  }
-  for (auto& [id, message] : refusals) send(*sessions_.find(id), std::move(message));
-  forward_orders();
-  seal_batch_when_due();
+  return std::nullopt;
 }
 
 void Server::seal_batch() {
@@ -170,11 +142,7 @@ void Server::on_verdict(BatchToken token, const protocol::Verdict& verdict) {
 
 void Server::on_finalized(BatchToken token) {
   forwarder_.forget_orders(token);
-  SealedBatch* batch = batcher_.find(token);
-  if (batch == nullptr || std::exchange(batch->is_final, true)) return;
-  for (const auto& [id, indexes] : batch->group_by_session()) {
-    if (Session* session = sessions_.find(id)) session->usage.unfinalized_count -= static_cast<int64_t>(indexes.size());
-  }
+  if (SealedBatch* batch = batcher_.find(token)) batch->is_final = true;
   batcher_.erase_finished();
 }
 
@@ -198,7 +166,7 @@ void Server::on_result(const execution::BlockResultPtr& result, const protocol::
     if (Session* session = sessions_.find(id)) push_updates(*session);
   }
   certificate_ = {result->header, signatures};
-  admission_.set_last_block(height, result->header.time_ms);
+  expiry_window_.last_result = {height, result->header.time_ms};
   queue_updates(result);
   end_invalid_logins(result->revoked_keys);
 }

@@ -13,6 +13,8 @@ constexpr Duration handover_interval = 2ms;
 // Together these keep a leader below about 80,000 requests a second.
 constexpr Duration packet_interval_per_requester = 12us;
 constexpr Duration min_packet_interval = 250us;
+// After a connection's last order that a leader would have denied a promise.
+constexpr Duration rationed_duration = 200ms;
 
 }  // namespace
 
@@ -26,7 +28,8 @@ void Server::set_reservation(std::optional<promises::Reservation> reservation) {
 
 void Server::return_credits(std::span<const promises::CreditReturn> credits) {
   const Instant now = get_now();
-  for (const promises::CreditReturn& returned : credits) credits_.return_credits(now, returned);
+  for (const auto& [payer, order_count, is_carried] : credits)
+    credits_.release_promises(now, payer, order_count, is_carried);
 }
 
 protocol::LeaderSchedule Server::make_schedule() const {
@@ -58,9 +61,13 @@ void Server::push_next_schedules() {
   if (next_schedule_recipient_) schedule(Duration::zero(), &Server::push_next_schedules);
 }
 
-// Without credit here there is probably none at the leaders, and a client's orders had better pass admission first.
 void Server::push_schedule(Session& session) {
-  send(session, is_direct_path_open_ ? make_schedule() : protocol::LeaderSchedule{});
+  send(session, get_now() >= session.rationed_end_time ? make_schedule() : protocol::LeaderSchedule{});
+}
+
+void Server::close_direct_path(Session& session, Instant now) {
+  const bool was_open = now >= std::exchange(session.rationed_end_time, now + rationed_duration);
+  if (was_open && schedule_subscribers_.contains(session.id)) push_schedule(session);
 }
 
 Server::Handled Server::handle(Session& session, const protocol::Subscribe& request) {
@@ -78,16 +85,21 @@ bool Server::is_promising() const {
   return signer_ && signer_->get_slot().epoch == get_epoch() && openers_.contains(get_epoch()) && takes_orders();
 }
 
-// An order that the ingress would refuse by name gets no promise and no reply.
-bool Server::promise_order(promises::RequesterId requester, const promises::PayerId& payer,
+void Server::promise_order(promises::RequesterId requester, const promises::PayerId& payer,
                            const crypto::PlainOrder& order, Instant now) {
-  if (admission_.check_expiry(protocol::decode_expiry(order.signed_action.action))) return true;
-  if (!credits_.take_credit(now, payer)) return false;
   signer_->add_order(requester, {order, payer, now});
   ++statistics_.promised_count;
   // The task runs once the loop has read every socket that is ready, so one signature covers them all.
   if (!std::exchange(is_signing_posted_, true)) schedule(Duration::zero(), &Server::sign_promise);
   if (!std::exchange(is_handover_timer_set_, true)) schedule(handover_interval, &Server::hand_over_promised_orders);
+}
+
+// An order that the ingress would refuse by name gets no promise and no reply.
+bool Server::promise_admitted_order(promises::RequesterId requester, const promises::PayerId& payer,
+                                    const crypto::PlainOrder& order, Instant now) {
+  if (expiry_window_.check_expiry(protocol::decode_expiry(order.signed_action.action))) return true;
+  if (credits_.hold_forwarded_promise(now, payer)) return false;
+  promise_order(requester, payer, order, now);
   return true;
 }
 
@@ -101,19 +113,22 @@ Server::Handled Server::handle(Session& session, const protocol::PromiseRequest&
   const Instant now = get_now();
   TUVALO_TRY(charge_orders(session, request.envelopes.size(), now));
   if (!is_promising()) return decline(session, DeclineReason::not_leading);
-  if (!is_direct_path_open_) return decline(session, DeclineReason::no_credit);
   requesters_.insert(session.id);
+  bool has_promise = false;
+  bool has_denial = false;
   for (const crypto::Envelope& envelope : request.envelopes) {
     // The client's own validator may have entered the next epoch first.
     if (crypto::get_key_epoch(envelope) > get_epoch().value) return decline(session, DeclineReason::not_leading);
     const crypto::PlainOrder order = TUVALO_TRY(open_envelope(session, envelope, now));
     const std::optional<protocol::Action> action = protocol::decode_action(order.signed_action.action);
     const auto* login = action ? find_login(session, *action, order.signed_action.signer) : nullptr;
-    if (login != nullptr && !promise_order(session.id, login->first, order, now)) {
-      return decline(session, DeclineReason::no_credit);
-    }
+    if (login == nullptr || expiry_window_.check_expiry(action->expiry)) continue;
+    const bool is_denied = credits_.hold_promise(now, login->first, flow::classify_action(*action)).has_value();
+    (is_denied ? has_denial : has_promise) = true;
+    if (!is_denied) promise_order(session.id, login->first, order, now);
   }
-  return {};
+  // A decline turns the whole connection away, which one account of a broker must not cause.
+  return has_denial && !has_promise ? decline(session, DeclineReason::no_credit) : Handled();
 }
 
 bool Server::is_consensus_key(const protocol::PublicKey& key) const {
@@ -131,7 +146,7 @@ Server::Handled Server::handle(Session& session, const protocol::ForwardedOrders
   requesters_.insert(session.id);
   const promises::PayerId payer = crypto::derive_account_id(*session.validator_key);
   for (const auto& [signed_action, proof] : request.orders) {
-    if (!promise_order(session.id, payer, crypto::make_plain_order(chain_id_, signed_action, proof), now)) {
+    if (!promise_admitted_order(session.id, payer, crypto::make_plain_order(chain_id_, signed_action, proof), now)) {
       return decline(session, DeclineReason::no_credit);
     }
   }
@@ -159,7 +174,7 @@ void Server::hand_over_promised_orders() {
 
 PromiseForwarder::Handlers Server::make_forwarder_handlers() {
   const auto promise_locally = [this](const crypto::PlainOrder& order) {
-    return is_promising() && promise_order(own_forwarder_id, {}, order, get_now());
+    return is_promising() && promise_admitted_order(own_forwarder_id, {}, order, get_now());
   };
   const auto on_preconfirmed = [this](SessionId id, protocol::Preconfirmation preconfirmation) {
     statistics_.preconfirmed_count += preconfirmation.orders.size();

@@ -6,8 +6,9 @@
 #include <set>
 #include <unordered_map>
 
-#include "ingress/admission.hpp"
+#include "flow/token_bucket.hpp"
 #include "ingress/batcher.hpp"
+#include "net/network.hpp"
 
 namespace tuvalo::ingress {
 
@@ -15,7 +16,6 @@ struct Session;
 
 // Exists while any connection is logged in to the account.
 struct AccountEntry {
-  TokenBucket orders;
   boost::container::small_vector<Session*, 1> sessions;
 };
 
@@ -37,8 +37,8 @@ struct Session {
   protocol::Epoch announced_epoch;                   // The last one sent in a Status.
 
   boost::unordered_flat_map<protocol::AccountId, ActiveLogin, FixedBytesHash> logins;
-  ConnectionUsage usage;
-  TokenBucket work;
+  Instant rationed_end_time = Instant::min();  // Until then it is told to pass admission before it asks a leader.
+  flow::TokenBucket work;
   size_t pause_count = 0;
   size_t pending_read_count = 0;
   std::vector<uint32_t> update_indexes;  // Of the latest block's updates that are not sent yet.

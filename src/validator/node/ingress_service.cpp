@@ -39,6 +39,15 @@ void IngressService::read_state(std::function<void(const execution::State*)> rea
   context_.core.post([this, read = std::move(read)]() mutable { context_.ledger.read_state(std::move(read)); });
 }
 
+void IngressService::load_collateral() {
+  context_.ledger.read_state([this](const execution::State* state) {
+    if (state == nullptr) return;
+    post([height = state->get_height(), accounts = state->list_funded_accounts()](ingress::Ingress& ingress) {
+      ingress.load_collateral(height, accounts);
+    });
+  });
+}
+
 void IngressService::read_trade_key_expiries(std::vector<ingress::TradeKeyQuery> queries,
                                              ingress::ReadHandler<std::vector<std::optional<uint64_t>>> on_read) {
   read_state([queries = std::move(queries), on_read = std::move(on_read)](const execution::State* state) {

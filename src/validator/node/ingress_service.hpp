@@ -19,6 +19,8 @@ class IngressService final : private ingress::Backend {
 
   [[nodiscard]] Result<> start(WorkerPool& login_pool, const crypto::SigningKey& key, size_t validator_count);
   Duration get_batch_interval() const { return batch_interval_; }
+  // Gives the ingress every account's collateral. Call it whenever the state has been replaced.
+  void load_collateral();
 
   // Calls `function` with the ingress, on its loop.
   template <class Function>

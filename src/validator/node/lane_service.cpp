@@ -1,6 +1,6 @@
 #include "node/lane_service.hpp"
 
-#include "node/admission_budget.hpp"
+#include "flow/credit_ledger.hpp"
 #include "protocol/limits.hpp"
 #include "util/overloaded.hpp"
 
@@ -9,11 +9,9 @@ namespace {
 
 constexpr size_t reserved_batch_count = 96;
 // Carried orders are split over up to this many relays, so a large share costs the leader one copy.
-constexpr size_t max_carry_batch_count = 16;
+constexpr size_t max_carry_batch_count = 32;
 constexpr size_t min_relayed_order_count = 128;
-static_assert(promises::max_credit_count <= max_carry_batch_count * protocol::max_batch_order_count);
-// Longer than the gap that a failed leader causes.
-constexpr Duration halt_age = 250ms;
+static_assert(flow::max_held_promise_count <= max_carry_batch_count * protocol::max_batch_order_count);
 
 }  // namespace
 
@@ -29,11 +27,10 @@ LaneService::LaneService(ValidatorContext& context, IngressService& ingress, con
 
 void LaneService::submit_batch(ingress::BatchToken token, protocol::BatchBody body,
                                const protocol::BodyDigest& digest) {
-  submitted_token_ = token;
+  progress_.admitted_count = static_cast<int64_t>(token.value);
   const Instant now = context_.clock.get_now();
-  congestion_.on_batch_sent(now, token);
   if (!identity_.is_member()) {
-    congestion_.on_finalized(now, token);
+    progress_.complete_orders(flow::Stage::execution, token.value);
     return ingress_.post([token](ingress::Ingress& ingress) { ingress.on_abandoned(token); });
   }
   own_batches_.push_back({token});
@@ -53,7 +50,7 @@ bool LaneService::submit_record(Bytes record) {
 size_t LaneService::get_free_order_count() const {
   const lanes::LaneRoom room = lanes_.get_room();
   if (!identity_.is_member() || room.batch_count <= reserved_batch_count) return 0;
-  return room.order_count - std::min<size_t>(room.order_count, promises::max_credit_count);
+  return room.order_count;
 }
 
 bool LaneService::carry_orders(const execution::EpochKey& key, std::span<const crypto::PlainOrder> orders) {
@@ -83,34 +80,15 @@ void LaneService::on_tick(Instant now, consensus::Consensus& consensus) {
   lanes_.on_tick(now);
   drain_.request();
   verification_.on_tick(now, consensus);
-  if (now - finalized_time_ < halt_age) halt_token_ = submitted_token_;
-  send_budget(now, consensus);
 }
 
-void LaneService::send_budget(Instant now, const consensus::Consensus& consensus) {
-  const uint64_t executed_height = context_.ledger.get_status().executed_height.value;
-  const Backlog backlog{
-      .capacity_per_second = verification_.estimate_capacity(),
-      .undecided_order_count = verification_.get_scheduler().get_undecided_order_count(),
-      .own_pending_order_count = own_batches_.empty() ? 0 : (submitted_token_ - executed_token_).value,
-      .free_lane_order_count = get_free_order_count(),
-      .lane_count = consensus.get_committee()->get_validators().size(),
-      .unexecuted_block_count = finalized_height_.value - std::min(finalized_height_.value, executed_height),
-      .local_check_delay = verification_.get_dispatcher().get_connected_verifier_count() == 0
-                               ? verification_.get_scheduler().get_typical_backlog()
-                               : Duration(),
-      .hidden_lane_count = now - finalized_time_ < halt_age ? 0 : suspected_count_,
-      .own_halted_order_count = (submitted_token_ - halt_token_).value};
-  ingress::Budget budget = compute_budget(backlog, submitted_token_);
-  budget.ordered_height = finalized_height_;
-  budget.window_end = congestion_.advance_window(
-      now,
-      {.finalized_height = finalized_height_,
-       .block_interval = std::chrono::milliseconds(context_.config.genesis.block_interval_ms),
-       .batch_interval = std::chrono::round<Duration>(ingress_.get_batch_interval() * budget.batch_interval_factor),
-       .quorum_round_trip = context_.peers.get_quorum_round_trip()});
-  budget.is_direct_path_open = budget.order_count > 0 && !congestion_.is_congested(now);
-  ingress_.post([budget](ingress::Ingress& ingress) { ingress.set_budget(budget); });
+const flow::LaneProgress& LaneService::update_progress() {
+  const ingress::BatchToken verified_token(progress_.get_completed_count(flow::Stage::verification));
+  for (auto batch = std::ranges::upper_bound(own_batches_, verified_token, {}, &OwnBatch::token);
+       batch != own_batches_.end() && verification_.get_scheduler().is_decided(batch->digest); ++batch) {
+    progress_.complete_orders(flow::Stage::verification, batch->token.value);
+  }
+  return progress_;
 }
 
 void LaneService::on_epoch_started(const protocol::CommitteePtr& committee) {
@@ -129,7 +107,6 @@ void LaneService::update_leader_view(const consensus::Consensus& consensus) {
       view.suspected.push_back(validator.index);
     if (context_.peers.get_health(validator.index).is_silent) view.silent.push_back(validator.index);
   }
-  suspected_count_ = view.suspected.size();
   lanes_.set_leader_view(std::move(view));
   drain_.request();
   expect_proposal(consensus.get_next_proposal_time());
@@ -177,7 +154,6 @@ void LaneService::sync_payload(const protocol::BlockPtr& block) {
 
 std::vector<protocol::BatchPtr> LaneService::on_block_finalized(const protocol::Block& block) {
   finalized_height_ = std::max(finalized_height_, block.height);
-  finalized_time_ = context_.clock.get_now();
   std::vector<protocol::BatchPtr> batches = lanes_.on_block_finalized(block);
   // The pool's byte limit must also hold while execution stands still, as during a snapshot download.
   evict_batches(context_.ledger.get_status().executed_height);
@@ -225,7 +201,7 @@ void LaneService::on_block_executed(protocol::Height height) {
     tokens.push_back(own_batches_.front().token);
   }
   if (tokens.empty()) return;
-  executed_token_ = tokens.back();
+  progress_.complete_orders(flow::Stage::execution, tokens.back().value);
   ingress_.post([tokens = std::move(tokens)](ingress::Ingress& ingress) {
     for (const ingress::BatchToken token : tokens) ingress.on_finalized(token);
   });
@@ -247,8 +223,6 @@ void LaneService::on_rejection(const verification::RejectEnvelopes& rejection) {
 
 void LaneService::run_commands() {
   const Instant now = context_.clock.get_now();
-  // One acknowledgement of all batches gives a better rate sample than one of each.
-  ingress::BatchToken finalized_token;
   const Overloaded run_command{
       [&](lanes::SendMessage& send) {
         context_.transport.send(send.recipients, std::move(send.message), send.is_deferrable);
@@ -260,12 +234,12 @@ void LaneService::run_commands() {
         context_.ledger.append_batch(std::move(store.batch));
       },
       [&](lanes::LoadBatches& load) { load_batches(load); },
-      [&](lanes::AcknowledgeToken& ack) { congestion_.on_promised(now, ack.token); },
+      [&](lanes::AcknowledgeToken& ack) { progress_.complete_orders(flow::Stage::network, ack.token.value); },
       [&](lanes::ReleaseToken& release) {
         if (OwnBatch* batch = find_own_batch(release.token)) {
           batch->digest = release.digest;
           batch->finalized_height = finalized_height_;
-          finalized_token = batch->token;
+          progress_.complete_orders(flow::Stage::consensus, batch->token.value);
         }
       },
       [&](lanes::AcceptPayload& accept) {
@@ -276,7 +250,6 @@ void LaneService::run_commands() {
       [&](lanes::RetryCollection& /*retry*/) { context_.ledger.retry_collection(); },
   };
   for (lanes::Command& command : lanes_.take_commands(now)) std::visit(run_command, command);
-  congestion_.on_finalized(now, finalized_token);
 }
 
 void LaneService::export_metrics() const {
@@ -285,8 +258,6 @@ void LaneService::export_metrics() const {
   metrics.set_value("batch_pool_bytes", "Order bodies held in memory", lanes_.get_pool_byte_count());
   metrics.set_value("batch_fetches_total", "Requests for missing batches", lanes_.get_fetch_count());
   metrics.set_value("lane_free_orders", "Room left in this validator's lane", get_free_order_count());
-  metrics.set_value("lane_congested", "1 while congestion control paces this lane",
-                    congestion_.is_congested(context_.clock.get_now()) ? 1 : 0);
   metrics.set_value("lane_relayed_ratio", "Share of this lane's bytes that peers relay", lanes_.get_relayed_share());
   metrics.set_value("undecided_orders", "Orders of all lanes without a verdict", scheduler.get_undecided_order_count());
   metrics.set_value("verification_backlog_seconds", "Age of the oldest unfinished check",

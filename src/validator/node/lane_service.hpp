@@ -1,8 +1,8 @@
 // Runs the lanes: takes batches from the ingress to the leaders, and gives consensus and the ledger their batches.
 #pragma once
 
+#include "flow/controller.hpp"
 #include "lanes/lanes.hpp"
-#include "node/congestion_control.hpp"
 #include "node/ingress_service.hpp"
 #include "node/verification_service.hpp"
 
@@ -23,7 +23,7 @@ class LaneService {
   void submit_batch(ingress::BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest);
   // Returns false if the lane has no room, as during a halt, or this validator has no lane.
   bool submit_record(Bytes record);
-  // Puts promised orders in the room that the lane reserves for them. Returns false if that is used up.
+  // Puts promised orders in this lane. Returns false if it has no room for them.
   bool carry_orders(const execution::EpochKey& key, std::span<const crypto::PlainOrder> orders);
   void on_message(protocol::ValidatorIndex sender, lanes::Message message);
   void on_tick(Instant now, consensus::Consensus& consensus);
@@ -43,6 +43,9 @@ class LaneService {
   protocol::ValidatorIndex get_own_lane() const { return identity_.index; }
   // From a leader's cutoff to its proposal: the time in which an order gets from a trader through a lane to the leader.
   Duration get_cutoff_lead() const;
+  protocol::Height get_finalized_height() const { return finalized_height_; }
+  size_t get_free_order_count() const;
+  const flow::LaneProgress& update_progress();
   void export_metrics() const;
 
  private:
@@ -53,8 +56,6 @@ class LaneService {
     std::optional<protocol::Height> finalized_height;  // an upper bound
   };
 
-  // Apart from the room reserved for promised orders.
-  size_t get_free_order_count() const;
   void evict_batches(protocol::Height executed_height);
   void load_batches(const lanes::LoadBatches& load);
   void expect_proposal(std::optional<Instant> due_time);
@@ -62,7 +63,6 @@ class LaneService {
   void sync_payload(const protocol::BlockPtr& block);
   void on_rejection(const verification::RejectEnvelopes& rejection);
   OwnBatch* find_own_batch(lanes::BatchToken token);
-  void send_budget(Instant now, const consensus::Consensus& consensus);
 
   ValidatorContext& context_;
   IngressService& ingress_;
@@ -72,14 +72,9 @@ class LaneService {
   VerificationService verification_;
   net::CoalescedTask drain_{context_.core, [this] { run_commands(); }};
 
-  CongestionControl congestion_;
   std::deque<OwnBatch> own_batches_;
-  ingress::BatchToken submitted_token_;
-  ingress::BatchToken executed_token_;
-  ingress::BatchToken halt_token_;  // the last one submitted before blocks stopped
+  flow::LaneProgress progress_;
   protocol::Height finalized_height_;
-  Instant finalized_time_;
-  size_t suspected_count_ = 0;
   Instant payload_request_time_;
   std::optional<Instant> proposal_due_time_;
 };

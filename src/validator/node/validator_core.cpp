@@ -33,6 +33,7 @@ void ValidatorCore::on_tick(Instant due_time) {
   consensus_->on_tick();
   lanes_->on_tick(now, consensus_->get_consensus());
   leader_->on_tick(now);
+  flow_->on_tick(now, *committee_);
   keys_->on_tick(now);
   update_status();
   if (status_.state == ChainState::live) feeds_->on_tick(now, get_chain_time_ms());
@@ -177,11 +178,14 @@ void ValidatorCore::on_state_loaded(const ledger::LoadedState& state) {
   if (state.block->height > protocol::Height(0))
     timeline_.set_newest_certified(state.block->height, state.block->time_ms, get_chain_time_ms());
   advance_execution(state);
+  ingress_->load_collateral();
 }
 
 void ValidatorCore::on_executed(const protocol::BlockPtr& block, const execution::BlockResultPtr& result) {
   timeline_.finish_stage(block->height, Stage::execution);
   advance_execution({block, result->next_epoch, result->pending_epoch});
+  ingress_->post(
+      [result](ingress::Ingress& ingress) { ingress.charge_block(result->header.height, result->activities); });
   if (status_.state == ChainState::live) feeds_->on_block_executed();
   if (environment_.on_block_executed) environment_.on_block_executed(result);
 }

@@ -7,6 +7,7 @@
 #include "node/block_timeline.hpp"
 #include "node/consensus_service.hpp"
 #include "node/feed_service.hpp"
+#include "node/flow_service.hpp"
 #include "node/key_service.hpp"
 #include "node/validator.hpp"
 
@@ -90,6 +91,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   std::optional<IngressService> ingress_;
   std::optional<LaneService> lanes_;
   std::optional<LeaderService> leader_;
+  std::optional<FlowService> flow_;
   std::optional<ConsensusService> consensus_;
   std::optional<KeyService> keys_;
   std::optional<FeedService> feeds_;

@@ -6,7 +6,6 @@ namespace {
 
 void export_ingress_metrics(Metrics& metrics, const ingress::Statistics& statistics) {
   metrics.set_value("trader_connections", "Open connections of traders", statistics.connection_count);
-  metrics.set_value("waiting_orders", "Orders that wait for the congestion window", statistics.waiting_order_count);
   metrics.set_value("admitted_orders_total", "Orders admitted to this lane", statistics.admitted_count);
   metrics.set_value("preconfirmed_orders_total", "Orders of light clients with a promise",
                     statistics.preconfirmed_count);
@@ -91,6 +90,7 @@ void ValidatorCore::export_metrics() {
   export_ledger_metrics(metrics_, *ledger_);
   lanes_->export_metrics();
   leader_->export_metrics();
+  flow_->export_metrics();
   feeds_->export_metrics();
 }
 

@@ -65,6 +65,7 @@ void ValidatorCore::create_order_services(const ledger::RecoveredLedger& recover
                   [this](const consensus::BuildPayload& request, protocol::Payload payload) {
                     consensus_->on_payload_built(request, std::move(payload));
                   });
+  flow_.emplace(*context_, *ingress_, *lanes_, lanes_->get_verification());
 }
 
 Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered) {

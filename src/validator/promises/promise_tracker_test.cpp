@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "promises/promise_credits.hpp"
-
 namespace tuvalo::promises {
 namespace {
 
@@ -112,23 +110,6 @@ TEST_F(PromiseTrackerTest, RanksFollowFirstSightAndDeferWhatCameAfterTheCutoff) 
       tracker.rank_orders({slot.epoch, slot.round + 1}, cutoff_time + 50ms, &parent, {}).inherited;
   EXPECT_EQ(inherited.count_orders(), 1);
   EXPECT_THAT(inherited.expand(1), ElementsAre(254 - 98));
-}
-
-TEST(PromiseCreditsTest, CarriedOrdersCostTheirPayerAloneUntilTheDebtHasRunOut) {
-  PromiseCredits credits;
-  const auto use_all_credit = [&](Instant now, const PayerId& payer, bool is_carried) {
-    int64_t count = 0;
-    while (credits.take_credit(now, payer)) ++count;
-    credits.return_credits(now, {payer, count, is_carried});
-    credits.forget_idle_payers(now);
-    return count;
-  };
-  const Instant start_time{1h};
-  EXPECT_EQ(use_all_credit(start_time, {1}, false), max_credit_count / 2);
-  EXPECT_EQ(use_all_credit(start_time, {1}, true), max_credit_count / 2);
-  EXPECT_EQ(use_all_credit(start_time + 1s, {1}, true), 200);
-  EXPECT_EQ(use_all_credit(start_time + 1s, {2}, false), max_credit_count / 2);
-  EXPECT_EQ(use_all_credit(start_time + 2min, {1}, false), max_credit_count / 2);
 }
 
 }  // namespace

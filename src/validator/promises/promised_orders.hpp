@@ -7,9 +7,6 @@
 
 namespace tuvalo::promises {
 
-// The most promised orders that may be missing from the lanes at once. The leader's lane reserves room for them.
-inline constexpr int64_t max_credit_count = 24'576;
-
 struct Slot {
   protocol::Epoch epoch;
   protocol::Round round;

@@ -5,7 +5,7 @@
 
 #include "util/time.hpp"
 
-namespace tuvalo::ingress {
+namespace tuvalo::flow {
 
 struct Quota {
   int64_t per_second = 1;
@@ -35,4 +35,4 @@ class TokenBucket {
   std::chrono::nanoseconds full_at_{};
 };
 
-}  // namespace tuvalo::ingress
+}  // namespace tuvalo::flow

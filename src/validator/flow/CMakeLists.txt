@@ -1,0 +1,1 @@
+tuvalo_add_library(flow PUBLIC tuvalo_execution)

@@ -1,0 +1,47 @@
+// Decides how much credit a lane has, from the progress of its own orders and from the backlogs that every validator
+// sees. It exchanges no message, and reads only counts and times, never an order. A pure state machine.
+#pragma once
+
+#include "flow/grant.hpp"
+#include "flow/stage_queue.hpp"
+
+namespace tuvalo::flow {
+
+// Cumulative counts of this lane's orders. An order that has completed a stage has completed the earlier ones.
+struct LaneProgress {
+  int64_t admitted_count = 0;
+  std::array<int64_t, stage_count> completed_counts{};
+
+  int64_t get_completed_count(Stage stage) const { return completed_counts.at(static_cast<size_t>(stage)); }
+  void complete_orders(Stage stage, uint64_t end_count);
+};
+
+struct Backlog {
+  int64_t lane_order_capacity = 0;  // what one block takes from a lane
+  int64_t free_order_count = 0;     // of that
+  double verifications_per_second = 0;
+  int64_t unverified_order_count = 0;  // in all lanes
+  int64_t unexecuted_block_count = 0;
+  Duration finalized_block_age{};
+  size_t lane_count = 1;
+  size_t suspected_lane_count = 0;
+};
+
+class Controller {
+ public:
+  Controller();
+
+  // Call it every few milliseconds.
+  Grant compute_grant(Instant now, const LaneProgress& lane, const Backlog& backlog);
+
+ private:
+  // How many more orders of `priority` the backlog before each stage has room for.
+  std::array<int64_t, stage_count> compute_free_counts(const LaneProgress& lane, const Backlog& backlog,
+                                                       size_t priority) const;
+  Duration compute_batch_interval(Instant now) const;
+
+  std::array<StageQueue, stage_count> queues_;
+  int64_t admitted_count_at_halt_ = 0;
+};
+
+}  // namespace tuvalo::flow

@@ -1,0 +1,267 @@
+#include "flow/credit_ledger.hpp"
+
+#include <cmath>
+
+#include "util/overloaded.hpp"
+
+namespace tuvalo::flow {
+namespace {
+
+using protocol::AccountId;
+
+// Usage decays exponentially, so a steady rate gives a usage of that rate times this, and so much may come at once.
+constexpr double usage_decay_seconds = 0.5;
+constexpr double work_per_usd_second = 40;
+constexpr double max_work_per_second = 400'000;
+constexpr double cancel_quota_factor = 2;
+
+// For the whole committee. Registrations may overdraw it by another burst.
+constexpr Quota shared_quota{.per_second = 500, .burst = 2'000};
+
+// The fair shares add up to this part of what the chain has recently done. The rest is what the controller regulates.
+constexpr double fair_ratio = 0.75;
+constexpr Duration fair_share_interval = 100ms;
+
+// An account's carried orders, which decay slowly, may reach this part of its quota.
+constexpr double carried_quota_ratio = 0.08;
+constexpr double debt_decay_seconds = 10;
+// Validators come under pressure at different times. Until its own ingress does, an account above its fair share still
+// gets promises, as long as no more than this part of the share is held or was carried.
+constexpr double promise_grace_ratio = 0.25;
+// Once a quarter of the promise limit is held, an account may hold a multiple of what is still free (Choudhury and
+// Hahne's dynamic threshold). It is in proportion to collateral, so splitting an account gains nothing.
+constexpr double max_hold_factor = 4;
+constexpr double max_hold_collateral_usd = 100'000;
+
+double compute_quota(double collateral_usd) {
+  return std::min(work_per_usd_second * collateral_usd, max_work_per_second) * usage_decay_seconds;
+}
+
+double convert_to_usd(protocol::Money amount) {
+  return static_cast<double>(amount.value) / protocol::micro_usd_per_usd;
+}
+
+}  // namespace
+
+ActionKind classify_action(const protocol::Action& action) {
+  const auto* account_action = std::get_if<protocol::AccountAction>(&action.body);
+  if (account_action == nullptr) return ActionKind::registration;
+  const auto* trading = std::get_if<protocol::TradingAction>(&account_action->operation);
+  const Overloaded lowers_risk{
+      [](const protocol::PlaceOrder& order) { return order.reduce_only; },
+      [](const protocol::CancelOrder&) { return true; }, [](const protocol::CancelAll&) { return true; },
+      [](const protocol::SetDeadManSwitch&) { return true; }, [](const auto&) { return false; }};
+  const bool is_cancel = trading != nullptr ? std::visit(lowers_risk, *trading)
+                                            : std::holds_alternative<protocol::RevokeKey>(account_action->operation);
+  return is_cancel ? ActionKind::cancel : ActionKind::order;
+}
+
+void CreditLedger::Account::decay(Instant now) {
+  if (now == update_time) return;
+  const double elapsed_seconds = std::chrono::duration<double>(now - std::exchange(update_time, now)).count();
+  const double usage_factor = std::exp(-elapsed_seconds / usage_decay_seconds);
+  usage *= usage_factor;
+  cancel_usage *= usage_factor;
+  const double debt_factor = std::exp(-elapsed_seconds / debt_decay_seconds);
+  prepaid_work *= debt_factor;
+  carried_count *= debt_factor;
+}
+
+void CreditLedger::Account::prepay(int64_t action_count, ActionKind kind) {
+  const double work = work_per_action * static_cast<double>(action_count);
+  usage += work;
+  if (kind == ActionKind::cancel) cancel_usage += work;
+  prepaid_work += work;
+}
+
+bool CreditLedger::Account::is_within_quota(ActionKind kind) const {
+  return usage + work_per_action * static_cast<double>(held_count) + 1 <=
+         compute_quota(collateral_usd) * (kind == ActionKind::cancel ? cancel_quota_factor : 1);
+}
+
+CreditLedger::Account CreditLedger::load_account(Instant now, const AccountId& id) const {
+  if (const auto active = accounts_.find(id); active != accounts_.end()) {
+    Account account = active->second;
+    account.decay(now);
+    return account;
+  }
+  const auto funded = collateral_.find(id);
+  return {.collateral_usd = funded != collateral_.end() ? funded->second.usd : 0, .update_time = now};
+}
+
+CreditLedger::Account& CreditLedger::edit_account(Instant now, const AccountId& id) {
+  auto entry = accounts_.find(id);
+  if (entry == accounts_.end()) entry = accounts_.emplace(id, load_account(now, id)).first;
+  entry->second.decay(now);
+  return entry->second;
+}
+
+void CreditLedger::load_collateral(protocol::Height height,
+                                   std::span<const execution::AccountActivity> funded_accounts) {
+  erase_if(collateral_, [height](const auto& entry) { return entry.second.height <= height; });
+  for (const execution::AccountActivity& funded : funded_accounts)
+    collateral_.try_emplace(funded.account, Collateral{convert_to_usd(funded.collateral), height});
+  for (auto& [id, account] : accounts_) {
+    const auto funded = collateral_.find(id);
+    account.collateral_usd = funded != collateral_.end() ? funded->second.usd : 0;
+  }
+}
+
+void CreditLedger::charge_block(Instant now, protocol::Height height,
+                                std::span<const execution::AccountActivity> activities) {
+  for (const auto& [id, collateral, action_count, work] : activities) {
+    // Keys cost nothing, so one that never had collateral must take no memory.
+    if (collateral.value == 0 && !collateral_.contains(id)) continue;
+    Collateral& known = collateral_[id];
+    if (known.height <= height) known = {convert_to_usd(collateral), height};
+    if (work == 0 && !accounts_.contains(id)) continue;
+
+    Account& account = edit_account(now, id);
+    account.collateral_usd = known.usd;
+    const double prepaid_work = std::min<double>(account.prepaid_work, work);
+    account.prepaid_work -= prepaid_work;
+    account.usage += work - prepaid_work;
+    account.cancel_usage += work - prepaid_work;
+    if (action_count == 0) continue;
+    const double work_per_action = static_cast<double>(work) / action_count;
+    account.work_per_action = std::min(work_per_action, std::exchange(account.last_work_per_action, work_per_action));
+  }
+}
+
+bool CreditLedger::has_shared_allowance(Instant now, ActionKind kind) const {
+  const int64_t burst = shared_quota.burst * (kind == ActionKind::registration ? 2 : 1);
+  return !shared_allowance_.is_empty({shared_quota.per_second, burst}, now);
+}
+
+// Each validator spends only its own part, because an order with a bad signature appears in no result.
+void CreditLedger::take_shared_allowance(Instant now, const Account& account) {
+  const auto token_count = static_cast<int64_t>(account.work_per_action * static_cast<double>(grant_.lane_count));
+  shared_allowance_.take(shared_quota, now, std::min(token_count, shared_quota.burst / 2));
+}
+
+bool CreditLedger::has_lane_credit(ActionKind kind, bool is_fair) const {
+  const Priority order_priority = is_fair ? Priority::fair_order : Priority::excess_order;
+  const Priority cancel_priority = is_fair ? Priority::fair_cancel : Priority::excess_cancel;
+  const Priority priority = kind == ActionKind::cancel ? cancel_priority : order_priority;
+  return admitted_count_ < grant_.admission_limits.at(static_cast<size_t>(priority));
+}
+
+// Weighted max-min fairness: the level at which the loads, each cut to that usage per USD, sum to `fair_ratio` of their
+// total. The sum is concave in the level, so Newton's method approaches it from below.
+double CreditLedger::compute_fair_usage_per_usd(Instant now) {
+  constexpr int max_iteration_count = 16;
+  constexpr double tolerance = 0.01;
+  std::vector<std::pair<double, double>> loads;  // and each one's derivative by the level
+  double target_load = 0;
+  for (auto& [id, account] : accounts_) {
+    account.decay(now);
+    if (account.work_per_action == 0) continue;
+    // Every stage but execution costs the same for each order.
+    const double load_per_work = grant_.bottleneck == Stage::execution ? 1 : 1 / account.work_per_action;
+    loads.emplace_back(account.usage * load_per_work, account.collateral_usd * load_per_work);
+    target_load += fair_ratio * loads.back().first;
+  }
+  double level = 0;
+  for (int iteration = 0; iteration < max_iteration_count; ++iteration) {
+    double missing_load = target_load;
+    double total_slope = 0;
+    for (const auto& [load, slope] : loads) {
+      missing_load -= std::min(load, slope * level);
+      if (slope * level < load) total_slope += slope;
+    }
+    if (total_slope == 0) return compute_quota(1);
+    if (missing_load <= tolerance * target_load) break;
+    level += missing_load / total_slope;
+  }
+  return level;
+}
+
+double CreditLedger::get_fair_share(Instant now, const Account& account) {
+  if (now >= fair_share_expiry_time_) {
+    fair_usage_per_usd_ = compute_fair_usage_per_usd(now);
+    fair_share_expiry_time_ = now + fair_share_interval;
+  }
+  return fair_usage_per_usd_ * account.collateral_usd;
+}
+
+// An account's cancels have the first claim on its share.
+bool CreditLedger::is_within_fair_share(Instant now, const Account& account, ActionKind kind) {
+  const double usage = kind == ActionKind::cancel ? account.cancel_usage : account.usage;
+  return usage + account.work_per_action * static_cast<double>(account.held_count) < get_fair_share(now, account);
+}
+
+std::optional<Denial> CreditLedger::admit_action(Instant now, const AccountId& id, ActionKind kind) {
+  Account account = load_account(now, id);
+  const bool is_shared = !account.is_within_quota(kind);
+  if (is_shared && !has_shared_allowance(now, kind)) return Denial::quota;
+  if (!has_lane_credit(kind, false)) {
+    const bool is_fair = (is_shared && kind == ActionKind::registration) || is_within_fair_share(now, account, kind);
+    if (!is_fair || !has_lane_credit(kind, true)) return Denial::capacity;
+  }
+  if (is_shared) take_shared_allowance(now, account);
+  account.prepay(1, kind);
+  accounts_.insert_or_assign(id, account);
+  ++admitted_count_;
+  return std::nullopt;
+}
+
+bool CreditLedger::is_rationed(Instant now, const AccountId& id) {
+  return grant_.bottleneck && !is_within_fair_share(now, load_account(now, id), ActionKind::order);
+}
+
+bool CreditLedger::can_hold_promise(const Account& account) const {
+  if (account.carried_count >= 1 + carried_quota_ratio * compute_quota(account.collateral_usd)) return false;
+  const int64_t limit = std::min(grant_.promise_limit, max_held_promise_count);
+  const double factor = max_hold_factor * std::min(account.collateral_usd / max_hold_collateral_usd, 1.0);
+  return held_count_ < limit / 4 ||
+         static_cast<double>(account.held_count + 1) <= factor * static_cast<double>(limit - held_count_);
+}
+
+// The account is charged by its ingress, or when the order is carried or executed. Until then it counts as held.
+std::optional<Denial> CreditLedger::hold_promise(Instant now, const AccountId& id, ActionKind kind) {
+  Account account = load_account(now, id);
+  const bool is_shared = !account.is_within_quota(kind);
+  if (is_shared && !has_shared_allowance(now, kind)) return Denial::quota;
+  if (grant_.bottleneck) {
+    const bool has_grace = account.carried_count + static_cast<double>(account.held_count) <
+                           promise_grace_ratio * get_fair_share(now, account) / account.work_per_action;
+    if (!has_lane_credit(kind, true) || !(has_grace || is_within_fair_share(now, account, ActionKind::order)))
+      return Denial::capacity;
+  }
+  if (!can_hold_promise(account)) return Denial::capacity;
+  if (is_shared) take_shared_allowance(now, account);
+  ++account.held_count;
+  accounts_.insert_or_assign(id, account);
+  ++held_count_;
+  return std::nullopt;
+}
+
+std::optional<Denial> CreditLedger::hold_forwarded_promise(Instant now, const AccountId& id) {
+  Account& ingress = edit_account(now, id);
+  ingress.collateral_usd = max_hold_collateral_usd;
+  ingress.work_per_action = 0;  // The traders' accounts pay for the work.
+  if (!can_hold_promise(ingress)) return Denial::capacity;
+  ++ingress.held_count;
+  ++held_count_;
+  return std::nullopt;
+}
+
+void CreditLedger::release_promises(Instant now, const AccountId& id, int64_t order_count, bool is_carried) {
+  Account& account = edit_account(now, id);
+  account.held_count -= order_count;
+  held_count_ -= order_count;
+  if (!is_carried) return;
+  account.carried_count += static_cast<double>(order_count);
+  account.prepay(order_count, ActionKind::cancel);
+}
+
+void CreditLedger::forget_idle_accounts(Instant now) {
+  constexpr double negligible_count = 0.1;
+  for (auto& [id, account] : accounts_) account.decay(now);
+  erase_if(accounts_, [](const auto& entry) {
+    const Account& account = entry.second;
+    return account.held_count == 0 && std::max(account.usage, account.carried_count) < negligible_count;
+  });
+}
+
+}  // namespace tuvalo::flow

@@ -1,0 +1,98 @@
+// Spends a lane's credit, and a leader's, among accounts. A pure state machine.
+//
+// An account's *usage* is its recent work on the whole chain: block results report it, whichever validator admitted or
+// promised the actions, so more connections or validators gain it nothing. Usage is held against two limits, both in
+// proportion to collateral. The *quota* always applies. The *fair share* applies only under pressure. An account
+// past its quota, as one without collateral always is, draws on one small allowance that all such accounts share.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "execution/effects.hpp"
+#include "flow/grant.hpp"
+#include "flow/token_bucket.hpp"
+
+namespace tuvalo::flow {
+
+// Bounds Grant::promise_limit. It holds a microburst of 60,000 orders.
+inline constexpr int64_t max_held_promise_count = 65'536;
+
+enum class ActionKind : uint8_t {
+  order,
+  cancel,  // or any other action that can only lower risk
+  registration,
+};
+ActionKind classify_action(const protocol::Action& action);
+
+enum class Denial : uint8_t {
+  quota,     // the account has used its quota, and the shared allowance is empty
+  capacity,  // the cluster, the lane or the leader has no room for it
+};
+
+class CreditLedger {
+ public:
+  void set_grant(const Grant& grant) { grant_ = grant; }
+  const Grant& get_grant() const { return grant_; }
+
+  // Replaces the collateral of all accounts by that at `height`, except where a later block has reported it.
+  void load_collateral(protocol::Height height, std::span<const execution::AccountActivity> funded_accounts);
+  void charge_block(Instant now, protocol::Height height, std::span<const execution::AccountActivity> activities);
+
+  // Returns nothing, and charges the account and the lane, if the action may enter the lane.
+  [[nodiscard]] std::optional<Denial> admit_action(Instant now, const protocol::AccountId& id, ActionKind kind);
+  // Whether the account is above its fair share under pressure, so that it must pass admission before any leader.
+  bool is_rationed(Instant now, const protocol::AccountId& id);
+
+  // Both return nothing if the order may be promised. It then holds one credit until release_promises().
+  [[nodiscard]] std::optional<Denial> hold_promise(Instant now, const protocol::AccountId& id, ActionKind kind);
+  // For an order that the ingress `id` has admitted.
+  [[nodiscard]] std::optional<Denial> hold_forwarded_promise(Instant now, const protocol::AccountId& id);
+  // The orders are in a lane. With `is_carried` it is the leader's own, which leaves `id` a debt.
+  void release_promises(Instant now, const protocol::AccountId& id, int64_t order_count, bool is_carried);
+
+  void forget_idle_accounts(Instant now);
+  size_t get_active_account_count() const { return accounts_.size(); }
+
+ private:
+  struct Collateral {
+    double usd = 0;
+    protocol::Height height;
+  };
+  struct Account {
+    double collateral_usd = 0;
+    Instant update_time;
+    double usage = 0;
+    double cancel_usage = 0;  // the part that is not known to be orders
+    double prepaid_work = 0;  // charged here, and not yet reported by a block
+    double carried_count = 0;
+    double work_per_action = 1;  // the lesser of its last two blocks, so one cancel-all does not count
+    double last_work_per_action = 1;
+    int64_t held_count = 0;
+
+    void decay(Instant now);
+    void prepay(int64_t action_count, ActionKind kind);
+    bool is_within_quota(ActionKind kind) const;
+  };
+
+  Account load_account(Instant now, const protocol::AccountId& id) const;
+  Account& edit_account(Instant now, const protocol::AccountId& id);
+  bool has_shared_allowance(Instant now, ActionKind kind) const;
+  void take_shared_allowance(Instant now, const Account& account);
+  bool has_lane_credit(ActionKind kind, bool is_fair) const;
+  double get_fair_share(Instant now, const Account& account);
+  bool is_within_fair_share(Instant now, const Account& account, ActionKind kind);
+  double compute_fair_usage_per_usd(Instant now);
+  bool can_hold_promise(const Account& account) const;
+
+  Grant grant_;
+  int64_t admitted_count_ = 0;
+  int64_t held_count_ = 0;
+  TokenBucket shared_allowance_;
+  double fair_usage_per_usd_ = 0;
+  Instant fair_share_expiry_time_ = Instant::min();
+  boost::unordered_flat_map<protocol::AccountId, Collateral, FixedBytesHash> collateral_;
+  // Those that were charged recently. A denied action adds none.
+  boost::unordered_flat_map<protocol::AccountId, Account, FixedBytesHash> accounts_;
+};
+
+}  // namespace tuvalo::flow

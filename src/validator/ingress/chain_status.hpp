@@ -1,0 +1,28 @@
+// What the ingress knows of the chain's progress, and which expiries that allows.
+#pragma once
+
+#include "protocol/client_messages.hpp"
+#include "util/time.hpp"
+
+namespace tuvalo::ingress {
+
+// `live` becomes `stalled` once the newest certified block is too old. Readers apply it to the current age, because the
+// thread that sets the state may be paused or blocked.
+protocol::ChainState get_state_at_age(protocol::ChainState state, Duration age);
+
+struct ChainStatus {
+  protocol::ChainState state = protocol::ChainState::catching_up;
+  protocol::Height finalized_height;
+  Duration age{};
+};
+
+struct ExpiryWindow {
+  protocol::Expiry last_result;
+  // The newest height that consensus has finalized. Results trail it when execution is behind.
+  protocol::Height ordered_height;
+  bool is_stalled = false;
+
+  std::optional<protocol::AdmissionRefusal> check_expiry(const protocol::Expiry& expiry) const;
+};
+
+}  // namespace tuvalo::ingress

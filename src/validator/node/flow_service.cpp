@@ -1,0 +1,36 @@
+#include "node/flow_service.hpp"
+
+#include "protocol/limits.hpp"
+
+namespace tuvalo::node {
+
+void FlowService::on_tick(Instant now, const protocol::Committee& committee) {
+  const protocol::Height height = lanes_.get_finalized_height();
+  if (std::exchange(finalized_height_, height) != height) finalized_time_ = now;
+  const protocol::Height executed_height = std::min(height, context_.ledger.get_status().executed_height);
+  const auto is_suspected = [this](const protocol::ValidatorInfo& validator) {
+    return validator.index != lanes_.get_own_lane() && context_.peers.is_impaired(validator.index);
+  };
+  const flow::Backlog backlog{
+      .lane_order_capacity = protocol::max_lane_bytes / sizeof(crypto::SealedEntry),
+      .free_order_count = static_cast<int64_t>(lanes_.get_free_order_count()),
+      .verifications_per_second = verification_.estimate_capacity(),
+      .unverified_order_count = static_cast<int64_t>(verification_.get_scheduler().get_undecided_order_count()),
+      .unexecuted_block_count = static_cast<int64_t>((height - executed_height).value),
+      .finalized_block_age = now - finalized_time_,
+      .lane_count = committee.get_validators().size(),
+      .suspected_lane_count = static_cast<size_t>(std::ranges::count_if(committee.get_validators(), is_suspected))};
+  const flow::Grant grant = controller_.compute_grant(now, lanes_.update_progress(), backlog);
+  bottleneck_ = grant.bottleneck;
+  ingress_.post([grant, height](ingress::Ingress& ingress) { ingress.set_grant(grant, height); });
+}
+
+void FlowService::export_metrics() const {
+  for (size_t index = 0; index < flow::stage_count; ++index) {
+    const auto stage = static_cast<flow::Stage>(index);
+    context_.metrics.set_value("flow_pressure", "1 for the stage because of which this validator rations orders",
+                               std::string(get_name(stage)), bottleneck_ == stage ? 1 : 0);
+  }
+}
+
+}  // namespace tuvalo::node

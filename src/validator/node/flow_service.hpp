@@ -1,0 +1,29 @@
+// Gives the flow controller this validator's counts, and the ingress the controller's grants.
+#pragma once
+
+#include "flow/controller.hpp"
+#include "node/lane_service.hpp"
+
+namespace tuvalo::node {
+
+class FlowService {
+ public:
+  FlowService(ValidatorContext& context, IngressService& ingress, LaneService& lanes,
+              const VerificationService& verification)
+      : context_(context), ingress_(ingress), lanes_(lanes), verification_(verification) {}
+
+  void on_tick(Instant now, const protocol::Committee& committee);
+  void export_metrics() const;
+
+ private:
+  ValidatorContext& context_;
+  IngressService& ingress_;
+  LaneService& lanes_;
+  const VerificationService& verification_;
+  flow::Controller controller_;
+  std::optional<flow::Stage> bottleneck_;
+  protocol::Height finalized_height_;
+  Instant finalized_time_;
+};
+
+}  // namespace tuvalo::node
