@@ -66,6 +66,7 @@ struct ResultStore::State {
   std::mutex sync_mutex;
   StorageResult<> sync_result;
   std::vector<std::unique_ptr<HeightLog>> logs;
+  UpdateIndexCache update_indexes;
 
   HeightLog& get_log(ResultPart part) { return *logs[static_cast<size_t>(part)]; }
 
@@ -182,7 +183,8 @@ StorageResult<std::optional<StoredUpdateWithPath>> ResultStore::get_update(Heigh
                                                                            const crypto::AccountId& account_id) const {
   HeightLog& log = state_->get_log(ResultPart::updates);
   const HeightLog::Extent extent = TUVALO_TRY(log.find_extent(height.value));
-  return log.forget_if_damaged(height.value, read_update(state_->get_key(), height, extent, account_id));
+  return log.forget_if_damaged(height.value,
+                               state_->update_indexes.read_update(state_->get_key(), height, extent, account_id));
 }
 
 StorageResult<> ResultStore::prune_updates(Height first_kept_height) {

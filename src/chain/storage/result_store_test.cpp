@@ -177,6 +177,17 @@ TEST(ResultStore, ReadsOneUpdateWithItsPathAndLittleElse) {
   EXPECT_FALSE(require_value(store->get_update(Height(2), updates[0].account_id)));
 }
 
+TEST(ResultStore, ReadsTheDirectoryOfUpdatesOncePerHeight) {
+  MemoryFileSystem disk;
+  const auto store = open_store(disk);
+  const std::vector<StoredUpdate> updates = make_test_updates(1, 10'000, 10);
+  require_value(store->put_updates(Height(1), updates));
+  require_value(store->get_update(Height(1), updates.back().account_id));
+  const uint64_t read_byte_count = disk.get_read_byte_count();
+  EXPECT_EQ(require_value(store->get_update(Height(1), updates[0].account_id)).value().update, updates[0].update);
+  EXPECT_LT(disk.get_read_byte_count() - read_byte_count, 40'000) << "the directory has 520,000 bytes";
+}
+
 TEST(ResultStore, UpdatesAreEncryptedAndAWrongKeyIsNamed) {
   MemoryFileSystem disk;
   const auto store = open_store(disk);

@@ -4,6 +4,17 @@
 #include "storage/padding.hpp"
 
 namespace tuvalo::storage {
+
+struct UpdateIndex {
+  std::vector<crypto::AccountId> account_ids;
+  std::vector<uint64_t> offsets;  // Of each update, then of the end of the last.
+  uint64_t chunks_offset = 0;
+  crypto::MerkleTree tree;
+
+  // Its memory in updates, with the fixed part of an index.
+  size_t get_weight() const { return account_ids.size() + 16; }
+};
+
 namespace {
 
 using protocol::Height;
@@ -23,8 +34,8 @@ std::string get_context(Height height, size_t section) { return fmt::format("upd
 
 class UpdateReader {
  public:
-  UpdateReader(const StorageKey& key, Height height, const HeightLog::Extent& extent)
-      : key_(key), height_(height), extent_(extent) {}
+  UpdateReader(const StorageKey& key, Height height, const HeightLog::Extent& extent, uint64_t chunks_offset = 0)
+      : key_(key), height_(height), extent_(extent), chunks_offset_(chunks_offset) {}
 
   StorageResult<std::vector<DirectoryEntry>> read_directory() {
     FixedBytes<4> size_bytes{};
@@ -35,7 +46,24 @@ class UpdateReader {
     return decode_stored<std::vector<DirectoryEntry>>(plaintext, get_context(height_, 0));
   }
 
-  // `offset` is into the concatenated updates. Requires an earlier read_directory().
+  StorageResult<std::shared_ptr<const UpdateIndex>> read_index() {
+    std::vector<crypto::AccountId> account_ids;
+    std::vector<uint64_t> offsets{0};
+    std::vector<crypto::Hash> leaves;
+    const std::vector<DirectoryEntry> directory = TUVALO_TRY(read_directory());
+    account_ids.reserve(directory.size());
+    offsets.reserve(directory.size() + 1);
+    leaves.reserve(directory.size());
+    for (const DirectoryEntry& entry : directory) {
+      account_ids.push_back(entry.account_id);
+      offsets.push_back(offsets.back() + entry.size);
+      leaves.push_back(entry.leaf);
+    }
+    return std::make_shared<const UpdateIndex>(
+        UpdateIndex{std::move(account_ids), std::move(offsets), chunks_offset_, crypto::MerkleTree(std::move(leaves))});
+  }
+
+  // `offset` is into the concatenated updates. Requires `chunks_offset` or an earlier read_directory().
   StorageResult<Bytes> read_range(uint64_t offset, size_t size) {
     Bytes bytes;
     while (bytes.size() < size) {
@@ -63,7 +91,7 @@ class UpdateReader {
   const StorageKey& key_;
   Height height_;
   const HeightLog::Extent& extent_;
-  uint64_t chunks_offset_ = 0;
+  uint64_t chunks_offset_;
   std::optional<size_t> chunk_index_;
   Bytes chunk_;
 };
@@ -102,22 +130,36 @@ StorageResult<std::vector<StoredUpdate>> read_updates(const StorageKey& key, Hei
   return updates;
 }
 
-StorageResult<std::optional<StoredUpdateWithPath>> read_update(const StorageKey& key, Height height,
-                                                               const HeightLog::Extent& extent,
-                                                               const crypto::AccountId& account_id) {
-  UpdateReader reader(key, height, extent);
-  const std::vector<DirectoryEntry> directory = TUVALO_TRY(reader.read_directory());
-  const size_t index = std::ranges::find(directory, account_id, &DirectoryEntry::account_id) - directory.begin();
-  if (index == directory.size()) return std::nullopt;
-  std::vector<crypto::Hash> leaves;
-  leaves.reserve(directory.size());
-  uint64_t offset = 0;
-  for (const DirectoryEntry& entry : directory) {
-    if (leaves.size() < index) offset += entry.size;
-    leaves.push_back(entry.leaf);
+StorageResult<std::optional<StoredUpdateWithPath>> UpdateIndexCache::read_update(const StorageKey& key, Height height,
+                                                                                 const HeightLog::Extent& extent,
+                                                                                 const crypto::AccountId& account_id) {
+  IndexPtr index = find_index({extent.checksum, height});
+  if (!index) {
+    index = TUVALO_TRY(UpdateReader(key, height, extent).read_index());
+    add_index({extent.checksum, height}, index);
   }
-  Bytes update = TUVALO_TRY(reader.read_range(offset, directory[index].size));
-  return StoredUpdateWithPath{std::move(update), crypto::MerkleTree(std::move(leaves)).get_path(index)};
+  const size_t position = std::ranges::find(index->account_ids, account_id) - index->account_ids.begin();
+  if (position == index->account_ids.size()) return std::nullopt;
+  UpdateReader reader(key, height, extent, index->chunks_offset);
+  const uint64_t offset = index->offsets[position];
+  Bytes update = TUVALO_TRY(reader.read_range(offset, index->offsets[position + 1] - offset));
+  return StoredUpdateWithPath{std::move(update), index->tree.get_path(position)};
+}
+
+UpdateIndexCache::IndexPtr UpdateIndexCache::find_index(const Key& key) {
+  const std::lock_guard lock(mutex_);
+  const auto found = indexes_.find(key);
+  return found != indexes_.end() ? found->second : nullptr;
+}
+
+// It evicts at random. Searches pass over the same heights in turn, and would always miss in a full LRU cache.
+void UpdateIndexCache::add_index(const Key& key, const IndexPtr& index) {
+  const std::lock_guard lock(mutex_);
+  while (!indexes_.empty() && total_weight_ + index->get_weight() > max_update_count) {
+    const auto next = indexes_.upper_bound(key);
+    total_weight_ -= indexes_.extract(next != indexes_.end() ? next : indexes_.begin()).mapped()->get_weight();
+  }
+  if (indexes_.try_emplace(key, index).second) total_weight_ += index->get_weight();
 }
 
 }  // namespace tuvalo::storage

@@ -5,6 +5,9 @@
 //   update.
 #pragma once
 
+#include <map>
+#include <mutex>
+
 #include "storage/height_log.hpp"
 #include "storage/result_store.hpp"
 
@@ -14,9 +17,33 @@ Bytes seal_updates(const StorageKey& key, protocol::Height height, std::span<con
 
 [[nodiscard]] StorageResult<std::vector<StoredUpdate>> read_updates(const StorageKey& key, protocol::Height height,
                                                                     const HeightLog::Extent& extent);
-[[nodiscard]] StorageResult<std::optional<StoredUpdateWithPath>> read_update(const StorageKey& key,
-                                                                             protocol::Height height,
-                                                                             const HeightLog::Extent& extent,
-                                                                             const crypto::AccountId& account_id);
+
+struct UpdateIndex;
+
+// Reads single updates, and keeps each height's decrypted directory and Merkle tree, which cost about a hundred times
+// as much as the update. Thread-safe. See journal/recovery-at-scale.md.
+class UpdateIndexCache {
+ public:
+  // Each update takes about 90 bytes.
+  static constexpr size_t max_update_count = 1 << 20;
+
+  // Empty if the height did not touch the account.
+  [[nodiscard]] StorageResult<std::optional<StoredUpdateWithPath>> read_update(const StorageKey& key,
+                                                                               protocol::Height height,
+                                                                               const HeightLog::Extent& extent,
+                                                                               const crypto::AccountId& account_id);
+
+ private:
+  // The record's checksum comes first, so the order of keys is random.
+  using Key = std::pair<uint64_t, protocol::Height>;
+  using IndexPtr = std::shared_ptr<const UpdateIndex>;
+
+  IndexPtr find_index(const Key& key);
+  void add_index(const Key& key, const IndexPtr& index);
+
+  std::mutex mutex_;
+  std::map<Key, IndexPtr> indexes_;
+  size_t total_weight_ = 0;
+};
 
 }  // namespace tuvalo::storage
