@@ -9,6 +9,7 @@ constexpr Duration retry_delay = 20ms;
 constexpr Duration reconnect_delay = 250ms;
 constexpr Duration witness_idle_timeout = 10s;
 
+// Per validator, and so also per poll_interval. It keeps a link within the validator's work quota and limit of reads.
 constexpr size_t max_fetch_count = 64;
 // A validator can announce an update a moment before its archive holds it.
 constexpr size_t max_empty_reply_count = 3;
@@ -19,11 +20,49 @@ constexpr size_t max_drop_round_count = 16;
 // would triple the handshakes just when overload makes them slow.
 constexpr int64_t ask_all_timeout_factor = 2;
 constexpr int64_t drop_round_timeout_factor = 4;
+// A direct client needs no handshake to ask the rest.
+constexpr Duration direct_ask_all_delay = 100ms;
 // Requests move on to other validators by themselves, so a short timeout would only discard slow handshakes.
 constexpr int64_t witness_timeout_factor = 6;
 
 void Recovery::fill_gap(AccountIndex account) {
-  if (!fetches_.contains(account)) gap_queue_.insert(account);
+  if (fetches_.contains(account)) return;
+  const bool is_proven = context_.accounts[account].stream->has_proven_gap();
+  const auto [entry, is_new] = queued_gaps_.try_emplace(account, is_proven);
+  if (is_new || (is_proven && !std::exchange(entry->second, true))) {
+    (is_proven ? proven_gap_queue_ : suspected_gap_queue_).push_back(account);
+  }
+}
+
+// Outcomes wait behind proven gaps, and a failover can make every account suspected.
+std::optional<AccountIndex> Recovery::take_queued_gap() {
+  for (std::deque<AccountIndex>* queue : {&proven_gap_queue_, &suspected_gap_queue_}) {
+    while (!queue->empty()) {
+      const AccountIndex account = queue->front();
+      queue->pop_front();
+      if (queued_gaps_.erase(account) > 0 && context_.accounts[account].stream->has_gap()) return account;
+    }
+  }
+  return std::nullopt;
+}
+
+// The primary gets the first fetches, and leader links those that it has no room for.
+void Recovery::start_fetches(const std::vector<ValidatorInfo>& targets) {
+  std::erase_if(fetches_, [&](const auto& entry) { return !context_.accounts[entry.first].stream->has_gap(); });
+  request_counts_.clear();
+  std::vector<size_t> fetch_counts(targets.size());
+  for (const auto& [account, fetch] : fetches_) {
+    ++fetch_counts[fetch.attempt_index % targets.size()];
+    if (fetch.asked) ++request_counts_[*fetch.asked];
+  }
+  for (size_t index = 0; index < targets.size(); ++index) {
+    if (index > 0 && find_shared_link(targets[index].index) == nullptr) continue;
+    while (fetch_counts[index]++ < max_fetch_count && fetches_.size() < max_fetch_count * targets.size()) {
+      const std::optional<AccountIndex> account = take_queued_gap();
+      if (!account) return;
+      fetches_.try_emplace(*account, Fetch{poll_time_, index});
+    }
+  }
 }
 
 void Recovery::prove_drops(AccountIndex account) {
@@ -42,11 +81,7 @@ void Recovery::poll(Duration reply_timeout) {
   if (!is_busy()) return;
   const std::vector<ValidatorInfo> targets = get_targets();
 
-  std::erase_if(fetches_, [&](const auto& entry) { return !context_.accounts[entry.first].stream->has_gap(); });
-  while (!gap_queue_.empty() && fetches_.size() < max_fetch_count) {
-    const AccountIndex account = gap_queue_.extract(gap_queue_.begin()).value();
-    if (context_.accounts[account].stream->has_gap()) fetches_.try_emplace(account, Fetch{now});
-  }
+  start_fetches(targets);
   for (auto entry = fetches_.begin(); entry != fetches_.end();) {
     const AccountIndex account = entry->first;
     const bool has_ended = poll_fetch(account, entry->second, targets, reply_timeout);
@@ -78,9 +113,19 @@ std::vector<ValidatorInfo> Recovery::get_targets() {
   return targets;
 }
 
-Link* Recovery::find_ready_link(const ValidatorInfo& validator, Duration timeout) {
+Link* Recovery::find_shared_link(protocol::ValidatorIndex validator) const {
   Link* primary = connector_.get_primary();
-  if (primary != nullptr && primary->get_validator() == validator.index) return primary;
+  return primary != nullptr && primary->get_validator() == validator ? primary : leader_links_.find_link(validator);
+}
+
+bool Recovery::is_unreachable(protocol::ValidatorIndex validator) const {
+  if (find_shared_link(validator) != nullptr) return false;
+  const auto witness = witnesses_.find(validator);
+  return leader_links_.is_enabled() || (witness != witnesses_.end() && !witness->second.link);
+}
+
+Link* Recovery::find_ready_link(const ValidatorInfo& validator, Duration timeout) {
+  if (Link* link = find_shared_link(validator.index); link != nullptr || leader_links_.is_enabled()) return link;
   const auto [entry, is_new] = witnesses_.try_emplace(validator.index);
   Witness& witness = entry->second;
   if (!witness.link) {
@@ -128,13 +173,21 @@ bool Recovery::poll_fetch(AccountIndex account, Fetch& fetch, const std::vector<
     if (committee->is_reached(protocol::Threshold::quorum, stake)) return true;
   }
 
-  if (!fetch.deadline) fetch.deadline = poll_time_ + timeout;
   const ValidatorInfo& target = targets[fetch.attempt_index % targets.size()];
+  if (request_counts_[target.index] >= max_fetch_count) return false;
+  // A busy validator does not answer. Asking the next costs a direct client no handshake, so it backs off only once it
+  // has asked them all.
+  const auto pass_count = static_cast<int64_t>(1 + fetch.attempt_index / targets.size());
+  const Duration direct_timeout = std::min(timeout, pass_count * context_.options.timeouts.connect);
+  if (!fetch.deadline) fetch.deadline = poll_time_ + (leader_links_.is_enabled() ? direct_timeout : timeout);
   if (Link* link = find_ready_link(target, timeout)) {
     const Account& state = context_.accounts[account];
     link->log_in({&account, 1});
     link->send(protocol::UpdatesRequest{state.id, state.stream->get_delivered_height()});
     fetch.asked = target.index;
+    ++request_counts_[target.index];
+  } else if (leader_links_.is_enabled()) {
+    fetch.deadline = Instant::min();
   }
   return false;
 }
@@ -159,6 +212,8 @@ void Recovery::on_updates_reply(const Link& link, AccountIndex account, const pr
     ++fetch.attempt_index;
   } else if (++fetch.empty_reply_count >= max_empty_reply_count) {
     stream.set_suspected_gap({});
+  } else if (fetch.empty_reply_count == 1) {
+    fetch.attempt_index = 0;  // This validator may lag the primary, which reported the gap.
   }
 }
 
@@ -178,18 +233,18 @@ void Recovery::poll_drop_round(uint64_t request_id, DropRound& round, const std:
                                Duration timeout) {
   const protocol::Committee& committee = round.tally.get_committee();
   int64_t extra_count = round.wait * std::ssize(targets) / (ask_all_timeout_factor * timeout);
+  if (leader_links_.is_enabled() && round.wait >= direct_ask_all_delay) extra_count = std::ssize(targets);
   protocol::Stake asked_stake;
   for (const ValidatorInfo& target : targets) {
     if (committee.find_validator(target.index) == nullptr) continue;
     if (committee.is_reached(protocol::Threshold::one_honest, asked_stake) && extra_count-- == 0) return;
     Instant& next_request_time = round.next_request_times[target.index];
     Link* link = poll_time_ >= next_request_time ? find_ready_link(target, timeout) : nullptr;
-    const auto witness = witnesses_.find(target.index);
-    const bool is_unreachable = link == nullptr && witness != witnesses_.end() && !witness->second.link;
-    if (!is_unreachable) asked_stake += committee.get_stake(target.index);
+    if (!is_unreachable(target.index)) asked_stake += committee.get_stake(target.index);
     if (link == nullptr) continue;
 
-    next_request_time = Instant::max();
+    // A leader link can be replaced without on_close(), which loses the reply.
+    next_request_time = poll_time_ + ask_all_timeout_factor * context_.options.timeouts.connect;
     protocol::DropRequest request = round.tally.make_request(request_id, target.index);
     if (request.accounts.empty()) continue;
     std::vector<AccountIndex> accounts;

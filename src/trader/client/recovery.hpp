@@ -1,9 +1,11 @@
 // What a client does not take on its validator's word: it fetches missed updates, from other validators if need be, and
-// gathers drop statements from more than a third of stake. Links to those other validators close when idle.
+// gathers drop statements from more than a third of stake. A direct client uses its leader links for both. A light one
+// opens links to those other validators, which close when idle.
 #pragma once
 
 #include "client/connector.hpp"
 #include "client/drop_tally.hpp"
+#include "client/leader_links.hpp"
 
 namespace tuvalo::client {
 
@@ -17,14 +19,20 @@ class RecoveryListener {
 
 class Recovery {
  public:
-  Recovery(Context& context, Connector& connector, LinkListener& link_listener, RecoveryListener& listener)
-      : context_(context), connector_(connector), link_listener_(link_listener), listener_(listener) {}
+  Recovery(Context& context, Connector& connector, const LeaderLinks& leader_links, LinkListener& link_listener,
+           RecoveryListener& listener)
+      : context_(context),
+        connector_(connector),
+        leader_links_(leader_links),
+        link_listener_(link_listener),
+        listener_(listener) {}
 
   // Both do nothing if that work is under way for the account.
   void fill_gap(AccountIndex account);
   void prove_drops(AccountIndex account);
-  bool is_busy() const { return !fetches_.empty() || !gap_queue_.empty() || !proving_accounts_.empty(); }
+  bool is_busy() const { return !fetches_.empty() || !queued_gaps_.empty() || !proving_accounts_.empty(); }
 
+  // `reply_timeout` grows with the client's recent failovers.
   void poll(Duration reply_timeout);
   Instant get_next_deadline() const;
 
@@ -48,7 +56,6 @@ class Recovery {
     DropTally tally;
     Instant start_time;
     Duration wait{};  // Since the start, without the time in which handshakes were slow.
-    // Instant::max() while a request is outstanding.
     std::map<protocol::ValidatorIndex, Instant> next_request_times;
   };
   struct Witness {
@@ -58,9 +65,14 @@ class Recovery {
 
   // The ranked validators, the primary's first.
   std::vector<protocol::ValidatorInfo> get_targets();
-  // Opens a link if there is none. Null until it is ready.
+  // Null unless the primary or a leader link to `validator` is ready.
+  Link* find_shared_link(protocol::ValidatorIndex validator) const;
+  // A light client opens a link if there is none. Null until it is ready.
   Link* find_ready_link(const protocol::ValidatorInfo& validator, Duration timeout);
   bool are_handshakes_slow() const;
+  bool is_unreachable(protocol::ValidatorIndex validator) const;
+  std::optional<AccountIndex> take_queued_gap();
+  void start_fetches(const std::vector<protocol::ValidatorInfo>& targets);
   // Returns true when the fetch has ended.
   bool poll_fetch(AccountIndex account, Fetch& fetch, const std::vector<protocol::ValidatorInfo>& targets,
                   Duration timeout);
@@ -71,13 +83,17 @@ class Recovery {
 
   Context& context_;
   Connector& connector_;
+  const LeaderLinks& leader_links_;
   LinkListener& link_listener_;
   RecoveryListener& listener_;
   Instant poll_time_;
   std::map<protocol::ValidatorIndex, Witness> witnesses_;
 
-  std::set<AccountIndex> gap_queue_;
+  std::map<AccountIndex, bool> queued_gaps_;  // Whether each is proven. The queues may also hold other accounts.
+  std::deque<AccountIndex> proven_gap_queue_;
+  std::deque<AccountIndex> suspected_gap_queue_;
   std::map<AccountIndex, Fetch> fetches_;
+  std::map<protocol::ValidatorIndex, size_t> request_counts_;  // Of outstanding fetches. Valid during poll().
 
   std::set<AccountIndex> proving_accounts_;
   std::deque<AccountIndex> drop_queue_;

@@ -45,7 +45,7 @@ Session::Session(ClientOptions options, Environment environment)
     : context_{std::move(options), environment},
       monitor_(context_.options.timeouts),
       connector_(context_, *this),
-      recovery_(context_, connector_, *this, *this),
+      recovery_(context_, connector_, leader_links_, *this, *this),
       reader_(context_) {}
 
 void Session::start() {

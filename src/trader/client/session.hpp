@@ -100,10 +100,10 @@ class Session final : public Client,
   Context context_;
   ConnectionMonitor monitor_;
   Connector connector_;
+  LeaderLinks leader_links_{context_, *this};
   Recovery recovery_;
   Reader reader_;
   OrderQueue orders_;
-  LeaderLinks leader_links_{context_, *this};
   protocol::PromiseRouter router_{
       [this](protocol::ValidatorIndex leader) { return find_leader_link(leader) != nullptr; }};
   std::pair<std::optional<protocol::ValidatorIndex>, Instant> last_credit_decline_;

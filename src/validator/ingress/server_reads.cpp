@@ -12,6 +12,8 @@ using UpdateHeights = std::vector<std::optional<Height>>;
 constexpr size_t max_session_read_count = 128;
 constexpr size_t max_total_read_count = 8192;
 constexpr size_t max_reply_update_count = 32;
+// With this, the work quota covers the 6,400 requests a second that the SDK sends for one update each.
+constexpr int64_t reply_update_work = 16;
 // Checking this many takes about 0.13 ms with AVX-512 IFMA. A request no larger is checked on the loop, because the
 // connection's orders would wait milliseconds for a busy pool.
 constexpr size_t login_grain = 16;
@@ -182,7 +184,7 @@ Server::Handled Server::handle(Session& session, const protocol::UpdatesRequest&
     if (!updates) return send(open, protocol::UpdatesReply{account, updates.error()});
     protocol::UpdatesReply reply{account};
     for (CertifiedUpdate& update : *updates) reply.blocks.push_back(to_proven_updates(std::move(update)));
-    open.work.take(work_quota, get_now(), read_work * static_cast<int64_t>(reply.blocks.size()));
+    open.work.take(work_quota, get_now(), reply_update_work * static_cast<int64_t>(reply.blocks.size()));
     send(open, std::move(reply));
   };
   environment_.backend.read_updates(account, request.after, max_reply_update_count, start_read(session, on_read));

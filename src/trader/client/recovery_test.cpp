@@ -1,0 +1,92 @@
+// Recovery of a direct client with many accounts. All times are on the virtual clock.
+#include "client/client_testing.hpp"
+
+namespace tuvalo::client {
+namespace {
+
+using testing::IsEmpty;
+
+struct RecoveryTest : testing::Test {
+  ScriptedChain chain{7};
+  TestClient broker{chain, 1, nullptr, nullptr, PromisePath::direct};
+  std::vector<protocol::AccountId> accounts;
+
+  void add_accounts(size_t account_count) {
+    for (size_t index = 0; index < account_count; ++index) {
+      accounts.push_back(broker.client->add_account({make_test_key(index)}).value());
+    }
+    ASSERT_TRUE(chain.loop.run_until(
+        [&] { return broker.logins.size() == account_count && broker.client->is_direct_path_ready(); }));
+  }
+
+  void submit_for_each_account() {
+    for (const protocol::AccountId& account : accounts) {
+      broker.submit(account);
+      if (broker.submitted.size() % 100 == 0) chain.loop.run_for(1ms);
+    }
+  }
+
+  void discard_pushed_updates() {
+    intercept_messages<protocol::ProvenUpdates>(chain, chain.validators.size(), [](auto&) { return false; });
+  }
+
+  // The client leaves one validator after another, which raises its timeouts to their maximum.
+  void halt_and_resume() {
+    chain.is_halted = true;
+    chain.loop.run_for(40s);
+    chain.is_halted = false;
+    chain.loop.run_for(2s);
+  }
+
+  ScriptedChain::Validator& get_primary() { return chain.validators[*broker.client->get_status().validator]; }
+
+  bool wait_until_resolved(Duration timeout) {
+    return chain.loop.run_until([&] { return broker.client->get_unresolved_count() == 0; }, timeout);
+  }
+};
+
+TEST_F(RecoveryTest, FetchesTheOutcomesOf40000AccountsWithinTwoSeconds) {
+  add_accounts(40'000);
+  discard_pushed_updates();
+  submit_for_each_account();
+  chain.loop.run_for(100ms);
+  get_primary().ingress.reset();
+  EXPECT_TRUE(wait_until_resolved(2s)) << broker.client->get_unresolved_count();
+  EXPECT_GT(chain.executed_orders.size(), 39'000);
+  EXPECT_EQ(broker.saved.size(), chain.executed_orders.size());
+  EXPECT_THAT(broker.unknown_causes, IsEmpty());
+}
+
+TEST_F(RecoveryTest, PassesABusyValidatorPromptlyAfterAHalt) {
+  add_accounts(500);
+  halt_and_resume();
+  get_primary().is_busy = true;
+  discard_pushed_updates();
+  submit_for_each_account();
+  EXPECT_TRUE(wait_until_resolved(2s));
+  EXPECT_EQ(broker.saved.size(), accounts.size());
+}
+
+TEST_F(RecoveryTest, ProvesDropsPromptlyAfterAHaltThoughMostValidatorsDoNotAnswer) {
+  add_accounts(500);
+  halt_and_resume();
+  intercept_messages<protocol::DropReply>(chain, 4, [](auto&) { return false; });
+  chain.is_losing_batches = true;
+  submit_for_each_account();
+  EXPECT_TRUE(wait_until_resolved(2s));
+  EXPECT_EQ(broker.dropped.size(), accounts.size());
+}
+
+TEST_F(RecoveryTest, ADropProofNeedsNoFurtherLogin) {
+  add_accounts(10);
+  size_t login_reply_count = 0;
+  intercept_messages<protocol::LoginReply>(chain, 7, [&](auto&) { return ++login_reply_count > 0; });
+  chain.is_losing_batches = true;
+  submit_for_each_account();
+  EXPECT_TRUE(wait_until_resolved(1s));
+  EXPECT_EQ(broker.dropped.size(), accounts.size());
+  EXPECT_EQ(login_reply_count, 0);
+}
+
+}  // namespace
+}  // namespace tuvalo::client
