@@ -50,41 +50,53 @@ SteadyClock::time_point get_due_time(SteadyClock::time_point start, int64_t inde
   return rate == 0 ? start : start + std::chrono::nanoseconds(index * 1'000'000'000 / rate);
 }
 
-// Arguments: orders, orders per second, signing threads.
-void send_with_sdk(benchmark::State& state) {
-  const int64_t order_count = state.range(0);
-  const auto trader =
-      require(client::Trader::connect({.client = {require(client::ChainVerifier::create(get_devnet().genesis))},
-                                       .account = {get_devnet().derive_trader_keys(1).account_key},
-                                       .signing_thread_count = static_cast<size_t>(state.range(2))}));
+auto connect_trader(size_t signing_thread_count) {
+  return require(client::Trader::connect({.client = {require(client::ChainVerifier::create(get_devnet().genesis))},
+                                          .account = {get_devnet().derive_trader_keys(1).account_key},
+                                          .signing_thread_count = signing_thread_count}));
+}
+
+struct SdkLatencies {
+  std::vector<double> preconfirmed_ms;
+  std::vector<double> saved_ms;
+};
+
+SdkLatencies send_sdk_orders(client::Trader& trader, int64_t order_count, int64_t rate, SteadyClock::time_point start) {
   protocol::PlaceOrder order{crypto::get_system_random().generate_u64(),
                              0,
                              protocol::Side::buy,
                              get_order_price(),
                              protocol::Size(1),
                              protocol::TimeInForce::ioc};
-  std::vector<double> preconfirmed_ms;
-  std::vector<double> saved_ms;
-  for ([[maybe_unused]] auto iteration : state) {
-    std::vector<std::pair<client::OrderHandle, Milliseconds>> handles;
-    const auto start = SteadyClock::now();
-    for (int64_t index = 0; index < order_count; ++index, ++order.client_order_id) {
-      const auto due_time = get_due_time(start, index, state.range(1));
-      std::this_thread::sleep_until(due_time);
-      const Milliseconds lag = SteadyClock::now() - due_time;
-      handles.emplace_back(trader->submit(order), lag);
-    }
-    for (const auto& [handle, lag] : handles) {
-      const client::OrderProgress progress = require(handle.wait_until_final(60s));
-      if (progress.preconfirmed)
-        preconfirmed_ms.push_back(Milliseconds(lag + progress.preconfirmation_latency).count());
-      if (progress.outcome && !progress.outcome->refusal)
-        saved_ms.push_back(Milliseconds(lag + progress.final_latency).count());
-    }
+  std::vector<std::pair<client::OrderHandle, Milliseconds>> handles;
+  handles.reserve(order_count);
+  for (int64_t index = 0; index < order_count; ++index, ++order.client_order_id) {
+    const auto due_time = get_due_time(start, index, rate);
+    std::this_thread::sleep_until(due_time);
+    const Milliseconds lag = SteadyClock::now() - due_time;
+    handles.emplace_back(trader.submit(order), lag);
   }
-  state.counters["failed"] = static_cast<double>(order_count - saved_ms.size());
-  report_percentiles(state, "preconfirmed", preconfirmed_ms);
-  report_percentiles(state, "saved", saved_ms);
+  SdkLatencies latencies;
+  for (const auto& [handle, lag] : handles) {
+    const client::OrderProgress progress = require(handle.wait_until_final(60s));
+    if (progress.preconfirmed)
+      latencies.preconfirmed_ms.push_back(Milliseconds(lag + progress.preconfirmation_latency).count());
+    if (progress.outcome && !progress.outcome->refusal)
+      latencies.saved_ms.push_back(Milliseconds(lag + progress.final_latency).count());
+  }
+  return latencies;
+}
+
+// Arguments: orders, orders per second, signing threads.
+void send_with_sdk(benchmark::State& state) {
+  const auto trader = connect_trader(state.range(2));
+  SdkLatencies latencies;
+  for ([[maybe_unused]] auto iteration : state) {
+    latencies = send_sdk_orders(*trader, state.range(0), state.range(1), SteadyClock::now());
+  }
+  state.counters["failed"] = static_cast<double>(state.range(0) - latencies.saved_ms.size());
+  report_percentiles(state, "preconfirmed", latencies.preconfirmed_ms);
+  report_percentiles(state, "saved", latencies.saved_ms);
 }
 BENCHMARK(send_with_sdk)
     ->ArgNames({"orders", "rate", "signers"})
@@ -222,10 +234,9 @@ void report_samples(benchmark::State& state, const std::vector<GatewaySample>& s
   report_percentiles(state, "added", added_ms);
 }
 
-// Arguments: orders, orders per second, connections. Each connection is a blocking thread.
-void send_with_gateway(benchmark::State& state) {
+// Each connection is a blocking thread.
+void measure_http(benchmark::State& state, SteadyClock::time_point start) {
   std::vector<GatewaySample> samples(state.range(0));
-  const auto start = SteadyClock::now() + 500ms;
   const auto send_requests = [&](int64_t first_index) {
     net::HttpClient client("http://" + to_string(get_gateway_config().listen), {.timeout = 30s});
     require(client.get("/fapi/v1/ping"));
@@ -245,6 +256,9 @@ void send_with_gateway(benchmark::State& state) {
   }
   report_samples(state, samples, start);
 }
+
+// Arguments: orders, orders per second, connections.
+void send_with_gateway(benchmark::State& state) { measure_http(state, SteadyClock::now() + 500ms); }
 BENCHMARK(send_with_gateway)
     ->ArgNames({"orders", "rate", "connections"})
     ->Args({200, 37, 1})
@@ -312,14 +326,39 @@ class WebSocketSender {
   std::string request_;
 };
 
-// Arguments: orders, orders per second.
-void send_with_gateway_websocket(benchmark::State& state) {
+void measure_websocket(benchmark::State& state, SteadyClock::time_point start) {
   std::vector<GatewaySample> samples(state.range(0));
-  const auto start = SteadyClock::now() + 500ms;
   for ([[maybe_unused]] auto iteration : state) WebSocketSender(samples, start, state.range(1)).run();
   report_samples(state, samples, start);
 }
+
+// Arguments: orders, orders per second.
+void send_with_gateway_websocket(benchmark::State& state) { measure_websocket(state, SteadyClock::now() + 500ms); }
 BENCHMARK(send_with_gateway_websocket)
+    ->ArgNames({"orders", "rate"})
+    ->Args({50'000, 5'000})
+    ->Iterations(1)
+    ->Unit(benchmark::kMillisecond);
+
+// The C++ SDK sends the same flow at the same time, each order half an interval later. Both are timed from the due time
+// to the pre-confirmation, so the difference has everything that the gateway does, its journal included.
+void compare_gateway_with_sdk(benchmark::State& state, void (*measure)(benchmark::State&, SteadyClock::time_point)) {
+  const auto trader = connect_trader(0);
+  const auto start = SteadyClock::now() + 500ms;
+  auto sdk_latencies = std::async(std::launch::async, send_sdk_orders, std::ref(*trader), state.range(0),
+                                  state.range(1), get_due_time(start, 1, 2 * state.range(1)));
+  measure(state, start);
+  report_percentiles(state, "sdk", sdk_latencies.get().preconfirmed_ms);
+  for (const std::string suffix : {"_p50_ms", "_p99_ms"}) {
+    state.counters["difference" + suffix] = state.counters["preconfirmed" + suffix] - state.counters["sdk" + suffix];
+  }
+}
+BENCHMARK_CAPTURE(compare_gateway_with_sdk, http, measure_http)
+    ->ArgNames({"orders", "rate", "connections"})
+    ->Args({50'000, 5'000, 256})
+    ->Iterations(1)
+    ->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(compare_gateway_with_sdk, websocket, measure_websocket)
     ->ArgNames({"orders", "rate"})
     ->Args({50'000, 5'000})
     ->Iterations(1)
