@@ -4,11 +4,13 @@ import { cp, rename, rm } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
+import { connectTrader, makeOrder, readKeys, timeoutMs } from "../../sdk/typescript/test/support.js";
 import { waitUntil } from "../harness/devnet.js";
 import { GatewayDevnet } from "./gateway_devnet.js";
 
 const ORDER = { symbol: "BTCUSDC", side: "BUY", type: "MARKET", quantity: "0.001" };
 const ORDER_COUNT = 200;
+const SNAPSHOT_BLOCKS = 20;
 let devnet, maker;
 
 function placeOrder(gateway, name, responseType) {
@@ -118,9 +120,57 @@ async function retryAfterPowerLoss() {
   assert.equal(await getPositionLots(gateway), initialLots + 1);
 }
 
+// Equivalent to an outage longer than the retention of updates.
+async function pruneUpdates() {
+  await devnet.waitForHeight((await devnet.getHeight()) + 3 * SNAPSHOT_BLOCKS);
+  await devnet.devnet.runCommand("down");
+  for (const { data_dir: directory } of devnet.validators)
+    await rm(join(directory, "results/updates"), { recursive: true });
+  await devnet.startValidators();
+}
+
+async function retryAfterTheChainForgotTheId() {
+  let gateway = await devnet.startGateway(2);
+  const journal = join(dirname(gateway.config_file), "data/journal");
+  const initialLots = await getPositionLots(gateway);
+  await cp(journal, `${journal}.old`, { recursive: true });
+  assert.equal((await placeOrder(gateway, "forgotten", "RESULT")).status, "FILLED");
+  process.kill(gateway.pid, "SIGKILL");
+
+  // Another client of the account uses scattered ids until the chain has forgotten the gateway's, which exceed 2^62.
+  const other = await connectTrader({ after() {} }, devnet.devnet, await readKeys(devnet.devnet, 2));
+  const order = await makeOrder(other, "buy", { timeInForce: "ioc" });
+  let clientOrderId = 0n;
+  await waitUntil("the chain has forgotten the id", async () => {
+    const placeNext = () =>
+      other.placeOrder({ ...order, price: order.price / 2n, clientOrderId: (clientOrderId += 1000n) });
+    await Promise.all(Array.from({ length: 200 }, () => placeNext().waitUntilFinal(timeoutMs)));
+    return (await other.readAccount()).usedIdRuns.every(({ last }) => last < 2n ** 62n);
+  }).finally(() => other.close());
+  await pruneUpdates();
+  await rm(journal, { recursive: true });
+  await rename(`${journal}.old`, journal);
+
+  for (let startCount = 0; startCount < 2; ++startCount) {
+    gateway = await devnet.startGateway(2);
+    assert.equal((await placeOrder(gateway, "forgotten", "RESULT")).code, -1007);
+    assert.equal((await gateway.call("GET", "/fapi/v1/order", { origClientOrderId: "forgotten" })).code, -1007);
+    assert.equal(await getPositionLots(gateway), initialLots + 1);
+    process.kill(gateway.pid, "SIGKILL");
+    await devnet.waitForHeight((await devnet.getHeight()) + 5);
+  }
+  gateway = await devnet.startGateway(2);
+  assert.equal(
+    (await gateway.call("POST", "/fapi/v1/order", { ...ORDER, newOrderRespType: "RESULT" })).status,
+    "FILLED",
+  );
+  await gateway.call("POST", "/tuvalo/v1/acknowledgeOutage");
+  assert.equal((await placeOrder(gateway, "after-the-outage", "RESULT")).status, "FILLED");
+}
+
 describe("a killed gateway", () => {
   before(async () => {
-    devnet = await GatewayDevnet.start();
+    devnet = await GatewayDevnet.start("--snapshot-blocks", SNAPSHOT_BLOCKS);
     maker = await devnet.startGateway(0);
     const resting = {
       ...ORDER,
@@ -141,4 +191,5 @@ describe("a killed gateway", () => {
   it("reports the maker fills that it missed", reportMissedFills);
   it("refuses the retry of an order that a power loss took from the journal", retryAfterPowerLoss);
   it("reports an order that reached no validator as expired", reportDrop);
+  it("sends no named order while the chain cannot show which ids a power loss took", retryAfterTheChainForgotTheId);
 });

@@ -27,6 +27,16 @@ async function upgradeValidator(devnet, validator) {
   await waitUntil("the validator is healthy", () => fetchJson(`${validator.http_url}/v1/health`));
 }
 
+async function expectVersionExit(role, { pid, config_file: configFile }) {
+  await waitUntil(
+    `the old ${role} has exited`,
+    async () => !/\) [^Z]/.test(await readFile(`/proc/${pid}/stat`, "utf8").catch(() => "")),
+  );
+  const restarted = await runTuvaloToExit([role, "--config", configFile]);
+  assert.equal(restarted.exitCode, 1);
+  assert.match(restarted.errors, UNSUPPORTED);
+}
+
 test("a version that is voted in starts once a quorum supports it, and the other nodes stop", async (context) => {
   const options = ["--traders", 20, "--markets", 2, "--proof-profile", "none"];
   const devnet = await Devnet.start(...options, "--set-chain", "parameters.governance_delay_blocks=60");
@@ -44,6 +54,7 @@ test("a version that is voted in starts once a quorum supports it, and the other
   );
 
   const oldTrader = await connectTrader(context, devnet, await readKeys(devnet, 0));
+  const gateway = JSON.parse(await devnet.runCommand("gateway", "--trader", 0));
   const historyPath = join(devnet.scratchDirectory, "history");
   const load = runNext("load", "--devnet", devnet.directory, "--rate", 200, "--duration", 7, "--history", historyPath);
   await Promise.all([0, 1, 2].map(vote));
@@ -61,14 +72,9 @@ test("a version that is voted in starts once a quorum supports it, and the other
     await waitUntil(`the old ${role} has named the cause`, async () =>
       UNSUPPORTED.test(await readFile(node.log_file, "utf8")),
     );
-    await waitUntil(
-      `the old ${role} has exited`,
-      async () => !/\) [^Z]/.test(await readFile(`/proc/${node.pid}/stat`, "utf8").catch(() => "")),
-    );
-    const restarted = await runTuvaloToExit([role, "--config", node.config_file]);
-    assert.equal(restarted.exitCode, 1);
-    assert.match(restarted.errors, UNSUPPORTED);
+    await expectVersionExit(role, node);
   }
+  await expectVersionExit("gateway", gateway);
 
   await waitUntil("the old SDK has stopped", () => oldTrader.getStatus().state === "closed");
   await assert.rejects(async () => oldTrader.readAccount(), UNSUPPORTED);

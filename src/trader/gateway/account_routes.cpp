@@ -123,6 +123,11 @@ ApiResult<> get_statement(Services& services, const Parameters& /*parameters*/, 
   return services.statement.read(reply);
 }
 
+ApiResult<json::value> acknowledge_outage(Services& services, const Parameters& /*parameters*/) {
+  services.account.acknowledge_outage();
+  return json::object();
+}
+
 }  // namespace
 
 void add_account_routes(Routes& routes) {
@@ -157,6 +162,7 @@ void add_account_routes(Routes& routes) {
       {"POST /fapi/v1/listenKey", {Access::api_key, make_query_handler(get_listen_key)}},
       {"PUT /fapi/v1/listenKey", {Access::api_key, make_query_handler(get_listen_key)}},
       {"DELETE /fapi/v1/listenKey", {Access::api_key, make_query_handler(close_streams)}},
+      {"POST /tuvalo/v1/acknowledgeOutage", {Access::signature, make_query_handler(acknowledge_outage)}},
       {"GET /tuvalo/v1/statement", {Access::signature, get_statement}},
   });
 }

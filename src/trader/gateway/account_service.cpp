@@ -5,6 +5,7 @@
 #include "client/signing_batch.hpp"
 #include "exchange/limits.hpp"
 #include "gateway/refusals.hpp"
+#include "protocol/supported_version.hpp"
 
 namespace tuvalo::gateway {
 namespace {
@@ -41,6 +42,12 @@ Result<> AccountService::start(const Path& journal_directory, client::ClientOpti
     journal_.compact();
     tick();
   });
+  return {};
+}
+
+Result<> AccountService::stop() {
+  const storage::StorageResult<> closed = journal_.close(encode(Record(GatewayStopped{})));
+  if (!closed) return make_error("{}", closed.error().message);
   return {};
 }
 
@@ -106,12 +113,22 @@ void AccountService::check_readiness() {
       client_->is_fetching_updates(account_)) {
     return;
   }
+  if (store_.get_lost_orders() == LostOrders::unchecked) apply(LostOrdersChecked{LostOrders::resolved});
+  if (const ApiResult<> checked = check_unused_names(); !checked) spdlog::warn("{}", checked.error().message);
   is_ready_ = true;
   environment_.on_ready();
 }
 
+// The failure waits for one tick, in which the replies to unresolved requests leave.
+void AccountService::check_protocol_version() {
+  const protocol::CommitteePtr committee = verifier_->get_latest_committee();
+  const Result<> supported = committee ? protocol::check_epoch_version(committee->get_info()) : Result<>();
+  if (!supported) environment_.loop.post_after(tick_interval, [this, error = supported.error()] { fail(error); });
+}
+
 void AccountService::on_updates_missed(const protocol::AccountId& /*account*/, protocol::Height height) {
   spdlog::warn("validators no longer hold some updates up to height {}; reading the open orders afresh", height);
+  if (store_.get_lost_orders() == LostOrders::unchecked) apply(LostOrdersChecked{LostOrders::unprovable});
   environment_.streams.close_user_connections();
   load_account();
 }
@@ -141,6 +158,7 @@ void AccountService::tick() {
   while (!waiters_.empty() && waiters_.begin()->second.deadline <= now)
     complete(waiters_.begin()->first, make_timeout_error());
   complete_order_waiters();
+  check_protocol_version();
   check_readiness();
   if (!is_ready_ && unauthorized_since_ && now - *unauthorized_since_ > authorization_timeout) {
     fail({"the key in key_file is revoked, expired or was never authorized"});
@@ -169,6 +187,19 @@ ApiResult<const Order*> AccountService::resolve_order_name(const std::string& na
   if (order == nullptr || order->name == name) return order;
   apply(OrderNamed{order->id, name});
   return store_.find_order_by_name(name);
+}
+
+ApiResult<> AccountService::check_unused_names() const {
+  if (store_.get_lost_orders() == LostOrders::resolved) return {};
+  return make_api_error(ErrorCode::outcome_unknown,
+                        "Execution status unknown: the gateway stopped abruptly, and the chain no longer shows which "
+                        "client order ids it used last. No order with a client order id is sent. Check the statement, "
+                        "stop retrying earlier orders, then POST /tuvalo/v1/acknowledgeOutage.");
+}
+
+void AccountService::acknowledge_outage() {
+  apply(LostOrdersChecked{LostOrders::resolved});
+  journal_.flush();
 }
 
 void AccountService::enqueue(QueuedRequest request) {

@@ -41,7 +41,7 @@ struct AccountEnvironment {
   std::function<void(const Error&)> on_failure;
 };
 
-// Apart from start(), use it only on its loop, and only after on_ready.
+// Apart from start() and stop(), use it only on its loop, and only after on_ready.
 class AccountService final : private client::Listener {
  public:
   AccountService(AccountEnvironment environment, Duration request_timeout)
@@ -51,6 +51,8 @@ class AccountService final : private client::Listener {
 
   [[nodiscard]] Result<> start(const Path& journal_directory, client::ClientOptions options,
                                const crypto::SigningKey& key, const protocol::AccountId& account);
+  // Records that this run lost no order. Call it once all threads have stopped, unless the service has failed.
+  [[nodiscard]] Result<> stop();
 
   const OrderStore& get_store() const { return store_; }
   const MarketsPtr& get_markets() const { return markets_; }
@@ -60,6 +62,10 @@ class AccountService final : private client::Listener {
   // Also restores the name of an order that the gateway knew only from the chain. Returns null for an unused name, and
   // fails for a name whose order the gateway has not seen.
   [[nodiscard]] ApiResult<const Order*> resolve_order_name(const std::string& name);
+  // Fails while a name that the journal shows as unused may belong to an order that a power loss took from it.
+  [[nodiscard]] ApiResult<> check_unused_names() const;
+  // The trader's word that no order from before the outage will be sent again.
+  void acknowledge_outage();
 
   void enqueue(QueuedRequest request);
   // Whether `order` may be passed to submit() now.
@@ -103,6 +109,7 @@ class AccountService final : private client::Listener {
   void refresh_markets();
   void load_account();
   void check_readiness();
+  void check_protocol_version();
   void tick();
   void complete(uint64_t tag, const ApiResult<Progress>& progress);
   void complete_order_waiters();

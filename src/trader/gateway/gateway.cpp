@@ -186,13 +186,14 @@ Result<> run_gateway(const Config& config, const Options& options) {
   server = TUVALO_TRY(net::start_http_server(
       make_server_options(config),
       std::bind_front(&Dispatcher::handle, Dispatcher(options, credentials, *router, streams, clock))));
-  const Result<> started = market_data.start(config.data_directory / "markets").and_then([&] {
+  Result<> started = market_data.start(config.data_directory / "markets").and_then([&] {
     return account.start(config.data_directory / "journal", client_options, signer.key, signer.account);
   });
   if (started) shutdown.wait();
   runtime.stop();
   server.reset();
-  return started ? result : started;
+  if (!started) return started;
+  return result ? account.stop() : result;
 }
 
 }  // namespace tuvalo::gateway

@@ -41,6 +41,12 @@ void Journal::compact() {
   run_in_background(environment_.compaction_runner, std::move(*task), [] {});
 }
 
+storage::StorageResult<> Journal::close(ByteView last_record) {
+  TUVALO_TRY(files_->flush().and_then(files_->make_sync_task()));
+  append(last_record);
+  return files_->flush().and_then(files_->make_sync_task());
+}
+
 void Journal::run_in_background(TaskRunner& runner, storage::RecordJournal::BackgroundTask task, Task on_success) {
   runner.post([this, task = std::move(task), on_success = std::move(on_success)] {
     const storage::StorageResult<> done = task();

@@ -50,6 +50,8 @@ class Journal {
   // appended since the last.
   void start_sync(Task on_synced);
   void compact();
+  // Makes everything durable, and only then `last_record`. Call it once all threads have stopped.
+  [[nodiscard]] storage::StorageResult<> close(ByteView last_record);
 
  private:
   Result<> open_files(const storage::Path& directory, const storage::JournalReader& reader);

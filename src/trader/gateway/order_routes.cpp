@@ -31,6 +31,7 @@ ApiResult<const Order*> find_order(AccountService& account, const Parameters& pa
   const Order* order = nullptr;
   if (const auto name = parameters.find_any({"origClientOrderId", "clientAlgoId"}); name && !parameters.find(id_name)) {
     order = TUVALO_TRY(account.resolve_order_name(std::string(*name)));
+    if (order == nullptr || order->had_no_effect()) TUVALO_TRY(account.check_unused_names());
   } else {
     const uint64_t id = TUVALO_TRY(parameters.get_integer(id_name));
     order = store.find_order(id);
@@ -83,6 +84,7 @@ ApiResult<> submit_order(AccountService& account, OrderRequest request, Describe
       refuse_duplicate(account, (*earlier)->id, reply);
       return {};
     }
+    TUVALO_TRY(account.check_unused_names());
     order.client_order_id = derive_chain_order_id(request.name);
   }
   const bool awaits_outcome =

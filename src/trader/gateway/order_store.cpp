@@ -71,8 +71,17 @@ void OrderStore::apply(const Record& record, std::vector<OrderChange>* changes) 
 
 void OrderStore::apply_record(const GatewayStarted& record) {
   if (identity_) skipped_ranges_[record.next_order_id] = identity_->next_order_id;
+  if (identity_ && is_running_ && has_started_numbering_ && lost_orders_ == LostOrders::resolved) {
+    lost_orders_ = LostOrders::unchecked;
+    first_lost_id_ = identity_->next_order_id;
+  }
+  is_running_ = true;
   identity_ = record;
 }
+
+void OrderStore::apply_record(const GatewayStopped& /*record*/) { is_running_ = false; }
+
+void OrderStore::apply_record(const LostOrdersChecked& record) { lost_orders_ = record.state; }
 
 // Other clients' orders with ids above the gateway's own would move a paging cursor past all later orders.
 void OrderStore::apply_record(const NumberingStarted& /*record*/) {
@@ -108,6 +117,27 @@ void OrderStore::apply_record(const UsedIdsLoaded& record) {
     const Order* known = find_order_by_chain_id(first);
     if (first == last && (known == nullptr || known->had_no_effect())) unseen_chain_ids_.insert(first);
   }
+  if (lost_orders_ == LostOrders::unprovable && includes_lost_orders(record)) lost_orders_ = LostOrders::resolved;
+}
+
+// The chain forgets the least recently extended runs first, and keeps at least base_id_runs. So it remembers every lost
+// order if it still has a run that was complete before them, or if too few ids can have followed them.
+bool OrderStore::includes_lost_orders(const UsedIdsLoaded& record) const {
+  const auto is_earlier = [&](ClientOrderId id) {
+    const Order* order = find_order_by_chain_id(id);
+    // Only the gateway's own orders have a height. Another client may have reused an id that the chain forgot.
+    return order != nullptr && order->id < first_lost_id_ && order->timeline.height != Height() &&
+           !order->had_no_effect();
+  };
+  constexpr auto min_run_count = static_cast<uint64_t>(exchange::base_id_runs);
+  uint64_t later_count = 0;
+  for (const auto& [first, last] : record.runs) {
+    ClientOrderId id = first;
+    while (id < last && is_earlier(id)) ++id;
+    if (is_earlier(id)) return true;
+    later_count += std::min(last - id, min_run_count) + 1;
+  }
+  return later_count < min_run_count;
 }
 
 void OrderStore::apply_record(const ActionSent& record) {
@@ -448,14 +478,15 @@ Result<OrderStore> OrderStore::decode_checkpoint(ByteView bytes) {
 void OrderStore::encode_to(Encoder& encoder) const {
   encoder.write(identity_, first_height_, update_height_, last_sequence_, last_trade_id_, pending_actions_,
                 isolated_markets_, orders_, ended_ids_, trades_, has_started_numbering_, skipped_ranges_, incomes_,
-                unseen_chain_ids_);
+                unseen_chain_ids_, is_running_, lost_orders_, first_lost_id_);
 }
 
 void OrderStore::decode_from(Decoder& decoder) {
   decoder.read(identity_, first_height_, update_height_, last_sequence_, last_trade_id_, pending_actions_,
                isolated_markets_, orders_, ended_ids_, trades_);
   if (decoder.get_format_version() >= 2) {
-    decoder.read(has_started_numbering_, skipped_ranges_, incomes_, unseen_chain_ids_);
+    decoder.read(has_started_numbering_, skipped_ranges_, incomes_, unseen_chain_ids_, is_running_, lost_orders_,
+                 first_lost_id_);
   } else {
     for (auto& [id, order] : orders_) order.id = id;
     for (Trade& trade : trades_) {

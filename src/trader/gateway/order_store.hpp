@@ -137,8 +137,20 @@ struct UsedIdsLoaded {
   std::vector<std::pair<protocol::ClientOrderId, protocol::ClientOrderId>> runs;
   TUVALO_FIELDS(runs)
 };
-using Record = std::variant<GatewayStarted, ActionSent, ActionPreconfirmed, ActionRefused, ActionExpired, UpdateSaved,
-                            AccountLoaded, NumberingStarted, OrderNamed, UsedIdsLoaded>;
+// The last record of a run that lost none.
+struct GatewayStopped {
+  TUVALO_FIELDS()
+};
+// What is known of the orders that a run may have sent after its last durable record. `unchecked`: their updates have
+// not been fetched yet. `unprovable`: those are no longer available, so any unused name may be theirs.
+TUVALO_NAMED_ENUM(LostOrders, resolved, unchecked, unprovable)
+struct LostOrdersChecked {
+  LostOrders state = LostOrders::resolved;
+  TUVALO_FIELDS(state)
+};
+using Record =
+    std::variant<GatewayStarted, ActionSent, ActionPreconfirmed, ActionRefused, ActionExpired, UpdateSaved,
+                 AccountLoaded, NumberingStarted, OrderNamed, UsedIdsLoaded, GatewayStopped, LostOrdersChecked>;
 
 struct PendingAction {
   uint64_t sequence = 0;
@@ -189,6 +201,7 @@ class OrderStore {
   const Order* find_order_by_name(const std::string& name) const;
   // Whether the chain is known to have accepted an order of this name that the store did not have.
   bool is_unseen_name(std::string_view name) const;
+  LostOrders get_lost_orders() const { return lost_orders_; }
   // Whether a restart passed over `id`. If a bot holds such an id, a power loss took the order's record.
   bool is_skipped_id(LocalOrderId id) const;
   const std::map<LocalOrderId, Order>& get_orders() const { return orders_; }
@@ -206,6 +219,8 @@ class OrderStore {
   void apply_record(const NumberingStarted& record);
   void apply_record(const OrderNamed& record);
   void apply_record(const UsedIdsLoaded& record);
+  void apply_record(const GatewayStopped& record);
+  void apply_record(const LostOrdersChecked& record);
   void apply_record(const ActionSent& record);
   void apply_record(const ActionPreconfirmed& record);
   void apply_record(const ActionRefused& record);
@@ -213,6 +228,7 @@ class OrderStore {
   void apply_record(const UpdateSaved& record);
   void apply_record(const AccountLoaded& record);
 
+  bool includes_lost_orders(const UsedIdsLoaded& record) const;
   void apply_outcome(const protocol::OrderOutcome& outcome, const UpdateSaved& record);
   void apply_event(const protocol::TradingEvent& event, const UpdateSaved& record);
   void apply_trade(const Trade& new_trade, const UpdateSaved& record);
@@ -246,6 +262,9 @@ class OrderStore {
   std::map<LocalOrderId, LocalOrderId> skipped_ranges_;  // The first id of each range, by the id that follows it.
   std::deque<Income> incomes_;
   std::set<protocol::ClientOrderId> unseen_chain_ids_;
+  bool is_running_ = false;
+  LostOrders lost_orders_ = LostOrders::resolved;
+  LocalOrderId first_lost_id_ = 0;  // Orders below it were sent before any lost one.
 
   std::set<LocalOrderId> unended_ids_;
   std::unordered_map<std::string, LocalOrderId> ids_by_name_;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "exchange/used_ids.hpp"
 #include "gateway/refusals.hpp"
 #include "gateway/views.hpp"
 
@@ -54,6 +55,37 @@ struct OrderStoreTest : testing::Test {
     return std::string(describe_order(*store.find_order(id), Market{}).at(name).as_string());
   }
 };
+
+// The exchange's own set of ids is the reference, with other clients whose ids are scattered or fill each other's gaps.
+TEST_F(OrderStoreTest, ResolvesLostOrdersOnlyIfTheChainRemembersThem) {
+  open(1);
+  store.apply(GatewayStarted{.next_order_id = 100});
+  ASSERT_EQ(store.get_lost_orders(), LostOrders::unchecked);
+  store.apply(LostOrdersChecked{LostOrders::unprovable});
+  store.apply(GatewayStopped{});
+  store.apply(GatewayStarted{.next_order_id = 200});
+  for (const bool fills_gaps : {false, true}) {
+    for (uint64_t other_count = 0; other_count < 150; ++other_count) {
+      exchange::UsedIds ids;
+      const auto insert_id = [&](ClientOrderId id) { ids.insert(id, exchange::base_id_runs); };
+      insert_id(1);
+      insert_id(derive_chain_order_id("lost"));
+      for (uint64_t index = 0; index < other_count; ++index) insert_id(1000 + 2 * index);
+      for (uint64_t index = 0; fills_gaps && index < other_count; ++index) insert_id(1001 + 2 * index);
+      OrderStore restarted = OrderStore::decode_checkpoint(store.encode_checkpoint()).value();
+      restarted.apply(UsedIdsLoaded{ids.list_runs()});
+      const bool is_remembered = ids.contains(derive_chain_order_id("lost"));
+      EXPECT_EQ(restarted.is_unseen_name("lost"), is_remembered) << other_count;
+      EXPECT_EQ(restarted.get_lost_orders() == LostOrders::resolved, is_remembered) << other_count;
+    }
+  }
+}
+
+TEST_F(OrderStoreTest, ACleanStopLosesNoOrder) {
+  store.apply(GatewayStopped{});
+  store.apply(GatewayStarted{.next_order_id = 100});
+  EXPECT_EQ(store.get_lost_orders(), LostOrders::resolved);
+}
 
 TEST_F(OrderStoreTest, FollowsAnOrderThroughFillsAndAModify) {
   open(1);
