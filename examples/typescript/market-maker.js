@@ -21,7 +21,7 @@ const market = listings.findIndex(({ name }) => name === marketName);
 if (market < 0) throw new Error(`the chain has no market ${marketName}`);
 const { tick, lot } = listings[market];
 const size = parseUnits(sizeText, lot);
-let position = (await trader.readAccount()).positions.find((entry) => entry.market === market)?.size ?? 0n;
+let position = (await trader.readAccountSummary()).positions.find((entry) => entry.market === market)?.size ?? 0n;
 let clientOrderId = BigInt(Date.now()) * 1000n;
 
 trader.on("status", ({ state, height }) => console.log(`${state} at height ${height}`));

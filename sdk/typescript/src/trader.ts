@@ -227,10 +227,12 @@ export class Trader extends EventEmitter<TraderEvents> {
 
   /** One validator's word: no proof covers it. */
   readAccount(): Promise<AccountSnapshot> {
-    return this.readSnapshot("account", (link, timeoutMs) => {
-      const request = { requestId: link.allocateRequestId(), account: this.context.signer.accountId };
-      return link.requestReply({ kind: "accountRequest", ...request }, "accountReply", timeoutMs);
-    });
+    return this.requestAccount("accountRequest");
+  }
+
+  /** Like `readAccount`, without open orders and used ids, and so quick for an account of any size. */
+  readAccountSummary(): Promise<AccountSnapshot> {
+    return this.requestAccount("accountSummaryRequest");
   }
 
   /** One validator's word: no proof covers it. A market's id is its index. */
@@ -238,6 +240,13 @@ export class Trader extends EventEmitter<TraderEvents> {
     return this.readSnapshot("markets", (link, timeoutMs) =>
       link.requestReply({ kind: "marketsRequest", requestId: link.allocateRequestId() }, "marketsReply", timeoutMs),
     );
+  }
+
+  private requestAccount(kind: "accountRequest" | "accountSummaryRequest"): Promise<AccountSnapshot> {
+    return this.readSnapshot("account", (link, timeoutMs) => {
+      const request = { kind, requestId: link.allocateRequestId(), account: this.context.signer.accountId };
+      return link.requestReply(request, "accountReply", timeoutMs);
+    });
   }
 
   private enqueueAction(body: ActionBody, options: SubmitOptions): OrderHandle {

@@ -83,6 +83,8 @@ test("trades with the C++ SDK as maker and as taker, in different epochs, and re
     ["orderAccepted"],
   );
   assert.equal((await trader.readAccount()).openOrders[0].order.clientOrderId, bid.clientOrderId);
+  const summary = await trader.readAccountSummary();
+  assert.deepEqual([summary.balance, summary.openOrders], [(await trader.readAccount()).balance, []]);
   assert.equal((await placeCppOrder(1, { ...bid, side: "sell" }, market)).status, "filled");
   const makerUpdate = await waitUntil("the maker fill arrives", () =>
     trader.updates.find(({ events }) => getFills(events).length > 0),

@@ -104,11 +104,11 @@ void add_order_commands(Command& root) {
 void add_read_commands(Command& root) {
   set_report(root.add_command("positions", "Show a trader's positions"), "positions --devnet dev --trader 0",
              [](Session& session) -> Result<Report> {
-               return terminal::describe_positions(TUVALO_TRY(session.read_account()), session.get_markets());
+               return terminal::describe_positions(TUVALO_TRY(session.read_account_summary()), session.get_markets());
              });
   set_report(root.add_command("balance", "Show a trader's balance and margin, in USD"),
              "balance --key-file trader.key --genesis genesis.toml", [](Session& session) -> Result<Report> {
-               return terminal::describe_balance(session.get_account_id(), TUVALO_TRY(session.read_account()));
+               return terminal::describe_balance(session.get_account_id(), TUVALO_TRY(session.read_account_summary()));
              });
   set_report(root.add_command("markets", "List the markets with their oracle prices, ticks and lots"), "markets --json",
              [](Session& session) { return terminal::describe_markets(session.get_markets()); });

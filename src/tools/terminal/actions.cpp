@@ -18,7 +18,7 @@ Result<MarketId> find_order_market(Session& session, ClientOrderId id) {
 
 // Whether the account has an opposing position of at least the order's size.
 Result<bool> reduces_position(Session& session, const PlaceOrder& order) {
-  const AccountSnapshot snapshot = TUVALO_TRY(session.read_account());
+  const AccountSnapshot snapshot = TUVALO_TRY(session.read_account_summary());
   return std::ranges::any_of(snapshot.view.positions, [&](const PositionView& position) {
     return position.market == order.market && (order.side == Side::sell ? position.size : -position.size) >= order.size;
   });

@@ -44,6 +44,7 @@ class Session : private client::Listener {
   // The name, tick and lot of a genesis market are checked against the genesis.
   const Markets& get_markets() const { return *markets_; }
   [[nodiscard]] Result<protocol::AccountSnapshot> read_account() { return trader_->read_account(); }
+  [[nodiscard]] Result<protocol::AccountSnapshot> read_account_summary() { return trader_->read_account_summary(); }
 
   // Returns once a final block has applied `operation`; the outcome is then present and holds no refusal. After an
   // error the operation never takes effect, unless is_outcome_unknown().

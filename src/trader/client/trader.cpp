@@ -126,6 +126,11 @@ class ThreadedTrader final : public Trader, public Listener {
     return call<Result<protocol::AccountSnapshot>>([&](const auto& done) { client_->read_account(account_id_, done); });
   }
 
+  Result<protocol::AccountSnapshot> read_account_summary() override {
+    return call<Result<protocol::AccountSnapshot>>(
+        [&](const auto& done) { client_->read_account_summary(account_id_, done); });
+  }
+
   Result<protocol::MarketsSnapshot> read_markets() override {
     return call<Result<protocol::MarketsSnapshot>>([&](const auto& done) { client_->read_markets(done); });
   }

@@ -73,6 +73,8 @@ class Trader {
   virtual OrderHandle register_account(const crypto::TraderKeys& keys) = 0;
 
   [[nodiscard]] virtual Result<protocol::AccountSnapshot> read_account() = 0;
+  // The same without open orders, and so quick for an account of any size.
+  [[nodiscard]] virtual Result<protocol::AccountSnapshot> read_account_summary() = 0;
   [[nodiscard]] virtual Result<protocol::MarketsSnapshot> read_markets() = 0;
 };
 
