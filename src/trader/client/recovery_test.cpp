@@ -12,9 +12,12 @@ struct RecoveryTest : testing::Test {
   std::vector<protocol::AccountId> accounts;
 
   void add_accounts(size_t account_count) {
+    std::vector<execution::AccountActivity> funded;
     for (size_t index = 0; index < account_count; ++index) {
       accounts.push_back(broker.client->add_account({make_test_key(index)}).value());
+      funded.push_back({accounts.back(), protocol::Money(1'000 * protocol::micro_usd_per_usd)});
     }
+    for (auto& validator : chain.validators) validator.ingress->load_collateral(chain.get_height(), funded);
     ASSERT_TRUE(chain.loop.run_until(
         [&] { return broker.logins.size() == account_count && broker.client->is_direct_path_ready(); }));
   }
