@@ -36,6 +36,7 @@ target_sources(sim_test PRIVATE processor_time.cpp)
 target_link_options(sim_test PRIVATE -Wl,--wrap=${verify_items},--wrap=${apply_block})
 set_property(SOURCE processor_time.cpp PROPERTY COMPILE_DEFINITIONS TUVALO_VERIFY_ITEMS_SYMBOL="${verify_items}"
                                                 TUVALO_APPLY_BLOCK_SYMBOL="${apply_block}")
+target_sources(sim_test PRIVATE path_misuse_test.cpp)
 gtest_discover_tests(sim_test DISCOVERY_MODE PRE_TEST TEST_PREFIX sim. PROPERTIES TIMEOUT 900)
 
 add_executable(weakening_test weakening_test.cpp)

@@ -242,11 +242,13 @@ void set_misbehavior(Cluster& cluster, const Host& host, const std::set<Misbehav
   filter = Rewriter(cluster, host, misbehaviors);
 }
 
-void set_path_misuse(Cluster& cluster, HostId host, const std::set<PathMisuse>& misuses) {
+void set_path_misuse(Cluster& cluster, HostId host, const std::set<PathMisuse>& misuses, uint64_t percent) {
   Scheduler& scheduler = cluster.scheduler;
   cluster.fabric.edit_conditions(host).filter =
-      [&scheduler, misuses](HostId, uint16_t, const net::SharedFrame& frame) -> net::SharedFrame {
-    const auto draw_misuse = [&](PathMisuse misuse) { return misuses.contains(misuse) && scheduler.draw_chance(60); };
+      [&scheduler, misuses, percent](HostId, uint16_t, const net::SharedFrame& frame) -> net::SharedFrame {
+    const auto draw_misuse = [&](PathMisuse misuse) {
+      return misuses.contains(misuse) && scheduler.draw_chance(percent);
+    };
     // An envelope ends with its proof, which is outside the ciphertext.
     const auto corrupt_proofs = [&](std::vector<crypto::Envelope>& envelopes) {
       for (crypto::Envelope& envelope : envelopes)

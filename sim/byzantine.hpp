@@ -32,7 +32,7 @@ TUVALO_NAMED_ENUM(PathMisuse,
                   vary_witnesses,        // gives each leader another witness, none of them valid
                   submit_bad_witnesses)  // gives its ingress an invalid witness
 
-// Makes the trader on `host` misuse the direct path in most of its messages.
-void set_path_misuse(Cluster& cluster, HostId host, const std::set<PathMisuse>& misuses);
+// Makes the trader on `host` misuse the direct path in `percent` of its messages.
+void set_path_misuse(Cluster& cluster, HostId host, const std::set<PathMisuse>& misuses, uint64_t percent = 60);
 
 }  // namespace tuvalo::sim

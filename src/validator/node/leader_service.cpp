@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "flow/credit_ledger.hpp"
+
 namespace tuvalo::node {
 namespace {
 
@@ -15,6 +17,12 @@ constexpr Duration schedule_tolerance = 8ms;
 constexpr Duration reopen_delay = 25ms;
 // The next leader carries a promised order that has been in no lane for this long, ahead of its cutoff.
 constexpr Duration carry_age = 25ms;
+
+// Lanes fill during a halt. If leaders went on promising what they cannot carry, none would ever propose again.
+bool can_carry_orders(const lanes::LaneRoom& room) {
+  constexpr size_t min_batch_count = 32;
+  return room.batch_count >= min_batch_count && room.order_count >= flow::max_held_promise_count / 2;
+}
 
 std::vector<protocol::VerifiedBatch> sort_batches(const std::vector<protocol::BatchPtr>& batches,
                                                   protocol::Height height) {
@@ -57,6 +65,7 @@ void LeaderService::update_reservation(const consensus::Consensus& consensus, co
   if (const auto round = consensus.get_promise_round(); round && next_slot != nullptr)
     slot = Slot{current_slot_.epoch, *round};
   if (slot <= closed_slot_) slot.reset();
+  if (slot != reserved_slot_ && !can_carry_orders(lanes_.get_lanes().get_room())) slot.reset();
   if (slot && slot->round == next_slot->round) {
     const Instant now = context_.clock.get_now();
     const Instant cutoff_time = next_slot->proposal_time - lanes_.get_cutoff_lead();
