@@ -63,3 +63,28 @@ about 200 ms, against 25 ms without. The cause was not found.
 
 What remains is BigInt arithmetic. WebAssembly or a native libsecp256k1 would be the next step, at the price of a binary in
 the package. A program that needs more should use the gateway or the C++ SDK.
+
+## The direct path
+
+The same benchmark with bursts of 5,000, validators built with `-O1`, and a load average of 22 to 28. The paths alternate, three runs
+each, and every order executed. Signing is included.
+
+| | Light | Direct |
+|---|---|---|
+| One order's pre-confirmation, p50 ms | 3.8; 3.6; 3.7 | 3.5; 3.1; 2.9 |
+| The same, p99 ms | 9.4; 8.0; 8.0 | 10.8; 7.0; 5.9 |
+| Burst, no threads, orders/s | 1,667; 1,513; 1,471 | 1,220; 1,408; 1,724 |
+| Burst, 4 threads, orders/s | 5,877; 5,870; 3,198 | 5,863; 3,186; 3,410 |
+
+On loopback the two legs that the direct path saves are worth about 0.5 ms. It was not measured across hosts. A burst is bound by
+signing on both paths. An order is sealed once for its three recipients, and the second leader's promise is not verified.
+
+Signing takes 260 to 400 µs, checking a promise 540 to 940 µs, and sealing with the proof and the witness digest 25 to 50 µs. No cheap
+way to cut these was found:
+
+| Tried | Sign, µs | Verify, µs | Verdict |
+|---|---|---|---|
+| Field sums without a BigInt division, alternating with noble's | 213; 237; 300 against 382; 258; 280 | 579; 834; 716 against 617; 564; 535 | Within the noise |
+| OpenSSL's secp256k1, through `createECDH` | 471 for the multiplication alone | | Slower |
+| libsecp256k1 in WebAssembly (`tiny-secp256k1`) | 306 | 340 | 0.3 ms of 3, for a binary in the package |
+| Nonces computed in idle time | Not built | | It would remove most of the signing time, but a restored snapshot of the machine would reuse a nonce and reveal the key |
