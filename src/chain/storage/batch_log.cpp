@@ -87,6 +87,7 @@ struct BatchLog::State {
   PendingRecords pending;
   std::map<uint64_t, uint64_t> segment_sizes;
   uint64_t total_bytes = 0;
+  uint64_t written_bytes = 0;
   uint64_t appended_bytes = 0;  // since the last prune()
   // The highest height with a record in each segment. A segment that is not listed is needed by no height.
   std::map<uint64_t, Height> last_heights;
@@ -121,6 +122,7 @@ struct BatchLog::State {
     pending.insert(records.begin(), records.end());
     segment_sizes[segment] += size;
     total_bytes += size;
+    written_bytes += size;
     appended_bytes += size;
     return {};
   }
@@ -388,6 +390,11 @@ StorageResult<> BatchLog::prune(Height max_pruned_height) {
 uint64_t BatchLog::get_size_bytes() const {
   const std::lock_guard lock(state_->index_mutex);
   return state_->total_bytes;
+}
+
+uint64_t BatchLog::get_written_bytes() const {
+  const std::lock_guard lock(state_->index_mutex);
+  return state_->written_bytes;
 }
 
 }  // namespace tuvalo::storage

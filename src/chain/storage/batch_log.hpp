@@ -54,6 +54,8 @@ class BatchLog {
   [[nodiscard]] StorageResult<> prune(protocol::Height max_pruned_height);
 
   uint64_t get_size_bytes() const;
+  // Since open().
+  uint64_t get_written_bytes() const;
 
  private:
   struct State;

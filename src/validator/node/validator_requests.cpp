@@ -42,6 +42,8 @@ void export_ledger_metrics(Metrics& metrics, const ledger::Ledger& ledger) {
                     counters.replayed_block_count);
   metrics.set_value("served_bytes_total", "Blocks, snapshots and history sent to peers", counters.served_bytes);
   metrics.set_value("body_log_bytes", "Order bodies on disk", ledger.get_batch_log().get_size_bytes());
+  metrics.set_value("body_log_written_bytes_total", "Bytes of batches, witnesses and blocks appended to the log",
+                    ledger.get_batch_log().get_written_bytes());
   metrics.set_value("snapshots_taken_total", "Snapshots taken", counters.taken_snapshot_count);
   metrics.set_value("snapshots_downloaded_total", "Snapshots fetched from peers", counters.downloaded_snapshot_count);
   metrics.set_value("speculations_confirmed_total", "Blocks whose result was computed before they were final",
@@ -86,6 +88,8 @@ void ValidatorCore::export_metrics() {
   metrics_.set_value("connected_peers", "Validators connected", live_transport_->get_connected_count());
   metrics_.set_value("peer_sent_bytes_total", "Bytes sent to validators, catch-up excluded",
                      live_transport_->get_sent_byte_count());
+  metrics_.set_value("peer_received_bytes_total", "Bytes received from validators, catch-up excluded",
+                     live_transport_->get_received_byte_count());
   export_consensus_metrics(metrics_, consensus_->get_consensus().get_counters());
   export_ledger_metrics(metrics_, *ledger_);
   lanes_->export_metrics();

@@ -104,6 +104,7 @@ void PeerMesh::on_greeting(Peer& peer, ByteView frame) {
 }
 
 void PeerMesh::on_frame(Peer& peer, const net::Connection* connection, ByteView frame) {
+  received_byte_count_.fetch_add(frame.size(), std::memory_order_relaxed);
   if (peer.candidate.get() == connection) {
     net::ConnectionPtr candidate = std::move(peer.candidate);
     // When both ends have just dialled, both keep the connection that the lower key made.

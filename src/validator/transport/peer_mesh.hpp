@@ -65,6 +65,7 @@ class PeerMesh {
 
   size_t get_connected_count() const { return connected_count_; }
   uint64_t get_sent_byte_count() const { return sent_byte_count_; }
+  uint64_t get_received_byte_count() const { return received_byte_count_; }
 
  private:
   // The frames that wait for the next packet to one peer.
@@ -115,6 +116,7 @@ class PeerMesh {
   Instant timer_deadline_ = Instant::max();
   std::atomic<size_t> connected_count_ = 0;
   std::atomic<uint64_t> sent_byte_count_ = 0;
+  std::atomic<uint64_t> received_byte_count_ = 0;
 };
 
 }  // namespace tuvalo::transport

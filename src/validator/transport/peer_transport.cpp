@@ -78,6 +78,12 @@ uint64_t PeerTransport::get_sent_byte_count() const {
   return byte_count;
 }
 
+uint64_t PeerTransport::get_received_byte_count() const {
+  uint64_t byte_count = 0;
+  for (const Shard& shard : shards_) byte_count += shard.mesh->get_received_byte_count();
+  return byte_count;
+}
+
 PeerTransport::Outbox& PeerTransport::get_outbox(Shard& shard) {
   if (!shard.outbox) {
     shard.outbox = std::make_shared<Outbox>();

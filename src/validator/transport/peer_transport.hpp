@@ -37,6 +37,7 @@ class PeerTransport {
 
   size_t get_connected_count() const;
   uint64_t get_sent_byte_count() const;
+  uint64_t get_received_byte_count() const;
 
  private:
   struct Outgoing {
