@@ -12,7 +12,8 @@ using namespace protocol;
 class Rewriter {
  public:
   Rewriter(Cluster& cluster, const Host& host, std::set<Misbehavior> misbehaviors)
-      : scheduler_(cluster.scheduler),
+      : host_(host),
+        scheduler_(cluster.scheduler),
         checker_(cluster.checker),
         promises_(cluster.promises),
         chain_id_(cluster.genesis.compute_chain_id()),
@@ -86,22 +87,34 @@ class Rewriter {
 
   bool rewrite(lanes::BatchMessage& message) {
     if (has(Misbehavior::censor_traders) || (has(Misbehavior::withhold_batches) && is_victim_)) return false;
+    if (has(Misbehavior::withhold_witnesses) && is_victim_) message.witnesses.reset();
     const bool is_forging = has(Misbehavior::forge_orders) || has(Misbehavior::alter_witnesses) ||
                             has(Misbehavior::seal_with_old_key) || has(Misbehavior::sign_rival_batches);
     // The validator repeats its real batches until they are final, so without pauses their number would only grow.
     const bool is_paused = scheduler_.get_now().time_since_epoch() / 250ms % 2 == 1;
     if (!is_forging || is_paused || message.batch->header.lane != index_) return true;
-    BatchPtr& forged = forged_batches_[message.batch->header.hash];
-    if (!forged) forged = forge_batch(*message.batch);
-    if (gets_forged_lane()) message.batch = forged;
+    const Hash digest = message.batch->header.hash;
+    if (!forged_batches_.contains(digest)) {
+      const WitnessesPtr witnesses = host_.validator ? host_.validator->find_witnesses(digest) : nullptr;
+      if (!witnesses && message.batch->body.has_entries()) return true;
+      BatchPtr forged = forge_batch(*message.batch, witnesses);
+      forged_batches_[digest] = std::move(forged);
+    }
+    if (!gets_forged_lane()) return true;
+    message.batch = forged_batches_[digest];
+    // The forged digest has other checkers, and this validator could not answer their requests.
+    message.witnesses = std::make_shared<Witnesses>(message.batch->body.orders.witnesses);
     return true;
   }
+
+  bool rewrite(verification::WitnessReply& /*reply*/) { return !has(Misbehavior::withhold_witnesses); }
 
   bool gets_forged_lane() const { return !has(Misbehavior::sign_rival_batches) || !is_victim_; }
 
   // Forged batches link to each other, so that peers accept them as a lane.
-  BatchPtr forge_batch(const Batch& batch) {
+  BatchPtr forge_batch(const Batch& batch, const WitnessesPtr& witnesses) {
     BatchBody body = batch.body;
+    if (witnesses) body.orders.witnesses = witnesses->items;
     BatchHeader header = batch.header;
     if (has(Misbehavior::seal_with_old_key)) seal_with_old_key(body.orders);
     if (has(Misbehavior::forge_orders) || has(Misbehavior::sign_rival_batches)) {
@@ -219,6 +232,7 @@ class Rewriter {
     return true;
   }
 
+  const Host& host_;
   Scheduler& scheduler_;
   const Checker& checker_;
   const PromiseAuditor& promises_;

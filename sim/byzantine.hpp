@@ -9,6 +9,7 @@ namespace enum_detail = protocol::enum_detail;
 
 TUVALO_NAMED_ENUM(Misbehavior,
                   withhold_batches,    // sends batches to some peers only, and answers no request for them
+                  withhold_witnesses,  // sends witnesses to some checkers only, and answers no request for them
                   lie_in_verdicts,     // reports valid envelopes as invalid
                   break_promises,      // proposes blocks that take no batch
                   equivocate,          // proposes rival blocks to different peers

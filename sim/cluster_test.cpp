@@ -204,10 +204,10 @@ TEST_F(CatchUp, PeersDoNotWaitForTheVerdictsOfAValidatorThatDoesNotVoteYet) {
   get_host(3).conditions.compute_latency = 1000s;
   cluster->start(get_host(3));
   run_for(5s);
-  const int stepped_in_count = read_counter(0, "stepped_in_orders_total");
+  const int hedged_count = read_counter(0, "hedged_orders_total");
   run_for(10s);
   ASSERT_FALSE(get_host(3).validator->get_status().is_voting);
-  EXPECT_EQ(read_counter(0, "stepped_in_orders_total"), stepped_in_count);
+  EXPECT_EQ(read_counter(0, "hedged_orders_total"), hedged_count);
 }
 
 TEST_F(CatchUp, PausedValidatorIsStalledBeforeItsNextTick) {

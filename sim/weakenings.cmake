@@ -52,12 +52,33 @@ function(tuvalo_add_weakened_leader target)
 
   read_source(promises/promise_tracker.cpp)
   mutate("seen.is_final &&" "(WEAK(rival_batch_counts) || seen.is_final) &&")
-  mutate("if (items[i])" "if (WEAK(altered_witness_counts) || items[i])")
   mutate("slot.round <= last_previous_key_round" "(WEAK(old_key_counts) || slot.round <= last_previous_key_round)")
   add_mutated_source(${target})
 
+  read_source(../chain/execution/key_ring.cpp)
+  mutate("if (std::ranges::any_of(items," "if (!WEAK(altered_witness_counts) && std::ranges::any_of(items,")
+  add_mutated_source(${target})
+
   read_source(promises/slot_promises.cpp)
-  mutate("try_emplace(fingerprint,"
-         "try_emplace(WEAK(other_witness_counts) ? crypto::OrderFingerprint{fingerprint.commitment} : fingerprint,")
+  mutate("const crypto::OrderEntry& entry, bool is_promised) {"
+         "const crypto::OrderEntry& original, bool is_promised) {
+            crypto::OrderEntry entry = original;
+            if (WEAK(other_witness_counts)) entry.witness_digest = {};")
+  add_mutated_source(${target})
+endfunction()
+
+function(tuvalo_add_weakened_witness_rule target)
+  read_source(node/verification_service.cpp)
+  mutate("context_.transport.broadcast(std::move(reports.message), true)"
+         "for (const auto& report : reports.message.reports) {
+            if (WEAK(verdict_counts_as_synced))
+              context_.transport.broadcast(verification::WitnessMessage(verification::SyncReport{{{report.digest}}}));
+          }
+          context_.transport.broadcast(std::move(reports.message), true)")
+  add_mutated_source(${target})
+
+  read_source(verification/ranking.cpp)
+  mutate("Threshold::quorum, earlier_stake"
+         "WEAK(only_checkers_guard) ? Threshold::one_honest : Threshold::quorum, earlier_stake")
   add_mutated_source(${target})
 endfunction()

@@ -211,7 +211,8 @@ class LeakTest : public testing::Test {
     for (int64_t height = 0; height <= last_height; ++height) {
       for (const char* format :
            {"/v1/explorer/sample?height={}", "/v1/blocks/{}", "/v1/blocks/{}/outputs", "/v1/raw/results?from={}",
-            "/v1/raw/blocks?from={}", "/v1/raw/history?height={}", "/v1/raw/buckets?from={}&bit_count=0&prefix=0"}) {
+            "/v1/raw/blocks?from={}", "/v1/raw/witnesses?batches={}.0.ffffffffffffffff", "/v1/raw/history?height={}",
+            "/v1/raw/buckets?from={}&bit_count=0&prefix=0"}) {
         fetch("GET", fmt::format(fmt::runtime(format), height));
       }
     }

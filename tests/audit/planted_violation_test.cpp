@@ -341,7 +341,7 @@ void expect_privacy_violations(const RecordedRun& run) {
   };
   expect_leak("P5 .*an envelope", [&](auto&, auto& batch) { std::ranges::copy(update.account, &batch.entries[0][3]); });
   expect_leak("P5 .*an envelope",
-              [&](auto&, auto& batch) { std::ranges::copy(update.account, &batch.witnesses[0].proof[3]); });
+              [&](auto&, auto& batch) { std::ranges::copy(update.account, &batch.witnesses.emplace_back().proof[3]); });
   expect_leak("P5 .*an output",
               [&](auto& outputs, auto&) { std::ranges::copy(update.account, &outputs[0].sealed_note[3]); });
   expect_leak("P5 .*not padded", [](auto& outputs, auto&) { outputs.resize(2); });

@@ -44,7 +44,7 @@ std::vector<Bytes> make_request_seeds() {
   std::vector<Bytes> seeds;
   for (const std::string_view target :
        {"/v1/chain", "/v1/blocks/2", "/v1/blocks/2/outputs", "/v1/raw/genesis", "/v1/raw/epochs?from=1",
-        "/v1/raw/results?from=1&count=3&outputs=0", "/v1/raw/blocks?from=2",
+        "/v1/raw/results?from=1&count=3&outputs=0", "/v1/raw/blocks?from=2", "/v1/raw/witnesses?batches=2.0.ff,3.64.1",
         "/v1/raw/buckets?from=2&count=2&bit_count=2&prefix=1"}) {
     TUVALO_ASSERT(get_chain().api.answer_request(make_request("GET", target)).status == 200);
     seeds.emplace_back(target.begin(), target.end());

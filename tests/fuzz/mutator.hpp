@@ -23,7 +23,9 @@ void visit_parts(T& value, Visitor& visitor) {
   if constexpr (std::is_same_v<T, protocol::Batch>) {
     visit_all(value.header, value.signature, value.body);
   } else if constexpr (std::is_same_v<T, protocol::BatchBody>) {
-    visit_all(value.orders.entries, value.orders.witnesses, value.records, value.envelopes);
+    visit_all(value.orders.entries, value.records, value.envelopes);
+  } else if constexpr (std::is_same_v<T, protocol::Witnesses>) {
+    visit_all(value.items, value.hash);
   } else if constexpr (std::is_base_of_v<protocol::Block, T>) {
     protocol::Payload& payload = value.payload;
     visit_all(value.epoch, value.round, value.height, value.is_epoch_tail, value.proposer, value.time_ms, value.parent,

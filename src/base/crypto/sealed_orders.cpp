@@ -18,6 +18,15 @@ void apply_keystream(const EpochSecret& secret, std::string_view purpose, const 
 
 }  // namespace
 
+OrderEntry make_entry(const PlainOrder& order) {
+  const SignedAction& signed_action = order.signed_action;
+  return {signed_action.action, signed_action.signer, signed_action.salt, order.fingerprint.witness_digest};
+}
+
+Witness make_witness(const PlainOrder& order) {
+  return {order.fingerprint.commitment, order.signed_action.signature, order.proof};
+}
+
 SealedOrders seal_orders(const EpochSecret& secret, uint32_t key_epoch, std::span<const PlainOrder> orders) {
   SealedOrders sealed{{key_epoch}};
   std::vector<Signature> signatures;
@@ -25,11 +34,10 @@ SealedOrders seal_orders(const EpochSecret& secret, uint32_t key_epoch, std::spa
   sealed.entries.entries.reserve(orders.size());
   Hasher nonce_hasher("tuvalo/batch-nonce");
   nonce_hasher.update(secret.compute_prf("batch/nonce"));
-  for (const auto& [signed_action, proof, fingerprint] : orders) {
-    nonce_hasher.update(fingerprint.get_bytes());
-    signatures.push_back(signed_action.signature);
-    sealed.entries.entries.push_back(std::bit_cast<SealedEntry>(
-        OrderEntry{signed_action.action, signed_action.signer, signed_action.salt, fingerprint.witness_digest}));
+  for (const PlainOrder& order : orders) {
+    nonce_hasher.update(order.fingerprint.get_bytes());
+    signatures.push_back(order.signed_action.signature);
+    sealed.entries.entries.push_back(std::bit_cast<SealedEntry>(make_entry(order)));
   }
   sealed.entries.nonce = truncate_bytes<sizeof(AesBlock)>(nonce_hasher.finish());
   apply_keystream(secret, entry_key_purpose, sealed.entries.nonce, sealed.entries.entries);

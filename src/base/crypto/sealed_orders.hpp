@@ -16,7 +16,9 @@ struct OrderEntry {
   PublicKey signer{};
   Salt salt{};
   WitnessDigest witness_digest{};
+  bool operator==(const OrderEntry&) const = default;
 };
+OrderEntry make_entry(const PlainOrder& order);
 using SealedEntry = FixedBytes<sizeof(OrderEntry)>;
 
 // What only its checkers need. Anyone can check the proof against the commitment.
@@ -24,7 +26,9 @@ struct Witness {
   Hash commitment{};
   Signature signature{};  // encrypted while sealed
   Proof proof{};
+  bool operator==(const Witness&) const = default;
 };
+Witness make_witness(const PlainOrder& order);
 using SealedWitness = FixedBytes<sizeof(Witness)>;
 
 struct SealedEntries {

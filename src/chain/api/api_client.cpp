@@ -88,6 +88,15 @@ Result<std::vector<protocol::FullBlock>> ApiClient::get_full_blocks(Height first
   return blocks;
 }
 
+Result<std::vector<protocol::Witnesses>> ApiClient::get_witnesses(std::span<const BatchRange> ranges) {
+  std::string target = "/v1/raw/witnesses?batches=";
+  for (const auto& [height, first_index, mask] : ranges)
+    target += fmt::format("{}.{}.{:x},", height, first_index, mask);
+  target.pop_back();
+  auto lists = TUVALO_TRY(fetch_value<std::vector<std::vector<crypto::SealedWitness>>>(target, false));
+  return std::vector<protocol::Witnesses>(std::make_move_iterator(lists.begin()), std::make_move_iterator(lists.end()));
+}
+
 Result<CompleteBuckets> ApiClient::get_complete_buckets(Height first, uint64_t count, const TagPrefix& prefix) {
   auto reply =
       TUVALO_TRY(fetch_value<CompleteBuckets>(fmt::format("/v1/raw/buckets?from={}&count={}&bit_count={}&prefix={}",

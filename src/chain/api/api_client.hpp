@@ -34,6 +34,9 @@ class ApiClient {
   [[nodiscard]] Result<CompleteBuckets> get_complete_buckets(protocol::Height first, uint64_t count,
                                                              const TagPrefix& prefix);
 
+  // Those that the server holds, up to max_range_bytes. `ranges` has at most max_batch_range_count items.
+  [[nodiscard]] Result<std::vector<protocol::Witnesses>> get_witnesses(std::span<const BatchRange> ranges);
+
   // These need an observer.
   [[nodiscard]] Result<IndexSummary> get_index_summary(protocol::Epoch first_counted_epoch);
   [[nodiscard]] Result<LookupReply> look_up_buckets(const LookupRequest& request);

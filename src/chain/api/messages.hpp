@@ -19,6 +19,14 @@ struct ChainTip {
 inline constexpr uint64_t max_range_count = 1024;
 inline constexpr size_t max_range_bytes = 4 << 20;
 
+// Up to 64 batches of one block: bit i of `mask` names the one at `first_index` + i in execution order.
+struct BatchRange {
+  protocol::Height height;
+  uint32_t first_index = 0;
+  uint64_t mask = 0;
+};
+inline constexpr size_t max_batch_range_count = 128;
+
 // Everything that is published about one height, apart from its order bodies.
 struct PublishedResult {
   protocol::BlockPtr block;

@@ -130,6 +130,7 @@ PublicApi::PublicApi(PublicApiSources sources)
   add_route("GET", "/v1/raw/genesis", [this](const auto&) { return make_binary_response(sources_.genesis); });
   add_route("GET", "/v1/raw/epochs", std::bind_front(serve_epoch_proofs, std::cref(sources_)));
   add_route("GET", "/v1/raw/results", std::bind_front(serve_results, std::cref(sources_)));
+  add_route("GET", "/v1/raw/witnesses", std::bind_front(serve_witnesses, std::cref(sources_)));
   add_route("GET", "/v1/raw/blocks", std::bind_front(serve_full_blocks, std::cref(sources_)));
   add_route("GET", "/v1/raw/buckets", std::bind_front(serve_complete_buckets, std::cref(sources_)));
 }

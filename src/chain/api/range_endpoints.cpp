@@ -1,5 +1,7 @@
 #include "api/range_endpoints.hpp"
 
+#include <charconv>
+
 #include "storage/format.hpp"
 
 namespace tuvalo::api {
@@ -58,6 +60,29 @@ StorageResult<> encode_full_block(const PublicApiSources& sources, Height height
   return {};
 }
 
+// Removes a number and the `separator` after it from `text`. The separator may be absent at the end.
+bool consume_number(std::string_view& text, auto& value, int base, char separator) {
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value, base);
+  if (error != std::errc() || (end != text.end() && *end != separator)) return false;
+  text = {end == text.end() ? end : end + 1, text.end()};
+  return true;
+}
+
+Result<std::vector<BatchRange>, HttpError> parse_batch_ranges(std::string_view text) {
+  std::vector<BatchRange> ranges;
+  while (ranges.empty() || !text.empty()) {
+    BatchRange& range = ranges.emplace_back();
+    if (ranges.size() <= max_batch_range_count && consume_number(text, range.height.value, 10, '.') &&
+        consume_number(text, range.first_index, 10, '.') && consume_number(text, range.mask, 16, ',')) {
+      continue;
+    }
+    return tl::unexpected(HttpError(
+        400, fmt::format("the parameter batches must have 1 to {} comma-separated items HEIGHT.FIRST_INDEX.HEX_MASK",
+                         max_batch_range_count)));
+  }
+  return ranges;
+}
+
 }  // namespace
 
 StorageResult<PublishedResult> read_published_result(const storage::ResultStore& results, Height height) {
@@ -100,6 +125,25 @@ HttpResult serve_full_blocks(const PublicApiSources& sources, const net::HttpReq
     return encode_full_block(sources, Height(height), body);
   };
   return encode_range(request, encode_block).map(make_raw_response);
+}
+
+HttpResult serve_witnesses(const PublicApiSources& sources, const net::HttpRequest& request) {
+  const auto ranges = TUVALO_TRY(parse_batch_ranges(net::find_parameter(request.query, "batches").value_or("")));
+  std::vector<std::vector<crypto::SealedWitness>> found;
+  size_t byte_count = 0;
+  storage::StoredBlock stored;
+  for (const auto& [height, first_index, mask] : ranges) {
+    if (!stored.block || stored.block->height != height)
+      stored = sources.results.get_block(height).value_or(storage::StoredBlock());
+    for (const auto& [index, location] : stored.witness_locations) {
+      const bool is_requested =
+          index >= first_index && index - first_index < 64 && (mask >> (index - first_index) & 1U) != 0;
+      if (!is_requested || byte_count >= max_range_bytes) continue;
+      if (const auto witnesses = sources.log.read_witnesses(location))
+        byte_count += std::span(found.emplace_back((*witnesses)->items)).size_bytes();
+    }
+  }
+  return make_raw_response(encode(found));
 }
 
 HttpResult serve_complete_buckets(const PublicApiSources& sources, const net::HttpRequest& request) {

@@ -1,4 +1,4 @@
-// The binary endpoints that take the parameters `from` and `count`.
+// The binary endpoints that serve ranges of heights.
 #pragma once
 
 #include "api/public_api.hpp"
@@ -11,6 +11,7 @@ namespace tuvalo::api {
 HttpResult serve_epoch_proofs(const PublicApiSources& sources, const net::HttpRequest& request);
 HttpResult serve_results(const PublicApiSources& sources, const net::HttpRequest& request);
 HttpResult serve_full_blocks(const PublicApiSources& sources, const net::HttpRequest& request);
+HttpResult serve_witnesses(const PublicApiSources& sources, const net::HttpRequest& request);
 HttpResult serve_complete_buckets(const PublicApiSources& sources, const net::HttpRequest& request);
 
 }  // namespace tuvalo::api

@@ -199,7 +199,7 @@ TEST_F(OrdersTest, AChangeOfAnyByteOfAnEntryOrItsWitnessMakesTheOrderInvalid) {
   const Batch original = *chain.make_block().batches[0].batch;
   const auto is_checkable = [&](Batch batch) {
     batch.header = Hashed(BatchHeader{.epoch = batch.header.epoch, .body = batch.body.compute_digest()});
-    return make_verification_items(batch, chain.keys).value()[0].has_value();
+    return make_verification_items(batch, batch.body.orders.witnesses, chain.keys).value()[0].has_value();
   };
   EXPECT_TRUE(is_checkable(original));
   constexpr size_t entry_size = sizeof(crypto::SealedEntry);
@@ -211,15 +211,36 @@ TEST_F(OrdersTest, AChangeOfAnyByteOfAnEntryOrItsWitnessMakesTheOrderInvalid) {
   }
 }
 
+TEST_F(OrdersTest, WitnessesMatchOnlyIfTheHeaderAndEveryEntryNameThem) {
+  chain.submit(alice, make_order(1));
+  const Batch original = *chain.make_block().batches[0].batch;
+  const auto match = [&](Batch batch, const KeyRing& keys) {
+    batch.header = Hashed(BatchHeader{.epoch = batch.header.epoch, .body = batch.body.compute_digest()});
+    const Bytes sent = encode(Witnesses(batch.body.orders.witnesses).strip_commitments());
+    EXPECT_EQ(sent.size(), 5 + 192);
+    return match_witnesses(batch, decode<Witnesses>(sent).value(), keys);
+  };
+  EXPECT_EQ(match(original, chain.keys).value()->items, original.body.orders.witnesses);
+  EXPECT_EQ(match(original, KeyRing(chain.chain_id)).error().epoch, Epoch(1));
+  for (size_t offset = 0; offset < sizeof(crypto::SealedWitness); ++offset) {
+    Batch batch = original;
+    batch.body.orders.witnesses[0][offset] ^= 1;
+    EXPECT_EQ(match(batch, chain.keys).value(), nullptr) << offset;
+  }
+}
+
 TEST_F(OrdersTest, AMissingKeyIsReportedAndNeverMakesAnEnvelopeInvalid) {
   chain.submit(alice, make_order(1));
   FullBlock block = chain.make_block();
   Batch batch = *block.batches[0].batch;
-  EXPECT_EQ(make_verification_items(batch, KeyRing(chain.chain_id)).error().epoch, Epoch(1));
+  EXPECT_EQ(make_verification_items(batch, batch.body.orders.witnesses, KeyRing(chain.chain_id)).error().epoch,
+            Epoch(1));
   EXPECT_EQ(open_block(block, chain.state.get_cursor(), KeyRing(chain.chain_id), chain.pool).error().epoch, Epoch(1));
   for (const uint32_t epoch : {0, 1, 2, 3}) {
     batch.header.epoch = Epoch(epoch);
-    EXPECT_EQ(make_verification_items(batch, chain.keys).value()[0].has_value(), epoch == 1 || epoch == 2) << epoch;
+    EXPECT_EQ(make_verification_items(batch, batch.body.orders.witnesses, chain.keys).value()[0].has_value(),
+              epoch == 1 || epoch == 2)
+        << epoch;
   }
 }
 

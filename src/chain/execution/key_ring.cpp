@@ -16,14 +16,6 @@ bool is_key_allowed(Epoch key_epoch, Epoch epoch) {
   return key_epoch.value > 0 && key_epoch <= epoch && epoch.value - key_epoch.value <= 1;
 }
 
-bool uses_key(const Batch& batch, Epoch key_epoch) {
-  const auto is_under_key = [&](const crypto::MaskedEnvelope& envelope) {
-    return crypto::get_key_epoch(envelope) == key_epoch.value;
-  };
-  return is_key_allowed(key_epoch, batch.header.epoch) && (batch.body.orders.entries.key_epoch == key_epoch.value ||
-                                                           std::ranges::any_of(batch.body.envelopes, is_under_key));
-}
-
 // Calls visit(index, signed action) for each envelope of protocol version 1 that decrypts under `key`.
 void open_envelopes(const EpochKey& key, const BatchBody& body, const auto& visit) {
   if (body.envelopes.empty()) return;
@@ -33,14 +25,14 @@ void open_envelopes(const EpochKey& key, const BatchBody& body, const auto& visi
   }
 }
 
-void add_verification_items(const EpochKey& key, const Batch& batch, VerificationItems& items) {
+void add_verification_items(const EpochKey& key, const Batch& batch,
+                            std::span<const crypto::SealedWitness> sealed_witnesses, VerificationItems& items) {
   open_envelopes(key, batch.body, [&](size_t i, const crypto::SignedAction& action) {
     const auto [statement, proof] = batch.body.get_public_proof(i);
     items[i] = {statement, proof, action.signer, action.signature};
   });
   const auto orders = key.open_batch(batch);
-  const auto witnesses =
-      crypto::open_witnesses(key.get_secret(), batch.body.orders.entries, batch.body.orders.witnesses);
+  const auto witnesses = crypto::open_witnesses(key.get_secret(), batch.body.orders.entries, sealed_witnesses);
   for (size_t i = 0; i < witnesses.size(); ++i) {
     const auto& [commitment, signature, proof] = witnesses[i];
     const DecryptedOrder& order = *(*orders)[i];
@@ -51,6 +43,14 @@ void add_verification_items(const EpochKey& key, const Batch& batch, Verificatio
 }
 
 }  // namespace
+
+bool uses_key(const Batch& batch, Epoch key_epoch) {
+  const auto is_under_key = [&](const crypto::MaskedEnvelope& envelope) {
+    return crypto::get_key_epoch(envelope) == key_epoch.value;
+  };
+  return is_key_allowed(key_epoch, batch.header.epoch) && (batch.body.orders.entries.key_epoch == key_epoch.value ||
+                                                           std::ranges::any_of(batch.body.envelopes, is_under_key));
+}
 
 crypto::EnvelopeOpener EpochKey::create_opener() const {
   std::unique_lock lock(mutex_);
@@ -125,14 +125,31 @@ EpochKeyPtr KeyRing::find_key(Epoch epoch) const {
   return found != keys_.end() ? found->second : nullptr;
 }
 
-Result<VerificationItems, MissingKey> make_verification_items(const Batch& batch, const KeyRing& keys) {
+Result<VerificationItems, MissingKey> make_verification_items(const Batch& batch,
+                                                              std::span<const crypto::SealedWitness> witnesses,
+                                                              const KeyRing& keys) {
   VerificationItems items(batch.body.get_order_count());
   for (const Epoch epoch : {batch.header.epoch, batch.header.epoch - 1}) {
     if (!uses_key(batch, epoch)) continue;
     if (!keys.has_key(epoch)) return tl::unexpected(MissingKey{epoch});
-    add_verification_items(*keys.find_key(epoch), batch, items);
+    add_verification_items(*keys.find_key(epoch), batch, witnesses, items);
   }
   return items;
+}
+
+Result<WitnessesPtr, MissingKey> match_witnesses(const Batch& batch, const Witnesses& witnesses, const KeyRing& keys) {
+  if (!batch.body.has_entries() || witnesses.items.size() != batch.body.get_order_count()) return nullptr;
+  std::vector<crypto::SealedWitness> sealed = witnesses.items;
+  if (const Epoch epoch(batch.body.orders.entries.key_epoch); uses_key(batch, epoch)) {
+    if (!keys.has_key(epoch)) return tl::unexpected(MissingKey{epoch});
+    const auto orders = keys.find_key(epoch)->open_batch(batch);
+    for (size_t i = 0; i < sealed.size(); ++i)
+      std::ranges::copy((*orders)[i]->fingerprint.commitment, sealed[i].begin());
+    const VerificationItems items = TUVALO_TRY(make_verification_items(batch, sealed, keys));
+    if (std::ranges::any_of(items, std::logical_not())) return nullptr;
+  }
+  auto complete = std::make_shared<const Witnesses>(std::move(sealed));
+  return complete->matches_digest(batch.header.body) ? complete : nullptr;
 }
 
 void prefetch_orders(const Batch& batch, const KeyRing& keys) {

@@ -19,6 +19,9 @@ struct DecryptedOrder {
 // One element per order of a batch. It is empty for an envelope of protocol version 1 that does not decrypt.
 using DecryptedOrders = std::vector<std::optional<DecryptedOrder>>;
 
+// Whether an order of the batch is under the key of `key_epoch`, and may be.
+bool uses_key(const protocol::Batch& batch, protocol::Epoch key_epoch);
+
 // One epoch's secret with its recently decrypted batches. Thread-safe.
 class EpochKey {
  public:
@@ -79,10 +82,16 @@ struct MissingKey {
 // the batch's epoch nor the one before, or its entry does not match its witness.
 using VerificationItems = std::vector<std::optional<crypto::VerificationItem>>;
 
-// A pure function of the batch, and thread-safe. Fails if the batch uses an allowed key that `keys` lacks: the caller
-// then cannot judge the batch, and must not call it invalid.
-[[nodiscard]] Result<VerificationItems, MissingKey> make_verification_items(const protocol::Batch& batch,
-                                                                            const KeyRing& keys);
+// `witnesses` match the batch's header. Pure and thread-safe. Fails if the batch uses an allowed key that `keys` lacks:
+// the caller then cannot judge the batch, and must not call it invalid.
+[[nodiscard]] Result<VerificationItems, MissingKey> make_verification_items(
+    const protocol::Batch& batch, std::span<const crypto::SealedWitness> witnesses, const KeyRing& keys);
+
+// Returns the witnesses with their commitments, or null unless the header names them and each matches its entry. Under
+// a key that the batch may not use, no order is valid, and only the header is compared.
+[[nodiscard]] Result<protocol::WitnessesPtr, MissingKey> match_witnesses(const protocol::Batch& batch,
+                                                                         const protocol::Witnesses& witnesses,
+                                                                         const KeyRing& keys);
 
 // Makes a later EpochKey::open_batch() cheap.
 void prefetch_orders(const protocol::Batch& batch, const KeyRing& keys);

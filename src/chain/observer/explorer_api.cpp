@@ -48,13 +48,19 @@ JsonResult list_recent_blocks(const PublicApiSources& sources, const net::HttpRe
   return json::object{{"blocks", std::move(blocks)}};
 }
 
-// Empty if the block's bodies were pruned or never fetched.
+// Only of the batches whose witnesses, which hold the order ids, are stored here.
 json::array sample_envelopes(const PublicApiSources& sources, const storage::StoredBlock& block) {
   json::array orders;
-  for (const storage::LogLocation& location : block.locations) {
-    const auto batch = sources.log.read_batch(location);
+  for (uint32_t index = 0; index < block.locations.size(); ++index) {
+    const auto batch = sources.log.read_batch(block.locations[index]);
     if (!batch) break;
-    const protocol::BatchBody& body = (*batch)->body;
+    protocol::BatchBody body = (*batch)->body;
+    if (body.has_entries()) {
+      if (!block.witness_locations.contains(index)) continue;
+      const auto witnesses = sources.log.read_witnesses(block.witness_locations.at(index));
+      if (!witnesses) break;
+      body.orders.witnesses = (*witnesses)->items;
+    }
     const bool has_envelopes = !body.envelopes.empty();
     for (size_t i = 0; i < body.get_order_count(); ++i) {
       const Bytes bytes =

@@ -15,6 +15,7 @@ constexpr Duration poll_interval = 20ms;
 constexpr Duration retry_interval = 100ms;
 constexpr Duration sync_interval = 1s;
 constexpr Duration max_upstream_idle_time = 400ms;
+constexpr Duration witness_timeout = 500ms;
 // Bounds the time between two syncs, and before a shutdown.
 constexpr uint64_t max_orders_per_poll = 200'000;
 constexpr uint64_t max_heights_per_poll = 256;
@@ -24,12 +25,14 @@ constexpr size_t max_heights_without_quorum = 16;
 }  // namespace
 
 Follower::Follower(const ObserverConfig& config, protocol::CommitteePtr genesis_committee,
-                   std::vector<api::ApiClient> upstreams, Archive& archive, WorkerPool& pool)
+                   std::vector<api::ApiClient> upstreams, Archive& archive, WorkerPool& pool,
+                   ClientFactory create_client)
     : config_(config),
       genesis_committee_(std::move(genesis_committee)),
       upstreams_(std::move(upstreams)),
       archive_(archive),
       pool_(pool),
+      create_client_(std::move(create_client)),
       committee_(genesis_committee_),
       last_errors_(upstreams_.size()) {}
 
@@ -102,6 +105,31 @@ Follower::Attempt<std::deque<protocol::FullBlock>> Follower::fetch_bodies(Height
   return std::deque(std::make_move_iterator(bodies.begin()), std::make_move_iterator(bodies.end()));
 }
 
+void Follower::fetch_witnesses(std::deque<protocol::FullBlock>& bodies) {
+  std::vector<api::ApiClient*> sources;
+  sources.reserve(upstreams_.size());
+  for (size_t offset = 0; offset < upstreams_.size(); ++offset)
+    sources.push_back(&upstreams_[(upstream_index_ + offset) % upstreams_.size()]);
+  for (const protocol::ValidatorInfo& validator : committee_->get_validators()) {
+    const std::string url = "http://" + validator.addresses.http;
+    if (!create_client_ || std::ranges::count(upstreams_, url, &api::ApiClient::get_url) > 0) continue;
+    if (!validator_clients_.contains(url)) validator_clients_.emplace(url, create_client_(url));
+    sources.push_back(&validator_clients_.at(url));
+  }
+  witness_collector_.complete_blocks(poll_time_, bodies, sources);
+}
+
+bool Follower::should_await_witnesses(const BodyQueue& queue) {
+  const protocol::FullBlock& body = queue.bodies.front();
+  const auto is_incomplete = [](const protocol::VerifiedBatch& verified) { return lacks_witnesses(*verified.batch); };
+  if (!config_.verifies_proofs || std::ranges::none_of(body.batches, is_incomplete)) return false;
+  if (body.block->height > awaited_height_) {
+    awaited_height_ = std::max(queue.end_height - 1, get_upstream().get_tip().finalized_height);
+    witness_deadline_ = poll_time_ + witness_timeout;
+  }
+  return poll_time_ < witness_deadline_;
+}
+
 Result<> Follower::check_body(const protocol::FullBlock& body, const protocol::ResultHeader& header,
                               const protocol::Block& parent) {
   if (body.block->hash != header.block_hash || body.compute_verdict_hash() != header.verdict_hash) {
@@ -111,6 +139,7 @@ Result<> Follower::check_body(const protocol::FullBlock& body, const protocol::R
   if (!config_.verifies_proofs) return {};
   std::vector<std::pair<crypto::ProofStatement, crypto::Proof>> accepted;
   for (const auto& [batch, verdict] : body.batches) {
+    if (lacks_witnesses(*batch)) continue;
     for (size_t index = 0; index < batch->body.get_order_count(); ++index) {
       if (!std::ranges::binary_search(verdict.invalid_indexes, index))
         accepted.push_back(batch->body.get_public_proof(index));
@@ -148,19 +177,24 @@ Follower::Attempt<bool> Follower::has_quorum(const protocol::ResultCertificate& 
   return committee->is_reached(protocol::Threshold::quorum, stake);
 }
 
-Follower::Attempt<protocol::FullBlock> Follower::load_body(BodyQueue& queue, const api::PublishedResult& result,
-                                                           const protocol::Block& parent) {
+Follower::Attempt<std::optional<protocol::FullBlock>> Follower::load_body(BodyQueue& queue,
+                                                                          const api::PublishedResult& result,
+                                                                          const protocol::Block& parent) {
   const Height height = result.block->height;
   if (queue.bodies.empty() && config_.max_body_bytes > 0 &&
       result.block->payload.lane_tips != parent.payload.lane_tips) {
     queue.bodies = TUVALO_TRY(fetch_bodies(height, (queue.end_height - height).value, queue.may_ask_others));
     queue.may_ask_others &= !queue.bodies.empty();
     counters_.missing_body_count += queue.bodies.empty();
+    fetch_witnesses(queue.bodies);
   }
   if (queue.bodies.empty()) return protocol::FullBlock{};
+  if (should_await_witnesses(queue)) return std::nullopt;
   protocol::FullBlock body = std::move(queue.bodies.front());
   queue.bodies.pop_front();
   TUVALO_TRY(check_body(body, result.certificate.header, parent));
+  for (const auto& [batch, verdict] : body.batches)
+    counters_.missing_witness_count += lacks_witnesses(*batch) ? batch->body.get_order_count() : 0;
   return body;
 }
 
@@ -180,16 +214,17 @@ Follower::Attempt<size_t> Follower::fetch_next_heights() {
   const std::vector<VerifiedResult> results = TUVALO_TRY(fetch_results(first, max_heights_per_poll));
   if (results.empty()) return 0;
   BodyQueue queue{first + results.size()};
-  Attempt<protocol::FullBlock> next_body = load_body(queue, results[0].result, *parent);
+  auto next_body = load_body(queue, results[0].result, *parent);
   for (size_t index = 0; index < results.size(); ++index) {
     const api::PublishedResult& result = results[index].result;
     if (result.certificate.header.history_root != archive_.get_progress().history.get_root()) {
       return make_error("the certified result of height {} does not extend the stored chain", result.block->height);
     }
-    const protocol::FullBlock body = TUVALO_TRY(next_body);
+    const std::optional<protocol::FullBlock> body = TUVALO_TRY(next_body);
+    if (!body) return index;
     StorageResult<> appended;
     run_both(
-        pool_, [&] { appended = archive_.append_result(results[index], body.batches, pool_); },
+        pool_, [&] { appended = archive_.append_result(results[index], body->batches, pool_); },
         [&] {
           if (index + 1 < results.size()) next_body = load_body(queue, results[index + 1].result, *result.block);
         });
@@ -225,6 +260,7 @@ void Follower::select_next_upstream(Instant now) {
 }
 
 Result<Duration> Follower::poll_upstream(Instant now) {
+  poll_time_ = now;
   Attempt<size_t> height_count = fetch_next_heights();
   const Height upstream_height = get_upstream().get_tip().finalized_height;
   if (now - last_sync_time_ >= sync_interval && (height_count || !height_count.error().is_fatal)) {

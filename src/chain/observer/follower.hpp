@@ -8,6 +8,7 @@
 
 #include "api/api_client.hpp"
 #include "observer/archive.hpp"
+#include "observer/witness_collector.hpp"
 #include "protocol/signature_checker.hpp"
 
 namespace tuvalo::observer {
@@ -17,16 +18,20 @@ struct FollowerCounters {
   std::atomic<uint64_t> order_count = 0;
   std::atomic<uint64_t> output_count = 0;
   std::atomic<uint64_t> verified_proof_count = 0;
-  std::atomic<uint64_t> missing_body_count = 0;  // heights whose bodies no upstream had
+  std::atomic<uint64_t> missing_body_count = 0;     // heights whose bodies no upstream had
+  std::atomic<uint64_t> missing_witness_count = 0;  // orders whose witnesses no node had
   std::atomic<uint64_t> repaired_height_count = 0;
   std::atomic<uint64_t> upstream_error_count = 0;
 };
 
 class Follower {
  public:
-  // `upstreams` is not empty. The referenced arguments outlive the Follower.
+  using ClientFactory = std::function<api::ApiClient(const std::string& url)>;
+
+  // `upstreams` is not empty. The referenced arguments outlive the Follower. With `create_client`, witnesses that no
+  // upstream has are fetched from the validators' published addresses.
   Follower(const ObserverConfig& config, protocol::CommitteePtr genesis_committee,
-           std::vector<api::ApiClient> upstreams, Archive& archive, WorkerPool& pool);
+           std::vector<api::ApiClient> upstreams, Archive& archive, WorkerPool& pool, ClientFactory create_client = {});
 
   // Fetches one range of heights, and returns the time until the next call. An error stops the observer.
   [[nodiscard]] Result<Duration> poll_upstream(Instant now);
@@ -58,10 +63,14 @@ class Follower {
   Attempt<> fetch_epoch_proofs();
   Attempt<std::vector<VerifiedResult>> fetch_results(protocol::Height first, uint64_t count);
   Attempt<std::deque<protocol::FullBlock>> fetch_bodies(protocol::Height first, uint64_t count, bool may_ask_others);
+  void fetch_witnesses(std::deque<protocol::FullBlock>& bodies);
+  // Whether to ask again for the witnesses that the first body lacks, whose holders may not have stored it yet.
+  bool should_await_witnesses(const BodyQueue& queue);
   Result<> check_body(const protocol::FullBlock& body, const protocol::ResultHeader& header,
                       const protocol::Block& parent);
-  Attempt<protocol::FullBlock> load_body(BodyQueue& queue, const api::PublishedResult& result,
-                                         const protocol::Block& parent);
+  // Returns nothing if the height is to be fetched again later.
+  Attempt<std::optional<protocol::FullBlock>> load_body(BodyQueue& queue, const api::PublishedResult& result,
+                                                        const protocol::Block& parent);
   Attempt<> record_stored_result(const api::PublishedResult& result);
   Attempt<size_t> fetch_checkpoint();
   Attempt<size_t> fetch_next_heights();
@@ -73,6 +82,14 @@ class Follower {
   std::vector<api::ApiClient> upstreams_;
   Archive& archive_;
   WorkerPool& pool_;
+  ClientFactory create_client_;
+
+  std::map<std::string, api::ApiClient> validator_clients_;  // by URL
+  WitnessCollector witness_collector_;
+  Instant poll_time_;
+  // Heights up to this one were final when the current wait for witnesses began.
+  protocol::Height awaited_height_;
+  Instant witness_deadline_;
 
   protocol::SignatureChecker checker_;
   protocol::CommitteePtr committee_;  // the last one used

@@ -71,7 +71,11 @@ Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, net::Ru
   const size_t thread_count = self.config_.thread_count;
   WorkerPool& request_pool = runtime.create_pool("requests", thread_count, net::Priority::normal);
   WorkerPool& follower_pool = runtime.create_pool("following", thread_count, net::Priority::normal);
-  self.follower_.emplace(self.config_, committee, std::move(upstreams), *self.archive_, follower_pool);
+  Follower::ClientFactory create_client;
+  if (self.config_.verifies_proofs)
+    create_client = [&self](const std::string& url) { return api::ApiClient(url, self.config_.upstream_timeout); };
+  self.follower_.emplace(self.config_, committee, std::move(upstreams), *self.archive_, follower_pool,
+                         std::move(create_client));
   const api::PublicApiSources sources{self.config_.genesis, self.archive_->get_results(), self.archive_->get_log(),
                                       [&self] { return self.get_tip(); }, request_pool};
   self.public_api_.emplace(sources);
@@ -165,6 +169,8 @@ net::HttpResponse Observer::get_metrics() const {
       make_metric("observer_verified_proofs_total", "Proofs that were checked.", counters.verified_proof_count),
       make_metric("observer_missing_bodies_total", "Heights whose bodies no upstream had.",
                   counters.missing_body_count),
+      make_metric("observer_missing_witnesses_total", "Orders whose witnesses no node had.",
+                  counters.missing_witness_count),
       make_metric("observer_repairs_total", "Repairs of damaged results.", counters.repaired_height_count),
       make_metric("observer_upstream_errors_total", "Failed or invalid upstream replies.",
                   counters.upstream_error_count)};

@@ -13,6 +13,9 @@ static_assert(max_batch_order_count * sizeof(crypto::MaskedEnvelope) + max_batch
 
 constexpr uint32_t entries_marker = UINT32_MAX;
 
+static_assert(offsetof(crypto::Witness, commitment) == 0);
+using StrippedWitness = FixedBytes<sizeof(crypto::SealedWitness) - sizeof(Hash)>;
+
 template <size_t Size>
 ByteView view_as_bytes(const std::vector<FixedBytes<Size>>& items) {
   return {reinterpret_cast<const uint8_t*>(items.data()), items.size() * Size};
@@ -22,6 +25,21 @@ size_t count_record_bytes(const std::vector<Bytes>& records) {
   size_t byte_count = 0;
   for (const Bytes& record : records) byte_count += record.size();
   return byte_count;
+}
+
+Hash compute_witness_hash(const std::vector<crypto::SealedWitness>& witnesses) {
+  return crypto::compute_tagged_hash("tuvalo/batch-witnesses", view_as_bytes(witnesses));
+}
+
+Hash compute_entry_hash(const BatchBody& body) {
+  const crypto::SealedEntries& sealed = body.orders.entries;
+  return crypto::hash_encoded("tuvalo/batch-entries", sealed.key_epoch, sealed.nonce,
+                              crypto::compute_sha256(view_as_bytes(sealed.entries)), body.records);
+}
+
+bool matches_digest(const BatchBody& body, const BodyDigest& digest) {
+  if (!body.has_entries()) return body.compute_digest() == digest;
+  return body.get_order_count() == digest.order_count && compute_entry_hash(body) == digest.content_hash;
 }
 
 }  // namespace
@@ -50,13 +68,38 @@ std::pair<crypto::ProofStatement, crypto::Proof> BatchBody::get_public_proof(siz
   return {{witness.commitment}, witness.proof};
 }
 
+Witnesses::Witnesses(std::vector<crypto::SealedWitness> sealed)
+    : items(std::move(sealed)), hash(compute_witness_hash(items)) {}
+
+Witnesses Witnesses::strip_commitments() const {
+  Witnesses stripped = *this;
+  stripped.hash.reset();
+  return stripped;
+}
+
+void Witnesses::encode_to(Encoder& encoder) const {
+  encoder.write(hash.has_value());
+  if (hash) return encoder.write(items);
+  std::vector<StrippedWitness> stripped(items.size());
+  for (size_t i = 0; i < items.size(); ++i)
+    std::ranges::copy(std::span(items[i]).subspan(sizeof(Hash)), stripped[i].begin());
+  encoder.write(stripped);
+}
+
+void Witnesses::decode_from(Decoder& decoder) {
+  if (decoder.read<bool>()) {
+    *this = Witnesses(decoder.read<std::vector<crypto::SealedWitness>>());
+    return;
+  }
+  const auto stripped = decoder.read<std::vector<StrippedWitness>>();
+  hash.reset();
+  items.assign(stripped.size(), {});
+  for (size_t i = 0; i < items.size(); ++i) std::ranges::copy(stripped[i], items[i].begin() + sizeof(Hash));
+}
+
 BodyDigest BatchBody::compute_digest() const {
   const auto order_count = static_cast<uint32_t>(get_order_count());
-  if (const crypto::SealedEntries& sealed = orders.entries; !sealed.entries.empty()) {
-    return {order_count, crypto::compute_tagged_hash("tuvalo/batch-witnesses", view_as_bytes(orders.witnesses)),
-            crypto::hash_encoded("tuvalo/batch-entries", sealed.key_epoch, sealed.nonce,
-                                 crypto::compute_sha256(view_as_bytes(sealed.entries)), records)};
-  }
+  if (has_entries()) return {order_count, compute_witness_hash(orders.witnesses), compute_entry_hash(*this)};
   std::vector<OrderId> order_ids(order_count);
   for (size_t i = 0; i < order_count; ++i) order_ids[i] = crypto::make_proof_statement(envelopes[i]).commitment;
   return {order_count, crypto::compute_merkle_root(order_ids),
@@ -64,17 +107,16 @@ BodyDigest BatchBody::compute_digest() const {
 }
 
 void BatchBody::encode_to(Encoder& encoder) const {
-  if (orders.entries.entries.empty()) return encoder.write(envelopes, records);
-  encoder.write(entries_marker, orders.entries, orders.witnesses, records);
+  if (!has_entries()) return encoder.write(envelopes, records);
+  encoder.write(entries_marker, orders.entries, records);
 }
 
 void BatchBody::decode_from(Decoder& decoder) {
   *this = {};
   if (Decoder(decoder.get_remaining()).read<uint32_t>() != entries_marker) return decoder.read(envelopes, records);
   decoder.read<uint32_t>();
-  decoder.read(orders.entries, orders.witnesses, records);
-  if (orders.entries.entries.empty()) decoder.fail("a batch announces entries and has none");
-  if (orders.witnesses.size() != orders.entries.entries.size()) decoder.fail("a batch lacks one witness per entry");
+  decoder.read(orders.entries, records);
+  if (!has_entries()) decoder.fail("a batch announces entries and has none");
 }
 
 bool Batch::is_includable_in(const Committee& committee) const {
@@ -94,7 +136,7 @@ void Batch::decode_from(Decoder& decoder) {
   if (body.get_order_count() > max_batch_order_count || body.records.size() > max_batch_record_count ||
       count_record_bytes(body.records) > max_batch_record_bytes) {
     decoder.fail("a batch exceeds the size limits");
-  } else if (header.sequence == 0 || body.compute_digest() != header.body) {
+  } else if (header.sequence == 0 || !matches_digest(body, header.body)) {
     decoder.fail("a batch does not match its header");
   }
 }

@@ -30,15 +30,42 @@ struct BodyDigest {
   bool operator==(const BodyDigest&) const = default;
 };
 
+// The witnesses of one batch, with the hash by which its header names them.
+struct Witnesses {
+  Witnesses() = default;
+  explicit Witnesses(std::vector<crypto::SealedWitness> sealed);
+  // `digest` was computed from `sealed`.
+  Witnesses(std::vector<crypto::SealedWitness> sealed, const BodyDigest& digest)
+      : items(std::move(sealed)), hash(digest.witness_hash) {}
+
+  bool matches_digest(const BodyDigest& digest) const {
+    return hash == digest.witness_hash && items.size() == digest.order_count;
+  }
+  size_t get_byte_count() const { return items.size() * sizeof(crypto::SealedWitness); }
+  // A copy that is encoded without the commitments, which a validator can compute from the entries.
+  Witnesses strip_commitments() const;
+
+  void encode_to(Encoder& encoder) const;
+  void decode_from(Decoder& decoder);
+
+  std::vector<crypto::SealedWitness> items;
+  std::optional<Hash> hash;  // absent without the commitments
+};
+using WitnessesPtr = std::shared_ptr<const Witnesses>;
+
 struct BatchBody {
+  // The witnesses are no part of the body's encoding. A body has them from its ingress until its lane signs it, and in
+  // an observer that has fetched them.
   crypto::SealedOrders orders;
   std::vector<Bytes> records;  // each an encoded record of protocol/records.hpp; execution skips invalid ones
   std::vector<crypto::MaskedEnvelope> envelopes;  // in protocol version 1, instead of `orders`
 
   size_t get_order_count() const { return orders.entries.entries.size() + envelopes.size(); }
+  // Whether checking the orders takes witnesses.
+  bool has_entries() const { return !orders.entries.entries.empty(); }
   // Without the witnesses.
   size_t get_byte_count() const;
-  // What anyone can check of the order at `index`.
+  // These two need the witnesses. The first returns what anyone can check of the order at `index`.
   std::pair<crypto::ProofStatement, crypto::Proof> get_public_proof(size_t index) const;
   BodyDigest compute_digest() const;
 

@@ -44,6 +44,7 @@ bool is_released(const Position& position, const protocol::Block& finalized) {
 }
 
 struct PendingRecord {
+  RecordType type;
   Position position;
   LogLocation location;
 };
@@ -61,6 +62,17 @@ RecordDescription describe_record(const protocol::Batch& batch) {
 
 RecordDescription describe_record(const protocol::Hashed<protocol::Block>& block) {
   return {RecordType::block, block.hash, BlockPosition(block.epoch, block.round)};
+}
+
+// A batch and its witnesses are separate records, so the latter are indexed by the complement of its digest.
+Hash make_witness_key(Hash digest) {
+  for (uint8_t& byte : digest) byte = ~byte;
+  return digest;
+}
+
+RecordDescription describe_record(const WitnessRecord& record) {
+  const auto& [lane, sequence, digest] = record.batch;
+  return {RecordType::witnesses, make_witness_key(digest), BatchPosition{lane, sequence}};
 }
 
 }  // namespace
@@ -145,32 +157,33 @@ struct BatchLog::State {
     return write_buffer();
   }
 
-  std::optional<LogLocation> find_pending(const Hash& hash) {
+  std::optional<LogLocation> find_pending(const Hash& hash, RecordType type) {
     const std::lock_guard lock(index_mutex);
     const auto found = pending.find(hash);
-    return found != pending.end() ? std::optional(found->second.location) : std::nullopt;
+    return found != pending.end() && found->second.type == type ? std::optional(found->second.location) : std::nullopt;
   }
 
   // Requires append_mutex.
   StorageResult<LogLocation> find_or_buffer(const auto& value) {
     const auto [type, hash, position] = describe_record(value);
-    if (const auto location = find_pending(hash)) return *location;
+    if (const auto location = find_pending(hash, type)) return *location;
     if (const auto found = buffered_records.find(hash); found != buffered_records.end()) return found->second.location;
     if (buffer.size() >= writeback_bytes || write_offset + buffer.size() >= options.segment_bytes) {
       TUVALO_TRY(write_buffer());
     }
     if (write_offset >= options.segment_bytes) TUVALO_TRY(start_segment());
     const LogLocation location = buffer_record(type, [&](Encoder encoder) { encoder.write(value); });
-    buffered_records.emplace(hash, PendingRecord{position, location});
+    buffered_records.emplace(hash, PendingRecord{type, position, location});
     return location;
   }
 
-  // `values` holds pointers to batches or to blocks. Those that are all pending do not wait for another append.
+  // `values` holds pointers to records of one type. Those that are all pending do not wait for another append.
   StorageResult<std::vector<LogLocation>> append(const auto& values) {
     std::vector<LogLocation> locations;
     locations.reserve(values.size());
     for (const auto& value : values) {
-      const std::optional<LogLocation> location = find_pending(describe_record(*value).hash);
+      const RecordDescription record = describe_record(*value);
+      const std::optional<LogLocation> location = find_pending(record.hash, record.type);
       if (!location) break;
       locations.push_back(*location);
     }
@@ -195,6 +208,15 @@ struct BatchLog::State {
     const Path path = get_segment_path(options.directory, location.segment);
     const FilePtr segment_file = TUVALO_TRY(file_system.open_file(path, OpenMode::existing));
     return read_log_record(*segment_file, location.segment, location.offset);
+  }
+
+  StorageResult<Bytes> read_payload(RecordType type, const LogLocation& location) const {
+    LogRecord record = TUVALO_TRY(read_record(location));
+    if (record.type != type || record.location != location) {
+      return make_storage_error(ErrorKind::damaged, "batch log segment {} has another record at offset {}",
+                                location.segment, location.offset);
+    }
+    return std::move(record.payload);
   }
 
   void mark_needed(uint64_t record_segment, Height height) {
@@ -265,12 +287,14 @@ class BatchLog::State::Recovery {
     if (has_error(record, ErrorKind::fatal)) return tl::unexpected(record.error());
     if (record && record->type == RecordType::batch) {
       const protocol::Hashed header(Decoder(record->payload).read<protocol::BatchHeader>());
-      add_pending(record->location, header.hash, BatchPosition{header.lane, header.sequence});
+      add_pending(record->location, {RecordType::batch, header.hash, BatchPosition{header.lane, header.sequence}});
+    } else if (record && record->type == RecordType::witnesses) {
+      add_pending(record->location, describe_record(WitnessRecord{Decoder(record->payload).read<protocol::LaneTip>()}));
     } else if (record && record->type == RecordType::block) {
       const Result<protocol::BlockPtr> block = decode<protocol::BlockPtr>(record->payload);
       if (!block) {
         ++recovered_.lost_record_count;
-      } else if (add_pending(record->location, (*block)->hash, BlockPosition((*block)->epoch, (*block)->round))) {
+      } else if (add_pending(record->location, describe_record(**block))) {
         recovered_.blocks.push_back(*block);
       }
     } else if (!has_error(record, ErrorKind::missing)) {
@@ -280,13 +304,14 @@ class BatchLog::State::Recovery {
   }
 
   // Returns false for a record that is released or already pending.
-  bool add_pending(const LogLocation& location, const Hash& hash, const Position& position) {
+  bool add_pending(const LogLocation& location, const RecordDescription& record) {
+    const auto& [type, hash, position] = record;
     if (is_released(position, finalized_)) {
       state_.mark_needed(location.segment, finalized_.height);
       return false;
     }
     used_segments_.insert(location.segment);
-    return state_.pending.emplace(hash, PendingRecord{position, location}).second;
+    return state_.pending.emplace(hash, PendingRecord{type, position, location}).second;
   }
 
   State& state_;
@@ -315,6 +340,11 @@ StorageResult<std::vector<LogLocation>> BatchLog::append_batches(std::span<const
   return state_->append(batches);
 }
 
+StorageResult<> BatchLog::append_witnesses(std::span<const WitnessRecord> records) {
+  TUVALO_TRY(state_->append(records | std::views::transform([](const WitnessRecord& record) { return &record; })));
+  return {};
+}
+
 StorageResult<> BatchLog::append_block(const protocol::Hashed<protocol::Block>& block) {
   TUVALO_TRY(state_->append(std::array{&block}));
   return {};
@@ -327,19 +357,22 @@ StorageResult<> BatchLog::sync() {
 }
 
 std::optional<LogLocation> BatchLog::find_pending_batch(const Hash& digest) const {
-  const std::lock_guard lock(state_->index_mutex);
-  const auto found = state_->pending.find(digest);
-  if (found == state_->pending.end() || !std::holds_alternative<BatchPosition>(found->second.position)) return {};
-  return found->second.location;
+  return state_->find_pending(digest, RecordType::batch);
 }
 
 StorageResult<Bytes> BatchLog::read_encoded_batch(const LogLocation& location) const {
-  LogRecord record = TUVALO_TRY(state_->read_record(location));
-  if (record.type != RecordType::batch || record.location != location) {
-    return make_storage_error(ErrorKind::damaged, "batch log segment {} has another record at offset {}",
-                              location.segment, location.offset);
-  }
-  return std::move(record.payload);
+  return state_->read_payload(RecordType::batch, location);
+}
+
+std::optional<LogLocation> BatchLog::find_pending_witnesses(const Hash& digest) const {
+  return state_->find_pending(make_witness_key(digest), RecordType::witnesses);
+}
+
+StorageResult<protocol::WitnessesPtr> BatchLog::read_witnesses(const LogLocation& location) const {
+  const Bytes encoded = TUVALO_TRY(state_->read_payload(RecordType::witnesses, location));
+  return TUVALO_TRY(
+             decode_stored<WitnessRecord>(encoded, get_segment_path(state_->options.directory, location.segment)))
+      .witnesses;
 }
 
 StorageResult<protocol::BatchPtr> BatchLog::read_batch(const LogLocation& location) const {

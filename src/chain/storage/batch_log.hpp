@@ -1,6 +1,6 @@
-// Append-only segments of batches and proposed blocks. Each body is written once, on arrival, and stays at its location
-// until it is pruned. A record is pending until release() names a finalized block at or after it; pending records
-// survive a restart, which reads one segment to find them.
+// Append-only segments of batches, witnesses and proposed blocks. Each body is written once, on arrival, and stays at
+// its location until it is pruned. A record is pending until release() names a finalized block at or after it; pending
+// records survive a restart, which reads one segment to find them.
 //
 // Every function is thread-safe. Only sync() and prune() wait for the disk, and neither blocks appends or reads.
 #pragma once
@@ -24,6 +24,12 @@ struct BatchLogOptions {
   uint32_t segment_bytes = 64 << 20;        // lowered to an eighth of max_bytes if that is less
 };
 
+struct WitnessRecord {
+  protocol::LaneTip batch;
+  protocol::WitnessesPtr witnesses;
+  TUVALO_FIELDS(batch, witnesses)
+};
+
 struct RecoveredLog;
 
 class BatchLog {
@@ -36,6 +42,7 @@ class BatchLog {
   // Writes nothing for a batch that is already pending, so this is also how to get a finalized batch's location.
   // One call makes few large writes, which cost the kernel far less per byte than one per batch.
   [[nodiscard]] StorageResult<std::vector<LogLocation>> append_batches(std::span<const protocol::BatchPtr> batches);
+  [[nodiscard]] StorageResult<> append_witnesses(std::span<const WitnessRecord> records);
   [[nodiscard]] StorageResult<> append_block(const protocol::Hashed<protocol::Block>& block);
   // Makes every earlier append durable.
   [[nodiscard]] StorageResult<> sync();
@@ -45,6 +52,9 @@ class BatchLog {
   [[nodiscard]] StorageResult<protocol::BatchPtr> read_batch(const LogLocation& location) const;
   // For passing a batch on, without the cost of hashing its body.
   [[nodiscard]] StorageResult<Bytes> read_encoded_batch(const LogLocation& location) const;
+  // `digest` is the batch's.
+  std::optional<LogLocation> find_pending_witnesses(const protocol::Hash& digest) const;
+  [[nodiscard]] StorageResult<protocol::WitnessesPtr> read_witnesses(const LogLocation& location) const;
 
   // Ends the pending state of all records up to `finalized`, rivals included. Call it only after that block and its
   // batches' locations are durable in the ResultStore. Heights may be skipped.

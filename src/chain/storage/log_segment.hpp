@@ -10,8 +10,8 @@
 
 namespace tuvalo::storage {
 
-enum class RecordType : uint8_t { checkpoint, batch, block };
-constexpr RecordType get_last_value(RecordType) { return RecordType::block; }
+enum class RecordType : uint8_t { checkpoint, batch, block, witnesses };
+constexpr RecordType get_last_value(RecordType) { return RecordType::witnesses; }
 
 inline constexpr size_t record_header_size = 17;
 inline constexpr std::string_view segment_suffix = ".segment";

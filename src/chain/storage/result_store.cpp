@@ -47,15 +47,35 @@ StorageResult<Manifest> rebuild_manifest(FileSystem& file_system, const ResultSt
 
 }  // namespace
 
+void StoredBlock::encode_to(Encoder& encoder) const {
+  encoder.write(block, verdicts, locations);
+  if (!witness_locations.empty()) encoder.write(witness_locations);
+}
+
+void StoredBlock::decode_from(Decoder& decoder) {
+  decoder.read(block, verdicts, locations);
+  if (!decoder.get_remaining().empty()) decoder.read(witness_locations);
+}
+
 StorageResult<StoredBlock> log_batches(BatchLog& log, const protocol::BlockPtr& block,
                                        std::span<const protocol::VerifiedBatch> batches) {
   StoredBlock stored{block};
   std::vector<protocol::BatchPtr> bodies;
+  std::vector<WitnessRecord> witnesses;
   for (const auto& [batch, verdict] : batches) {
+    if (!batch->body.orders.witnesses.empty()) {
+      witnesses.push_back(
+          {batch->get_tip(), std::make_shared<protocol::Witnesses>(batch->body.orders.witnesses, batch->header.body)});
+    }
     bodies.push_back(batch);
     stored.verdicts.push_back(verdict);
   }
   stored.locations = TUVALO_TRY(log.append_batches(bodies));
+  TUVALO_TRY(log.append_witnesses(witnesses));
+  for (uint32_t index = 0; index < bodies.size(); ++index) {
+    if (const auto location = log.find_pending_witnesses(bodies[index]->header.hash))
+      stored.witness_locations.emplace(index, *location);
+  }
   return stored;
 }
 

@@ -5,6 +5,8 @@
 // damaged part also leaves get_heights(), so that whoever fills gaps repairs it. Every function is thread-safe.
 #pragma once
 
+#include <map>
+
 #include "crypto/merkle.hpp"
 #include "crypto/stealth.hpp"
 #include "storage/batch_log.hpp"
@@ -18,10 +20,16 @@ struct StoredBlock {
   // Both in execution order. Both are empty for a backfilled block whose bodies this node never held.
   std::vector<protocol::Verdict> verdicts;
   std::vector<LogLocation> locations;
-  TUVALO_FIELDS(block, verdicts, locations)
+  // By index in `locations`, for the batches whose witnesses this node holds.
+  std::map<uint32_t, LogLocation> witness_locations;
+
+  // The record of a block without witnesses ends after `locations`.
+  void encode_to(Encoder& encoder) const;
+  void decode_from(Decoder& decoder);
 };
 
-// Appends those of the block's `batches` that `log` lacks, and returns the record that names them all.
+// Appends those of the block's `batches` that `log` lacks, with any witnesses in their bodies, and returns the record
+// that names them all.
 [[nodiscard]] StorageResult<StoredBlock> log_batches(BatchLog& log, const protocol::BlockPtr& block,
                                                      std::span<const protocol::VerifiedBatch> batches);
 

@@ -17,9 +17,7 @@ bool verify_signature(const Hash& key, const Hash& digest, const Signature& sign
          secp256k1_schnorrsig_verify(context, signature.data(), digest.data(), digest.size(), &parsed) == 1;
 }
 
-Hash compute_witness_hash(const VerifiedBatch& batch) {
-  if (!batch.witnesses.empty())
-    return compute_tagged_hash("tuvalo/batch-witnesses", view_element_bytes(batch.witnesses));
+Hash compute_envelope_root(const VerifiedBatch& batch) {
   std::vector<Hash> ids;
   std::ranges::transform(batch.envelopes, std::back_inserter(ids), &Envelope::commitment);
   return compute_merkle_root(std::move(ids));
@@ -75,8 +73,8 @@ bool has_certified_batches(const FullBlock& bodies, const PublishedResult& resul
   std::string verdicts;
   uint64_t order_count = 0;
   for (const VerifiedBatch& batch : bodies.batches) {
-    order_count += batch.envelopes.size() + batch.witnesses.size();
-    if (compute_witness_hash(batch) != batch.header.witness_hash) return false;
+    order_count += batch.envelopes.size() + batch.entries.size();
+    if (batch.entries.empty() && compute_envelope_root(batch) != batch.header.witness_hash) return false;
     if (std::exchange(tips[batch.header.lane], compute_hash(batch.header)) != batch.header.previous_digest)
       return false;
     write_value(verdicts, batch.invalid_indexes);

@@ -262,19 +262,19 @@ struct BatchHeader {
 struct VerifiedBatch {
   BatchHeader header;
   Signature signature;
-  uint32_t envelope_count;  // UINT32_MAX announces entries and witnesses instead.
+  uint32_t envelope_count;  // UINT32_MAX announces entries instead.
   std::vector<Envelope> envelopes;
   uint32_t key_epoch;
   ByteArray<16> nonce;
   std::vector<ByteArray<160>> entries;
-  std::vector<Witness> witnesses;
+  std::vector<Witness> witnesses;  // Not encoded: they come from /v1/raw/witnesses.
   std::vector<std::string> records;
   std::vector<uint16_t> invalid_indexes;
 
   static void visit_fields(auto& self, const auto& visit) {
     visit(self.header, self.signature, self.envelope_count);
     if (self.envelope_count == UINT32_MAX) {
-      visit(self.key_epoch, self.nonce, self.entries, self.witnesses);
+      visit(self.key_epoch, self.nonce, self.entries);
     } else if constexpr (requires { self.envelopes.clear(); }) {
       if (self.envelope_count > UINT16_MAX) throw DecodeError("a batch has too many envelopes");
       self.envelopes.resize(self.envelope_count);

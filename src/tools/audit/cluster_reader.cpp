@@ -1,6 +1,7 @@
 #include "audit/cluster_reader.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <thread>
 
 #include "audit/parallel.hpp"
@@ -12,6 +13,32 @@ constexpr uint64_t max_range_count = 1024;
 
 ChainEntry make_entry(const PublishedResult& result) {
   return {result.certificate.header.block_hash, compute_hash(result.certificate.header), result.block.time_ms};
+}
+
+// Returns the parameter `batches` of /v1/raw/witnesses, which is empty if no batch lacks its witnesses.
+std::string format_lacking_batches(const FullBlock& bodies, Height height) {
+  std::string text;
+  for (size_t first = 0, item_count = 0; first < bodies.batches.size() && item_count < 128; first += 64) {
+    uint64_t mask = 0;
+    for (size_t index = first; index < std::min(first + 64, bodies.batches.size()); ++index) {
+      const VerifiedBatch& batch = bodies.batches[index];
+      if (batch.witnesses.size() != batch.entries.size()) mask |= uint64_t{1} << (index - first);
+    }
+    if (mask != 0) text += fmt::format("{}{}.{}.{:x}", item_count++ > 0 ? "," : "", height, first, mask);
+  }
+  return text;
+}
+
+// Returns whether a batch names these witnesses.
+bool attach_witnesses(FullBlock& bodies, const std::vector<Witness>& witnesses) {
+  const Hash hash = compute_tagged_hash("tuvalo/batch-witnesses", view_element_bytes(witnesses));
+  bool is_named = false;
+  for (VerifiedBatch& batch : bodies.batches) {
+    if (batch.header.witness_hash != hash) continue;
+    batch.witnesses = witnesses;
+    is_named = true;
+  }
+  return is_named;
 }
 
 }  // namespace
@@ -171,7 +198,28 @@ std::optional<FullBlock> ClusterReader::read_bodies(const PublishedResult& resul
       }
     });
   }
+  if (bodies && !read_witnesses(*bodies, height)) {
+    findings_.add_count("blocks_with_missing_witnesses", 1);
+    bodies.reset();
+  }
   return bodies;
+}
+
+// An observer may hold all witnesses, and is listed after the validators.
+bool ClusterReader::read_witnesses(FullBlock& bodies, Height height) {
+  std::string lacking = format_lacking_batches(bodies, height);
+  for (NodeView& view : std::views::reverse(views_)) {
+    if (lacking.empty()) break;
+    try_node(view, [&] {
+      for (const auto& witnesses : view.node.read_items<std::vector<Witness>>("/v1/raw/witnesses?batches=" + lacking)) {
+        if (attach_witnesses(bodies, witnesses)) continue;
+        findings_.add_violation(Promise::finality, "{} serves witnesses that are not those of block {}", view.node.name,
+                                height);
+      }
+    });
+    lacking = format_lacking_batches(bodies, height);
+  }
+  return lacking.empty();
 }
 
 std::optional<CertifiedBlock> ClusterReader::read_block(Height height) {

@@ -14,7 +14,7 @@ namespace tuvalo::audit {
 
 struct CertifiedBlock {
   PublishedResult result;
-  std::optional<FullBlock> bodies;  // Absent if the block has no order, or every node has pruned it.
+  std::optional<FullBlock> bodies;  // Absent if the block has no order, or no node has a part of it.
   BlockArrivals arrivals{};         // Set once the parent is known.
 };
 
@@ -63,6 +63,8 @@ class ClusterReader {
   void survey_node(NodeView& view);
   void find_first_body(NodeView& view);
   bool verify_result(const PublishedResult& result, Height height, const std::string& node_name);
+  // Returns whether the nodes together hold all of them.
+  bool read_witnesses(FullBlock& bodies, Height height);
   std::optional<FullBlock> read_bodies(const PublishedResult& result);
   std::optional<PublishedResult> read_result(Height height, std::string_view suffix,
                                              const std::function<bool(const PublishedResult&, const Node&)>& is_valid);

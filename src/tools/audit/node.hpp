@@ -37,11 +37,16 @@ struct Node {
   template <class Item>
   std::vector<Item> read_range(std::string_view endpoint, uint64_t first, uint64_t count,
                                std::string_view suffix = "") const {
-    const auto body = fetch(fmt::format("/v1/raw/{}?from={}&count={}{}", endpoint, first, count, suffix));
+    return read_items<Item>(fmt::format("/v1/raw/{}?from={}&count={}{}", endpoint, first, count, suffix));
+  }
+
+  template <class Item>
+  std::vector<Item> read_items(const std::string& target) const {
+    const auto body = fetch(target);
     try {
       return body ? decode_value<std::vector<Item>>(*body) : std::vector<Item>();
     } catch (const DecodeError& error) {
-      throw NodeError(fmt::format("malformed {} from {}: {}", endpoint, first, error.what()));
+      throw NodeError(fmt::format("malformed reply to {}: {}", target, error.what()));
     }
   }
 };

@@ -49,6 +49,10 @@ bool RequestScheduler::is_pending(ScheduledRequest request) const {
   return std::ranges::find(pending_, request, &PendingRequest::request) != pending_.end();
 }
 
+void RequestScheduler::cancel_requests(uint64_t item) {
+  std::erase_if(pending_, [item](const PendingRequest& pending) { return pending.request.item == item; });
+}
+
 void RequestScheduler::record_progress(ScheduledRequest request, Instant now) {
   const auto found = std::ranges::find(pending_, request, &PendingRequest::request);
   if (found != pending_.end()) found->continued_at = now;

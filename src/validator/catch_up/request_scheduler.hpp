@@ -50,6 +50,8 @@ class RequestScheduler {
   void finish(ScheduledRequest request, RequestOutcome outcome, Instant now);
   // For bad data that is detected after its request has finished.
   void penalize(protocol::ValidatorIndex peer, Instant now);
+  // For an item that is no longer needed, or is to be requested afresh.
+  void cancel_requests(uint64_t item);
   void forget_requests() { pending_.clear(); }
 
  private:

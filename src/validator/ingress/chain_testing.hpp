@@ -240,7 +240,8 @@ class ScriptedChain : public protocol::TestChain {
     const protocol::Epoch key_epoch(batch.body.orders.entries.key_epoch);
     const protocol::Batch full{
         protocol::Hashed(protocol::BatchHeader{.epoch = key_epoch, .body = batch.digest}), {}, batch.body};
-    const execution::VerificationItems items = execution::make_verification_items(full, key_ring_).value();
+    const execution::VerificationItems items =
+        execution::make_verification_items(full, batch.body.orders.witnesses, key_ring_).value();
     const auto orders = key_ring_.find_key(key_epoch)->open_batch(full);
     for (size_t index = 0; index < items.size(); ++index) {
       const execution::DecryptedOrder& opened = *(*orders)[index];

@@ -1,6 +1,8 @@
 // The state that the parts of Lanes share.
 #pragma once
 
+#include <functional>
+
 #include "lanes/batch_pool.hpp"
 #include "lanes/messages.hpp"
 #include "util/time.hpp"
@@ -25,8 +27,12 @@ struct LeaderView {
   bool operator==(const LeaderView&) const = default;
 };
 
+// Returns who checks the batch with this digest. The result is valid until the next event.
+using CheckerLookup = std::function<std::span<const ValidatorIndex>(const protocol::Hash& digest)>;
+
 struct Context {
   LaneOptions options;
+  CheckerLookup get_checkers;
   ValidatorIndex own_index = 0;
   crypto::SigningKey key;
   protocol::CommitteePtr committee;
@@ -59,6 +65,20 @@ struct Context {
     if (!pool.insert(batch, origin)) return false;
     commands.emplace_back(StoreBatch{batch});
     return true;
+  }
+
+  bool is_checker(const protocol::Hash& digest, ValidatorIndex index) const {
+    return std::ranges::count(get_checkers(digest), index) > 0;
+  }
+
+  // Sends a deferrable copy to each recipient, with `witnesses` for the checkers.
+  void push_batch(std::vector<ValidatorIndex> recipients, const BatchPtr& batch,
+                  const std::optional<protocol::WitnessesPtr>& witnesses) {
+    const auto checkers =
+        std::ranges::partition(recipients, [&](ValidatorIndex peer) { return !is_checker(batch->header.hash, peer); });
+    commands.emplace_back(SendMessage{{checkers.begin(), checkers.end()}, BatchMessage{batch, {}, witnesses}, true});
+    recipients.erase(checkers.begin(), checkers.end());
+    commands.emplace_back(SendMessage{std::move(recipients), BatchMessage{batch}, true});
   }
 };
 

@@ -12,7 +12,10 @@ constexpr Duration min_pause_duration = 10ms;
 
 void LaneWriter::submit(BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest,
                         bool is_relayed) {
-  submissions_.push_back({token, std::move(body), digest, is_relayed});
+  protocol::WitnessesPtr witnesses;
+  if (body.has_entries())
+    witnesses = std::make_shared<protocol::Witnesses>(std::exchange(body.orders.witnesses, {}), digest);
+  submissions_.push_back({token, std::move(body), std::move(witnesses), digest, is_relayed});
   append_submissions();
 }
 
@@ -46,9 +49,15 @@ void LaneWriter::append_submissions() {
         protocol::Batch{protocol::Hashed(header), signature, std::move(submission.body)});
     outstanding_byte_count_ += byte_count;
 
-    disseminate(outstanding_.emplace_back(Outstanding{submission.token, batch, context_.now}), submission.is_relayed);
-    context_.store_batch(batch, Origin::own);
+    disseminate(outstanding_.emplace_back(Outstanding{submission.token, batch, submission.witnesses, context_.now}),
+                submission.is_relayed);
+    store_batch(outstanding_.back());
   }
+}
+
+void LaneWriter::store_batch(const Outstanding& entry) {
+  if (context_.store_batch(entry.batch, Origin::own) && entry.witnesses)
+    context_.commands.emplace_back(StoreOwnWitnesses{entry.batch->header.hash, entry.witnesses});
 }
 
 void LaneWriter::disseminate(Outstanding& entry, bool is_relayed) {
@@ -57,12 +66,14 @@ void LaneWriter::disseminate(Outstanding& entry, bool is_relayed) {
       is_relayed ? relay_planner_.assign_relay(byte_count) : relay_planner_.choose_relay(byte_count);
   std::vector<ValidatorIndex> recipients =
       relay ? context_.view.upcoming_leaders : context_.list_peers(context_.own_index);
+  std::optional<protocol::WitnessesPtr> witnesses;
+  if (entry.witnesses) witnesses = std::make_shared<protocol::Witnesses>(entry.witnesses->strip_commitments());
   if (relay) {
     entry.direct_recipients = recipients;
-    context_.send(*relay, BatchMessage{entry.batch, recipients});
+    context_.send(*relay, BatchMessage{entry.batch, recipients, witnesses});
     std::erase(recipients, context_.own_index);
   }
-  context_.commands.emplace_back(SendMessage{std::move(recipients), BatchMessage{entry.batch}, true});
+  context_.push_batch(std::move(recipients), entry.batch, witnesses);
 }
 
 // A new leader cannot propose a batch before it has all predecessors, so it gets those that a relay may still hold.
@@ -139,13 +150,13 @@ void LaneWriter::on_tips_finalized() {
 }
 
 void LaneWriter::restore_evicted_batches() {
-  for (const Outstanding& entry : outstanding_) context_.store_batch(entry.batch, Origin::own);
+  for (const Outstanding& entry : outstanding_) store_batch(entry);
 }
 
 void LaneWriter::rebuild() {
   for (; !outstanding_.empty(); outstanding_.pop_back()) {
     const protocol::Batch& batch = *outstanding_.back().batch;
-    submissions_.push_front({outstanding_.back().token, batch.body, batch.header.body});
+    submissions_.push_front({outstanding_.back().token, batch.body, outstanding_.back().witnesses, batch.header.body});
   }
   outstanding_byte_count_ = 0;
   leaders_.clear();

@@ -44,12 +44,14 @@ class LaneWriter {
   struct Submission {
     BatchToken token;
     protocol::BatchBody body;
+    protocol::WitnessesPtr witnesses;  // null without entries
     protocol::BodyDigest digest;
     bool is_relayed = false;
   };
   struct Outstanding {
     BatchToken token;
     BatchPtr batch;
+    protocol::WitnessesPtr witnesses;
     Instant send_time;
     // For a relayed batch: the leaders that have got it from this validator.
     std::optional<std::vector<ValidatorIndex>> direct_recipients;
@@ -63,6 +65,7 @@ class LaneWriter {
   LaneTip get_base_tip() const;
   void append_submissions();
   void add_round_trip(Duration round_trip);
+  void store_batch(const Outstanding& entry);
   void disseminate(Outstanding& entry, bool is_relayed);
   void send_relayed_batches(ValidatorIndex leader);
   std::optional<size_t> find_outstanding(const LaneTip& tip) const;

@@ -12,8 +12,9 @@ constexpr size_t max_payload_check_count = 8;
 }  // namespace
 
 Lanes::Lanes(const LaneOptions& options, ValidatorIndex own_index, const crypto::SigningKey& key,
-             protocol::CommitteePtr committee, const protocol::Block& finalized_block)
-    : context_{options, own_index, key, std::move(committee), {}, finalized_block.payload.lane_tips},
+             protocol::CommitteePtr committee, const protocol::Block& finalized_block, CheckerLookup get_checkers)
+    : context_{options, std::move(get_checkers),          own_index, key, std::move(committee),
+               {},      finalized_block.payload.lane_tips},
       finalized_height_(finalized_block.height) {
   context_.pool.set_finalized_height(finalized_height_);
 }
@@ -33,6 +34,7 @@ void Lanes::on_message(Instant now, ValidatorIndex sender, Message message) {
                    if (announcement.tip.lane == sender) selector_.on_announcement(announcement);
                  },
                  [&](const TipAcknowledgement& acknowledgement) { writer_.on_acknowledgement(acknowledgement.tip); },
+                 [&](const FlushNotice& notice) { selector_.on_flush_notice(sender, notice); },
                  [&](const BatchRequest& request) { fetcher_.on_request(sender, request); },
                  [&](const BatchReply& reply) { fetcher_.on_reply(sender, reply); },
              },
@@ -56,8 +58,8 @@ void Lanes::on_batch(ValidatorIndex sender, const BatchMessage& message) {
   const bool is_from_owner = batch->header.lane == sender;
   const bool is_required = fetcher_.is_required_by_block(digest);
   fetcher_.on_batch_pushed(digest);
-  if (!is_from_owner && (context_.pool.find(digest) || (!is_required && is_replayed(batch->header)) ||
-                         !batch->has_valid_signature(*context_.committee))) {
+  if (!is_from_owner && !context_.pool.find(digest) &&
+      ((!is_required && is_replayed(batch->header)) || !batch->has_valid_signature(*context_.committee))) {
     return;
   }
 
@@ -65,10 +67,12 @@ void Lanes::on_batch(ValidatorIndex sender, const BatchMessage& message) {
   const bool is_new = context_.store_batch(batch, is_from_owner ? Origin::owner : Origin::verified);
   fetcher_.on_batch_stored(digest);
   if (is_from_owner) selector_.on_batch_pushed(batch->get_tip());
+  if (message.witnesses && (!message.relay_exclusions || context_.is_checker(digest, context_.own_index)))
+    context_.commands.emplace_back(OfferWitnesses{digest, *message.witnesses});
   if (is_new && is_from_owner && message.relay_exclusions) {
     std::vector<ValidatorIndex> peers = context_.list_peers(sender);
     std::erase_if(peers, [&](ValidatorIndex peer) { return std::ranges::count(*message.relay_exclusions, peer) > 0; });
-    context_.commands.emplace_back(SendMessage{std::move(peers), BatchMessage{batch}, true});
+    context_.push_batch(std::move(peers), batch, message.witnesses);
     has_deferred_relay_ = true;
   }
 }
@@ -93,7 +97,11 @@ void Lanes::set_committee(protocol::CommitteePtr committee, ValidatorIndex own_i
   payload_checks_.clear();
 }
 
-void Lanes::set_leader_view(LeaderView view) { context_.view = std::move(view); }
+void Lanes::set_leader_view(LeaderView view) {
+  const bool has_new_leaders = view.upcoming_leaders != context_.view.upcoming_leaders;
+  context_.view = std::move(view);
+  if (has_new_leaders && flushed_sequence_) on_proposal_due();
+}
 
 std::vector<BatchPtr> Lanes::find_batches(const LaneTips& from, const LaneTips& to) const {
   std::vector<BatchPtr> batches;
@@ -122,12 +130,12 @@ std::vector<protocol::Hash> Lanes::on_block_executed(protocol::Height height) {
 }
 
 LaneTips Lanes::build_tips(Instant now, const LaneTips& parent_tips, const AvailabilityTest& is_available,
-                           const BatchTest& is_timely) {
+                           const BatchTest& is_proposable, const BatchTest& is_timely) {
   context_.now = now;
   writer_.extend_tip(get_lane_tip(parent_tips, context_.own_index));
   writer_.restore_evicted_batches();
   selector_.on_announcement({writer_.get_tip()});
-  return selector_.build_tips(parent_tips, is_available, is_timely);
+  return selector_.build_tips(parent_tips, is_available, is_proposable, is_timely);
 }
 
 Chain Lanes::require_batches(const LaneTips& parent_tips, const protocol::Block& block) {
@@ -145,6 +153,10 @@ Chain Lanes::require_batches(const LaneTips& parent_tips, const protocol::Block&
 void Lanes::on_proposal_due() {
   flushed_sequence_ = writer_.get_tip().sequence;
   has_deferred_relay_ = false;
+  const std::vector<ValidatorIndex>& leaders = context_.view.upcoming_leaders;
+  if (!leaders.empty() && leaders.front() != context_.own_index &&
+      *flushed_sequence_ > get_lane_tip(context_.finalized_tips, context_.own_index).sequence)
+    context_.commands.emplace_back(SendMessage{{leaders.front()}, FlushNotice{*flushed_sequence_}, true});
   context_.commands.emplace_back(FlushMessages{});
 }
 

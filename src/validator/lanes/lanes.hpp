@@ -9,7 +9,7 @@ namespace tuvalo::lanes {
 class Lanes {
  public:
   Lanes(const LaneOptions& options, ValidatorIndex own_index, const crypto::SigningKey& key,
-        protocol::CommitteePtr committee, const protocol::Block& finalized_block);
+        protocol::CommitteePtr committee, const protocol::Block& finalized_block, CheckerLookup get_checkers);
 
   void submit_batch(Instant now, BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest,
                     bool is_relayed = false);
@@ -25,7 +25,13 @@ class Lanes {
   std::vector<protocol::Hash> on_block_executed(protocol::Height height);
 
   LaneTips build_tips(Instant now, const LaneTips& parent_tips, const AvailabilityTest& is_available,
-                      const BatchTest& is_timely);
+                      const BatchTest& is_proposable, const BatchTest& is_timely);
+  // Whether a FlushNotice covers the batch.
+  bool is_flushed(const LaneTip& tip) const { return selector_.is_flushed(tip); }
+  // The unfinalized batches that the next build_tips() is likely to consider.
+  std::vector<BatchPtr> find_candidate_batches() const {
+    return find_batches(context_.finalized_tips, selector_.get_newest_tips());
+  }
   // The batches after `from` and up to `to`, as far as the pool links them to `to`.
   std::vector<BatchPtr> find_batches(const LaneTips& from, const LaneTips& to) const;
   const LaneTips& get_finalized_tips() const { return context_.finalized_tips; }

@@ -31,7 +31,8 @@ class LanesTest : public testing::Test {
   }
 
   void restart(ValidatorIndex index) {
-    nodes[index] = {std::make_unique<Lanes>(options, index, validators.keys[index], validators.committee, *genesis)};
+    nodes[index] = {std::make_unique<Lanes>(options, index, validators.keys[index], validators.committee, *genesis,
+                                            [this](const protocol::Hash&) { return std::span(checkers); })};
     nodes[index].lanes->set_leader_view({{1, 2}});
   }
 
@@ -99,8 +100,9 @@ class LanesTest : public testing::Test {
 
   BlockPtr propose(ValidatorIndex leader, const BlockPtr& parent) {
     const auto is_available = [](const protocol::Hash&) { return false; };
-    return make_block(leader, parent,
-                      nodes[leader].lanes->build_tips(now, parent->payload.lane_tips, is_available, is_timely));
+    return make_block(
+        leader, parent,
+        nodes[leader].lanes->build_tips(now, parent->payload.lane_tips, is_available, is_proposable, is_timely));
   }
 
   // Of a validator that has sent one batch and received none.
@@ -136,6 +138,8 @@ class LanesTest : public testing::Test {
   LaneOptions options;
   std::vector<Node> nodes;
   Instant now{1s};
+  std::vector<ValidatorIndex> checkers{3, 4, 5};
+  BatchTest is_proposable = [](const protocol::Batch&) { return true; };
   BatchTest is_timely = [](const protocol::Batch&) { return true; };
   std::function<bool(ValidatorIndex sender, ValidatorIndex recipient)> is_lost = [](auto, auto) { return false; };
 };

@@ -18,7 +18,9 @@ struct BatchMessage {
   BatchPtr batch;
   // If present, the receiver forwards the batch to every validator but these, which get it from the sender.
   std::optional<std::vector<ValidatorIndex>> relay_exclusions;
-  TUVALO_FIELDS(batch, relay_exclusions)
+  // For a checker or the relay, without commitments.
+  std::optional<protocol::WitnessesPtr> witnesses;
+  TUVALO_FIELDS(batch, relay_exclusions, witnesses)
 };
 
 // Asks an upcoming leader to include the sender's lane up to `tip`.
@@ -33,6 +35,13 @@ struct TipAcknowledgement {
   TUVALO_FIELDS(tip)
 };
 
+// Tells the next leader that no batch of the sender's lane up to `sequence` is still deferred. The checkers then get
+// their witnesses even if the sender dies.
+struct FlushNotice {
+  uint64_t sequence = 0;
+  TUVALO_FIELDS(sequence)
+};
+
 // Asks for `tip` and its predecessors after `after_sequence`.
 struct BatchRequest {
   LaneTip tip;
@@ -45,7 +54,7 @@ struct BatchReply {
   TUVALO_FIELDS(batches)
 };
 
-using Message = std::variant<BatchMessage, TipAnnouncement, TipAcknowledgement, BatchRequest, BatchReply>;
+using Message = std::variant<BatchMessage, TipAnnouncement, TipAcknowledgement, BatchRequest, BatchReply, FlushNotice>;
 
 struct SendMessage {
   std::vector<ValidatorIndex> recipients;
@@ -57,6 +66,16 @@ struct FlushMessages {};
 // A batch has entered the pool: append it to the log, and have it verified.
 struct StoreBatch {
   BatchPtr batch;
+};
+// The witnesses that came with a batch in the pool. Nothing about them has been checked.
+struct OfferWitnesses {
+  protocol::Hash digest{};
+  protocol::WitnessesPtr witnesses;
+};
+// The witnesses of a batch of this validator's lane, which has entered the pool.
+struct StoreOwnWitnesses {
+  protocol::Hash digest{};
+  protocol::WitnessesPtr witnesses;
 };
 // The pool lacks `request.tip`. Read the requested batches from the log, and pass them, even if there are none, to
 // on_batches_loaded().
@@ -82,7 +101,7 @@ struct AcceptPayload {
 // A batch that collect_batches() lacked has arrived.
 struct RetryCollection {};
 
-using Command = std::variant<SendMessage, FlushMessages, StoreBatch, LoadBatches, AcknowledgeToken, ReleaseToken,
-                             AcceptPayload, RetryCollection>;
+using Command = std::variant<SendMessage, FlushMessages, StoreBatch, OfferWitnesses, StoreOwnWitnesses, LoadBatches,
+                             AcknowledgeToken, ReleaseToken, AcceptPayload, RetryCollection>;
 
 }  // namespace tuvalo::lanes

@@ -11,6 +11,11 @@ void TipSelector::on_announcement(const TipAnnouncement& announcement) {
 
 void TipSelector::on_batch_pushed(const LaneTip& tip) { lanes_[tip.lane].pushed = tip; }
 
+bool TipSelector::is_flushed(const LaneTip& tip) const {
+  const auto found = lanes_.find(tip.lane);
+  return found != lanes_.end() && tip.sequence <= found->second.flushed_sequence;
+}
+
 // Voters that fetch a tip check its signature, so a bad one can cost this leader its block. Checking every request's
 // would take a third of the core thread, so a lane's own connection vouches for its tips until one has been bad.
 bool TipSelector::is_tip_acceptable(const LaneTip& tip) {
@@ -49,8 +54,15 @@ void TipSelector::acknowledge_tips() {
   }
 }
 
+LaneTips TipSelector::get_newest_tips() const {
+  LaneTips tips;
+  for (const auto& [index, lane] : lanes_)
+    tips.push_back(lane.pushed.sequence > lane.announced.sequence ? lane.pushed : lane.announced);
+  return tips;
+}
+
 LaneTips TipSelector::build_tips(const LaneTips& parent_tips, const AvailabilityTest& is_available,
-                                 const BatchTest& is_timely) {
+                                 const BatchTest& is_proposable, const BatchTest& is_timely) {
   LaneTips tips = parent_tips;
   for (const auto& [index, lane] : lanes_) {
     const LaneTip parent = get_lane_tip(parent_tips, index);
@@ -59,6 +71,11 @@ LaneTips TipSelector::build_tips(const LaneTips& parent_tips, const Availability
     std::vector<BatchPtr> batches;
     for (const LaneTip& tip : candidates) {
       if (batches.empty()) batches = find_includable_batches(parent, tip);
+    }
+    if (index != context_.own_index) {
+      const auto blocked = std::find_if_not(batches.rbegin(), batches.rend(),
+                                            [&](const BatchPtr& batch) { return is_proposable(*batch); });
+      batches.erase(batches.begin(), blocked.base());
     }
     const bool is_withholding = index != context_.own_index && fetcher_.is_withholding(index);
     const auto newest = std::ranges::find_if(batches, [&](const BatchPtr& batch) {

@@ -11,7 +11,6 @@ namespace tuvalo::lanes {
 
 // Whether more than a third of stake is known to hold the batch with this digest.
 using AvailabilityTest = std::function<bool(const protocol::Hash& digest)>;
-// Whether a block should reach this batch.
 using BatchTest = std::function<bool(const protocol::Batch& batch)>;
 
 class TipSelector {
@@ -21,15 +20,23 @@ class TipSelector {
   void on_announcement(const TipAnnouncement& announcement);
   // Counts as an announcement that needs no answer, because the block may be built before the real one is read.
   void on_batch_pushed(const LaneTip& tip);
+  void on_flush_notice(ValidatorIndex lane, const FlushNotice& notice) {
+    lanes_[lane].flushed_sequence = notice.sequence;
+  }
+  bool is_flushed(const LaneTip& tip) const;
   // Has the next acknowledge_tips() look again at every announcement that it could not answer.
   void retry_announcements() { has_work_ = true; }
   void acknowledge_tips();
-  LaneTips build_tips(const LaneTips& parent_tips, const AvailabilityTest& is_available, const BatchTest& is_timely);
+  LaneTips get_newest_tips() const;
+  // A lane stops before its first batch that fails `is_proposable`, at the newest one that passes `is_timely`.
+  LaneTips build_tips(const LaneTips& parent_tips, const AvailabilityTest& is_available, const BatchTest& is_proposable,
+                      const BatchTest& is_timely);
   // Checks the signatures of the tips that build_tips() has returned since the last call.
   void check_proposed_tips();
 
  private:
   struct Lane {
+    uint64_t flushed_sequence = 0;
     LaneTip pushed;
     LaneTip announced;
     LaneTip acknowledged;

@@ -129,6 +129,7 @@ void Ledger::set_key_ring(execution::KeyRing keys) { service_->set_key_ring(std:
 void Ledger::request_epoch_proofs(ValidatorIndex peer) { service_->request_epoch_proofs(peer); }
 
 void Ledger::append_batch(BatchPtr batch) { service_->get_log_writer().append(std::move(batch)); }
+void Ledger::append_witnesses(storage::WitnessRecord record) { service_->get_log_writer().append(std::move(record)); }
 void Ledger::append_block(BlockPtr block) { service_->append_block(std::move(block)); }
 void Ledger::sync_log(Task on_synced) { service_->get_log_writer().sync(std::move(on_synced)); }
 
@@ -140,6 +141,16 @@ void Ledger::read_pending_batches(const Hash& digest, uint64_t after_sequence, s
   context.run_task(
       context.runners.archive,
       [=, &context] { return read_pending_chain(context, digest, after_sequence, max_byte_count); },
+      std::move(on_read));
+}
+
+void Ledger::read_pending_witnesses(const Hash& digest, std::function<void(WitnessesPtr)> on_read) {
+  Context& context = service_->get_context();
+  const auto location = context.log->find_pending_witnesses(digest);
+  if (!location) return context.runners.core.post([on_read] { on_read(nullptr); });
+  context.run_task(
+      context.runners.archive,
+      [location, &context] { return context.check_read(context.log->read_witnesses(*location)).value_or(nullptr); },
       std::move(on_read));
 }
 

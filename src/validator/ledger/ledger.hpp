@@ -102,6 +102,7 @@ class Ledger {
   void request_epoch_proofs(protocol::ValidatorIndex peer);
 
   void append_batch(protocol::BatchPtr batch);
+  void append_witnesses(storage::WitnessRecord record);
   void append_block(protocol::BlockPtr block);
   // Calls `on_synced` once every earlier append is durable. Requests that overlap share one sync.
   void sync_log(Task on_synced);
@@ -109,6 +110,8 @@ class Ledger {
   // Only the batches that no stored block covers are found; BlockRequest serves the others.
   void read_pending_batches(const protocol::Hash& digest, uint64_t after_sequence, size_t max_byte_count,
                             BatchesHandler on_read);
+  // The same for the witnesses of one batch. They are null if absent.
+  void read_pending_witnesses(const protocol::Hash& digest, std::function<void(protocol::WitnessesPtr)> on_read);
 
   // Runs `read` on the EXECUTION runner, between blocks, which it delays. Its argument is null while no state is
   // loaded.

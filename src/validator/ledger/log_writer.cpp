@@ -7,9 +7,11 @@ constexpr size_t max_queued_bytes = size_t{4} << 30;
 constexpr size_t record_overhead_bytes = 4 << 10;
 constexpr size_t large_queue_bytes = 128 << 10;
 
-void LogWriter::append(std::variant<protocol::BatchPtr, protocol::BlockPtr> record) {
+void LogWriter::append(Record record) {
   const auto* batch = std::get_if<protocol::BatchPtr>(&record);
   queued_bytes_ += record_overhead_bytes + (batch != nullptr ? (*batch)->body.get_byte_count() : 0);
+  if (const auto* stored = std::get_if<storage::WitnessRecord>(&record))
+    queued_bytes_ += stored->witnesses->get_byte_count();
   records_.push_back(std::move(record));
   if (queued_bytes_ <= max_queued_bytes) return;
   context_.report_fatal_error({fmt::format("a write to {} has not finished while {} more bytes arrived",
@@ -45,14 +47,18 @@ void LogWriter::flush_if_large() {
 
 storage::StorageResult<> LogWriter::write_records(const Records& records, bool is_synced) const {
   std::vector<protocol::BatchPtr> batches;
+  std::vector<storage::WitnessRecord> witnesses;
   for (const auto& record : records) {
     if (const auto* batch = std::get_if<protocol::BatchPtr>(&record)) {
       batches.push_back(*batch);
+    } else if (const auto* stored = std::get_if<storage::WitnessRecord>(&record)) {
+      witnesses.push_back(*stored);
     } else {
       TUVALO_TRY(context_.log->append_block(*std::get<protocol::BlockPtr>(record)));
     }
   }
   TUVALO_TRY(context_.log->append_batches(batches));
+  TUVALO_TRY(context_.log->append_witnesses(witnesses));
   if (is_synced) return context_.log->sync();
   return {};
 }

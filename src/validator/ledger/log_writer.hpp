@@ -8,10 +8,12 @@ namespace tuvalo::ledger {
 
 class LogWriter {
  public:
+  using Record = std::variant<protocol::BatchPtr, storage::WitnessRecord, protocol::BlockPtr>;
+
   explicit LogWriter(Context& context) : context_(context) {}
 
   // Stops the node if the disk has fallen so far behind that the records no longer fit in memory.
-  void append(std::variant<protocol::BatchPtr, protocol::BlockPtr> record);
+  void append(Record record);
   void sync(Task on_synced);
   // Starts writing the appended records.
   void flush();
@@ -19,7 +21,7 @@ class LogWriter {
   void flush_if_large();
 
  private:
-  using Records = std::vector<std::variant<protocol::BatchPtr, protocol::BlockPtr>>;
+  using Records = std::vector<Record>;
 
   storage::StorageResult<> write_records(const Records& records, bool is_synced) const;
 

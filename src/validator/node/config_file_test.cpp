@@ -47,7 +47,7 @@ auto get_tunable_values(const ValidatorConfig& config) {
                     config.threads.compute, config.threads.peer, config.threads.has_network_threads,
                     config.threads.has_speculation_thread, config.lanes.fetch_delay,
                     config.lanes.max_direct_bytes_per_second, config.lanes.max_pool_bytes,
-                    config.verification.step_in_delay, config.verification.step_interval,
+                    config.verification.hedge_delay, config.verification.hedge_interval,
                     config.verification.report_interval, config.verification.checks_every_batch, config.log_level.name,
                     config.update_retention_blocks, config.max_served_bytes_per_second);
 }

@@ -91,10 +91,7 @@ void ConsensusService::run_command(consensus::Command& command) {
       },
       [&](PersistSafetyRecord& persist) { persist_safety_record(std::move(persist.record)); },
       [&](BuildPayload& request) { leader_.request_payload(consensus_->get_committee(), request); },
-      [&](RequirePayload& request) {
-        handlers_.on_proposal(request.block);
-        lanes_.require_payload(request.block, request.parent);
-      },
+      [&](RequirePayload& request) { handlers_.on_proposal(request); },
       [&](BlockFinalized& finalized) { handlers_.on_finalized(finalized.block); },
       [&](EpochStarted& started) { handlers_.on_epoch_started(started.committee); },
       [&](EquivocationFound& found) {

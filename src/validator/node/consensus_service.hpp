@@ -11,7 +11,7 @@ storage::Path get_safety_path(const storage::Path& data_directory);
 class ConsensusService {
  public:
   struct Handlers {
-    std::function<void(const protocol::BlockPtr& block)> on_proposal;
+    std::function<void(const consensus::RequirePayload& request)> on_proposal;
     std::function<void(const protocol::BlockPtr& block)> on_finalized;
     std::function<void(const protocol::CommitteePtr& committee)> on_epoch_started;
     std::function<void(const protocol::Evidence& evidence)> on_evidence;

@@ -15,14 +15,16 @@ static_assert(flow::max_held_promise_count <= max_carry_batch_count * protocol::
 
 }  // namespace
 
-LaneService::LaneService(ValidatorContext& context, IngressService& ingress, const protocol::CommitteePtr& committee,
-                         const ledger::RecoveredLedger& recovered, Handlers handlers)
+LaneService::LaneService(ValidatorContext& context, IngressService& ingress, VerificationService& verification,
+                         const protocol::CommitteePtr& committee, const ledger::RecoveredLedger& recovered,
+                         Handlers handlers)
     : context_(context),
       ingress_(ingress),
+      verification_(verification),
       handlers_(std::move(handlers)),
       identity_(find_identity(*committee, context.config.consensus_keys)),
-      lanes_(context.config.lanes, identity_.index, identity_.key, committee, *recovered.finalized_block),
-      verification_(context, committee, std::bind_front(&LaneService::on_rejection, this)),
+      lanes_(context.config.lanes, identity_.index, identity_.key, committee, *recovered.finalized_block,
+             std::bind_front(&verification::Scheduler::get_checkers, &verification.get_scheduler())),
       finalized_height_(recovered.finalized_block->height) {}
 
 void LaneService::submit_batch(ingress::BatchToken token, protocol::BatchBody body,
@@ -76,10 +78,9 @@ void LaneService::on_message(protocol::ValidatorIndex sender, lanes::Message mes
   drain_.request();
 }
 
-void LaneService::on_tick(Instant now, consensus::Consensus& consensus) {
+void LaneService::on_tick(Instant now) {
   lanes_.on_tick(now);
   drain_.request();
-  verification_.on_tick(now, consensus);
 }
 
 const flow::LaneProgress& LaneService::update_progress() {
@@ -94,7 +95,6 @@ const flow::LaneProgress& LaneService::update_progress() {
 void LaneService::on_epoch_started(const protocol::CommitteePtr& committee) {
   identity_ = find_identity(*committee, context_.config.consensus_keys);
   lanes_.set_committee(committee, identity_.index, identity_.key);
-  verification_.edit_scheduler().set_committee(committee, identity_.index);
   drain_.request();
 }
 
@@ -123,32 +123,8 @@ void LaneService::expect_proposal(std::optional<Instant> due_time) {
   context_.core.post_after(*due_time - get_cutoff_lead() - context_.clock.get_now(), [this, due_time] {
     if (due_time != proposal_due_time_) return;
     lanes_.on_proposal_due();
+    verification_.edit_witnesses().on_proposal_due();
     drain_.request();
-  });
-}
-
-protocol::LaneTips LaneService::build_tips(const protocol::Block& parent, const lanes::BatchTest& is_timely) {
-  drain_.request();
-  return lanes_.build_tips(
-      context_.clock.get_now(), parent.payload.lane_tips,
-      [this](const protocol::Hash& digest) { return verification_.get_scheduler().is_decided(digest); }, is_timely);
-}
-
-void LaneService::require_payload(const protocol::BlockPtr& block, const protocol::BlockPtr& parent) {
-  payload_request_time_ = context_.clock.get_now();
-  if (block->is_epoch_tail) return sync_payload(block);
-  lanes_.check_payload(payload_request_time_, block, parent);
-  verification_.edit_scheduler().on_tips_proposed(payload_request_time_, block->payload.lane_tips);
-  drain_.request();
-}
-
-void LaneService::sync_payload(const protocol::BlockPtr& block) {
-  const Instant start_time = context_.clock.get_now();
-  context_.metrics.observe(Stage::payload, start_time - payload_request_time_);
-  context_.ledger.append_block(block);
-  context_.ledger.sync_log([this, block, start_time] {
-    context_.metrics.observe(Stage::log_sync, context_.clock.get_now() - start_time);
-    handlers_.on_payload_synced(block);
   });
 }
 
@@ -161,26 +137,8 @@ std::vector<protocol::BatchPtr> LaneService::on_block_finalized(const protocol::
   return batches;
 }
 
-std::optional<protocol::FullBlock> LaneService::collect_block(const protocol::LaneTips& parent_tips,
-                                                              const protocol::BlockPtr& block, bool may_fetch) {
-  // The ledger asks for every unexecuted block on every event, so a backlog must not cost a walk of all its batches.
-  if (verification_.get_scheduler().is_awaiting_verdicts(block->height)) return std::nullopt;
-  const auto is_decided = [this](const protocol::Hash& digest) {
-    return verification_.get_scheduler().is_decided(digest);
-  };
-  if (!may_fetch && !lanes_.holds_batches(parent_tips, *block, is_decided)) return std::nullopt;
-  drain_.request();
-  const Instant now = context_.clock.get_now();
-  const auto batches = lanes_.collect_batches(now, parent_tips, *block);
-  if (!batches) return std::nullopt;
-  auto verified = verification_.edit_scheduler().require_verdicts(now, block->height, *batches);
-  if (!verified) return std::nullopt;
-  protocol::sort_for_execution(*verified, block->height);
-  return protocol::FullBlock{block, std::move(*verified)};
-}
-
 void LaneService::evict_batches(protocol::Height executed_height) {
-  verification_.edit_scheduler().forget_batches(lanes_.on_block_executed(executed_height));
+  verification_.forget_batches(lanes_.on_block_executed(executed_height), lanes_.get_finalized_tips());
 }
 
 void LaneService::load_batches(const lanes::LoadBatches& load) {
@@ -227,11 +185,20 @@ void LaneService::run_commands() {
       [&](lanes::SendMessage& send) {
         context_.transport.send(send.recipients, std::move(send.message), send.is_deferrable);
       },
-      [&](lanes::FlushMessages& /*flush*/) { context_.transport.flush_deferred(); },
+      [&](lanes::FlushMessages& /*flush*/) {
+        context_.transport.flush_deferred();
+        verification_.edit_witnesses().on_messages_flushed();
+      },
       [&](lanes::StoreBatch& store) {
-        verification_.edit_scheduler().on_batch(now, store.batch);
+        verification_.on_batch(store.batch);
         handlers_.on_batch(store.batch);
         context_.ledger.append_batch(std::move(store.batch));
+      },
+      [&](lanes::OfferWitnesses& offer) {
+        verification_.edit_witnesses().on_witnesses_pushed(offer.digest, offer.witnesses);
+      },
+      [&](lanes::StoreOwnWitnesses& store) {
+        verification_.edit_witnesses().on_witnesses_matched(store.digest, store.witnesses);
       },
       [&](lanes::LoadBatches& load) { load_batches(load); },
       [&](lanes::AcknowledgeToken& ack) { progress_.complete_orders(flow::Stage::network, ack.token.value); },
@@ -242,11 +209,7 @@ void LaneService::run_commands() {
           progress_.complete_orders(flow::Stage::consensus, batch->token.value);
         }
       },
-      [&](lanes::AcceptPayload& accept) {
-        sync_payload(accept.block);
-        handlers_.on_payload_accepted(accept);
-        context_.ledger.on_block_proposed(accept.block, accept.batches);
-      },
+      [&](lanes::AcceptPayload& accept) { handlers_.on_payload_accepted(accept); },
       [&](lanes::RetryCollection& /*retry*/) { context_.ledger.retry_collection(); },
   };
   for (lanes::Command& command : lanes_.take_commands(now)) std::visit(run_command, command);
@@ -254,21 +217,10 @@ void LaneService::run_commands() {
 
 void LaneService::export_metrics() const {
   Metrics& metrics = context_.metrics;
-  const verification::Scheduler& scheduler = verification_.get_scheduler();
   metrics.set_value("batch_pool_bytes", "Order bodies held in memory", lanes_.get_pool_byte_count());
   metrics.set_value("batch_fetches_total", "Requests for missing batches", lanes_.get_fetch_count());
   metrics.set_value("lane_free_orders", "Room left in this validator's lane", get_free_order_count());
   metrics.set_value("lane_relayed_ratio", "Share of this lane's bytes that peers relay", lanes_.get_relayed_share());
-  metrics.set_value("undecided_orders", "Orders of all lanes without a verdict", scheduler.get_undecided_order_count());
-  metrics.set_value("verification_backlog_seconds", "Age of the oldest unfinished check",
-                    std::chrono::duration<double>(scheduler.get_backlog(context_.clock.get_now())).count());
-  metrics.set_value("verification_capacity", "Estimated orders per second that the committee can verify",
-                    verification_.estimate_capacity());
-  metrics.set_value("checked_orders_total", "Orders that this validator checked", scheduler.get_checked_order_count());
-  metrics.set_value("stepped_in_orders_total", "Orders checked because their verdict was late",
-                    scheduler.get_stepped_in_order_count());
-  metrics.set_value("connected_verifiers", "Verifier processes in use",
-                    verification_.get_dispatcher().get_connected_verifier_count());
 }
 
 }  // namespace tuvalo::node

@@ -36,10 +36,12 @@ std::vector<protocol::VerifiedBatch> sort_batches(const std::vector<protocol::Ba
 }  // namespace
 
 LeaderService::LeaderService(ValidatorContext& context, IngressService& ingress, LaneService& lanes,
-                             protocol::Height finalized_height, PayloadHandler on_payload)
+                             VerificationService& verification, protocol::Height finalized_height,
+                             PayloadHandler on_payload)
     : context_(context),
       ingress_(ingress),
       lanes_(lanes),
+      verification_(verification),
       on_payload_(std::move(on_payload)),
       tracker_(finalized_height),
       finalized_height_(finalized_height) {}
@@ -119,6 +121,8 @@ void LeaderService::start_cutoff(const Slot& slot) {
 void LeaderService::on_cutoff(uint64_t number, Instant time) {
   if (!cutoff_ || cutoff_->number != number) return;
   cutoff_->time = time;
+  // The other lanes' flush notices are on their way.
+  fetch_lacking_witnesses(cutoff_->slot, true);
   build_task_.request();
   context_.core.post_after(time + context_.config.max_cutoff_wait - context_.clock.get_now(),
                            [this] { try_build_payload(); });
@@ -134,10 +138,33 @@ void LeaderService::on_finalized(protocol::Height height, std::span<const protoc
   tracker_.on_finalized(height, batches);
 }
 
+void LeaderService::on_witness_progress() {
+  if (pending_) build_task_.request();
+}
+
+bool LeaderService::is_proposable(const protocol::Batch& batch) const {
+  return verification_.get_witnesses().is_proposable(batch, lanes_.get_lanes().is_flushed(batch.get_tip()));
+}
+
+bool LeaderService::fetch_lacking_witnesses(const Slot& slot, bool is_limited_to_distrusted_lanes) {
+  const verification::WitnessPool& witnesses = verification_.get_witnesses();
+  bool has_promised_order = false;
+  for (const protocol::BatchPtr& batch : lanes_.get_lanes().find_candidate_batches()) {
+    if (is_proposable(*batch) || (is_limited_to_distrusted_lanes && witnesses.is_trusted(batch->header.lane))) continue;
+    const protocol::Hash& digest = batch->header.hash;
+    has_promised_order |= tracker_.has_promised_order(slot, digest);
+    // edit_witnesses() leads to on_witness_progress(), and so back here.
+    if (witnesses.can_start_fetch(digest)) verification_.edit_witnesses().fetch_witnesses(digest);
+  }
+  return has_promised_order;
+}
+
 void LeaderService::try_build_payload() {
   if (!pending_ || !cutoff_ || cutoff_->slot != pending_->slot || !cutoff_->time) return;
   const Duration wait = context_.clock.get_now() - *cutoff_->time;
-  if (wait < context_.config.max_cutoff_wait && !tracker_.are_all_in_lanes(pending_->slot)) return;
+  if (wait < context_.config.max_cutoff_wait &&
+      (!tracker_.are_all_in_lanes(pending_->slot) || fetch_lacking_witnesses(pending_->slot, false)))
+    return;
   const PendingPayload pending = *std::exchange(pending_, std::nullopt);
   // The tracker counts every final batch as carried by an ancestor.
   if (pending.request.parent->height < finalized_height_) return;
@@ -158,7 +185,10 @@ std::optional<protocol::Payload> LeaderService::build_payload(const PendingPaylo
   // This charges them to their payers. A miss found below is a lane's fault.
   carry_orders(tracker_.take_missing_orders(pending.slot, *cutoff_->time));
   for (const bool may_carry : {true, false}) {
-    protocol::Payload payload{lanes_.build_tips(parent, is_timely)};
+    protocol::Payload payload{lanes_.edit_lanes().build_tips(
+        context_.clock.get_now(), parent.payload.lane_tips,
+        std::bind_front(&verification::Scheduler::is_decided, &verification_.get_scheduler()),
+        std::bind_front(&LeaderService::is_proposable, this), is_timely)};
     const lanes::Lanes& lanes = lanes_.get_lanes();
     const auto uncarried_orders = tracker_.find_uncarried_orders(
         pending.slot, parent.height + 1, lanes.find_batches(lanes.get_finalized_tips(), payload.lane_tips));

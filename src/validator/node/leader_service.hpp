@@ -17,7 +17,7 @@ class LeaderService {
 
   // `on_payload` is never called from inside a call to this object.
   LeaderService(ValidatorContext& context, IngressService& ingress, LaneService& lanes,
-                protocol::Height finalized_height, PayloadHandler on_payload);
+                VerificationService& verification, protocol::Height finalized_height, PayloadHandler on_payload);
 
   void set_keys(const execution::KeyRing& keys);
   // Call it whenever consensus has had an event.
@@ -25,6 +25,7 @@ class LeaderService {
   void request_payload(const protocol::CommitteePtr& committee, const consensus::BuildPayload& request);
   void on_promised(promises::PromisedOrders promised) { tracker_.on_promised(std::move(promised)); }
   void on_batch(const protocol::BatchPtr& batch);
+  void on_witness_progress();
   void on_payload_accepted(const lanes::AcceptPayload& accepted) { last_accepted_ = accepted; }
   void on_finalized(protocol::Height height, std::span<const protocol::BatchPtr> batches);
   void on_tick(Instant now);
@@ -46,6 +47,9 @@ class LeaderService {
   void update_schedule(const protocol::CommitteePtr& committee, std::span<const consensus::LeaderSlot> slots);
   void start_cutoff(const promises::Slot& slot);
   void on_cutoff(uint64_t number, Instant time);
+  bool is_proposable(const protocol::Batch& batch) const;
+  // Fetches the witnesses of the batches that are not proposable without. Returns whether one has a promised order.
+  bool fetch_lacking_witnesses(const promises::Slot& slot, bool is_limited_to_distrusted_lanes);
   void try_build_payload();
   std::optional<protocol::Payload> build_payload(const PendingPayload& pending);
   protocol::ArrivalRanks rank_orders(const PendingPayload& pending, const protocol::LaneTips& tips) const;
@@ -54,6 +58,7 @@ class LeaderService {
   ValidatorContext& context_;
   IngressService& ingress_;
   LaneService& lanes_;
+  VerificationService& verification_;
   PayloadHandler on_payload_;
   execution::KeyRing keys_;
   promises::PromiseTracker tracker_;

@@ -18,8 +18,8 @@
 namespace tuvalo::node {
 namespace {
 
-constexpr std::array stage_names{"cutoff",   "payload",   "log_sync",    "safety_sync", "consensus",
-                                 "verdicts", "execution", "certificate", "core_delay"};
+constexpr std::array stage_names{"cutoff",    "payload",  "log_sync",  "witnesses",   "safety_sync",
+                                 "consensus", "verdicts", "execution", "certificate", "core_delay"};
 static_assert(stage_names.size() == static_cast<size_t>(Stage::core_delay) + 1);
 
 }  // namespace

@@ -13,6 +13,7 @@ enum class Stage : uint8_t {
   cutoff,       // last promise, to payload built
   payload,      // proposal received, to every batch held
   log_sync,     // every batch held, to synced
+  witnesses,    // every batch held, to its witnesses known to be durable
   safety_sync,  // one write of the safety record
   consensus,    // proposal received, to final
   verdicts,     // final, to every verdict decided

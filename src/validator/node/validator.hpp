@@ -61,6 +61,8 @@ class Validator {
   // They hold only certified heights.
   virtual const storage::ResultStore& get_result_store() const = 0;
   virtual const storage::BatchLog& get_batch_log() const = 0;
+  // For the simulator, which has one thread: it reads the state of the core loop. Null unless they are in memory.
+  virtual protocol::WitnessesPtr find_witnesses(const protocol::Hash& batch_digest) const = 0;
 
   // A held price is reported until it is set again.
   virtual void set_prices(std::vector<protocol::OraclePrice> prices, bool is_held, Completion on_done) = 0;

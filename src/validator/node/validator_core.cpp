@@ -14,8 +14,15 @@ static_assert(tick_interval <= consensus::max_tick_interval);
 void ValidatorCore::on_peer_message(protocol::ValidatorIndex sender, transport::PeerMessage message) {
   const Overloaded route{
       [&](consensus::Message& inner) { consensus_->on_message(sender, inner); },
-      [&](lanes::Message& inner) { lanes_->on_message(sender, std::move(inner)); },
-      [&](verification::Message& inner) { lanes_->get_verification().edit_scheduler().on_message(sender, inner); },
+      [&](lanes::Message& inner) {
+        const bool is_flush_notice = std::holds_alternative<lanes::FlushNotice>(inner);
+        lanes_->on_message(sender, std::move(inner));
+        if (is_flush_notice) leader_->on_witness_progress();
+      },
+      [&](verification::Message& inner) { verification_->edit_scheduler().on_message(sender, inner); },
+      [&](verification::WitnessMessage& inner) {
+        verification_->edit_witnesses().on_message(clock_.get_now(), sender, inner);
+      },
       [&](catch_up::Message& inner) {
         const bool is_member =
             committee_->find_validator(sender) != nullptr || committees_.back()->find_validator(sender) != nullptr;
@@ -31,7 +38,8 @@ void ValidatorCore::on_tick(Instant due_time) {
   metrics_.observe(Stage::core_delay, now - due_time);
   ledger_->on_tick();
   consensus_->on_tick();
-  lanes_->on_tick(now, consensus_->get_consensus());
+  verification_->on_tick(now, consensus_->get_consensus());
+  lanes_->on_tick(now);
   leader_->on_tick(now);
   flow_->on_tick(now, *committee_);
   keys_->on_tick(now);
@@ -102,6 +110,7 @@ void ValidatorCore::on_finalized(const protocol::BlockPtr& block) {
 void ValidatorCore::on_epoch_started(const protocol::CommitteePtr& committee) {
   spdlog::info("epoch {} starts with {} validators", committee->get_epoch(), committee->get_validators().size());
   committee_ = committee;
+  verification_->on_epoch_started(committee);
   lanes_->on_epoch_started(committee);
   const crypto::SigningKey key = find_identity(*committee, config_.consensus_keys).key;
   feeds_->set_key(key);
@@ -129,7 +138,7 @@ void ValidatorCore::on_committee(const protocol::CommitteePtr& committee, const 
 
 void ValidatorCore::on_keys(const execution::KeyRing& keys) {
   ledger_->set_key_ring(keys);
-  lanes_->get_verification().set_keys(keys);
+  verification_->set_keys(keys);
   leader_->set_keys(keys);
   absences_->set_keys(keys);
   feeds_->set_epoch_keys(keys);
@@ -157,13 +166,13 @@ transport::PeerTransport& ValidatorCore::get_transport(const catch_up::Message& 
 
 std::optional<protocol::FullBlock> ValidatorCore::collect_block(const protocol::LaneTips& parent_tips,
                                                                 const protocol::BlockPtr& block, bool may_fetch) {
-  auto full_block = lanes_->collect_block(parent_tips, block, may_fetch);
+  auto full_block = payloads_->collect_block(parent_tips, block, may_fetch);
   if (full_block) timeline_.finish_stage(block->height, Stage::verdicts);
   return full_block;
 }
 
 const protocol::Verdict* ValidatorCore::find_verdict(const protocol::Batch& batch) {
-  return lanes_->get_verification().get_scheduler().find_verdict(batch.header.hash);
+  return verification_->get_scheduler().find_verdict(batch.header.hash);
 }
 
 void ValidatorCore::advance_execution(const ledger::LoadedState& state) {

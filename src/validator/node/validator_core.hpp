@@ -9,6 +9,7 @@
 #include "node/feed_service.hpp"
 #include "node/flow_service.hpp"
 #include "node/key_service.hpp"
+#include "node/payload_service.hpp"
 #include "node/validator.hpp"
 
 namespace tuvalo::node {
@@ -26,6 +27,9 @@ class ValidatorCore final : public Validator, private ledger::Host {
   void read_state(std::function<void(const execution::State*)> read) override;
   const storage::ResultStore& get_result_store() const override { return ledger_->get_result_store(); }
   const storage::BatchLog& get_batch_log() const override { return ledger_->get_batch_log(); }
+  protocol::WitnessesPtr find_witnesses(const protocol::Hash& batch_digest) const override {
+    return verification_->get_witnesses().find_witnesses(batch_digest);
+  }
   void set_prices(std::vector<protocol::OraclePrice> prices, bool is_held, Completion on_done) override;
   void apply_deposit_request(execution::DepositRequest request, DepositHandler on_done) override;
   void submit_record(Bytes record, Completion on_done) override;
@@ -89,7 +93,9 @@ class ValidatorCore final : public Validator, private ledger::Host {
   std::unique_ptr<ledger::Ledger> ledger_;
   std::optional<ValidatorContext> context_;
   std::optional<IngressService> ingress_;
+  std::optional<VerificationService> verification_;
   std::optional<LaneService> lanes_;
+  std::optional<PayloadService> payloads_;
   std::optional<LeaderService> leader_;
   std::optional<FlowService> flow_;
   std::optional<ConsensusService> consensus_;

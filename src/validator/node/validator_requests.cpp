@@ -93,6 +93,7 @@ void ValidatorCore::export_metrics() {
   export_consensus_metrics(metrics_, consensus_->get_consensus().get_counters());
   export_ledger_metrics(metrics_, *ledger_);
   lanes_->export_metrics();
+  verification_->export_metrics();
   leader_->export_metrics();
   flow_->export_metrics();
   feeds_->export_metrics();

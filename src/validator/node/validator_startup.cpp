@@ -56,16 +56,24 @@ void ValidatorCore::create_order_services(const ledger::RecoveredLedger& recover
                          lanes_->submit_batch(token, std::move(body), digest);
                        },
                        [this](promises::PromisedOrders promised) { leader_->on_promised(std::move(promised)); }});
-  lanes_.emplace(
-      *context_, *ingress_, committee_, recovered,
-      LaneService::Handlers{[this](const protocol::BatchPtr& batch) { leader_->on_batch(batch); },
-                            [this](const lanes::AcceptPayload& accepted) { leader_->on_payload_accepted(accepted); },
-                            [this](const protocol::BlockPtr& block) { consensus_->on_payload_synced(block); }});
-  leader_.emplace(*context_, *ingress_, *lanes_, recovered.finalized_block->height,
+  verification_.emplace(*context_, committee_,
+                        VerificationService::Handlers{
+                            [this](const verification::RejectEnvelopes& rejection) { lanes_->on_rejection(rejection); },
+                            [this] { leader_->on_witness_progress(); },
+                            [this](const protocol::BlockPtr& block) { payloads_->on_vote_permitted(block); }});
+  lanes_.emplace(*context_, *ingress_, *verification_, committee_, recovered,
+                 LaneService::Handlers{[this](const protocol::BatchPtr& batch) { leader_->on_batch(batch); },
+                                       [this](const lanes::AcceptPayload& accepted) {
+                                         payloads_->on_payload_accepted(accepted);
+                                         leader_->on_payload_accepted(accepted);
+                                       }});
+  payloads_.emplace(*context_, *lanes_, *verification_,
+                    [this](const protocol::BlockPtr& block) { consensus_->on_payload_synced(block); });
+  leader_.emplace(*context_, *ingress_, *lanes_, *verification_, recovered.finalized_block->height,
                   [this](const consensus::BuildPayload& request, protocol::Payload payload) {
                     consensus_->on_payload_built(request, std::move(payload));
                   });
-  flow_.emplace(*context_, *ingress_, *lanes_, lanes_->get_verification());
+  flow_.emplace(*context_, *ingress_, *lanes_, *verification_);
 }
 
 Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered) {
@@ -94,12 +102,14 @@ Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered
                    *live_transport_, peers_, *ledger_, metrics_, environment_.on_fatal_error);
   create_order_services(recovered);
   TaskRunner& safety = runtime.create_loop("safety", Priority::latency_critical);
-  consensus_.emplace(
-      *context_, safety, *lanes_, *leader_,
-      ConsensusService::Handlers{[this](const protocol::BlockPtr& block) { timeline_.on_proposal(block->height); },
-                                 std::bind_front(&ValidatorCore::on_finalized, this),
-                                 std::bind_front(&ValidatorCore::on_epoch_started, this),
-                                 std::bind_front(&ValidatorCore::submit_evidence, this)});
+  consensus_.emplace(*context_, safety, *lanes_, *leader_,
+                     ConsensusService::Handlers{[this](const consensus::RequirePayload& request) {
+                                                  timeline_.on_proposal(request.block->height);
+                                                  payloads_->require_payload(request.block, request.parent);
+                                                },
+                                                std::bind_front(&ValidatorCore::on_finalized, this),
+                                                std::bind_front(&ValidatorCore::on_epoch_started, this),
+                                                std::bind_front(&ValidatorCore::submit_evidence, this)});
   keys_.emplace(*context_, safety, KeyService::Handlers{submit_record, std::bind_front(&ValidatorCore::on_keys, this)});
   feeds_.emplace(*context_, key, submit_record);
   absences_.emplace(*context_);

@@ -9,15 +9,15 @@ namespace {
 constexpr double window_seconds = 0.025;
 constexpr size_t min_window_order_count = 32;
 // A validator is overloaded when its backlog exceeds the median by a quarter and this much. Shorter delays are
-// cheaper to cover by stepping in.
+// cheaper to cover by hedging.
 constexpr uint32_t overload_margin_ms = 50;
 
 }  // namespace
 
 VerificationService::VerificationService(ValidatorContext& context, const protocol::CommitteePtr& committee,
-                                         RejectionHandler on_rejection)
+                                         Handlers handlers)
     : context_(context),
-      on_rejection_(std::move(on_rejection)),
+      handlers_(std::move(handlers)),
       scheduler_(context.config.verification, find_identity(*committee, context.config.consensus_keys).index,
                  committee),
       loop_(context.config.threads.has_network_threads ? context.runtime.create_loop("dispatch", net::Priority::normal)
@@ -28,7 +28,24 @@ VerificationService::VerificationService(ValidatorContext& context, const protoc
           context.clock, context.config.tls_identity, context.config.verifiers,
           context.config.genesis.proof_iteration_count) {}
 
-void VerificationService::on_tick(Instant now, consensus::Consensus& consensus) {
+void VerificationService::on_epoch_started(const protocol::CommitteePtr& committee) {
+  edit_scheduler().set_committee(committee, find_identity(*committee, context_.config.consensus_keys).index);
+  witnesses_.on_committee_changed();
+}
+
+void VerificationService::on_batch(const protocol::BatchPtr& batch) {
+  const Instant now = context_.clock.get_now();
+  edit_scheduler().on_batch(now, batch);
+  witnesses_.on_batch(now, batch);
+}
+
+void VerificationService::forget_batches(const std::vector<protocol::Hash>& digests,
+                                         const protocol::LaneTips& finalized_tips) {
+  edit_scheduler().forget_batches(digests);
+  witnesses_.forget_batches(digests, finalized_tips);
+}
+
+void VerificationService::on_tick(Instant now, const consensus::Consensus& consensus) {
   const auto own_backlog_ms = static_cast<uint32_t>(scheduler_.get_backlog(now) / 1ms);
   health::PeerHealthTable& peers = context_.peers;
   peers.set_own_verification_backlog_ms(consensus.is_voting() ? std::optional(own_backlog_ms) : std::nullopt);
@@ -60,30 +77,90 @@ void VerificationService::on_tick(Instant now, consensus::Consensus& consensus) 
   scheduler.set_window(
       std::max(min_window_order_count, static_cast<size_t>(dispatcher_.get_items_per_second() * window_seconds)));
   scheduler.on_tick(now);
+  witnesses_.set_quorum_round_trip(peers.get_quorum_round_trip());
+  witnesses_.on_tick(now);
 }
 
 void VerificationService::run_commands() {
-  std::vector<protocol::BatchPtr> batches;
+  run_witness_commands();
+  run_scheduler_commands();
+  const Instant hedge_time = witnesses_.get_hedge_time();
+  if (hedge_time >= hedge_timer_time_) return;
+  hedge_timer_time_ = hedge_time;
+  context_.core.post_after(hedge_time - context_.clock.get_now(), [this, hedge_time] {
+    if (hedge_time != hedge_timer_time_) return;
+    hedge_timer_time_ = Instant::max();
+    drain_.request();
+  });
+}
+
+void VerificationService::run_witness_commands() {
+  using namespace verification;
+  std::vector<MatchWitnesses> matches;
+  const Overloaded run_command{
+      [&](SendWitnessMessage& send) { context_.transport.send({send.peer}, std::move(send.message)); },
+      [&](BroadcastSyncReport& broadcast) {
+        context_.transport.broadcast(WitnessMessage(std::move(broadcast.report)), true);
+      },
+      [&](FlushSyncReports& /*flush*/) { context_.transport.flush_deferred(); },
+      [&](MatchWitnesses& match) { matches.push_back(std::move(match)); },
+      [&](LogWitnesses& log) { context_.ledger.append_witnesses({log.batch, std::move(log.witnesses)}); },
+      [&](SyncLog& /*sync*/) { context_.ledger.sync_log([this] { edit_witnesses().on_log_synced(); }); },
+      [&](LoadWitnesses& load) {
+        context_.ledger.read_pending_witnesses(load.digest, [this, load](const protocol::WitnessesPtr& witnesses) {
+          edit_witnesses().on_witnesses_loaded(load, witnesses);
+        });
+      },
+      [&](AnnounceWitnesses& announcement) { scheduler_.on_witnesses(announcement.digest); },
+      [&](PermitVote& permit) { handlers_.on_vote_permitted(permit.block); },
+  };
+  for (WitnessCommand& command : witnesses_.take_commands(context_.clock.get_now())) std::visit(run_command, command);
+  if (!matches.empty())
+    loop_.post([this, matches = std::move(matches), keys = keys_] { match_witnesses(matches, keys); });
+  handlers_.on_progress();
+}
+
+void VerificationService::match_witnesses(const std::vector<verification::MatchWitnesses>& matches,
+                                          const execution::KeyRing& keys) {
+  std::vector<std::pair<verification::MatchWitnesses, protocol::WitnessesPtr>> results;
+  for (const verification::MatchWitnesses& match : matches) {
+    if (auto matched = execution::match_witnesses(*match.batch, *match.witnesses, keys))
+      results.emplace_back(match, std::move(*matched));
+  }
+  context_.core.post([this, results = std::move(results)] {
+    verification::WitnessPool& pool = edit_witnesses();
+    for (const auto& [match, witnesses] : results)
+      witnesses ? pool.on_witnesses_matched(match.batch->header.hash, witnesses) : pool.on_match_failed(match);
+  });
+}
+
+void VerificationService::run_scheduler_commands() {
+  std::vector<std::pair<protocol::BatchPtr, protocol::WitnessesPtr>> batches;
   for (verification::Command& command : scheduler_.take_commands(context_.clock.get_now())) {
     std::visit(Overloaded{
-                   [&](verification::CheckBatch& check) { batches.push_back(std::move(check.batch)); },
+                   [&](verification::FetchWitnesses& fetch) { edit_witnesses().fetch_witnesses(fetch.digest); },
+                   [&](verification::CheckBatch& check) {
+                     batches.emplace_back(check.batch, witnesses_.find_witnesses(check.batch->header.hash));
+                   },
                    [&](verification::BroadcastReports& reports) {
                      context_.transport.broadcast(std::move(reports.message), true);
                    },
                    [&](verification::FlushReports& /*flush*/) { context_.transport.flush_deferred(); },
-                   [&](verification::RejectEnvelopes& rejection) { on_rejection_(rejection); },
+                   [&](verification::RejectEnvelopes& rejection) { handlers_.on_rejection(rejection); },
                    [&](verification::RetryCollection& /*retry*/) { context_.ledger.retry_collection(); },
                },
                command);
   }
   if (batches.empty()) return;
   loop_.post([this, batches = std::move(batches), keys = keys_] {
-    for (const protocol::BatchPtr& batch : batches) check_batch(batch, keys);
+    for (const auto& [batch, witnesses] : batches) check_batch(batch, witnesses, keys);
   });
 }
 
-void VerificationService::check_batch(const protocol::BatchPtr& batch, const execution::KeyRing& keys) {
-  const auto opened = execution::make_verification_items(*batch, keys);
+void VerificationService::check_batch(const protocol::BatchPtr& batch, const protocol::WitnessesPtr& witnesses,
+                                      const execution::KeyRing& keys) {
+  const auto opened = execution::make_verification_items(
+      *batch, witnesses ? std::span(witnesses->items) : std::span<const crypto::SealedWitness>(), keys);
   if (!opened) return report_verdict(batch, std::nullopt);
 
   std::vector<crypto::VerificationItem> items;
@@ -107,6 +184,24 @@ void VerificationService::report_verdict(const protocol::BatchPtr& batch, std::o
   context_.core.post([this, batch, verdict = std::move(verdict)] {
     edit_scheduler().on_batch_checked(context_.clock.get_now(), batch, verdict);
   });
+}
+
+void VerificationService::export_metrics() const {
+  Metrics& metrics = context_.metrics;
+  metrics.set_value("undecided_orders", "Orders of all lanes without a verdict",
+                    scheduler_.get_undecided_order_count());
+  metrics.set_value("verification_backlog_seconds", "Age of the oldest unfinished check",
+                    std::chrono::duration<double>(scheduler_.get_backlog(context_.clock.get_now())).count());
+  metrics.set_value("verification_capacity", "Estimated orders per second that the committee can verify",
+                    estimate_capacity());
+  metrics.set_value("checked_orders_total", "Orders that this validator checked", scheduler_.get_checked_order_count());
+  metrics.set_value("hedged_orders_total", "Orders checked because their verdict was late",
+                    scheduler_.get_hedged_order_count());
+  metrics.set_value("connected_verifiers", "Verifier processes in use", dispatcher_.get_connected_verifier_count());
+  metrics.set_value("witness_pool_bytes", "Witnesses held in memory", witnesses_.get_byte_count());
+  metrics.set_value("witness_fetches_total", "Requests for the witnesses of a batch", witnesses_.get_fetch_count());
+  metrics.set_value("hedged_votes_total", "Votes that stopped waiting for a late sync report",
+                    witnesses_.get_hedged_vote_count());
 }
 
 }  // namespace tuvalo::node

@@ -1,45 +1,71 @@
-// Runs the verification scheduler: decrypts the batches that it picks, has them checked, and exchanges verdicts.
+// Runs the witness pool and the verification scheduler: logs and fetches witnesses, decrypts the batches that the
+// scheduler picks, has them checked, and exchanges verdicts.
 #pragma once
 
 #include "consensus/consensus.hpp"
 #include "node/validator_context.hpp"
+#include "verification/witness_pool.hpp"
 
 namespace tuvalo::node {
 
 class VerificationService {
  public:
-  using RejectionHandler = std::function<void(const verification::RejectEnvelopes&)>;
+  struct Handlers {
+    std::function<void(const verification::RejectEnvelopes& rejection)> on_rejection;
+    // A batch's witnesses or a report of them may have arrived.
+    Task on_progress;
+    // For a block of WitnessPool::require_block().
+    std::function<void(const protocol::BlockPtr& block)> on_vote_permitted;
+  };
 
-  VerificationService(ValidatorContext& context, const protocol::CommitteePtr& committee,
-                      RejectionHandler on_rejection);
+  VerificationService(ValidatorContext& context, const protocol::CommitteePtr& committee, Handlers handlers);
 
-  // Commands that follow from calls on the result run after the current task.
+  // Commands that follow from calls on these two results run after the current task.
   verification::Scheduler& edit_scheduler() {
     drain_.request();
     return scheduler_;
   }
+  verification::WitnessPool& edit_witnesses() {
+    drain_.request();
+    return witnesses_;
+  }
   const verification::Scheduler& get_scheduler() const { return scheduler_; }
+  const verification::WitnessPool& get_witnesses() const { return witnesses_; }
   const CheckDispatcher& get_dispatcher() const { return dispatcher_; }
 
-  void set_keys(const execution::KeyRing& keys) { keys_ = keys; }
+  void set_keys(const execution::KeyRing& keys) {
+    keys_ = keys;
+    edit_witnesses().on_keys_changed();
+  }
+  void on_epoch_started(const protocol::CommitteePtr& committee);
+  void on_batch(const protocol::BatchPtr& batch);
+  void forget_batches(const std::vector<protocol::Hash>& digests, const protocol::LaneTips& finalized_tips);
   // Exchanges backlogs through consensus heartbeats, and hands the share of overloaded validators to the others.
-  void on_tick(Instant now, consensus::Consensus& consensus);
+  void on_tick(Instant now, const consensus::Consensus& consensus);
   // The orders per second that the committee can verify if its members are like this validator.
   double estimate_capacity() const { return dispatcher_.get_items_per_second() / scheduler_.get_mean_share(); }
+  void export_metrics() const;
 
  private:
   void run_commands();
+  void run_witness_commands();
+  void run_scheduler_commands();
   // Runs on `loop_`.
-  void check_batch(const protocol::BatchPtr& batch, const execution::KeyRing& keys);
+  void match_witnesses(const std::vector<verification::MatchWitnesses>& matches, const execution::KeyRing& keys);
+  // Runs on `loop_`. `witnesses` is null for a batch of protocol version 1.
+  void check_batch(const protocol::BatchPtr& batch, const protocol::WitnessesPtr& witnesses,
+                   const execution::KeyRing& keys);
   void report_verdict(const protocol::BatchPtr& batch, std::optional<protocol::Verdict> verdict);
 
   ValidatorContext& context_;
-  RejectionHandler on_rejection_;
+  Handlers handlers_;
   verification::Scheduler scheduler_;
+  verification::WitnessPool witnesses_{scheduler_.get_ranking()};
   execution::KeyRing keys_;
   net::Loop& loop_;
   CheckDispatcher dispatcher_;
   net::CoalescedTask drain_{context_.core, [this] { run_commands(); }};
+  Instant hedge_timer_time_ = Instant::max();
 };
 
 }  // namespace tuvalo::node

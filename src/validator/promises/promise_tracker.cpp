@@ -25,20 +25,14 @@ ArrivalRank compute_rank(Instant arrival_time, Instant cutoff_time) {
 
 }  // namespace
 
-// A faulty ingress must not be able to pass off a copy that cannot execute, by its key or by its witness.
-BatchFingerprints PromiseTracker::read_fingerprints(const Slot& slot, const Batch& batch) const {
+// A faulty ingress must not be able to pass off a copy under a key with which it cannot execute.
+std::vector<crypto::OrderEntry> PromiseTracker::open_entries(const Slot& slot, const Batch& batch) const {
   const Epoch key_epoch(batch.body.orders.entries.key_epoch);
   const bool is_key_in_use =
       key_epoch == slot.epoch || (key_epoch + 1 == slot.epoch && slot.round <= last_previous_key_round);
   const execution::EpochKeyPtr key = is_key_in_use ? keys_.find_key(key_epoch) : nullptr;
-  const auto orders = key ? key->open_batch(batch) : nullptr;
-  if (!orders) return {};
-  const execution::VerificationItems items = execution::make_verification_items(batch, keys_).value();
-  BatchFingerprints fingerprints(items.size());
-  for (size_t i = 0; i < items.size(); ++i) {
-    if (items[i]) fingerprints[i] = (*orders)[i]->fingerprint;
-  }
-  return fingerprints;
+  if (!key || !execution::uses_key(batch, key_epoch)) return {};
+  return crypto::open_entries(key->get_secret(), batch.body.orders.entries);
 }
 
 void PromiseTracker::on_batch(Instant now, const BatchPtr& batch) {
@@ -46,7 +40,7 @@ void PromiseTracker::on_batch(Instant now, const BatchPtr& batch) {
   const Hash& digest = batch->header.hash;
   if (!batches_.try_emplace(digest, SeenBatch{batch, now, finalized_height_}).second) return;
   arrival_order_.push_back(digest);
-  for (auto& [slot, promises] : slots_) promises.add_batch(digest, read_fingerprints(slot, *batch));
+  for (auto& [slot, promises] : slots_) promises.add_batch(digest, open_entries(slot, *batch));
 }
 
 void PromiseTracker::on_finalized(Height height, std::span<const BatchPtr> batches) {
@@ -71,14 +65,18 @@ void PromiseTracker::on_promised(PromisedOrders promised) {
   for (const Hash& digest : std::views::reverse(arrival_order_)) {
     const SeenBatch& seen = batches_.at(digest);
     if (seen.arrival_time < lookback_time) break;
-    if (const BatchPtr batch = seen.batch.lock())
-      entry->second.add_batch(digest, read_fingerprints(promised.slot, *batch));
+    if (const BatchPtr batch = seen.batch.lock()) entry->second.add_batch(digest, open_entries(promised.slot, *batch));
   }
 }
 
 bool PromiseTracker::are_all_in_lanes(const Slot& slot) const {
   const auto found = slots_.find(slot);
   return found == slots_.end() || found->second.are_all_in_lanes();
+}
+
+bool PromiseTracker::has_promised_order(const Slot& slot, const Hash& digest) const {
+  const auto found = slots_.find(slot);
+  return found != slots_.end() && found->second.has_promised_order(digest);
 }
 
 // A promise for a round that has passed is void, and its order still reaches a lane before the slot is forgotten.

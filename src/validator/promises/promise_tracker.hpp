@@ -2,6 +2,7 @@
 // orders a block would still lack, and in what order to execute the block. A pure state machine.
 //
 // It errs only toward calling an order absent. Carrying an order twice is harmless, and breaking a promise is slashed.
+// It compares entries only, because no block is certified with a witness that does not match its entry.
 #pragma once
 
 #include <map>
@@ -24,6 +25,7 @@ class PromiseTracker {
   void on_promised(PromisedOrders promised);
 
   bool are_all_in_lanes(const Slot& slot) const;
+  bool has_promised_order(const Slot& slot, const protocol::Hash& digest) const;
   // The orders promised by `time`, for `slot` or an earlier one, that are in no lane. The caller puts them in its own.
   std::vector<crypto::PlainOrder> take_missing_orders(const Slot& slot, Instant time);
   std::vector<CreditReturn> take_credit_returns() { return std::exchange(credit_returns_, {}); }
@@ -46,7 +48,7 @@ class PromiseTracker {
     bool is_final = false;
   };
 
-  BatchFingerprints read_fingerprints(const Slot& slot, const protocol::Batch& batch) const;
+  std::vector<crypto::OrderEntry> open_entries(const Slot& slot, const protocol::Batch& batch) const;
   std::vector<Instant> get_arrival_times(const Slot& slot, const protocol::Batch& batch) const;
 
   execution::KeyRing keys_;

@@ -69,11 +69,20 @@ TEST_F(PromiseTrackerTest, ABatchThatTheBlockDoesNotReachKeepsNoPromise) {
 TEST_F(PromiseTrackerTest, ACopyThatCannotExecuteKeepsNoPromise) {
   promise(first);
   BatchBody altered = keys.find_key(Epoch(2))->seal_batch({&first, 1});
-  altered.orders.witnesses[0].back() ^= 1;
+  altered.orders.entries.entries[0].front() ^= 1;
   const std::vector batches{receive_batch({make_order(1, {9})}), receive_body(altered),
                             receive_batch({first}, Epoch(1))};
   EXPECT_FALSE(tracker.are_all_in_lanes(slot));
   EXPECT_THAT(find_uncarried(batches), ElementsAre(first));
+}
+
+TEST_F(PromiseTrackerTest, AForgedEntryThatComesFirstDoesNotHideThePromisedOne) {
+  PlainOrder forged = first;
+  forged.signed_action.action[0] ^= 1;
+  const BatchPtr early = receive_batch({forged});
+  promise(first);
+  EXPECT_THAT(find_uncarried({early}), ElementsAre(first));
+  EXPECT_THAT(find_uncarried({receive_batch({first})}), IsEmpty());
 }
 
 TEST_F(PromiseTrackerTest, AFinalBatchCountsOnlyWithinTheAncestorsThatThePromiseNames) {

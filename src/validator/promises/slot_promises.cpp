@@ -2,10 +2,21 @@
 
 namespace tuvalo::promises {
 
-uint32_t SlotPromises::find_or_add_state(const crypto::OrderFingerprint& fingerprint) {
-  const auto [entry, is_new] = state_indexes_.try_emplace(fingerprint, states_.size());
-  if (is_new) states_.emplace_back();
-  return entry->second;
+constexpr size_t entries_per_chunk = 256;
+
+// The key holds the witness digest, so only forged entries share one. The promised entry then has it, or else the
+// first.
+uint32_t SlotPromises::find_or_add_state(const crypto::OrderEntry& entry, bool is_promised) {
+  EntryKey key{};
+  std::ranges::copy(entry.salt, key.begin());
+  std::ranges::copy(entry.witness_digest, key.begin());
+  const auto [found, is_new] = state_indexes_.try_emplace(key);
+  if (!is_new && *states_[found->second].entry == entry) return found->second;
+  if (!is_new && !is_promised) return no_index;
+  if (states_.size() % entries_per_chunk == 0) entries_.emplace_back().reserve(entries_per_chunk);
+  found->second = states_.size();
+  states_.push_back({&entries_.back().emplace_back(entry)});
+  return found->second;
 }
 
 void SlotPromises::return_credit(const PayerId& payer, bool is_carried) {
@@ -27,7 +38,7 @@ void SlotPromises::add_promised_orders(std::vector<PromisedOrder> orders) {
   indexes.reserve(orders.size());
   // A repeated request must take no memory.
   std::erase_if(orders, [&](const PromisedOrder& order) {
-    const uint32_t index = find_or_add_state(order.order.fingerprint);
+    const uint32_t index = find_or_add_state(crypto::make_entry(order.order), true);
     OrderState& state = states_[index];
     const bool is_repeated = state.promise_time != Instant::max();
     if (is_repeated || state.is_in_lane) return_credit(order.payer, false);
@@ -48,14 +59,20 @@ void SlotPromises::add_promised_orders(std::vector<PromisedOrder> orders) {
   }
 }
 
-void SlotPromises::add_batch(const protocol::Hash& digest, const BatchFingerprints& fingerprints) {
-  std::vector<uint32_t> indexes(fingerprints.size(), no_index);
-  for (size_t i = 0; i < fingerprints.size(); ++i) {
-    if (!fingerprints[i]) continue;
-    indexes[i] = find_or_add_state(*fingerprints[i]);
-    mark_in_lane(states_[indexes[i]], false);
+void SlotPromises::add_batch(const protocol::Hash& digest, std::span<const crypto::OrderEntry> entries) {
+  std::vector<uint32_t> indexes(entries.size());
+  for (size_t i = 0; i < entries.size(); ++i) {
+    indexes[i] = find_or_add_state(entries[i], false);
+    if (indexes[i] != no_index) mark_in_lane(states_[indexes[i]], false);
   }
   batches_.insert_or_assign(digest, std::move(indexes));
+}
+
+bool SlotPromises::has_promised_order(const protocol::Hash& digest) const {
+  const auto found = batches_.find(digest);
+  return found != batches_.end() && std::ranges::any_of(found->second, [this](uint32_t index) {
+           return index != no_index && states_[index].promised != nullptr;
+         });
 }
 
 std::vector<crypto::PlainOrder> SlotPromises::take_missing_orders(Instant time) {

@@ -1,15 +1,14 @@
-// The orders that a leader has promised for one slot, matched against the batches that reach it.
+// The orders that a leader has promised for one slot, matched against the batches that reach it. Entries are matched
+// by their bytes, so nothing is hashed.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
+#include "crypto/sealed_orders.hpp"
 #include "promises/promised_orders.hpp"
 
 namespace tuvalo::promises {
-
-// One element per order of a batch. It is empty if that copy cannot execute, and so keeps no promise.
-using BatchFingerprints = std::vector<std::optional<crypto::OrderFingerprint>>;
 
 class SlotPromises {
  public:
@@ -17,9 +16,10 @@ class SlotPromises {
   explicit SlotPromises(std::vector<CreditReturn>& credit_returns) : credit_returns_(credit_returns) {}
 
   void add_promised_orders(std::vector<PromisedOrder> orders);
-  void add_batch(const protocol::Hash& digest, const BatchFingerprints& fingerprints);
+  void add_batch(const protocol::Hash& digest, std::span<const crypto::OrderEntry> entries);
   void forget_batch(const protocol::Hash& digest) { batches_.erase(digest); }
 
+  bool has_promised_order(const protocol::Hash& digest) const;
   bool are_all_in_lanes() const { return missing_count_ == 0; }
   // Returns the orders promised by `time` that are in no lane, and counts them as carried.
   std::vector<crypto::PlainOrder> take_missing_orders(Instant time);
@@ -31,26 +31,24 @@ class SlotPromises {
  private:
   static constexpr uint32_t no_index = UINT32_MAX;
 
-  struct FingerprintHash : FixedBytesHash {
-    size_t operator()(const crypto::OrderFingerprint& order) const {
-      return FixedBytesHash::operator()(order.get_bytes());
-    }
-  };
+  using EntryKey = FixedBytes<16>;
   // Exists for every order seen, because its copy in a lane may come before the request to promise it.
   struct OrderState {
+    const crypto::OrderEntry* entry = nullptr;
     const PromisedOrder* promised = nullptr;
     Instant promise_time = Instant::max();
     bool is_in_lane = false;
   };
 
-  uint32_t find_or_add_state(const crypto::OrderFingerprint& fingerprint);
+  uint32_t find_or_add_state(const crypto::OrderEntry& entry, bool is_promised);
   void mark_in_lane(OrderState& state, bool is_carried);
   void return_credit(const PayerId& payer, bool is_carried);
 
   std::vector<CreditReturn>& credit_returns_;
   std::deque<std::vector<PromisedOrder>> promised_orders_;
+  std::deque<std::vector<crypto::OrderEntry>> entries_;  // one per state, in chunks that never move
   std::vector<OrderState> states_;
-  boost::unordered_flat_map<crypto::OrderFingerprint, uint32_t, FingerprintHash> state_indexes_;
+  boost::unordered_flat_map<EntryKey, uint32_t, FixedBytesHash> state_indexes_;
   boost::unordered_flat_map<protocol::Hash, std::vector<uint32_t>, FixedBytesHash> batches_;  // to state indexes
   std::deque<uint32_t> awaited_indexes_;  // of orders that were in no lane when promised, oldest first
   size_t missing_count_ = 0;

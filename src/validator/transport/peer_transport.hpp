@@ -13,11 +13,12 @@
 #include "lanes/messages.hpp"
 #include "transport/peer_mesh.hpp"
 #include "verification/scheduler.hpp"
+#include "verification/witness_messages.hpp"
 
 namespace tuvalo::transport {
 
-using PeerMessage =
-    std::variant<consensus::Message, lanes::Message, verification::Message, catch_up::Message, epochs::Message>;
+using PeerMessage = std::variant<consensus::Message, lanes::Message, verification::Message, catch_up::Message,
+                                 epochs::Message, verification::WitnessMessage>;
 
 // Apart from start() and the counters, it must be used on the core loop.
 class PeerTransport {

@@ -100,6 +100,13 @@ Positions list_other_positions(const Positions& excluded, size_t start, size_t r
   return others;
 }
 
+bool is_guard(const Committee& committee, const std::vector<ValidatorIndex>& ranks, ValidatorIndex validator) {
+  Stake earlier_stake;
+  for (const ValidatorIndex earlier : std::span(ranks.begin(), std::ranges::find(ranks, validator)))
+    earlier_stake += committee.get_stake(earlier);
+  return !committee.is_reached(Threshold::quorum, earlier_stake);
+}
+
 }  // namespace
 
 Ranking::Ranking(protocol::CommitteePtr committee, ValidatorIndex own_index)
@@ -116,6 +123,7 @@ Ranking::Ranking(protocol::CommitteePtr committee, ValidatorIndex own_index)
       std::vector<ValidatorIndex>& ranks = full_lists_.emplace_back();
       for (const size_t position : checkers) ranks.push_back(ring[position]->index);
       for (const size_t position : substitutes) ranks.push_back(ring[position]->index);
+      lists_.push_back({.is_guard = is_guard(*committee_, ranks, own_index)});
     }
   }
   set_availability({});
@@ -128,6 +136,7 @@ void Ranking::set_availability(const Availability& availability) {
     for (const ValidatorIndex index : skipped) stake -= committee_->get_stake(index);
     return committee_->is_reached(Threshold::quorum, stake);
   };
+  down_ = availability.down;
   ValidatorSet skipped = availability.down;
   ValidatorSet with_overloaded = skipped;
   with_overloaded.insert(availability.overloaded.begin(), availability.overloaded.end());
@@ -135,9 +144,8 @@ void Ranking::set_availability(const Availability& availability) {
   const auto is_available = [&](ValidatorIndex index) { return !skipped.contains(index); };
 
   size_t total_checker_count = 0;
-  lists_.resize(full_lists_.size());
   for (size_t i = 0; i < lists_.size(); ++i) {
-    auto& [validators, checker_count, own_position] = lists_[i];
+    auto& [validators, checker_count, own_position, is_own_guard] = lists_[i];
     validators = full_lists_[i];
     std::ranges::stable_partition(validators, is_available);
     checker_count = 0;

@@ -10,9 +10,9 @@ using protocol::Hash;
 // Reports can arrive before their batch. They are kept for a bounded time and count.
 constexpr Duration early_report_lifetime = 2s;
 constexpr size_t max_early_report_count = 16'384;
-// Stepping in uses spare capacity only, unless the batch is this much older than every waiting duty.
-constexpr Duration step_in_priority_age = 100ms;
-constexpr size_t step_in_window_divisor = 2;
+// Hedging uses spare capacity only, unless the batch is this much older than every waiting duty.
+constexpr Duration hedge_priority_age = 100ms;
+constexpr size_t hedge_window_divisor = 2;
 constexpr Duration max_check_time = 100ms;
 constexpr Duration flush_interval_per_validator = 200us;
 constexpr Duration missing_key_retry_delay = 100ms;
@@ -60,8 +60,34 @@ void Scheduler::on_batch(Instant now, const protocol::BatchPtr& batch) {
     duties_.emplace_back(now, digest);
     return;
   }
-  schedule_escalation(entry, options_.step_in_delay + typical_backlog_ * 5 / 4);
+  schedule_escalation(entry, options_.hedge_delay + typical_backlog_ * 5 / 4);
   if (is_proposed(batch->get_tip())) await_verdict(entry);
+}
+
+void Scheduler::on_witnesses(const Hash& digest) {
+  const auto found = entries_.find(digest);
+  if (found == entries_.end() || !found->second.batch) return;
+  Entry& entry = found->second;
+  entry.has_witnesses = true;
+  if (!stop_fetching(entry)) return;
+  if (entry.is_hedge) {
+    hedges_.emplace(entry.arrival_time, digest);
+  } else {
+    // The time of the fetch is no backlog of this validator's.
+    duties_.emplace_front(duties_.empty() ? now_ : duties_.front().first, digest);
+  }
+}
+
+bool Scheduler::stop_fetching(Entry& entry) {
+  if (entry.progress != Progress::fetching) return false;
+  entry.progress = Progress::queued;
+  fetching_order_count_ -= entry.batch->body.get_order_count();
+  return true;
+}
+
+std::span<const protocol::ValidatorIndex> Scheduler::get_checkers(const Hash& digest) const {
+  const RankList& ranks = ranking_.get_rank_list(digest);
+  return options_.checks_every_batch ? std::span(ranks.validators) : ranks.get_checkers();
 }
 
 void Scheduler::on_message(protocol::ValidatorIndex sender, const Message& message) {
@@ -117,6 +143,7 @@ void Scheduler::decide(Entry& entry, protocol::Verdict verdict) {
 
 void Scheduler::announce_decision(Entry& entry) {
   undecided_order_count_ -= entry.batch->body.get_order_count();
+  stop_fetching(entry);
   if (entry.batch->header.lane == own_index_ && !entry.verdict->invalid_indexes.empty()) {
     commands_.emplace_back(RejectEnvelopes{entry.batch, *entry.verdict});
   }
@@ -140,7 +167,7 @@ void Scheduler::on_batch_checked(Instant now, const protocol::BatchPtr& batch,
   if (!verdict) {
     if (!is_undecided) return;
     found->second.progress = Progress::queued;
-    step_ins_.emplace(now + missing_key_retry_delay, digest);
+    hedges_.emplace(now + missing_key_retry_delay, digest);
     return;
   }
   checked_order_count_ += batch->body.get_order_count();
@@ -158,7 +185,7 @@ void Scheduler::schedule_escalation(Entry& entry, Duration delay) {
 void Scheduler::await_verdict(Entry& entry) {
   if (entry.verdict || entry.progress != Progress::idle) return;
   entry.progress = Progress::awaited;
-  schedule_escalation(entry, options_.step_interval + typical_backlog_ * 5 / 4);
+  schedule_escalation(entry, options_.hedge_interval + typical_backlog_ * 5 / 4);
 }
 
 // Calls on enough further validators to replace those that have not reported. If few have, the cause is common to all,
@@ -177,12 +204,12 @@ void Scheduler::escalate(Entry& entry) {
   entry.escalation_time = Instant::max();
   if (ranks.own_position < entry.called_count || entry.called_count >= ranks.validators.size()) {
     entry.progress = Progress::queued;
-    step_ins_.emplace(entry.arrival_time, digest);
+    hedges_.emplace(entry.arrival_time, digest);
     return;
   }
-  // The replacements get as long as a check takes to come back. Otherwise several would step in for one report.
+  // The replacements get as long as a check takes to come back. Otherwise several would hedge for one report.
   entry.progress = Progress::awaited;
-  schedule_escalation(entry, options_.step_interval + std::min(typical_backlog_, max_check_time));
+  schedule_escalation(entry, options_.hedge_interval + std::min(typical_backlog_, max_check_time));
 }
 
 void Scheduler::escalate_late_batches() {
@@ -215,6 +242,7 @@ void Scheduler::forget_batches(const std::vector<Hash>& digests) {
     if (found == entries_.end()) continue;
     Entry& entry = found->second;
     if (entry.batch && !entry.verdict) undecided_order_count_ -= entry.batch->body.get_order_count();
+    stop_fetching(entry);
     release_requirement(entry);
     entries_.erase(found);
   }
@@ -261,26 +289,34 @@ const protocol::Verdict* Scheduler::find_verdict(const Hash& digest) const {
   return found != entries_.end() && found->second.verdict ? &*found->second.verdict : nullptr;
 }
 
-void Scheduler::start_check(const Hash& digest, Instant due_time, bool is_step_in) {
+void Scheduler::start_check(const Hash& digest, Instant due_time, bool is_hedge) {
   const auto found = entries_.find(digest);
   if (found == entries_.end()) return;
   Entry& entry = found->second;
-  if (!entry.batch || entry.verdict || std::exchange(entry.progress, Progress::started) == Progress::started) return;
+  if (!entry.batch || entry.verdict || entry.progress > Progress::queued) return;
+  if (entry.batch->body.has_entries() && !entry.has_witnesses) {
+    entry.progress = Progress::fetching;
+    entry.is_hedge = is_hedge;
+    fetching_order_count_ += entry.batch->body.get_order_count();
+    commands_.emplace_back(FetchWitnesses{digest});
+    return;
+  }
+  entry.progress = Progress::started;
   started_order_count_ += entry.batch->body.get_order_count();
-  started_checks_.push_back({entry.batch->get_tip(), due_time, is_step_in});
-  if (is_step_in) stepped_in_order_count_ += entry.batch->body.get_order_count();
+  started_checks_.push_back({entry.batch->get_tip(), due_time, is_hedge});
+  if (is_hedge) hedged_order_count_ += entry.batch->body.get_order_count();
   commands_.emplace_back(CheckBatch{entry.batch});
 }
 
 void Scheduler::start_checks(Instant now) {
   while (started_order_count_ < window_order_count_) {
-    // Own duties come first. Otherwise stepping in would make them late too, and others would step in for them.
+    // Own duties come first. Otherwise hedging would make them late too, and others would hedge for them.
     const bool has_spare_capacity =
-        duties_.empty() && started_order_count_ < window_order_count_ / step_in_window_divisor;
+        duties_.empty() && started_order_count_ < window_order_count_ / hedge_window_divisor;
     const Instant oldest_duty_time = duties_.empty() ? now : duties_.front().first;
-    const Instant latest_arrival_time = has_spare_capacity ? now : oldest_duty_time - step_in_priority_age;
-    if (!step_ins_.empty() && step_ins_.begin()->first <= latest_arrival_time) {
-      start_check(step_ins_.extract(step_ins_.begin()).mapped(), now, true);
+    const Instant latest_arrival_time = has_spare_capacity ? now : oldest_duty_time - hedge_priority_age;
+    if (!hedges_.empty() && hedges_.begin()->first <= latest_arrival_time) {
+      start_check(hedges_.extract(hedges_.begin()).mapped(), now, true);
     } else if (!duties_.empty()) {
       start_check(duties_.front().second, duties_.front().first, false);
       duties_.pop_front();
@@ -292,7 +328,7 @@ void Scheduler::start_checks(Instant now) {
 
 bool Scheduler::has_proposed_duty() const {
   return std::ranges::any_of(started_checks_,
-                             [this](const StartedCheck& check) { return !check.is_step_in && is_proposed(check.tip); });
+                             [this](const StartedCheck& check) { return !check.is_hedge && is_proposed(check.tip); });
 }
 
 // A flush costs a packet to every peer, so it waits for the other duties of the same proposal and is rate-limited.

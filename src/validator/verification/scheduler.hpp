@@ -1,8 +1,8 @@
 // Shared verification, as a state machine with no I/O or clock.
 //
 // A verdict is decided by this validator's own check, or by matching reports from more than a third of stake, which
-// include an honest validator's. When reports are late or disagree, the next validators in rank step in, and in the
-// end each checks for itself, so a decision never depends on a peer.
+// include an honest validator's. When reports are late or disagree, the next validators in rank hedge, and in the
+// end each checks for itself, so a decision depends on no peer but one that holds the witnesses.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -28,7 +28,11 @@ struct Message {
   TUVALO_FIELDS(reports)
 };
 
-// Check every envelope of the batch, then call on_batch_checked().
+// Get the batch's witnesses, then call on_witnesses().
+struct FetchWitnesses {
+  protocol::Hash digest{};
+};
+// Check every order of the batch, then call on_batch_checked().
 struct CheckBatch {
   protocol::BatchPtr batch;
 };
@@ -38,20 +42,21 @@ struct BroadcastReports {
 };
 // A proposed block is waiting for reports that may still be deferred.
 struct FlushReports {};
-// A batch of this validator's own lane has invalid envelopes.
+// A batch of this validator's own lane has invalid orders.
 struct RejectEnvelopes {
   protocol::BatchPtr batch;
   protocol::Verdict verdict;
 };
 // Every verdict that require_verdicts() lacked for one block is decided.
 struct RetryCollection {};
-using Command = std::variant<CheckBatch, BroadcastReports, FlushReports, RejectEnvelopes, RetryCollection>;
+using Command =
+    std::variant<FetchWitnesses, CheckBatch, BroadcastReports, FlushReports, RejectEnvelopes, RetryCollection>;
 
 struct SchedulerOptions {
-  // Further validators step in this long after a batch arrived, or `step_interval` after it was proposed, and more
-  // follow every `step_interval`. The typical backlog extends each.
-  Duration step_in_delay = 70ms;
-  Duration step_interval = 10ms;
+  // Further validators hedge this long after a batch arrived, or `hedge_interval` after it was proposed, and more
+  // follow every `hedge_interval`. The typical backlog extends each.
+  Duration hedge_delay = 70ms;
+  Duration hedge_interval = 10ms;
   // Reports that no block is waiting for are gathered for this long.
   Duration report_interval = 4ms;
   // Off by default: every validator checks every batch, which takes 2.7 times the processor time with 21 validators
@@ -66,12 +71,14 @@ class Scheduler {
   void set_committee(protocol::CommitteePtr committee, protocol::ValidatorIndex own_index);
   // It may name this validator.
   void set_availability(Availability availability);
-  // Verdicts are not late while every validator has a backlog, so stepping in waits this much longer.
+  // Verdicts are not late while every validator has a backlog, so hedging waits this much longer.
   void set_typical_backlog(Duration backlog) { typical_backlog_ = std::min<Duration>(backlog, 1s); }
   // How many envelopes may be out in CheckBatch commands at once.
   void set_window(size_t order_count) { window_order_count_ = order_count; }
 
   void on_batch(Instant now, const protocol::BatchPtr& batch);
+  // The batch's witnesses are at hand until it is forgotten.
+  void on_witnesses(const protocol::Hash& digest);
   void on_message(protocol::ValidatorIndex sender, const Message& message);
   // `verdict` is absent if this validator lacks an epoch key that the batch needs; it then tries again later.
   void on_batch_checked(Instant now, const protocol::BatchPtr& batch, std::optional<protocol::Verdict> verdict);
@@ -92,14 +99,18 @@ class Scheduler {
 
   std::vector<Command> take_commands(Instant now);
 
-  // Envelopes of all lanes without a verdict.
-  size_t get_undecided_order_count() const { return undecided_order_count_; }
+  const Ranking& get_ranking() const { return ranking_; }
+  // Who should get the witnesses of the batch with this digest.
+  std::span<const protocol::ValidatorIndex> get_checkers(const protocol::Hash& digest) const;
+  // Orders of all lanes without a verdict. Those whose witnesses are being fetched are left out, because a faulty lane
+  // can keep any number in that state.
+  size_t get_undecided_order_count() const { return undecided_order_count_ - fetching_order_count_; }
   // The age of this validator's oldest unfinished check.
   Duration get_backlog(Instant now) const;
   Duration get_typical_backlog() const { return typical_backlog_; }
   double get_mean_share() const { return options_.checks_every_batch ? 1 : ranking_.get_mean_share(); }
   uint64_t get_checked_order_count() const { return checked_order_count_; }
-  uint64_t get_stepped_in_order_count() const { return stepped_in_order_count_; }
+  uint64_t get_hedged_order_count() const { return hedged_order_count_; }
 
  private:
   struct Tally {
@@ -108,9 +119,10 @@ class Scheduler {
   };
   // How this validator gets an undecided batch's verdict.
   enum class Progress : uint8_t {
-    idle,     // from reports; no block waits for it yet
-    awaited,  // from reports, which are replaced if they are late
-    queued,   // from its own check, unless reports come first
+    idle,      // from reports; no block waits for it yet
+    awaited,   // from reports, which are replaced if they are late
+    queued,    // from its own check, unless reports come first
+    fetching,  // as `queued`, once the witnesses arrive
     started,
   };
   struct Entry {
@@ -119,8 +131,10 @@ class Scheduler {
     std::optional<protocol::Verdict> verdict;
     std::optional<protocol::Height> required_height;
     Progress progress = Progress::idle;
+    bool has_witnesses = false;
+    bool is_hedge = false;  // whether the check that is `fetching` is one
     Instant arrival_time;
-    Instant escalation_time = Instant::max();  // when further validators step in
+    Instant escalation_time = Instant::max();  // when further validators hedge
     size_t called_count = 0;                   // the prefix of its RankList that should have started to check
 
     bool has_report_from(protocol::ValidatorIndex validator) const;
@@ -128,7 +142,7 @@ class Scheduler {
   struct StartedCheck {
     protocol::LaneTip tip;
     Instant due_time;
-    bool is_step_in = false;
+    bool is_hedge = false;
   };
   struct EarlyReport {
     Instant time;
@@ -139,6 +153,8 @@ class Scheduler {
   void add_report(protocol::ValidatorIndex sender, const Report& report);
   void decide(Entry& entry, protocol::Verdict verdict);
   void announce_decision(Entry& entry);
+  // Returns whether the entry was waiting for witnesses.
+  bool stop_fetching(Entry& entry);
   void release_requirement(Entry& entry);
   protocol::Stake get_reported_stake(const Tally& tally) const;
   protocol::Stake get_reported_stake(const Entry& entry) const;
@@ -149,7 +165,7 @@ class Scheduler {
   bool has_proposed_duty() const;
   bool is_proposed(const protocol::LaneTip& tip) const;
   void send_reports(Instant now);
-  void start_check(const protocol::Hash& digest, Instant due_time, bool is_step_in);
+  void start_check(const protocol::Hash& digest, Instant due_time, bool is_hedge);
   void start_checks(Instant now);
 
   SchedulerOptions options_;
@@ -161,7 +177,7 @@ class Scheduler {
   boost::unordered_flat_map<protocol::Hash, Entry, FixedBytesHash> entries_;
   std::deque<std::pair<Instant, protocol::Hash>> duties_;
   std::multimap<Instant, protocol::Hash> escalations_;  // void unless the time is still the entry's escalation_time
-  std::multimap<Instant, protocol::Hash> step_ins_;     // by the batch's arrival, or the time of a retry
+  std::multimap<Instant, protocol::Hash> hedges_;       // by the batch's arrival, or the time of a retry
   std::map<protocol::Height, size_t> undecided_counts_;
   std::deque<EarlyReport> early_reports_;
   boost::unordered_flat_map<protocol::ValidatorIndex, size_t> early_report_counts_;
@@ -178,8 +194,9 @@ class Scheduler {
   size_t window_order_count_ = 256;
   size_t started_order_count_ = 0;
   size_t undecided_order_count_ = 0;
+  size_t fetching_order_count_ = 0;
   uint64_t checked_order_count_ = 0;
-  uint64_t stepped_in_order_count_ = 0;
+  uint64_t hedged_order_count_ = 0;
   std::vector<Command> commands_;
 };
 

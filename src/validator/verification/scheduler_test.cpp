@@ -72,15 +72,20 @@ TEST(Ranking, ValidatorsThatAreDownStaySkippedWhenAnotherIsOverloaded) {
 // Validator 0 of 21 equal stakes, with a batch that is not its to check.
 class SchedulerTest : public testing::Test {
  protected:
-  // It is the third to step in, after 8 checkers.
+  // It is the third to hedge, after 8 checkers.
   SchedulerTest() {
     for (uint64_t sequence = 1; !batch || get_rank_list().own_position != 10; ++sequence) batch = make_batch(sequence);
   }
 
   const RankList& get_rank_list() const { return ranking.get_rank_list(batch->header.hash); }
 
+  void receive_batch(const protocol::BatchPtr& received) {
+    scheduler.on_batch(now, received);
+    scheduler.on_witnesses(received->header.hash);
+  }
+
   void propose_with_reports(size_t report_count) {
-    scheduler.on_batch(now, batch);
+    receive_batch(batch);
     scheduler.on_tips_proposed(now, {batch->get_tip()});
     for (const ValidatorIndex sender : std::span(get_rank_list().validators).first(report_count))
       report(sender, sender, {});
@@ -131,24 +136,24 @@ TEST_F(SchedulerTest, LiarsDoNotAddUpWithHonestReports) {
 }
 
 TEST_F(SchedulerTest, ChecksForItselfWhenReportsAreLate) {
-  scheduler.on_batch(now, batch);
+  receive_batch(batch);
   EXPECT_EQ(wait_for_check(), 90ms);
   scheduler.on_batch_checked(now + 1s, batch, Verdict{{0}});
   EXPECT_EQ(count_commands<BroadcastReports>(scheduler.take_commands(now + 1s)), 1);
   EXPECT_EQ(get_verdict(), Verdict{{0}});
 }
 
-TEST_F(SchedulerTest, ReplacementsForAllMissingReportsStepInTogether) {
+TEST_F(SchedulerTest, ReplacementsForAllMissingReportsHedgeTogether) {
   propose_with_reports(5);
   EXPECT_EQ(wait_for_check(), 10ms);
 }
 
-TEST_F(SchedulerTest, StepsInOnlyOnceTheEarlierReplacementsAreLateToo) {
+TEST_F(SchedulerTest, HedgesOnlyOnceTheEarlierReplacementsAreLateToo) {
   propose_with_reports(6);
   EXPECT_EQ(wait_for_check(), 20ms);
 }
 
-TEST_F(SchedulerTest, WithoutAnyReportValidatorsStepInOneByOne) {
+TEST_F(SchedulerTest, WithoutAnyReportValidatorsHedgeOneByOne) {
   propose_with_reports(0);
   EXPECT_EQ(wait_for_check(), 30ms);
 }
@@ -173,7 +178,7 @@ TEST_F(SchedulerTest, FlushesReportsOnProposedBatchesAtALimitedRate) {
     if (ranking.get_rank_list(make_batch(sequence)->header.hash).own_position < 8)
       batches.push_back(make_batch(sequence));
   }
-  for (const auto& added : batches) scheduler.on_batch(now, added);
+  for (const auto& added : batches) receive_batch(added);
   scheduler.on_tips_proposed(now, {batches[1]->get_tip()});
   now += 1s;
   ASSERT_EQ(count_commands<CheckBatch>(scheduler.take_commands(now)), 3);
@@ -188,8 +193,24 @@ TEST_F(SchedulerTest, FlushesReportsOnProposedBatchesAtALimitedRate) {
   EXPECT_EQ(count_commands<FlushReports>(scheduler.take_commands(now + 5ms)), 1);
 }
 
-TEST_F(SchedulerTest, AbstainsAndRetriesWithoutTheEpochKey) {
+TEST_F(SchedulerTest, ACheckWaitsForItsWitnessesAndIsNoBacklogMeanwhile) {
   scheduler.on_batch(now, batch);
+  size_t fetch_count = 0;
+  for (const Instant end_time = now + 1s; now < end_time; now += 1ms) {
+    const std::vector<Command> commands = scheduler.take_commands(now);
+    fetch_count += count_commands<FetchWitnesses>(commands);
+    ASSERT_EQ(count_commands<CheckBatch>(commands), 0);
+  }
+  EXPECT_EQ(fetch_count, 1);
+  EXPECT_EQ(scheduler.get_undecided_order_count(), 0);
+  EXPECT_EQ(scheduler.get_backlog(now), 0ms);
+  scheduler.on_witnesses(batch->header.hash);
+  EXPECT_EQ(scheduler.get_undecided_order_count(), 2);
+  EXPECT_EQ(wait_for_check(), 0ms);
+}
+
+TEST_F(SchedulerTest, AbstainsAndRetriesWithoutTheEpochKey) {
+  receive_batch(batch);
   EXPECT_LT(wait_for_check(), 1s);
   scheduler.on_batch_checked(now + 1s, batch, std::nullopt);
   EXPECT_TRUE(scheduler.take_commands(now + 1s).empty());

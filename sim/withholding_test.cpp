@@ -1,0 +1,128 @@
+// Validator 0 withholds witnesses.
+#include <gmock/gmock.h>
+
+#include "protocol/supported_version.hpp"
+#include "sim/load_generator.hpp"
+#include "sim/weakening.hpp"
+#include "transport/peer_transport.hpp"
+
+namespace tuvalo::sim {
+namespace {
+
+using protocol::Height;
+using transport::PeerMessage;
+
+template <class Group, class Message>
+Message* find_message(PeerMessage& message) {
+  return std::get_if<Message>(std::get_if<Group>(&message));
+}
+
+class WithholdingCluster : public Cluster {
+ public:
+  // Returns once the lane of validator 0 has a flow of orders.
+  WithholdingCluster(uint64_t seed, std::vector<uint64_t> stakes_usd)
+      : Cluster({.seed = seed, .stakes_usd = std::move(stakes_usd), .epoch_blocks = 10'000}) {
+    start_all();
+    EXPECT_TRUE(scheduler.run_until([&] { return has_caught_up(Height(40)); }, 30s));
+    generator.emplace(*this, 32, 0);
+    EXPECT_TRUE(scheduler.run_until([&] { return generator->is_registered(); }, 30s));
+    generator->set_rate(500);
+    scheduler.run_for(scheduler.draw(100ms, 200ms));
+  }
+
+  // From now on validator 0 answers no request for witnesses, and `edit_message` sees its messages.
+  void start_withholding(const std::function<void(PeerMessage&)>& edit_message) {
+    checker.mark_faulty(0);
+    filter_messages(0, [edit_message](PeerMessage& message) {
+      edit_message(message);
+      return find_message<verification::WitnessMessage, verification::WitnessReply>(message) == nullptr;
+    });
+  }
+
+  bool wait_for_blocks(uint64_t block_count) {
+    const Height height = checker.get_finalized_height() + block_count;
+    return scheduler.run_until([&] { return has_caught_up(height); }, 15s);
+  }
+
+  // Calls `on_proposal` for each copy of a proposal that an honest validator sends.
+  void watch_proposals(const std::function<void(const protocol::Block&)>& on_proposal) {
+    for (HostId host = 1; host < hosts.size(); ++host) {
+      filter_messages(host, [on_proposal](PeerMessage& message) {
+        if (const auto* proposal = find_message<consensus::Message, consensus::Proposal>(message))
+          on_proposal(*proposal->block);
+        return true;
+      });
+    }
+  }
+
+  std::optional<LoadGenerator> generator;
+
+ private:
+  // `filter` may change a message, and returns whether to send it.
+  void filter_messages(HostId host, const std::function<bool(PeerMessage&)>& filter) {
+    fabric.edit_conditions(host).filter = [filter](HostId, uint16_t server_port, net::SharedFrame frame) {
+      if (server_port != peer_port || frame->empty() || *frame == protocol::make_version_greeting()) return frame;
+      PeerMessage message = decode<PeerMessage>(*frame).value();
+      return filter(message) ? std::make_shared<const Bytes>(encode(message)) : nullptr;
+    };
+  }
+};
+
+// One honest validator checks batches long before its disk has their witnesses. Returns whether every honest validator
+// executes the blocks that were final at the power loss.
+bool run_power_loss(uint64_t seed) {
+  WithholdingCluster cluster(seed, std::vector<uint64_t>(4, 10'000));
+  cluster.start_withholding([](PeerMessage&) {});
+  Host& slow_host = cluster.hosts[1 + seed % 3];
+  slow_host.conditions.disk_latency = 5s;
+  const Height height = cluster.checker.get_finalized_height() + 2;
+  cluster.scheduler.run_until([&] { return cluster.checker.get_finalized_height() >= height; }, 1s);
+  for (Host& host : cluster.hosts) cluster.cut_power(host);
+  slow_host.conditions = {};
+  cluster.generator->set_rate(0);
+  cluster.start_all();
+  const bool has_resumed = cluster.wait_for_blocks(5);
+  EXPECT_EQ(cluster.checker.get_violation(), "");
+  return has_resumed;
+}
+
+TEST(Withholding, NoFinalBlockWaitsForGoodAfterPowerLossOnEveryHost) {
+  for (uint64_t seed = 0; seed < 12; ++seed) EXPECT_TRUE(run_power_loss(seed)) << seed;
+}
+
+TEST(Withholding, AWeakerRuleLosesWitnessesInThatPowerLoss) {
+  for (const Weakening weakening : {Weakening::verdict_counts_as_synced, Weakening::only_checkers_guard}) {
+    active_weakening = weakening;
+    uint64_t seed = 0;
+    while (seed < 12 && run_power_loss(seed)) ++seed;
+    EXPECT_LT(seed, 12) << get_name(weakening);
+    fmt::print("{}: seed {} halts\n", get_name(weakening), seed);
+  }
+  active_weakening = Weakening::none;
+}
+
+// The parameter is whether the ingress dies right after it has claimed to have sent the witnesses.
+class WithheldLane : public testing::TestWithParam<bool> {};
+
+TEST_P(WithheldLane, FailsOneProposal) {
+  // Validator 0 has too little stake to lead. Every leader gets its entries, and nobody its witnesses.
+  WithholdingCluster cluster(0, {10'000, 9'000'000, 9'000'000, 9'000'000, 9'000'000, 9'000'000, 9'000'000});
+  std::map<protocol::Round, Height> proposed_heights;
+  cluster.watch_proposals([&](const protocol::Block& block) { proposed_heights[block.round] = block.height; });
+  bool has_withheld = false;
+  cluster.start_withholding([&](PeerMessage& message) {
+    if (auto* batch = find_message<lanes::Message, lanes::BatchMessage>(message))
+      has_withheld |= std::exchange(batch->witnesses, std::nullopt).has_value();
+    if (GetParam() && has_withheld && find_message<lanes::Message, lanes::FlushNotice>(message) != nullptr)
+      cluster.scheduler.run_after(3ms, [&] { cluster.cut_power(cluster.hosts[0]); });
+  });
+  EXPECT_TRUE(cluster.wait_for_blocks(40));
+  const uint64_t height_count = (proposed_heights.rbegin()->second - proposed_heights.begin()->second).value + 1;
+  EXPECT_EQ(proposed_heights.size(), height_count + 1);
+  EXPECT_EQ(cluster.checker.get_violation(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(FaultyOrDead, WithheldLane, testing::Bool());
+
+}  // namespace
+}  // namespace tuvalo::sim

@@ -1,0 +1,25 @@
+// Completes blocks with their witnesses. A validator holds those of about a third of the batches, so the collector asks
+// one node after another for the rest. It accepts only witnesses that a batch's header names.
+#pragma once
+
+#include <deque>
+
+#include "api/api_client.hpp"
+
+namespace tuvalo::observer {
+
+inline bool lacks_witnesses(const protocol::Batch& batch) {
+  return batch.body.has_entries() && batch.body.orders.witnesses.empty();
+}
+
+class WitnessCollector {
+ public:
+  // Replaces batches of `blocks` with copies that have their witnesses. It blocks on the network.
+  void complete_blocks(Instant now, std::deque<protocol::FullBlock>& blocks, std::span<api::ApiClient* const> sources);
+
+ private:
+  // By URL, for a source that has failed, because each attempt can take a whole timeout.
+  std::map<std::string, Instant> retry_times_;
+};
+
+}  // namespace tuvalo::observer

@@ -1,0 +1,77 @@
+#include "catch_up/digest_requests.hpp"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+namespace tuvalo::catch_up {
+
+using protocol::Hash;
+using protocol::ValidatorIndex;
+
+void DigestRequests::add_item(const Hash& digest) {
+  if (item_numbers_.try_emplace(digest, next_item_number_).second) items_.emplace(next_item_number_++, Item{digest});
+}
+
+void DigestRequests::remove_item(const Hash& digest) {
+  const auto found = item_numbers_.find(digest);
+  if (found == item_numbers_.end()) return;
+  scheduler_.cancel_requests(found->second);
+  items_.erase(found->second);
+  item_numbers_.erase(found);
+}
+
+// The peers with the fewest attempts, of the first tier that has one.
+std::vector<ValidatorIndex> DigestRequests::Item::choose_sources(const SourceTiers& tiers) const {
+  std::vector<ValidatorIndex> sources;
+  std::pair<size_t, size_t> lowest_cost{SIZE_MAX, 0};
+  for (size_t tier = 0; tier < tiers.size(); ++tier) {
+    for (const ValidatorIndex peer : tiers[tier]) {
+      const auto found = attempt_counts.find(peer);
+      const std::pair cost{found != attempt_counts.end() ? found->second : 0, tier};
+      if (cost > lowest_cost) continue;
+      if (cost < std::exchange(lowest_cost, cost)) sources.clear();
+      sources.push_back(peer);
+    }
+  }
+  return sources;
+}
+
+DigestRequests::DigestsByPeer DigestRequests::schedule_requests(std::span<const ValidatorIndex> peers,
+                                                                const SourceLister& list_sources, Instant now) {
+  std::vector<uint64_t> numbers;
+  numbers.reserve(items_.size());
+  for (const auto& [number, item] : items_) numbers.push_back(number);
+  std::optional<uint64_t> listed_number;
+  std::vector<ValidatorIndex> sources;
+  const auto is_source = [&](ValidatorIndex peer, uint64_t number) {
+    if (std::exchange(listed_number, number) != number) {
+      const Item& item = items_.at(number);
+      SourceTiers tiers = list_sources(item.digest);
+      for (auto& tier : tiers)
+        std::erase_if(tier, [&](ValidatorIndex source) { return std::ranges::count(peers, source) == 0; });
+      sources = item.choose_sources(tiers);
+    }
+    return std::ranges::count(sources, peer) > 0;
+  };
+  DigestsByPeer requests;
+  for (const auto [peer, number] : scheduler_.schedule(numbers, peers, is_source, now)) {
+    Item& item = items_.at(number);
+    ++item.attempt_counts[peer];
+    ++request_count_;
+    requests[peer].push_back(item.digest);
+  }
+  return requests;
+}
+
+bool DigestRequests::was_asked(ValidatorIndex peer, const Hash& digest) const {
+  const auto found = item_numbers_.find(digest);
+  return found != item_numbers_.end() && items_.at(found->second).attempt_counts.contains(peer);
+}
+
+void DigestRequests::finish_request(ValidatorIndex peer, const Hash& digest, RequestOutcome outcome, Instant now) {
+  if (const auto found = item_numbers_.find(digest); found != item_numbers_.end())
+    scheduler_.finish({peer, found->second}, outcome, now);
+}
+
+}  // namespace tuvalo::catch_up
