@@ -1,6 +1,6 @@
-// tests/samples holds version 1 of each format that src/chain/storage/samples and src/trader/wallet/samples do not
-// cover. Every release must open them, so a change that fails this test needs a new format version. Before the first
-// release only, TUVALO_UPDATE_SAMPLES=1 writes the samples again.
+// tests/samples holds every version of each format that src/chain/storage/samples and src/trader/wallet/samples do not
+// cover. Every release must open them, so a change that fails this test needs a new format version and a new sample.
+// TUVALO_UPDATE_SAMPLES=1 writes the samples that do not exist, in the current format.
 #include <gmock/gmock.h>
 
 #include "api/chain_testing.hpp"
@@ -9,7 +9,9 @@
 #include "consensus/safety_record.hpp"
 #include "devnet/devnet.hpp"
 #include "execution/chain_testing.hpp"
+#include "execution/deposit_tracker.hpp"
 #include "gateway/journal.hpp"
+#include "gateway/market_history.hpp"
 #include "gateway/order_store.hpp"
 #include "harness/process.hpp"
 #include "launch/genesis_file.hpp"
@@ -36,10 +38,7 @@ class FormatSamplesTest : public testing::Test {
   // Returns a private copy of the sample file or directory `name`, which `write_sample` creates when updating.
   Path copy_sample(const std::string& name, const std::function<void(const Path&)>& write_sample) const {
     const Path sample_path = Path(TUVALO_SOURCE_DIRECTORY) / "tests/samples" / name;
-    if (std::getenv("TUVALO_UPDATE_SAMPLES") != nullptr) {
-      std::filesystem::remove_all(sample_path);
-      write_sample(sample_path);
-    }
+    if (std::getenv("TUVALO_UPDATE_SAMPLES") != nullptr && !exists(sample_path)) write_sample(sample_path);
     Path copy_path = directory.get_path() / name;
     std::filesystem::copy(sample_path, copy_path, std::filesystem::copy_options::recursive);
     std::filesystem::permissions(copy_path, std::filesystem::perms::owner_all);
@@ -81,6 +80,28 @@ TEST_F(FormatSamplesTest, SnapshotOpens) {
   EXPECT_EQ(seller.open_orders.size(), 1);
 }
 
+TEST_F(FormatSamplesTest, SnapshotOfFormat2KeepsAWaitingActionAndDepositContents) {
+  using namespace protocol;
+  execution::ExecutedChain chain;
+  const crypto::TraderKeys trader = chain.add_trader(0, to_usd(500));
+  const AccountId account = trader.get_account_id();
+  chain.run_blocks(20);
+  const AccountAction after_gap{account,
+                                PlaceOrder{1, 0, Side::sell, execution::test_price, Size(5)},
+                                {.id = 9, .sequence = 2, .awaited_count = 1}};
+  const OrderId order_id = chain.submit(chain.sign(trader.account_key, {chain.get_expiry(), after_gap}));
+  ASSERT_EQ(chain.run_order(order_id), "");
+
+  const Bytes bytes = read_sample("snapshot-2", [&] { return encode(chain.last_block, chain.settler, chain.state); });
+  const auto checkpoint = require_value(decode<std::shared_ptr<ledger::Checkpoint>>(bytes));
+  EXPECT_EQ(checkpoint->block->version, 2);
+  ASSERT_EQ(checkpoint->state.get_height(), chain.state.get_height());
+  chain.state = checkpoint->state;
+  EXPECT_EQ(chain.state.get_deposits().matches_credited({0, DepositTarget::account, account, to_usd(500)}), true);
+  chain.run_blocks(max_stream_wait_blocks);
+  EXPECT_EQ(chain.get_outcomes(order_id), "ok");
+}
+
 TEST_F(FormatSamplesTest, SafetyRecordOpens) {
   const protocol::QuorumCertificate qc{{}, {{3, {4}}}};
   consensus::SafetyRecord expected{{Round(7), Round(5)}, Round(31)};
@@ -89,6 +110,12 @@ TEST_F(FormatSamplesTest, SafetyRecordOpens) {
   expected.finalized = {storage::make_test_block(1), {{storage::make_test_block(2)}, qc}};
   const Bytes bytes = read_sample("safety-record", [&] { return encode_safety_record(expected); });
   EXPECT_EQ(encode(require_value(consensus::decode_safety_record(bytes))), encode(expected));
+
+  expected.state = consensus::RecordState::provisional;
+  expected.announced_peers = {2, 5};
+  expected.clock_convergence_time_ms = 6;
+  const Bytes second = read_sample("safety-record-2", [&] { return encode_safety_record(expected); });
+  EXPECT_EQ(encode(require_value(consensus::decode_safety_record(second))), encode(expected));
 }
 
 TEST_F(FormatSamplesTest, SignedResultsOpen) {
@@ -102,7 +129,7 @@ TEST_F(FormatSamplesTest, SignedResultsOpen) {
   EXPECT_TRUE(results.try_record(Height(9), {1}));
 }
 
-// A checkpoint in which order 1 is open and has one fill, then a record that sends order 2.
+// A checkpoint in which order 1 is open and has one fill, then records that send order 2 and list used ids.
 void write_gateway_journal(const Path& path) {
   using namespace protocol;
   const auto make_sent_record = [](uint8_t id) {
@@ -117,6 +144,7 @@ void write_gateway_journal(const Path& path) {
       .stealth_addresses = {{7}}};
   gateway::OrderStore store;
   store.apply(gateway::GatewayStarted{.next_order_id = 1});
+  store.apply(gateway::NumberingStarted{});
   store.apply(gateway::AccountLoaded{{Height(100)}, Height(100)});
   store.apply(make_sent_record(1));
   store.apply(gateway::UpdateSaved{update, 1, 1, {100}});
@@ -124,18 +152,44 @@ void write_gateway_journal(const Path& path) {
   auto journal = require_value(storage::RecordJournal::open(storage::get_posix_file_system(), path, {}));
   require_value(require_value(journal.start_compaction({}, [&] { return store.encode_checkpoint(); }))());
   journal.append(encode(gateway::Record(make_sent_record(2))));
+  journal.append(encode(gateway::Record(gateway::UsedIdsLoaded{{{7, 9}}})));
   require_value(journal.flush());
   std::filesystem::remove(path / "lock");
 }
 
 TEST_F(FormatSamplesTest, GatewayJournalOpens) {
-  gateway::OrderStore store;
-  const storage::JournalReader reader = gateway::make_journal_reader(store);
-  require_value(storage::RecordJournal::open(files, copy_sample("gateway-journal", write_gateway_journal), reader));
-  ASSERT_EQ(store.get_orders().size(), 2);
-  EXPECT_EQ(store.find_order_by_name("order-1")->filled_size, protocol::Size(4));
-  EXPECT_EQ(store.get_trades().at(0).stealth_address, crypto::StealthAddress{7});
-  EXPECT_EQ(store.get_pending_actions().at(0).placed_order_id, 2);
+  for (const char* name : {"gateway-journal", "gateway-journal-2"}) {
+    SCOPED_TRACE(name);
+    gateway::OrderStore store;
+    const storage::JournalReader reader = gateway::make_journal_reader(store);
+    require_value(storage::RecordJournal::open(files, copy_sample(name, write_gateway_journal), reader));
+    ASSERT_EQ(store.get_orders().size(), 2);
+    EXPECT_EQ(store.find_order_by_name("order-1")->filled_size, protocol::Size(4));
+    EXPECT_EQ(store.get_trades().at(0).stealth_address, crypto::StealthAddress{7});
+    EXPECT_EQ(store.get_pending_actions().at(0).placed_order_id, 2);
+  }
+}
+
+TEST_F(FormatSamplesTest, GatewayMarketHistoryOpens) {
+  using protocol::Price;
+  using Records = std::vector<gateway::MarketHistory::Record>;
+  const gateway::Candle candle{3'600'000, Price(5), Price(8), Price(4), Price(6)};
+  const Records records{gateway::CandleClosed{1, candle}, gateway::FundingRate{3'600'000, 1, -7, Price(5)}};
+  gateway::MarketHistory replayed;
+  const Bytes record_bytes = read_sample("market-history-records", [&] { return encode(records); });
+  for (const auto& record : require_value(decode<Records>(record_bytes))) replayed.apply(record);
+  const Bytes checkpoint = read_sample("market-history-checkpoint", [&] { return replayed.encode_checkpoint(); });
+  for (const auto& history : {replayed, require_value(gateway::MarketHistory::decode_checkpoint(checkpoint))}) {
+    EXPECT_THAT(history.list_candles(1, 60'000), testing::ElementsAre(candle));
+    EXPECT_EQ(history.get_funding_rates().at({3'600'000, 1}).rate_ppb, -7);
+  }
+}
+
+void remove_nonessential_files(const Path& database_directory) {
+  for (const std::string& name : require_value(storage::get_posix_file_system().list_directory(database_directory))) {
+    if (name.starts_with("LO") || name.starts_with("OPTIONS") || name == "IDENTITY")
+      std::filesystem::remove(database_directory / name);
+  }
 }
 
 // Two heights, the second with one output.
@@ -149,10 +203,7 @@ void write_observer_index(const Path& path) {
   require_value(index->add_outputs({.epoch = Epoch(1), .height = Height(2)}, std::array{crypto::StealthOutput{{5}}}));
   require_value(
       index->commit(storage::make_frame(storage::FrameType::observer_progress, encode(progress)), {{Epoch(1), 1}}));
-  for (const std::string& name : require_value(files.list_directory(path / "tags"))) {
-    if (name.starts_with("LO") || name.starts_with("OPTIONS") || name == "IDENTITY")
-      std::filesystem::remove(path / "tags" / name);
-  }
+  remove_nonessential_files(path / "tags");
 }
 
 TEST_F(FormatSamplesTest, ObserverIndexOpens) {
@@ -168,6 +219,26 @@ TEST_F(FormatSamplesTest, ObserverIndexOpens) {
   EXPECT_THAT(require_value(index->find_outputs({&bucket, 1}, 2)),
               testing::ElementsAre(observer::OutputPosition{Height(2), 0}));
   EXPECT_EQ(require_value(index->read_output_counts()), (observer::OutputCounts{{Epoch(1), 1}}));
+}
+
+// Height 2 has one output, and lists a market.
+void write_search_indexes(const Path& path) {
+  require_value(storage::get_posix_file_system().create_directory(path));
+  api::PublishedResult result{storage::make_test_block(2)};
+  result.certificate.header = protocol::Hashed(protocol::ResultHeader{.epoch = Epoch(1), .height = Height(2)});
+  result.public_result.market_changes.emplace_back();
+  require_value(require_value(observer::TagIndex::open(path / "tags"))->add_market_height(result));
+  require_value(require_value(observer::AddressIndex::open(path / "addresses"))
+                    ->add_outputs(result.certificate.header, std::array{crypto::StealthOutput{{5}, {6}}}));
+  for (const char* name : {"tags", "addresses"}) remove_nonessential_files(path / name);
+}
+
+TEST_F(FormatSamplesTest, ObserverSearchIndexesOpen) {
+  const Path path = copy_sample("search-indexes", write_search_indexes);
+  const auto tags = require_value(observer::TagIndex::open(path / "tags"));
+  EXPECT_THAT(require_value(tags->find_market_heights({}, 2)), testing::ElementsAre(Height(2)));
+  const auto addresses = require_value(observer::AddressIndex::open(path / "addresses"));
+  EXPECT_THAT(require_value(addresses->find_heights(Epoch(1), {6})), testing::ElementsAre(Height(2)));
 }
 
 // From a devnet of one validator and four traders.
@@ -196,6 +267,18 @@ TEST_F(FormatSamplesTest, HistoryOfVersionTwoOpens) {
               testing::Each(testing::Field(&audit::OrderRecord::resolution, audit::Resolution::finalized)));
   EXPECT_EQ(records.orders.size(), 8);
   EXPECT_EQ(records.updates.size(), 10);
+}
+
+// From a load of a few orders by release 0.4.0.
+TEST_F(FormatSamplesTest, HistoryOfVersionThreeOpens) {
+  const audit::HeightRecords records =
+      audit::HistoryFile(Path(TUVALO_SOURCE_DIRECTORY) / "tests/samples/load-history-3")
+          .read_records(audit::summary_frame_height);
+  ASSERT_EQ(records.orders.size(), 8);
+  for (const audit::OrderRecord& order : records.orders) {
+    EXPECT_EQ(order.resolution, audit::Resolution::finalized);
+    EXPECT_GT(order.stream.sequence, 0);
+  }
 }
 
 TEST_F(FormatSamplesTest, SavedStatementOpens) {
