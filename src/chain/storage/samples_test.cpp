@@ -1,5 +1,6 @@
-// src/chain/storage/samples holds files of format version 1, which every release must open. A change that fails this test
-// needs a new format version. Before the first release only, TUVALO_UPDATE_SAMPLES=1 writes the samples again.
+// src/chain/storage/samples holds the files of each protocol version, which every release must open. A change that
+// fails this test needs a new format version. TUVALO_UPDATE_SAMPLES=1 writes a version's directory if it does not
+// exist.
 #include <gmock/gmock.h>
 
 #include "protocol/note.hpp"
@@ -13,10 +14,24 @@ namespace {
 
 using protocol::Height;
 
-const Path sample_directory = "src/chain/storage/samples";
+// From version 2, the block has arrival ranks, and its batch has an entry and a witness in place of an envelope.
+protocol::FullBlock make_sample_block(protocol::ProtocolVersion version) {
+  if (version == 1) return {make_test_block(1), {{make_test_batch(0, 1, 1), {{0}}}}};
+  protocol::Block block = *make_test_block(1);
+  block.version = version;
+  block.payload.arrival_ranks.carried.append(3);
+  protocol::Batch batch;
+  batch.body.orders = {{1, {4}, {crypto::SealedEntry{5}}}, {crypto::SealedWitness{6}}};
+  batch.header = protocol::Hashed(protocol::BatchHeader{protocol::Epoch(1), 0, 1, {}, batch.body.compute_digest()});
+  return {std::make_shared<const protocol::Hashed<protocol::Block>>(std::move(block)),
+          {{std::make_shared<const protocol::Batch>(std::move(batch)), {{0}}}}};
+}
 
 struct SampleValues {
-  const protocol::FullBlock block{make_test_block(1), {{make_test_batch(0, 1, 1), {{0}}}}};
+  const protocol::ProtocolVersion version;
+  const Path directory = fmt::format("src/chain/storage/samples/version-{}", version);
+  const protocol::FullBlock block = make_sample_block(version);
+  const std::vector<crypto::SealedWitness> witnesses = block.batches[0].batch->body.orders.witnesses;
   const std::vector<crypto::StealthOutput> outputs = std::vector<crypto::StealthOutput>(17, {{1}, {2}, {3}});
   const crypto::MerkleTree tree{std::vector(17, protocol::compute_output_leaf(outputs[0]))};
   const protocol::ResultCertificate certificate{
@@ -30,13 +45,13 @@ struct SampleValues {
 
 void write_samples(const SampleValues& values) {
   FileSystem& files = get_posix_file_system();
-  std::filesystem::remove_all(sample_directory);
+  const Path& sample_directory = values.directory;
   require_value(SafetyFile::create(files, sample_directory / "safety", values.record));
   const auto log = require_value(BatchLog::open(files, {sample_directory / "bodies"}, {})).log;
-  const LogLocation location = require_value(append_batch(*log, values.block.batches[0].batch));
+  const StoredBlock stored = require_value(log_batches(*log, values.block.block, values.block.batches));
   require_value(log->append_block(*values.block.block));
   const auto results = require_value(ResultStore::open(files, {sample_directory / "results", make_test_key(), 2}));
-  require_value(results->put_block({values.block.block, {values.block.batches[0].verdict}, {location}}));
+  require_value(results->put_block(stored));
   require_value(results->put_certificate(values.certificate));
   require_value(results->put_outputs(Height(1), values.record, values.outputs));
   require_value(results->put_output_paths(Height(1), values.tree));
@@ -49,7 +64,7 @@ void write_samples(const SampleValues& values) {
   require_value(snapshots->commit(Height(1), 1, values.record));
 }
 
-void load_samples(MemoryFileSystem& disk) {
+void load_samples(const Path& sample_directory, MemoryFileSystem& disk) {
   for (const auto& entry : std::filesystem::recursive_directory_iterator(sample_directory)) {
     if (!entry.is_regular_file()) continue;
     const Path path = "/" / entry.path().lexically_relative(sample_directory);
@@ -78,6 +93,11 @@ StorageResult<> check_samples(FileSystem& disk, const SampleValues& values) {
   EXPECT_THAT(secrets.secrets, testing::ElementsAre(values.secret));
   const auto results = TUVALO_TRY(ResultStore::open(disk, {"/results", make_test_key()}));
   TUVALO_TRY(check(results->get_full_block(Height(1), *recovered.log), values.block));
+  const StoredBlock stored = TUVALO_TRY(results->get_block(Height(1)));
+  EXPECT_EQ(stored.witness_locations.size(), values.witnesses.size());
+  for (const auto& [index, witness_location] : stored.witness_locations) {
+    TUVALO_TRY(check(recovered.log->read_witnesses(witness_location), protocol::Witnesses(values.witnesses)));
+  }
   TUVALO_TRY(check(results->get_certificate(Height(1)), values.certificate));
   TUVALO_TRY(check(results->get_outputs(Height(1)), StoredOutputs{values.record, values.outputs}));
   TUVALO_TRY(check(results->get_output(values.certificate.header, 3),
@@ -89,18 +109,22 @@ StorageResult<> check_samples(FileSystem& disk, const SampleValues& values) {
   return check(snapshots->get_manifest(Height(1)), values.record);
 }
 
-TEST(Samples, OfFormatVersion1Open) {
-  const SampleValues values;
-  if (std::getenv("TUVALO_UPDATE_SAMPLES") != nullptr) write_samples(values);
+using Samples = testing::TestWithParam<protocol::ProtocolVersion>;
+INSTANTIATE_TEST_SUITE_P(Version, Samples, testing::Values(1, 2),
+                         [](const auto& info) { return std::to_string(info.param); });
+
+TEST_P(Samples, Open) {
+  const SampleValues values{GetParam()};
+  if (std::getenv("TUVALO_UPDATE_SAMPLES") != nullptr && !exists(values.directory)) write_samples(values);
   MemoryFileSystem disk;
-  load_samples(disk);
+  load_samples(values.directory, disk);
   require_value(check_samples(disk, values));
 }
 
-TEST(Samples, WithRandomDamageAreNeverFatalAndNeverWrong) {
-  const SampleValues values;
+TEST_P(Samples, WithRandomDamageAreNeverFatalAndNeverWrong) {
+  const SampleValues values{GetParam()};
   MemoryFileSystem original;
-  load_samples(original);
+  load_samples(values.directory, original);
   size_t damaged_count = 0;
   for (uint64_t seed = 0; seed < 2000; ++seed) {
     const auto disk = original.copy_disk();
