@@ -30,11 +30,11 @@ Every trader holds valid promises, so a signature check alone does not limit the
 fixed request rate would be too low on a quiet chain or too high on a busy one, so the service rests nine times as long as each
 search took. Callers poll, which holds no connection, and each host has one position in the queue.
 
-## What it does not catch
+## Its limits
 
-A leader can carry the right entry with a corrupted witness. The order is then invalid, and the promise counts as kept. Counting
-only valid copies would slash honest leaders, who promise before any proof is checked. Closing the gap needs the trader to
-show its witness, and signers who check it: a valid witness, and an invalid verdict on every copy, would then convict.
+Judged on entries alone, a leader could carry the right entry with a corrupted witness, and the invalid order would count as kept.
+Counting only valid copies would slash honest leaders, who promise before any proof is checked. The voting rule closes this gap
+instead: witnesses count as held only if each matches its entry, so such a block is not certified.
 
 Batches are pruned by size, and a faulty validator's rival batches count toward it. The simulator found this with its log of
 1 MiB: in 2 of 1,500 seeds a broken promise got no evidence, and in the one examined the honest validators answered `unavailable`
@@ -57,6 +57,7 @@ validator still ran and proposed.
 
 After the first fix, 3,000 seeds passed, at about 0.7 s of processor time each with `-O1`. Of their pre-confirmations, 1,461,734 were
 kept, 121,218 were void, and 72 were not judged. Faulty leaders broke 1,366 in 201 seeds, and all but 3 yielded valid evidence.
+Those 3 were in seeds that prune. Another 1,500 seeds passed once witnesses went only to checkers.
 
 Of the seven planted mistakes, five are caught by the first seed of their directed scenario, and the rival batch by the second. The
 old key needed 7 to 14 seeds, because it matters only after an epoch's 40th block. Rewriting single batches on the wire was no use
