@@ -37,8 +37,10 @@ std::vector<ValidatorIndex> DigestRequests::Item::choose_sources(const SourceTie
   return sources;
 }
 
-DigestRequests::DigestsByPeer DigestRequests::schedule_requests(std::span<const ValidatorIndex> peers,
+DigestRequests::DigestsByPeer DigestRequests::schedule_requests(std::span<const ValidatorIndex> all_peers,
                                                                 const SourceLister& list_sources, Instant now) {
+  std::vector<ValidatorIndex> peers(all_peers.begin(), all_peers.end());
+  std::erase_if(peers, [&](ValidatorIndex peer) { return !scheduler_.is_usable(peer, now); });
   std::vector<uint64_t> numbers;
   numbers.reserve(items_.size());
   for (const auto& [number, item] : items_) numbers.push_back(number);

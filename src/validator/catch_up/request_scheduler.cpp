@@ -25,7 +25,7 @@ std::vector<ScheduledRequest> RequestScheduler::schedule(std::span<const uint64_
   };
   std::vector<Candidate> candidates;
   for (const ValidatorIndex peer : peers) {
-    if (peers_[peer].usable_at <= now) candidates.push_back({peer, peers_[peer].latency, count_requests(peer)});
+    if (is_usable(peer, now)) candidates.push_back({peer, peers_[peer].latency, count_requests(peer)});
   }
   for (const uint64_t item : items) {
     std::erase_if(candidates,
@@ -47,6 +47,11 @@ std::vector<ScheduledRequest> RequestScheduler::schedule(std::span<const uint64_
 
 bool RequestScheduler::is_pending(ScheduledRequest request) const {
   return std::ranges::find(pending_, request, &PendingRequest::request) != pending_.end();
+}
+
+bool RequestScheduler::is_usable(ValidatorIndex peer, Instant now) const {
+  const auto found = peers_.find(peer);
+  return found == peers_.end() || found->second.usable_at <= now;
 }
 
 void RequestScheduler::cancel_requests(uint64_t item) {

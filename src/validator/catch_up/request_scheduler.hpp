@@ -44,6 +44,8 @@ class RequestScheduler {
                                          std::span<const protocol::ValidatorIndex> peers, const PeerFilter& has_item,
                                          Instant now);
   bool is_pending(ScheduledRequest request) const;
+  // False while the peer is skipped after a refusal or bad data.
+  bool is_usable(protocol::ValidatorIndex peer, Instant now) const;
   // Restarts the timeout of a request whose reply comes in parts.
   void record_progress(ScheduledRequest request, Instant now);
   // Does nothing unless the request is pending.

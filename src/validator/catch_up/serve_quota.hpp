@@ -24,7 +24,6 @@ class ServeQuota {
   }
 
   static constexpr size_t item_overhead_bytes = 256;
-  static constexpr size_t max_reply_bytes = protocol::max_peer_frame_bytes / 4;
 
  private:
   static constexpr Duration window = 100ms;

@@ -1,1 +1,1 @@
-tuvalo_add_library(lanes PUBLIC tuvalo_protocol)
+tuvalo_add_library(lanes PUBLIC tuvalo_catch_up tuvalo_protocol)

@@ -5,20 +5,17 @@
 namespace tuvalo::lanes {
 namespace {
 
-constexpr Duration min_retry_interval = 50ms;
-constexpr Duration max_retry_interval = 300ms;
-// A suspected validator may be the only holder of a batch, so it gets one attempt in this many.
-constexpr int suspected_holder_attempt_period = 3;
+using catch_up::ServeQuota;
+
+constexpr catch_up::RequestLimits request_limits{
+    .max_requests_per_peer = 64, .hedge_delay = 50ms, .min_timeout = 150ms, .max_timeout = 300ms};
 // An expired request counts as progress, so whoever still needs the batch asks again.
 constexpr Duration request_lifetime = 2s;
 // A lane's validator can announce any number of batches that do not exist.
 constexpr size_t max_announced_request_count = 16;
 
 constexpr size_t max_reply_bytes = protocol::max_peer_frame_bytes / 4;
-constexpr Duration serve_window = 100ms;
-constexpr size_t max_served_bytes_per_window = protocol::max_lane_bytes;
-constexpr size_t batch_overhead_bytes = 256;
-constexpr size_t max_load_count_per_peer = max_served_bytes_per_window / max_reply_bytes;
+constexpr size_t max_load_count_per_peer = protocol::max_lane_bytes / max_reply_bytes;
 
 constexpr int fetch_delay_round_trip_count = 3;
 constexpr Duration max_fetch_delay = 200ms;
@@ -28,9 +25,9 @@ constexpr int withholding_delay_factor = 4;
 constexpr size_t withholding_fetch_count = 4;
 constexpr Duration withholding_window = 1s;
 
-size_t get_served_byte_count(const BatchPtr& batch) { return batch->body.get_byte_count() + batch_overhead_bytes; }
-
 }  // namespace
+
+Fetcher::Fetcher(Context& context) : context_(context), peer_requests_(request_limits) {}
 
 Chain Fetcher::require_chain(const LaneTip& from, const LaneTip& to, ValidatorIndex holder, Origin origin) {
   Chain chain = context_.pool.find_chain(from, to);
@@ -43,17 +40,17 @@ Chain Fetcher::require_chain(const LaneTip& from, const LaneTip& to, ValidatorIn
       // restarts with this block's proposer.
       request.message = {chain.missing, from.sequence};
       request.holder = holder;
-      request.attempt_count = 0;
-      request.due_time = std::min(request.due_time, context_.now);
+      request.is_sent = false;
+      peer_requests_.remove_item(chain.missing.digest);
       load_batches(request);
     }
     return chain;
   }
   if (origin == Origin::announced && count_announced_requests(to.lane) >= max_announced_request_count) return chain;
   Request& request = requests_[chain.missing.digest];
-  request = {{chain.missing, from.sequence}, holder, origin, context_.now, context_.now};
+  request = {{chain.missing, from.sequence}, holder, origin, context_.now};
   load_batches(request);
-  if (is_due(request)) send_request(request);
+  if (is_due(request)) send_due_requests();
   return chain;
 }
 
@@ -78,37 +75,41 @@ void Fetcher::load_batches(const Request& request) {
   context_.commands.emplace_back(LoadBatches{narrow_request(request.message), max_reply_bytes});
 }
 
-void Fetcher::send_request(Request& request) {
-  ValidatorIndex recipient = request.holder;
-  const int attempt_number = ++request.attempt_count;
-  // A proposer that is not silent is the one peer known to hold the batch, even if it is suspected.
-  const bool is_asked_first =
-      request.origin == Origin::requested ? !context_.is_silent(recipient) : !context_.is_suspected(recipient);
-  const bool is_holder_due =
-      attempt_number == 1 ? is_asked_first
-                          : context_.is_suspected(recipient) && attempt_number % suspected_holder_attempt_period == 0;
-  if (!is_holder_due || recipient == context_.own_index) {
-    std::vector<ValidatorIndex> peers = context_.list_peers(context_.own_index);
-    const auto is_suspected = [this](ValidatorIndex peer) { return context_.is_suspected(peer); };
-    if (!std::ranges::all_of(peers, is_suspected)) std::erase_if(peers, is_suspected);
-    if (!peers.empty()) recipient = peers[(request_count_ + context_.own_index) % peers.size()];
+catch_up::SourceTiers Fetcher::list_sources(const protocol::Hash& digest) const {
+  const ValidatorIndex holder = requests_.at(digest).holder;
+  catch_up::SourceTiers tiers(3);
+  for (const ValidatorIndex peer : context_.list_peers(context_.own_index)) {
+    // The holder is the one peer known to have the batch, even if it is suspected.
+    const size_t tier = context_.is_suspected(peer) ? 2 : 1;
+    tiers[peer == holder && !context_.is_silent(peer) ? 0 : tier].push_back(peer);
   }
-  if (recipient != context_.own_index) context_.send(recipient, narrow_request(request.message));
-  ++request_count_;
-  request.recipients.push_back(recipient);
-  request.due_time = context_.now + std::min<Duration>(min_retry_interval * attempt_number, max_retry_interval);
+  return tiers;
 }
 
-void Fetcher::on_batch_stored(const protocol::Hash& digest) { has_progress_ |= requests_.erase(digest) > 0; }
+void Fetcher::send_due_requests() {
+  for (auto& [digest, request] : requests_) {
+    if (request.is_sent || !is_due(request)) continue;
+    request.is_sent = true;
+    peer_requests_.add_item(digest);
+  }
+  if (!peer_requests_.has_items()) return;
+  std::vector<ValidatorIndex> peers = context_.list_peers(context_.own_index);
+  // Among equals, each validator then starts with another peer.
+  std::ranges::rotate(peers, std::ranges::upper_bound(peers, context_.own_index));
+  for (const auto& [peer, digests] :
+       peer_requests_.schedule_requests(peers, std::bind_front(&Fetcher::list_sources, this), context_.now)) {
+    for (const protocol::Hash& digest : digests) context_.send(peer, narrow_request(requests_.at(digest).message));
+  }
+}
+
+void Fetcher::on_batch_stored(const protocol::Hash& digest) {
+  has_progress_ |= requests_.erase(digest) > 0;
+  peer_requests_.remove_item(digest);
+}
 
 void Fetcher::on_request(ValidatorIndex sender, const BatchRequest& request) {
-  if (context_.now >= serve_window_end_) {
-    served_byte_counts_.clear();
-    serve_window_end_ = context_.now + serve_window;
-  }
-  const size_t served_byte_count = served_byte_counts_[sender];
-  if (served_byte_count >= max_served_bytes_per_window) return;
-  const size_t max_byte_count = std::min(max_reply_bytes, max_served_bytes_per_window - served_byte_count);
+  const size_t max_byte_count = std::min(max_reply_bytes, serve_quota_.get_remaining_bytes(context_.now, sender));
+  if (max_byte_count == 0) return;
   BatchPtr batch = context_.pool.find(request.tip.digest);
   if (!batch && load_counts_[sender] < max_load_count_per_peer) {
     ++load_counts_[sender];
@@ -117,14 +118,14 @@ void Fetcher::on_request(ValidatorIndex sender, const BatchRequest& request) {
   BatchReply reply;
   for (size_t byte_count = 0; batch && batch->header.sequence > request.after_sequence && byte_count < max_byte_count;
        batch = context_.pool.find(batch->header.previous_digest)) {
-    byte_count += get_served_byte_count(batch);
+    byte_count += batch->body.get_byte_count() + ServeQuota::item_overhead_bytes;
     reply.batches.push_back(batch);
   }
   send_reply(sender, std::move(reply));
 }
 
 void Fetcher::send_reply(ValidatorIndex peer, BatchReply reply) {
-  for (const BatchPtr& batch : reply.batches) served_byte_counts_[peer] += get_served_byte_count(batch);
+  for (const BatchPtr& batch : reply.batches) serve_quota_.charge_item(peer, batch->body.get_byte_count());
   if (!reply.batches.empty()) context_.send(peer, std::move(reply));
 }
 
@@ -142,7 +143,8 @@ void Fetcher::on_reply(ValidatorIndex sender, const BatchReply& reply) {
   if (reply.batches.empty()) return;
   const auto found = requests_.find(reply.batches.front()->header.hash);
   // A digest does not cover the signature, so a peer that answered first with a bad one would cost the block its vote.
-  if (found == requests_.end() || std::ranges::count(found->second.recipients, sender) == 0) return;
+  if (found == requests_.end() || !peer_requests_.was_asked(sender, found->first)) return;
+  peer_requests_.finish_request(sender, found->first, catch_up::RequestOutcome::succeeded, context_.now);
   const Request& request = found->second;
   fetched_batches_.insert(
       {found->first, {request.message.tip.lane, request.start_time + withholding_delay_factor * get_fetch_delay()}});
@@ -186,17 +188,17 @@ Duration Fetcher::get_fetch_delay() const {
 
 bool Fetcher::is_due(const Request& request) const {
   const ValidatorIndex lane = request.message.tip.lane;
-  const bool may_be_in_flight = request.attempt_count == 0 && lane != context_.own_index && !context_.is_silent(lane);
-  return request.due_time + (may_be_in_flight ? get_fetch_delay() : 0ms) <= context_.now;
+  const bool may_be_in_flight = lane != context_.own_index && !context_.is_silent(lane);
+  return !may_be_in_flight || request.start_time + get_fetch_delay() <= context_.now;
 }
 
 void Fetcher::on_tick() {
   has_progress_ |= std::erase_if(requests_, [this](const auto& entry) {
-                     return entry.second.start_time + request_lifetime <= context_.now;
+                     if (entry.second.start_time + request_lifetime > context_.now) return false;
+                     peer_requests_.remove_item(entry.first);
+                     return true;
                    }) > 0;
-  for (auto& [digest, request] : requests_) {
-    if (is_due(request)) send_request(request);
-  }
+  send_due_requests();
   count_withheld_batches();
 }
 

@@ -4,13 +4,15 @@
 
 #include <map>
 
+#include "catch_up/digest_requests.hpp"
+#include "catch_up/serve_quota.hpp"
 #include "lanes/context.hpp"
 
 namespace tuvalo::lanes {
 
 class Fetcher {
  public:
-  explicit Fetcher(Context& context) : context_(context) {}
+  explicit Fetcher(Context& context);
 
   // Returns the chain between two tips. If it is incomplete, reads the rest from the log, asks `holder` for it after
   // the fetch delay, then the other validators in turn. `origin` is `requested` for a block's batches and `announced`
@@ -30,17 +32,15 @@ class Fetcher {
   bool take_progress() { return std::exchange(has_progress_, false); }
   // Whether several recent blocks had batches of this lane that its validator did not send here.
   bool is_withholding(ValidatorIndex lane) const;
-  uint64_t get_request_count() const { return request_count_; }
+  uint64_t get_request_count() const { return peer_requests_.get_request_count(); }
 
  private:
   struct Request {
     BatchRequest message;
     ValidatorIndex holder = 0;
     Origin origin = Origin::requested;
-    Instant due_time;
     Instant start_time;
-    std::vector<ValidatorIndex> recipients;  // one per attempt
-    int attempt_count = 0;                   // since `holder` was set
+    bool is_sent = false;  // whether the fetch delay is over
   };
 
   struct FetchedBatch {
@@ -55,21 +55,21 @@ class Fetcher {
   Duration get_fetch_delay() const;
   bool is_due(const Request& request) const;
   void count_withheld_batches();
-  void send_request(Request& request);
+  catch_up::SourceTiers list_sources(const protocol::Hash& digest) const;
+  void send_due_requests();
   // `sender` is absent for batches from the log.
   void store_batches(const Request& answered, std::optional<ValidatorIndex> sender, const BatchReply& reply);
   void send_reply(ValidatorIndex peer, BatchReply reply);
 
   Context& context_;
   std::map<protocol::Hash, Request> requests_;
+  catch_up::DigestRequests peer_requests_;
   // Each counts as withheld unless its lane has sent it too by the deadline.
   std::map<protocol::Hash, FetchedBatch> fetched_batches_;
   std::map<ValidatorIndex, std::deque<Instant>> withholding_times_;
-  std::map<ValidatorIndex, size_t> served_byte_counts_;
+  catch_up::ServeQuota serve_quota_;
   std::map<ValidatorIndex, size_t> load_counts_;  // in progress, by peer
-  Instant serve_window_end_;
   bool has_progress_ = false;
-  uint64_t request_count_ = 0;
 };
 
 }  // namespace tuvalo::lanes

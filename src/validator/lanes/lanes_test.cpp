@@ -24,6 +24,7 @@ class LanesTest : public testing::Test {
     size_t stored_batch_count = 0;
     size_t sent_batch_count = 0;
     size_t flush_count = 0;
+    size_t witness_offer_count = 0;
   };
 
   LanesTest() : nodes(7) {
@@ -74,6 +75,7 @@ class LanesTest : public testing::Test {
                            ++node.stored_batch_count;
                            node.log.emplace(store.batch->header.hash, store.batch);
                          },
+                         [&](const OfferWitnesses&) { ++node.witness_offer_count; },
                          [&](const FlushMessages&) { ++node.flush_count; },
                          [&](const LoadBatches& load) { load_batches(node, load); },
                          [&](const AcknowledgeToken& ack) { node.acknowledged_tokens.push_back(ack.token.value); },
@@ -470,6 +472,33 @@ TEST_F(LanesTest, OutstandingBatchesAlwaysFitOneBlock) {
   EXPECT_TRUE(is_accepted_by(5, block, genesis));
   finalize(block);
   EXPECT_EQ(nodes[0].acknowledged_tokens.size(), protocol::max_lane_batch_count + 1);
+}
+
+TEST_F(LanesTest, OnlyCheckersGetWitnessesWithOrWithoutARelay) {
+  options.max_direct_bytes_per_second = 1000;
+  restart(0);
+  for (uint64_t token = 1; token <= 2; ++token) {
+    advance(25ms);
+    submit(0, token, 100);
+  }
+  ASSERT_EQ(nodes[0].lanes->get_relayed_share(), 1);
+  for (size_t index = 0; index < nodes.size(); ++index)
+    EXPECT_EQ(nodes[index].witness_offer_count, 2 * std::ranges::count(checkers, index)) << index;
+}
+
+TEST_F(LanesTest, BlockStopsBeforeTheFirstBatchThatIsNotProposable) {
+  for (uint64_t token = 1; token <= 3; ++token) submit(0, token);
+  is_proposable = [](const protocol::Batch& batch) { return batch.header.sequence != 2; };
+  EXPECT_EQ(propose(1, genesis)->payload.lane_tips.at(0).sequence, 1);
+}
+
+TEST_F(LanesTest, EachLeaderWhoseProposalIsDueGetsAFlushNotice) {
+  submit(0, 1);
+  EXPECT_FALSE(nodes[1].lanes->is_flushed(get_only_tip(0)));
+  nodes[0].lanes->on_proposal_due();
+  nodes[0].lanes->set_leader_view({{2, 3}});
+  run_until_idle();
+  for (const size_t leader : {1, 2}) EXPECT_TRUE(nodes[leader].lanes->is_flushed(get_only_tip(0)));
 }
 
 TEST_F(LanesTest, HotLaneIsRelayed) {

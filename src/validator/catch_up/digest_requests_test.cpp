@@ -1,0 +1,46 @@
+#include "catch_up/digest_requests.hpp"
+
+#include <gmock/gmock.h>
+
+namespace tuvalo::catch_up {
+namespace {
+
+using protocol::ValidatorIndex;
+using testing::ElementsAre;
+
+class DigestRequestsTest : public testing::Test {
+ protected:
+  std::vector<ValidatorIndex> collect_recipients(size_t request_count) {
+    std::vector<ValidatorIndex> recipients;
+    const auto list_sources = [](const protocol::Hash&) { return SourceTiers{{3}, {1, 2}}; };
+    for (const Instant end_time = now + 300ms; recipients.size() < request_count && now < end_time; now += 1ms) {
+      for (const auto& [peer, digests] : requests.schedule_requests(peers, list_sources, now))
+        recipients.push_back(peer);
+    }
+    return recipients;
+  }
+
+  std::vector<ValidatorIndex> peers{1, 2, 3, 4};
+  DigestRequests requests{{.hedge_delay = 10ms, .min_timeout = 50ms, .max_timeout = 50ms}};
+  Instant now{1s};
+};
+
+TEST_F(DigestRequestsTest, AsksEverySourceOnceBeforeAnyAgainAndStopsOnRemoval) {
+  requests.add_item({1});
+  EXPECT_THAT(collect_recipients(4), ElementsAre(3, 1, 2, 3));
+  EXPECT_FALSE(requests.was_asked(4, {1}));
+  requests.remove_item({1});
+  EXPECT_THAT(collect_recipients(1), ElementsAre());
+}
+
+TEST_F(DigestRequestsTest, APeerThatSentBadDataDelaysNoOtherItem) {
+  requests.add_item({1});
+  ASSERT_THAT(collect_recipients(1), ElementsAre(3));
+  requests.finish_request(3, {1}, RequestOutcome::failed, now);
+  requests.remove_item({1});
+  requests.add_item({2});
+  EXPECT_THAT(collect_recipients(1), ElementsAre(1));
+}
+
+}  // namespace
+}  // namespace tuvalo::catch_up
