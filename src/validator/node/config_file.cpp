@@ -54,8 +54,8 @@ void bind_tuning(TomlSchema& schema, ValidatorConfig& config) {
     table.bind("max_pool_bytes", config.lanes.max_pool_bytes, int64_t{16} << 20);
   });
   schema.bind_table("verification", [&](TomlSchema& table) {
-    table.bind("hedge_delay_ms", config.verification.hedge_delay);
-    table.bind("hedge_interval_ms", config.verification.hedge_interval);
+    table.bind("step_in_delay_ms", config.verification.hedge_delay);
+    table.bind("step_interval_ms", config.verification.hedge_interval);
     table.bind("report_interval_ms", config.verification.report_interval);
     table.bind("checks_every_batch", config.verification.checks_every_batch);
   });
