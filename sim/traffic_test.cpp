@@ -38,6 +38,7 @@ class Traffic : public testing::Test {
     for (size_t index = 0; index < loaded_lane_count; ++index) generators.emplace_back(cluster, 32 + index, 20 - index);
     ASSERT_TRUE(
         scheduler.run_until([&] { return std::ranges::all_of(generators, &LoadGenerator::is_registered); }, 30s));
+    scheduler.run_for(200ms);  // for the deposits
   }
 
   // The mean over the running validators.

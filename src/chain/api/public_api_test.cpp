@@ -43,6 +43,8 @@ TEST(PublicApi, ErrorsNameTheirCauseAndCarryTheTip) {
       {"/v1/blocks/2", 404, "block 2 is not final"},
       {"/v1/blocks/18446744073709551615", 404, "not final"},
       {"/v1/blocks/18446744073709551616", 400, "height must be an integer"},
+      {"/v1/raw/witnesses", 400, "batches"},
+      {"/v1/raw/witnesses?batches=1.0", 400, "batches"},
       {"/v1/blocks/-1", 400, "height"},
       {"/v1/blocks/", 400, "height"},
       {"/v1/unknown", 404, "no such endpoint"},

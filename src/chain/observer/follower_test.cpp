@@ -125,6 +125,26 @@ TEST_F(FollowerTest, StopsAtACertifiedInvalidProofIfAsked) {
   EXPECT_THAT(log.str(), HasSubstr("1 invalid proofs at height 22"));
 }
 
+TEST_F(FollowerTest, CollectsWitnessesFromOtherNodesAndCountsThoseThatNoneHas) {
+  using Lists = std::vector<std::vector<crypto::SealedWitness>>;
+  const api::ApiClient altering =
+      connect_directly(chain.api, "http://faulty", make_filter<Lists>("/v1/raw/witnesses", [](Lists& lists) {
+                         for (auto& witnesses : lists) witnesses[0][0] ^= 1U;
+                       }));
+  TestObserver observer(chain.genesis, {altering, connect_directly(chain.api)}, {.verifies_proofs = true});
+  observer.poll_upstream();
+  const uint64_t order_count = observer.follower->get_counters().order_count;
+  ASSERT_GT(order_count, 0);
+  EXPECT_EQ(observer.follower->get_counters().verified_proof_count, order_count);
+
+  TestObserver alone(chain.genesis, {altering}, {.verifies_proofs = true});
+  require_value(alone.follower->poll_upstream(Instant(1h)));
+  EXPECT_EQ(alone.follower->get_counters().order_count, 0);
+  require_value(alone.follower->poll_upstream(Instant(1h + 1s)));
+  EXPECT_EQ(alone.get_height(), chain.get_height());
+  EXPECT_EQ(alone.follower->get_counters().missing_witness_count, order_count);
+}
+
 TEST_F(FollowerTest, StartsFromACheckpointOfAnObserver) {
   TestObserver full(chain);
   full.poll_upstream();

@@ -60,6 +60,23 @@ TEST(BatchLog, RecoversWhatFollowsTheFinalizedBlockAndWritesBodiesOnce) {
   EXPECT_EQ(require_value(recovered.log->read_batch(locations[0]))->header.hash, make_test_batch(0, 1)->header.hash);
 }
 
+TEST(BatchLog, SyncedWitnessesSurvivePowerLossUntilTheirBatchIsFinal) {
+  MemoryFileSystem disk;
+  const WitnessRecord record{make_test_batch(0, 1)->get_tip(),
+                             std::make_shared<protocol::Witnesses>(std::vector<crypto::SealedWitness>(3, {7}))};
+  auto log = open_log(disk, 0).log;
+  ASSERT_TRUE(log->append_witnesses({&record, 1}));
+  ASSERT_TRUE(log->sync());
+  disk.lose_power(1);
+  log = open_log(disk, 0).log;
+  EXPECT_FALSE(log->find_pending_batch(record.batch.digest));
+  const LogLocation location = log->find_pending_witnesses(record.batch.digest).value();
+  EXPECT_EQ(require_value(log->read_witnesses(location))->hash, record.witnesses->hash);
+  log->release(*make_test_block(1));
+  EXPECT_FALSE(log->find_pending_witnesses(record.batch.digest));
+  EXPECT_TRUE(log->read_witnesses(location));
+}
+
 TEST(BatchLog, AppendingManyBatchesEqualsAppendingEach) {
   // They span several segments, and include a pending batch and repeats.
   std::vector<protocol::BatchPtr> batches(60);

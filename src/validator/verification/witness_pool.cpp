@@ -21,8 +21,8 @@ constexpr int report_delay_sample_count = 128;
 constexpr Duration min_hedge_margin = 1ms;
 constexpr Duration max_hedge_margin = 50ms;
 
-// Shorter than the timeout of a round whose block gets no votes.
-constexpr Duration withholding_timeout = 100ms;
+// Twice this is shorter than the timeout of a round whose block gets no votes.
+constexpr Duration stalled_block_timeout = 50ms;
 // It doubles with each failed block.
 constexpr Duration min_distrust_duration = 1min;
 constexpr Duration max_distrust_duration = 4h;
@@ -76,17 +76,43 @@ bool WitnessPool::is_trusted(ValidatorIndex lane) const {
   return found == distrusts_.end() || found->second.end_time <= now_;
 }
 
-// Every validator sees the failed block, so the next leaders distrust the lane too.
-void WitnessPool::distrust_withholding_lanes() {
-  for (; !withholding_deadlines_.empty() && withholding_deadlines_.front().first <= now_;
-       withholding_deadlines_.pop_front()) {
-    const Entry* entry = find_entry(withholding_deadlines_.front().second);
-    if (entry == nullptr || entry->witnesses || entry->is_reported_synced || is_behind_finalized_tip(*entry)) continue;
-    const ValidatorIndex lane = entry->batch->header.lane;
-    if (!is_trusted(lane)) continue;
-    const Duration duration = std::clamp(2 * distrusts_[lane].duration, min_distrust_duration, max_distrust_duration);
-    distrusts_[lane] = {now_ + duration, duration};
+void WitnessPool::distrust_lane(ValidatorIndex lane) {
+  if (!is_trusted(lane)) return;
+  const Duration duration = std::clamp(2 * distrusts_[lane].duration, min_distrust_duration, max_distrust_duration);
+  distrusts_[lane] = {now_ + duration, duration};
+}
+
+void WitnessPool::watch_batch(const Hash& digest, bool is_last_check) {
+  watched_batches_.push_back({now_ + stalled_block_timeout + quorum_round_trip_, digest, is_last_check});
+}
+
+bool WitnessPool::has_earlier_key(const Entry& entry) const {
+  return entry.batch->body.orders.entries.key_epoch < committee_->get_epoch().value;
+}
+
+void WitnessPool::check_stalled_batches() {
+  std::vector<Entry*> repeated;
+  for (; !watched_batches_.empty() && watched_batches_.front().deadline <= now_; watched_batches_.pop_front()) {
+    const auto [deadline, digest, is_last_check] = watched_batches_.front();
+    Entry* entry = find_entry(digest);
+    if (entry == nullptr || is_behind_finalized_tip(*entry)) continue;
+    if (is_last_check) {
+      // Every validator sees the stalled block, so the next leaders distrust the lane too.
+      if (!entry->witnesses && !entry->is_reported_synced) distrust_lane(entry->batch->header.lane);
+      continue;
+    }
+    watch_batch(digest, true);
+    // A new validator lacks that key, so it cannot hold the witnesses, and it may have missed their reports.
+    if (!has_earlier_key(*entry)) continue;
+    acquire_witnesses(*entry);
+    if (std::exchange(entry->report_flush_count, std::nullopt)) repeated.push_back(entry);
   }
+  if (!repeated.empty()) report_synced(repeated);
+}
+
+void WitnessPool::acquire_witnesses(Entry& entry) {
+  entry.is_needed_in_log = true;
+  entry.witnesses ? log_witnesses(entry) : fetch_witnesses(entry.batch->header.hash);
 }
 
 void WitnessPool::on_batch(Instant now, const protocol::BatchPtr& batch) {
@@ -135,8 +161,13 @@ void WitnessPool::on_witnesses_matched(const Hash& digest, const protocol::Witne
   entry->unmatched = nullptr;
   hold_witnesses(*entry, witnesses);
   // The copies of an ingress, a leader or a hedged check are logged only if a vote comes to need them.
-  const RankList& ranks = ranking_.get_rank_list(digest);
-  if (entry->was_pushed || entry->is_awaited || ranks.own_position < ranks.checker_count) log_witnesses(*entry);
+  if (entry->is_awaited || entry->is_needed_in_log || is_checker(*entry)) log_witnesses(*entry);
+}
+
+// In the view of the batch's sender or of this validator.
+bool WitnessPool::is_checker(const Entry& entry) const {
+  const RankList& ranks = ranking_.get_rank_list(entry.batch->header.hash);
+  return entry.was_pushed || ranks.own_position < ranks.checker_count;
 }
 
 void WitnessPool::hold_witnesses(Entry& entry, const protocol::WitnessesPtr& witnesses) {
@@ -237,10 +268,10 @@ void WitnessPool::require_block(Instant now, const protocol::BlockPtr& block,
     on_batch(now, batch);
     Entry& entry = entries_.at(digest);
     entry.proposer = block->proposer;
-    if (!entry.witnesses && !entry.is_reported_synced)
-      withholding_deadlines_.emplace_back(now + withholding_timeout + 2 * quorum_round_trip_, digest);
-    if (entry.durability == Durability::logged) vote_->unsynced_digests.push_back(digest);
-    if (entry.durability == Durability::logged || entry.report_flush_count == flush_count_) vote_->needs_flush = true;
+    if (!entry.is_reported_synced || has_earlier_key(entry)) watch_batch(digest, false);
+    const bool is_report_due = entry.durability != Durability::synced && is_checker(entry);
+    if (is_report_due) vote_->unsynced_digests.push_back(digest);
+    if (is_report_due || entry.report_flush_count == flush_count_) vote_->needs_flush = true;
     const bool is_durable = entry.durability == Durability::synced || entry.is_reported_synced;
     if (is_durable || !ranking_.get_rank_list(digest).is_guard) continue;
     entry.is_awaited = true;
@@ -262,23 +293,24 @@ void WitnessPool::abandon_vote() {
 }
 
 Instant WitnessPool::get_hedge_time() const {
-  if (!vote_ || vote_->has_hedged || vote_->awaited_count == 0) return Instant::max();
+  if (!vote_ || vote_->has_hedged) return Instant::max();
   return vote_->start_time + quorum_round_trip_ +
          std::clamp(hedge_delay_factor * report_delay_, min_hedge_margin, max_hedge_margin);
 }
 
 void WitnessPool::advance_vote() {
   PendingVote& vote = *vote_;
-  // A flush costs a packet to every peer, so there is one per block, after its last report.
+  // A flush costs a packet to every peer, so there is one per block: after its last report, or with the hedge.
   std::erase_if(vote.unsynced_digests, [this](const Hash& digest) {
     const Entry* entry = find_entry(digest);
     return entry == nullptr || entry->durability == Durability::synced;
   });
-  if (vote.unsynced_digests.empty() && std::exchange(vote.needs_flush, false)) {
+  const bool is_hedge_due = now_ >= get_hedge_time();
+  if ((vote.unsynced_digests.empty() || is_hedge_due) && std::exchange(vote.needs_flush, false)) {
     commands_.emplace_back(FlushSyncReports{});
     on_messages_flushed();
   }
-  if (now_ >= get_hedge_time()) {
+  if (is_hedge_due && vote.awaited_count > 0) {
     vote.has_hedged = true;
     ++hedged_vote_count_;
     for (const Hash& digest : vote.awaited_digests) {
@@ -312,7 +344,7 @@ void WitnessPool::forget_batches(const std::vector<Hash>& digests, const protoco
 void WitnessPool::on_tick(Instant now) {
   now_ = now;
   has_request_work_ = true;
-  distrust_withholding_lanes();
+  check_stalled_batches();
   for (; !early_report_expiries_.empty() && early_report_expiries_.front().time < now;
        early_report_expiries_.pop_front()) {
     --early_report_counts_[early_report_expiries_.front().sender];

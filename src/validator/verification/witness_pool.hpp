@@ -122,7 +122,8 @@ class WitnessPool {
     std::optional<uint64_t> report_flush_count;  // `flush_count_` when this validator reported it
     bool is_reported_synced = false;
     bool was_pushed = false;
-    bool is_mismatched = false;  // the witnesses that the header names do not match the entries
+    bool is_mismatched = false;     // the witnesses that the header names do not match the entries
+    bool is_needed_in_log = false;  // by other guards
     bool is_fetching = false;
     bool is_awaited = false;  // by the pending vote
     bool is_final = false;
@@ -135,6 +136,12 @@ class WitnessPool {
     std::vector<protocol::Hash> unsynced_digests;  // of the block's witnesses that this validator has yet to report
     bool needs_flush = false;
     bool has_hedged = false;
+  };
+  // A proposed batch whose witnesses may stall its block.
+  struct WatchedBatch {
+    Instant deadline;
+    protocol::Hash digest{};
+    bool is_last_check = false;
   };
   struct Distrust {
     Instant end_time;
@@ -154,6 +161,7 @@ class WitnessPool {
   // Defined in witness_pool.cpp.
   Entry* find_entry(const protocol::Hash& digest);
   bool is_behind_finalized_tip(const Entry& entry) const;
+  bool is_checker(const Entry& entry) const;
   void start_match(Entry& entry, const protocol::WitnessesPtr& witnesses);
   void hold_witnesses(Entry& entry, const protocol::WitnessesPtr& witnesses);
   void log_witnesses(Entry& entry);
@@ -164,7 +172,11 @@ class WitnessPool {
   void stop_awaiting(Entry& entry);
   void abandon_vote();
   void advance_vote();
-  void distrust_withholding_lanes();
+  void watch_batch(const protocol::Hash& digest, bool is_last_check);
+  bool has_earlier_key(const Entry& entry) const;
+  void check_stalled_batches();
+  void acquire_witnesses(Entry& entry);
+  void distrust_lane(protocol::ValidatorIndex lane);
 
   // Defined in witness_fetching.cpp.
   void restart_fetch(Entry& entry);
@@ -196,8 +208,7 @@ class WitnessPool {
   uint64_t hedged_vote_count_ = 0;
 
   protocol::LaneTips finalized_tips_;
-  // For the proposed batches whose witnesses were neither held nor reported.
-  std::deque<std::pair<Instant, protocol::Hash>> withholding_deadlines_;
+  std::deque<WatchedBatch> watched_batches_;
   std::map<protocol::ValidatorIndex, Distrust> distrusts_;
 
   catch_up::DigestRequests requests_;
