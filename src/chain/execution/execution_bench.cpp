@@ -3,6 +3,8 @@
 // With TUVALO_PRINT_BLOCKS set, it prints one row per block.
 #include <benchmark/benchmark.h>
 
+#include <ctime>
+
 #include "execution/chain_testing.hpp"
 #include "net/system_runtime.hpp"
 #include "trace/generator.hpp"
@@ -18,10 +20,12 @@ struct Scenario {
   trace::WorkloadOptions options;
   int warm_up_block_count = 20;
   bool has_cold_settler = false;  // as after a restart or an epoch change
+  size_t lane_count = 1;          // Consecutive batches take different lanes, and no arrival ranks restore their order.
 };
 
 const Scenario normal_150k{{.rate_schedule = {{0, 150'000}}}, 100};
 const Scenario normal_400k{{.rate_schedule = {{0, 400'000}}}};
+const Scenario reordered_400k{.options = normal_400k.options, .lane_count = 4};
 // Prices fall 5 s into the workload, and the next oracle reports come within the first 20 timed blocks.
 const Scenario cascade_150k{
     {.profile = trace::Profile::cascade, .duration_us = 12'500'000, .rate_schedule = {{0, 150'000}}}, 112};
@@ -56,7 +60,7 @@ class Workload {
       submit_block();
       const std::vector<crypto::PlainOrder> orders = chain.orders;
       chain.run_block();
-      blocks.push_back(split_batches(chain.blocks.back(), orders));
+      blocks.push_back(split_batches(chain.blocks.back(), orders, scenario.lane_count));
     }
   }
 
@@ -72,6 +76,7 @@ class Workload {
 
   void submit_block() {
     end_us_ += block_interval_us;
+    std::vector<uint16_t> sent_counts(traders_.size());
     for (trace::TraceEvent event; event.time_us < end_us_ && source_->read_event(event).value();) {
       const crypto::TraderKeys& trader = traders_[event.trader];
       if (const auto* price = std::get_if<trace::OraclePrice>(&event.payload))
@@ -80,7 +85,8 @@ class Workload {
         chain.deposit(trader.get_account_id(), deposit->amount);
       if (const auto* action = std::get_if<TradingAction>(&event.payload)) {
         // Execution takes signatures from the verdict, so none is made.
-        const StreamPosition position{.id = event.trader, .sequence = ++sequences_[event.trader]};
+        const StreamPosition position{
+            .id = event.trader, .sequence = ++sequences_[event.trader], .awaited_count = sent_counts[event.trader]++};
         const Action plaintext{chain.get_expiry(), AccountAction{trader.get_account_id(), *action, position}};
         chain.submit(
             {encode_action(plaintext), trader.account_key.get_public_key(), {}, chain.random.generate_bytes<16>()});
@@ -88,14 +94,15 @@ class Workload {
     }
   }
 
-  FullBlock split_batches(FullBlock block, std::span<const crypto::PlainOrder> orders) {
+  FullBlock split_batches(FullBlock block, std::span<const crypto::PlainOrder> orders, size_t lane_count) {
     const EpochKeyPtr key = chain.keys.find_key(block.block->epoch);
     block.batches.erase(block.batches.begin());
-    while (!orders.empty()) {
-      const auto part = orders.first(std::min(batch_order_count, orders.size()));
-      const BatchHeader header{.epoch = key->get_epoch(), .sequence = batch_count_++};
-      block.batches.push_back({std::make_shared<Batch>(Batch{Hashed(header), {}, key->seal_batch(part)})});
-      orders = orders.subspan(part.size());
+    for (size_t lane = 0; lane < lane_count; ++lane) {
+      for (size_t offset = lane * batch_order_count; offset < orders.size(); offset += lane_count * batch_order_count) {
+        const auto part = orders.subspan(offset, std::min(batch_order_count, orders.size() - offset));
+        const BatchHeader header{.epoch = key->get_epoch(), .sequence = batch_count_++};
+        block.batches.push_back({std::make_shared<Batch>(Batch{Hashed(header), {}, key->seal_batch(part)})});
+      }
     }
     return block;
   }
@@ -114,6 +121,13 @@ class Workload {
   std::vector<FullBlock> blocks;
 };
 
+// With one thread it is processor time, which other processes disturb less.
+double read_clock_ms(int64_t thread_count) {
+  timespec time{};
+  clock_gettime(thread_count == 1 ? CLOCK_THREAD_CPUTIME_ID : CLOCK_MONOTONIC, &time);
+  return 1e3 * static_cast<double>(time.tv_sec) + 1e-6 * static_cast<double>(time.tv_nsec);
+}
+
 void execute_blocks(benchmark::State& bench, const Scenario* scenario) {
   static std::map<const Scenario*, Workload> workloads;
   const Workload& workload = workloads.try_emplace(scenario, *scenario).first->second;
@@ -127,10 +141,10 @@ void execute_blocks(benchmark::State& bench, const Scenario* scenario) {
   for ([[maybe_unused]] const auto iteration : bench) {
     for (const VerifiedBatch& entry : block->batches) prefetch_orders(*entry.batch, workload.chain.keys);
     std::map<std::string, double> row;
-    auto start = std::chrono::steady_clock::now();
+    double start_ms = read_clock_ms(bench.range(0));
     const auto record_time = [&](const char* step) {
-      const auto previous = std::exchange(start, std::chrono::steady_clock::now());
-      row["total_ms"] += row[step] = std::chrono::duration<double, std::milli>(start - previous).count();
+      const double previous_ms = std::exchange(start_ms, read_clock_ms(bench.range(0)));
+      row["total_ms"] += row[step] = start_ms - previous_ms;
     };
     const OpenedBlockPtr opened = open_block(*block++, state.get_cursor(), workload.chain.keys, pool).value();
     record_time("open_ms");
@@ -156,6 +170,7 @@ void configure_benchmark(benchmark::internal::Benchmark* bench) {
 }
 BENCHMARK_CAPTURE(execute_blocks, normal_150k, &normal_150k)->Apply(configure_benchmark);
 BENCHMARK_CAPTURE(execute_blocks, normal_400k, &normal_400k)->Apply(configure_benchmark);
+BENCHMARK_CAPTURE(execute_blocks, reordered_400k, &reordered_400k)->Apply(configure_benchmark);
 BENCHMARK_CAPTURE(execute_blocks, cascade_150k, &cascade_150k)->Apply(configure_benchmark);
 BENCHMARK_CAPTURE(execute_blocks, cold_cascade_150k, &cold_cascade_150k)->Apply(configure_benchmark);
 
