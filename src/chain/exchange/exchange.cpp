@@ -175,6 +175,10 @@ TradingResult Exchange::apply(AccountIndex account, const protocol::TradingActio
 
 void Exchange::prefetch(std::span<const PendingAction> actions) const { prefetch_actions(*state_, actions); }
 
+void Exchange::prefetch_account(AccountIndex account) const {
+  prefetch_objects(std::span<const Account>(&state_->accounts[account], 1));
+}
+
 Money Exchange::take_collected_fees() {
   Treasury& treasury = state_->treasury;
   const int64_t amount = clamp_to(std::min(treasury.fees, treasury.net_deposits), 0, max_money);
@@ -184,6 +188,7 @@ Money Exchange::take_collected_fees() {
 }
 
 std::span<const AccountEvent> Exchange::get_events() const { return state_->events; }
+void Exchange::clear_events() { state_->events.clear(); }
 uint32_t Exchange::get_account_count() const { return state_->accounts.get_count(); }
 size_t Exchange::get_market_count() const { return state_->markets.size(); }
 

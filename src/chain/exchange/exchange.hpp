@@ -84,11 +84,15 @@ class Exchange {
   // Loads what the next actions will read into the processor's cache, all at once instead of one miss after another.
   // It is optional, accepts invalid actions, and changes no result.
   void prefetch(std::span<const PendingAction> actions) const;
+  // The same for the reads of an existing account.
+  void prefetch_account(AccountIndex account) const;
   // Removes and returns the trading fees collected since the last call. Fees that repaid bad debt are not among them.
   protocol::Money take_collected_fees();
 
-  // The events since begin_block(), in order. Any non-const call invalidates the span.
+  // The events since begin_block() or clear_events(), in order. Any non-const call invalidates the span.
   std::span<const AccountEvent> get_events() const;
+  // For a caller that takes the events after each action, while they are in the cache.
+  void clear_events();
 
   uint32_t get_account_count() const;
   size_t get_market_count() const;

@@ -3,6 +3,8 @@
 // that line can be prefetched. It doubles at a load between a quarter and a half.
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "exchange/pool.hpp"
@@ -14,6 +16,12 @@ class OrderTable {
   OrderTable() = default;
   // `max_load` is in 1/128 of the capacity.
   explicit OrderTable(uint32_t max_load) : max_load_(max_load) {}
+
+  // Requires an empty table.
+  void reserve(size_t count) {
+    mask_ = std::max(mask_, std::bit_ceil(static_cast<uint32_t>(count * 128 / max_load_)) - 1);
+    slots_.resize(mask_ + 1);
+  }
 
   void prefetch(uint32_t hash) const { prefetch_line(&slots_[hash & mask_]); }
 

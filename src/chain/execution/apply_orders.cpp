@@ -39,16 +39,23 @@ class OrderApplier final : public ActionExecutor {
   }
 
   void apply_orders(OrderSequence orders) {
-    effects_.outcomes.reserve(orders.size());
-    event_count_ = get_event_count();
+    if (effects_.is_complete) {
+      effects_.outcomes.reserve(orders.size() + state_.streams.get_waiting_count());
+      effects_.events.reserve(effects_.outcomes.capacity() * 5 / 4);
+    }
+    effects_.accounts.reserve(orders.size() / 4);
+    take_events();
+    first_event_index_ = static_cast<uint32_t>(effects_.events.size());
     if (!is_first_version_) state_.streams.begin_block(height_);
     for (uint32_t index = 0; index < orders.size(); ++index) {
-      if (index % exchange::prefetch_batch_size == 0) prefetch_actions(orders.subspan(index));
+      if (index % batch_size == 0) prefetch_actions(orders.subspan(index));
+      if (index + batch_size < orders.size()) exchange::prefetch_objects(std::span(orders[index + batch_size], 1));
       const OpenedOrder& order = *orders[index];
+      const Lookup& lookup = lookups_[index % batch_size];
       const Height expiry = order.action.expiry.height;
       if (!order.is_valid || !ReplayWindow::is_in_window(expiry, height_)) continue;
       if (is_first_version_) position_ = index;
-      if (state_.replay_window.insert(expiry, order.id)) apply_order(order);
+      if (state_.replay_window.insert(expiry, order.id, lookup.id_hash)) apply_order(order, lookup.account);
     }
     state_.streams.end_block(*this);
     state_.replay_window.end_block(height_);
@@ -61,20 +68,16 @@ class OrderApplier final : public ActionExecutor {
   }
 
   void collect_effects() {
-    const auto events = exchange_.get_events();
-    effects_.events.reserve(events.size());
-    for (const auto& [index, event] : events) {
+    take_events();
+    for (const auto& [index, event_index, has_note] : unassigned_events_) {
       const uint32_t slot = touch_account(index);
-      effects_.events.push_back({slot, event});
-      ++effects_.accounts[slot].event_count;
-      if (get_cash_change(event)) ++effects_.accounts[slot].note_count;
+      if (effects_.is_complete) effects_.events[event_index].slot = slot;
+      effects_.accounts[slot].note_count += has_note ? 1 : 0;
     }
     for (TouchedAccount& touched : effects_.accounts) {
-      effects_.activities.push_back(compute_activity(touched));
-      if (!touched.index) continue;
-      touched.balance = exchange_.get_balance(*touched.index);
       if (touched.note_count > 0) assign_notes(state_.accounts[*touched.index], touched);
     }
+    if (effects_.is_complete) report_balances();
   }
 
  private:
@@ -84,21 +87,67 @@ class OrderApplier final : public ActionExecutor {
     ActionResult result;
   };
 
+  static constexpr size_t batch_size = exchange::prefetch_batch_size;
+
+  // What prefetching has found of an order.
+  struct Lookup {
+    std::optional<AccountIndex> account;
+    uint32_t id_hash = 0;
+  };
+
+  // An event of an account that has no slot yet. Slots determine salts, and accounts with an outcome get theirs first.
+  struct UnassignedEvent {
+    AccountIndex account = 0;
+    uint32_t event_index = 0;
+    bool has_note = false;
+  };
+
   // Overlaps the cache misses of the next orders, which would otherwise follow one another.
   void prefetch_actions(OrderSequence orders) {
-    std::array<exchange::PendingAction, exchange::prefetch_batch_size> actions;
+    std::array<exchange::PendingAction, batch_size> actions;
     size_t count = 0;
-    for (const OpenedOrder* order : orders.first(std::min(orders.size(), actions.size()))) {
-      const auto* action = std::get_if<AccountAction>(&order->action.body);
+    for (size_t offset = 0; offset < std::min(orders.size(), batch_size); ++offset) {
+      const OpenedOrder& order = *orders[offset];
+      const auto* action = std::get_if<AccountAction>(&order.action.body);
       const auto* trading = action != nullptr ? std::get_if<TradingAction>(&action->operation) : nullptr;
       const auto index = trading != nullptr ? state_.accounts.find_index(action->account) : std::nullopt;
+      lookups_[offset] = {index, ReplayWindow::compute_hash(order.id)};
+      state_.replay_window.prefetch(order.action.expiry.height, lookups_[offset].id_hash);
       if (!index) continue;
-      __builtin_prefetch(&state_.accounts[*index]);
+      exchange::prefetch_line(&state_.accounts[*index]);
       state_.streams.prefetch_account(*index);
       actions[count++] = {*index, trading};
     }
     exchange_.prefetch({actions.data(), count});
     for (const auto& action : std::span(actions).first(count)) state_.streams.prefetch_streams(action.account);
+  }
+
+  void take_events() {
+    for (const auto& [index, event] : exchange_.get_events()) {
+      const Account& account = state_.accounts[index];
+      const bool has_note = get_cash_change(event).has_value();
+      if (account.update_height != height_) {
+        unassigned_events_.push_back({index, static_cast<uint32_t>(effects_.events.size()), has_note});
+      } else if (has_note) {
+        ++effects_.accounts[account.slot].note_count;
+      }
+      if (effects_.is_complete) effects_.events.emplace_back(account.slot, event);
+    }
+    exchange_.clear_events();
+  }
+
+  void report_balances() {
+    constexpr size_t prefetch_distance = 8;
+    std::vector<TouchedAccount>& accounts = effects_.accounts;
+    effects_.activities.reserve(effects_.activities.size() + accounts.size());
+    for (size_t slot = 0; slot < accounts.size(); ++slot) {
+      if (slot + prefetch_distance < accounts.size()) {
+        if (const auto index = accounts[slot + prefetch_distance].index) exchange_.prefetch_account(*index);
+      }
+      TouchedAccount& touched = accounts[slot];
+      effects_.activities.push_back(compute_activity(touched));
+      if (touched.index) touched.balance = exchange_.get_balance(*touched.index);
+    }
   }
 
   AccountActivity compute_activity(const TouchedAccount& touched) const {
@@ -109,16 +158,15 @@ class OrderApplier final : public ActionExecutor {
     return {touched.id, exchange_.get_collateral(*touched.index), action_count, work};
   }
 
-  uint32_t get_event_count() const { return static_cast<uint32_t>(exchange_.get_events().size()); }
-
-  void apply_order(const OpenedOrder& order) {
+  void apply_order(const OpenedOrder& order, std::optional<AccountIndex> index) {
     const auto* body = std::get_if<AccountAction>(&order.action.body);
     if (!order.is_well_formed || (is_first_version_ && body != nullptr && !exists_in_first_version(*body))) {
       return add_outcome(order.id, refuse_signer(order.signer, ActionRefusal::malformed_action));
     }
     if (body == nullptr) return add_outcome(order.id, register_account(order));
 
-    const auto index = state_.accounts.find_index(body->account);
+    // The account may have registered since the prefetch.
+    if (!index) index = state_.accounts.find_index(body->account);
     if (!index || !is_authorized(*index, order.signer)) {
       // A stranger gets the same answer whether or not the account exists.
       const bool is_own = crypto::derive_account_id(order.signer) == body->account;
@@ -153,16 +201,18 @@ class OrderApplier final : public ActionExecutor {
 
   // The outcome gets the events since the previous one.
   void add_outcome(const OrderId& id, const Decision& decision) {
+    const uint32_t position = position_++;
+    take_events();
+    if (!effects_.is_complete) return;
     ++effects_.accounts[decision.slot].outcome_count;
-    const uint32_t event_begin = std::exchange(event_count_, get_event_count());
-    RawOutcome& outcome =
-        effects_.outcomes.emplace_back(RawOutcome{id, decision.slot, position_++, event_begin, event_count_});
+    const uint32_t event_begin = std::exchange(first_event_index_, static_cast<uint32_t>(effects_.events.size()));
+    RawOutcome& outcome = effects_.outcomes.emplace_back(id, decision.slot, position, event_begin, first_event_index_);
     if (!decision.result) outcome.refusal = decision.result.error();
   }
 
   bool is_authorized(AccountIndex index, const PublicKey& signer) const {
     const Account& account = state_.accounts[index];
-    return account.key == signer || account.find_trade_key(signer, state_.time_ms) != nullptr;
+    return is_same_key(account.key, signer) || account.find_trade_key(signer, state_.time_ms) != nullptr;
   }
 
   bool has_expired(const Expiry& expiry) const { return expiry.time_ms < state_.time_ms; }
@@ -286,8 +336,10 @@ class OrderApplier final : public ActionExecutor {
   Effects& effects_;
   Height height_;
   bool is_first_version_;
-  uint32_t position_ = 0;     // of the next outcome
-  uint32_t event_count_ = 0;  // at the previous outcome
+  uint32_t position_ = 0;           // of the next outcome
+  uint32_t first_event_index_ = 0;  // of the next outcome
+  std::array<Lookup, batch_size> lookups_;
+  std::vector<UnassignedEvent> unassigned_events_;
   boost::unordered_flat_map<AccountId, uint32_t, FixedBytesHash> unregistered_slots_;
 };
 

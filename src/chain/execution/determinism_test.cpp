@@ -36,6 +36,11 @@ std::string compute_last_root(ProtocolVersion version) {
       }
     }
   }
+  State follower = State::create(make_test_genesis()).value();
+  for (const FullBlock& block : chain.blocks) {
+    follower.follow_block(open_block(block, follower.get_cursor(), chain.keys, chain.pool).value());
+  }
+  EXPECT_EQ(encode(follower), encode(chain.state));
   EXPECT_GE(refusals.size(), 10U);
   return to_hex(chain.settler.get_last_root());
 }

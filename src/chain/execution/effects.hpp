@@ -35,7 +35,6 @@ struct TouchedAccount {
   uint64_t first_note_index = 0;
   uint32_t note_count = 0;
   uint32_t outcome_count = 0;
-  uint32_t event_count = 0;
   uint32_t repeated_registration_count = 0;
 };
 
@@ -61,6 +60,7 @@ struct RawWithdrawal {
 
 struct Effects {
   OpenedBlockPtr block;
+  bool is_complete = true;  // If false, outcomes, events, balances and activities are not collected.
   std::vector<TouchedAccount> accounts;
   std::vector<RawOutcome> outcomes;
   std::vector<RawEvent> events;

@@ -136,6 +136,7 @@ void execute_blocks(benchmark::State& bench, const Scenario* scenario) {
   WorkerPool& pool =
       bench.range(0) > 1 ? runtime.create_pool("compute", bench.range(0) - 1, net::Priority::normal) : inline_pool;
   State state = workload.state;
+  State follower = workload.state;
   Settler settler = workload.settler;
   auto block = workload.blocks.begin();
   for ([[maybe_unused]] const auto iteration : bench) {
@@ -153,6 +154,8 @@ void execute_blocks(benchmark::State& bench, const Scenario* scenario) {
     const BlockResultPtr result = settler.settle(effects, pool);
     record_time("settle_ms");
     bench.SetIterationTime(row["total_ms"] / 1'000);
+    follower.follow_block(opened);
+    row["follow_ms"] = read_clock_ms(bench.range(0)) - start_ms;
     row["outputs"] = result->header.output_count;
     row["updates"] = static_cast<double>(result->updates.get_updates().size());
     for (const auto& [name, value] : row) bench.counters[name].value += value / timed_block_count;

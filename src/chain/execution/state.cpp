@@ -28,6 +28,16 @@ void report_funding(const exchange::Exchange& exchange, std::span<const uint64_t
   }
 }
 
+Effects apply_block(StateData& state, Effects effects) {
+  const std::vector<uint64_t> funding_times_ms = get_funding_times_ms(state.exchange);
+  begin_block(state, effects);
+  const std::vector<Deposit> deposits = apply_records(state, effects);
+  apply_orders(state, deposits, state.sequencer.sequence_orders(*effects.block).sequence, effects);
+  report_funding(state.exchange, funding_times_ms, effects.public_result);
+  end_block(state, effects);
+  return effects;
+}
+
 }  // namespace
 
 State::State() : data_(std::make_unique<StateData>()) {}
@@ -58,16 +68,8 @@ Result<State> State::create(const Genesis& genesis) {
   return state;
 }
 
-Effects State::apply(const OpenedBlockPtr& block) {
-  Effects effects{block};
-  const std::vector<uint64_t> funding_times_ms = get_funding_times_ms(data_->exchange);
-  begin_block(*data_, effects);
-  const std::vector<Deposit> deposits = apply_records(*data_, effects);
-  apply_orders(*data_, deposits, data_->sequencer.sequence_orders(*block).sequence, effects);
-  report_funding(data_->exchange, funding_times_ms, effects.public_result);
-  end_block(*data_, effects);
-  return effects;
-}
+Effects State::apply(const OpenedBlockPtr& block) { return apply_block(*data_, {block}); }
+void State::follow_block(const OpenedBlockPtr& block) { apply_block(*data_, {.block = block, .is_complete = false}); }
 
 const ChainId& State::get_chain_id() const { return data_->chain_id; }
 const EpochCursor& State::get_cursor() const { return data_->cursor; }

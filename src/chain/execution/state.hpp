@@ -1,6 +1,6 @@
 // The replicated state and its one transition. Equal blocks give equal effects and an equal encoding on every host.
-// Executing a block is open_block(), State::apply(), Settler::settle(); a State that only takes snapshots skips the
-// last.
+// Executing a block is open_block(), State::apply(), Settler::settle(); another copy of the State then calls
+// follow_block().
 #pragma once
 
 #include "execution/effects.hpp"
@@ -25,6 +25,8 @@ class State {
 
   // `block` must be the next finalized block, and not an epoch tail.
   Effects apply(const OpenedBlockPtr& block);
+  // The same transition, faster because it reports nothing.
+  void follow_block(const OpenedBlockPtr& block);
 
   const protocol::ChainId& get_chain_id() const;
   const EpochCursor& get_cursor() const;

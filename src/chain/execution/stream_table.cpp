@@ -69,7 +69,7 @@ StreamTable::Stream* StreamTable::find_or_open_stream(const ActionRef& action, A
   const uint64_t id = action.body.stream.id;
   auto found = std::ranges::lower_bound(streams, id, {}, &Stream::id);
   for (; found != streams.end() && found->id == id; ++found) {
-    if (found->signer == action.signer && !has_expired(*found)) return &*found;
+    if (is_same_key(found->signer, action.signer) && !has_expired(*found)) return &*found;
   }
   erase_expired_streams(accounts_[action.account]);
   // Evicting a stream instead would let its earlier actions execute after its later ones.

@@ -2,6 +2,7 @@
 // no action executes before its own first copy arrives. docs/execution.md has the rules.
 #pragma once
 
+#include <cstring>
 #include <map>
 #include <set>
 #include <vector>
@@ -13,6 +14,11 @@ namespace tuvalo::execution {
 
 // Over all accounts. It bounds the state, and the work that a block inherits from earlier ones.
 inline constexpr size_t max_waiting_action_count = 65'536;
+
+// The comparison of arrays would call memcmp, while this one is inlined.
+inline bool is_same_key(const protocol::PublicKey& left, const protocol::PublicKey& right) {
+  return std::memcmp(left.data(), right.data(), sizeof left) == 0;
+}
 
 // What one account may hold.
 struct StreamLimits {
@@ -59,6 +65,7 @@ class StreamTable {
 
   void encode_to(Encoder& encoder) const;
   void decode_from(Decoder& decoder);
+  size_t get_waiting_count() const { return waiting_count_; }
   size_t get_account_count() const { return accounts_.size(); }
 
  private:

@@ -252,6 +252,7 @@ TEST_F(StreamsTest, RandomDeliveryKeepsTheOrderAndEverySnapshotContinuesIdentica
   std::multimap<uint64_t, crypto::SignedAction> copies;  // by block
   std::map<OrderId, Action> carried;
   std::set<OrderId> answered;
+  State follower = chain.state;
   std::array<uint64_t, 3> signed_sequences{};
   std::array<uint64_t, 3> executed_sequences{};
   for (uint64_t block = 0; block < 600; ++block) {
@@ -273,6 +274,8 @@ TEST_F(StreamsTest, RandomDeliveryKeepsTheOrderAndEverySnapshotContinuesIdentica
     const Effects effects =
         restored.apply(open_block(chain.blocks.back(), restored.get_cursor(), chain.keys, chain.pool).value());
     ASSERT_EQ(encode(restored), encode(chain.state));
+    follower.follow_block(effects.block);
+    ASSERT_EQ(encode(follower), encode(chain.state));
     for (const RawOutcome& outcome : effects.outcomes) {
       ASSERT_TRUE(answered.insert(outcome.order_id).second);
       const Action& action = carried.at(outcome.order_id);

@@ -91,7 +91,7 @@ void Executor::confirm_speculation(const Speculation& speculation) {
   ++context_.counters.confirmed_speculation_count;
   ++pipeline_->unapplied_block_count;
   context_.runners.execution.post([this, pipeline = pipeline_, opened = speculation.opened] {
-    pipeline->state->apply(opened);
+    pipeline->state->follow_block(opened);
     context_.runners.core.post([this, pipeline] {
       --pipeline->unapplied_block_count;
       on_ready_();

@@ -56,7 +56,7 @@ void Snapshotter::apply(const ExecutedBlock& block, bool is_outdated) {
   ++backlog_block_count_;
   unwritten_snapshot_count_ += is_taken;
   auto work = [this, is_taken, opened = block.opened, settler_encoding = block.settler_encoding] {
-    state_->apply(opened);
+    state_->follow_block(opened);
     return is_taken ? std::make_shared<const Bytes>(encode_checkpoint(*opened->block, settler_encoding)) : nullptr;
   };
   context_.run_task(

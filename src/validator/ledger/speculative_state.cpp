@@ -44,7 +44,7 @@ void SpeculativeState::set_copy(StatePtr state) {
 void SpeculativeState::apply(execution::OpenedBlockPtr block) {
   ++*backlog_block_count_;
   runner_.post([state = state_, block = std::move(block), backlog_block_count = backlog_block_count_] {
-    state->apply(block);
+    state->follow_block(block);
     --*backlog_block_count;
   });
 }
