@@ -2,25 +2,31 @@
 
 namespace tuvalo::exchange {
 
-void Positions::erase_unused() {
-  if (std::erase_if(positions_, std::mem_fn(&Position::is_erasable)) == 0) return;
-  markets_.resize(positions_.size());
-  std::ranges::transform(positions_, markets_.begin(), &Position::market);
+void Positions::build_keys() {
+  if (positions_.size() <= max_searched_count) {
+    keys_.resize(positions_.size());
+    std::ranges::transform(positions_, keys_.begin(), &Position::market);
+    return;
+  }
+  keys_.assign(positions_.back().market + 1, no_position);
+  for (size_t index = 0; index < positions_.size(); ++index) keys_[positions_[index].market] = index;
 }
 
 void Positions::release_memory() {
-  erase_unused();
+  std::erase_if(positions_, std::mem_fn(&Position::is_erasable));
+  build_keys();
   if (positions_.capacity() <= 2 * positions_.size() + 2) return;
   positions_.shrink_to_fit();
-  markets_.shrink_to_fit();
+  keys_.shrink_to_fit();
 }
 
 Position& Positions::add(MarketId market) {
   // Unused positions go only when the vector is full: a market maker empties and refills its positions all the time.
-  if (positions_.size() == positions_.capacity()) erase_unused();
-  const auto index = static_cast<ptrdiff_t>(find_index(market));
-  markets_.insert(markets_.begin() + index, market);
-  return *positions_.insert(positions_.begin() + index, Position{.market = market});
+  if (positions_.size() == positions_.capacity()) std::erase_if(positions_, std::mem_fn(&Position::is_erasable));
+  Position& position = *positions_.insert(std::ranges::lower_bound(positions_, market, {}, &Position::market),
+                                          Position{.market = market});
+  build_keys();
+  return position;
 }
 
 }  // namespace tuvalo::exchange

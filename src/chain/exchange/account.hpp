@@ -74,8 +74,11 @@ class Positions {
   auto end() const { return positions_.end(); }
 
   const Position* find(MarketId market) const {
-    const size_t index = find_index(market);
-    return index < markets_.size() && markets_[index] == market ? &positions_[index] : nullptr;
+    if (positions_.size() > max_searched_count) {
+      return market < keys_.size() && keys_[market] != no_position ? &positions_[keys_[market]] : nullptr;
+    }
+    const size_t index = search_keys(market);
+    return index < keys_.size() && keys_[index] == market ? &positions_[index] : nullptr;
   }
   Position* find(MarketId market) { return const_cast<Position*>(std::as_const(*this).find(market)); }
   size_t get_count() const { return positions_.size(); }
@@ -90,18 +93,22 @@ class Positions {
   void release_memory();
 
  private:
-  size_t find_index(MarketId market) const {
+  static constexpr size_t max_searched_count = 8;
+  static constexpr uint16_t no_position = UINT16_MAX;
+
+  size_t search_keys(MarketId market) const {
     size_t index = 0;
-    for (size_t count = markets_.size(); count > 0; count /= 2) {
-      index += static_cast<size_t>(markets_[index + count / 2] < market) * (count - count / 2);
+    for (size_t count = keys_.size(); count > 0; count /= 2) {
+      index += static_cast<size_t>(keys_[index + count / 2] < market) * (count - count / 2);
     }
     return index;
   }
   Position& add(MarketId market);
-  void erase_unused();
+  void build_keys();
 
-  std::vector<Position> positions_;                      // Ascending by market.
-  boost::container::small_vector<MarketId, 8> markets_;  // The same keys, packed so that a search reads few lines.
+  std::vector<Position> positions_;  // Ascending by market.
+  // The market of each position. With more than `max_searched_count` positions, each market's index in `positions_`.
+  boost::container::small_vector<uint16_t, max_searched_count> keys_;
 };
 
 // What one account has cost in one block. Not encoded.
@@ -128,6 +135,7 @@ struct alignas(64) Account {
   int64_t isolated_collateral = 0;          // Derived by set_isolated_margin().
   BlockWork work;
   uint16_t open_position_count = 0;
+  uint16_t isolated_margin_count = 0;  // Of the positions whose isolated margin is not zero.
   uint16_t trigger_count = 0;
   uint16_t cancelled_trigger_count = 0;  // They await removal, and are not part of `trigger_count`.
   bool is_liquidating = false;           // For the cross positions.
@@ -136,6 +144,7 @@ struct alignas(64) Account {
   void set_isolated_margin(Position& position, Wide margin) {
     constexpr auto max_term = static_cast<int64_t>(max_money / max_market_count);
     isolated_collateral += clamp_to(margin, 0, max_term) - clamp_to(position.isolated_margin, 0, max_term);
+    isolated_margin_count += (margin != 0 ? 1 : 0) - (position.isolated_margin != 0 ? 1 : 0);
     position.isolated_margin = margin;
   }
 };

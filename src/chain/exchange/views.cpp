@@ -47,6 +47,7 @@ Wide compute_equity(const State& state, const Account& account) {
 
 Wide compute_balance(const Account& account) {
   Wide balance = account.cash;
+  if (account.isolated_margin_count == 0) return balance;
   for (const Position& position : account.positions) balance += position.isolated_margin;
   return balance;
 }
