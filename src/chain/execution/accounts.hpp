@@ -5,6 +5,7 @@
 #include <map>
 
 #include "exchange/exchange.hpp"
+#include "execution/fixed_bytes_equal.hpp"
 #include "protocol/account_update.hpp"
 
 namespace tuvalo::execution {
@@ -68,7 +69,7 @@ class AccountTable {
   std::map<protocol::AccountId, std::vector<protocol::Money>> held_deposits_;
 
   // Derived from `accounts_`.
-  boost::unordered_flat_map<protocol::AccountId, exchange::AccountIndex, FixedBytesHash> indexes_;
+  boost::unordered_flat_map<protocol::AccountId, exchange::AccountIndex, FixedBytesHash, FixedBytesEqual> indexes_;
   size_t unfunded_count_ = 0;
 };
 

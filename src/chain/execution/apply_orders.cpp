@@ -62,7 +62,7 @@ class OrderApplier final : public ActionExecutor {
   }
 
   void set_padding(OrderSequence orders) {
-    const bool has_orders = !orders.empty() || !effects_.block->orders.empty();
+    const bool has_orders = !orders.empty() || effects_.block->order_count > 0;
     if (has_orders && !is_first_version_) state_.last_padded_height = height_ + max_outcome_delay_blocks;
     effects_.may_have_outcomes = has_orders || height_ <= state_.last_padded_height;
   }
@@ -212,7 +212,7 @@ class OrderApplier final : public ActionExecutor {
 
   bool is_authorized(AccountIndex index, const PublicKey& signer) const {
     const Account& account = state_.accounts[index];
-    return is_same_key(account.key, signer) || account.find_trade_key(signer, state_.time_ms) != nullptr;
+    return FixedBytesEqual()(account.key, signer) || account.find_trade_key(signer, state_.time_ms) != nullptr;
   }
 
   bool has_expired(const Expiry& expiry) const { return expiry.time_ms < state_.time_ms; }

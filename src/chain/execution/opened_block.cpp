@@ -42,7 +42,8 @@ class BlockOpener {
   BlockOpener(KeyRing keys, std::vector<Epoch> key_epochs)
       : keys_(std::move(keys)), key_epochs_(std::move(key_epochs)) {}
 
-  void open_orders(const VerifiedBatch& entry, std::span<OpenedOrder> orders) const {
+  std::vector<OpenedOrder> open_orders(const VerifiedBatch& entry) const {
+    std::vector<OpenedOrder> orders(entry.batch->body.get_order_count());
     std::vector<bool> is_rejected(orders.size());
     for (const uint16_t index : entry.verdict.invalid_indexes) {
       if (index < orders.size()) is_rejected[index] = true;
@@ -56,6 +57,7 @@ class BlockOpener {
         if ((*decrypted)[i] && !is_rejected[i]) open_order(*(*decrypted)[i], orders[i]);
       }
     }
+    return orders;
   }
 
   std::optional<OpenedRecord> open_record(const RawRecord& raw) const {
@@ -131,14 +133,11 @@ Result<OpenedBlockPtr, MissingKey> open_block(const FullBlock& block, const Epoc
   if (!key_epochs.empty()) opened->key = keys.find_key(key_epochs.front());
   const BlockOpener opener(keys, std::move(key_epochs));
 
-  std::vector<size_t> offsets{0};
-  for (const VerifiedBatch& entry : block.batches)
-    offsets.push_back(offsets.back() + entry.batch->body.get_order_count());
-  opened->orders.resize(offsets.back());
-  const size_t grain = std::max<size_t>(1, block.batches.size() * task_envelope_count / (offsets.back() + 1));
-  pool.run_for_each(block.batches.size(), grain, [&](size_t i) {
-    opener.open_orders(block.batches[i], std::span(opened->orders).subspan(offsets[i], offsets[i + 1] - offsets[i]));
-  });
+  for (const VerifiedBatch& entry : block.batches) opened->order_count += entry.batch->body.get_order_count();
+  opened->orders.resize(block.batches.size());
+  const size_t grain = std::max<size_t>(1, block.batches.size() * task_envelope_count / (opened->order_count + 1));
+  pool.run_for_each(block.batches.size(), grain,
+                    [&](size_t i) { opened->orders[i] = opener.open_orders(block.batches[i]); });
 
   const std::vector<RawRecord> raw_records = select_records(block);
   std::vector<std::optional<OpenedRecord>> records(raw_records.size());

@@ -45,8 +45,10 @@ struct OpenedRecord {
 struct OpenedBlock {
   protocol::BlockPtr block;
   protocol::Hash verdict_hash{};
-  EpochKeyPtr key;                  // of the block's epoch; null in epoch 0
-  std::vector<OpenedOrder> orders;  // in the order of the block's batches
+  EpochKeyPtr key;  // of the block's epoch; null in epoch 0
+  // By batch, so that each is allocated and written by the thread that opens it.
+  std::vector<std::vector<OpenedOrder>> orders;
+  size_t order_count = 0;
   std::vector<OpenedRecord> records;
 };
 using OpenedBlockPtr = std::shared_ptr<const OpenedBlock>;

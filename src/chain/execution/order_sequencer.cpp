@@ -12,7 +12,7 @@ SequencedOrders OrderSequencer::sequence_orders(const OpenedBlock& block) {
   SequencedOrders result{.inherited = std::exchange(deferred_, {})};
   const protocol::ArrivalRanks& ranks = block.block->payload.arrival_ranks;
   const std::vector<ArrivalRank> inherited_ranks = ranks.inherited.expand(result.inherited.size());
-  const std::vector<ArrivalRank> carried_ranks = ranks.carried.expand(block.orders.size());
+  const std::vector<ArrivalRank> carried_ranks = ranks.carried.expand(block.order_count);
 
   std::array<size_t, deferred_rank + 2> offsets{};
   for (const ArrivalRank rank : inherited_ranks) ++offsets[rank + 1];
@@ -22,11 +22,14 @@ SequencedOrders OrderSequencer::sequence_orders(const OpenedBlock& block) {
   result.sequence.resize(offsets.back());
   for (size_t i = 0; i < inherited_ranks.size(); ++i)
     result.sequence[offsets[inherited_ranks[i]]++] = &result.inherited[i];
-  for (size_t i = 0; i < carried_ranks.size(); ++i) {
-    if (carried_ranks[i] == deferred_rank) {
-      deferred_.push_back(block.orders[i]);
-    } else {
-      result.sequence[offsets[carried_ranks[i]]++] = &block.orders[i];
+  auto next_rank = carried_ranks.begin();
+  for (const std::vector<OpenedOrder>& batch : block.orders) {
+    for (const OpenedOrder& order : batch) {
+      if (const ArrivalRank rank = *next_rank++; rank == deferred_rank) {
+        deferred_.push_back(order);
+      } else {
+        result.sequence[offsets[rank]++] = &order;
+      }
     }
   }
   return result;

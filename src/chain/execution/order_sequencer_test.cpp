@@ -15,7 +15,8 @@ std::string sequence_block(OrderSequencer& sequencer, const std::string& ids, co
   for (const ArrivalRank rank : carried) block.payload.arrival_ranks.carried.append(rank);
   for (const ArrivalRank rank : inherited) block.payload.arrival_ranks.inherited.append(rank);
   OpenedBlock opened{decode<protocol::BlockPtr>(encode(block)).value()};
-  for (const char id : ids) opened.orders.push_back({.id = {static_cast<uint8_t>(id)}});
+  for (const char id : ids) opened.orders.push_back({{.id = {static_cast<uint8_t>(id)}}});
+  opened.order_count = ids.size();
   const SequencedOrders orders = sequencer.sequence_orders(opened);
   std::string executed_ids;
   for (const OpenedOrder* order : orders.sequence) executed_ids.push_back(static_cast<char>(order->id[0]));

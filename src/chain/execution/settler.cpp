@@ -4,6 +4,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "exchange/pool.hpp"
 #include "execution/padding.hpp"
 #include "protocol/note.hpp"
 #include "util/assert.hpp"
@@ -41,13 +42,23 @@ class SlotGroups {
  public:
   template <class Item>
   SlotGroups(const std::vector<Item>& items, size_t slot_count) : offsets_(slot_count + 2), indexes_(items.size()) {
-    for (const Item& item : items) ++offsets_[item.slot + 2];
+    std::vector<uint32_t> slots(items.size());
+    std::ranges::transform(items, slots.begin(), &Item::slot);
+    for (const uint32_t slot : slots) ++offsets_[slot + 2];
     std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
-    for (uint32_t index = 0; index < items.size(); ++index) indexes_[offsets_[items[index].slot + 1]++] = index;
+    for (uint32_t index = 0; index < items.size(); ++index) indexes_[offsets_[slots[index] + 1]++] = index;
   }
 
   std::span<const uint32_t> get_indexes(size_t slot) const {
     return std::span(indexes_).subspan(offsets_[slot], offsets_[slot + 1] - offsets_[slot]);
+  }
+
+  // `index` must refer into a result of get_indexes().
+  template <class Item>
+  void prefetch_later_item(const std::vector<Item>& items, const uint32_t& index) const {
+    constexpr size_t distance = 12;
+    const size_t offset = &index - indexes_.data() + distance;
+    if (offset < indexes_.size()) exchange::prefetch_objects(std::span(&items[indexes_[offset]], 1));
   }
 
  private:
@@ -133,7 +144,8 @@ class BlockSettlement {
 
     const auto event_indexes = event_groups_.get_indexes(slot);
     update.events.reserve(event_indexes.size());
-    for (const uint32_t event_index : event_indexes) {
+    for (const uint32_t& event_index : event_indexes) {
+      event_groups_.prefetch_later_item(effects_.events, event_index);
       const TradingEvent& event = update.events.emplace_back(effects_.events[event_index].event);
       if (const auto* fill = std::get_if<FillEvent>(&event)) set_position(update.positions, *fill);
     }
@@ -152,7 +164,8 @@ class BlockSettlement {
       while (own_index < event_indexes.size() && event_indexes[own_index] < block_index) ++own_index;
       return own_index;
     };
-    for (const uint32_t outcome_index : outcome_indexes) {
+    for (const uint32_t& outcome_index : outcome_indexes) {
+      outcome_groups_.prefetch_later_item(effects_.outcomes, outcome_index);
       const RawOutcome& raw = effects_.outcomes[outcome_index];
       const uint32_t begin = skip_events_before(raw.event_begin);
       const uint32_t end = skip_events_before(raw.event_end);
@@ -253,7 +266,7 @@ BlockResultPtr Settler::settle(const Effects& effects, WorkerPool& pool) {
                       .time_ms = block.time_ms,
                       .previous_root = last_root_,
                       .history_root = history_.get_root(),
-                      .order_count = static_cast<uint32_t>(effects.block->orders.size()),
+                      .order_count = static_cast<uint32_t>(effects.block->order_count),
                       .verdict_hash = effects.block->verdict_hash,
                       .public_hash = compute_hash(effects.public_result)};
   header.output_root = compute_output_root({});

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "execution/fixed_bytes_equal.hpp"
 #include "protocol/limits.hpp"
 
 namespace tuvalo::execution {
@@ -69,7 +70,7 @@ StreamTable::Stream* StreamTable::find_or_open_stream(const ActionRef& action, A
   const uint64_t id = action.body.stream.id;
   auto found = std::ranges::lower_bound(streams, id, {}, &Stream::id);
   for (; found != streams.end() && found->id == id; ++found) {
-    if (is_same_key(found->signer, action.signer) && !has_expired(*found)) return &*found;
+    if (FixedBytesEqual()(found->signer, action.signer) && !has_expired(*found)) return &*found;
   }
   erase_expired_streams(accounts_[action.account]);
   // Evicting a stream instead would let its earlier actions execute after its later ones.
@@ -110,16 +111,15 @@ void StreamTable::add_early_action(Stream& stream, const ActionRef& action, Acti
     entry.deadline = height_ + default_expiry_blocks;
   }
   if (!has_room) return;
-  stream.waiting.emplace(position.sequence, entry);
-  ++accounts_[action.account].waiting_count;
+  stream.waiting.emplace(position.sequence, std::make_shared<const WaitingAction>(entry));
   ++waiting_count_;
-  waiting_accounts_.insert(action.account);
+  if (accounts_[action.account].waiting_count++ == 0) waiting_accounts_.insert(action.account);
 }
 
 void StreamTable::advance_stream(AccountIndex account, Stream& stream, uint64_t sequence, ActionExecutor& executor) {
   while (!stream.waiting.empty() && stream.waiting.begin()->first - 1 <= std::max(sequence, stream.passed_sequence)) {
     const auto node = stream.waiting.extract(stream.waiting.begin());
-    const WaitingAction& entry = node.mapped();
+    const WaitingAction& entry = *node.mapped();
     subtract_waiting_count(account, 1);
     if (entry.cancel_result) {
       stream.passed_sequence = node.key();
@@ -136,11 +136,11 @@ void StreamTable::advance_stream(AccountIndex account, Stream& stream, uint64_t 
 }
 
 void StreamTable::release_due_actions(AccountIndex account, Stream& stream, ActionExecutor& executor) {
-  const auto is_due = [&](const auto& entry) { return entry.second.deadline <= height_; };
+  const auto is_due = [&](const auto& entry) { return entry.second->deadline <= height_; };
   const auto last_due = std::find_if(stream.waiting.rbegin(), stream.waiting.rend(),
-                                     [&](const auto& entry) { return is_due(entry) && !entry.second.cancel_result; });
+                                     [&](const auto& entry) { return is_due(entry) && !entry.second->cancel_result; });
   if (last_due != stream.waiting.rend()) advance_stream(account, stream, last_due->first, executor);
-  subtract_waiting_count(account, std::erase_if(stream.waiting, is_due));
+  subtract_waiting_count(account, absl::erase_if(stream.waiting, is_due));
 }
 
 void StreamTable::subtract_waiting_count(AccountIndex account, size_t count) {
@@ -181,7 +181,7 @@ void StreamTable::decode_from(Decoder& decoder) {
     for (const Stream& stream : streams) {
       if (has_expired(stream)) decoder.fail("a stream has expired");
       for (const auto& [sequence, entry] : stream.waiting) {
-        if (sequence != entry.body.stream.sequence || sequence == 0 || sequence - 1 <= stream.passed_sequence) {
+        if (sequence != entry->body.stream.sequence || sequence == 0 || sequence - 1 <= stream.passed_sequence) {
           decoder.fail("a waiting action follows no gap");
         }
       }

@@ -2,8 +2,8 @@
 // no action executes before its own first copy arrives. docs/execution.md has the rules.
 #pragma once
 
-#include <cstring>
-#include <map>
+#include <absl/container/btree_map.h>
+
 #include <set>
 #include <vector>
 
@@ -14,11 +14,6 @@ namespace tuvalo::execution {
 
 // Over all accounts. It bounds the state, and the work that a block inherits from earlier ones.
 inline constexpr size_t max_waiting_action_count = 65'536;
-
-// The comparison of arrays would call memcmp, while this one is inlined.
-inline bool is_same_key(const protocol::PublicKey& left, const protocol::PublicKey& right) {
-  return std::memcmp(left.data(), right.data(), sizeof left) == 0;
-}
 
 // What one account may hold.
 struct StreamLimits {
@@ -85,7 +80,8 @@ class StreamTable {
     uint64_t passed_sequence = 0;   // No action up to it will execute, apart from named cancels.
     bool has_taken_effect = false;  // The action at `passed_sequence`.
     protocol::Height last_height;
-    std::map<uint64_t, WaitingAction> waiting;  // By sequence, all above `passed_sequence` + 1.
+    // By sequence, all above `passed_sequence` + 1. The values are pointers, so that a search reads few cache lines.
+    absl::btree_map<uint64_t, std::shared_ptr<const WaitingAction>> waiting;
     TUVALO_FIELDS(id, signer, passed_sequence, has_taken_effect, last_height, waiting)
   };
 

@@ -13,7 +13,8 @@ crypto::ActionBytes encode_action(const Action& action) {
   return padded;
 }
 
-std::optional<Action> decode_action(const crypto::ActionBytes& bytes) {
+// Flattening turns the decoder's copies into loads of fixed size.
+[[gnu::flatten]] std::optional<Action> decode_action(const crypto::ActionBytes& bytes) {
   static constexpr crypto::ActionBytes zeros{};
   Decoder decoder(bytes);
   const auto action = decoder.read<Action>();

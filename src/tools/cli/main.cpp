@@ -7,6 +7,12 @@
 
 #include "cli/commands.hpp"
 
+// By default jemalloc returns every allocation above 8 MiB to the kernel when it is freed, so each burst of orders
+// would fault its block's arrays in again (journal/execution-steps.md).
+extern "C" {
+const char* malloc_conf = "oversize_threshold:67108864";
+}
+
 namespace tuvalo::cli {
 namespace {
 
