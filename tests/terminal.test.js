@@ -120,7 +120,7 @@ test("lower leverage lowers the largest order", async () => {
   const size = Math.ceil(20_000 / market.oracle_price / market.lot) * market.lot;
   const order = `order place buy ${size.toFixed(3)} BTCUSDC --price ${formatPrice(-50)}`;
   await readReport(3, "leverage BTCUSDC 1");
-  assertFailure(await runAsTrader(3, order), 1, /insufficient_margin/);
+  assertFailure(await runAsTrader(3, order), 1, /insufficient_margin\. .* must cover the initial margin/);
   await readReport(3, "leverage BTCUSDC 5");
   assert.equal((await readReport(3, order)).status, "open");
   assertFailure(await runAsTrader(3, "leverage BTCUSDC 5000"), 1, /invalid_leverage/);
@@ -158,7 +158,8 @@ test("bad input is refused with its cause", async () => {
   assertFailure(await runAsTrader(6, "balance"), 1, /trader/);
   assertFailure(await runAsTrader(5, "order place buy 0.01 BTC --price 1"), 1, /no market "BTC"/);
   assertFailure(await runAsTrader(5, `order place buy 0.01 BTCUSDC --price ${formatPrice(0)}001`), 1, /tick/);
-  assertFailure(await runAsTrader(5, `withdraw 10001 --destination ${destination}`), 1, /insufficient_margin/);
+  const excessive = await runAsTrader(5, `withdraw 10001 --destination ${destination}`);
+  assertFailure(excessive, 1, /insufficient_margin\. At most 10000\.0+ USD can be withdrawn/);
 });
 
 test("devnet up fails on the ports of another devnet", async () => {

@@ -1,6 +1,8 @@
 #include "terminal/session.hpp"
 
 #include "devnet/devnet.hpp"
+#include "gateway/refusals.hpp"
+#include "gateway/view_format.hpp"
 #include "launch/genesis_file.hpp"
 
 namespace tuvalo::terminal {
@@ -74,9 +76,26 @@ Result<client::OrderProgress> Session::execute(const protocol::AccountOperation&
                       progress.admission_refusal ? fmt::format(": {}", get_name(*progress.admission_refusal)) : "");
   }
   if (const auto& refusal = progress.outcome->refusal) {
-    return make_error("refused at height {}: {}", progress.outcome->height, get_name(*refusal));
+    const std::string explanation = explain_refusal(operation, *refusal);
+    return make_error("refused at height {}: {}{}{}", progress.outcome->height, get_name(*refusal),
+                      explanation.empty() ? "" : ". ", explanation);
   }
   return progress;
+}
+
+std::string Session::explain_refusal(const protocol::AccountOperation& operation, const protocol::Refusal& refusal) {
+  using protocol::TradingRefusal;
+  const auto* reason = std::get_if<TradingRefusal>(&refusal);
+  if (reason == nullptr) return "";
+  if (const auto* action = std::get_if<protocol::TradingAction>(&operation)) {
+    const auto market =
+        std::visit([](const auto& each) { return std::optional<protocol::MarketId>(each.market); }, *action);
+    return market ? gateway::explain_refusal(get_name(*reason), markets_->get_market(*market)) : "";
+  }
+  if (*reason != TradingRefusal::insufficient_margin && *reason != TradingRefusal::stale_oracle) return "";
+  const Result<protocol::AccountSnapshot> account = read_account_summary();
+  if (!account) return "";
+  return fmt::format("At most {} USD can be withdrawn.", gateway::format_money(account->view.withdrawable));
 }
 
 std::optional<protocol::WithdrawalAuthorization> Session::get_withdrawal() const {

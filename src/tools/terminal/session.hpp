@@ -56,6 +56,8 @@ class Session : private client::Listener {
  private:
   explicit Session(Duration timeout) : timeout_(timeout) {}
   void on_saved(const client::OrderRef& order, const client::Saved& saved) override;
+  // A sentence that names the broken limit, or an empty string.
+  std::string explain_refusal(const protocol::AccountOperation& operation, const protocol::Refusal& refusal);
 
   Duration timeout_;
   protocol::ChainId chain_id_{};
