@@ -31,12 +31,13 @@ time source moves block time by 1.5 s at most. Never stepping was rejected: a ch
 **Result.** Four real validators on one shared machine, with shifted wall clocks: no trade at the old mark, and the switch fired.
 With one clock 3 s slow and one validator stopped: 20.0 blocks/s, 0 of 24 orders failed, and the offset was reported as -2,998 ms.
 
-**Two faults that a review found.**
+**Three faults that a review found.**
 
 | Fault | Before | Fix |
 |---|---|---|
 | A majority that is a year ahead, as after a week-number rollover | After 30 s, every later timestamp was wrong for twenty years | The wait grows by 30 s per hour of the step. After 90 s of such clocks, block time was 4.5 s ahead, and right again 90 s later |
 | The whole cluster restarts while block time is ahead | It resumed at the last block's time. Of a 20 s outage none was counted, so marks stayed fresh, switches did not fire and reads understated their age | The safety record keeps the wall time at which the lead will be gone. 19 s are counted |
+| A validator that has heard no quorum since its start follows its wall clock backward | In 1 of 350 simulator seeds, it reported a block of 5.5 s as 2.5 s old | It ignores steps back until its first adjustment. The first guess, that restarted peers had outvoted the running clocks, was wrong: a lower bound from a third of stake changed nothing |
 
 A wait of half the step would bound the error by twice the fault's duration. But a devnet on a laptop that slept for 8 hours would
 then be behind for 4, instead of 4 minutes. Storing the lead itself was tried first and failed: a validator that had been down longer

@@ -36,7 +36,10 @@ Duration compute_median(std::vector<std::pair<Duration, Stake>> values, Stake to
 ChainClock::ChainClock(Instant now, uint64_t wall_time_ms, uint64_t convergence_time_ms)
     : wall_origin_(to_origin(wall_time_ms, now)), convergence_time_ms_(convergence_time_ms), updated_at_(now) {}
 
-void ChainClock::set_wall_time(Instant now, uint64_t wall_time_ms) { wall_origin_ = to_origin(wall_time_ms, now); }
+void ChainClock::set_wall_time(Instant now, uint64_t wall_time_ms) {
+  wall_origin_ = to_origin(wall_time_ms, now);
+  latest_wall_origin_ = std::max(latest_wall_origin_, wall_origin_);
+}
 
 void ChainClock::on_reading(Instant now, ValidatorIndex sender, const ClockReading& reading, Duration round_trip) {
   // A reading is rounded down to a millisecond.
@@ -93,7 +96,7 @@ Duration ChainClock::add_remaining_lead(Duration wall_origin, Instant now) const
 }
 
 uint64_t ChainClock::get_time_ms(Instant now) const {
-  return to_time_ms(chain_origin_.value_or(add_remaining_lead(wall_origin_, now)), now);
+  return to_time_ms(chain_origin_.value_or(add_remaining_lead(latest_wall_origin_, now)), now);
 }
 
 ClockReading ChainClock::make_reading(Instant now) const {

@@ -26,7 +26,7 @@ class ChainClock {
   // Adjusts the clock, if a quorum has sent recent readings.
   void update(Instant now, const Committee& committee, std::optional<ValidatorIndex> own_index);
 
-  // Until the first adjustment, this is the host's wall clock plus the remaining lead.
+  // Until the first adjustment, this is the host's wall clock, without its steps back, plus the remaining lead.
   uint64_t get_time_ms(Instant now) const;
   ClockReading make_reading(Instant now) const;
   // The host's wall clock minus the median, as of the last adjustment.
@@ -47,6 +47,7 @@ class ChainClock {
   Duration add_remaining_lead(Duration wall_origin, Instant now) const;
 
   Duration wall_origin_{};
+  Duration latest_wall_origin_ = wall_origin_;
   uint64_t convergence_time_ms_;
   std::optional<Duration> chain_origin_;
   boost::container::flat_map<ValidatorIndex, Sample> samples_;

@@ -70,6 +70,14 @@ TEST_F(BlockTime, CountsAnOutageOfTheWholeClusterWhileItIsAhead) {
   EXPECT_NEAR(get_error_ms(), error_ms - 20'000 * 0.05, 200);
 }
 
+TEST_F(BlockTime, DoesNotStepBackInAValidatorThatHasHeardNoQuorum) {
+  swarm.start(0);
+  swarm.run_for(1s);
+  set_skews({-3'000});
+  swarm.run_for(1s);
+  EXPECT_NEAR(swarm.nodes[0].consensus->get_chain_time_ms(swarm.get_now()), swarm.get_wall_time_ms(), 5);
+}
+
 TEST_F(BlockTime, DoesNotStepToClocksThatAreAYearAheadForMinutes) {
   swarm.start_and_settle();
   for (Swarm::Node& node : swarm.nodes) node.clock_skew_ms = 31'536'000'000;
