@@ -153,6 +153,10 @@ void detach_cancelled_prefix(State& state, MarketId market, Side side, int64_t l
     if (index == no_index || !is_cancelled(state, state.books[index])) return;
     prefetcher.skip(state.books[index]);
     state.books.detach(index);
+    // Following a link costs several times as much as scanning an order.
+    if (++state.budget.skipped_order_count <= state.books.get_peak_order_count() / 16) continue;
+    state.budget.skipped_order_count = 0;
+    return state.books.detach_where([&](const Order& order) { return is_cancelled(state, order); });
   }
 }
 

@@ -69,6 +69,34 @@ void OrderBooks::update_best_level(BookSide& book) {
   book.best_key = make_key(best.key, directory.occupied, pages_[book.best_page].occupied);
 }
 
+void OrderBooks::detach_where(const std::function<bool(const Order&)>& predicate) {
+  const auto visit_attached = [&](auto&& visit) {
+    constexpr OrderIndex prefetch_distance = 32;
+    for (OrderIndex index = 0; index < orders_.get_end_index(); ++index) {
+      if (index + prefetch_distance < orders_.get_end_index()) prefetch_line(&orders_[index + prefetch_distance]);
+      Order& order = orders_[index];
+      if (order.page != no_index) visit(index, order, get_level_slot(get_key(order)));
+    }
+  };
+  std::vector<bool> is_selected(orders_.get_end_index());
+  std::vector<uint16_t> kept_levels(
+      pages_.get_end_index());  // For each page, a bit for each level that keeps an order.
+  visit_attached([&](OrderIndex index, const Order& order, size_t slot) {
+    is_selected[index] = predicate(order);
+    if (!is_selected[index]) kept_levels[order.page] |= 1U << slot;
+  });
+  visit_attached([&](OrderIndex index, Order& order, size_t slot) {
+    if (!is_selected[index]) return;
+    if ((kept_levels[order.page] >> slot & 1) != 0) return detach(index);
+    // The whole level goes, so no neighbor needs new links.
+    if (order.previous_in_level == no_index) {
+      pages_[order.page].levels[slot] = {};
+      release_level(books_[order.market][order.side], get_key(order), order.page);
+    }
+    order.page = no_index;
+  });
+}
+
 void OrderBooks::reduce(OrderIndex index, int64_t size, int64_t filled_size) {
   Order& order = orders_[index];
   order.size -= size;

@@ -7,6 +7,7 @@
 #include <absl/container/btree_map.h>
 
 #include <bit>
+#include <functional>
 
 #include "exchange/exchange.hpp"
 #include "exchange/order_table.hpp"
@@ -95,6 +96,8 @@ class OrderBooks {
   OrderBooks();
   void add_market() { books_.emplace_back(); }
   uint32_t get_order_count() const { return orders_.get_count(); }
+  // The most orders that the books have held, which is what detach_where() scans.
+  uint32_t get_peak_order_count() const { return orders_.get_end_index(); }
   const Order& operator[](OrderIndex index) const { return orders_[index]; }
 
   // Returns `no_index` if there is none.
@@ -129,6 +132,8 @@ class OrderBooks {
   // A detached order can be found by its key and through `list`, but is in no price level.
   OrderIndex insert_detached(const Order& order, OrderList& list);
   void detach(OrderIndex index);
+  // Detaches every order that satisfies `predicate`. It scans the orders' memory instead of following their links.
+  void detach_where(const std::function<bool(const Order&)>& predicate);
   void remove(OrderIndex index, OrderList& list);
   void move_to_front(OrderIndex index, OrderList& list) {
     unlink(index, list);

@@ -31,6 +31,9 @@ class Pool {
 
   uint32_t get_count() const { return end_ - static_cast<uint32_t>(free_indexes_.size()); }
 
+  // Every index below it was allocated, and may have been released.
+  uint32_t get_end_index() const { return end_; }
+
   // Reuses the most recently released index, whose memory is the most likely to be cached, and leaves its value as it
   // was. Without releases the indexes count up from 0 and the values are default-constructed.
   uint32_t allocate() {

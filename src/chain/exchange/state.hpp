@@ -69,6 +69,7 @@ struct BlockBudget {
   int64_t trigger_steps = trigger_steps_per_block;
   int64_t bulk_cancels = bulk_cancels_per_block;
   int64_t liquidation_work = liquidation_work_per_block;
+  uint32_t skipped_order_count = 0;  // No rule reads it.
 
   bool can_liquidate() const { return match_steps > 0 && liquidation_work > 0; }
 };

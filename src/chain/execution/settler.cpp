@@ -4,7 +4,6 @@
 #include <numeric>
 #include <ranges>
 
-#include "exchange/pool.hpp"
 #include "execution/padding.hpp"
 #include "protocol/note.hpp"
 #include "util/assert.hpp"
@@ -51,14 +50,6 @@ class SlotGroups {
 
   std::span<const uint32_t> get_indexes(size_t slot) const {
     return std::span(indexes_).subspan(offsets_[slot], offsets_[slot + 1] - offsets_[slot]);
-  }
-
-  // `index` must refer into a result of get_indexes().
-  template <class Item>
-  void prefetch_later_item(const std::vector<Item>& items, const uint32_t& index) const {
-    constexpr size_t distance = 12;
-    const size_t offset = &index - indexes_.data() + distance;
-    if (offset < indexes_.size()) exchange::prefetch_objects(std::span(&items[indexes_[offset]], 1));
   }
 
  private:
@@ -144,8 +135,7 @@ class BlockSettlement {
 
     const auto event_indexes = event_groups_.get_indexes(slot);
     update.events.reserve(event_indexes.size());
-    for (const uint32_t& event_index : event_indexes) {
-      event_groups_.prefetch_later_item(effects_.events, event_index);
+    for (const uint32_t event_index : event_indexes) {
       const TradingEvent& event = update.events.emplace_back(effects_.events[event_index].event);
       if (const auto* fill = std::get_if<FillEvent>(&event)) set_position(update.positions, *fill);
     }
@@ -164,8 +154,7 @@ class BlockSettlement {
       while (own_index < event_indexes.size() && event_indexes[own_index] < block_index) ++own_index;
       return own_index;
     };
-    for (const uint32_t& outcome_index : outcome_indexes) {
-      outcome_groups_.prefetch_later_item(effects_.outcomes, outcome_index);
+    for (const uint32_t outcome_index : outcome_indexes) {
       const RawOutcome& raw = effects_.outcomes[outcome_index];
       const uint32_t begin = skip_events_before(raw.event_begin);
       const uint32_t end = skip_events_before(raw.event_end);
