@@ -15,7 +15,9 @@ constexpr Duration poll_interval = 20ms;
 constexpr Duration retry_interval = 100ms;
 constexpr Duration sync_interval = 1s;
 constexpr Duration max_upstream_idle_time = 400ms;
-constexpr Duration witness_timeout = 500ms;
+// How long a height waits for witnesses whose holders may trail the upstream.
+constexpr Duration witness_timeout = 40ms;
+constexpr Duration verifying_witness_timeout = 500ms;
 // Bounds the time between two syncs, and before a shutdown.
 constexpr uint64_t max_orders_per_poll = 200'000;
 constexpr uint64_t max_heights_per_poll = 256;
@@ -106,15 +108,18 @@ Follower::Attempt<std::deque<protocol::FullBlock>> Follower::fetch_bodies(Height
 }
 
 void Follower::fetch_witnesses(std::deque<protocol::FullBlock>& bodies) {
-  std::vector<api::ApiClient*> sources;
-  sources.reserve(upstreams_.size());
-  for (size_t offset = 0; offset < upstreams_.size(); ++offset)
-    sources.push_back(&upstreams_[(upstream_index_ + offset) % upstreams_.size()]);
+  std::vector<api::ApiClient*> sources{&get_upstream()};
+  const auto get_client = [this](const std::string& url) {
+    if (!witness_clients_.contains(url)) witness_clients_.emplace(url, create_client_(url));
+    return &witness_clients_.at(url);
+  };
+  for (api::ApiClient& upstream : upstreams_) {
+    if (&upstream != sources.front()) sources.push_back(create_client_ ? get_client(upstream.get_url()) : &upstream);
+  }
   for (const protocol::ValidatorInfo& validator : committee_->get_validators()) {
     const std::string url = "http://" + validator.addresses.http;
-    if (!create_client_ || std::ranges::count(upstreams_, url, &api::ApiClient::get_url) > 0) continue;
-    if (!validator_clients_.contains(url)) validator_clients_.emplace(url, create_client_(url));
-    sources.push_back(&validator_clients_.at(url));
+    if (create_client_ && config_.verifies_proofs && std::ranges::count(upstreams_, url, &api::ApiClient::get_url) == 0)
+      sources.push_back(get_client(url));
   }
   witness_collector_.complete_blocks(poll_time_, bodies, sources);
 }
@@ -122,10 +127,10 @@ void Follower::fetch_witnesses(std::deque<protocol::FullBlock>& bodies) {
 bool Follower::should_await_witnesses(const BodyQueue& queue) {
   const protocol::FullBlock& body = queue.bodies.front();
   const auto is_incomplete = [](const protocol::VerifiedBatch& verified) { return lacks_witnesses(*verified.batch); };
-  if (!config_.verifies_proofs || std::ranges::none_of(body.batches, is_incomplete)) return false;
+  if (std::ranges::none_of(body.batches, is_incomplete)) return false;
   if (body.block->height > awaited_height_) {
     awaited_height_ = std::max(queue.end_height - 1, get_upstream().get_tip().finalized_height);
-    witness_deadline_ = poll_time_ + witness_timeout;
+    witness_deadline_ = poll_time_ + (config_.verifies_proofs ? verifying_witness_timeout : witness_timeout);
   }
   return poll_time_ < witness_deadline_;
 }

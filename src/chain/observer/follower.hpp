@@ -28,8 +28,8 @@ class Follower {
  public:
   using ClientFactory = std::function<api::ApiClient(const std::string& url)>;
 
-  // `upstreams` is not empty. The referenced arguments outlive the Follower. With `create_client`, witnesses that no
-  // upstream has are fetched from the validators' published addresses.
+  // `upstreams` is not empty. The referenced arguments outlive the Follower. `create_client` makes the clients that ask
+  // other nodes than the current upstream for witnesses. Without it, only `upstreams` are asked.
   Follower(const ObserverConfig& config, protocol::CommitteePtr genesis_committee,
            std::vector<api::ApiClient> upstreams, Archive& archive, WorkerPool& pool, ClientFactory create_client = {});
 
@@ -84,7 +84,7 @@ class Follower {
   WorkerPool& pool_;
   ClientFactory create_client_;
 
-  std::map<std::string, api::ApiClient> validator_clients_;  // by URL
+  std::map<std::string, api::ApiClient> witness_clients_;  // by URL
   WitnessCollector witness_collector_;
   Instant poll_time_;
   // Heights up to this one were final when the current wait for witnesses began.

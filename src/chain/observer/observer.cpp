@@ -71,11 +71,11 @@ Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, net::Ru
   const size_t thread_count = self.config_.thread_count;
   WorkerPool& request_pool = runtime.create_pool("requests", thread_count, net::Priority::normal);
   WorkerPool& follower_pool = runtime.create_pool("following", thread_count, net::Priority::normal);
-  Follower::ClientFactory create_client;
-  if (self.config_.verifies_proofs)
-    create_client = [&self](const std::string& url) { return api::ApiClient(url, self.config_.upstream_timeout); };
-  self.follower_.emplace(self.config_, committee, std::move(upstreams), *self.archive_, follower_pool,
-                         std::move(create_client));
+  // Every block waits for these clients, and each witness has other holders, so their timeout is short.
+  const auto create_client = [&self](const std::string& url) {
+    return api::ApiClient(url, self.config_.upstream_timeout / 6);
+  };
+  self.follower_.emplace(self.config_, committee, std::move(upstreams), *self.archive_, follower_pool, create_client);
   const api::PublicApiSources sources{self.config_.genesis, self.archive_->get_results(), self.archive_->get_log(),
                                       [&self] { return self.get_tip(); }, request_pool};
   self.public_api_.emplace(sources);

@@ -5,7 +5,8 @@
 namespace tuvalo::observer {
 namespace {
 
-constexpr Duration failure_backoff = 30s;
+constexpr Duration min_backoff = 8s;
+constexpr Duration max_backoff = 5min;
 constexpr uint32_t range_batch_count = 64;
 
 std::vector<api::BatchRange> list_lacking_batches(const std::deque<protocol::FullBlock>& blocks) {
@@ -59,12 +60,13 @@ Result<> fetch_witnesses(std::deque<protocol::FullBlock>& blocks, api::ApiClient
 void WitnessCollector::complete_blocks(Instant now, std::deque<protocol::FullBlock>& blocks,
                                        std::span<api::ApiClient* const> sources) {
   for (api::ApiClient* source : sources) {
-    Instant& retry_time = retry_times_[source->get_url()];
-    if (now < retry_time) continue;
-    if (const Result<> fetched = fetch_witnesses(blocks, *source); !fetched) {
-      spdlog::warn("cannot fetch witnesses from {}: {}", source->get_url(), fetched.error().message);
-      retry_time = now + failure_backoff;
-    }
+    Backoff& backoff = backoffs_[source->get_url()];
+    if (now < backoff.end_time && source != sources.front()) continue;
+    if (list_lacking_batches(blocks).empty()) return;
+    const Result<> fetched = fetch_witnesses(blocks, *source);
+    if (!fetched) spdlog::warn("cannot fetch witnesses from {}: {}", source->get_url(), fetched.error().message);
+    backoff.duration = fetched ? Duration() : std::clamp(2 * backoff.duration, min_backoff, max_backoff);
+    backoff.end_time = now + backoff.duration;
   }
 }
 

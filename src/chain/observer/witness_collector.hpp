@@ -15,11 +15,17 @@ inline bool lacks_witnesses(const protocol::Batch& batch) {
 class WitnessCollector {
  public:
   // Replaces batches of `blocks` with copies that have their witnesses. It blocks on the network.
+  // The first source has just answered, so it is asked even after a failure.
   void complete_blocks(Instant now, std::deque<protocol::FullBlock>& blocks, std::span<api::ApiClient* const> sources);
 
  private:
+  struct Backoff {
+    Instant end_time;
+    Duration duration{};
+  };
+
   // By URL, for a source that has failed, because each attempt can take a whole timeout.
-  std::map<std::string, Instant> retry_times_;
+  std::map<std::string, Backoff> backoffs_;
 };
 
 }  // namespace tuvalo::observer
