@@ -18,7 +18,7 @@ constexpr size_t max_early_report_count = 16'384;
 // A vote hedges after this multiple of the mean delay of a report, which congestion raises and one stall does not.
 constexpr int hedge_delay_factor = 2;
 constexpr int report_delay_sample_count = 128;
-constexpr Duration min_hedge_margin = 1ms;
+constexpr Duration min_hedge_margin = 2ms;
 constexpr Duration max_hedge_margin = 50ms;
 
 // Twice this is shorter than the timeout of a round whose block gets no votes.
