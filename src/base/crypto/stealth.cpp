@@ -1,6 +1,7 @@
 #include "crypto/stealth.hpp"
 
 #include "crypto/curve_backend.hpp"
+#include "crypto/possession.hpp"
 #include "crypto/sodium.hpp"
 
 namespace tuvalo::crypto {
@@ -28,26 +29,29 @@ PossessionProof compute_possession_proof(const SecretKey& shared_point, const Ha
       hasher.update(shared_point.bytes).update(chain_id).update(account_id).update(spend_key).finish());
 }
 
-}  // namespace
-
-std::vector<std::optional<StealthChannel>> StealthChannel::derive_channels(
-    const Hash& chain_id, uint32_t epoch, const SecretKey& own_secret, std::span<const StealthRecipient> recipients) {
+// Returns the shared points and the spend points. One of an invalid key is absent.
+auto compute_points(const SecretKey& own_secret, std::span<const StealthRecipient> recipients) {
   std::vector<PublicKey> viewer_keys, spend_keys;
   for (const StealthRecipient& recipient : recipients) {
     viewer_keys.push_back(recipient.keys.viewer_key);
     spend_keys.push_back(recipient.keys.spend_key);
   }
   const CurveBackend& backend = choose_backend(recipients.size());
-  const auto shared_points = backend.compute_shared_points(own_secret, viewer_keys);
-  const auto spend_points = backend.parse_points(spend_keys);
+  return std::pair(backend.compute_shared_points(own_secret, viewer_keys), backend.parse_points(spend_keys));
+}
 
+}  // namespace
+
+std::vector<std::optional<StealthChannel>> StealthChannel::derive_channels(
+    const Hash& chain_id, uint32_t epoch, const SecretKey& own_secret, std::span<const StealthRecipient> recipients) {
+  const auto [shared_points, spend_points] = compute_points(own_secret, recipients);
   std::vector<std::optional<StealthChannel>> channels(recipients.size());
   for (size_t i = 0; i < recipients.size(); ++i) {
     if (!shared_points[i] || !spend_points[i]) continue;
     Hasher hasher("tuvalo/stealth-channel");
     hasher.update(shared_points[i]->bytes).update(chain_id).update(std::bit_cast<FixedBytes<4>>(epoch));
     StealthChannel channel;
-    channel.secret_.bytes = hasher.update(recipients[i].account_id).update(spend_keys[i]).finish();
+    channel.secret_.bytes = hasher.update(recipients[i].account_id).update(recipients[i].keys.spend_key).finish();
     channel.spend_point_ = std::bit_cast<FixedBytes<64>>(*spend_points[i]);
     channels[i] = channel;
   }
@@ -157,10 +161,22 @@ std::optional<PossessionProof> prove_viewer_possession(const Hash& chain_id, con
 
 bool verify_viewer_possession(const Hash& chain_id, const EpochSecret& secret, const AccountId& account_id,
                               const StealthPublicKeys& keys, const PossessionProof& proof) {
-  const auto shared_point = compute_shared_point(secret.derive_stealth_key(), keys.viewer_key);
-  return shared_point && is_valid_public_key(keys.spend_key) &&
-         is_equal_in_constant_time(compute_possession_proof(*shared_point, chain_id, account_id, keys.spend_key),
-                                   proof);
+  return verify_viewer_possessions(chain_id, secret, std::array{PossessionClaim{{account_id, keys}, proof}}).front();
+}
+
+std::vector<bool> verify_viewer_possessions(const Hash& chain_id, const EpochSecret& secret,
+                                            std::span<const PossessionClaim> claims) {
+  std::vector<StealthRecipient> recipients(claims.size());
+  std::ranges::transform(claims, recipients.begin(), &PossessionClaim::recipient);
+  const auto [shared_points, spend_points] = compute_points(secret.derive_stealth_key(), recipients);
+  std::vector<bool> verdicts(claims.size());
+  for (size_t i = 0; i < claims.size(); ++i) {
+    if (!shared_points[i] || !spend_points[i]) continue;
+    const auto& [account_id, keys] = recipients[i];
+    verdicts[i] = is_equal_in_constant_time(
+        compute_possession_proof(*shared_points[i], chain_id, account_id, keys.spend_key), claims[i].proof);
+  }
+  return verdicts;
 }
 
 }  // namespace tuvalo::crypto

@@ -85,8 +85,25 @@ class Selection {
   CancelFilter filter_;
 };
 
+// Overlaps the cache misses of one turn's removals.
+void prefetch_removals(const OrderBooks& books, const std::list<CancelledList>& lists) {
+  int64_t count = 0;
+  for (auto list = lists.begin(); list != lists.end() && count++ < deferred_cancels_per_turn; ++list) {
+    prefetch_line(&books[list->orders.first]);
+  }
+  count = 0;
+  for (const CancelledList& list : lists) {
+    for (OrderIndex index = list.orders.first; index != no_index; index = books[index].next_in_position) {
+      if (count++ == deferred_cancels_per_turn) return;
+      books.prefetch_neighbors(books[index]);
+      books.prefetch_slot(books.compute_hash({books[index].account, books[index].client_order_id}));
+    }
+  }
+}
+
 // Returns the number of orders removed, which is below `deferred_cancels_per_turn` only if none is left.
 int64_t remove_account_orders(State& state, AccountIndex account, std::list<CancelledList>& lists) {
+  prefetch_removals(state.books, lists);
   int64_t count = 0;
   for (; count < deferred_cancels_per_turn && !lists.empty(); ++count) {
     auto& [orders, reason] = lists.front();

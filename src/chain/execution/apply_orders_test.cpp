@@ -244,5 +244,23 @@ TEST_F(OrdersTest, AMissingKeyIsReportedAndNeverMakesAnEnvelopeInvalid) {
   }
 }
 
+TEST(Registrations, EachProofOfABlockIsCheckedByItself) {
+  ExecutedChain chain;
+  for (uint64_t index = 0; index < 40; ++index) {
+    chain.submit_registration(make_trader(index));
+    Action action = decode_action(chain.orders.back().signed_action.action).value();
+    auto& registration = std::get<Register>(action.body);
+    if (index % 4 == 1) registration.possession_proof[0] ^= 1;
+    if (index % 4 == 2) registration.keys.viewer_key.fill(0xff);
+    if (index % 4 == 3) registration.keys.spend_key.fill(0xff);
+    chain.orders.back().signed_action.action = encode_action(action);
+  }
+  chain.run_block();
+  for (uint64_t index = 0; index < 40; ++index) {
+    EXPECT_EQ(chain.state.get_account_summary(make_trader(index).get_account_id()).has_value(), index % 4 == 0)
+        << index;
+  }
+}
+
 }  // namespace
 }  // namespace tuvalo::execution

@@ -168,6 +168,16 @@ void execute_blocks(benchmark::State& bench, const Scenario* scenario) {
   runtime.stop();
 }
 
+void open_registrations(benchmark::State& bench) {
+  ExecutedChain chain;
+  for (uint64_t index = 0; index < 300; ++index) chain.submit_registration(make_trader(index));
+  const FullBlock block = chain.make_block();
+  for ([[maybe_unused]] const auto iteration : bench) {
+    benchmark::DoNotOptimize(open_block(block, chain.state.get_cursor(), chain.keys, chain.pool));
+  }
+}
+BENCHMARK(open_registrations)->Unit(benchmark::kMillisecond);
+
 void configure_benchmark(benchmark::internal::Benchmark* bench) {
   bench->Arg(1)->Arg(4)->Iterations(timed_block_count)->Repetitions(3)->UseManualTime()->Unit(benchmark::kMillisecond);
 }

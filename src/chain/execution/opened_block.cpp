@@ -1,9 +1,9 @@
 #include "execution/opened_block.hpp"
 
-#include "util/assert.hpp"
-
+#include "crypto/possession.hpp"
 #include "execution/deposit_seal.hpp"
 #include "protocol/limits.hpp"
+#include "util/assert.hpp"
 
 namespace tuvalo::execution {
 
@@ -17,6 +17,7 @@ constexpr std::array<uint32_t, std::variant_size_v<Record>> max_lane_record_coun
 
 // Below this many envelopes, waking other threads costs more than it saves.
 constexpr size_t task_envelope_count = 256;
+constexpr size_t task_registration_count = 16;
 
 struct RawRecord {
   ValidatorIndex lane = 0;
@@ -60,6 +61,20 @@ class BlockOpener {
     return orders;
   }
 
+  // An action may have been sealed again since its proof was made, so either key will do.
+  void verify_registrations(std::span<OpenedOrder* const> orders) const {
+    std::vector<crypto::PossessionClaim> claims;
+    for (const OpenedOrder* order : orders) {
+      const auto& [keys, proof] = std::get<Register>(order->action.body);
+      claims.push_back({{crypto::derive_account_id(order->signer), keys}, proof});
+    }
+    for (const Epoch epoch : key_epochs_) {
+      const std::vector<bool> verdicts =
+          crypto::verify_viewer_possessions(keys_.get_chain_id(), keys_.find_key(epoch)->get_secret(), claims);
+      for (size_t i = 0; i < orders.size(); ++i) orders[i]->has_valid_possession_proof |= verdicts[i];
+    }
+  }
+
   std::optional<OpenedRecord> open_record(const RawRecord& raw) const {
     auto record = protocol::open_record(keys_.get_chain_id(), raw.bytes);
     if (!record) return std::nullopt;
@@ -76,21 +91,13 @@ class BlockOpener {
  private:
   bool is_in_use(Epoch epoch) const { return std::ranges::find(key_epochs_, epoch) != key_epochs_.end(); }
 
-  void open_order(const DecryptedOrder& decrypted, OpenedOrder& order) const {
+  static void open_order(const DecryptedOrder& decrypted, OpenedOrder& order) {
     const std::optional<Action> action = decode_action(decrypted.action);
     order.is_valid = true;
     order.is_well_formed = action.has_value();
     order.action = action ? *action : Action{decode_expiry(decrypted.action)};
     order.signer = decrypted.signer;
     order.id = decrypted.fingerprint.commitment;
-    if (const auto* registration = std::get_if<Register>(&order.action.body)) {
-      // The action may have been sealed again since the proof was made, so either key will do.
-      order.has_valid_possession_proof = std::ranges::any_of(key_epochs_, [&](Epoch epoch) {
-        return crypto::verify_viewer_possession(keys_.get_chain_id(), keys_.find_key(epoch)->get_secret(),
-                                                crypto::derive_account_id(order.signer), registration->keys,
-                                                registration->possession_proof);
-      });
-    }
   }
 
   KeyRing keys_;
@@ -136,8 +143,19 @@ Result<OpenedBlockPtr, MissingKey> open_block(const FullBlock& block, const Epoc
   for (const VerifiedBatch& entry : block.batches) opened->order_count += entry.batch->body.get_order_count();
   opened->orders.resize(block.batches.size());
   const size_t grain = std::max<size_t>(1, block.batches.size() * task_envelope_count / (opened->order_count + 1));
-  pool.run_for_each(block.batches.size(), grain,
-                    [&](size_t i) { opened->orders[i] = opener.open_orders(block.batches[i]); });
+  std::vector<std::vector<OpenedOrder*>> batch_registrations(block.batches.size());
+  pool.run_for_each(block.batches.size(), grain, [&](size_t i) {
+    opened->orders[i] = opener.open_orders(block.batches[i]);
+    for (OpenedOrder& order : opened->orders[i]) {
+      if (std::holds_alternative<Register>(order.action.body)) batch_registrations[i].push_back(&order);
+    }
+  });
+  std::vector<OpenedOrder*> registrations;
+  for (const auto& orders : batch_registrations)
+    registrations.insert(registrations.end(), orders.begin(), orders.end());
+  pool.run_parallel(registrations.size(), task_registration_count, [&](size_t begin, size_t end) {
+    opener.verify_registrations(std::span(registrations).subspan(begin, end - begin));
+  });
 
   const std::vector<RawRecord> raw_records = select_records(block);
   std::vector<std::optional<OpenedRecord>> records(raw_records.size());
