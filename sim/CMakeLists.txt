@@ -33,10 +33,12 @@ target_compile_definitions(sim_test PRIVATE TUVALO_SOURCE_DIRECTORY="${PROJECT_S
 target_link_libraries(sim_test PRIVATE simulator swarm GTest::gmock GTest::gtest_main)
 set(verify_items _ZN6tuvalo6crypto12verify_itemsESt4spanIKNS0_16VerificationItemELm18446744073709551615EEj)
 set(apply_block _ZN6tuvalo9execution5State5applyERKSt10shared_ptrIKNS0_11OpenedBlockEE)
+set(follow_block _ZN6tuvalo9execution5State12follow_blockERKSt10shared_ptrIKNS0_11OpenedBlockEE)
 target_sources(sim_test PRIVATE processor_time.cpp)
-target_link_options(sim_test PRIVATE -Wl,--wrap=${verify_items},--wrap=${apply_block})
+target_link_options(sim_test PRIVATE -Wl,--wrap=${verify_items},--wrap=${apply_block},--wrap=${follow_block})
 set_property(SOURCE processor_time.cpp PROPERTY COMPILE_DEFINITIONS TUVALO_VERIFY_ITEMS_SYMBOL="${verify_items}"
-                                                TUVALO_APPLY_BLOCK_SYMBOL="${apply_block}")
+                                                TUVALO_APPLY_BLOCK_SYMBOL="${apply_block}"
+                                                TUVALO_FOLLOW_BLOCK_SYMBOL="${follow_block}")
 target_sources(sim_test PRIVATE path_misuse_test.cpp)
 gtest_discover_tests(sim_test DISCOVERY_MODE PRE_TEST TEST_PREFIX sim. PROPERTIES TIMEOUT 900)
 

@@ -16,7 +16,8 @@ LoadGenerator::LoadGenerator(Cluster& cluster, HostId host, protocol::ValidatorI
       client_(client::start_client({.verifier = client::ChainVerifier::create(cluster.genesis).value(),
                                     .preferred_validator = preferred_validator},
                                    {loop_, process_, process_.get_random(), *this})
-                  .value()) {
+                  .value()),
+      is_funded_(deposit_usd == 0) {
   if (deposit_usd > 0) cluster.add_deposit(protocol::DepositTarget::account, keys_.get_account_id(), deposit_usd);
   loop_.post([this] {
     TUVALO_ASSERT(client_->add_account({keys_.account_key}));

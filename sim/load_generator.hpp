@@ -21,7 +21,8 @@ class LoadGenerator final : client::Listener {
                 uint64_t deposit_usd = 1'000'000);
   ~LoadGenerator() override { process_.stop(); }
 
-  bool is_registered() const { return is_registered_; }
+  // False also until its deposit is credited.
+  bool is_registered() const { return is_registered_ && is_funded_; }
   // Requires is_registered().
   void set_rate(double orders_per_second) { orders_per_second_ = orders_per_second; }
 
@@ -33,6 +34,9 @@ class LoadGenerator final : client::Listener {
   void submit_order();
 
   void on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& preconfirmed) override;
+  void on_update(const protocol::ResultHeader& /*header*/, const protocol::AccountUpdate& update) override {
+    is_funded_ |= update.balance.value > 0;
+  }
   void on_refused(const client::OrderRef& order, protocol::AdmissionRefusal reason) override;
   void on_saved(const client::OrderRef& order, const client::Saved& saved) override;
 
@@ -42,6 +46,7 @@ class LoadGenerator final : client::Listener {
   Process& process_;
   net::Loop& loop_;
   std::shared_ptr<client::Client> client_;
+  bool is_funded_;
   bool is_registered_ = false;
   double orders_per_second_ = 0;
   double due_order_count_ = 0;

@@ -17,10 +17,12 @@ constexpr size_t validator_count = 7;
 constexpr size_t checker_count = validator_count / 3 + 1;
 constexpr size_t generators_per_lane = 3;
 constexpr double capacity_per_second = 20'000;
+constexpr size_t pushed_witness_bytes = sizeof(crypto::SealedWitness) - sizeof(protocol::OrderId);
 // The links carry that many orders, their replies and an idle chain's messages.
 constexpr size_t peer_bytes_per_order =
-    (sizeof(crypto::SealedEntry) + sizeof(crypto::SealedWitness)) * (validator_count - 1);
-constexpr size_t reply_bytes_per_order = 100;
+    (sizeof(crypto::SealedEntry) * validator_count + pushed_witness_bytes * checker_count) * (validator_count - 1) /
+    validator_count;
+constexpr size_t reply_bytes_per_order = 100 + 2 * 190;  // its outcome, and the promises of two leaders
 constexpr double link_bytes_per_second =
     capacity_per_second * (peer_bytes_per_order + reply_bytes_per_order) / validator_count + 600'000;
 
@@ -41,7 +43,8 @@ struct Summary {
   size_t finished_count = 0;  // saved during the period, whenever sent
   size_t refused_count = 0;
   size_t refused_cancel_count = 0;
-  size_t dropped_count = 0;  // and either pre-confirmed or not refused
+  size_t dropped_count = 0;  // and not refused
+  size_t dropped_preconfirmed_count = 0;
   Duration max_finality_delay{};
 };
 
@@ -118,6 +121,7 @@ class Overload : public testing::Test {
     const auto is_resolved = [](const LoadGenerator& generator) { return generator.get_unresolved_count() == 0; };
     EXPECT_TRUE(wait_until([&] { return std::ranges::all_of(generators, is_resolved); }));
     EXPECT_EQ(cluster->checker.get_violation(), "");
+    EXPECT_EQ(summarize().dropped_preconfirmed_count, 0);
   }
 
   Summary summarize(Period period = whole_run, size_t first_generator = 0, size_t generator_count = UINT16_MAX) const {
@@ -131,7 +135,8 @@ class Overload : public testing::Test {
         summary.saved_count += record.finality_delay.has_value();
         summary.refused_count += record.is_refused;
         summary.refused_cancel_count += record.is_refused && record.is_cancel;
-        summary.dropped_count += (is_preconfirmed || !record.is_refused) && !record.finality_delay;
+        summary.dropped_count += !record.is_refused && !record.finality_delay;
+        summary.dropped_preconfirmed_count += is_preconfirmed && !record.finality_delay;
         summary.max_finality_delay = std::max(summary.max_finality_delay, record.finality_delay.value_or(0ms));
       }
     }
@@ -182,20 +187,34 @@ TEST_P(OverloadOf, TwiceTheCapacityKeepsTheRateAndTheCancelsAndEndsWithTheLoad) 
   EXPECT_GE(overload.block_count, 19 * 2);
   // Cancels are 30% of the flow.
   EXPECT_LT(summarize(overload).refused_cancel_count, summarize(overload).refused_count / 10);
-  EXPECT_EQ(summarize().dropped_count, 0);
+  EXPECT_EQ(summarize(overload).dropped_count, 0);
   EXPECT_EQ(summarize(recovered).refused_count, 0);
   EXPECT_LT(summarize(recovered).max_finality_delay, 100ms);
   EXPECT_EQ(light_order_count, 0);
 }
 
+// With relays, one link carries about a third of what all do.
 TEST_P(OverloadOf, OneLaneRefusesNothingOnTheQuietLanes) {
   start(0.9);
   offer_load(0.3, 500ms);
-  offer_load(2, 3s);
+  offer_load(GetParam() == Stage::network ? 0.75 : 2, 3s);
   resolve_orders();
   EXPECT_GT(summarize().refused_count, 0);
   EXPECT_EQ(summarize(whole_run, generators_per_lane).refused_count, 0);
   EXPECT_EQ(summarize(whole_run, generators_per_lane).dropped_count, 0);
+}
+
+TEST_P(OverloadOf, MostLanesRefusesNothingOnTheQuietLanes) {
+  start(0.2, 5);
+  for (const size_t lane : {5, 6}) add_generator(lane, 1'000'000);
+  wait_until_registered();
+  for (size_t index = shares.size(); index < generators.size(); ++index) generators[index].set_rate(200);
+  offer_load(0.3, 500ms);
+  offer_load(2, 2500ms);
+  resolve_orders();
+  EXPECT_GT(summarize().refused_count, 0);
+  EXPECT_EQ(summarize(whole_run, shares.size()).refused_count, 0);
+  EXPECT_EQ(summarize(whole_run, shares.size()).dropped_count, 0);
 }
 
 // 0.27 s of the capacity: 60,000 orders in 50 ms, on top of 60,000 a second, where the cluster carries 225,000.

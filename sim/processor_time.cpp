@@ -1,4 +1,4 @@
-// The linker's --wrap option sends the calls of two production functions through this file.
+// The linker's --wrap option sends the calls of three production functions through this file.
 #include "sim/processor_time.hpp"
 
 #include "execution/state.hpp"
@@ -20,10 +20,13 @@ ProcessorTime::~ProcessorTime() { instance = nullptr; }
 
 using VerifyItems = std::vector<bool>(std::span<const crypto::VerificationItem>, uint32_t);
 using ApplyBlock = execution::Effects(execution::State*, const execution::OpenedBlockPtr&);
+using FollowBlock = void(execution::State*, const execution::OpenedBlockPtr&);
 VerifyItems verify_items_untimed asm("__real_" TUVALO_VERIFY_ITEMS_SYMBOL);
 VerifyItems verify_items_timed asm("__wrap_" TUVALO_VERIFY_ITEMS_SYMBOL);
 ApplyBlock apply_block_untimed asm("__real_" TUVALO_APPLY_BLOCK_SYMBOL);
 ApplyBlock apply_block_timed asm("__wrap_" TUVALO_APPLY_BLOCK_SYMBOL);
+FollowBlock follow_block_untimed asm("__real_" TUVALO_FOLLOW_BLOCK_SYMBOL);
+FollowBlock follow_block_timed asm("__wrap_" TUVALO_FOLLOW_BLOCK_SYMBOL);
 
 std::vector<bool> verify_items_timed(std::span<const crypto::VerificationItem> items, uint32_t proof_iteration_count) {
   charge_running_thread(&ProcessorTime::check_duration, items.size());
@@ -33,6 +36,11 @@ std::vector<bool> verify_items_timed(std::span<const crypto::VerificationItem> i
 execution::Effects apply_block_timed(execution::State* state, const execution::OpenedBlockPtr& block) {
   charge_running_thread(&ProcessorTime::execution_duration, block->orders.size());
   return apply_block_untimed(state, block);
+}
+
+void follow_block_timed(execution::State* state, const execution::OpenedBlockPtr& block) {
+  charge_running_thread(&ProcessorTime::execution_duration, block->orders.size());
+  follow_block_untimed(state, block);
 }
 
 }  // namespace tuvalo::sim

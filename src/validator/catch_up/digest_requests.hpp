@@ -19,6 +19,7 @@ class DigestRequests {
 
   explicit DigestRequests(RequestLimits limits) : scheduler_(limits) {}
 
+  void set_network_delay(Duration delay) { scheduler_.set_network_delay(delay); }
   // Does nothing if the item is present.
   void add_item(const protocol::Hash& digest);
   void remove_item(const protocol::Hash& digest);

@@ -99,7 +99,9 @@ void RequestScheduler::penalize(ValidatorIndex peer_index, Instant now) {
 void RequestScheduler::expire_requests(Instant now) {
   std::erase_if(pending_, [&](const PendingRequest& pending) {
     Duration& latency = peers_[pending.request.peer].latency;
-    if (now - pending.continued_at < std::clamp(10 * latency, limits_.min_timeout, limits_.max_timeout)) return false;
+    if (now - pending.continued_at <
+        2 * network_delay_ + std::clamp(10 * latency, limits_.min_timeout, limits_.max_timeout))
+      return false;
     latency = std::max(latency, (now - pending.continued_at) / 5);
     return true;
   });
@@ -107,7 +109,7 @@ void RequestScheduler::expire_requests(Instant now) {
 
 bool RequestScheduler::needs_request(uint64_t item, Instant now) const {
   // The delay doubles with each pending copy, so that a slow link of our own is not filled with duplicates.
-  Duration delay = limits_.hedge_delay;
+  Duration delay = limits_.hedge_delay + 2 * network_delay_;
   for (const PendingRequest& pending : pending_) {
     if (pending.request.item != item) continue;
     if (now - pending.sent_at < delay) return false;

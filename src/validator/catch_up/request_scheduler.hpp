@@ -39,6 +39,8 @@ class RequestScheduler {
 
   explicit RequestScheduler(RequestLimits limits) : limits_(limits) {}
 
+  // A request and its reply each wait this long in the network's queues, so hedges and timeouts come later.
+  void set_network_delay(Duration delay) { network_delay_ = delay; }
   // `items` are those still needed, most urgent first. The caller sends the returned requests.
   std::vector<ScheduledRequest> schedule(std::span<const uint64_t> items,
                                          std::span<const protocol::ValidatorIndex> peers, const PeerFilter& has_item,
@@ -73,6 +75,7 @@ class RequestScheduler {
   size_t count_requests(protocol::ValidatorIndex peer) const;
 
   RequestLimits limits_;
+  Duration network_delay_{};
   std::vector<PendingRequest> pending_;
   std::map<protocol::ValidatorIndex, Peer> peers_;
 };

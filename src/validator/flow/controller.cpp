@@ -8,10 +8,17 @@ namespace {
 
 // Votes share the network's queue, so it must be short. The later stages only delay results, and their backlog after a
 // failed round or a liquidation cascade must not count as overload.
-constexpr StageOptions network_options{.target_queue_delay = 24ms, .overload_delay_rise = 80ms};
-constexpr StageOptions consensus_options{.target_queue_delay = 100ms, .overload_delay_rise = 200ms};
-constexpr StageOptions verification_options{.target_queue_delay = 150ms, .overload_delay_rise = 250ms};
-constexpr StageOptions execution_options{.target_queue_delay = 150ms, .overload_delay_rise = 250ms};
+constexpr StageOptions network_options{
+    .period = 32ms, .target_queue_delay = 10ms, .overload_delay_rise = 60ms, .min_risen_period_count = 3};
+constexpr StageOptions consensus_options{.period = 48ms, .target_queue_delay = 100ms, .overload_delay_rise = 200ms};
+constexpr StageOptions verification_options{.period = 48ms, .target_queue_delay = 150ms, .overload_delay_rise = 250ms};
+constexpr StageOptions execution_options = verification_options;
+
+constexpr size_t surge_period_count = 5;
+constexpr double surge_ratio = 1.6;
+// A lane may always admit this part of the mean lane's rate, since a quiet one does not cause the queues that it sees.
+constexpr double quiet_lane_ratio = 0.3;
+constexpr double min_orders_per_second = 50;
 
 // The part of each backlog's bound that a Priority may fill.
 constexpr std::array<double, priority_count> fill_ratios{0.7, 0.8, 0.9, 1};
@@ -22,7 +29,7 @@ constexpr double max_halted_backlog_seconds = 0.4;
 constexpr double max_unexecuted_block_count = 28;
 // Longer than the gap that a failed leader causes.
 constexpr Duration halt_age = 250ms;
-constexpr Duration max_batch_interval = 16ms;
+constexpr Duration max_batch_interval = 8ms;
 
 }  // namespace
 
@@ -44,8 +51,9 @@ std::array<int64_t, stage_count> Controller::compute_free_counts(const LaneProgr
   const int64_t verification_bound = scale(backlog.verifications_per_second * max_verification_backlog_seconds);
   int64_t verification_free_count = verification_bound - backlog.unverified_order_count;
   if (priority >= static_cast<size_t>(Priority::fair_order)) {
-    // A lane keeps half of an equal part, however much a faulty validator puts in its own.
-    const int64_t own_count = lane.admitted_count - lane.get_completed_count(Stage::verification);
+    // A lane keeps half of an equal part, whoever has filled the backlog.
+    const int64_t own_count =
+        lane.admitted_count - std::max(lane.get_completed_count(Stage::verification), admitted_count_when_full_);
     verification_free_count = std::max(verification_free_count,
                                        verification_bound / static_cast<int64_t>(2 * backlog.lane_count) - own_count);
   }
@@ -73,19 +81,34 @@ Grant Controller::compute_grant(Instant now, const LaneProgress& lane, const Bac
     const std::array free_counts = compute_free_counts(lane, backlog, priority);
     const auto* const least = std::ranges::min_element(free_counts);
     grant.admission_limits.at(priority) = lane.admitted_count + *least;
+    if (priority == 0 && free_counts[static_cast<size_t>(Stage::verification)] > 0)
+      admitted_count_when_full_ = lane.admitted_count;
     if (*least <= 0) queues_.at(least - free_counts.begin()).apply_pressure(now);
   }
 
+  const Duration elapsed = std::max(now - std::exchange(grant_time_, now).value_or(now), 1us);
+  received_orders_.update(elapsed, lane.received_count);
+  admitted_orders_.update(elapsed, lane.admitted_count);
+  const double mean_lane_rate = received_orders_.get_rate() / static_cast<double>(backlog.lane_count);
+  // Without acknowledgements, a stall and a growing queue look alike. Only the second follows a lasting rise in the
+  // rate.
+  StageQueue& network = queues_.front();
+  if (network.find_min_arrival_rate(now, surge_period_count) >
+      surge_ratio * std::max({admitted_orders_.get_rate(), mean_lane_rate, min_orders_per_second}))
+    network.apply_pressure(now);
+  const double quiet_rate = min_orders_per_second + quiet_lane_ratio * mean_lane_rate;
+
   // A stage's delay includes that of the stages before it, so the first under pressure is the cause. A
   // validator without peers has no network stage.
-  auto& [excess_order_limit, excess_cancel_limit, fair_order_limit, fair_cancel_limit] = grant.admission_limits;
   for (size_t stage = backlog.lane_count > 1 ? 0 : 1; stage < stage_count; ++stage) {
-    const auto credit = queues_.at(stage).update(now, lane.admitted_count, lane.completed_counts.at(stage));
-    if (!credit) continue;
-    excess_order_limit = std::min(excess_order_limit, credit->admission_limit);
-    excess_cancel_limit = std::min(excess_cancel_limit, credit->admission_limit + credit->cancel_reserve);
-    grant.bottleneck = grant.bottleneck.value_or(static_cast<Stage>(stage));
+    // Consensus recovers from failed rounds only once the links are empty.
+    if (stage == 0 && backlog.finalized_block_age >= 150ms) queues_.at(stage).force_drain();
+    const auto pace =
+        queues_.at(stage).update(now, elapsed, lane.admitted_count, lane.completed_counts.at(stage), quiet_rate);
+    if (!grant.bottleneck && queues_.at(stage).is_under_pressure(now)) grant.bottleneck = static_cast<Stage>(stage);
+    if (pace && (!grant.pace || pace->admission_limit < grant.pace->admission_limit)) grant.pace = pace;
   }
+  grant.is_network_busy = estimate_network_delay(now) > 0us;
   grant.min_batch_interval = grant.bottleneck ? max_batch_interval : compute_batch_interval(now);
   return grant;
 }

@@ -11,6 +11,7 @@ namespace tuvalo::flow {
 struct LaneProgress {
   int64_t admitted_count = 0;
   std::array<int64_t, stage_count> completed_counts{};
+  int64_t received_count = 0;  // of all lanes
 
   int64_t get_completed_count(Stage stage) const { return completed_counts.at(static_cast<size_t>(stage)); }
   void complete_orders(Stage stage, uint64_t end_count);
@@ -33,6 +34,8 @@ class Controller {
 
   // Call it every few milliseconds.
   Grant compute_grant(Instant now, const LaneProgress& lane, const Backlog& backlog);
+  // Normally zero. Whatever sends a second copy of late data must allow for it, or it would lengthen the queue.
+  Duration estimate_network_delay(Instant now) const { return queues_.front().estimate_queue_delay(now); }
 
  private:
   // How many more orders of `priority` the backlog before each stage has room for.
@@ -41,7 +44,11 @@ class Controller {
   Duration compute_batch_interval(Instant now) const;
 
   std::array<StageQueue, stage_count> queues_;
+  RateMeter admitted_orders_{2s};
+  RateMeter received_orders_{100ms};
+  std::optional<Instant> grant_time_;
   int64_t admitted_count_at_halt_ = 0;
+  int64_t admitted_count_when_full_ = 0;  // when verification last had room for the lowest priority
 };
 
 }  // namespace tuvalo::flow

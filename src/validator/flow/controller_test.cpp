@@ -33,7 +33,8 @@ class ControllerTest : public testing::Test {
         for (auto& due = queues.at(stage).departures; !due.empty() && due.front().first <= now; due.pop_front())
           lane.complete_orders(static_cast<Stage>(stage), due.front().second);
       }
-      const int64_t order_count = std::min(compute_free_counts()[0], orders_per_second * tick_interval / 1s);
+      int64_t order_count = std::min(compute_free_counts()[0], orders_per_second * tick_interval / 1s);
+      if (grant.pace) order_count = std::min(order_count, grant.pace->admission_limit - lane.admitted_count);
       had_pressure |= grant.bottleneck.has_value();
       if (order_count <= 0) continue;
       lane.admitted_count += order_count;
@@ -121,7 +122,7 @@ TEST_F(ControllerTest, BatchIntervalGrowsWithTheQueue) {
   EXPECT_LE(grant.min_batch_interval, 1ms);
   network.busy_end_time = now + 1s;
   offer_load(10'000, 200ms);
-  EXPECT_EQ(grant.min_batch_interval, 16ms);
+  EXPECT_EQ(grant.min_batch_interval, 8ms);
 }
 
 TEST_F(ControllerTest, VerificationBacklogRefusesByPriority) {
@@ -133,6 +134,7 @@ TEST_F(ControllerTest, VerificationBacklogRefusesByPriority) {
   EXPECT_EQ(compute_free_counts(), FreeCounts({0, 0, 400, 1'000}));
   EXPECT_EQ(grant.bottleneck, Stage::verification);
   backlog.unverified_order_count = 9'000;
+  lane.admitted_count += 300;
   EXPECT_EQ(compute_free_counts(), FreeCounts());
 }
 
@@ -149,7 +151,7 @@ TEST_F(ControllerTest, DuringAPartitionALaneSharesTheBoundWithTheHiddenLanes) {
   EXPECT_EQ(compute_free_counts().back(), 6'000);
   backlog.finalized_block_age = 250ms;
   lane.admitted_count = 300;
-  EXPECT_EQ(compute_free_counts(), FreeCounts({0, 0, 60, 100}));
+  EXPECT_EQ(compute_free_counts(), FreeCounts({0, 20, 60, 100}));
 }
 
 TEST_F(ControllerTest, ExecutionBacklogAndAFullLaneRefuseCancelsLast) {

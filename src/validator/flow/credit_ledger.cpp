@@ -18,8 +18,11 @@ constexpr double cancel_quota_factor = 2;
 // For the whole committee. Registrations may overdraw it by another burst.
 constexpr Quota shared_quota{.per_second = 500, .burst = 2'000};
 
-// The fair shares add up to this part of what the chain has recently done. The rest is what the controller regulates.
+// The fair shares add up to this part of what the chain has recently done.
 constexpr double fair_ratio = 0.75;
+// An account may overdraw this many of the pace's reserves at half of its share, twice as many at a third, and so on.
+constexpr double overdraft_slope = 2;
+constexpr double min_share_ratio = 1e-6;
 constexpr Duration fair_share_interval = 100ms;
 
 // An account's carried orders, which decay slowly, may reach this part of its quota.
@@ -185,18 +188,25 @@ double CreditLedger::get_fair_share(Instant now, const Account& account) {
 }
 
 // An account's cancels have the first claim on its share.
-bool CreditLedger::is_within_fair_share(Instant now, const Account& account, ActionKind kind) {
+double CreditLedger::compute_share_ratio(Instant now, const Account& account, ActionKind kind) {
   const double usage = kind == ActionKind::cancel ? account.cancel_usage : account.usage;
-  return usage + account.work_per_action * static_cast<double>(account.held_count) < get_fair_share(now, account);
+  const double share = get_fair_share(now, account);
+  return share > 0 ? (usage + account.work_per_action * static_cast<double>(account.held_count)) / share : 1;
 }
 
 std::optional<Denial> CreditLedger::admit_action(Instant now, const AccountId& id, ActionKind kind) {
   Account account = load_account(now, id);
   const bool is_shared = !account.is_within_quota(kind);
   if (is_shared && !has_shared_allowance(now, kind)) return Denial::quota;
-  if (!has_lane_credit(kind, false)) {
-    const bool is_fair = (is_shared && kind == ActionKind::registration) || is_within_fair_share(now, account, kind);
-    if (!is_fair || !has_lane_credit(kind, true)) return Denial::capacity;
+  const int64_t overdraft_count = grant_.pace ? admitted_count_ - grant_.pace->admission_limit : -1;
+  if (overdraft_count >= 0 || !has_lane_credit(kind, false)) {
+    const double ratio = is_shared && kind == ActionKind::registration ? 0 : compute_share_ratio(now, account, kind);
+    if (!has_lane_credit(kind, ratio < 1)) return Denial::capacity;
+    const double reserves =
+        overdraft_slope * (1 / std::clamp(ratio, min_share_ratio, 1.0) - 1) + (kind == ActionKind::cancel ? 1 : 0);
+    if (overdraft_count >= 0 &&
+        static_cast<double>(overdraft_count) >= reserves * static_cast<double>(grant_.pace->reserve_count))
+      return Denial::capacity;
   }
   if (is_shared) take_shared_allowance(now, account);
   account.prepay(1, kind);
@@ -206,7 +216,7 @@ std::optional<Denial> CreditLedger::admit_action(Instant now, const AccountId& i
 }
 
 bool CreditLedger::is_rationed(Instant now, const AccountId& id) {
-  return grant_.bottleneck && !is_within_fair_share(now, load_account(now, id), ActionKind::order);
+  return grant_.bottleneck && compute_share_ratio(now, load_account(now, id), ActionKind::order) >= 1;
 }
 
 bool CreditLedger::can_hold_promise(const Account& account) const {
@@ -225,7 +235,7 @@ std::optional<Denial> CreditLedger::hold_promise(Instant now, const AccountId& i
   if (grant_.bottleneck) {
     const bool has_grace = account.carried_count + static_cast<double>(account.held_count) <
                            promise_grace_ratio * get_fair_share(now, account) / account.work_per_action;
-    if (!has_lane_credit(kind, true) || !(has_grace || is_within_fair_share(now, account, ActionKind::order)))
+    if (!has_lane_credit(kind, true) || !(has_grace || compute_share_ratio(now, account, ActionKind::order) < 1))
       return Denial::capacity;
   }
   if (!can_hold_promise(account)) return Denial::capacity;

@@ -80,7 +80,8 @@ class CreditLedger {
   void take_shared_allowance(Instant now, const Account& account);
   bool has_lane_credit(ActionKind kind, bool is_fair) const;
   double get_fair_share(Instant now, const Account& account);
-  bool is_within_fair_share(Instant now, const Account& account, ActionKind kind);
+  // The account's usage over its fair share.
+  double compute_share_ratio(Instant now, const Account& account, ActionKind kind);
   double compute_fair_usage_per_usd(Instant now);
   bool can_hold_promise(const Account& account) const;
 

@@ -132,6 +132,20 @@ TEST_F(CreditLedgerTest, UnderPressureEachGetsThreeQuartersOfItsWeightedShare) {
   EXPECT_NEAR(std::reduce(rates.begin(), rates.end()), 42'000, 200);
 }
 
+TEST_F(CreditLedgerTest, PaceStopsExcessOrdersThenExcessCancelsAndNotAQuietAccount) {
+  charge_block({{make_id(0), make_usd(10'000), 9'000, 9'000}, {make_id(1), make_usd(10'000), 10, 10}});
+  grant.pace = {.admission_limit = 100, .reserve_count = 20};
+  ledger.set_grant(grant);
+  const auto admit_all = [&](size_t index, ActionKind kind) {
+    int count = 0;
+    while (!ledger.admit_action(now, make_id(index), kind)) ++count;
+    return count;
+  };
+  EXPECT_EQ(admit_all(0, ActionKind::order), 100);
+  EXPECT_EQ(admit_all(0, ActionKind::cancel), 20);
+  EXPECT_NEAR(admit_all(1, ActionKind::order), 500, 50);
+}
+
 TEST_F(CreditLedgerTest, WhenExecutionIsTheLimitSharesAreOfWork) {
   grant.bottleneck = Stage::execution;
   const std::vector<double> rates = run_senders({{10'000, 5'000, ActionKind::order, 50}, {10'000, 20'000}}, 100'000);

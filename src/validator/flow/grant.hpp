@@ -17,15 +17,24 @@ inline constexpr size_t stage_count = 4;
 enum class Priority : uint8_t { excess_order, excess_cancel, fair_order, fair_cancel };
 inline constexpr size_t priority_count = 4;
 
+// The rate limit of a lane under pressure. The further an account is below its fair share, the more reserves it may
+// overdraw, and a cancel may overdraw one more.
+struct Pace {
+  int64_t admission_limit = 0;
+  int64_t reserve_count = 0;
+};
+
 // Each grant replaces the previous one.
 struct Grant {
   // By Priority: an action is admitted while the lane has admitted fewer orders than this since the process started.
   std::array<int64_t, priority_count> admission_limits{};
+  std::optional<Pace> pace;
   // How many promised orders may be missing from the lanes at once, since this validator could carry them all.
   int64_t promise_limit = 0;
   // Set while the validator is under pressure.
   std::optional<Stage> bottleneck;
   Duration min_batch_interval{};
+  bool is_network_busy = false;
   size_t lane_count = 1;
 };
 

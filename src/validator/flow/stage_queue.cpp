@@ -1,25 +1,28 @@
 #include "flow/stage_queue.hpp"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace tuvalo::flow {
 namespace {
 
-// Only the least delay of a period counts, which removes the wait for a block and most scheduling noise.
-constexpr Duration period = 48ms;
-constexpr size_t min_risen_period_count = 3;
+// The limit starts this long after the pressure, so that it refuses no order that a leader has already promised.
+constexpr Duration notice_duration = 24ms;
+constexpr Duration max_update_interval = 20ms;
+// What accounts far below their fair share overdraw beyond this is forgiven.
+constexpr int max_overdraft_reserve_count = 4;
+// A rise is forgotten once the queue has not grown for this long.
+constexpr size_t max_level_period_count = 30;
 // Pressure ends this long after its last sign.
 constexpr Duration pressure_duration = 300ms;
 
 // The admission rate, as a multiple of the completion rate.
-constexpr double min_gain = 0.5;
-constexpr double max_gain = 1.5;
-// Lets a lane that has completed nothing start again.
-constexpr double min_orders_per_second = 50;
+constexpr double min_gain = 0.3;
+constexpr double max_gain = 1.4;
+// Near the capacity a higher gain makes the queue oscillate, and far below it a lower one takes seconds to get there.
+constexpr double gain_per_timely_period = 0.015;
 // Unused credit is kept for the target delay and this long, which covers the open batch.
-constexpr Duration credit_retention = 40ms;
+constexpr Duration credit_retention = 8ms;
 // With less credit than this, the limit counts as reached.
 constexpr Duration exhaustion_margin = 5ms;
 
@@ -30,11 +33,12 @@ constexpr int drain_delay_factor = 5;
 }  // namespace
 
 void StageQueue::record_progress(Instant now, Duration elapsed, int64_t admitted_count, int64_t completed_count) {
+  if (elapsed > max_update_interval) {
+    // This process did not run, which is no queue.
+    for (Admission& admission : admissions_) admission.time += elapsed - max_update_interval;
+  }
   if (admitted_count > std::exchange(admitted_count_, admitted_count)) admissions_.push_back({now, admitted_count});
-  const int64_t new_count = completed_count - std::exchange(completed_count_, completed_count);
-  const double weight = -std::expm1(-elapsed / (100.0ms + 2 * options_.target_queue_delay));
-  completions_per_second_ += weight * (static_cast<double>(new_count) / (elapsed / 1.0s) - completions_per_second_);
-
+  completions_.update(elapsed, completed_count);
   for (; !admissions_.empty() && admissions_.front().admitted_count <= completed_count; admissions_.pop_front()) {
     if (!period_min_delay_) period_start_time_ = now;
     period_min_delay_ = std::min(period_min_delay_.value_or(Duration::max()), now - admissions_.front().time);
@@ -43,7 +47,6 @@ void StageQueue::record_progress(Instant now, Duration elapsed, int64_t admitted
 
 bool StageQueue::detect_overload() {
   LateRun& run = late_run_;
-  if (run.period_count == 1) return false;
   run.min_delay = std::min(run.min_delay, delay_);
   const Duration rise = delay_ - run.min_delay;
   if (rise < options_.overload_delay_rise / 2) {
@@ -51,11 +54,20 @@ bool StageQueue::detect_overload() {
     run.max_queued_count = 0;
     return false;
   }
-  const int64_t queued_count = admitted_count_ - completed_count_;
-  run.max_queued_count = std::max(run.max_queued_count, queued_count);
-  if (++run.risen_period_count == 1) run.first_risen_delay = delay_;
-  return run.risen_period_count >= min_risen_period_count && rise >= options_.overload_delay_rise &&
-         delay_ - run.first_risen_delay >= options_.overload_delay_rise / 4 && queued_count == run.max_queued_count;
+  const int64_t queued_count = admitted_count_ - completions_.get_count();
+  if (queued_count > run.max_queued_count) {
+    run.max_queued_count = queued_count;
+    run.peak_period_index = run.period_count;
+  } else if (run.period_count >= run.peak_period_index + max_level_period_count) {
+    run.min_delay = delay_;
+  }
+  if (++run.risen_period_count == 1) {
+    run.first_risen_delay = delay_;
+    run.first_risen_count = queued_count;
+  }
+  return run.risen_period_count >= options_.min_risen_period_count && rise >= options_.overload_delay_rise &&
+         delay_ - run.first_risen_delay >= options_.overload_delay_rise / 4 && queued_count == run.max_queued_count &&
+         queued_count > run.first_risen_count * 5 / 4;
 }
 
 void StageQueue::apply_pressure(Instant now) { pressure_end_time_ = now + pressure_duration; }
@@ -67,43 +79,80 @@ void StageQueue::finish_period(Instant now) {
   if (delay_ < base_delay_ || is_path_delay) base_delay_ = delay_;
   if (delay_ <= base_delay_ + options_.target_queue_delay) {
     late_run_ = {};
+    ++timely_period_count_;
     return;
   }
   ++late_run_.period_count;
+  timely_period_count_ = 0;
+  if (delay_ - base_delay_ > get_noise_delay()) drain_time_ = std::max(drain_time_, now + 2 * (delay_ - base_delay_));
   if (now < pressure_end_time_ || detect_overload()) apply_pressure(now);
 }
 
-double StageQueue::compute_admission_rate() const {
-  const double rate = std::max(completions_per_second_, min_orders_per_second);
-  // A standing queue is judged by its length, which shows the effect of the limit a whole delay sooner.
-  const auto delay = late_run_.period_count > 0 ? static_cast<double>(admitted_count_ - completed_count_) / rate * 1.0s
-                                                : delay_ / 1.0s * 1.0s;
-  // Aiming at the threshold itself would leave the queue late for good, and then be taken for a longer path.
-  const Duration target_delay = base_delay_ + options_.target_queue_delay * 3 / 4;
-  return rate * std::clamp<double>(1 + (target_delay - delay) / (100ms + 2 * target_delay), min_gain, max_gain);
+Duration StageQueue::estimate_queue_delay(Instant now) const {
+  const Duration delay = std::max({get_oldest_age(now) - base_delay_, (drain_time_ - now) / 2, 0us});
+  return delay > get_noise_delay() || now < std::max(drain_time_, pressure_end_time_) ? delay : 0us;
 }
 
-std::optional<StageCredit> StageQueue::update(Instant now, int64_t admitted_count, int64_t completed_count) {
-  const Duration elapsed = std::max(now - std::exchange(update_time_, now).value_or(now), 1us);
-  if (period_min_delay_ && now - period_start_time_ >= period) finish_period(now);
+double StageQueue::find_min_arrival_rate(Instant now, size_t period_count) const {
+  if (late_run_.period_count == 0 ||
+      get_oldest_age(now) <
+          std::max(options_.period * static_cast<int64_t>(period_count), late_run_.max_delay + options_.period))
+    return 0;
+  int64_t min_count = INT64_MAX;
+  for (int64_t end_count = admitted_count_; period_count > 0; --period_count) {
+    now -= options_.period;
+    const int64_t begin_count =
+        std::prev(std::ranges::upper_bound(admissions_, now, {}, &Admission::time))->admitted_count;
+    min_count = std::min(min_count, std::exchange(end_count, begin_count) - begin_count);
+  }
+  return static_cast<double>(min_count) / (options_.period / 1.0s);
+}
+
+double StageQueue::compute_gain() const {
+  const double rate = std::max(completions_.get_rate(), 1.0);
+  // A standing queue is judged by its length, which shows the effect of the limit a whole delay sooner.
+  const auto delay = late_run_.period_count > 0
+                         ? static_cast<double>(admitted_count_ - completions_.get_count()) / rate * 1.0s
+                         : delay_ / 1.0s * 1.0s;
+  // Aiming at the threshold itself would leave the queue late for good, and then be taken for a longer path.
+  const Duration target_delay = base_delay_ + options_.target_queue_delay * 3 / 4;
+  const Duration response_time =
+      delay < target_delay && late_run_.period_count == 0 ? 2 * target_delay : 100ms + 2 * target_delay;
+  return std::clamp<double>(
+      1 + (target_delay - delay) / response_time, min_gain,
+      std::min(1 + gain_per_timely_period * static_cast<double>(timely_period_count_ + 2), max_gain));
+}
+
+std::optional<Pace> StageQueue::update(Instant now, Duration elapsed, int64_t admitted_count, int64_t completed_count,
+                                       double min_orders_per_second) {
+  if (period_min_delay_ && now - period_start_time_ >= options_.period) finish_period(now);
   record_progress(now, elapsed, admitted_count, completed_count);
   const auto admitted = static_cast<double>(admitted_count);
   // A queue that completes nothing for a while has not gone.
   const bool is_blocked = get_oldest_age(now) > base_delay_ + pressure_duration;
+  const bool is_drain_forced = std::exchange(is_drain_forced_, false);
   if (now - elapsed >= pressure_end_time_) {
+    unlimited_time_ = now;
+    return std::nullopt;
+  }
+
+  if (now < unlimited_time_ + notice_duration) {
     admission_limit_ = admitted;
     return std::nullopt;
   }
 
   late_run_.limited_duration += elapsed;
-  const auto count_orders = [rate = compute_admission_rate()](Duration duration) {
+  const double gain = is_drain_forced ? min_gain : compute_gain();
+  const double rate = std::max(gain * completions_.get_rate(), min_orders_per_second);
+  const auto count_orders = [rate](Duration duration) {
     return rate * std::chrono::duration<double>(duration).count();
   };
   if (is_blocked || admission_limit_ - admitted < count_orders(exhaustion_margin)) apply_pressure(now);
   const double reserve = count_orders(options_.target_queue_delay);
-  admission_limit_ = std::clamp(admission_limit_ + count_orders(elapsed), admitted - 2 * reserve,
-                                admitted + reserve + count_orders(credit_retention));
-  return StageCredit{static_cast<int64_t>(admission_limit_), static_cast<int64_t>(reserve)};
+  admission_limit_ =
+      std::clamp(admission_limit_ + count_orders(elapsed), admitted - max_overdraft_reserve_count * reserve,
+                 admitted + count_orders(options_.target_queue_delay + credit_retention));
+  return Pace{static_cast<int64_t>(admission_limit_), static_cast<int64_t>(reserve) + 1};
 }
 
 }  // namespace tuvalo::flow

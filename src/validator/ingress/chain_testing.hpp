@@ -87,7 +87,10 @@ class ScriptedChain : public protocol::TestChain {
     }
 
     void send_grant() const {
-      flow::Grant grant{free_counts, 100'000, bottleneck, {}, chain.validators.size()};
+      flow::Grant grant{.admission_limits = free_counts,
+                        .promise_limit = 100'000,
+                        .bottleneck = bottleneck,
+                        .lane_count = chain.validators.size()};
       for (int64_t& limit : grant.admission_limits) limit += static_cast<int64_t>(last_token.value);
       ingress->set_grant(grant, {});
     }

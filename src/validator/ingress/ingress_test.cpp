@@ -327,7 +327,10 @@ TEST_F(IngressTest, UnderPressureOnlyAnAccountAboveItsShareLosesTheDirectPath) {
     sender->send(PromiseRequest{envelopes});
     sender->send(Submit{envelopes, false});
   }
+  validator.returns_credits = false;
+  for (int count = 0; count < 2; ++count) trader.send(PromiseRequest{trader.seal_orders(200)});
   EXPECT_EQ(trader.collect<PromiseDeclined>().at(0).reason, DeclineReason::no_credit);
+  EXPECT_LT(validator.promised_orders.size(), 100);
   EXPECT_THAT(other.collect<Preconfirmation>(), SizeIs(1));
   EXPECT_THAT(trader.collect<LeaderSchedule>(100ms).back().slots, IsEmpty());
   EXPECT_THAT(other.collect<LeaderSchedule>().back().slots, SizeIs(4));

@@ -6,21 +6,32 @@ using protocol::Preconfirmation;
 using protocol::PromiseRouter;
 using protocol::ValidatorIndex;
 
-constexpr Duration unhedged_packet_interval = 5ms;
+constexpr uint32_t unhedged_packet_interval_us = 5'000;
 
 PromiseForwarder::PromiseForwarder(net::Loop& loop, const Clock& clock, Handlers handlers)
     : clock_(clock),
       handlers_(std::move(handlers)),
       connections_(loop, std::bind_front(&PromiseForwarder::on_message, this)),
-      router_([this](ValidatorIndex leader) { return leader == view_->own_index || connections_.is_ready(leader); }) {}
+      router_([this](ValidatorIndex leader) {
+        return is_hedging_ ? is_reachable(leader) : leader == find_unhedged_leader();
+      }) {}
+
+bool PromiseForwarder::is_reachable(ValidatorIndex leader) const {
+  return leader == view_->own_index || connections_.is_ready(leader);
+}
+
+std::optional<ValidatorIndex> PromiseForwarder::find_unhedged_leader() const {
+  const auto found = std::ranges::find_if(leaders_, std::bind_front(&PromiseForwarder::is_reachable, this));
+  return found != leaders_.end() ? std::optional(*found) : std::nullopt;
+}
 
 void PromiseForwarder::set_view(const LeaderView& view, const protocol::LeaderSchedule& schedule) {
   view_ = view;
-  if (is_hedging_ || schedule.slots.size() < 2) {
-    router_.set_schedule(clock_.get_now(), schedule);
-  } else {
-    router_.set_schedule(clock_.get_now(), {{schedule.slots[1]}, unhedged_packet_interval / 1us});
-  }
+  router_.set_schedule(clock_.get_now(),
+                       {schedule.slots, is_hedging_ ? schedule.packet_interval_us : unhedged_packet_interval_us});
+  leaders_.clear();
+  for (const protocol::LeaderSlot& slot : schedule.slots) leaders_.push_back(slot.leader);
+  if (leaders_.size() > 1) std::swap(leaders_[0], leaders_[1]);
   if (is_active_) connections_.connect_to_leaders(clock_.get_now(), view);
 }
 
@@ -61,7 +72,8 @@ std::optional<Instant> PromiseForwarder::send_requests() {
   if (now < router_.get_next_packet_time() && !is_packet_full) return router_.get_next_packet_time();
   const PromiseRouter::UnansweredOrder oldest{begin_, orders_.front().arrival_time};
   sent_end_ = get_end();
-  const auto hedged_order = is_hedging_ ? std::optional(oldest) : std::nullopt;
+  const bool may_repeat = std::exchange(has_decline_, false) || is_hedging_;
+  const auto hedged_order = may_repeat ? std::optional(oldest) : std::nullopt;
   for (const PromiseRouter::Request& request : router_.plan_requests(now, sent_end_, hedged_order))
     send_request(request);
   return PromiseRouter::get_retry_time(now, oldest);
@@ -87,7 +99,11 @@ void PromiseForwarder::send_request(const PromiseRouter::Request& request) {
 void PromiseForwarder::on_message(ValidatorIndex leader, const protocol::ValidatorMessage& message) {
   if (const auto* preconfirmation = std::get_if<Preconfirmation>(&message))
     on_preconfirmation(leader, *preconfirmation);
-  if (std::holds_alternative<protocol::PromiseDeclined>(message)) router_.on_declined(clock_.get_now(), leader);
+  if (std::holds_alternative<protocol::PromiseDeclined>(message)) {
+    has_decline_ = true;
+    std::erase(leaders_, leader);
+    router_.on_declined(clock_.get_now(), leader);
+  }
 }
 
 void PromiseForwarder::on_preconfirmation(ValidatorIndex leader, const Preconfirmation& preconfirmation) {

@@ -22,7 +22,7 @@ class PromiseForwarder {
   PromiseForwarder(net::Loop& loop, const Clock& clock, Handlers handlers);
 
   void set_view(const LeaderView& view, const protocol::LeaderSchedule& schedule);
-  // Without hedging, from the next view on, each order goes once, to the leader after the next. That one gets the
+  // Without hedging, each order goes at first only to the leader after the next. That one gets the
   // order's batch before its cutoff even through a queue.
   void set_hedging(bool is_hedging) { is_hedging_ = is_hedging; }
   // From now on, connections to upcoming leaders are opened ahead of the orders.
@@ -46,6 +46,8 @@ class PromiseForwarder {
   };
 
   uint64_t get_end() const { return begin_ + orders_.size(); }
+  bool is_reachable(protocol::ValidatorIndex leader) const;
+  std::optional<protocol::ValidatorIndex> find_unhedged_leader() const;
   PendingOrder* find_order(std::optional<uint64_t> number);
   PendingOrder* find_newest_copy(const protocol::OrderId& id);
   void send_request(const protocol::PromiseRouter::Request& request);
@@ -56,6 +58,8 @@ class PromiseForwarder {
   std::optional<LeaderView> view_;
   bool is_active_ = false;
   bool is_hedging_ = true;
+  bool has_decline_ = false;                       // since the last request
+  std::vector<protocol::ValidatorIndex> leaders_;  // that have not declined, in the order to ask without hedging
   LeaderConnections connections_;
   protocol::PromiseRouter router_;
   std::deque<PendingOrder> orders_;

@@ -78,7 +78,7 @@ void Server::set_grant(const flow::Grant& grant, protocol::Height ordered_height
   credits_.set_grant(grant);
   expiry_window_.ordered_height = ordered_height;
   batcher_.set_interval(std::max(options_.batch_interval, grant.min_batch_interval));
-  forwarder_.set_hedging(!grant.bottleneck);
+  forwarder_.set_hedging(!grant.bottleneck && !grant.is_network_busy);
 }
 
 void Server::set_status(const ChainStatus& status) {

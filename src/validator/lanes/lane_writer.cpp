@@ -122,6 +122,7 @@ void LaneWriter::on_acknowledgement(const LaneTip& tip) {
     Outstanding& entry = outstanding_[index];
     if (std::exchange(entry.is_acknowledged, true)) continue;
     add_round_trip(context_.now - entry.send_time);
+    relay_planner_.on_acknowledged(entry.batch->body.get_byte_count());
     context_.commands.emplace_back(AcknowledgeToken{entry.token});
   }
 }

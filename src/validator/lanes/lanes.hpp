@@ -19,6 +19,8 @@ class Lanes {
 
   void set_committee(protocol::CommitteePtr committee, ValidatorIndex own_index, const crypto::SigningKey& key);
   void set_leader_view(LeaderView view);
+  // Whether flow control limits this lane because of the network.
+  void set_paced(bool is_paced) { relay_planner_.set_paced(is_paced); }
   // Returns the newly final batches that are in the pool.
   std::vector<BatchPtr> on_block_finalized(const protocol::Block& block);
   // Returns the digests of the batches that are no longer kept.

@@ -10,6 +10,9 @@ constexpr double smoothing_factor = 0.4;
 constexpr double relayed_copy_count = 3.3;
 // Lanes this close to the mean gain too little to pay for the extra hop.
 constexpr double tolerated_excess = 1.15;
+// While flow control paces the lanes, a lane below the mean is more often queued than idle.
+constexpr double paced_tolerated_excess = 1.8;
+constexpr double hot_lane_ratio = 1.15;
 
 }  // namespace
 
@@ -31,11 +34,18 @@ void RelayPlanner::on_tick() {
 
   const double peer_count = validators.size() - 1.0;
   const double own_rate = lanes_[context_.own_index].bytes_per_second;
-  const double limit = std::max<double>(context_.options.max_direct_bytes_per_second,
-                                        tolerated_excess * mean_bytes_per_second_ * peer_count);
+  const double limit =
+      std::max<double>(context_.options.max_direct_bytes_per_second,
+                       (is_paced_ ? paced_tolerated_excess : tolerated_excess) * mean_bytes_per_second_ * peer_count);
   const double excess = own_rate * peer_count - limit;
   const double most_saved = own_rate * (peer_count - relayed_copy_count);
-  relayed_share_ = excess > 0 && most_saved > 0 ? std::min(1.0, excess / most_saved) : 0;
+  const double share = excess > 0 && most_saved > 0 ? std::min(1.0, excess / most_saved) : 0;
+  // Other lanes show only what their links deliver. When all are queued, each would otherwise take itself for hot.
+  const double acknowledged_rate = std::exchange(acknowledged_byte_count_, 0) * 1e6 / elapsed.count();
+  acknowledged_bytes_per_second_ += smoothing_factor * (acknowledged_rate - acknowledged_bytes_per_second_);
+  const double peers_rate = mean_bytes_per_second_ * validators.size() - own_rate;
+  const bool is_hot = acknowledged_bytes_per_second_ * peer_count >= hot_lane_ratio * peers_rate;
+  relayed_share_ = is_hot ? share : std::min(relayed_share_, share);
 }
 
 std::optional<ValidatorIndex> RelayPlanner::choose_relay(size_t byte_count) {

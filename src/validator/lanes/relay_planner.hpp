@@ -14,6 +14,9 @@ class RelayPlanner {
 
   // Measures the lanes' rates.
   void on_tick();
+  void set_paced(bool is_paced) { is_paced_ = is_paced; }
+  // A leader has acknowledged that much of this lane.
+  void on_acknowledged(size_t byte_count) { acknowledged_byte_count_ += byte_count; }
   // Returns who forwards this validator's next batch, or nothing if it is sent directly.
   std::optional<ValidatorIndex> choose_relay(size_t byte_count);
   // Like choose_relay(), for a batch that is to be relayed if any peer has spare bandwidth.
@@ -32,6 +35,9 @@ class RelayPlanner {
   boost::container::flat_map<ValidatorIndex, Lane> lanes_;
   Instant window_start_;
   double mean_bytes_per_second_ = 0;
+  bool is_paced_ = false;
+  uint64_t acknowledged_byte_count_ = 0;
+  double acknowledged_bytes_per_second_ = 0;
   double relayed_share_ = 0;
   double relay_debt_bytes_ = 0;
 };

@@ -25,6 +25,7 @@ class RelayPlannerTest : public testing::Test {
         const protocol::Batch batch{protocol::Hashed(header), {}, {.records = {Bytes(byte_count)}}};
         context.pool.insert(std::make_shared<protocol::Batch>(batch), Origin::requested);
       }
+      planner.on_acknowledged(acknowledged_byte_count.value_or(byte_counts.contains(0) ? byte_counts.at(0) : 0));
       context.now += 25ms;
       planner.on_tick();
     }
@@ -46,7 +47,16 @@ class RelayPlannerTest : public testing::Test {
                   .view = {{1, 2}}};
   RelayPlanner planner{context};
   uint64_t sequence = 0;
+  std::optional<size_t> acknowledged_byte_count;  // per window; by default all that this lane sends
 };
+
+TEST_F(RelayPlannerTest, RelaysNothingWhileEveryLinkDeliversTheSame) {
+  std::map<ValidatorIndex, size_t> byte_counts{{0, 40'000}};
+  for (ValidatorIndex lane = 1; lane < 12; ++lane) byte_counts[lane] = 10'000;
+  acknowledged_byte_count = 10'000;
+  measure_rates(byte_counts);
+  EXPECT_EQ(planner.get_relayed_share(), 0);
+}
 
 TEST_F(RelayPlannerTest, LaneBelowTheDirectLimitIsNotRelayed) {
   measure_rates({{0, 2000}});  // 880 kB/s to 11 peers

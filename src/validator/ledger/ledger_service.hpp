@@ -110,6 +110,7 @@ class LedgerService {
   std::optional<protocol::Height> required_height_;  // to count as caught up
   // Blocks up to it are taken only with a certificate, because a wrong verdict may have caused the mismatch.
   protocol::Height mismatch_height_;
+  Instant level_at_;  // when no later block than the executed one was last known
   Instant progress_at_{};
   Instant advanced_at_{};
   Instant replay_resumes_at_{};

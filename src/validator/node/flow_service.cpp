@@ -22,6 +22,7 @@ void FlowService::on_tick(Instant now, const protocol::Committee& committee) {
       .suspected_lane_count = static_cast<size_t>(std::ranges::count_if(committee.get_validators(), is_suspected))};
   const flow::Grant grant = controller_.compute_grant(now, lanes_.update_progress(), backlog);
   bottleneck_ = grant.bottleneck;
+  lanes_.edit_lanes().set_paced(bottleneck_ == flow::Stage::network);
   ingress_.post([grant, height](ingress::Ingress& ingress) { ingress.set_grant(grant, height); });
 }
 

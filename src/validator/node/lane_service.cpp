@@ -191,6 +191,7 @@ void LaneService::run_commands() {
       },
       [&](lanes::StoreBatch& store) {
         verification_.on_batch(store.batch);
+        progress_.received_count += static_cast<int64_t>(store.batch->body.get_order_count());
         handlers_.on_batch(store.batch);
         context_.ledger.append_batch(std::move(store.batch));
       },

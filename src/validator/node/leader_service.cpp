@@ -17,6 +17,11 @@ constexpr Duration schedule_tolerance = 8ms;
 constexpr Duration reopen_delay = 25ms;
 // The next leader carries a promised order that has been in no lane for this long, ahead of its cutoff.
 constexpr Duration carry_age = 25ms;
+// It carries at about this multiple of LaneOptions::max_direct_bytes_per_second (journal/flow-control.md).
+constexpr double carry_rate_factor = 2;
+constexpr double busy_carry_rate_factor = 0.25;
+// No block waits for the orders of a round that has passed.
+constexpr double void_wait_factor = 4;
 
 // Lanes fill during a halt. If leaders went on promising what they cannot carry, none would ever propose again.
 bool can_carry_orders(const lanes::LaneRoom& room) {
@@ -135,7 +140,7 @@ void LeaderService::on_batch(const protocol::BatchPtr& batch) {
 
 void LeaderService::on_finalized(protocol::Height height, std::span<const protocol::BatchPtr> batches) {
   finalized_height_ = std::max(finalized_height_, height);
-  tracker_.on_finalized(height, batches);
+  tracker_.on_finalized(context_.clock.get_now(), height, batches);
 }
 
 void LeaderService::on_witness_progress() {
@@ -152,7 +157,9 @@ bool LeaderService::fetch_lacking_witnesses(const Slot& slot, bool is_limited_to
   for (const protocol::BatchPtr& batch : lanes_.get_lanes().find_candidate_batches()) {
     if (is_proposable(*batch) || (is_limited_to_distrusted_lanes && witnesses.is_trusted(batch->header.lane))) continue;
     const protocol::Hash& digest = batch->header.hash;
-    has_promised_order |= tracker_.has_promised_order(slot, digest);
+    const bool is_promised = tracker_.has_promised_order(slot, digest);
+    if (is_network_busy_ && !is_promised) continue;
+    has_promised_order |= is_promised;
     // edit_witnesses() leads to on_witness_progress(), and so back here.
     if (witnesses.can_start_fetch(digest)) verification_.edit_witnesses().fetch_witnesses(digest);
   }
@@ -165,6 +172,7 @@ void LeaderService::try_build_payload() {
   if (wait < context_.config.max_cutoff_wait &&
       (!tracker_.are_all_in_lanes(pending_->slot) || fetch_lacking_witnesses(pending_->slot, false)))
     return;
+  if (!is_carrying_due(pending_->slot)) return;
   const PendingPayload pending = *std::exchange(pending_, std::nullopt);
   // The tracker counts every final batch as carried by an ancestor.
   if (pending.request.parent->height < finalized_height_) return;
@@ -183,7 +191,7 @@ std::optional<protocol::Payload> LeaderService::build_payload(const PendingPaylo
     return batch.header.lane == own_lane || tracker_.is_timely(pending.slot, batch, *cutoff_->time);
   };
   // This charges them to their payers. A miss found below is a lane's fault.
-  carry_orders(tracker_.take_missing_orders(pending.slot, *cutoff_->time));
+  carry_missing_orders(*cutoff_->time);
   for (const bool may_carry : {true, false}) {
     protocol::Payload payload{lanes_.edit_lanes().build_tips(
         context_.clock.get_now(), parent.payload.lane_tips,
@@ -214,13 +222,28 @@ protocol::ArrivalRanks LeaderService::rank_orders(const PendingPayload& pending,
       sort_batches(lanes_.get_lanes().find_batches(parent->payload.lane_tips, tips), parent->height + 1));
 }
 
+bool LeaderService::is_carrying_due(const Slot& slot) {
+  const double orders_per_second = (is_network_busy_ ? busy_carry_rate_factor : carry_rate_factor) *
+                                   static_cast<double>(context_.config.lanes.max_direct_bytes_per_second) /
+                                   (sizeof(crypto::SealedEntry) + sizeof(crypto::SealedWitness));
+  return tracker_.is_carrying_due(slot, context_.clock.get_now(),
+                                  orders_per_second / (slot < current_slot_ ? void_wait_factor : 1));
+}
+
+void LeaderService::carry_missing_orders(Instant promise_time) {
+  carry_orders(tracker_.take_missing_orders(current_slot_, promise_time,
+                                            std::bind_front(&LeaderService::is_carrying_due, this)));
+}
+
 void LeaderService::carry_orders(std::span<const crypto::PlainOrder> orders) {
   const execution::EpochKeyPtr key = orders.empty() ? nullptr : keys_.find_key(current_slot_.epoch);
   if (key && lanes_.carry_orders(*key, orders)) carried_order_count_ += orders.size();
 }
 
-void LeaderService::on_tick(Instant now) {
-  carry_orders(tracker_.take_missing_orders(current_slot_, now - carry_age));
+void LeaderService::on_tick(Instant now, bool is_network_busy) {
+  is_network_busy_ = is_network_busy;
+  if (pending_) build_task_.request();
+  carry_missing_orders(now - carry_age);
   std::vector<promises::CreditReturn> credits = tracker_.take_credit_returns();
   if (credits.empty()) return;
   ingress_.post([credits = std::move(credits)](ingress::Ingress& ingress) { ingress.return_credits(credits); });

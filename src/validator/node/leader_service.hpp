@@ -28,7 +28,7 @@ class LeaderService {
   void on_witness_progress();
   void on_payload_accepted(const lanes::AcceptPayload& accepted) { last_accepted_ = accepted; }
   void on_finalized(protocol::Height height, std::span<const protocol::BatchPtr> batches);
-  void on_tick(Instant now);
+  void on_tick(Instant now, bool is_network_busy);
   void export_metrics() const;
 
  private:
@@ -53,6 +53,8 @@ class LeaderService {
   void try_build_payload();
   std::optional<protocol::Payload> build_payload(const PendingPayload& pending);
   protocol::ArrivalRanks rank_orders(const PendingPayload& pending, const protocol::LaneTips& tips) const;
+  bool is_carrying_due(const promises::Slot& slot);
+  void carry_missing_orders(Instant promise_time);
   void carry_orders(std::span<const crypto::PlainOrder> orders);
 
   ValidatorContext& context_;
@@ -74,6 +76,7 @@ class LeaderService {
   std::optional<PendingPayload> pending_;
   std::optional<lanes::AcceptPayload> last_accepted_;
   protocol::Height finalized_height_;
+  bool is_network_busy_ = false;
   uint64_t carried_order_count_ = 0;
 };
 

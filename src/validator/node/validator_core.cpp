@@ -38,9 +38,10 @@ void ValidatorCore::on_tick(Instant due_time) {
   metrics_.observe(Stage::core_delay, now - due_time);
   ledger_->on_tick();
   consensus_->on_tick();
-  verification_->on_tick(now, consensus_->get_consensus());
+  const Duration network_delay = flow_->estimate_network_delay(now);
+  verification_->on_tick(now, consensus_->get_consensus(), network_delay);
   lanes_->on_tick(now);
-  leader_->on_tick(now);
+  leader_->on_tick(now, network_delay > 0us);
   flow_->on_tick(now, *committee_);
   keys_->on_tick(now);
   update_status();

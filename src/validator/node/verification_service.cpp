@@ -45,7 +45,7 @@ void VerificationService::forget_batches(const std::vector<protocol::Hash>& dige
   witnesses_.forget_batches(digests, finalized_tips);
 }
 
-void VerificationService::on_tick(Instant now, const consensus::Consensus& consensus) {
+void VerificationService::on_tick(Instant now, const consensus::Consensus& consensus, Duration network_delay) {
   const auto own_backlog_ms = static_cast<uint32_t>(scheduler_.get_backlog(now) / 1ms);
   health::PeerHealthTable& peers = context_.peers;
   peers.set_own_verification_backlog_ms(consensus.is_voting() ? std::optional(own_backlog_ms) : std::nullopt);
@@ -56,7 +56,13 @@ void VerificationService::on_tick(Instant now, const consensus::Consensus& conse
     const protocol::ValidatorIndex index = validator.index;
     // Peers skip an impaired validator, so its own checks would be of no use.
     const std::optional<uint32_t> backlog_ms = peers.get_health(index).report.verification_backlog_ms;
-    if (backlog_ms && !peers.is_impaired(index)) {
+    // A queue makes peers look silent or distant, each to other validators. Those would then disagree on a batch's
+    // checkers, and fetch the witnesses that were not pushed to them.
+    const Instant impaired_time = impaired_times_.try_emplace(index, now).first->second;
+    const bool is_down = peers.is_impaired(index) &&
+                         (scheduler_.get_ranking().is_down(index) || now >= impaired_time + 4 * network_delay);
+    if (!peers.is_impaired(index)) impaired_times_[index] = now;
+    if (backlog_ms && !is_down) {
       backlogs_ms.emplace_back(*backlog_ms, index);
     } else {
       availability.down.insert(index);
@@ -76,8 +82,10 @@ void VerificationService::on_tick(Instant now, const consensus::Consensus& conse
   scheduler.set_typical_backlog(std::chrono::milliseconds(median_ms));
   scheduler.set_window(
       std::max(min_window_order_count, static_cast<size_t>(dispatcher_.get_items_per_second() * window_seconds)));
+  scheduler.set_network_delay(network_delay);
   scheduler.on_tick(now);
-  witnesses_.set_quorum_round_trip(peers.get_quorum_round_trip());
+  witnesses_.set_quorum_round_trip(peers.get_quorum_round_trip() + 2 * network_delay);
+  witnesses_.set_network_delay(network_delay);
   witnesses_.on_tick(now);
 }
 

@@ -41,7 +41,7 @@ class VerificationService {
   void on_batch(const protocol::BatchPtr& batch);
   void forget_batches(const std::vector<protocol::Hash>& digests, const protocol::LaneTips& finalized_tips);
   // Exchanges backlogs through consensus heartbeats, and hands the share of overloaded validators to the others.
-  void on_tick(Instant now, const consensus::Consensus& consensus);
+  void on_tick(Instant now, const consensus::Consensus& consensus, Duration network_delay);
   // The orders per second that the committee can verify if its members are like this validator.
   double estimate_capacity() const { return dispatcher_.get_items_per_second() / scheduler_.get_mean_share(); }
   void export_metrics() const;
@@ -62,6 +62,7 @@ class VerificationService {
   verification::Scheduler scheduler_;
   verification::WitnessPool witnesses_{scheduler_.get_ranking()};
   execution::KeyRing keys_;
+  std::map<protocol::ValidatorIndex, Instant> impaired_times_;  // when each was last unimpaired
   net::Loop& loop_;
   CheckDispatcher dispatcher_;
   net::CoalescedTask drain_{context_.core, [this] { run_commands(); }};

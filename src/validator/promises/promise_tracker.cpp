@@ -43,7 +43,9 @@ void PromiseTracker::on_batch(Instant now, const BatchPtr& batch) {
   for (auto& [slot, promises] : slots_) promises.add_batch(digest, open_entries(slot, *batch));
 }
 
-void PromiseTracker::on_finalized(Height height, std::span<const BatchPtr> batches) {
+void PromiseTracker::on_finalized(Instant now, Height height, std::span<const BatchPtr> batches) {
+  std::shift_left(finalization_times_.begin(), finalization_times_.end(), 1);
+  finalization_times_.back() = now;
   finalized_height_ = std::max(finalized_height_, height);
   for (const BatchPtr& batch : batches) {
     if (const auto found = batches_.find(batch->header.hash); found != batches_.end()) found->second.is_final = true;
@@ -79,11 +81,22 @@ bool PromiseTracker::has_promised_order(const Slot& slot, const Hash& digest) co
   return found != slots_.end() && found->second.has_promised_order(digest);
 }
 
+bool PromiseTracker::is_carrying_due(const Slot& slot, Instant now, double carried_orders_per_second) {
+  const auto found = slots_.find(slot);
+  if (found == slots_.end() || found->second.are_all_in_lanes()) return true;
+  return (now - found->second.find_oldest_missing_time()) / 1.0s * carried_orders_per_second >=
+         static_cast<double>(found->second.get_missing_count());
+}
+
 // A promise for a round that has passed is void, and its order still reaches a lane before the slot is forgotten.
-std::vector<crypto::PlainOrder> PromiseTracker::take_missing_orders(const Slot& slot, Instant time) {
+std::vector<crypto::PlainOrder> PromiseTracker::take_missing_orders(const Slot& slot, Instant time,
+                                                                    const std::function<bool(const Slot&)>& is_due) {
   std::vector<crypto::PlainOrder> orders;
-  for (auto entry = slots_.begin(); entry != slots_.end() && entry->first <= slot;) {
-    std::ranges::copy(entry->second.take_missing_orders(time), std::back_inserter(orders));
+  for (auto entry = slots_.begin(); entry != slots_.end();) {
+    const bool is_taken = entry->first <= slot && (!is_due || is_due(entry->first));
+    // Further blocks would expire the older orders, or pass them in their streams.
+    const Instant end_time = std::max(is_taken ? time : Instant::min(), finalization_times_.front());
+    std::ranges::copy(entry->second.take_missing_orders(end_time), std::back_inserter(orders));
     entry = entry->first < slot && entry->second.are_all_in_lanes() ? slots_.erase(entry) : std::next(entry);
   }
   return orders;

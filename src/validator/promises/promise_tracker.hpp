@@ -21,13 +21,18 @@ class PromiseTracker {
   // For every batch that this validator gets, its own included.
   void on_batch(Instant now, const protocol::BatchPtr& batch);
   // `batches` are those known to have become final since the last call.
-  void on_finalized(protocol::Height height, std::span<const protocol::BatchPtr> batches);
+  void on_finalized(Instant now, protocol::Height height, std::span<const protocol::BatchPtr> batches);
   void on_promised(PromisedOrders promised);
 
   bool are_all_in_lanes(const Slot& slot) const;
   bool has_promised_order(const Slot& slot, const protocol::Hash& digest) const;
+  // Whether the missing orders of `slot` have waited as long as carrying them all would take. Sooner,
+  // one link would repeat a burst that all lanes are still delivering. The wait at most doubles the delay of carrying.
+  bool is_carrying_due(const Slot& slot, Instant now, double carried_orders_per_second);
   // The orders promised by `time`, for `slot` or an earlier one, that are in no lane. The caller puts them in its own.
-  std::vector<crypto::PlainOrder> take_missing_orders(const Slot& slot, Instant time);
+  // Slots that fail `is_due`, and later ones, give only the orders that two final blocks have missed.
+  std::vector<crypto::PlainOrder> take_missing_orders(const Slot& slot, Instant time,
+                                                      const std::function<bool(const Slot&)>& is_due = nullptr);
   std::vector<CreditReturn> take_credit_returns() { return std::exchange(credit_returns_, {}); }
 
   // The orders promised for `slot` that a block at `height` would break a promise for. `unfinalized_batches` are in
@@ -53,6 +58,7 @@ class PromiseTracker {
 
   execution::KeyRing keys_;
   protocol::Height finalized_height_;
+  std::array<Instant, 2> finalization_times_{Instant::min(), Instant::min()};  // of the last blocks
   boost::unordered_flat_map<protocol::Hash, SeenBatch, FixedBytesHash> batches_;
   std::deque<protocol::Hash> arrival_order_;
   std::vector<CreditReturn> credit_returns_;

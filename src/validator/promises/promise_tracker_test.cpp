@@ -87,9 +87,26 @@ TEST_F(PromiseTrackerTest, AForgedEntryThatComesFirstDoesNotHideThePromisedOne) 
 
 TEST_F(PromiseTrackerTest, AFinalBatchCountsOnlyWithinTheAncestorsThatThePromiseNames) {
   promise(first);
-  tracker.on_finalized(Height(11), std::vector{receive_batch({first})});
+  tracker.on_finalized(now, Height(11), std::vector{receive_batch({first})});
   EXPECT_THAT(find_uncarried({}, 10 + max_promise_ancestor_count), IsEmpty());
   EXPECT_THAT(find_uncarried({}, 12 + max_promise_ancestor_count), ElementsAre(first));
+}
+
+TEST_F(PromiseTrackerTest, CarryingIsDueOnceTheWaitEqualsItsOwnDuration) {
+  promise(first);
+  promise(second);
+  EXPECT_FALSE(tracker.is_carrying_due(slot, now + 18ms, 100));
+  EXPECT_TRUE(tracker.is_carrying_due(slot, now + 20ms, 100));
+}
+
+TEST_F(PromiseTrackerTest, AnOrderThatTwoBlocksMissedIsCarriedBeforeItsRound) {
+  const Slot current_slot{slot.epoch, slot.round - 1};
+  promise(first);
+  tracker.on_finalized(now += 1ms, Height(11), {});
+  promise(second);
+  EXPECT_THAT(tracker.take_missing_orders(current_slot, now), IsEmpty());
+  tracker.on_finalized(now += 1ms, Height(12), {});
+  EXPECT_THAT(tracker.take_missing_orders(current_slot, now), ElementsAre(first));
 }
 
 TEST_F(PromiseTrackerTest, AMissingOrderIsCarriedOnceItsRoundHasComeOrPassed) {

@@ -75,6 +75,11 @@ bool SlotPromises::has_promised_order(const protocol::Hash& digest) const {
          });
 }
 
+Instant SlotPromises::find_oldest_missing_time() {
+  while (states_[awaited_indexes_.front()].is_in_lane) awaited_indexes_.pop_front();
+  return states_[awaited_indexes_.front()].promise_time;
+}
+
 std::vector<crypto::PlainOrder> SlotPromises::take_missing_orders(Instant time) {
   std::vector<crypto::PlainOrder> orders;
   for (; !awaited_indexes_.empty(); awaited_indexes_.pop_front()) {

@@ -15,6 +15,7 @@ constexpr Duration hedge_priority_age = 100ms;
 constexpr size_t hedge_window_divisor = 2;
 constexpr Duration max_check_time = 100ms;
 constexpr Duration flush_interval_per_validator = 200us;
+constexpr int network_delay_factor = 2;
 constexpr Duration missing_key_retry_delay = 100ms;
 
 bool is_well_formed(const protocol::Verdict& verdict) {
@@ -213,7 +214,7 @@ void Scheduler::escalate(Entry& entry) {
 }
 
 void Scheduler::escalate_late_batches() {
-  while (!escalations_.empty() && escalations_.begin()->first <= now_) {
+  while (!escalations_.empty() && escalations_.begin()->first + network_delay_factor * network_delay_ <= now_) {
     const auto due = escalations_.extract(escalations_.begin());
     const auto found = entries_.find(due.mapped());
     if (found == entries_.end()) continue;
@@ -298,7 +299,7 @@ void Scheduler::start_check(const Hash& digest, Instant due_time, bool is_hedge)
     entry.progress = Progress::fetching;
     entry.is_hedge = is_hedge;
     fetching_order_count_ += entry.batch->body.get_order_count();
-    commands_.emplace_back(FetchWitnesses{digest});
+    fetches_.emplace(entry.arrival_time, digest);
     return;
   }
   entry.progress = Progress::started;
@@ -326,6 +327,14 @@ void Scheduler::start_checks(Instant now) {
   }
 }
 
+void Scheduler::start_fetches() {
+  while (!fetches_.empty() && fetches_.begin()->first + network_delay_factor * network_delay_ <= now_) {
+    const auto found = entries_.find(fetches_.extract(fetches_.begin()).mapped());
+    if (found != entries_.end() && found->second.progress == Progress::fetching)
+      commands_.emplace_back(FetchWitnesses{found->first});
+  }
+}
+
 bool Scheduler::has_proposed_duty() const {
   return std::ranges::any_of(started_checks_,
                              [this](const StartedCheck& check) { return !check.is_hedge && is_proposed(check.tip); });
@@ -349,6 +358,7 @@ std::vector<Command> Scheduler::take_commands(Instant now) {
   now_ = now;
   escalate_late_batches();
   start_checks(now);
+  start_fetches();
   send_reports(now);
   return std::exchange(commands_, {});
 }

@@ -73,6 +73,8 @@ class Scheduler {
   void set_availability(Availability availability);
   // Verdicts are not late while every validator has a backlog, so hedging waits this much longer.
   void set_typical_backlog(Duration backlog) { typical_backlog_ = std::min<Duration>(backlog, 1s); }
+  // Nor are they while batches and reports wait in the network, where fetched witnesses would lengthen the queue.
+  void set_network_delay(Duration delay) { network_delay_ = delay; }
   // How many envelopes may be out in CheckBatch commands at once.
   void set_window(size_t order_count) { window_order_count_ = order_count; }
 
@@ -167,6 +169,7 @@ class Scheduler {
   void send_reports(Instant now);
   void start_check(const protocol::Hash& digest, Instant due_time, bool is_hedge);
   void start_checks(Instant now);
+  void start_fetches();
 
   SchedulerOptions options_;
   protocol::ValidatorIndex own_index_;
@@ -178,6 +181,7 @@ class Scheduler {
   std::deque<std::pair<Instant, protocol::Hash>> duties_;
   std::multimap<Instant, protocol::Hash> escalations_;  // void unless the time is still the entry's escalation_time
   std::multimap<Instant, protocol::Hash> hedges_;       // by the batch's arrival, or the time of a retry
+  std::multimap<Instant, protocol::Hash> fetches_;      // not yet started, by the batch's arrival
   std::map<protocol::Height, size_t> undecided_counts_;
   std::deque<EarlyReport> early_reports_;
   boost::unordered_flat_map<protocol::ValidatorIndex, size_t> early_report_counts_;
@@ -191,6 +195,7 @@ class Scheduler {
   Instant now_;
 
   Duration typical_backlog_{};
+  Duration network_delay_{};
   size_t window_order_count_ = 256;
   size_t started_order_count_ = 0;
   size_t undecided_order_count_ = 0;

@@ -65,6 +65,7 @@ class WitnessPool {
   // Call it after the ranking has changed its committee.
   void on_committee_changed();
   void set_quorum_round_trip(Duration round_trip) { quorum_round_trip_ = round_trip; }
+  void set_network_delay(Duration delay) { requests_.set_network_delay(delay); }
 
   // For every batch, before any other call that names it.
   void on_batch(Instant now, const protocol::BatchPtr& batch);
