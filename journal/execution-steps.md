@@ -61,3 +61,43 @@ Apply remains, at 0.5 to 0.7 µs per order. Its profile is flat and made of cach
 instructions themselves. Applying a block before its verdicts are known would hide all of it behind the wait for them. That
 needs a way to undo a block that held an invalid order, which any trader can send, and reads that never see such a block. It
 was not built.
+
+## Three copies at 400,000 orders/s
+
+On shared 8-vCPU hosts, each of a validator's three states cost 1.2 to 1.7 µs per order. The goal was half. **It is missed:** the three
+states, opening and settling together fell by about a fifth.
+
+`execution_bench`, g++ 12 -O2, jemalloc, load averages of 45 to 120. Runs on different cores differed by 2x, which hid every change. So the
+builds under comparison ran at the same time on one core, measured in processor time. Two copies of one binary then agreed within 6%.
+Figures are ms per block of 20,000 orders, medians of three. The last result root is the same in every build.
+
+| Change | Measure | Before | After | Kept |
+|---|---|---|---|---|
+| One account lookup, prefetched orders and replay window, inlined key comparison, events taken after each action, a maker's positions indexed by market | Apply | 12.9 | 10.2 | yes |
+| Two of the three states collect no effects | Their apply | 10.2 | 9.5 | yes |
+| Each batch is opened into its own array, by a flattened decoder | Open; in a burst | 2.7; 9-12 | 2.0; 3-7 | yes |
+| Possession proofs in vector batches of 16 | Open 300 registrations | 19.9 | 2.9 | yes |
+| Prefetch the events and outcomes that an update gathers | Settle | 6.7 | 7.0 | no |
+| A software pipeline that advances six later orders by one link each, instead of batches of 32 | Apply | 8.7 | 9.3 | no |
+| `thp:always`, first repetition only, because the load then changed | Apply | 14.6 | 12.4 | no; its worst block took 175 ms against 88 |
+
+The parts of the first row were not timed separately. An earlier run on separate cores put nearly all of its gain in the first four.
+
+jemalloc returns a freed allocation above 8 MiB to the kernel at once. A burst's opened orders passed that size, and page faults were then
+over half of their allocation's cost. The events of a block pass it at about 65,000 orders, which may be why the cost per order rose under
+overload. The program now sets the threshold to 64 MiB. The evidence is indirect: lowering it to 2 MiB raised apply from 8.9 to 9.8 ms.
+
+**Reordered streams** cost twice as much. With batches of 80 dealt over four lanes and no arrival ranks, apply took 25.7 ms, and takes 21.5 now.
+Waiting actions leave the cache, and cancels that overtake their orders block ids. A B-tree of waiting actions gave 20.9, which is within the noise.
+Prefetching each released run, tried together with the pipeline, gained nothing.
+
+**The crash at 150,000 orders/s** hardly moved: apply 15.6 to 14.0 ms per block, 12.8 without effects, and settle 36 as before. About two fifths
+of settlement is curve arithmetic, and most of the rest is SHA-256 and ChaCha20-Poly1305 calls on short inputs. Halving the liquidation budget
+would spread it, but 11,000 accounts could then not be liquidated within ten blocks. Hashing many outputs in vector lanes is the untried step.
+
+**The book of 1.1M orders** replays at 1.8, 2.5 and 2.7M events/s, against 4.5, 7.7 and 7.0M for the corpus in the same rounds. That is 0.33
+to 0.40, and `measure_large_book` shows no gain from this pass. With `thp:always` it fell to 1.0-1.4M.
+
+What remains of apply is flat, and much of it waits on prefetch instructions, so more prefetching does not help. The next gains need fewer bytes
+per opened order and event, or two states instead of three ([speculative-execution.md](speculative-execution.md) has that trade-off).
+Encoding and archiving updates was not changed.

@@ -57,11 +57,75 @@ that its sender can have seen would let it wait.
 
 **Block time.** I built handling for backward steps, and removed it when consensus guaranteed that there are none.
 
+## Second pass
+
+Load averages were 55 to 120.
+
+**Fills.** Accounts' own steps added up without a limit. At ten times the book, the fill-or-kill orders of 100 accounts with 1 billion USD
+each could fill, and one block took 284 ms for 167,000 fills. Settling a fill takes another 8 to 12 µs. Own steps now shrink once 4,096 are
+matched, and shared steps close to new orders at 8,192. The same case has 14,000 fills and 32 ms in its worst block.
+
+I first gave each account a reserve by its share of all deposits. The auditor cannot know that sum, and neither can a trader, so the reserve
+follows collateral alone. A hard limit of 8,192 would also bound a single sweep, but would cut off orders that 0.3.0 fills.
+
+**Recycled collateral.** One deposit could visit any number of accounts. This is what it left in each:
+
+| Kind | Before | Now |
+|---|---|---|
+| Ids | Up to 2,047 runs, 49 KB in memory, because only the next order trimmed them | At most 63 runs after 1,024 blocks |
+| Settings | One per market | 16 idle markets after 1,024 blocks. Each reset has an event |
+| Dead-man switches | One per market, for up to 49 days | A withdrawal must leave their collateral |
+| Unused positions | The vector's capacity | Freed after 1,024 blocks |
+| Orders and triggers | 16 after a withdrawal, 64 after losses | Unchanged |
+| Streams | Expire after 40 blocks | Unchanged |
+
+Holding back collateral for settings was rejected: no action removes a leverage, so the last dollars could never leave.
+
+**Skipping cancelled orders.** The case is a taker in each of 120 books right after the cancel-all of 4,194,304 orders.
+
+| Option | Worst block, ms | Kept |
+|---|---|---|
+| Follow the links | 274-474 | Until a sixteenth of the table is skipped |
+| Scan the orders' memory, prefetch neighbors and unlink each | 412, 453 | no |
+| Scan twice, and drop a level without open orders as a whole | 87-148 | yes |
+| A budget, past which takers are refused | Not built | A stop or a liquidation that meets the limit loses its fill, and anyone could arrange that. Exempting them removes the bound |
+
+A level that keeps an open order is still unlinked one order at a time, so the worst case remains that of the second row.
+
+Prefetching each turn of deferred removals took a median block from 2.5-3.2 ms to 1.7-2.2. A deque instead of a list of
+cancelled lists changed nothing (22-24 ms against 22-26 for 7,500 cancel-alls), and was not kept.
+
+**Deleveraging** 5,000 accounts with 120 positions each takes 600,000 fills, and 1,381 accounts still wait after 10 s. No block exceeds 19 ms.
+At 4,096 fills per block the floor is 7.3 s, and those fills already take most of a core to settle, so the budget stays.
+
+| Ten times the case | Worst block, ms |
+|---|---|
+| 400,000 accounts use 130 ids with gaps each; the snapshot stays at 112-138 MB | 22 |
+| Cancel-all of 10 full makers | 4 |
+| The funding hour of 400,000 accounts with 12 positions each | 1 |
+| A crash of 400,000 accounts with 1; 12 isolated positions each | 13; 19 |
+| A moving price, 400,000 accounts with 12 positions each | 6 |
+
+### On a devnet
+
+One validator, proof `none`, 40,000 accounts. Other traders sent 2,000 orders/s, and none of theirs was refused or dropped in any run.
+The limits are 1.5 times the control's p99 and a gap of 100 ms. The drivers and other builds shared the machine, so a miss may be the machine's.
+
+| Case | Their finality p99 per run, ms | Longest block gap per run, ms |
+|---|---|---|
+| Control | 59-61 | 61-97 |
+| 6,000 registrations a second, proofs checked one at a time | 168, 115 | 163, 93 |
+| The same, [proofs checked in batches](execution-steps.md#three-copies-at-400000-orderss) | 70 | 76 |
+| Every account cancels 25 orders, at 60,000 actions/s | **358, 319, 104** | **246, 202**, 81 |
+| Every account's dead-man switch fires | 80, **207** | 81, **197** |
+| 10,000 withdrawals a second | 72, 76 | 64, 72 |
+| 20,000 reads a second | 65, 62 | 69, 73 |
+| Cancel-all of 1; 4 full makers | 63, 59; 63, 63 | 62, 59; 59, 60 |
+| Ids with gaps, offered at 120,000; 40,000 orders/s. The process grew from 201 to 738 MB in the second | **463; 124** | **349; 179** |
+| Unfunded accounts. Admission held them to 500 actions/s, so the run ended while they registered, at 201 MB | 71 | 80 |
+
 ## What is left
 
-- A taker unlinks the cancelled orders before the next open one, without a bound. Sending a taker through all 120 emptied books
-  right after the cancel-all of 4,194,304 orders took 1,975 ms, and 397 ms once levels were loaded in lockstep. It is 17 ms for one
-  account. A bound would have to refuse the taker.
-- Accounts' own steps add to the shared ones. At ten times the book, the fill-or-kill orders of 100 accounts with 1 billion USD each
-  could fill, and three blocks took over 50 ms, the worst 284 ms for 167,000 fills.
-- Settings stay after their collateral is withdrawn, because resetting them would silently change a trader's margin mode.
+- One order can fill 65,536 others, and skipping cancelled orders is bounded only by the table.
+- An account's own record is never deleted. Each costs its sender a deposit.
+- Switches whose collateral is lost in trading stay until they fire.
