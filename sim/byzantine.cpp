@@ -264,17 +264,16 @@ void set_path_misuse(Cluster& cluster, HostId host, const std::set<PathMisuse>& 
       return misuses.contains(misuse) && scheduler.draw_chance(percent);
     };
     // An envelope ends with its proof, which is outside the ciphertext.
-    const auto corrupt_proofs = [&](std::vector<crypto::Envelope>& envelopes) {
-      for (crypto::Envelope& envelope : envelopes)
-        envelope[envelope.size() - 1 - scheduler.draw(sizeof(crypto::Proof))] ^= 1U;
-    };
+    const auto corrupt_proof = [&](auto& bytes) { bytes[bytes.size() - 1 - scheduler.draw(sizeof(crypto::Proof))] ^= 1U; };
     TraderMessage message = decode<TraderMessage>(*frame).value();
     if (auto* submit = std::get_if<Submit>(&message)) {
       if (draw_misuse(PathMisuse::skip_ingress)) return nullptr;
-      if (draw_misuse(PathMisuse::submit_bad_witnesses)) corrupt_proofs(submit->envelopes);
+      if (draw_misuse(PathMisuse::submit_bad_witnesses)) std::ranges::for_each(submit->envelopes, corrupt_proof);
     }
     auto* request = std::get_if<PromiseRequest>(&message);
-    if (request != nullptr && draw_misuse(PathMisuse::vary_witnesses)) corrupt_proofs(request->envelopes);
+    if (request != nullptr && draw_misuse(PathMisuse::vary_witnesses)) {
+      for (auto& order : request->orders) corrupt_proof(order.second);
+    }
     return std::make_shared<const Bytes>(encode(message));
   };
 }

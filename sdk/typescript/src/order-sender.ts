@@ -1,5 +1,6 @@
 // Seals signed orders, and sends them to the ingress and, on the direct path, to the next leaders.
-import { computeWitnessDigest, EnvelopeSealer } from "./crypto/envelope.js";
+import { computeWitnessDigest, encodePlaintext, EnvelopeSealer, getProof } from "./crypto/envelope.js";
+import type { SignedAction } from "./crypto/envelope.js";
 import { Prover } from "./crypto/proof.js";
 import { LeaderLinks } from "./leader-links.js";
 import type { LeaderListener } from "./leader-links.js";
@@ -114,7 +115,8 @@ export class OrderSender {
     this.unsentOrders.clear();
     if (isDirect) this.requestPromises(orders, nowMs);
     else this.requestTimesMs.clear();
-    for (const envelopes of this.sealPackets(orders)) {
+    for (const packet of this.sealPackets(orders)) {
+      const envelopes = packet.map(({ envelope }) => envelope);
       this.session.link?.sendMessage({ kind: "submit", envelopes, needsPromises: !isDirect });
     }
     if (nowMs - this.rateWindow.startMs >= rateWindowMs) this.rateWindow = { startMs: nowMs, orderCount: 0 };
@@ -125,8 +127,11 @@ export class OrderSender {
   private requestPromises(orders: readonly SignedOrder[], nowMs: number): void {
     const newOrders = orders.filter((order) => this.tracker.isUnanswered(order) && !this.requestTimesMs.has(order));
     for (const [leader, requested] of this.router.planRequests(newOrders, this.findOverdueOrders(nowMs), nowMs)) {
-      for (const envelopes of this.sealPackets(requested)) {
-        this.findLink(leader)?.sendMessage({ kind: "promiseRequest", envelopes });
+      for (const packet of this.sealPackets(requested)) {
+        this.findLink(leader)?.sendMessage({
+          kind: "promiseRequest",
+          orders: packet.map(({ action, envelope }) => ({ plaintext: encodePlaintext(action), proof: getProof(envelope) })),
+        });
       }
     }
     const sendTimeMs = performance.now();
@@ -154,14 +159,14 @@ export class OrderSender {
     this.timer = setTimeout(() => setImmediate(() => this.flushOrders()), Math.ceil(delayMs));
   }
 
-  private *sealPackets(orders: readonly SignedOrder[]): Generator<Uint8Array[]> {
+  private *sealPackets(orders: readonly SignedOrder[]): Generator<{ action: SignedAction; envelope: Uint8Array }[]> {
     for (let start = 0; start < orders.length; start += maxSubmitEnvelopeCount) {
       const sealer = this.getSealer();
       yield orders.slice(start, start + maxSubmitEnvelopeCount).map((order) => {
         const envelope = this.envelopes.get(order) ?? sealer.sealAction(order.action);
         this.envelopes.set(order, envelope);
         order.witnessDigest ??= computeWitnessDigest(order.action, envelope);
-        return envelope;
+        return { action: order.action, envelope };
       });
     }
   }

@@ -25,6 +25,11 @@ class Loop : public TaskRunner {
   // Like post(), but when called on the loop, `task` may overtake waiting tasks and sockets. It saves a message a pass
   // through the queue. A task must not defer itself without end.
   virtual void defer(Task task) { post(std::move(task)); }
+
+  // Which of a ShardedLoop's threads runs the calling task or callback.
+  virtual size_t get_shard_index() const { return 0; }
+  // Runs `task` now. On a ShardedLoop, any other task or callback may run meanwhile.
+  virtual void run_unlocked(const Task& task) { task(); }
 };
 
 // Loops and pools start at once and live as long as the runtime.

@@ -20,12 +20,8 @@ class ShardedLoop final : public Loop, private Network {
   void post(Task task) override;
   void post_after(Duration delay, Task task) override;
   Network& get_network() override { return *this; }
-
-  size_t get_shard_count() const { return shards_.size(); }
-  // Of the calling task or callback, and 0 outside one.
-  size_t get_shard_index() const;
-  // Runs `task` now, without the lock. Any other task or callback may run meanwhile.
-  void run_unlocked(const Task& task);
+  size_t get_shard_index() const override;
+  void run_unlocked(const Task& task) override;
 
  private:
   class ShardedConnection;

@@ -64,15 +64,9 @@ struct Submit {
   TUVALO_FIELDS(envelopes, needs_promises)
 };
 
-// To an upcoming leader.
+// To an upcoming leader, from a client or from an ingress that has logged in with its consensus key. TLS alone protects
+// the orders, because the leader could open their envelopes anyway.
 struct PromiseRequest {
-  std::vector<crypto::Envelope> envelopes;
-  TUVALO_FIELDS(envelopes)
-};
-
-// A PromiseRequest from an ingress, which has logged in with its consensus key. It spares the leader a key exchange
-// with each of that ingress's clients.
-struct ForwardedOrders {
   std::vector<std::pair<crypto::SignedAction, crypto::Proof>> orders;
   TUVALO_FIELDS(orders)
 };
@@ -125,7 +119,7 @@ struct MarketsRequest {
 
 using TraderMessage =
     std::variant<Hello, LoginRequest, Submit, StatusRequest, UpdatesRequest, DropRequest, AccountRequest,
-                 MarketsRequest, AccountSummaryRequest, PromiseRequest, ForwardedOrders, Subscribe>;
+                 MarketsRequest, AccountSummaryRequest, PromiseRequest, Subscribe>;
 
 // From the validator.
 

@@ -5,7 +5,7 @@ namespace {
 
 // See journal/direct-promises.md for both.
 constexpr size_t asked_leader_count = 2;
-constexpr Duration hedge_delay = 5ms;
+constexpr Duration min_hedge_delay = 5ms;
 
 constexpr Duration first_retry_delay = 3ms;
 constexpr int max_retry_exponent = 4;
@@ -34,6 +34,11 @@ void PromiseRouter::on_declined(Instant now, ValidatorIndex leader) {
   state.decline_count = std::min(state.decline_count + 1, max_retry_exponent);
 }
 
+void PromiseRouter::add_latency_sample(Duration latency) { mean_latency_ += (latency - mean_latency_) / 8; }
+
+// When every reply is slow the cause is a queue, which a third copy of each order would only lengthen.
+Duration PromiseRouter::get_hedge_delay() const { return std::max(min_hedge_delay, mean_latency_ * 3 / 2); }
+
 bool PromiseRouter::has_reachable_leaders() const {
   const auto first = std::span(slots_).first(std::min(slots_.size(), asked_leader_count + 1));
   const auto reachable_count = static_cast<size_t>(std::ranges::count_if(first, is_reachable_, &Slot::leader));
@@ -57,7 +62,7 @@ std::vector<ValidatorIndex> PromiseRouter::choose_leaders(Instant now, size_t le
 std::vector<PromiseRouter::Request> PromiseRouter::plan_requests(Instant now, uint64_t end,
                                                                  const std::optional<UnansweredOrder>& oldest) {
   const uint64_t begin = std::exchange(routed_end_, std::max(routed_end_, end));
-  const bool is_overdue = oldest && now >= oldest->send_time + hedge_delay;
+  const bool is_overdue = oldest && now >= oldest->send_time + get_hedge_delay();
   if (begin == routed_end_ && !is_overdue) return {};
   if (begin < routed_end_) packet_time_ = now;
 
@@ -73,8 +78,8 @@ std::vector<PromiseRouter::Request> PromiseRouter::plan_requests(Instant now, ui
   return requests;
 }
 
-Instant PromiseRouter::get_retry_time(Instant now, const UnansweredOrder& oldest) {
-  const Instant overdue_time = oldest.send_time + hedge_delay;
+Instant PromiseRouter::get_retry_time(Instant now, const UnansweredOrder& oldest) const {
+  const Instant overdue_time = oldest.send_time + get_hedge_delay();
   return now < overdue_time ? overdue_time : now + std::max(first_retry_delay, (now - overdue_time) / 4);
 }
 

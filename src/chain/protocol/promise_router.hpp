@@ -31,6 +31,8 @@ class PromiseRouter {
 
   void set_schedule(Instant now, const LeaderSchedule& schedule);
   void on_promised(ValidatorIndex leader) { leaders_[leader].decline_count = 0; }
+  // For each reply, the time since the oldest order that it is the first to answer was sent.
+  void add_latency_sample(Duration latency);
   // The leader has declined a request, or its connection was lost. It is passed over for a while.
   void on_declined(Instant now, ValidatorIndex leader);
 
@@ -42,7 +44,7 @@ class PromiseRouter {
   // The orders below `end` have taken another path, and are requested only if they become overdue.
   void skip_orders(uint64_t end) { routed_end_ = std::max(routed_end_, end); }
   // When to call plan_requests() again if `oldest` stays unanswered.
-  static Instant get_retry_time(Instant now, const UnansweredOrder& oldest);
+  Instant get_retry_time(Instant now, const UnansweredOrder& oldest) const;
 
  private:
   struct Slot {
@@ -56,6 +58,7 @@ class PromiseRouter {
     int decline_count = 0;
   };
 
+  Duration get_hedge_delay() const;
   std::vector<ValidatorIndex> choose_leaders(Instant now, size_t leader_count);
 
   std::function<bool(ValidatorIndex)> is_reachable_;
@@ -64,6 +67,7 @@ class PromiseRouter {
   uint64_t routed_end_ = 0;
   Duration packet_interval_{};
   Instant packet_time_;
+  Duration mean_latency_{};
 };
 
 }  // namespace tuvalo::protocol

@@ -38,6 +38,7 @@ struct Order {
   Instant send_time;
   crypto::WitnessDigest witness_digest{};  // Set once it has left.
   crypto::SignedAction action;
+  crypto::Proof proof{};  // Set once it has left.
 
   // Whether sending it, again if need be, can still make it execute.
   bool is_sendable(protocol::Height height) const {

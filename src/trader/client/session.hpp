@@ -9,7 +9,7 @@
 namespace tuvalo::client {
 
 struct OrderPacket {
-  std::vector<crypto::Envelope> envelopes;
+  std::vector<std::pair<crypto::SignedAction, crypto::Proof>> orders;
   std::vector<AccountIndex> accounts;  // With repeats.
 };
 
@@ -73,7 +73,7 @@ class Session final : public Client,
   // Null unless a request to `validator` can leave now.
   Link* find_leader_link(protocol::ValidatorIndex validator) const;
   void send_orders();
-  void seal_new_orders(OrderPacket& packet);
+  void seal_new_orders(OrderPacket& packet, std::vector<crypto::Envelope>& envelopes);
   void request_promises(const OrderPacket& new_orders, uint64_t first_new_number);
   void repeat_request(Link& link, const protocol::PromiseRouter::Request& request);
   [[nodiscard]] Result<> prepare_sealer(protocol::Epoch epoch);

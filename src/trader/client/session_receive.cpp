@@ -111,7 +111,9 @@ Result<> Session::handle(Link& link, protocol::Preconfirmation& message) {
     const bool is_awaited = order != nullptr && !order->is_preconfirmed && !order->is_refused;
     return is_awaited && order->witness_digest == promised.witness_digest ? order : nullptr;
   };
-  if (std::ranges::none_of(message.orders, find_awaited_order)) return {};
+  const auto first_awaited = std::ranges::find_if(message.orders, find_awaited_order);
+  if (first_awaited == message.orders.end()) return {};
+  router_.add_latency_sample(context_.get_now() - find_awaited_order(*first_awaited)->send_time);
   if (epoch + 1 < context_.get_verifier().get_latest_committee()->get_epoch()) {
     return make_error("a promise names epoch {}, which has ended", epoch);
   }

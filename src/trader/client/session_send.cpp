@@ -18,7 +18,7 @@ constexpr Duration direct_timeout = 100ms;
 
 void send_promise_request(Link& link, const OrderPacket& packet) {
   link.log_in(packet.accounts);
-  link.send(protocol::PromiseRequest{packet.envelopes});
+  link.send(protocol::PromiseRequest{packet.orders});
 }
 
 }  // namespace
@@ -42,6 +42,8 @@ bool Session::uses_direct_path() const {
 }
 
 Link* Session::find_leader_link(protocol::ValidatorIndex validator) const {
+  // Only TLS protects a request, so it must not reach a validator that has left.
+  if (context_.get_verifier().get_latest_committee()->find_validator(validator) == nullptr) return nullptr;
   Link* link = connector_.get_primary();
   if (link == nullptr || link->get_validator() != validator) link = leader_links_.find_link(validator);
   return link != nullptr && link->get_queued_bytes() <= max_leader_queued_bytes ? link : nullptr;
@@ -71,6 +73,7 @@ void Session::send_orders() {
   const bool is_direct = uses_direct_path();
   const uint64_t first_new_number = orders_.get_send_end();
   OrderPacket packet;
+  std::vector<crypto::Envelope> envelopes;
   if ((primary != nullptr || is_direct) && orders_.find_next_to_send(context_.head.get_height()) != nullptr) {
     if (primary != nullptr && primary->get_queued_bytes() > max_queued_bytes) {
       set_timer(now + full_queue_retry_delay);
@@ -78,27 +81,28 @@ void Session::send_orders() {
                orders_.get_unsent_count() < full_packet_order_count) {
       set_timer(router_.get_next_packet_time());
     } else {
-      seal_new_orders(packet);
+      seal_new_orders(packet, envelopes);
     }
   }
   if (is_direct) request_promises(packet, first_new_number);
   router_.skip_orders(orders_.get_send_end());
-  if (packet.envelopes.empty()) return;
-  leader_links_.on_orders_sent(packet.envelopes.size());
+  if (envelopes.empty()) return;
+  leader_links_.on_orders_sent(envelopes.size());
   if (primary == nullptr) return;
   primary->log_in(packet.accounts);
-  primary->send(protocol::Submit{std::move(packet.envelopes), !is_direct});
+  primary->send(protocol::Submit{std::move(envelopes), !is_direct});
 }
 
-void Session::seal_new_orders(OrderPacket& packet) {
+void Session::seal_new_orders(OrderPacket& packet, std::vector<crypto::Envelope>& envelopes) {
   const protocol::Height height = context_.head.get_height();
   const Instant now = context_.get_now();
-  packet.envelopes.reserve(std::min(orders_.get_unsent_count(), protocol::max_submit_envelope_count));
+  envelopes.reserve(std::min(orders_.get_unsent_count(), protocol::max_submit_envelope_count));
   while (Order* order = orders_.find_next_to_send(height)) {
-    if (packet.envelopes.size() == protocol::max_submit_envelope_count) return request_poll();
-    const crypto::Proof proof = crypto::get_proof(packet.envelopes.emplace_back(sealer_->seal(order->action)));
+    if (envelopes.size() == protocol::max_submit_envelope_count) return request_poll();
+    order->proof = crypto::get_proof(envelopes.emplace_back(sealer_->seal(order->action)));
+    packet.orders.emplace_back(order->action, order->proof);
     packet.accounts.push_back(order->account);
-    order->witness_digest = crypto::compute_witness_digest(order->id, order->action.signature, proof);
+    order->witness_digest = crypto::compute_witness_digest(order->id, order->action.signature, order->proof);
     const bool has_left = order->has_left;
     orders_.mark_sent(protocol::Epoch(sealer_->get_key_epoch()), now);
     // The listener may submit, which moves the order.
@@ -120,7 +124,7 @@ void Session::request_promises(const OrderPacket& new_orders, uint64_t first_new
     }
   }
   if (!oldest) return;
-  set_timer(PromiseRouter::get_retry_time(now, *oldest));
+  set_timer(router_.get_retry_time(now, *oldest));
   const Link* primary = connector_.get_primary();
   if (primary != nullptr && now - oldest->send_time > direct_timeout + 2 * primary->get_round_trip()) {
     light_end_time_ = now + light_duration;
@@ -131,13 +135,13 @@ void Session::repeat_request(Link& link, const PromiseRouter::Request& request) 
   OrderPacket packet;
   for (uint64_t number = request.begin; number < request.end; ++number) {
     if (const Order* order = orders_.find_unanswered(number, context_.head.get_height())) {
-      packet.envelopes.push_back(sealer_->seal(order->action));
+      packet.orders.emplace_back(order->action, order->proof);
       packet.accounts.push_back(order->account);
     }
     // A longer backlog is a queue, which more copies would only lengthen.
-    if (packet.envelopes.size() == protocol::max_submit_envelope_count) break;
+    if (packet.orders.size() == protocol::max_submit_envelope_count) break;
   }
-  if (!packet.envelopes.empty()) send_promise_request(link, packet);
+  if (!packet.orders.empty()) send_promise_request(link, packet);
 }
 
 void Session::send_remaining_logins(Link& link) {

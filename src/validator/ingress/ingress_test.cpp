@@ -58,6 +58,11 @@ struct RawTrader {
     for (crypto::Envelope& envelope : envelopes) envelope = sealer.seal(sign());
     return envelopes;
   }
+  PromiseRequest make_promise_request(size_t order_count) {
+    PromiseRequest request;
+    while (request.orders.size() < order_count) request.orders.emplace_back(sign(), crypto::Proof{});
+    return request;
+  }
   void submit(const crypto::SignedAction& action, size_t copy_count = 1) {
     for (size_t sent = 0; sent < copy_count; sent += max_submit_envelope_count) {
       send(Submit{std::vector(std::min(copy_count - sent, max_submit_envelope_count), sealer.seal(action))});
@@ -323,9 +328,9 @@ TEST_F(IngressTest, UnderPressureOnlyAnAccountAboveItsShareLosesTheDirectPath) {
   validator.bottleneck = flow::Stage::network;
   validator.send_grant();
   for (RawTrader* sender : {&trader, &other}) {
-    const std::vector<crypto::Envelope> envelopes = sender->seal_orders(1);
-    sender->send(PromiseRequest{envelopes});
-    sender->send(Submit{envelopes, false});
+    const PromiseRequest request = sender->make_promise_request(1);
+    sender->send(request);
+    sender->send(Submit{{sender->sealer.seal(request.orders[0].first)}, false});
   }
   validator.returns_credits = false;
   for (int count = 0; count < 2; ++count) trader.send(PromiseRequest{trader.seal_orders(200)});
@@ -362,15 +367,15 @@ TEST_F(IngressTest, MutatedFramesHarmNoOtherConnection) {
   for (size_t index = 1; index <= 2000; ++index) {
     RawTrader sender(chain, index);
     sender.log_in();
-    const std::array<TraderMessage, 10> messages{sender.make_login_request(),
+    const std::array<TraderMessage, 9> messages{sender.make_login_request(),
                                                  Submit{{sender.sealer.seal(sender.sign())}},
                                                  StatusRequest{},
                                                  UpdatesRequest{sender.account},
                                                  DropRequest{1, chain.get_epoch(), Height(1), {sender.account}},
                                                  AccountRequest{1, sender.account},
                                                  MarketsRequest{},
-                                                 PromiseRequest{sender.seal_orders(1)},
-                                                 ForwardedOrders{{{sender.sign(), {}}}},
+                                                 sender.make_promise_request(1),
+                                                 
                                                  Subscribe{true, true}};
     Bytes frame = encode(messages.at(index % messages.size()));
     frame[sender.random.generate_u64() % frame.size()] = sender.random.generate_u64();
@@ -399,8 +404,8 @@ TEST_F(IngressTest, OneSignatureCoversTheRequestsThatArriveTogether) {
   trader.log_in();
   other.log_in();
   chain.loop.run_for(5ms);
-  trader.send(PromiseRequest{trader.seal_orders(3)});
-  other.send(PromiseRequest{other.seal_orders(2)});
+  trader.send(trader.make_promise_request(3));
+  other.send(other.make_promise_request(2));
   const Preconfirmation first = trader.collect<Preconfirmation>().at(0);
   const Preconfirmation second = other.collect<Preconfirmation>().at(0);
   EXPECT_EQ(first.promise.signature, second.promise.signature);
@@ -412,11 +417,11 @@ TEST_F(IngressTest, OneSignatureCoversTheRequestsThatArriveTogether) {
 
 TEST_F(IngressTest, ClosingTheReservationHandsOverEveryPromiseAndEndsThem) {
   trader.log_in();
-  trader.send(PromiseRequest{trader.seal_orders(3)});
+  trader.send(trader.make_promise_request(3));
   ASSERT_TRUE(chain.loop.run_until([&] { return validator.ingress->get_statistics().promised_count > 0; }));
   validator.ingress->set_reservation(std::nullopt);
   EXPECT_THAT(validator.promised_orders, SizeIs(3));
-  trader.send(PromiseRequest{trader.seal_orders(1)});
+  trader.send(trader.make_promise_request(1));
   EXPECT_EQ(trader.collect<PromiseDeclined>().at(0).reason, DeclineReason::not_leading);
   EXPECT_THAT(trader.collect<Preconfirmation>(), SizeIs(1));
 }
@@ -424,10 +429,8 @@ TEST_F(IngressTest, ClosingTheReservationHandsOverEveryPromiseAndEndsThem) {
 TEST_F(IngressTest, PromisesNoOrderThatIsExpiredOrOfAnotherAccount) {
   RawTrader other(chain, 1);
   trader.log_in();
-  trader.send(PromiseRequest{{trader.sealer.seal(trader.sign(PlaceOrder{}, 0)), trader.sealer.seal(other.sign())}});
+  trader.send(PromiseRequest{{{trader.sign(PlaceOrder{}, 0), {}}, {other.sign(), {}}}});
   EXPECT_THAT(trader.collect<Preconfirmation>(), IsEmpty());
-  trader.send(ForwardedOrders{{{other.sign(), {}}}});
-  EXPECT_EQ(trader.get_disconnect_reason(), "invalid_login");
 }
 
 TEST_F(IngressTest, ATraderWhoSkipsItsIngressUsesUpOnlyItsOwnCredit) {
@@ -435,11 +438,11 @@ TEST_F(IngressTest, ATraderWhoSkipsItsIngressUsesUpOnlyItsOwnCredit) {
   validator.returns_credits = false;
   trader.log_in();
   other.log_in();
-  const PromiseRequest request{trader.seal_orders(500)};
+  const PromiseRequest request = trader.make_promise_request(500);
   for (int count = 0; count < 140; ++count) trader.send(request);
   EXPECT_EQ(trader.collect<PromiseDeclined>().at(0).reason, DeclineReason::no_credit);
   EXPECT_THAT(validator.promised_orders, SizeIs(flow::max_held_promise_count * 4 / 5 + 1));
-  other.send(PromiseRequest{other.seal_orders(500)});
+  other.send(other.make_promise_request(500));
   EXPECT_THAT(other.collect<Preconfirmation>().at(0).orders, SizeIs(500));
 }
 

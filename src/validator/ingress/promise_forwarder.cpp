@@ -76,13 +76,13 @@ std::optional<Instant> PromiseForwarder::send_requests() {
   const auto hedged_order = may_repeat ? std::optional(oldest) : std::nullopt;
   for (const PromiseRouter::Request& request : router_.plan_requests(now, sent_end_, hedged_order))
     send_request(request);
-  return PromiseRouter::get_retry_time(now, oldest);
+  return router_.get_retry_time(now, oldest);
 }
 
 void PromiseForwarder::send_request(const PromiseRouter::Request& request) {
   const bool is_local = request.leader == view_->own_index;
-  protocol::TraderMessage message = protocol::ForwardedOrders{};
-  auto& forwarded = std::get<protocol::ForwardedOrders>(message).orders;
+  protocol::TraderMessage message = protocol::PromiseRequest{};
+  auto& forwarded = std::get<protocol::PromiseRequest>(message).orders;
   for (uint64_t number = std::max(request.begin, begin_); number < request.end; ++number) {
     const PendingOrder& pending = orders_[number - begin_];
     if (!pending.is_answered && !is_local) forwarded.emplace_back(pending.order.signed_action, pending.order.proof);
@@ -124,6 +124,7 @@ void PromiseForwarder::on_preconfirmation(ValidatorIndex leader, const Preconfir
   for (uint32_t index = 0; index < orders.size(); ++index) {
     PendingOrder* copy = find_newest_copy(orders[index].commitment);
     if (copy == nullptr || copy->order.fingerprint != orders[index]) continue;
+    if (replies.empty()) router_.add_latency_sample(clock_.get_now() - copy->arrival_time);
     newest_numbers_.erase(orders[index].commitment);
     for (; copy != nullptr; copy = find_order(copy->previous_copy_number)) {
       copy->is_answered = true;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "util/assert.hpp"
+#include "util/overloaded.hpp"
 
 namespace tuvalo::ingress {
 namespace {
@@ -91,20 +92,31 @@ void Server::set_status(const ChainStatus& status) {
 void Server::accept(net::ConnectionPtr connection) {
   Session& session = sessions_.add(std::move(connection), get_now());
   // No handler runs once the session has closed its connection.
-  session.connection->start({.on_frame = [this, &session](ByteView frame) { on_frame(session, frame); },
+  session.connection->start({.on_frame = [this, id = session.id](ByteView frame) { on_frame(id, frame); },
                              .on_close = [this, &session](const net::CloseCause&) { sessions_.remove(session); }});
 }
 
-void Server::on_frame(Session& session, ByteView frame) {
+void Server::on_frame(SessionId id, ByteView frame) {
+  Result<protocol::TraderMessage> message;
+  std::vector<crypto::PlainOrder> requested_orders;
+  const auto prepare_message = [&, may_promise = is_promising()] {
+    message = decode<protocol::TraderMessage>(frame);
+    const auto* request = message && may_promise ? std::get_if<protocol::PromiseRequest>(&*message) : nullptr;
+    if (request == nullptr) return;
+    requested_orders.reserve(request->orders.size());
+    for (const auto& [signed_action, proof] : request->orders) requested_orders.push_back(crypto::make_plain_order(chain_id_, signed_action, proof));
+  };
+  environment_.loop.run_unlocked(std::ref(prepare_message));
+  if (sessions_.find(id) == nullptr) return;
+  Session& session = *sessions_.find(id);
   const Instant now = get_now();
   session.last_frame_time = now;
   session.work.take(work_quota, now, frame_work);
-  auto message = decode<protocol::TraderMessage>(frame);
   if (!message) return disconnect(session, {DisconnectReason::malformed_message, message.error().message});
   if (session.has_hello == std::holds_alternative<protocol::Hello>(*message)) {
     return disconnect(session, {DisconnectReason::malformed_message, "Hello must be the first message, and only that"});
   }
-  Handled handled = std::visit([&](auto& alternative) { return handle(session, alternative); }, *message);
+  Handled handled = std::visit(Overloaded{[&](protocol::PromiseRequest& request) { return handle(session, request, requested_orders); }, [&](auto& other) { return handle(session, other); }}, *message);
   if (!handled) return disconnect(session, std::move(handled.error()));
 
   if (const Duration wait = session.work.get_wait(work_quota, now); wait > Duration::zero()) {

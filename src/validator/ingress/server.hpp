@@ -72,7 +72,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   protocol::Height get_height() const { return certificate_ ? certificate_->header.height : protocol::Height(); }
 
   void accept(net::ConnectionPtr connection);
-  void on_frame(Session& session, ByteView frame);
+  void on_frame(SessionId id, ByteView frame);
   Handled handle(Session& session, const protocol::Hello& hello);
   Handled handle(Session& session, const protocol::StatusRequest& request);
   protocol::Status make_status() const;
@@ -104,8 +104,9 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void push_updates(Session& session);
 
   Handled handle(Session& session, const protocol::Subscribe& request);
-  Handled handle(Session& session, const protocol::PromiseRequest& request);
-  Handled handle(Session& session, const protocol::ForwardedOrders& request);
+  // `orders` are those of `request`, or empty if this validator was not promising when it arrived.
+  Handled handle(Session& session, const protocol::PromiseRequest& request, std::span<const crypto::PlainOrder> orders);
+  Handled promise_forwarded_orders(Session& session, std::span<const crypto::PlainOrder> orders, Instant now);
   Handled decline(Session& session, protocol::DeclineReason reason);
   bool is_promising() const;
   bool is_consensus_key(const protocol::PublicKey& key) const;
@@ -114,7 +115,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
                      Instant now);
   bool promise_admitted_order(promises::RequesterId requester, const promises::PayerId& payer,
                               const crypto::PlainOrder& order, Instant now);
-  void sign_promise();
+  void sign_promise(promises::PromiseDraft draft);
   void hand_over_promised_orders();
   protocol::LeaderSchedule make_schedule() const;
   void push_next_schedules();
@@ -165,7 +166,6 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   bool is_batch_timer_set_ = false;
 
   std::optional<promises::PromiseSigner> signer_;
-  bool is_signing_posted_ = false;
   bool is_handover_timer_set_ = false;
   boost::unordered_flat_set<SessionId> requesters_;  // Under the current reservation.
   size_t requester_count_ = 0;                       // Under the previous one.

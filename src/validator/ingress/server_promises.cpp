@@ -19,11 +19,10 @@ constexpr Duration rationed_duration = 200ms;
 }  // namespace
 
 void Server::set_reservation(std::optional<promises::Reservation> reservation) {
-  sign_promise();
   hand_over_promised_orders();
   if (signer_) requester_count_ = std::exchange(requesters_, {}).size();
   signer_.reset();
-  if (reservation) signer_.emplace(chain_id_, std::move(*reservation));
+  if (reservation) signer_.emplace(std::move(*reservation));
 }
 
 void Server::return_credits(std::span<const promises::CreditReturn> credits) {
@@ -87,10 +86,15 @@ bool Server::is_promising() const {
 
 void Server::promise_order(promises::RequesterId requester, const promises::PayerId& payer,
                            const crypto::PlainOrder& order, Instant now) {
-  signer_->add_order(requester, {order, payer, now});
+  auto new_draft = signer_->add_order(environment_.loop.get_shard_index(), requester, {order, payer, now});
   ++statistics_.promised_count;
   // The task runs once the loop has read every socket that is ready, so one signature covers them all.
-  if (!std::exchange(is_signing_posted_, true)) schedule(Duration::zero(), &Server::sign_promise);
+  if (new_draft) {
+    environment_.loop.post_after(Duration::zero(), [weak = weak_from_this(), new_draft = std::move(new_draft)]() mutable {
+      promises::PromiseDraft draft = std::move(*std::exchange(new_draft, nullptr));
+      if (const auto server = weak.lock()) server->sign_promise(std::move(draft));
+    });
+  }
   if (!std::exchange(is_handover_timer_set_, true)) schedule(handover_interval, &Server::hand_over_promised_orders);
 }
 
@@ -109,17 +113,15 @@ Server::Handled Server::decline(Session& session, DeclineReason reason) {
   return {};
 }
 
-Server::Handled Server::handle(Session& session, const protocol::PromiseRequest& request) {
+Server::Handled Server::handle(Session& session, const protocol::PromiseRequest& request, std::span<const crypto::PlainOrder> orders) {
   const Instant now = get_now();
-  TUVALO_TRY(charge_orders(session, request.envelopes.size(), now));
-  if (!is_promising()) return decline(session, DeclineReason::not_leading);
+  TUVALO_TRY(charge_orders(session, request.orders.size(), now));
+  if (!is_promising() || orders.size() != request.orders.size()) return decline(session, DeclineReason::not_leading);
   requesters_.insert(session.id);
+  if (session.validator_key) return promise_forwarded_orders(session, orders, now);
   bool has_promise = false;
   bool has_denial = false;
-  for (const crypto::Envelope& envelope : request.envelopes) {
-    // The client's own validator may have entered the next epoch first.
-    if (crypto::get_key_epoch(envelope) > get_epoch().value) return decline(session, DeclineReason::not_leading);
-    const crypto::PlainOrder order = TUVALO_TRY(open_envelope(session, envelope, now));
+  for (const crypto::PlainOrder& order : orders) {
     const std::optional<protocol::Action> action = protocol::decode_action(order.signed_action.action);
     const auto* login = action ? find_login(session, *action, order.signed_action.signer) : nullptr;
     if (login == nullptr || expiry_window_.check_expiry(action->expiry)) continue;
@@ -136,27 +138,21 @@ bool Server::is_consensus_key(const protocol::PublicKey& key) const {
          std::ranges::count(epoch_proofs_.back().info.validators, key, &protocol::ValidatorInfo::consensus_key) > 0;
 }
 
-Server::Handled Server::handle(Session& session, const protocol::ForwardedOrders& request) {
-  if (!session.validator_key || !is_consensus_key(*session.validator_key)) {
-    return make_disconnect(DisconnectReason::invalid_login, "only a validator of this epoch may send ForwardedOrders");
+Server::Handled Server::promise_forwarded_orders(Session& session, std::span<const crypto::PlainOrder> orders, Instant now) {
+  if (!is_consensus_key(*session.validator_key)) {
+    return make_disconnect(DisconnectReason::invalid_login, "the login's consensus key is not in this epoch");
   }
-  const Instant now = get_now();
-  TUVALO_TRY(charge_orders(session, request.orders.size(), now));
-  if (!is_promising()) return decline(session, DeclineReason::not_leading);
-  requesters_.insert(session.id);
   const promises::PayerId payer = crypto::derive_account_id(*session.validator_key);
-  for (const auto& [signed_action, proof] : request.orders) {
-    if (!promise_admitted_order(session.id, payer, crypto::make_plain_order(chain_id_, signed_action, proof), now)) {
-      return decline(session, DeclineReason::no_credit);
-    }
+  for (const crypto::PlainOrder& order : orders) {
+    if (!promise_admitted_order(session.id, payer, order, now)) return decline(session, DeclineReason::no_credit);
   }
   return {};
 }
 
-void Server::sign_promise() {
-  is_signing_posted_ = false;
-  if (!signer_) return;
-  for (auto& [requester, preconfirmation] : signer_->sign_promise()) {
+void Server::sign_promise(promises::PromiseDraft draft) {
+  std::vector<promises::PromiseReply> replies;
+  environment_.loop.run_unlocked([&] { replies = std::move(draft).sign_promise(chain_id_); });
+  for (auto& [requester, preconfirmation] : replies) {
     if (requester == own_forwarder_id) {
       forwarder_.on_preconfirmation(leader_view_->own_index, preconfirmation);
     } else if (Session* session = sessions_.find(requester)) {

@@ -34,12 +34,14 @@ void bind_threads(TomlSchema& schema, ThreadCounts& threads) {
   threads = {.verification = core_count + 1,
              .compute = std::clamp<size_t>(core_count * 3 / 4, 1, 12),
              .peer = std::clamp<size_t>(core_count / 4, 1, 4),
+             .ingress = std::clamp<size_t>(core_count / 2, 1, 4),
              .has_network_threads = core_count >= 4,
              .has_speculation_thread = core_count >= 6};
   schema.bind_table("threads", [&](TomlSchema& table) {
     table.bind("verification", threads.verification, 1, max_thread_count);
     table.bind("compute", threads.compute, 1, max_thread_count);
     table.bind("peer", threads.peer, 1, max_thread_count);
+    table.bind("ingress", threads.ingress, 1, max_thread_count);
     table.bind("has_network_threads", threads.has_network_threads);
     table.bind("has_speculation_thread", threads.has_speculation_thread);
   });

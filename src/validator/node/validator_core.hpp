@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "net/sharded_loop.hpp"
 #include "node/absence_service.hpp"
 #include "node/block_timeline.hpp"
 #include "node/consensus_service.hpp"
@@ -41,7 +42,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
  private:
   Result<ledger::RecoveredLedger> open_ledger();
   Result<> create_services(const ledger::RecoveredLedger& recovered);
-  net::Loop& create_network_loop(std::string_view name);
+  std::vector<net::Loop*> create_network_loops(std::string_view name, size_t thread_count);
   void export_metrics();
 
   void send_message(protocol::ValidatorIndex peer, catch_up::Message message) override;
@@ -92,6 +93,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   std::optional<transport::PeerTransport> bulk_transport_;
   std::unique_ptr<ledger::Ledger> ledger_;
   std::optional<ValidatorContext> context_;
+  std::optional<net::ShardedLoop> ingress_loop_;
   std::optional<IngressService> ingress_;
   std::optional<VerificationService> verification_;
   std::optional<LaneService> lanes_;

@@ -23,9 +23,11 @@ ValidatorCore::ValidatorCore(ValidatorConfig config, ValidatorEnvironment enviro
       compute_(environment_.runtime.create_pool("compute", config_.threads.compute, Priority::normal)),
       status_time_(clock_.get_now()) {}
 
-net::Loop& ValidatorCore::create_network_loop(std::string_view name) {
-  return config_.threads.has_network_threads ? environment_.runtime.create_loop(name, Priority::latency_critical)
-                                             : core_;
+std::vector<net::Loop*> ValidatorCore::create_network_loops(std::string_view name, size_t thread_count) {
+  if (!config_.threads.has_network_threads) return {&core_};
+  std::vector<net::Loop*> loops(thread_count);
+  for (net::Loop*& loop : loops) loop = &environment_.runtime.create_loop(name, Priority::latency_critical);
+  return loops;
 }
 
 Result<ledger::RecoveredLedger> ValidatorCore::open_ledger() {
@@ -50,7 +52,8 @@ Result<ledger::RecoveredLedger> ValidatorCore::open_ledger() {
 }
 
 void ValidatorCore::create_order_services(const ledger::RecoveredLedger& recovered) {
-  ingress_.emplace(*context_, create_network_loop("ingress"),
+  ingress_loop_.emplace(create_network_loops("ingress", config_.threads.ingress));
+  ingress_.emplace(*context_, *ingress_loop_,
                    IngressService::Handlers{
                        [this](ingress::BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) {
                          lanes_->submit_batch(token, std::move(body), digest);
@@ -82,8 +85,7 @@ Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered
   const auto submit_record = [this](Bytes record) { lanes_->submit_record(std::move(record)); };
   const crypto::SigningKey key = find_identity(*committee_, config_.consensus_keys).key;
 
-  std::vector<net::Loop*> peer_loops(config_.threads.has_network_threads ? config_.threads.peer : 1);
-  for (net::Loop*& loop : peer_loops) loop = &create_network_loop("peer");
+  const std::vector<net::Loop*> peer_loops = create_network_loops("peer", config_.threads.peer);
   transport::MeshOptions live_options{config_.listen.peer, config_.tls_identity, &protocol::ValidatorAddresses::peer,
                                       config_.deferral_interval};
   live_options.on_connection_lost = [this](protocol::ValidatorIndex peer) { consensus_->on_connection_lost(peer); };

@@ -2,36 +2,42 @@
 
 namespace tuvalo::promises {
 
-void PromiseSigner::add_order(RequesterId requester, const PromisedOrder& order) {
-  if (unsigned_replies_.empty() || unsigned_replies_.back().requester != requester)
-    unsigned_replies_.push_back({requester});
-  protocol::Preconfirmation& group = unsigned_replies_.back().preconfirmation;
+void PromiseDraft::add_order(RequesterId requester, const crypto::OrderFingerprint& order) {
+  if (replies_.empty() || replies_.back().requester != requester) replies_.push_back({requester});
+  protocol::Preconfirmation& group = replies_.back().preconfirmation;
   group.indexes.push_back(group.proof.leaf_count++);
-  group.orders.push_back(order.order.fingerprint);
-  orders_.push_back(order);
+  group.orders.push_back(order);
 }
 
-std::vector<PromiseReply> PromiseSigner::sign_promise() {
-  if (unsigned_replies_.empty()) return {};
+std::vector<PromiseReply> PromiseDraft::sign_promise(const protocol::ChainId& chain_id) && {
   std::vector<protocol::Hash> group_roots;
-  group_roots.reserve(unsigned_replies_.size());
-  for (const PromiseReply& reply : unsigned_replies_) {
+  group_roots.reserve(replies_.size());
+  for (const PromiseReply& reply : replies_) {
     group_roots.push_back(crypto::compute_merkle_root(protocol::compute_promise_leaves(reply.preconfirmation.orders)));
   }
   const crypto::MerkleTree tree(std::move(group_roots));
-  const protocol::Promise promise{reservation_.slot.epoch, reservation_.slot.round, promise_count_++, tree.get_root()};
-  const protocol::Signature signature = reservation_.key.sign(compute_signing_hash(chain_id_, promise));
-  for (size_t index = 0; index < unsigned_replies_.size(); ++index) {
-    unsigned_replies_[index].preconfirmation.promise = {promise, signature};
-    unsigned_replies_[index].preconfirmation.group_path = tree.get_path(index);
+  const protocol::Promise promise{reservation_->slot.epoch, reservation_->slot.round, number_, tree.get_root()};
+  const protocol::Signature signature = reservation_->key.sign(compute_signing_hash(chain_id, promise));
+  for (size_t index = 0; index < replies_.size(); ++index) {
+    replies_[index].preconfirmation.promise = {promise, signature};
+    replies_[index].preconfirmation.group_path = tree.get_path(index);
   }
-  return std::exchange(unsigned_replies_, {});
+  return std::move(replies_);
+}
+
+std::shared_ptr<PromiseDraft> PromiseSigner::add_order(size_t shard_index, RequesterId requester, const PromisedOrder& order) {
+  orders_.push_back(order);
+  if (shard_index >= drafts_.size()) drafts_.resize(shard_index + 1);
+  std::shared_ptr<PromiseDraft> draft = drafts_[shard_index].lock();
+  const bool is_new = !draft;
+  if (is_new) drafts_[shard_index] = draft = std::make_shared<PromiseDraft>(reservation_, promise_count_++);
+  draft->add_order(requester, order.order.fingerprint);
+  return is_new ? draft : nullptr;
 }
 
 PromisedOrders PromiseSigner::take_orders() {
-  // The copy has the exact size, and `orders_` keeps its capacity.
-  PromisedOrders promised{reservation_.slot, orders_};
-  orders_.clear();
+  PromisedOrders promised{reservation_->slot, std::exchange(orders_, {})};
+  orders_.reserve(2 * promised.orders.size());
   return promised;
 }
 

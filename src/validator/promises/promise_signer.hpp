@@ -19,24 +19,39 @@ struct PromiseReply {
   protocol::Preconfirmation preconfirmation;
 };
 
+// The orders that one signature will cover. It needs nothing from its signer, so any thread may sign it.
+class PromiseDraft {
+ public:
+  PromiseDraft(std::shared_ptr<const Reservation> reservation, uint32_t number)
+      : reservation_(std::move(reservation)), number_(number) {}
+
+  // Consecutive orders of one requester form a group.
+  void add_order(RequesterId requester, const crypto::OrderFingerprint& order);
+  // Returns one reply per group.
+  std::vector<PromiseReply> sign_promise(const protocol::ChainId& chain_id) &&;
+
+ private:
+  std::shared_ptr<const Reservation> reservation_;
+  uint32_t number_;
+  std::vector<PromiseReply> replies_;
+};
+
 class PromiseSigner {
  public:
-  PromiseSigner(const protocol::ChainId& chain_id, Reservation reservation)
-      : chain_id_(chain_id), reservation_(std::move(reservation)) {}
+  explicit PromiseSigner(Reservation reservation)
+      : reservation_(std::make_shared<const Reservation>(std::move(reservation))) {}
 
-  const Slot& get_slot() const { return reservation_.slot; }
-  // Consecutive orders of one requester form a group.
-  void add_order(RequesterId requester, const PromisedOrder& order);
-  // Returns one reply per group added since the last call.
-  std::vector<PromiseReply> sign_promise();
+  const Slot& get_slot() const { return reservation_->slot; }
+  // Adds the order to the draft of `shard_index`, and returns that draft if it is new. A draft takes further orders
+  // until its pointer is dropped.
+  std::shared_ptr<PromiseDraft> add_order(size_t shard_index, RequesterId requester, const PromisedOrder& order);
   // Every order added since the last call. The block of the slot must not be built before its builder has them all.
   PromisedOrders take_orders();
 
  private:
-  protocol::ChainId chain_id_;
-  Reservation reservation_;
+  std::shared_ptr<const Reservation> reservation_;
   uint32_t promise_count_ = 0;
-  std::vector<PromiseReply> unsigned_replies_;
+  std::vector<std::weak_ptr<PromiseDraft>> drafts_;
   std::vector<PromisedOrder> orders_;
 };
 

@@ -48,7 +48,7 @@ void SlotPromises::add_promised_orders(std::vector<PromisedOrder> orders) {
     return false;
   });
   if (orders.empty()) return;
-  orders.shrink_to_fit();
+  if (orders.size() < orders.capacity() / 4) orders.shrink_to_fit();
   const std::vector<PromisedOrder>& stored = promised_orders_.emplace_back(std::move(orders));
   for (size_t i = 0; i < stored.size(); ++i) {
     OrderState& state = states_[indexes[i]];

@@ -35,10 +35,17 @@ export function commitAction(
   return { action, signer, salt, commitment: computeTaggedHash("tuvalo/commitment", chainId, salt, signer, action) };
 }
 
-/** Names the signature and the proof, which `envelope` ends with. A promise covers one commitment with one witness. */
+export function encodePlaintext({ action, signer, signature, salt }: SignedAction): Uint8Array {
+  return concatBytes(action, signer, signature, salt);
+}
+
+export function getProof(envelope: Uint8Array): Uint8Array {
+  return envelope.subarray(-proofSize);
+}
+
+/** Names the signature and the proof. A promise covers one commitment with one witness. */
 export function computeWitnessDigest({ commitment, signature }: SignedAction, envelope: Uint8Array): Uint8Array {
-  const proof = envelope.subarray(-proofSize);
-  return computeTaggedHash("tuvalo/witness", commitment, signature, proof).slice(0, witnessDigestSize);
+  return computeTaggedHash("tuvalo/witness", commitment, signature, getProof(envelope)).slice(0, witnessDigestSize);
 }
 
 export interface EnvelopeKey {
@@ -63,8 +70,9 @@ export class EnvelopeSealer {
     this.sender = new HpkeSender(key.publicKey, info, ephemeralSecret);
   }
 
-  sealAction({ action, signer, signature, salt, commitment }: SignedAction): Uint8Array {
-    const { sequence, ciphertext } = this.sender.sealMessage(commitment, concatBytes(action, signer, signature, salt));
+  sealAction(action: SignedAction): Uint8Array {
+    const { commitment } = action;
+    const { sequence, ciphertext } = this.sender.sealMessage(commitment, encodePlaintext(action));
     return concatBytes(
       this.encodedEpoch,
       this.sender.encapsulatedKey,

@@ -27,21 +27,18 @@ export const maxSubmitEnvelopeCount = 512;
 export const LoginStatement = struct({ connectionKey: bytes32, account: bytes16 });
 const Login = struct({ account: bytes16, key: bytes32, signature: bytes64 });
 export type Login = Infer<typeof Login>;
-const Envelopes = list(fixedBytes(envelopeSize));
 
 export const TraderMessage = union({
   hello: struct({ minVersion: u8, maxVersion: u8, chainId: bytes32, knownEpoch: option(u32), isSubscribed: bool }),
   loginRequest: struct({ logins: list(Login), connectionKey: bytes32, connectionSignature: bytes64 }),
-  submit: struct({ envelopes: Envelopes, needsPromises: bool }),
+  submit: struct({ envelopes: list(fixedBytes(envelopeSize)), needsPromises: bool }),
   statusRequest: struct({ knownHeight: u64 }),
   updatesRequest: struct({ account: bytes16, after: u64 }),
   dropRequest: struct({ requestId: u64, epoch: u32, height: u64, accounts: list(bytes16) }),
   accountRequest: struct({ requestId: u64, account: bytes16 }),
   marketsRequest: struct({ requestId: u64 }),
   accountSummaryRequest: struct({ requestId: u64, account: bytes16 }),
-  promiseRequest: struct({ envelopes: Envelopes }),
-  // Only validators send it.
-  forwardedOrders: struct({ orders: list(struct({ signedAction: fixedBytes(212), proof: fixedBytes(128) })) }),
+  promiseRequest: struct({ orders: list(struct({ plaintext: fixedBytes(212), proof: fixedBytes(128) })) }),
   subscribe: struct({ hasUpdates: bool, hasLeaderSchedule: bool }),
 });
 export type TraderMessage = Infer<typeof TraderMessage>;
