@@ -264,7 +264,9 @@ void set_path_misuse(Cluster& cluster, HostId host, const std::set<PathMisuse>& 
       return misuses.contains(misuse) && scheduler.draw_chance(percent);
     };
     // An envelope ends with its proof, which is outside the ciphertext.
-    const auto corrupt_proof = [&](auto& bytes) { bytes[bytes.size() - 1 - scheduler.draw(sizeof(crypto::Proof))] ^= 1U; };
+    const auto corrupt_proof = [&](auto& bytes) {
+      bytes[bytes.size() - 1 - scheduler.draw(sizeof(crypto::Proof))] ^= 1U;
+    };
     TraderMessage message = decode<TraderMessage>(*frame).value();
     if (auto* submit = std::get_if<Submit>(&message)) {
       if (draw_misuse(PathMisuse::skip_ingress)) return nullptr;

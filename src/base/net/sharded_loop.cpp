@@ -49,7 +49,8 @@ class ShardedLoop::ShardedConnection final : public Connection {
         });
       };
     };
-    const ConnectionHandlers wrapped{wrap_handler(std::move(handlers.on_frame)), wrap_handler(std::move(handlers.on_close))};
+    const ConnectionHandlers wrapped{wrap_handler(std::move(handlers.on_frame)),
+                                     wrap_handler(std::move(handlers.on_close))};
     operate([wrapped](Connection& inner) { inner.start(wrapped); });
   }
 
@@ -158,7 +159,9 @@ void ShardedLoop::adopt(ConnectionPtr connection, AcceptHandler on_adopted) {
 
 void ShardedLoop::connect(ConnectOptions options, ConnectHandler on_connect) {
   const size_t index = get_shard_index();
-  const auto wrap = [this, index](ConnectionPtr inner) -> ConnectionPtr { return std::make_shared<ShardedConnection>(*this, index, std::move(inner)); };
+  const auto wrap = [this, index](ConnectionPtr inner) -> ConnectionPtr {
+    return std::make_shared<ShardedConnection>(*this, index, std::move(inner));
+  };
   shards_[index].loop.get_network().connect(
       std::move(options), [this, index, wrap, on_connect = std::move(on_connect)](Result<ConnectionPtr> connection) {
         run_locked(index, [&] { on_connect(std::move(connection).map(wrap)); });

@@ -117,9 +117,8 @@ struct MarketsRequest {
   TUVALO_FIELDS(request_id)
 };
 
-using TraderMessage =
-    std::variant<Hello, LoginRequest, Submit, StatusRequest, UpdatesRequest, DropRequest, AccountRequest,
-                 MarketsRequest, AccountSummaryRequest, PromiseRequest, Subscribe>;
+using TraderMessage = std::variant<Hello, LoginRequest, Submit, StatusRequest, UpdatesRequest, DropRequest,
+                                   AccountRequest, MarketsRequest, AccountSummaryRequest, PromiseRequest, Subscribe>;
 
 // From the validator.
 

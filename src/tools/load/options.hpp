@@ -32,6 +32,7 @@ struct Options {
   uint64_t seed = 1;
   uint32_t top_trader_percent = 0;
   uint32_t top_market_percent = 0;
+  bool has_even_flow = false;
   trace::ExtraRates extra_rates{};
 
   // A shard sends the actions of traders with `trader % shard_count == shard_index`. Shard 0 also feeds prices.

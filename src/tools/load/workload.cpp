@@ -70,6 +70,7 @@ Result<> Workload::open_generator(const Options& options, const trace::TraceHead
                                         .rate_schedule = add_bursts(options.rate_schedule, options.bursts),
                                         .top_trader_percent = options.top_trader_percent,
                                         .top_market_percent = options.top_market_percent,
+                                        .has_even_flow = options.has_even_flow,
                                         .shard_index = shard_index_,
                                         .shard_count = shard_count_,
                                         .extra_rates = options.extra_rates};

@@ -96,9 +96,11 @@ class Generator final : public TraceSource {
     const uint64_t end_us = std::min({oracle_time_us_, options_.duration_us,
                                       next_step == options_.rate_schedule.end() ? never : next_step->start_us});
     const bool is_whole_period = end_us == period_start_us_ + oracle_interval_us;
-    requote_span_us_ =
-        requote_window_us *
-        (is_whole_period ? flow_.draw_between(min_requote_rate_percent, max_requote_rate_percent) : 100) / 100;
+    requote_span_us_ = requote_window_us *
+                       (is_whole_period && !options_.has_even_flow
+                            ? flow_.draw_between(min_requote_rate_percent, max_requote_rate_percent)
+                            : 100) /
+                       100;
   }
 
   // Compresses the period's first `requote_span_us_` of slots into the requote window, and spreads the others.

@@ -41,6 +41,7 @@ struct WorkloadOptions {
   // The least share of the actions that trader 0 sends, and that market 0 takes. Zero leaves the default skew.
   uint32_t top_trader_percent = 0;
   uint32_t top_market_percent = 0;
+  bool has_even_flow = false;  // True leaves out the bursts after each price update.
   // A shard has the actions of traders with `trader % shard_count == shard_index`, and every oracle price.
   uint32_t shard_index = 0;
   uint32_t shard_count = 1;

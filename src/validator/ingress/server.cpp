@@ -104,7 +104,8 @@ void Server::on_frame(SessionId id, ByteView frame) {
     const auto* request = message && may_promise ? std::get_if<protocol::PromiseRequest>(&*message) : nullptr;
     if (request == nullptr) return;
     requested_orders.reserve(request->orders.size());
-    for (const auto& [signed_action, proof] : request->orders) requested_orders.push_back(crypto::make_plain_order(chain_id_, signed_action, proof));
+    for (const auto& [signed_action, proof] : request->orders)
+      requested_orders.push_back(crypto::make_plain_order(chain_id_, signed_action, proof));
   };
   environment_.loop.run_unlocked(std::ref(prepare_message));
   if (sessions_.find(id) == nullptr) return;
@@ -116,7 +117,10 @@ void Server::on_frame(SessionId id, ByteView frame) {
   if (session.has_hello == std::holds_alternative<protocol::Hello>(*message)) {
     return disconnect(session, {DisconnectReason::malformed_message, "Hello must be the first message, and only that"});
   }
-  Handled handled = std::visit(Overloaded{[&](protocol::PromiseRequest& request) { return handle(session, request, requested_orders); }, [&](auto& other) { return handle(session, other); }}, *message);
+  Handled handled = std::visit(
+      Overloaded{[&](protocol::PromiseRequest& request) { return handle(session, request, requested_orders); },
+                 [&](auto& other) { return handle(session, other); }},
+      *message);
   if (!handled) return disconnect(session, std::move(handled.error()));
 
   if (const Duration wait = session.work.get_wait(work_quota, now); wait > Duration::zero()) {

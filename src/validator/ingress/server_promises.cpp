@@ -90,10 +90,11 @@ void Server::promise_order(promises::RequesterId requester, const promises::Paye
   ++statistics_.promised_count;
   // The task runs once the loop has read every socket that is ready, so one signature covers them all.
   if (new_draft) {
-    environment_.loop.post_after(Duration::zero(), [weak = weak_from_this(), new_draft = std::move(new_draft)]() mutable {
-      promises::PromiseDraft draft = std::move(*std::exchange(new_draft, nullptr));
-      if (const auto server = weak.lock()) server->sign_promise(std::move(draft));
-    });
+    environment_.loop.post_after(Duration::zero(),
+                                 [weak = weak_from_this(), new_draft = std::move(new_draft)]() mutable {
+                                   promises::PromiseDraft draft = std::move(*std::exchange(new_draft, nullptr));
+                                   if (const auto server = weak.lock()) server->sign_promise(std::move(draft));
+                                 });
   }
   if (!std::exchange(is_handover_timer_set_, true)) schedule(handover_interval, &Server::hand_over_promised_orders);
 }
@@ -113,7 +114,8 @@ Server::Handled Server::decline(Session& session, DeclineReason reason) {
   return {};
 }
 
-Server::Handled Server::handle(Session& session, const protocol::PromiseRequest& request, std::span<const crypto::PlainOrder> orders) {
+Server::Handled Server::handle(Session& session, const protocol::PromiseRequest& request,
+                               std::span<const crypto::PlainOrder> orders) {
   const Instant now = get_now();
   TUVALO_TRY(charge_orders(session, request.orders.size(), now));
   if (!is_promising() || orders.size() != request.orders.size()) return decline(session, DeclineReason::not_leading);
@@ -138,7 +140,8 @@ bool Server::is_consensus_key(const protocol::PublicKey& key) const {
          std::ranges::count(epoch_proofs_.back().info.validators, key, &protocol::ValidatorInfo::consensus_key) > 0;
 }
 
-Server::Handled Server::promise_forwarded_orders(Session& session, std::span<const crypto::PlainOrder> orders, Instant now) {
+Server::Handled Server::promise_forwarded_orders(Session& session, std::span<const crypto::PlainOrder> orders,
+                                                 Instant now) {
   if (!is_consensus_key(*session.validator_key)) {
     return make_disconnect(DisconnectReason::invalid_login, "the login's consensus key is not in this epoch");
   }

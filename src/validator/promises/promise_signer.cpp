@@ -25,7 +25,8 @@ std::vector<PromiseReply> PromiseDraft::sign_promise(const protocol::ChainId& ch
   return std::move(replies_);
 }
 
-std::shared_ptr<PromiseDraft> PromiseSigner::add_order(size_t shard_index, RequesterId requester, const PromisedOrder& order) {
+std::shared_ptr<PromiseDraft> PromiseSigner::add_order(size_t shard_index, RequesterId requester,
+                                                       const PromisedOrder& order) {
   orders_.push_back(order);
   if (shard_index >= drafts_.size()) drafts_.resize(shard_index + 1);
   std::shared_ptr<PromiseDraft> draft = drafts_[shard_index].lock();
