@@ -33,7 +33,7 @@ void add_workload_options(Command& command, load::Options& options) {
                      "Extra orders, as COUNT/MILLISECONDS@SECONDS; repeatable");
   command.add_option("--top-trader-percent", options.top_trader_percent,
                      "The least share of orders that trader 0 sends");
-  command.add_flag("--even-flow", options.has_even_flow, "Leave out the makers' bursts after each price update");
+  command.add_option("--even-flow", options.has_even_flow, "Leave out the makers' bursts after each price update");
   command.add_option("--top-market-percent", options.top_market_percent,
                      "The least share of orders that market 0 takes");
   command.add_option("--cancel-all-rate", options.extra_rates.cancel_alls, "Makers' cancel-alls per second");
