@@ -23,6 +23,8 @@ class File {
   [[nodiscard]] virtual StorageResult<> write(uint64_t offset, ByteView bytes) = 0;
   // Starts writing a range to the disk without waiting, so that a later sync() has less to do.
   virtual void start_writeback(uint64_t offset, uint64_t size) = 0;
+  // Lets the kernel reuse the memory that caches the first `size` bytes, where they are on the disk.
+  virtual void drop_cache(uint64_t /*size*/) {}
   // After one failure every later call fails, because the kernel may have discarded the unwritten pages.
   [[nodiscard]] virtual StorageResult<> sync() = 0;
   [[nodiscard]] virtual StorageResult<uint64_t> get_size() = 0;

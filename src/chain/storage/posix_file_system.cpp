@@ -61,6 +61,8 @@ class PosixFile final : public File, public DirectoryLock {
     ::sync_file_range(descriptor_, offset, size, SYNC_FILE_RANGE_WRITE);
   }
 
+  void drop_cache(uint64_t size) override { ::posix_fadvise(descriptor_, 0, size, POSIX_FADV_DONTNEED); }
+
   StorageResult<> sync() override {
     // The kernel reports an error to only one of two concurrent syncs.
     const std::lock_guard lock(sync_mutex_);
