@@ -149,7 +149,7 @@ Result<std::unique_ptr<Listener>> ShardedLoop::listen(ListenOptions options, Acc
 }
 
 void ShardedLoop::adopt(ConnectionPtr connection, AcceptHandler on_adopted) {
-  const size_t index = accepted_count_++ % shards_.size();
+  const size_t index = shards_.size() == 1 ? 0 : 1 + accepted_count_++ % (shards_.size() - 1);
   auto deliver = [this, index, on_adopted = std::move(on_adopted)](const ConnectionPtr& adopted) {
     run_locked(index, [&] { on_adopted(std::make_shared<ShardedConnection>(*this, index, adopted)); });
   };

@@ -14,7 +14,8 @@ namespace tuvalo::net {
 
 class ShardedLoop final : public Loop, private Network {
  public:
-  // The first of `loops` also takes listeners and other threads' tasks.
+  // The first of `loops` takes listeners and other threads' tasks. It takes no accepted connection unless it is the
+  // only one, so those tasks never queue behind sockets.
   explicit ShardedLoop(const std::vector<Loop*>& loops);
 
   void post(Task task) override;

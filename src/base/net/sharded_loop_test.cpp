@@ -41,7 +41,7 @@ class ShardedLoopTest : public testing::Test {
   static constexpr uint8_t client_count = 3;
   SystemRuntime runtime;
   Loop& client_loop = *create_loop();
-  ShardedLoop loop{{create_loop(), create_loop(), create_loop()}};
+  ShardedLoop loop{{create_loop(), create_loop(), create_loop(), create_loop()}};
   std::unique_ptr<Listener> listener;
   std::vector<ConnectionPtr> accepted;
   std::vector<ConnectionPtr> clients;
@@ -70,7 +70,7 @@ TEST_F(ShardedLoopTest, EveryConnectionGetsTheFramesOfAllShardsInOneOrderBeforeI
   closed.wait();
   runtime.stop();
   EXPECT_THAT(client_frames, testing::Each(server_frames));
-  EXPECT_THAT(shard_indexes, testing::ElementsAre(0, 1, 2));
+  EXPECT_THAT(shard_indexes, testing::ElementsAre(1, 2, 3));
 }
 
 TEST_F(ShardedLoopTest, RunsUnlockedTasksOfAllShardsAtOnce) {

@@ -34,7 +34,7 @@ void bind_threads(TomlSchema& schema, ThreadCounts& threads) {
   threads = {.verification = core_count + 1,
              .compute = std::clamp<size_t>(core_count * 3 / 4, 1, 12),
              .peer = std::clamp<size_t>(core_count / 4, 1, 4),
-             .ingress = std::clamp<size_t>(core_count / 2, 1, 4),
+             .ingress = core_count >= 8 ? size_t{4} : 1,
              .has_network_threads = core_count >= 4,
              .has_speculation_thread = core_count >= 6};
   schema.bind_table("threads", [&](TomlSchema& table) {

@@ -10,7 +10,9 @@ namespace {
 constexpr size_t reserved_batch_count = 96;
 // Carried orders are split over up to this many relays, so a large share costs the leader one copy.
 constexpr size_t max_carry_batch_count = 32;
-constexpr size_t min_relayed_order_count = 128;
+constexpr size_t min_carry_batch_order_count = 128;
+// Fewer orders reach the voters sooner without waiting for the slowest relay (journal/direct-promises.md).
+constexpr size_t min_relayed_order_count = 768;
 static_assert(flow::max_held_promise_count <= max_carry_batch_count * protocol::max_batch_order_count);
 
 }  // namespace
@@ -57,7 +59,7 @@ size_t LaneService::get_free_order_count() const {
 
 bool LaneService::carry_orders(const execution::EpochKey& key, std::span<const crypto::PlainOrder> orders) {
   const size_t batch_order_count = std::clamp((orders.size() + max_carry_batch_count - 1) / max_carry_batch_count,
-                                              min_relayed_order_count, protocol::max_batch_order_count);
+                                              min_carry_batch_order_count, protocol::max_batch_order_count);
   const lanes::LaneRoom room = lanes_.get_room();
   if (!identity_.is_member() || orders.size() > std::min(room.order_count, room.batch_count * batch_order_count))
     return false;

@@ -114,7 +114,8 @@ void LeaderService::request_payload(const protocol::CommitteePtr& committee, con
 
 void LeaderService::start_cutoff(const Slot& slot) {
   if (cutoff_ && cutoff_->slot == slot) return;
-  cutoff_ = {slot, ++cutoff_count_};
+  cutoff_ = {slot, ++cutoff_count_, context_.clock.get_now() + context_.config.max_cutoff_wait};
+  context_.core.post_after(context_.config.max_cutoff_wait, [this] { try_build_payload(); });
   reserved_slot_.reset();
   // The reply follows the last promised orders through the core loop's queue.
   ingress_.post([this, number = cutoff_count_](ingress::Ingress& ingress) {
@@ -129,8 +130,6 @@ void LeaderService::on_cutoff(uint64_t number, Instant time) {
   // The other lanes' flush notices are on their way.
   fetch_lacking_witnesses(cutoff_->slot, true);
   build_task_.request();
-  context_.core.post_after(time + context_.config.max_cutoff_wait - context_.clock.get_now(),
-                           [this] { try_build_payload(); });
 }
 
 void LeaderService::on_batch(const protocol::BatchPtr& batch) {
@@ -168,8 +167,7 @@ bool LeaderService::fetch_lacking_witnesses(const Slot& slot, bool is_limited_to
 
 void LeaderService::try_build_payload() {
   if (!pending_ || !cutoff_ || cutoff_->slot != pending_->slot || !cutoff_->time) return;
-  const Duration wait = context_.clock.get_now() - *cutoff_->time;
-  if (wait < context_.config.max_cutoff_wait &&
+  if (context_.clock.get_now() < cutoff_->wait_end_time &&
       (!tracker_.are_all_in_lanes(pending_->slot) || fetch_lacking_witnesses(pending_->slot, false)))
     return;
   if (!is_carrying_due(pending_->slot)) return;

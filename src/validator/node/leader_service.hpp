@@ -35,6 +35,7 @@ class LeaderService {
   struct Cutoff {
     promises::Slot slot;
     uint64_t number = 0;
+    Instant wait_end_time;
     std::optional<Instant> time;  // empty until the ingress has handed over its last promise
   };
   struct PendingPayload {

@@ -10,7 +10,7 @@ namespace {
 using namespace protocol;
 
 // Batches are decrypted only while there are promises to match. A slot's first promise also looks this far back.
-constexpr Duration match_lookback = 10ms;
+constexpr Duration match_lookback = 40ms;
 // Orders that arrive within one such interval may share a rank.
 constexpr Duration rank_interval = 500us;
 constexpr ArrivalRank last_rank = deferred_rank - 1;
