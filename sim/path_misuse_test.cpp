@@ -78,7 +78,7 @@ TEST_F(PathMisuseTest, AnIngressThatFillsTheLeadersLanesDoesNotProlongAHalt) {
       for (const ingress::LeaderView::Slot& slot : view.slots) {
         const crypto::SignedAction order{.action = encode_action(action),
                                          .salt = process.get_random().generate_bytes<16>()};
-        const TraderMessage message = ForwardedOrders{{{order, {}}}};
+        const TraderMessage message = PromiseRequest{{{order, {}}}};
         if (connections.is_ready(slot.leader))
           connections.send(slot.leader, std::make_shared<const Bytes>(encode(message)));
       }
