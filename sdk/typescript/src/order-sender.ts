@@ -130,7 +130,10 @@ export class OrderSender {
       for (const packet of this.sealPackets(requested)) {
         this.findLink(leader)?.sendMessage({
           kind: "promiseRequest",
-          orders: packet.map(({ action, envelope }) => ({ plaintext: encodePlaintext(action), proof: getProof(envelope) })),
+          orders: packet.map(({ action, envelope }) => ({
+            plaintext: encodePlaintext(action),
+            proof: getProof(envelope),
+          })),
         });
       }
     }

@@ -7,7 +7,7 @@ namespace {
 
 // The lower bound is above the scheduling delays of a shared host. With the upper one, a leader's death still leaves a
 // gap under 120 ms.
-constexpr Duration min_proposal_timeout = 40ms;
+constexpr Duration min_proposal_timeout = 33ms;
 constexpr Duration max_proposal_timeout = 48ms;
 // From a proposal to its certificate. It covers fetching batches and syncing them.
 constexpr Duration certification_timeout = 150ms;
