@@ -69,6 +69,7 @@ Cluster::Cluster(const ClusterOptions& options)
       has_network_threads_(options.has_network_threads),
       max_body_bytes_(options.max_body_bytes),
       lane_options_{.max_direct_bytes_per_second = options.max_direct_bytes_per_second,
+                    .max_guard_push_orders_per_second = options.max_guard_push_orders_per_second,
                     .max_pool_bytes = options.max_pool_bytes} {
   set_log_source(&scheduler);
   for (size_t index = 0; index < genesis.validators.size(); ++index) add_host(index);

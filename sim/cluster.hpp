@@ -32,6 +32,7 @@ struct ClusterOptions {
   bool has_network_threads = true;
   size_t max_pool_bytes = lanes::LaneOptions().max_pool_bytes;
   uint64_t max_direct_bytes_per_second = lanes::LaneOptions().max_direct_bytes_per_second;
+  uint64_t max_guard_push_orders_per_second = lanes::LaneOptions().max_guard_push_orders_per_second;
   uint64_t max_body_bytes = 1 << 20;
 };
 

@@ -57,7 +57,8 @@ class Overload : public testing::Test {
                                    .stakes_usd = std::vector<uint64_t>(validator_count, 10'000),
                                    .epoch_blocks = 10'000,
                                    .snapshot_blocks = 10'000,
-                                   .max_direct_bytes_per_second = static_cast<uint64_t>(link_bytes_per_second / 8)});
+                                   .max_direct_bytes_per_second = static_cast<uint64_t>(link_bytes_per_second / 8),
+                                   .max_guard_push_orders_per_second = 0});
     processor_time.emplace(cluster->scheduler);
     cluster->start_all();
     ASSERT_TRUE(wait_until([&] { return cluster->has_caught_up(protocol::Height(10)); }));

@@ -33,6 +33,8 @@ ClusterOptions draw_options(uint64_t seed) {
   options.max_network_delay = std::array<Duration, 4>{300us, 1500us, 1500us, 15ms}[random() % 4];
   options.has_network_threads = random() % 2 == 0;
   if (random() % 3 == 0) options.max_pool_bytes = 0;
+  // At the middle value, lanes switch back and forth.
+  options.max_guard_push_orders_per_second = std::array{0, 100, 500'000}[random() % 3];
   if (seed % 2 == 0) options.max_body_bytes = 64 << 20;  // Nothing is pruned.
   return options;
 }

@@ -26,6 +26,7 @@ ClusterOptions make_options() {
                          .epoch_blocks = 10'000,
                          .snapshot_blocks = 10'000,
                          .max_body_bytes = node::ValidatorConfig().max_body_bytes};
+  options.max_guard_push_orders_per_second = 0;
   for (uint64_t& stake_usd : options.stakes_usd) stake_usd *= 10'000;
   return options;
 }

@@ -30,7 +30,7 @@ class ShardedLoopTest : public testing::Test {
   void connect_clients(const std::function<void(uint8_t, Connection&)>& on_connect) {
     for (uint8_t index = 0; index < client_count; ++index) {
       client_loop.post([=, this] {
-        client_loop.get_network().connect({.address = listener->get_address()},
+        client_loop.get_network().connect({.address = listener->get_address(), .server_key = std::nullopt},
                                           [=, this](Result<ConnectionPtr> result) {
                                             on_connect(index, *clients.emplace_back(std::move(result).value()));
                                           });

@@ -15,6 +15,9 @@ struct LaneOptions {
   Duration fetch_delay = 40ms;
   // Part of a lane is relayed while sending it to every peer would take more than this and more than the mean lane.
   uint64_t max_direct_bytes_per_second = 20'000'000;
+  // Up to this rate of all lanes, a batch's witnesses go to its guards too, and not only to its checkers. That takes a
+  // third more bytes, and spares each vote the wait for the slowest checker (journal/direct-promises.md).
+  uint64_t max_guard_push_orders_per_second = 500'000;
   // Bounds the batches that a validator keeps while its execution is behind.
   size_t max_pool_bytes = size_t{2} << 30;
 };
@@ -27,8 +30,9 @@ struct LeaderView {
   bool operator==(const LeaderView&) const = default;
 };
 
-// Returns who checks the batch with this digest. The result is valid until the next event.
-using CheckerLookup = std::function<std::span<const ValidatorIndex>(const protocol::Hash& digest)>;
+// Returns the checkers of the batch with this digest. The result is valid until the next event.
+using CheckerLookup =
+    std::function<std::span<const ValidatorIndex>(const protocol::Hash& digest, bool includes_guards)>;
 
 struct Context {
   LaneOptions options;
@@ -42,6 +46,7 @@ struct Context {
   Instant now;
   // From sending a batch of this lane until a leader acknowledges it, smoothed.
   Duration batch_round_trip{};
+  bool pushes_to_guards = options.max_guard_push_orders_per_second > 0;
   std::vector<Command> commands;
 
   bool is_suspected(ValidatorIndex index) const { return std::ranges::binary_search(view.suspected, index); }
@@ -67,17 +72,17 @@ struct Context {
     return true;
   }
 
-  bool is_checker(const protocol::Hash& digest, ValidatorIndex index) const {
-    return std::ranges::count(get_checkers(digest), index) > 0;
+  bool gets_witnesses(const protocol::Hash& digest, ValidatorIndex index) const {
+    return std::ranges::count(get_checkers(digest, pushes_to_guards), index) > 0;
   }
 
-  // Sends a deferrable copy to each recipient, with `witnesses` for the checkers.
+  // Sends a deferrable copy to each recipient, with `witnesses` for those that get them.
   void push_batch(std::vector<ValidatorIndex> recipients, const BatchPtr& batch,
                   const std::optional<protocol::WitnessesPtr>& witnesses) {
-    const auto checkers =
-        std::ranges::partition(recipients, [&](ValidatorIndex peer) { return !is_checker(batch->header.hash, peer); });
-    commands.emplace_back(SendMessage{{checkers.begin(), checkers.end()}, BatchMessage{batch, {}, witnesses}, true});
-    recipients.erase(checkers.begin(), checkers.end());
+    const auto holders = std::ranges::partition(
+        recipients, [&](ValidatorIndex peer) { return !gets_witnesses(batch->header.hash, peer); });
+    commands.emplace_back(SendMessage{{holders.begin(), holders.end()}, BatchMessage{batch, {}, witnesses}, true});
+    recipients.erase(holders.begin(), holders.end());
     commands.emplace_back(SendMessage{std::move(recipients), BatchMessage{batch}, true});
   }
 };

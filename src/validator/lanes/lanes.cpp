@@ -67,7 +67,7 @@ void Lanes::on_batch(ValidatorIndex sender, const BatchMessage& message) {
   const bool is_new = context_.store_batch(batch, is_from_owner ? Origin::owner : Origin::verified);
   fetcher_.on_batch_stored(digest);
   if (is_from_owner) selector_.on_batch_pushed(batch->get_tip());
-  if (message.witnesses && (!message.relay_exclusions || context_.is_checker(digest, context_.own_index)))
+  if (message.witnesses && (!message.relay_exclusions || context_.gets_witnesses(digest, context_.own_index)))
     context_.commands.emplace_back(OfferWitnesses{digest, *message.witnesses});
   if (is_new && is_from_owner && message.relay_exclusions) {
     std::vector<ValidatorIndex> peers = context_.list_peers(sender);

@@ -39,6 +39,7 @@ class Lanes {
   const LaneTips& get_finalized_tips() const { return context_.finalized_tips; }
   // Until the proposal comes, no batch is deferred, so each reaches the voters with it and not a hop after it.
   void on_proposal_due();
+  bool pushes_to_guards() const { return context_.pushes_to_guards; }
   // Leads to an AcceptPayload command once the block's batches are here, unless its tips are invalid.
   void check_payload(Instant now, protocol::BlockPtr block, protocol::BlockPtr parent);
   // Whether every batch of the block is here and passes `is_available`. It fetches nothing.

@@ -33,7 +33,7 @@ class LanesTest : public testing::Test {
 
   void restart(ValidatorIndex index) {
     nodes[index] = {std::make_unique<Lanes>(options, index, validators.keys[index], validators.committee, *genesis,
-                                            [this](const protocol::Hash&) { return std::span(checkers); })};
+                                            [this](const protocol::Hash&, bool) { return std::span(checkers); })};
     nodes[index].lanes->set_leader_view({{1, 2}});
   }
 

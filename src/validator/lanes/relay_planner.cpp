@@ -32,6 +32,9 @@ void RelayPlanner::on_tick() {
     mean_bytes_per_second_ += lane.bytes_per_second / validators.size();
   }
 
+  context_.pushes_to_guards = mean_bytes_per_second_ * validators.size() / sizeof(crypto::SealedEntry) <
+                              context_.options.max_guard_push_orders_per_second;
+
   const double peer_count = validators.size() - 1.0;
   const double own_rate = lanes_[context_.own_index].bytes_per_second;
   const double limit =

@@ -52,6 +52,7 @@ void bind_tuning(TomlSchema& schema, ValidatorConfig& config) {
   schema.bind("deferral_interval_ms", config.deferral_interval);
   schema.bind_table("lanes", [&](TomlSchema& table) {
     table.bind("fetch_delay_ms", config.lanes.fetch_delay);
+    table.bind("max_guard_push_orders_per_second", config.lanes.max_guard_push_orders_per_second);
     table.bind("max_direct_bytes_per_second", config.lanes.max_direct_bytes_per_second);
     table.bind("max_pool_bytes", config.lanes.max_pool_bytes, int64_t{16} << 20);
   });

@@ -82,6 +82,7 @@ void LaneService::on_message(protocol::ValidatorIndex sender, lanes::Message mes
 
 void LaneService::on_tick(Instant now) {
   lanes_.on_tick(now);
+  verification_.edit_witnesses().set_reports_urgent(!lanes_.pushes_to_guards());
   drain_.request();
 }
 

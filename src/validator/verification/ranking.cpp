@@ -100,11 +100,11 @@ Positions list_other_positions(const Positions& excluded, size_t start, size_t r
   return others;
 }
 
-bool is_guard(const Committee& committee, const std::vector<ValidatorIndex>& ranks, ValidatorIndex validator) {
-  Stake earlier_stake;
-  for (const ValidatorIndex earlier : std::span(ranks.begin(), std::ranges::find(ranks, validator)))
-    earlier_stake += committee.get_stake(earlier);
-  return !committee.is_reached(Threshold::quorum, earlier_stake);
+std::span<const ValidatorIndex> find_guards(const Committee& committee, std::span<const ValidatorIndex> ranks) {
+  size_t count = 0;
+  for (Stake stake; !committee.is_reached(Threshold::quorum, stake); ++count)
+    stake += committee.get_stake(ranks[count]);
+  return ranks.first(count);
 }
 
 }  // namespace
@@ -123,7 +123,7 @@ Ranking::Ranking(protocol::CommitteePtr committee, ValidatorIndex own_index)
       std::vector<ValidatorIndex>& ranks = full_lists_.emplace_back();
       for (const size_t position : checkers) ranks.push_back(ring[position]->index);
       for (const size_t position : substitutes) ranks.push_back(ring[position]->index);
-      lists_.push_back({.is_guard = is_guard(*committee_, ranks, own_index)});
+      lists_.push_back({.is_guard = std::ranges::count(find_guards(*committee_, ranks), own_index) > 0});
     }
   }
   set_availability({});
@@ -145,7 +145,7 @@ void Ranking::set_availability(const Availability& availability) {
 
   size_t total_checker_count = 0;
   for (size_t i = 0; i < lists_.size(); ++i) {
-    auto& [validators, checker_count, own_position, is_own_guard] = lists_[i];
+    auto& [validators, checker_count, own_position, is_own_guard, guards_and_checkers] = lists_[i];
     validators = full_lists_[i];
     std::ranges::stable_partition(validators, is_available);
     checker_count = 0;
@@ -154,6 +154,10 @@ void Ranking::set_availability(const Availability& availability) {
     }
     own_position = std::ranges::find(validators, own_index_) - validators.begin();
     total_checker_count += checker_count;
+    const auto guards = find_guards(*committee_, full_lists_[i]);
+    ValidatorSet holders(guards.begin(), guards.end());
+    holders.insert(validators.begin(), validators.begin() + checker_count);
+    guards_and_checkers.assign(holders.begin(), holders.end());
   }
   // Without a quorum nothing executes, so what counts is the capacity once it is back.
   if (!leaves_quorum(skipped)) return;

@@ -26,6 +26,7 @@ struct RankList {
   size_t checker_count = 0;                          // these check at once, and the others hedge
   size_t own_position = 0;                           // validators.size() for a non-member
   bool is_guard = false;                             // of this validator
+  std::vector<protocol::ValidatorIndex> guards_and_checkers;
 
   std::span<const protocol::ValidatorIndex> get_checkers() const { return std::span(validators).first(checker_count); }
 };

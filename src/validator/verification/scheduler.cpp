@@ -86,9 +86,10 @@ bool Scheduler::stop_fetching(Entry& entry) {
   return true;
 }
 
-std::span<const protocol::ValidatorIndex> Scheduler::get_checkers(const Hash& digest) const {
+std::span<const protocol::ValidatorIndex> Scheduler::get_checkers(const Hash& digest, bool includes_guards) const {
   const RankList& ranks = ranking_.get_rank_list(digest);
-  return options_.checks_every_batch ? std::span(ranks.validators) : ranks.get_checkers();
+  if (options_.checks_every_batch) return ranks.validators;
+  return includes_guards ? ranks.guards_and_checkers : ranks.get_checkers();
 }
 
 void Scheduler::on_message(protocol::ValidatorIndex sender, const Message& message) {

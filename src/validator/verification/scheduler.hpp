@@ -103,7 +103,7 @@ class Scheduler {
 
   const Ranking& get_ranking() const { return ranking_; }
   // Who should get the witnesses of the batch with this digest.
-  std::span<const protocol::ValidatorIndex> get_checkers(const protocol::Hash& digest) const;
+  std::span<const protocol::ValidatorIndex> get_checkers(const protocol::Hash& digest, bool includes_guards) const;
   // Orders of all lanes without a verdict. Those whose witnesses are being fetched are left out, because a faulty lane
   // can keep any number in that state.
   size_t get_undecided_order_count() const { return undecided_order_count_ - fetching_order_count_; }

@@ -12,6 +12,7 @@ using protocol::ValidatorIndex;
 
 // While no proposal is due. Most reports then share packets, and arrive before a vote needs them.
 constexpr Duration sync_interval = 16ms;
+constexpr Duration relaxed_sync_interval = 100ms;
 constexpr Duration early_report_lifetime = 2s;
 constexpr size_t max_early_report_count = 16'384;
 
@@ -355,8 +356,9 @@ void WitnessPool::on_tick(Instant now) {
 std::vector<WitnessCommand> WitnessPool::take_commands(Instant now) {
   now_ = now;
   if (vote_) advance_vote();
-  if (!logged_digests_.empty() && syncing_digests_.empty() &&
-      (is_proposal_due_ || vote_ || now >= sync_time_ + sync_interval)) {
+  const bool is_report_due = are_reports_urgent_ ? is_proposal_due_ || now >= sync_time_ + sync_interval
+                                                 : now >= sync_time_ + relaxed_sync_interval;
+  if (!logged_digests_.empty() && syncing_digests_.empty() && (vote_ || is_report_due)) {
     std::swap(logged_digests_, syncing_digests_);
     sync_time_ = now;
     commands_.emplace_back(SyncLog{});

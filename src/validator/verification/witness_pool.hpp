@@ -79,6 +79,8 @@ class WitnessPool {
   void on_message(Instant now, protocol::ValidatorIndex sender, const WitnessMessage& message);
   void on_witnesses_loaded(const LoadWitnesses& load, const protocol::WitnessesPtr& witnesses);
   void on_log_synced();
+  // False while lanes push witnesses to every guard. No vote then waits for a report, so few syncs are needed.
+  void set_reports_urgent(bool is_urgent) { are_reports_urgent_ = is_urgent; }
   // From now until a vote is permitted, witnesses are synced as they arrive.
   void on_proposal_due() { is_proposal_due_ = true; }
   // Every deferred message has left.
@@ -200,6 +202,7 @@ class WitnessPool {
   std::vector<protocol::Hash> logged_digests_;   // since the last SyncLog
   std::vector<protocol::Hash> syncing_digests_;  // empty unless a SyncLog is in progress
   Instant sync_time_;
+  bool are_reports_urgent_ = true;
   bool is_proposal_due_ = false;
   uint64_t flush_count_ = 0;
 
