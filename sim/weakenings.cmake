@@ -59,9 +59,9 @@ function(tuvalo_add_weakened_leader target)
   mutate("if (std::ranges::any_of(items," "if (!WEAK(altered_witness_counts) && std::ranges::any_of(items,")
   add_mutated_source(${target})
 
-  read_source(promises/slot_promises.cpp)
-  mutate("const crypto::OrderEntry& entry, bool is_promised) {"
-         "const crypto::OrderEntry& original, bool is_promised) {
+  read_source(promises/entry_tag.cpp)
+  mutate("const crypto::OrderEntry& entry) {"
+         "const crypto::OrderEntry& original) {
             crypto::OrderEntry entry = original;
             if (WEAK(other_witness_counts)) entry.witness_digest = {};")
   add_mutated_source(${target})
@@ -78,7 +78,7 @@ function(tuvalo_add_weakened_witness_rule target)
   add_mutated_source(${target})
 
   read_source(verification/ranking.cpp)
-  mutate("Threshold::quorum, earlier_stake"
-         "WEAK(only_checkers_guard) ? Threshold::one_honest : Threshold::quorum, earlier_stake")
+  mutate("Threshold::quorum, stake); ++count"
+         "WEAK(only_checkers_guard) ? Threshold::one_honest : Threshold::quorum, stake); ++count")
   add_mutated_source(${target})
 endfunction()

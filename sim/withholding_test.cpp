@@ -21,7 +21,10 @@ class WithholdingCluster : public Cluster {
  public:
   // Returns once the lane of validator 0 has a flow of orders.
   WithholdingCluster(uint64_t seed, std::vector<uint64_t> stakes_usd)
-      : Cluster({.seed = seed, .stakes_usd = std::move(stakes_usd), .epoch_blocks = 10'000}) {
+      : Cluster({.seed = seed,
+                 .stakes_usd = std::move(stakes_usd),
+                 .epoch_blocks = 10'000,
+                 .max_guard_push_orders_per_second = 0}) {
     start_all();
     EXPECT_TRUE(scheduler.run_until([&] { return has_caught_up(Height(40)); }, 30s));
     generator.emplace(*this, 32, 0);

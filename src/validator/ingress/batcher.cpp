@@ -41,11 +41,11 @@ void Batcher::add(const crypto::PlainOrder& order, SessionId session) {
 bool Batcher::is_full() const { return open_sessions_.size() >= full_order_count; }
 
 std::optional<Instant> Batcher::get_deadline() const {
-  return open_sessions_.empty() ? std::nullopt : std::optional(next_seal_time_);
+  return open_sessions_.empty() ? std::nullopt : std::optional(seal_time_ + batch_interval_);
 }
 
 OutgoingBatch Batcher::seal(Instant now, const execution::EpochKey& key) {
-  next_seal_time_ = now + batch_interval_;
+  seal_time_ = now;
   last_token_ = get_open_token();
   std::vector<protocol::OrderId> order_ids;
   order_ids.reserve(open_orders_.size());

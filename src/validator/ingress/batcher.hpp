@@ -45,7 +45,6 @@ class Batcher {
  public:
   explicit Batcher(Duration batch_interval) : batch_interval_(batch_interval) {}
 
-  // Applies from the next seal() on.
   void set_interval(Duration batch_interval) { batch_interval_ = batch_interval; }
 
   // Requires !is_full().
@@ -66,7 +65,7 @@ class Batcher {
 
  private:
   Duration batch_interval_;
-  Instant next_seal_time_ = Instant::min();
+  Instant seal_time_ = Instant::min();
   BatchToken last_token_;
   std::vector<crypto::PlainOrder> open_orders_;
   std::vector<SessionId> open_sessions_;

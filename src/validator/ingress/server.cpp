@@ -49,6 +49,17 @@ void Server::schedule(Duration delay, void (Server::*method)()) {
   });
 }
 
+void Server::set_timer(Instant& timer_deadline, Instant deadline, void (Server::*method)()) {
+  if (deadline >= timer_deadline) return;
+  timer_deadline = deadline;
+  environment_.loop.post_after(deadline - get_now(), [weak = weak_from_this(), &timer_deadline, deadline, method] {
+    const auto server = weak.lock();
+    if (!server || timer_deadline != deadline) return;
+    timer_deadline = Instant::max();
+    std::invoke(method, *server);
+  });
+}
+
 Statistics Server::get_statistics() const {
   Statistics statistics = statistics_;
   statistics.connection_count = sessions_.get_trader_session_count();
@@ -78,7 +89,7 @@ void Server::set_keys(const execution::KeyRing& keys) {
 void Server::set_grant(const flow::Grant& grant, protocol::Height ordered_height) {
   credits_.set_grant(grant);
   expiry_window_.ordered_height = ordered_height;
-  batcher_.set_interval(std::max(options_.batch_interval, grant.min_batch_interval));
+  min_batch_interval_ = grant.min_batch_interval;
   forwarder_.set_hedging(!grant.bottleneck && !grant.is_network_busy);
 }
 

@@ -39,6 +39,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void charge_block(protocol::Height height, std::span<const execution::AccountActivity> activities) override {
     credits_.charge_block(get_now(), height, activities);
   }
+  void set_cutoff_due(bool is_due) override;
   void set_leader_view(const LeaderView& view) override;
   void set_reservation(std::optional<promises::Reservation> reservation) override;
   void return_credits(std::span<const promises::CreditReturn> credits) override;
@@ -67,6 +68,8 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
     };
   }
   void schedule(Duration delay, void (Server::*method)());
+  // Calls `method` at `deadline`, unless `timer_deadline` shows that a call is due sooner.
+  void set_timer(Instant& timer_deadline, Instant deadline, void (Server::*method)());
   Instant get_now() const { return environment_.clock.get_now(); }
   protocol::Epoch get_epoch() const { return protocol::Epoch(static_cast<uint32_t>(epoch_proofs_.size())); }
   protocol::Height get_height() const { return certificate_ ? certificate_->header.height : protocol::Height(); }
@@ -98,7 +101,6 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
                                                   Instant now);
   void seal_batch();
   void seal_batch_when_due();
-  void on_batch_timer();
   void queue_updates(const execution::BlockResultPtr& result);
   void push_next_updates();
   void push_updates(Session& session);
@@ -163,7 +165,9 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   ExpiryWindow expiry_window_;
   flow::CreditLedger credits_;
   Batcher batcher_;
-  bool is_batch_timer_set_ = false;
+  Duration min_batch_interval_{};
+  bool is_cutoff_due_ = true;
+  Instant batch_deadline_ = Instant::max();
 
   std::optional<promises::PromiseSigner> signer_;
   bool is_handover_timer_set_ = false;

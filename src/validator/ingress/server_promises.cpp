@@ -184,14 +184,7 @@ PromiseForwarder::Handlers Server::make_forwarder_handlers() {
 
 void Server::forward_orders() {
   const std::optional<Instant> deadline = forwarder_.send_requests();
-  if (!deadline || *deadline >= forward_deadline_) return;
-  forward_deadline_ = *deadline;
-  environment_.loop.post_after(*deadline - get_now(), [weak = weak_from_this(), deadline] {
-    const auto server = weak.lock();
-    if (!server || server->forward_deadline_ != deadline) return;
-    server->forward_deadline_ = Instant::max();
-    server->forward_orders();
-  });
+  if (deadline) set_timer(forward_deadline_, *deadline, &Server::forward_orders);
 }
 
 }  // namespace tuvalo::ingress

@@ -6,10 +6,10 @@ using protocol::ReadFailure;
 
 namespace {
 
-// A leader gets every batch of every lane at once. This keeps it near 5,000 packets a second
+// A leader gets every batch of every lane at once. This keeps it under 7,000 packets a second
 // (journal/dissemination.md).
 Duration choose_batch_interval(const ValidatorConfig& config, size_t validator_count) {
-  constexpr Duration interval_per_validator = 190us;
+  constexpr Duration interval_per_validator = 150us;
   if (config.batch_interval > 0us) return config.batch_interval;
   return std::max<Duration>(1ms, interval_per_validator * static_cast<int64_t>(validator_count));
 }

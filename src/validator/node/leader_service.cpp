@@ -115,7 +115,10 @@ void LeaderService::request_payload(const protocol::CommitteePtr& committee, con
 void LeaderService::start_cutoff(const Slot& slot) {
   if (cutoff_ && cutoff_->slot == slot) return;
   cutoff_ = {slot, ++cutoff_count_, context_.clock.get_now() + context_.config.max_cutoff_wait};
-  context_.core.post_after(context_.config.max_cutoff_wait, [this] { try_build_payload(); });
+  context_.core.post_after(context_.config.max_cutoff_wait, [this] {
+    // Timers run first, and queued batches may hold the missing orders.
+    context_.core.post([this] { build_task_.request(); });
+  });
   reserved_slot_.reset();
   // The reply follows the last promised orders through the core loop's queue.
   ingress_.post([this, number = cutoff_count_](ingress::Ingress& ingress) {

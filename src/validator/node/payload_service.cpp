@@ -21,7 +21,7 @@ void PayloadService::sync_block(const protocol::BlockPtr& block, std::span<const
   const Instant now = context_.clock.get_now();
   context_.metrics.observe(Stage::payload, now - std::exchange(requirement_->stage_start_time, now));
   verification_.edit_witnesses().require_block(now, block, batches);
-  context_.ledger.sync_log([this, block] { finish_stage(block, Stage::log_sync); });
+  verification_.sync_log([this, block] { finish_stage(block, Stage::log_sync); });
 }
 
 void PayloadService::finish_stage(const protocol::BlockPtr& block, Stage stage) {

@@ -20,8 +20,9 @@ VerificationService::VerificationService(ValidatorContext& context, const protoc
       handlers_(std::move(handlers)),
       scheduler_(context.config.verification, find_identity(*committee, context.config.consensus_keys).index,
                  committee),
-      loop_(context.config.threads.has_network_threads ? context.runtime.create_loop("dispatch", net::Priority::normal)
-                                                       : context.core),
+      loop_(context.config.threads.has_network_threads
+                ? context.runtime.create_loop("dispatch", net::Priority::latency_critical)
+                : context.core),
       dispatcher_(
           loop_,
           context.runtime.create_pool("verification", context.config.threads.verification, net::Priority::background),
@@ -105,6 +106,7 @@ void VerificationService::run_commands() {
 void VerificationService::run_witness_commands() {
   using namespace verification;
   std::vector<MatchWitnesses> matches;
+  std::vector<Task> sync_handlers;
   const Overloaded run_command{
       [&](SendWitnessMessage& send) { context_.transport.send({send.peer}, std::move(send.message)); },
       [&](BroadcastSyncReport& broadcast) {
@@ -113,7 +115,7 @@ void VerificationService::run_witness_commands() {
       [&](FlushSyncReports& /*flush*/) { context_.transport.flush_deferred(); },
       [&](MatchWitnesses& match) { matches.push_back(std::move(match)); },
       [&](LogWitnesses& log) { context_.ledger.append_witnesses({log.batch, std::move(log.witnesses)}); },
-      [&](SyncLog& /*sync*/) { context_.ledger.sync_log([this] { edit_witnesses().on_log_synced(); }); },
+      [&](SyncLog& /*sync*/) { sync_handlers.emplace_back([this] { edit_witnesses().on_log_synced(); }); },
       [&](LoadWitnesses& load) {
         context_.ledger.read_pending_witnesses(load.digest, [this, load](const protocol::WitnessesPtr& witnesses) {
           edit_witnesses().on_witnesses_loaded(load, witnesses);
@@ -123,6 +125,9 @@ void VerificationService::run_witness_commands() {
       [&](PermitVote& permit) { handlers_.on_vote_permitted(permit.block); },
   };
   for (WitnessCommand& command : witnesses_.take_commands(context_.clock.get_now())) std::visit(run_command, command);
+  if (on_block_synced_ && !witnesses_.is_sync_premature()) sync_handlers.push_back(std::exchange(on_block_synced_, {}));
+  if (!sync_handlers.empty())
+    context_.ledger.sync_log([sync_handlers] { std::ranges::for_each(sync_handlers, &Task::operator()); });
   if (!matches.empty())
     loop_.post([this, matches = std::move(matches), keys = keys_] { match_witnesses(matches, keys); });
   handlers_.on_progress();

@@ -37,6 +37,11 @@ class VerificationService {
     keys_ = keys;
     edit_witnesses().on_keys_changed();
   }
+  // Like Ledger::sync_log(), in one sync with the witnesses of the required block. It replaces a call that still waits.
+  void sync_log(Task on_synced) {
+    on_block_synced_ = std::move(on_synced);
+    drain_.request();
+  }
   void on_epoch_started(const protocol::CommitteePtr& committee);
   void on_batch(const protocol::BatchPtr& batch);
   void forget_batches(const std::vector<protocol::Hash>& digests, const protocol::LaneTips& finalized_tips);
@@ -66,6 +71,7 @@ class VerificationService {
   net::Loop& loop_;
   CheckDispatcher dispatcher_;
   net::CoalescedTask drain_{context_.core, [this] { run_commands(); }};
+  Task on_block_synced_;
   Instant hedge_timer_time_ = Instant::max();
 };
 

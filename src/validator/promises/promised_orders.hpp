@@ -1,6 +1,7 @@
 // What the thread that signs promises and the thread that builds blocks tell each other.
 #pragma once
 
+#include "promises/entry_tag.hpp"
 #include "protocol/action.hpp"
 #include "protocol/promise.hpp"
 #include "util/time.hpp"
@@ -20,6 +21,7 @@ struct PromisedOrder {
   crypto::PlainOrder order;
   PayerId payer{};
   Instant arrival_time;
+  EntryTag tag = compute_entry_tag(crypto::make_entry(order));
 };
 
 struct PromisedOrders {

@@ -2,20 +2,9 @@
 
 namespace tuvalo::promises {
 
-constexpr size_t entries_per_chunk = 256;
-
-// The key holds the witness digest, so only forged entries share one. The promised entry then has it, or else the
-// first.
-uint32_t SlotPromises::find_or_add_state(const crypto::OrderEntry& entry, bool is_promised) {
-  EntryKey key{};
-  std::ranges::copy(entry.salt, key.begin());
-  std::ranges::copy(entry.witness_digest, key.begin());
-  const auto [found, is_new] = state_indexes_.try_emplace(key);
-  if (!is_new && *states_[found->second].entry == entry) return found->second;
-  if (!is_new && !is_promised) return no_index;
-  if (states_.size() % entries_per_chunk == 0) entries_.emplace_back().reserve(entries_per_chunk);
-  found->second = states_.size();
-  states_.push_back({&entries_.back().emplace_back(entry)});
+uint32_t SlotPromises::find_or_add_state(const EntryTag& tag) {
+  const auto [found, is_new] = state_indexes_.try_emplace(tag, states_.size());
+  if (is_new) states_.emplace_back();
   return found->second;
 }
 
@@ -38,7 +27,7 @@ void SlotPromises::add_promised_orders(std::vector<PromisedOrder> orders) {
   indexes.reserve(orders.size());
   // A repeated request must take no memory.
   std::erase_if(orders, [&](const PromisedOrder& order) {
-    const uint32_t index = find_or_add_state(crypto::make_entry(order.order), true);
+    const uint32_t index = find_or_add_state(order.tag);
     OrderState& state = states_[index];
     const bool is_repeated = state.promise_time != Instant::max();
     if (is_repeated || state.is_in_lane) return_credit(order.payer, false);
@@ -61,18 +50,18 @@ void SlotPromises::add_promised_orders(std::vector<PromisedOrder> orders) {
 
 void SlotPromises::add_batch(const protocol::Hash& digest, std::span<const crypto::OrderEntry> entries) {
   std::vector<uint32_t> indexes(entries.size());
-  for (size_t i = 0; i < entries.size(); ++i) {
-    indexes[i] = find_or_add_state(entries[i], false);
-    if (indexes[i] != no_index) mark_in_lane(states_[indexes[i]], false);
-  }
+  // In separate passes, the cache misses of different orders overlap.
+  std::vector<EntryTag> tags(entries.size());
+  std::ranges::transform(entries, tags.begin(), compute_entry_tag);
+  std::ranges::transform(tags, indexes.begin(), std::bind_front(&SlotPromises::find_or_add_state, this));
+  for (const uint32_t index : indexes) mark_in_lane(states_[index], false);
   batches_.insert_or_assign(digest, std::move(indexes));
 }
 
 bool SlotPromises::has_promised_order(const protocol::Hash& digest) const {
   const auto found = batches_.find(digest);
-  return found != batches_.end() && std::ranges::any_of(found->second, [this](uint32_t index) {
-           return index != no_index && states_[index].promised != nullptr;
-         });
+  return found != batches_.end() &&
+         std::ranges::any_of(found->second, [this](uint32_t index) { return states_[index].promised != nullptr; });
 }
 
 Instant SlotPromises::find_oldest_missing_time() {
@@ -96,9 +85,7 @@ std::vector<crypto::PlainOrder> SlotPromises::find_orders_outside(std::span<cons
   for (const protocol::Hash& digest : digests) {
     const auto found = batches_.find(digest);
     if (found == batches_.end()) continue;
-    for (const uint32_t index : found->second) {
-      if (index != no_index) is_inside[index] = true;
-    }
+    for (const uint32_t index : found->second) is_inside[index] = true;
   }
   std::vector<crypto::PlainOrder> orders;
   for (size_t index = 0; index < states_.size(); ++index) {
@@ -111,8 +98,7 @@ void SlotPromises::apply_promise_times(const protocol::Hash& digest, std::span<I
   const auto found = batches_.find(digest);
   if (found == batches_.end()) return;
   for (size_t i = 0; i < found->second.size(); ++i) {
-    const uint32_t index = found->second[i];
-    if (index != no_index) arrival_times[i] = std::min(arrival_times[i], states_[index].promise_time);
+    arrival_times[i] = std::min(arrival_times[i], states_[found->second[i]].promise_time);
   }
 }
 

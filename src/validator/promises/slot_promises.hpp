@@ -1,5 +1,4 @@
-// The orders that a leader has promised for one slot, matched against the batches that reach it. Entries are matched
-// by their bytes, so nothing is hashed.
+// The orders that a leader has promised for one slot, matched against the batches that reach it.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -32,26 +31,21 @@ class SlotPromises {
   void apply_promise_times(const protocol::Hash& digest, std::span<Instant> arrival_times) const;
 
  private:
-  static constexpr uint32_t no_index = UINT32_MAX;
-
-  using EntryKey = FixedBytes<16>;
   // Exists for every order seen, because its copy in a lane may come before the request to promise it.
   struct OrderState {
-    const crypto::OrderEntry* entry = nullptr;
     const PromisedOrder* promised = nullptr;
     Instant promise_time = Instant::max();
     bool is_in_lane = false;
   };
 
-  uint32_t find_or_add_state(const crypto::OrderEntry& entry, bool is_promised);
+  uint32_t find_or_add_state(const EntryTag& tag);
   void mark_in_lane(OrderState& state, bool is_carried);
   void return_credit(const PayerId& payer, bool is_carried);
 
   std::vector<CreditReturn>& credit_returns_;
   std::deque<std::vector<PromisedOrder>> promised_orders_;
-  std::deque<std::vector<crypto::OrderEntry>> entries_;  // one per state, in chunks that never move
   std::vector<OrderState> states_;
-  boost::unordered_flat_map<EntryKey, uint32_t, FixedBytesHash> state_indexes_;
+  boost::unordered_flat_map<EntryTag, uint32_t, FixedBytesHash> state_indexes_;
   boost::unordered_flat_map<protocol::Hash, std::vector<uint32_t>, FixedBytesHash> batches_;  // to state indexes
   std::deque<uint32_t> awaited_indexes_;  // of orders that were in no lane when promised, oldest first
   size_t missing_count_ = 0;

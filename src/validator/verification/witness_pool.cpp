@@ -277,6 +277,7 @@ void WitnessPool::require_block(Instant now, const protocol::BlockPtr& block,
     if (is_durable || !ranking_.get_rank_list(digest).is_guard) continue;
     entry.is_awaited = true;
     vote_->awaited_digests.push_back(digest);
+    if (entry.unmatched) vote_->unmatched_digests.push_back(digest);
     ++vote_->awaited_count;
   }
 }
@@ -305,6 +306,10 @@ void WitnessPool::advance_vote() {
   std::erase_if(vote.unsynced_digests, [this](const Hash& digest) {
     const Entry* entry = find_entry(digest);
     return entry == nullptr || entry->durability == Durability::synced;
+  });
+  std::erase_if(vote.unmatched_digests, [this](const Hash& digest) {
+    const Entry* entry = find_entry(digest);
+    return entry == nullptr || !entry->unmatched || !entry->is_awaited;
   });
   const bool is_hedge_due = now_ >= get_hedge_time();
   if ((vote.unsynced_digests.empty() || is_hedge_due) && std::exchange(vote.needs_flush, false)) {
@@ -358,7 +363,7 @@ std::vector<WitnessCommand> WitnessPool::take_commands(Instant now) {
   if (vote_) advance_vote();
   const bool is_report_due = are_reports_urgent_ ? is_proposal_due_ || now >= sync_time_ + sync_interval
                                                  : now >= sync_time_ + relaxed_sync_interval;
-  if (!logged_digests_.empty() && syncing_digests_.empty() && (vote_ || is_report_due)) {
+  if (!logged_digests_.empty() && syncing_digests_.empty() && (vote_ || is_report_due) && !is_sync_premature()) {
     std::swap(logged_digests_, syncing_digests_);
     sync_time_ = now;
     commands_.emplace_back(SyncLog{});

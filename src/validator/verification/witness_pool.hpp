@@ -103,6 +103,8 @@ class WitnessPool {
   bool is_trusted(protocol::ValidatorIndex lane) const;
 
   std::vector<WitnessCommand> take_commands(Instant now);
+  // As of take_commands(). A sync would have to be repeated for the witnesses that are about to be logged.
+  bool is_sync_premature() const { return vote_ && !vote_->has_hedged && !vote_->unmatched_digests.empty(); }
   // When take_commands() starts to fetch what a vote still lacks.
   Instant get_hedge_time() const;
 
@@ -137,6 +139,7 @@ class WitnessPool {
     std::vector<protocol::Hash> awaited_digests;  // at the start
     size_t awaited_count = 0;
     std::vector<protocol::Hash> unsynced_digests;  // of the block's witnesses that this validator has yet to report
+    std::vector<protocol::Hash> unmatched_digests;
     bool needs_flush = false;
     bool has_hedged = false;
   };
