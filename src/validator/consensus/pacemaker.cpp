@@ -19,7 +19,7 @@ constexpr uint64_t max_consecutive_skip_count = 64;
 
 // Later leaders make up for a delay of up to this much.
 constexpr Duration max_schedule_lag = 50ms;
-constexpr Duration max_catch_up_per_block = 15ms;
+constexpr Duration max_catch_up_per_block = 25ms;
 
 // Toward the past it doubles with each timed-out round, so that clock skew delays the chain but does not halt it.
 // Toward the future it is fixed, or faulty leaders could fail rounds on purpose and then expire every order with one

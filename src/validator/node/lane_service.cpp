@@ -123,7 +123,7 @@ Duration LaneService::get_cutoff_lead() const {
 
 void LaneService::expect_proposal(std::optional<Instant> due_time) {
   if (std::exchange(proposal_due_time_, due_time) == due_time) return;
-  ingress_.post([due_time](ingress::Ingress& ingress) { ingress.set_cutoff_due(!due_time); });
+  ingress_.post([](ingress::Ingress& ingress) { ingress.set_cutoff_due(false); });
   if (!due_time) return;
   context_.core.post_after(*due_time - get_cutoff_lead() - context_.clock.get_now(), [this, due_time] {
     if (due_time != proposal_due_time_) return;

@@ -277,6 +277,7 @@ void WitnessPool::require_block(Instant now, const protocol::BlockPtr& block,
     if (is_durable || !ranking_.get_rank_list(digest).is_guard) continue;
     entry.is_awaited = true;
     vote_->awaited_digests.push_back(digest);
+    if (entry.witnesses) log_witnesses(entry);
     if (entry.unmatched) vote_->unmatched_digests.push_back(digest);
     ++vote_->awaited_count;
   }
