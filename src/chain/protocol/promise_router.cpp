@@ -37,7 +37,7 @@ void PromiseRouter::on_declined(Instant now, ValidatorIndex leader) {
 void PromiseRouter::add_latency_sample(Duration latency) { mean_latency_ += (latency - mean_latency_) / 8; }
 
 // When every reply is slow the cause is a queue, which a third copy of each order would only lengthen.
-Duration PromiseRouter::get_hedge_delay() const { return std::max(min_hedge_delay, mean_latency_ * 3 / 2); }
+Duration PromiseRouter::get_hedge_delay() const { return std::max(min_hedge_delay, mean_latency_ * 5 / 4); }
 
 bool PromiseRouter::has_reachable_leaders() const {
   const auto first = std::span(slots_).first(std::min(slots_.size(), asked_leader_count + 1));
