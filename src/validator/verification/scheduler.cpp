@@ -230,6 +230,7 @@ bool Scheduler::is_proposed(const protocol::LaneTip& tip) const {
 void Scheduler::on_tips_proposed(Instant now, const protocol::LaneTips& tips) {
   now_ = now;
   proposed_tips_ = tips;
+  last_report_time_ = Instant::min();  // so that finished reports leave with the vote
   // await_verdict() inserts into the map, which leaves its iterators valid, and ignores an entry that it has seen.
   for (const auto& [time, digest] : escalations_) {
     const auto found = entries_.find(digest);
