@@ -333,7 +333,7 @@ TEST_F(IngressTest, UnderPressureOnlyAnAccountAboveItsShareLosesTheDirectPath) {
     sender->send(Submit{{sender->sealer.seal(request.orders[0].first)}, false});
   }
   validator.returns_credits = false;
-  for (int count = 0; count < 2; ++count) trader.send(PromiseRequest{trader.seal_orders(200)});
+  for (int count = 0; count < 2; ++count) trader.send(trader.make_promise_request(200));
   EXPECT_EQ(trader.collect<PromiseDeclined>().at(0).reason, DeclineReason::no_credit);
   EXPECT_LT(validator.promised_orders.size(), 100);
   EXPECT_THAT(other.collect<Preconfirmation>(), SizeIs(1));

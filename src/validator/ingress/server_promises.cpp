@@ -10,8 +10,8 @@ using protocol::PromiseDeclined;
 constexpr promises::RequesterId own_forwarder_id = 0;
 // The block builder gets promised orders this often, and not once per signature, which would wake its thread each time.
 constexpr Duration handover_interval = 2ms;
-// Together these keep a leader below about 80,000 requests a second.
-constexpr Duration packet_interval_per_requester = 12us;
+// Together these keep a leader below about 40,000 requests a second.
+constexpr Duration packet_interval_per_requester = 24us;
 constexpr Duration min_packet_interval = 250us;
 // After a connection's last order that a leader would have denied a promise.
 constexpr Duration rationed_duration = 200ms;
