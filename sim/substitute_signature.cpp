@@ -1,5 +1,5 @@
-// Replaces src/base/crypto/signature.cpp at link time. Anyone can compute these signatures, which is harmless because the
-// simulated adversary signs only with its own keys. They still bind a key to a digest, at a hundredth of the cost.
+// Replaces src/base/crypto/signature.cpp at link time. Anyone can compute these signatures, which is harmless because
+// the simulated adversary signs only with its own keys. They still bind a key to a digest, at a hundredth of the cost.
 #include "crypto/batch_signing.hpp"
 
 namespace tuvalo::crypto {

@@ -34,8 +34,8 @@ struct ValidatorInfo {
 struct EpochInfo {
   static constexpr std::string_view tag = "tuvalo/epoch";
   Epoch epoch;
-  std::vector<ValidatorInfo> validators;        // ascending by index
-  std::optional<crypto::EpochPublicKeys> keys;  // absent in epoch 0, which takes no orders
+  std::vector<ValidatorInfo> validators;              // ascending by index
+  std::optional<crypto::EpochPublicKeys> keys;        // absent in epoch 0, which takes no orders
   ProtocolVersion version = latest_protocol_version;  // ignored without `keys`
 
   ProtocolVersion get_version() const { return keys ? version : first_protocol_version; }
