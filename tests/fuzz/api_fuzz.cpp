@@ -1,5 +1,6 @@
 // The public HTTP API: its requests, and the replies and backfilled history that a reader checks.
 #include "api/chain_testing.hpp"
+#include "api/market_directory.hpp"
 #include "fuzz/decoder_target.hpp"
 #include "ledger/history.hpp"
 
@@ -25,7 +26,8 @@ struct ReplyChecker {
 };
 
 using Body = std::variant<PublishedResult, CompleteBuckets, IndexSummary, LookupRequest, LookupReply,
-                          protocol::FullBlock, protocol::EpochProof, protocol::Genesis, ledger::HeightHistory>;
+                          protocol::FullBlock, protocol::EpochProof, protocol::Genesis, ledger::HeightHistory,
+                          ProvenPublicResult, storage::StoredUpdate>;
 
 const ServedChain& get_chain() {
   static ServedChain chain;

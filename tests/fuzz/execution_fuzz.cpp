@@ -48,7 +48,23 @@ class ChainDriver {
     if (kind < 9) return submit_operation();
     if (kind < 10) return submit_validator_records();
     if (kind < 11) return chain.attest_by_all({mutate(make_deposit())});
+    chain.arrival_ranks = {draw_ranks(), draw_ranks()};
     chain.run_blocks(kind < 15 ? 1 : 8);
+  }
+
+  RankList draw_ranks() {
+    RankList ranks;
+    for (uint64_t count = choices_.draw(5); count > 0; --count) {
+      ranks.append(choices_.draw_chance(30) ? deferred_rank : choices_.draw(3));
+    }
+    return ranks;
+  }
+
+  // The ranges are small, so that positions repeat, follow each other and leave gaps.
+  StreamPosition draw_stream_position() {
+    if (choices_.draw_chance(60)) return {};
+    const uint64_t sequence = 1 + choices_.draw(5);
+    return {choices_.draw(2), sequence, choices_.draw_chance(30), static_cast<uint16_t>(choices_.draw(sequence))};
   }
 
   Deposit make_deposit() {
@@ -62,7 +78,8 @@ class ChainDriver {
                                             .side = choices_.draw_chance(50) ? Side::buy : Side::sell,
                                             .price = test_price,
                                             .size = Size(1 + static_cast<int64_t>(choices_.draw(100)))};
-    Action action{chain.get_expiry(), AccountAction{trader.get_account_id(), mutate(operation)}};
+    Action action{chain.get_expiry(),
+                  AccountAction{trader.get_account_id(), mutate(operation), draw_stream_position()}};
     if (choices_.draw_chance(10)) action = mutate(action);
     chain.submit(chain.sign(trader.account_key, action));
   }

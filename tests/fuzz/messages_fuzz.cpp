@@ -7,6 +7,7 @@
 #include "protocol/action.hpp"
 #include "protocol/client_messages.hpp"
 #include "protocol/note.hpp"
+#include "protocol/supported_version.hpp"
 
 namespace tuvalo::fuzz {
 namespace {
@@ -85,6 +86,49 @@ std::vector<Bytes> make_envelope_seeds() {
   return {encode(sealer.seal(sealed_action)), encode(sealer.seal(sealed_action))};
 }
 
+using BodyWithWitnesses = std::pair<BatchBody, Witnesses>;
+
+// Sealed orders are not authenticated, so any bytes decrypt and reach the decoder of actions.
+void run_batch(ByteView input) {
+  const auto decoded = decode_canonical<BodyWithWitnesses>(input);
+  if (!decoded) return;
+  const auto& [body, witnesses] = *decoded;
+  const crypto::SealedEntries& sealed = body.orders.entries;
+  for (const crypto::OrderEntry& entry : crypto::open_entries(epoch_secret, sealed)) run_plaintext(entry.action);
+  if (witnesses.items.size() != sealed.entries.size()) return;
+  TUVALO_ASSERT(crypto::open_witnesses(epoch_secret, sealed, witnesses.items).size() == witnesses.items.size());
+}
+
+std::vector<Bytes> make_batch_seeds() {
+  const crypto::SignedAction action{.action = encode_action({{}, AccountAction{}})};
+  const BatchBody body{crypto::seal_orders(epoch_secret, 1, std::vector(2, crypto::make_plain_order({}, action, {})))};
+  const Witnesses witnesses(body.orders.witnesses);
+  return {encode(body, witnesses), encode(body, witnesses.strip_commitments())};
+}
+
+// Each leaf of a request that is under the promise's root must be provable alone, as evidence requires.
+void run_absence_request(ByteView input) {
+  const auto request = decode_canonical<PromisedLeaves>(input);
+  if (!request || !request->is_under_root()) return;
+  for (size_t i = 0; i < request->leaves.size(); ++i) TUVALO_ASSERT(request->select_leaves(i, 1).is_under_root());
+}
+
+std::vector<Bytes> make_absence_request_seeds() {
+  const std::vector<Hash> leaves{{1}, {2}, {3}, {4}, {5}};
+  const crypto::MerkleTree group_tree(leaves);
+  const crypto::MerkleTree promise_tree(std::vector{Hash{}, group_tree.get_root()});
+  const std::vector<uint32_t> indexes{1, 4};
+  const PromisedLeaves request{{{.root = promise_tree.get_root()}},
+                               promise_tree.get_path(1),
+                               indexes,
+                               {leaves[1], leaves[4]},
+                               group_tree.get_multi_proof(indexes)};
+  TUVALO_ASSERT(request.is_under_root());
+  return {encode(request)};
+}
+
+void run_version_greeting(ByteView input) { std::ignore = check_version_greeting(input); }
+
 using VerifierMessage = std::variant<node::VerifierGreeting, node::VerifyRequest, node::VerifyReply>;
 
 const Registration registrations[] = {
@@ -94,7 +138,10 @@ const Registration registrations[] = {
     {"trader_message", make_decoder_target<TraderMessage>()},
     {"validator_message", make_decoder_target<ValidatorMessage>()},
     {"verifier_message", make_decoder_target<VerifierMessage>()},
-    {"absence", make_decoder_target<std::variant<PromisedLeaves, AbsenceReply>>()},
+    {"batch", {run_batch, make_batch_seeds}},
+    {"absence_request", {run_absence_request, make_absence_request_seeds}},
+    {"absence_reply", make_decoder_target<AbsenceReply>()},
+    {"version_greeting", {run_version_greeting, [] { return std::vector<Bytes>{make_version_greeting()}; }, 2000}},
     {"record", make_decoder_target<SignedRecord>()},
 };
 

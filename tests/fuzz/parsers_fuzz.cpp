@@ -6,6 +6,7 @@
 #include "devnet/host_list.hpp"
 #include "exchange/decimal.hpp"
 #include "fuzz/target.hpp"
+#include "gateway/market_history.hpp"
 #include "gateway/market_topic.hpp"
 #include "gateway/order_request.hpp"
 #include "gateway/request_guard.hpp"
@@ -17,11 +18,13 @@
 #include "node/feed_requests.hpp"
 #include "observer/config.hpp"
 #include "statement/disclosure.hpp"
+#include "statement/format.hpp"
 #include "storage/storage_testing.hpp"
 #include "trace/generator.hpp"
 #include "trace/reader.hpp"
 #include "trace/replay.hpp"
 #include "trace/writer.hpp"
+#include "wallet/external_address.hpp"
 #include "wallet/key_file.hpp"
 
 namespace tuvalo::fuzz {
@@ -93,10 +96,15 @@ void run_short_text(ByteView input) {
   check_round_trip(text, net::decode_url_component, net::encode_url_component);
   std::ignore = net::parse_url(text);
   std::ignore = crypto::derive_wallet_seed(text);
+  std::ignore = wallet::parse_external_address(text);
+  std::ignore = statement::parse_format(text);
+  std::ignore = statement::parse_time_range(std::string(text));
+  std::ignore = gateway::parse_interval_ms(text);
 }
 
 std::vector<Bytes> make_short_text_seeds() {
   return to_seeds({"1234.5", "-0.000001", "9223372036854.775807", "00ff", "[::1]:80", "host.example:7400", "a%20b+c",
+                   "CSV", "15m", "2027-01-31", "2027-01-31T12:30:00+02:00", "0xA" + std::string(39, 'b'),
                    "https://host.example:1/path?a=1", crypto::encode_phrase(Bytes(16)),
                    crypto::format_viewer_key(crypto::TraderKeys::from_seed(Bytes(32)).viewer_key)});
 }

@@ -2,6 +2,7 @@
 // that the checksum normally shields.
 #include "consensus/safety_record.hpp"
 #include "fuzz/decoder_target.hpp"
+#include "gateway/market_history.hpp"
 #include "gateway/order_store.hpp"
 #include "ledger/signed_results.hpp"
 #include "load/history.hpp"
@@ -117,10 +118,31 @@ std::vector<Bytes> make_file_seeds() {
 
 // What the files hold once their framing and encryption are removed.
 using StoredValue = std::variant<consensus::SafetyRecord, ledger::SignedResults, gateway::OrderStore, gateway::Record,
-                                 statement::Statement, load::HistoryRecord, load::RunSummary, load::Report>;
+                                 gateway::MarketHistory::Record, statement::Statement, load::HistoryRecord,
+                                 load::RunSummary, load::Report>;
+
+// The first two decoders take the format version from the input.
+void run_checkpoint(ByteView input) {
+  std::ignore = consensus::decode_safety_record(input);
+  std::ignore = gateway::OrderStore::decode_checkpoint(input);
+  if (const auto history = gateway::MarketHistory::decode_checkpoint(input)) {
+    std::ignore = history->list_candles(0, 300'000);
+  }
+}
+
+std::vector<Bytes> make_checkpoint_seeds() {
+  gateway::MarketHistory history;
+  history.apply(gateway::CandleClosed{.candle = {.time_ms = 60'000}});
+  history.apply(gateway::FundingRate{.time_ms = 60'000});
+  std::vector<Bytes> seeds = make_value_seeds<gateway::OrderStore>();
+  seeds.insert(seeds.end(), {history.encode_checkpoint(), gateway::OrderStore().encode_checkpoint(),
+                             consensus::encode_safety_record({})});
+  return seeds;
+}
 
 const Registration registrations[] = {
     {"storage_files", {run_files, make_file_seeds, 5000}},
+    {"checkpoint", {run_checkpoint, make_checkpoint_seeds}},
     {"stored_value", make_decoder_target<StoredValue>()},
 };
 

@@ -92,6 +92,7 @@ class ExecutedChain : public TestChain {
     Block block = start_block(time_ms += 50);
     block.epoch = epoch;
     block.payload.lane_tips = lane_tips;
+    block.payload.arrival_ranks = std::exchange(arrival_ranks, {});
     block.version = state.get_next_epoch() ? state.get_next_epoch()->version : state.get_committee()->get_version();
     full.block = finish_block(std::move(block));
     return full;
@@ -164,6 +165,7 @@ class ExecutedChain : public TestChain {
   std::optional<Epoch> key_epoch;          // that `orders` are sealed under; by default, the current one
   Verdict verdict;                         // on `orders`
   LaneTips lane_tips;                      // of the next block
+  ArrivalRanks arrival_ranks;              // of the next block
 
   std::vector<FullBlock> blocks;
   std::vector<BlockResultPtr> results;
