@@ -1,6 +1,7 @@
 // The choice of leaders, and the direct path on a devnet whose validators pause and die.
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 
 import { decode, openTlsTransport, Trader } from "@tuvalo/sdk";
 
@@ -58,6 +59,8 @@ async function checkPreconfirmedOrders(trader, order, count) {
     assert.equal(state, "saved");
     if (refusal === undefined) executedIds.push(id);
   }
+  // A handle resolves one microtask before the listeners get its update.
+  await setImmediate();
   assert.deepEqual(
     getAcceptedIds(trader).filter((id) => handles.has(id)),
     executedIds,
