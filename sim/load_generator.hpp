@@ -23,6 +23,8 @@ class LoadGenerator final : client::Listener {
 
   // False also until its deposit is credited.
   bool is_registered() const { return is_registered_ && is_funded_; }
+  // For an account that an earlier generator has registered.
+  void skip_registration() { is_registered_ = true; }
   // Requires is_registered().
   void set_rate(double orders_per_second) { orders_per_second_ = orders_per_second; }
 

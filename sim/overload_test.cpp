@@ -6,6 +6,7 @@
 
 #include "flow/grant.hpp"
 #include "protocol/supported_version.hpp"
+#include "sim/byzantine.hpp"
 #include "sim/load_generator.hpp"
 #include "sim/processor_time.hpp"
 #include "transport/peer_transport.hpp"
@@ -56,7 +57,7 @@ class Overload : public testing::Test {
     cluster.emplace(ClusterOptions{.seed = static_cast<uint64_t>(seed),
                                    .stakes_usd = std::vector<uint64_t>(validator_count, 10'000),
                                    .epoch_blocks = 10'000,
-                                   .snapshot_blocks = 10'000,
+                                   .snapshot_blocks = snapshot_blocks,
                                    .max_direct_bytes_per_second = static_cast<uint64_t>(link_bytes_per_second / 8),
                                    .max_guard_push_orders_per_second = 0});
     processor_time.emplace(cluster->scheduler);
@@ -157,6 +158,7 @@ class Overload : public testing::Test {
 
   static constexpr HostId first_generator_host = 32;
   Stage limited_stage = Stage::network;
+  uint64_t snapshot_blocks = 10'000;
   std::optional<Cluster> cluster;
   std::optional<ProcessorTime> processor_time;
   std::deque<LoadGenerator> generators;
@@ -257,7 +259,7 @@ TEST_P(OverloadOf, LosingTwoOfSevenValidatorsIsAbsorbed) {
   expect_every_order_saved_on_the_direct_path();
 }
 
-// The blocks of 150 ms take 600 ms to execute.
+// For 600 ms, execution gets through a quarter of the load.
 TEST_F(Overload, LiquidationCascadeIsAbsorbed) {
   limited_stage = Stage::execution;
   start(0.3);
@@ -268,6 +270,62 @@ TEST_F(Overload, LiquidationCascadeIsAbsorbed) {
   processor_time->execution_duration /= 8;
   offer_load(0.5, 1500ms);
   expect_every_order_saved_on_the_direct_path();
+  EXPECT_GT(summarize().max_finality_delay, 300ms);
+}
+
+TEST_F(Overload, SharesFollowCollateralAndTheDirectPathGainsNothing) {
+  limited_stage = Stage::verification;
+  start();
+  const size_t small_index = generators.size();
+  add_generator(0, 1'000'000);
+  add_generator(1, 3'000'000);
+  add_generator(2, 1'000'000);
+  wait_until_registered();
+  set_path_misuse(*cluster, first_generator_host + small_index + 2, {PathMisuse::skip_ingress}, 100);
+  for (size_t index = small_index; index < generators.size(); ++index) generators[index].set_rate(15'000);
+  offer_load(0.1, 2s);
+  const Period overload = offer_load(0.1, 1s);
+  resolve_orders();
+  const double share_per_million_usd = 0.9 * capacity_per_second / 5;
+  EXPECT_GT(summarize(overload, small_index, 1).saved_count, 0.7 * share_per_million_usd);
+  EXPECT_GT(summarize(overload, small_index + 1, 1).saved_count, 0.7 * 3 * share_per_million_usd);
+  EXPECT_LT(summarize(overload, small_index + 2, 1).saved_count, share_per_million_usd);
+  EXPECT_EQ(summarize(whole_run, 0, small_index).refused_count, 0);
+}
+
+TEST_F(Overload, UnfundedFloodOnEveryValidatorHindersNeitherTradersNorANewcomer) {
+  limited_stage = Stage::verification;
+  start();
+  for (size_t lane = 0; lane < validator_count; ++lane) add_generator(lane, 0);
+  wait_until_registered();
+  for (size_t index = shares.size(); index < generators.size(); ++index) generators[index].set_rate(6'000);
+  offer_load(0.1, 1s);
+  const Period flood = offer_load(0.1, 1s);
+  LoadGenerator& newcomer = add_generator(0, 10);
+  ASSERT_TRUE(cluster->scheduler.run_until([&] { return newcomer.is_registered(); }, 1s));
+  newcomer.set_rate(100);
+  offer_load(0.1, 200ms);
+  expect_every_order_saved();
+  EXPECT_LT(summarize(flood, 0, shares.size()).max_finality_delay, 100ms);
+  EXPECT_LT(summarize(flood, shares.size(), validator_count).saved_count, 550);
+  EXPECT_EQ(summarize(whole_run, generators.size() - 1).saved_count, newcomer.get_records().size());
+}
+
+TEST_F(Overload, IdleAccountsKeepTheirQuotaAcrossARestartAndASnapshotDownload) {
+  snapshot_blocks = 30;
+  start();
+  offer_load(0, 5s);
+  cluster->kill(cluster->hosts[0]);
+  cluster->replace_disk(cluster->hosts[1], std::make_unique<storage::MemoryFileSystem>());
+  cluster->start_all();
+  const protocol::Height height = cluster->checker.get_finalized_height() + 40;
+  ASSERT_TRUE(wait_until([&] { return cluster->has_caught_up(height); }));
+  // New clients of the same accounts, on the two restarted validators.
+  generators.clear();
+  for (size_t index = 0; index < shares.size(); ++index) add_generator(index % 2, 0).skip_registration();
+  offer_load(0, 500ms);
+  offer_load(2.5, 20ms);
+  expect_every_order_saved();
 }
 
 TEST_F(Overload, PausesAndADeadValidatorCauseNoRefusal) {

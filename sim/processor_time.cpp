@@ -34,12 +34,12 @@ std::vector<bool> verify_items_timed(std::span<const crypto::VerificationItem> i
 }
 
 execution::Effects apply_block_timed(execution::State* state, const execution::OpenedBlockPtr& block) {
-  charge_running_thread(&ProcessorTime::execution_duration, block->orders.size());
+  charge_running_thread(&ProcessorTime::execution_duration, block->order_count);
   return apply_block_untimed(state, block);
 }
 
 void follow_block_timed(execution::State* state, const execution::OpenedBlockPtr& block) {
-  charge_running_thread(&ProcessorTime::execution_duration, block->orders.size());
+  charge_running_thread(&ProcessorTime::execution_duration, block->order_count);
   follow_block_untimed(state, block);
 }
 

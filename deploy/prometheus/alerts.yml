@@ -71,18 +71,18 @@ groups:
           summary: A peer sent invalid consensus messages. The log has the cause.
 
       - alert: TuvaloOverloaded
-        expr: rate(tuvalo_refused_orders_total{reason="overloaded"}[1m]) > 0
+        expr: max_over_time(tuvalo_flow_pressure[1m]) > 0
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: Orders are refused for overload. Add cores or verifiers.
+          summary: Orders are rationed. The reason label names the stage that is the limit.
 
       - alert: TuvaloExecutionBehind
         expr: tuvalo_execution_backlog_blocks > 8
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: Execution trails finality. Orders are refused from 22 blocks on.
+          summary: Execution trails finality. Orders are refused from 19 blocks on.
 
       - alert: TuvaloSlowDisk
         expr: histogram_quantile(0.99, rate(tuvalo_stage_seconds_bucket{stage=~"log_sync|safety_sync"}[2m])) > 0.02

@@ -158,17 +158,17 @@ tests:
 
   - interval: 5s
     input_series:
-      - series: tuvalo_refused_orders_total{job="tuvalo-validator",instance="healthy",reason="overloaded"}
-        values: 0x100 500x20
-      - series: tuvalo_refused_orders_total{job="tuvalo-validator",instance="failing",reason="overloaded"}
-        values: 0+500x120
+      - series: tuvalo_flow_pressure{job="tuvalo-validator",instance="healthy",reason="verification"}
+        values: 0x100 1x4 0x15
+      - series: tuvalo_flow_pressure{job="tuvalo-validator",instance="failing",reason="verification"}
+        values: 1x120
     alert_rule_test:
       - alertname: TuvaloOverloaded
         eval_time: 10m
         exp_alerts:
-          - exp_labels: { job: tuvalo-validator, instance: failing, severity: warning, reason: overloaded }
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: warning, reason: verification }
             exp_annotations:
-              summary: Orders are refused for overload. Add cores or verifiers.
+              summary: Orders are rationed. The reason label names the stage that is the limit.
 
   - interval: 5s
     input_series:
@@ -182,7 +182,7 @@ tests:
         exp_alerts:
           - exp_labels: { job: tuvalo-validator, instance: failing, severity: warning }
             exp_annotations:
-              summary: Execution trails finality. Orders are refused from 22 blocks on.
+              summary: Execution trails finality. Orders are refused from 19 blocks on.
 
   - interval: 5s
     input_series:

@@ -9,7 +9,7 @@ namespace {
 // Votes share the network's queue, so it must be short. The later stages only delay results, and their backlog after a
 // failed round or a liquidation cascade must not count as overload.
 constexpr StageOptions network_options{
-    .period = 32ms, .target_queue_delay = 10ms, .overload_delay_rise = 60ms, .min_risen_period_count = 3};
+    .period = 32ms, .target_queue_delay = 10ms, .overload_delay_rise = 60ms, .gain_per_timely_period = 0.015};
 constexpr StageOptions consensus_options{.period = 48ms, .target_queue_delay = 100ms, .overload_delay_rise = 200ms};
 constexpr StageOptions verification_options{.period = 48ms, .target_queue_delay = 150ms, .overload_delay_rise = 250ms};
 constexpr StageOptions execution_options = verification_options;

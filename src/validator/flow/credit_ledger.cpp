@@ -230,8 +230,8 @@ bool CreditLedger::can_hold_promise(const Account& account) const {
 // The account is charged by its ingress, or when the order is carried or executed. Until then it counts as held.
 std::optional<Denial> CreditLedger::hold_promise(Instant now, const AccountId& id, ActionKind kind) {
   Account account = load_account(now, id);
-  const bool is_shared = !account.is_within_quota(kind);
-  if (is_shared && !has_shared_allowance(now, kind)) return Denial::quota;
+  // Its ingress has another part of the shared allowance, and the block would wait for an order that it refused.
+  if (!account.is_within_quota(kind)) return Denial::quota;
   if (grant_.bottleneck) {
     const bool has_grace = account.carried_count + static_cast<double>(account.held_count) <
                            promise_grace_ratio * get_fair_share(now, account) / account.work_per_action;
@@ -239,7 +239,6 @@ std::optional<Denial> CreditLedger::hold_promise(Instant now, const AccountId& i
       return Denial::capacity;
   }
   if (!can_hold_promise(account)) return Denial::capacity;
-  if (is_shared) take_shared_allowance(now, account);
   ++account.held_count;
   accounts_.insert_or_assign(id, account);
   ++held_count_;

@@ -40,6 +40,10 @@ class CreditLedger {
 
   // Returns nothing, and charges the account and the lane, if the action may enter the lane.
   [[nodiscard]] std::optional<Denial> admit_action(Instant now, const protocol::AccountId& id, ActionKind kind);
+  // If not, leaders promise its orders only once an ingress has admitted them.
+  bool is_within_quota(Instant now, const protocol::AccountId& id) const {
+    return load_account(now, id).is_within_quota(ActionKind::order);
+  }
   // Whether the account is above its fair share under pressure, so that it must pass admission before any leader.
   bool is_rationed(Instant now, const protocol::AccountId& id);
 

@@ -11,6 +11,8 @@ constexpr Duration notice_duration = 24ms;
 constexpr Duration max_update_interval = 20ms;
 // What accounts far below their fair share overdraw beyond this is forgiven.
 constexpr int max_overdraft_reserve_count = 4;
+// Of periods in which the delay has risen by half of StageOptions::overload_delay_rise.
+constexpr size_t min_risen_period_count = 3;
 // A rise is forgotten once the queue has not grown for this long.
 constexpr size_t max_level_period_count = 30;
 // Pressure ends this long after its last sign.
@@ -19,8 +21,6 @@ constexpr Duration pressure_duration = 300ms;
 // The admission rate, as a multiple of the completion rate.
 constexpr double min_gain = 0.3;
 constexpr double max_gain = 1.4;
-// Near the capacity a higher gain makes the queue oscillate, and far below it a lower one takes seconds to get there.
-constexpr double gain_per_timely_period = 0.015;
 // Unused credit is kept for the target delay and this long, which covers the open batch.
 constexpr Duration credit_retention = 8ms;
 // With less credit than this, the limit counts as reached.
@@ -65,7 +65,7 @@ bool StageQueue::detect_overload() {
     run.first_risen_delay = delay_;
     run.first_risen_count = queued_count;
   }
-  return run.risen_period_count >= options_.min_risen_period_count && rise >= options_.overload_delay_rise &&
+  return run.risen_period_count >= min_risen_period_count && rise >= options_.overload_delay_rise &&
          delay_ - run.first_risen_delay >= options_.overload_delay_rise / 4 && queued_count == run.max_queued_count &&
          queued_count > run.first_risen_count * 5 / 4;
 }
@@ -120,7 +120,7 @@ double StageQueue::compute_gain() const {
       delay < target_delay && late_run_.period_count == 0 ? 2 * target_delay : 100ms + 2 * target_delay;
   return std::clamp<double>(
       1 + (target_delay - delay) / response_time, min_gain,
-      std::min(1 + gain_per_timely_period * static_cast<double>(timely_period_count_ + 2), max_gain));
+      std::min(1 + options_.gain_per_timely_period * static_cast<double>(timely_period_count_ + 2), max_gain));
 }
 
 std::optional<Pace> StageQueue::update(Instant now, Duration elapsed, int64_t admitted_count, int64_t completed_count,

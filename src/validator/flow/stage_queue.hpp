@@ -17,9 +17,10 @@ namespace tuvalo::flow {
 struct StageOptions {
   // Only the least delay of a period counts, which removes the wait for a block and most scheduling noise.
   Duration period;
-  Duration target_queue_delay;        // above the lowest delay seen
-  Duration overload_delay_rise;       // of a delay that is already above the target
-  size_t min_risen_period_count = 3;  // in which it has risen by half of that
+  Duration target_queue_delay;   // above the lowest delay seen
+  Duration overload_delay_rise;  // of a delay that is already above the target
+  // Near the capacity a higher gain makes the queue oscillate, and far below it a lower one takes seconds to get there.
+  double gain_per_timely_period = 0.05;
 };
 
 class StageQueue {

@@ -55,7 +55,7 @@ Server::Handled Server::handle(Session& session, const protocol::Submit& submit)
     }
   }
   if (!refusals.orders.empty()) send(session, std::move(refusals));
-  if (submit.needs_promises || now < session.rationed_end_time) forward_orders();
+  forward_orders();
   seal_batch_when_due();
   return handled;
 }
@@ -102,7 +102,7 @@ std::optional<AdmissionRefusal> Server::admit(Session& session, const crypto::Pl
 
   ++statistics_.admitted_count;
   batcher_.add(order, session.id);
-  if (needs_promise || now < session.rationed_end_time)
+  if (needs_promise || now < session.rationed_end_time || !credits_.is_within_quota(now, login->first))
     forwarder_.add_order(order, session.id, batcher_.get_open_token());
   if (batcher_.is_full()) seal_batch();
   return std::nullopt;

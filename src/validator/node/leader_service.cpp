@@ -20,6 +20,9 @@ constexpr Duration carry_age = 25ms;
 // It carries at about this multiple of LaneOptions::max_direct_bytes_per_second (journal/flow-control.md).
 constexpr double carry_rate_factor = 2;
 constexpr double busy_carry_rate_factor = 0.25;
+// A burst shows on this lane within the first. Without them, a trader who skips its ingress could fail every round.
+constexpr Duration max_carry_wait = 40ms;
+constexpr Duration max_busy_carry_wait = 600ms;
 // No block waits for the orders of a round that has passed.
 constexpr double void_wait_factor = 4;
 
@@ -228,7 +231,8 @@ bool LeaderService::is_carrying_due(const Slot& slot) {
                                    static_cast<double>(context_.config.lanes.max_direct_bytes_per_second) /
                                    (sizeof(crypto::SealedEntry) + sizeof(crypto::SealedWitness));
   return tracker_.is_carrying_due(slot, context_.clock.get_now(),
-                                  orders_per_second / (slot < current_slot_ ? void_wait_factor : 1));
+                                  orders_per_second / (slot < current_slot_ ? void_wait_factor : 1),
+                                  is_network_busy_ ? max_busy_carry_wait : max_carry_wait);
 }
 
 void LeaderService::carry_missing_orders(Instant promise_time) {

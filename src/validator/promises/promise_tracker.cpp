@@ -81,11 +81,13 @@ bool PromiseTracker::has_promised_order(const Slot& slot, const Hash& digest) co
   return found != slots_.end() && found->second.has_promised_order(digest);
 }
 
-bool PromiseTracker::is_carrying_due(const Slot& slot, Instant now, double carried_orders_per_second) {
+bool PromiseTracker::is_carrying_due(const Slot& slot, Instant now, double carried_orders_per_second,
+                                     Duration max_wait) {
   const auto found = slots_.find(slot);
   if (found == slots_.end() || found->second.are_all_in_lanes()) return true;
-  return (now - found->second.find_oldest_missing_time()) / 1.0s * carried_orders_per_second >=
-         static_cast<double>(found->second.get_missing_count());
+  const Duration wait = now - found->second.find_oldest_missing_time();
+  return wait >= max_wait ||
+         wait / 1.0s * carried_orders_per_second >= static_cast<double>(found->second.get_missing_count());
 }
 
 // A promise for a round that has passed is void, and its order still reaches a lane before the slot is forgotten.

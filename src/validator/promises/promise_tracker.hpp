@@ -26,9 +26,9 @@ class PromiseTracker {
 
   bool are_all_in_lanes(const Slot& slot) const;
   bool has_promised_order(const Slot& slot, const protocol::Hash& digest) const;
-  // Whether the missing orders of `slot` have waited as long as carrying them all would take. Sooner,
+  // Whether the missing orders of `slot` have waited `max_wait`, or as long as carrying them all would take. Sooner,
   // one link would repeat a burst that all lanes are still delivering. The wait at most doubles the delay of carrying.
-  bool is_carrying_due(const Slot& slot, Instant now, double carried_orders_per_second);
+  bool is_carrying_due(const Slot& slot, Instant now, double carried_orders_per_second, Duration max_wait);
   // The orders promised by `time`, for `slot` or an earlier one, that are in no lane. The caller puts them in its own.
   // Slots that fail `is_due`, and later ones, give only the orders that two final blocks have missed.
   std::vector<crypto::PlainOrder> take_missing_orders(const Slot& slot, Instant time,

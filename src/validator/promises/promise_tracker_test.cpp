@@ -95,8 +95,9 @@ TEST_F(PromiseTrackerTest, AFinalBatchCountsOnlyWithinTheAncestorsThatThePromise
 TEST_F(PromiseTrackerTest, CarryingIsDueOnceTheWaitEqualsItsOwnDuration) {
   promise(first);
   promise(second);
-  EXPECT_FALSE(tracker.is_carrying_due(slot, now + 18ms, 100));
-  EXPECT_TRUE(tracker.is_carrying_due(slot, now + 20ms, 100));
+  EXPECT_FALSE(tracker.is_carrying_due(slot, now + 18ms, 100, 1s));
+  EXPECT_TRUE(tracker.is_carrying_due(slot, now + 18ms, 100, 19ms));
+  EXPECT_TRUE(tracker.is_carrying_due(slot, now + 20ms, 100, 1s));
 }
 
 TEST_F(PromiseTrackerTest, AnOrderThatTwoBlocksMissedIsCarriedBeforeItsRound) {
