@@ -73,7 +73,12 @@ TEST_F(RecoveryTest, PassesABusyValidatorPromptlyAfterAHalt) {
 TEST_F(RecoveryTest, ProvesDropsPromptlyAfterAHaltThoughMostValidatorsDoNotAnswer) {
   add_accounts(500);
   halt_and_resume();
-  intercept_messages<protocol::DropReply>(chain, 4, [](auto&) { return false; });
+  std::set<uint16_t> first_asked_ports;
+  chain.loop.filter_server_frame = [&](uint16_t port, Bytes& frame) {
+    if (!std::holds_alternative<protocol::DropReply>(decode<protocol::ValidatorMessage>(frame).value())) return true;
+    if (first_asked_ports.size() < 4) first_asked_ports.insert(port);
+    return !first_asked_ports.contains(port);
+  };
   chain.is_losing_batches = true;
   submit_for_each_account();
   EXPECT_TRUE(wait_until_resolved(2s));
