@@ -28,8 +28,14 @@ collateral, so that became the limit, less 40 blocks for an order's longest life
 backlog disappeared; its priority was raised in the same change. This step also fixed an answer that the second had left wrong:
 a query for such an order said "does not exist", and now says "unknown".
 
-One case remains. After a power loss and an outage past the retention, other clients of the same account can have pushed the
-id out of the chain's memory. Only a sync before each send would close it.
+**Fourth, refuse what cannot be proven.** After a power loss and an outage past the retention, other clients of the same account can
+have pushed the id out of the chain's memory. I had thought that only a sync before each send closes this, but the case can be detected.
+The chain forgets the least recently extended runs first and keeps 32. So nothing lost is forgotten if it still has a run made only of
+the gateway's earlier orders, or fewer than 32 other ids. Counting runs instead of ids is wrong: clients with even and odd ids merge
+their runs after the eviction. A record at a clean stop rules the case out.
+
+Otherwise every named order gets -1007 until the trader acknowledges the outage. A timer would not do, since a retry can come at any
+time. A killed process is treated like a power loss; the boot id would tell them apart, but not a restored disk.
 
 ## Consequences
 

@@ -18,7 +18,7 @@ gateway's order threads, which removes their wait for a core but not the sharing
 | With signing in batches, two runs | real-time | HTTP | 0.30-0.31 | 0.98, 1.16 | 171-172 |
 | The same | real-time | WebSocket | 0.20-0.22 | 0.92, 1.02 | 177 |
 
-The added time is at the target, not clearly under it. It has not been measured with a release build on an idle machine.
+The added time is at the target, not clearly under it. The last section has release builds on an idle machine.
 
 - Much of the tail is the wait for a core. A request needs four wake-ups, and the threads waited 8 to 62 µs per order under
   normal scheduling against 1 to 2.
@@ -34,3 +34,46 @@ The added time is at the target, not clearly under it. It has not been measured 
   time to acknowledge one `batchOrders` of 200 fell from 15.1-16.0 to 9.2-9.7 ms, in three alternating runs.
 
 Applying an update in slices was not built. Orders sent between two slices would get other ids on a replay of the journal.
+
+## On an idle machine
+
+Release builds on 32 idle vCPUs (AMD EPYC), 4 local validators, proof `none`, normal scheduling. Each cell is the range of three
+alternating runs, in ms, from the due time to the pre-confirmation. No order failed.
+
+| | 0.3.0 p50 | 0.3.0 p99 | 537643e p50 | 537643e p99 |
+|---|---|---|---|---|
+| C++ SDK, one order | 1.04-1.06 | 1.74-2.17 | 0.58-0.66 | 1.16-1.32 |
+| C++ SDK, 5,000 orders/s | 1.65-1.68 | 3.38-3.43 | 0.77-0.81 | 1.27-1.44 |
+| C++ SDK, burst of 10,000 | 214-272 | 387-508 | 203-232 | 383-444 |
+| The same, 3 signing threads | 73-102 | 133-148 | 61-81 | 111-123 |
+| TypeScript SDK, one order (now direct) | 3.3-3.8 | 8.3-9.0 | 2.4-3.3 | 7.4-8.2 |
+| TypeScript SDK, burst of 10,000 | 2,390-2,673 | 4,673-4,878 | 2,553-3,145 | 4,801-5,756 |
+| The same, 4 signing threads | 959-1,064 | 1,551-1,801 | 902-1,085 | 1,547-1,907 |
+| Gateway, one order | 1.60-1.69 | 2.91-3.21 | 1.05-1.38 | 1.66-2.22 |
+| Gateway, burst of 10,000 | 322-368 | 628-671 | 278-392 | 553-728 |
+| Gateway, 5,000 orders/s, HTTP | 1.95-2.07 | 4.01-4.11 | 1.23-1.30 | 2.66-2.90 |
+| Its added time per request | 0.41-0.44 | 1.37-1.39 | 0.40-0.44 | 1.41-1.53 |
+| Gateway, 5,000 orders/s, WebSocket | | | 1.11-1.13 | 2.75-2.76 |
+| Its added time per request | | | 0.37-0.38 | 1.48-1.61 |
+| An HTTP server that replies at once | 0.11 | 0.37-0.39 | 0.09-0.11 | 0.31-0.42 |
+
+The added time per request leaves out the journal write. `compare_gateway_with_sdk` therefore sends the same flow through the gateway
+and the SDK in the same seconds, and subtracts the two p99s. That gives 1.31-1.50 ms over HTTP and 0.79-1.01 over WebSocket. Nine more
+runs of a later commit gave 0.98-1.72 and 0.87-1.36. **The target is missed.**
+
+Each variant below ran twice over WebSocket on an idle machine. None was kept.
+
+| Variant | Added p99 |
+|---|---|
+| Unchanged | 1.36, 1.54 |
+| Updates not applied at all, which bounds what slices could gain | 1.49, 1.40 |
+| No sync | 1.47, 1.58 |
+| The account loop never sleeps | 1.71, 1.49 |
+| No updates and no sleep | 1.42, 1.31 |
+
+So the guess that a block's update sets the p99 was wrong. The loop was 90% busy, so I then sent a steady flow in groups, at most
+every 500 µs. I measured that only with `-O1` on the busy machine, with every process under `SCHED_FIFO`, in three alternating runs.
+The loop fell from 90% to 66% busy, but the p99 to the pre-confirmation rose from 1.56-1.72 to 1.83-1.90 ms, and the added p99 went
+from 0.75-0.89 to 0.85-0.90. An interval of 300 µs was no better.
+
+The cause of the rest is not established. Not tried: the SDK on a thread of its own, which would halve the loop's work and add two wake-ups.
