@@ -22,6 +22,7 @@ constexpr size_t prefetch_distance = 4;
 void prefetch_bytes(const void* data, size_t size) {
   constexpr size_t cache_line_size = 64;
   constexpr size_t max_size = 8 * cache_line_size;
+  if (data == nullptr) return;
   for (size_t offset = 0; offset < std::min(size, max_size); offset += cache_line_size)
     __builtin_prefetch(static_cast<const char*>(data) + offset);
 }
