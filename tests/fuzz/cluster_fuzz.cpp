@@ -1,5 +1,6 @@
 // Peers' messages: their decoder, and whole simulated validators and SDK clients that receive mutated ones.
 #include "fuzz/decoder_target.hpp"
+#include "protocol/supported_version.hpp"
 #include "sim/trader.hpp"
 #include "transport/peer_transport.hpp"
 
@@ -40,7 +41,7 @@ class FrameMutator {
       : choices_(choices), signer_{chain_id}, is_trader_(is_trader), mutation_percent_(1 + choices.draw(50)) {}
 
   net::SharedFrame operator()(sim::HostId /*receiver*/, uint16_t server_port, net::SharedFrame frame) {
-    if (frame->empty()) return frame;
+    if (frame->empty() || *frame == make_version_greeting()) return frame;
     std::vector<net::SharedFrame>& sent_frames = sent_frames_[server_port];
     sent_frames.push_back(frame);
     if (!choices_.draw_chance(mutation_percent_)) return frame;
