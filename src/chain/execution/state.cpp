@@ -126,7 +126,7 @@ std::vector<AccountActivity> State::list_funded_accounts() const {
   for (const AccountId& id : data_->accounts.list_ids()) {
     const auto index = data_->accounts.find_index(id);
     const Money collateral = index ? data_->exchange.get_collateral(*index) : data_->accounts.sum_held_deposits(id);
-    if (collateral.value > 0) accounts.push_back({id, collateral});
+    if (collateral.value > 0 || (index && data_->accounts[*index].is_funded)) accounts.push_back({id, collateral});
   }
   return accounts;
 }

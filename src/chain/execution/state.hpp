@@ -52,7 +52,7 @@ class State {
   }
   // Zero for an unregistered account.
   protocol::Height get_latest_update_height(const protocol::AccountId& account) const;
-  // Every account with collateral, registered or not. The counts are zero.
+  // Every account that has collateral or was once funded, registered or not. The counts are zero.
   std::vector<AccountActivity> list_funded_accounts() const;
   const DepositTracker& get_deposits() const;
   // False if `account` has certainly never been credited a deposit of `amount`.

@@ -75,7 +75,9 @@ ConnectionMonitor::Deadline ConnectionMonitor::find_earliest_deadline(const Dema
   }
   if (send_time) {
     // A validator that is still answering earlier orders is draining a backlog, and a move would add to it.
-    const Instant start_time = std::clamp(answer_time_, *send_time, *send_time + timeouts_.confirmation);
+    // So is one that refuses some, and under overload a leader may have declined an order that it admitted.
+    const Instant start_time =
+        std::max(std::clamp(answer_time_, *send_time, *send_time + timeouts_.confirmation), last_refusal_time_);
     earliest = std::min(earliest, {start_time + scale(timeouts_.confirmation), MonitorAction::leave_unconfirmed});
   }
   // From one connection, a validator that is cut off looks the same as a halted chain.

@@ -35,6 +35,14 @@ TEST_F(ConnectionMonitorTest, WaitsTwiceAsLongWhileEarlierOrdersArePreconfirmed)
   EXPECT_EQ(measure_time_to_leave(preconfirm_order), 402ms);
 }
 
+TEST_F(ConnectionMonitorTest, StaysWhileAnOverloadedValidatorRefusesOtherOrders) {
+  const auto refuse_order = [this](Instant now) {
+    monitor.on_frame(now);
+    if (now <= start_time + 700ms) monitor.on_refusal(now);
+  };
+  EXPECT_EQ(measure_time_to_leave(refuse_order), 902ms);
+}
+
 TEST_F(ConnectionMonitorTest, LeavesASilentValidatorAfterOneProbe) {
   monitor.on_refusal(start_time);
   EXPECT_EQ(measure_time_to_leave([](Instant /*now*/) {}), 62ms);

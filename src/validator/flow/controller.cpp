@@ -8,7 +8,7 @@ namespace {
 
 // Votes share the network's queue, so it must be short. The later stages only delay results, and their backlog after a
 // failed round or a liquidation cascade must not count as overload.
-constexpr StageOptions network_options{
+const StageOptions network_options{
     .period = 32ms, .target_queue_delay = 10ms, .overload_delay_rise = 60ms, .gain_per_timely_period = 0.015};
 constexpr StageOptions consensus_options{.period = 48ms, .target_queue_delay = 100ms, .overload_delay_rise = 200ms};
 constexpr StageOptions verification_options{.period = 48ms, .target_queue_delay = 150ms, .overload_delay_rise = 250ms};
@@ -23,6 +23,9 @@ constexpr double min_orders_per_second = 50;
 // The part of each backlog's bound that a Priority may fill.
 constexpr std::array<double, priority_count> fill_ratios{0.7, 0.8, 0.9, 1};
 constexpr double max_verification_backlog_seconds = 0.6;
+// Larger blocks time out on hosts that are short of processor time. 70% of the first term holds a microburst of 60,000.
+constexpr double max_unfinalized_burst_count = 110'000;
+constexpr double max_unfinalized_seconds = 0.25;
 // What all lanes together may take in a partition, since it is verified before the next result (journal/partitions.md).
 constexpr double max_halted_backlog_seconds = 0.4;
 // A validator stops voting at 30.
@@ -45,18 +48,22 @@ Controller::Controller()
 std::array<int64_t, stage_count> Controller::compute_free_counts(const LaneProgress& lane, const Backlog& backlog,
                                                                  size_t priority) const {
   const auto scale = [ratio = fill_ratios.at(priority)](double bound) { return static_cast<int64_t>(ratio * bound); };
-  const int64_t lane_free_count =
-      backlog.free_order_count - backlog.lane_order_capacity + scale(static_cast<double>(backlog.lane_order_capacity));
-
-  const int64_t verification_bound = scale(backlog.verifications_per_second * max_verification_backlog_seconds);
-  int64_t verification_free_count = verification_bound - backlog.unverified_order_count;
-  if (priority >= static_cast<size_t>(Priority::fair_order)) {
+  const auto count_shared_room = [&](Stage stage, double bound, int64_t order_count) {
+    const int64_t free_count = scale(bound) - order_count;
+    if (priority < static_cast<size_t>(Priority::fair_order)) return free_count;
     // A lane keeps half of an equal part, whoever has filled the backlog.
     const int64_t own_count =
-        lane.admitted_count - std::max(lane.get_completed_count(Stage::verification), admitted_count_when_full_);
-    verification_free_count = std::max(verification_free_count,
-                                       verification_bound / static_cast<int64_t>(2 * backlog.lane_count) - own_count);
-  }
+        lane.admitted_count - std::max(lane.get_completed_count(stage), admitted_count_when_full_);
+    return std::max(free_count, scale(bound) / static_cast<int64_t>(2 * backlog.lane_count) - own_count);
+  };
+  const double unfinalized_bound =
+      max_unfinalized_burst_count + max_unfinalized_seconds * std::max(finalized_orders_.get_rate(), 0.0);
+  const int64_t lane_free_count = std::min(
+      backlog.free_order_count - backlog.lane_order_capacity + scale(static_cast<double>(backlog.lane_order_capacity)),
+      count_shared_room(Stage::consensus, unfinalized_bound, backlog.unfinalized_order_count));
+  int64_t verification_free_count =
+      count_shared_room(Stage::verification, backlog.verifications_per_second * max_verification_backlog_seconds,
+                        backlog.unverified_order_count);
   if (backlog.finalized_block_age >= halt_age && backlog.suspected_lane_count > 0) {
     const int64_t part = scale(backlog.verifications_per_second * max_halted_backlog_seconds) /
                          static_cast<int64_t>(backlog.suspected_lane_count + 1);
@@ -81,13 +88,13 @@ Grant Controller::compute_grant(Instant now, const LaneProgress& lane, const Bac
     const std::array free_counts = compute_free_counts(lane, backlog, priority);
     const auto* const least = std::ranges::min_element(free_counts);
     grant.admission_limits.at(priority) = lane.admitted_count + *least;
-    if (priority == 0 && free_counts[static_cast<size_t>(Stage::verification)] > 0)
-      admitted_count_when_full_ = lane.admitted_count;
+    if (priority == 0 && *least > 0) admitted_count_when_full_ = lane.admitted_count;
     if (*least <= 0) queues_.at(least - free_counts.begin()).apply_pressure(now);
   }
 
   const Duration elapsed = std::max(now - std::exchange(grant_time_, now).value_or(now), 1us);
   received_orders_.update(elapsed, lane.received_count);
+  finalized_orders_.update(elapsed, lane.received_count - backlog.unfinalized_order_count);
   admitted_orders_.update(elapsed, lane.admitted_count);
   const double mean_lane_rate = received_orders_.get_rate() / static_cast<double>(backlog.lane_count);
   // Without acknowledgements, a stall and a growing queue look alike. Only the second follows a lasting rise in the

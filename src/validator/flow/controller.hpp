@@ -18,8 +18,9 @@ struct LaneProgress {
 };
 
 struct Backlog {
-  int64_t lane_order_capacity = 0;  // what one block takes from a lane
-  int64_t free_order_count = 0;     // of that
+  int64_t lane_order_capacity = 0;      // what one block takes from a lane
+  int64_t free_order_count = 0;         // of that
+  int64_t unfinalized_order_count = 0;  // in all lanes
   double verifications_per_second = 0;
   int64_t unverified_order_count = 0;  // in all lanes
   int64_t unexecuted_block_count = 0;
@@ -44,11 +45,12 @@ class Controller {
   Duration compute_batch_interval(Instant now) const;
 
   std::array<StageQueue, stage_count> queues_;
-  RateMeter admitted_orders_{2s};
+  RateMeter admitted_orders_{600ms};
+  RateMeter finalized_orders_{1s};
   RateMeter received_orders_{100ms};
   std::optional<Instant> grant_time_;
   int64_t admitted_count_at_halt_ = 0;
-  int64_t admitted_count_when_full_ = 0;  // when verification last had room for the lowest priority
+  int64_t admitted_count_when_full_ = 0;  // when every backlog last had room for the lowest priority
 };
 
 }  // namespace tuvalo::flow

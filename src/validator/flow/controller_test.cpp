@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "flow/unfinalized_orders.hpp"
+
 namespace tuvalo::flow {
 namespace {
 
@@ -136,6 +138,24 @@ TEST_F(ControllerTest, VerificationBacklogRefusesByPriority) {
   backlog.unverified_order_count = 9'000;
   lane.admitted_count += 300;
   EXPECT_EQ(compute_free_counts(), FreeCounts());
+}
+
+TEST_F(ControllerTest, UnfinalizedOrdersOfAllLanesAreBoundedAboveAMicroburst) {
+  backlog.unfinalized_order_count = 70'000;
+  EXPECT_EQ(compute_free_counts(), FreeCounts({7'000, 18'000, 29'000, 40'000}));
+  EXPECT_EQ(grant.bottleneck, std::nullopt);
+  backlog.unfinalized_order_count = 200'000;
+  EXPECT_EQ(compute_free_counts(), FreeCounts({0, 0, 4'950, 5'500}));
+  EXPECT_EQ(grant.bottleneck, Stage::consensus);
+}
+
+TEST(UnfinalizedOrdersTest, FinalBatchesRivalsAndAFaultyLaneAddNothing) {
+  UnfinalizedOrders orders;
+  for (const uint64_t sequence : {1, 2, 2}) {
+    for (protocol::ValidatorIndex lane = 0; lane < 4; ++lane) orders.add_batch(lane, sequence, lane == 3 ? 2'000 : 10);
+  }
+  EXPECT_EQ(orders.count_orders({}, 4), 80);
+  EXPECT_EQ(orders.count_orders({{.lane = 0, .sequence = 1}}, 4), 70);
 }
 
 TEST_F(ControllerTest, QuietLaneKeepsHalfOfAnEqualPartOfTheBacklog) {

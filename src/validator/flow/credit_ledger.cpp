@@ -15,6 +15,8 @@ constexpr double work_per_usd_second = 40;
 constexpr double max_work_per_second = 400'000;
 constexpr double cancel_quota_factor = 2;
 
+// For each account that has ever had collateral. A cascade leaves thousands without any, and they must still cancel.
+constexpr Quota floor_quota{.per_second = 2, .burst = 20};
 // For the whole committee. Registrations may overdraw it by another burst.
 constexpr Quota shared_quota{.per_second = 500, .burst = 2'000};
 
@@ -89,7 +91,8 @@ CreditLedger::Account CreditLedger::load_account(Instant now, const AccountId& i
     return account;
   }
   const auto funded = collateral_.find(id);
-  return {.collateral_usd = funded != collateral_.end() ? funded->second.usd : 0, .update_time = now};
+  if (funded == collateral_.end()) return {.update_time = now};
+  return {.collateral_usd = funded->second.usd, .update_time = now};
 }
 
 CreditLedger::Account& CreditLedger::edit_account(Instant now, const AccountId& id) {
@@ -196,7 +199,8 @@ double CreditLedger::compute_share_ratio(Instant now, const Account& account, Ac
 
 std::optional<Denial> CreditLedger::admit_action(Instant now, const AccountId& id, ActionKind kind) {
   Account account = load_account(now, id);
-  const bool is_shared = !account.is_within_quota(kind);
+  const bool is_past_quota = !account.is_within_quota(kind);
+  const bool is_shared = is_past_quota && (!collateral_.contains(id) || account.floor.is_empty(floor_quota, now));
   if (is_shared && !has_shared_allowance(now, kind)) return Denial::quota;
   const int64_t overdraft_count = grant_.pace ? admitted_count_ - grant_.pace->admission_limit : -1;
   if (overdraft_count >= 0 || !has_lane_credit(kind, false)) {
@@ -209,6 +213,7 @@ std::optional<Denial> CreditLedger::admit_action(Instant now, const AccountId& i
       return Denial::capacity;
   }
   if (is_shared) take_shared_allowance(now, account);
+  if (is_past_quota && !is_shared) account.floor.take(floor_quota, now);
   account.prepay(1, kind);
   accounts_.insert_or_assign(id, account);
   ++admitted_count_;
@@ -267,9 +272,11 @@ void CreditLedger::release_promises(Instant now, const AccountId& id, int64_t or
 void CreditLedger::forget_idle_accounts(Instant now) {
   constexpr double negligible_count = 0.1;
   for (auto& [id, account] : accounts_) account.decay(now);
-  erase_if(accounts_, [](const auto& entry) {
+  erase_if(accounts_, [now](const auto& entry) {
     const Account& account = entry.second;
-    return account.held_count == 0 && std::max(account.usage, account.carried_count) < negligible_count;
+    const bool is_floor_full = !account.floor.is_empty({floor_quota.per_second, 1}, now);
+    return is_floor_full && account.held_count == 0 &&
+           std::max(account.usage, account.carried_count) < negligible_count;
   });
 }
 

@@ -3,7 +3,8 @@
 // An account's *usage* is its recent work on the whole chain: block results report it, whichever validator admitted or
 // promised the actions, so more connections or validators gain it nothing. Usage is held against two limits, both in
 // proportion to collateral. The *quota* always applies. The *fair share* applies only under pressure. An account
-// past its quota, as one without collateral always is, draws on one small allowance that all such accounts share.
+// past its quota, as one without collateral always is, has a floor if it was ever funded, and then draws on one small
+// allowance that all such accounts share.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -65,6 +66,7 @@ class CreditLedger {
   struct Account {
     double collateral_usd = 0;
     Instant update_time;
+    TokenBucket floor;
     double usage = 0;
     double cancel_usage = 0;  // the part that is not known to be orders
     double prepaid_work = 0;  // charged here, and not yet reported by a block

@@ -106,6 +106,17 @@ TEST_F(CreditLedgerTest, ADepositAdmitsANewTraderDuringAFloodOfRegistrations) {
   EXPECT_EQ(ledger.admit_action(now, make_id(1), ActionKind::order), std::nullopt);
 }
 
+TEST_F(CreditLedgerTest, LiquidatedAccountsKeepAFloorOfTheirOwn) {
+  while (!ledger.admit_action(now, make_id(0), ActionKind::cancel)) continue;
+  for (size_t index = 1; index <= 1'000; ++index) {
+    charge_block({{make_id(index), make_usd(100)}});
+    charge_block({{make_id(index), make_usd(0)}});
+    int count = 0;
+    while (!ledger.admit_action(now, make_id(index), ActionKind::cancel)) ++count;
+    ASSERT_EQ(count, 20);
+  }
+}
+
 TEST_F(CreditLedgerTest, QuotaFollowsCollateralAndWorkOverAllValidators) {
   const std::vector<double> rates = run_senders({{1'000, 100'000, ActionKind::order, 1, 1},
                                                  {1'000, 100'000, ActionKind::order, 1, 4},

@@ -11,7 +11,7 @@ constexpr double relayed_copy_count = 3.3;
 // Lanes this close to the mean gain too little to pay for the extra hop.
 constexpr double tolerated_excess = 1.15;
 // While flow control paces the lanes, a lane below the mean is more often queued than idle.
-constexpr double paced_tolerated_excess = 1.8;
+constexpr double paced_tolerated_excess = 1.6;
 constexpr double hot_lane_ratio = 1.15;
 
 }  // namespace
@@ -37,12 +37,12 @@ void RelayPlanner::on_tick() {
 
   const double peer_count = validators.size() - 1.0;
   const double own_rate = lanes_[context_.own_index].bytes_per_second;
-  const double limit =
-      std::max<double>(context_.options.max_direct_bytes_per_second,
-                       (is_paced_ ? paced_tolerated_excess : tolerated_excess) * mean_bytes_per_second_ * peer_count);
+  const double limit = std::max<double>(context_.options.max_direct_bytes_per_second,
+                                        tolerated_excess * mean_bytes_per_second_ * peer_count);
   const double excess = own_rate * peer_count - limit;
   const double most_saved = own_rate * (peer_count - relayed_copy_count);
-  const double share = excess > 0 && most_saved > 0 ? std::min(1.0, excess / most_saved) : 0;
+  const bool is_tolerated = excess <= 0 || (is_paced_ && own_rate < paced_tolerated_excess * mean_bytes_per_second_);
+  const double share = !is_tolerated && most_saved > 0 ? std::min(1.0, excess / most_saved) : 0;
   // Other lanes show only what their links deliver. When all are queued, each would otherwise take itself for hot.
   const double acknowledged_rate = std::exchange(acknowledged_byte_count_, 0) * 1e6 / elapsed.count();
   acknowledged_bytes_per_second_ += smoothing_factor * (acknowledged_rate - acknowledged_bytes_per_second_);

@@ -14,6 +14,7 @@ void FlowService::on_tick(Instant now, const protocol::Committee& committee) {
   const flow::Backlog backlog{
       .lane_order_capacity = protocol::max_lane_bytes / sizeof(crypto::SealedEntry),
       .free_order_count = static_cast<int64_t>(lanes_.get_free_order_count()),
+      .unfinalized_order_count = lanes_.count_unfinalized_orders(committee.get_validators().size()),
       .verifications_per_second = verification_.estimate_capacity(),
       .unverified_order_count = static_cast<int64_t>(verification_.get_scheduler().get_undecided_order_count()),
       .unexecuted_block_count = static_cast<int64_t>((height - executed_height).value),
