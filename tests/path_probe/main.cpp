@@ -1,6 +1,6 @@
-// Measures the least pre-confirmation latency that a set of hosts allows. Orders take the real path, trader to ingress
-// to two leaders and back, beside the real volume of batches, but on one thread per host and with no cryptography,
-// consensus, verification or disk. docs/benchmarking.md has the commands.
+// Measures the least pre-confirmation latency that a set of hosts allows. Orders go to two leaders and back, beside the
+// real volume of batches, but on one thread per host and with no cryptography, consensus, verification or disk.
+// docs/benchmarking.md has the commands.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -9,6 +9,7 @@
 #include <deque>
 #include <list>
 #include <optional>
+#include <set>
 #include <thread>
 
 namespace {
@@ -19,7 +20,9 @@ using Clock = std::chrono::steady_clock;
 using Duration = std::chrono::microseconds;
 using namespace std::chrono_literals;
 
-constexpr uint32_t order_bytes = 448;
+constexpr uint32_t envelope_bytes = 432;
+constexpr uint32_t request_bytes = 340;
+constexpr uint32_t batched_order_bytes = 310;  // an entry, and a witness for two validators in three
 constexpr Duration block_interval = 50ms;
 constexpr Duration deferral_interval = 12ms;
 constexpr Duration send_interval = 250us;
@@ -30,19 +33,21 @@ struct Options {
   std::string port = "27900";
   std::optional<size_t> validator_index;
   uint64_t orders_per_second = 25'000;
-  int64_t batch_interval_us = 4'000;
+  int64_t batch_interval_us = 8'000;
   int64_t duration_s = 10;
 };
 
-enum class Kind : uint32_t { orders, batch, request, promise, preconfirmation };
+enum class Kind : uint32_t { orders, batch, request, promise };
 
 struct Header {
   Kind kind = Kind::orders;
   uint32_t payload_bytes = 0;
-  int64_t value = 0;  // the orders' intended send time, or the batch's sequence number
+  int64_t send_time_us = 0;
 };
 
 int64_t get_time_us() { return std::chrono::duration_cast<Duration>(Clock::now().time_since_epoch()).count(); }
+
+size_t get_round() { return std::chrono::system_clock::now().time_since_epoch() / block_interval; }
 
 // Frames over one socket. What is appended leaves with the next flush().
 class Link {
@@ -128,12 +133,6 @@ class Validator {
   }
 
  private:
-  struct PendingOrders {
-    Link* trader = nullptr;
-    int64_t send_time_us = 0;
-    int64_t sequence = 0;
-  };
-
   void accept() {
     acceptor_.async_accept([this](boost::system::error_code error, tcp::socket socket) {
       if (!error) accepted_.emplace_back(std::move(socket), on_frame_);
@@ -143,30 +142,23 @@ class Validator {
 
   void on_frame(Link& link, const Header& header) {
     if (header.kind == Kind::orders) {
-      pending_.push_back({&link, header.value, sequence_});
-      batch_bytes_ += header.payload_bytes;
+      batch_bytes_ += header.payload_bytes / envelope_bytes * batched_order_bytes;
     } else if (header.kind == Kind::request) {
-      link.append({Kind::promise, 0, header.value});
+      link.append({Kind::promise, 0, header.send_time_us});
       link.flush();
-    } else if (header.kind == Kind::promise) {
-      for (; !pending_.empty() && pending_.front().sequence <= header.value; pending_.pop_front()) {
-        pending_.front().trader->append({Kind::preconfirmation, 0, pending_.front().send_time_us});
-      }
-      for (Link& accepted : accepted_) accepted.flush();
     }
   }
 
   void send_batch(uint64_t tick) {
-    const size_t leader = std::chrono::system_clock::now().time_since_epoch() / block_interval;
+    const size_t leader = get_round();
     for (size_t offset = 0; offset < peers_.size(); ++offset) {
       const size_t peer = (leader + offset) % peers_.size();
       const bool is_leader = offset < 2;
-      if (peer == index_ && !is_leader) continue;
-      if (batch_bytes_ > 0) peers_[peer].append({is_leader ? Kind::request : Kind::batch, batch_bytes_, sequence_});
+      if (peer == index_) continue;
+      if (batch_bytes_ > 0) peers_[peer].append({Kind::batch, batch_bytes_});
       if (is_leader || (tick + peer) % flush_tick_count_ == 0) peers_[peer].flush();
     }
     batch_bytes_ = 0;
-    ++sequence_;
   }
 
   size_t index_;
@@ -178,7 +170,6 @@ class Validator {
   asio::steady_timer timer_;
   std::deque<PendingOrders> pending_;
   uint32_t batch_bytes_ = 0;
-  int64_t sequence_ = 0;
 };
 
 // Open loop. The orders of one send interval share a packet, and the validators take turns.
@@ -187,28 +178,32 @@ void run_trader(asio::io_context& io, const Options& options) {
   int64_t end_time_us = 0;
   const auto is_measured = [&](int64_t time_us) { return time_us >= start_time_us && time_us < end_time_us; };
   std::vector<int64_t> latencies_us;
+  std::set<int64_t> unanswered_times_us;
   std::deque<Link> links = connect_hosts(io, options, [&](Link& /*link*/, const Header& header) {
-    if (is_measured(header.value)) latencies_us.push_back(get_time_us() - header.value);
+    if (unanswered_times_us.erase(header.send_time_us) > 0) latencies_us.push_back(get_time_us() - header.send_time_us);
   });
   start_time_us = get_time_us() + warm_up_duration.count();
   end_time_us = start_time_us + options.duration_s * 1'000'000;
 
   uint64_t order_count = 0;
   size_t packet_count = 0;
-  size_t measured_count = 0;
   asio::steady_timer timer(io);
   schedule_ticks(timer, send_interval, [&](uint64_t tick, int64_t due_time_us) {
     const uint64_t due_count = tick * send_interval.count() * options.orders_per_second / 1'000'000 - order_count;
     if (due_count == 0) return;
     order_count += due_count;
-    measured_count += is_measured(due_time_us) ? 1 : 0;
-    Link& link = links[packet_count++ % links.size()];
-    link.append({Kind::orders, static_cast<uint32_t>(due_count * order_bytes), due_time_us});
-    link.flush();
+    if (is_measured(due_time_us)) unanswered_times_us.insert(due_time_us);
+    const auto send_orders = [&](size_t index, Kind kind, uint32_t order_bytes) {
+      Link& link = links[index % links.size()];
+      link.append({kind, static_cast<uint32_t>(due_count * order_bytes), due_time_us});
+      link.flush();
+    };
+    for (const size_t leader : {get_round(), get_round() + 1}) send_orders(leader, Kind::request, request_bytes);
+    send_orders(packet_count++, Kind::orders, envelope_bytes);
   });
   io.run_for(warm_up_duration + std::chrono::seconds(options.duration_s) + 1s);
 
-  latencies_us.resize(measured_count, INT64_MAX);
+  latencies_us.resize(latencies_us.size() + unanswered_times_us.size(), INT64_MAX);
   std::ranges::sort(latencies_us);
   const auto format_quantile = [&](size_t percent) {
     const int64_t latency_us = latencies_us.at(latencies_us.size() * percent / 100);
