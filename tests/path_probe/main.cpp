@@ -168,7 +168,6 @@ class Validator {
   std::deque<Link> peers_;
   std::list<Link> accepted_;
   asio::steady_timer timer_;
-  std::deque<PendingOrders> pending_;
   uint32_t batch_bytes_ = 0;
 };
 
