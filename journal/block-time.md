@@ -31,7 +31,7 @@ time source moves block time by 1.5 s at most. Never stepping was rejected: a ch
 **Result.** Four real validators on one shared machine, with shifted wall clocks: no trade at the old mark, and the switch fired.
 With one clock 3 s slow and one validator stopped: 20.0 blocks/s, 0 of 24 orders failed, and the offset was reported as -2,998 ms.
 
-**Three faults that a review found.**
+**Three faults that a second reading of the code found.**
 
 | Fault | Before | Fix |
 |---|---|---|

@@ -39,7 +39,7 @@ one under suspicion, and the direct path would still be needed.
   is neither an outcome nor a drop.
 - Updates of unregistered accounts are not linked, so a missed refusal shows as a drop. Both mean no effect.
 
-## A hole found by review
+## A hole found by reading the code
 
 The first verifier accepted a result from any known epoch at any height, so a third of a validator set that had long since
 unbonded could have forged today's outcomes. It now bounds each epoch's heights by the proof of the epoch after the next.

@@ -26,7 +26,7 @@ The top symbol on the corpus was the binary search for a used client order id, b
 | The same on the corpus | 5.0, 4.7, 5.7M | 4.8, 4.2, 5.3M | |
 | jemalloc `thp:always` (cascade) | 1.3-1.7M | 1.8-2.0M | a process option, not this library's |
 
-**GCC deleted the prefetches.** A helper that only calls `__builtin_prefetch` has no visible effect, so GCC drops the call.
+**GCC deleted the prefetches.** A function that only calls `__builtin_prefetch` has no visible effect, so GCC drops the call.
 I first concluded that prefetching hardly helped, and tried a second strategy for the id search that measured worse. Counting
 `prefetcht0` in the disassembly showed three in the whole function. An empty `asm volatile` in `prefetch_line` keeps them.
 

@@ -1,7 +1,7 @@
 # Which batches a validator keeps and accepts
 
 **Problem.** The batch pool must be bounded against a faulty validator, and must never lose a batch that a lane needs. A
-reading of `src/lanes` found one way to lose such a batch and four ways around the bounds. The simulator had shown none of
+reading of `src/validator/lanes` found one way to lose such a batch and four ways around the bounds. The simulator had shown none of
 them. Each was then reproduced by a test in `lanes_test.cpp` that failed before its fix.
 
 | Fault | What the test showed | Fix |

@@ -1,7 +1,7 @@
 # Our use of libraries and system calls, against their documentation
 
-Two readings of `src/net`, `src/crypto`, `src/storage/posix_file_system.cpp`, `src/launch/text_file.cpp` and
-`src/observer/tag_index.cpp`, call by call. The first was from memory. The second opened Debian 12's own copies:
+Two readings of `src/base/net`, `src/base/crypto`, `src/chain/storage/posix_file_system.cpp`, `src/chain/launch/text_file.cpp` and
+`src/chain/observer/tag_index.cpp`, call by call. The first was from memory. The second opened Debian 12's own copies:
 
 | Subject | Opened |
 |---|---|

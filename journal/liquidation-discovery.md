@@ -43,7 +43,7 @@ low because each fill becomes two stealth outputs downstream.
 ## How it is checked
 
 The naive model scans every account in every block, so an unsafe level shows as a missed liquidation. Engine and model
-agreed on the first run, and then on 2,000 seeds of 1,200 steps. That says less than it seems: one author wrote both, so they
+agreed on the first run, and then on 2,000 seeds of 1,200 steps. That says less than it seems: both were written together, so they
 share any misreading of the rules. The worked examples and the corpus are the independent checks.
 
 The test also asserts that every refusal, cancel reason and event occurred. That assertion paid off at once: the first step

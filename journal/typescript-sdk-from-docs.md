@@ -12,8 +12,8 @@ attempt. So did drops, epoch changes and trade-only keys.
 
 | Gap | How it showed | Now |
 |---|---|---|
-| The 96 bytes of a note had no layout, and the second mask over its first 32 bytes was not mentioned | The vectors' notes are counting bytes, so they passed without it | `statement-protocol.md`, from `src/protocol/note.cpp` |
-| The observer's replies were defined by a pointer to a C++ header: no layouts, no leaf tag for outputs, no bit order for prefixes, no scan procedure | A statement could not be written at all | `statement-protocol.md`, from `src/api` and `src/statement` |
+| The 96 bytes of a note had no layout, and the second mask over its first 32 bytes was not mentioned | The vectors' notes are counting bytes, so they passed without it | `statement-protocol.md`, from `src/chain/protocol/note.cpp` |
+| The observer's replies were defined by a pointer to a C++ header: no layouts, no leaf tag for outputs, no bit order for prefixes, no scan procedure | A statement could not be written at all | `statement-protocol.md`, from `src/chain/api` and `src/trader/statement` |
 | Key files had no format | A devnet's traders have no phrase, so the SDK could not act for one | `cryptography.md` |
 | The expiry formula lacked the term for late results, which the C++ SDK had gained meanwhile | Comparing with `head_tracker.cpp` afterwards | `protocol.md`, and both SDKs |
 | "Ignore" a message of an unproven epoch loses a maker fill until the account's next update | Reasoning about the table of gaps | The client also sends `UpdatesRequest` |
@@ -42,7 +42,7 @@ a timeout, and a final state `not_sent`.
 and flip a bit in every byte of the recorded pre-confirmation, outcome and drop. A fake validator would have needed a second
 implementation of the server.
 
-## Found in review, after the tests passed
+## Found by reading the code, after the tests passed
 
 - A `resumeAfter` above the chain's height made the client ignore an order's update as old, and later report the order as
   dropped. The client now refuses to use a validator below that height.
