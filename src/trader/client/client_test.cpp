@@ -16,15 +16,6 @@ struct ClientTest : testing::Test {
   TestClient trader{chain};
   AccountId account = trader.add_account({make_test_key(0)});
 
-  // In virtual time.
-  Duration measure_preconfirmation() {
-    const Instant start = chain.loop.get_now();
-    trader.submit(account);
-    EXPECT_TRUE(chain.loop.run_until(
-        [&] { return !trader.preconfirmed.empty() && trader.preconfirmed.back() == trader.submitted.back(); }));
-    return chain.loop.get_now() - start;
-  }
-
   Height deposit() {
     chain.deposits.push_back(account);
     chain.make_block();
@@ -77,7 +68,7 @@ TEST(LightClient, ASteadyFlowSharesMessagesAndALoneOrderDoesNotWait) {
 }
 
 TEST_F(ClientTest, StoredPromiseVerifiesLater) {
-  measure_preconfirmation();
+  trader.measure_preconfirmation(account);
   const auto stored = decode<protocol::Preconfirmation>(encode(trader.last_preconfirmed->message)).value();
   const auto verifier = std::make_shared<ChainVerifier>(chain.chain_id);
   Listener listener;
@@ -108,7 +99,7 @@ TEST_F(ClientTest, MovesAtOnceWhenItsValidatorDies) {
   trader.submit(account, 10);
   chain.loop.run_for(1ms);
   chain.validators[0].ingress.reset();
-  EXPECT_LT(measure_preconfirmation(), 15ms);
+  EXPECT_LT(trader.measure_preconfirmation(account), 15ms);
   ASSERT_TRUE(trader.wait_until_resolved());
   EXPECT_EQ(trader.saved, trader.submitted);
   EXPECT_EQ(chain.executed_orders, trader.submitted);
@@ -116,17 +107,17 @@ TEST_F(ClientTest, MovesAtOnceWhenItsValidatorDies) {
 
 TEST_F(ClientTest, MovesWithin100MsWhenItsValidatorGoesSilent) {
   chain.loop.silent_ports.insert(ScriptedChain::get_port(0));
-  EXPECT_LT(measure_preconfirmation(), 100ms);
+  EXPECT_LT(trader.measure_preconfirmation(account), 100ms);
   ASSERT_TRUE(trader.wait_until_resolved());
   EXPECT_EQ(trader.saved, trader.submitted);
 }
 
 TEST_F(ClientTest, MovesWithin100MsAgainWhenTheNextValidatorGoesSilent) {
   chain.loop.silent_ports.insert(ScriptedChain::get_port(0));
-  measure_preconfirmation();
+  trader.measure_preconfirmation(account);
   ASSERT_TRUE(trader.wait_until_resolved());
   chain.loop.silent_ports = {ScriptedChain::get_port(trader.client->get_status().validator.value())};
-  EXPECT_LT(measure_preconfirmation(), 100ms);
+  EXPECT_LT(trader.measure_preconfirmation(account), 100ms);
 }
 
 TEST_F(ClientTest, PassesOtherSilentValidatorsBeforeTheOrderExpires) {

@@ -54,6 +54,14 @@ struct TestClient final : Listener {
     }
   }
 
+  // Submits one order, and returns the virtual time until its pre-confirmation.
+  Duration measure_preconfirmation(const protocol::AccountId& account) {
+    const Instant start = chain.loop.get_now();
+    submit(account);
+    EXPECT_TRUE(chain.loop.run_until([&] { return !preconfirmed.empty() && preconfirmed.back() == submitted.back(); }));
+    return chain.loop.get_now() - start;
+  }
+
   bool wait_until_resolved() {
     return chain.loop.run_until([&] { return client->get_unresolved_count() == 0; }, 60s);
   }

@@ -23,15 +23,6 @@ struct DirectPathTest : testing::Test {
     }
   }
 
-  // In virtual time.
-  Duration measure_preconfirmation() {
-    const Instant start = chain.loop.get_now();
-    trader.submit(account);
-    EXPECT_TRUE(chain.loop.run_until(
-        [&] { return !trader.preconfirmed.empty() && trader.preconfirmed.back() == trader.submitted.back(); }));
-    return chain.loop.get_now() - start;
-  }
-
   size_t count_connections() const {
     size_t count = 0;
     for (const auto& validator : chain.validators) {
@@ -72,25 +63,25 @@ TEST_F(DirectPathTest, LinksExistOnlyWhileTheClientIsBusy) {
 
 TEST_F(DirectPathTest, APreconfirmationTakesOneRoundTripWhereALightClientNeedsTwo) {
   ASSERT_TRUE(chain.loop.run_until([&] { return chain.get_upcoming_leader(0) == 1; }));
-  EXPECT_EQ(measure_preconfirmation(), 8ms);
+  EXPECT_EQ(trader.measure_preconfirmation(account), 8ms);
   become_direct();
-  EXPECT_EQ(measure_preconfirmation(), 4ms);
+  EXPECT_EQ(trader.measure_preconfirmation(account), 4ms);
   expect_all_preconfirmed_and_saved();
 }
 
 TEST_F(DirectPathTest, ASilentLeaderCostsNothingAndTwoCostAHedge) {
   become_direct();
   chain.loop.silent_ports.insert(ScriptedChain::get_port(1));
-  EXPECT_EQ(measure_preconfirmation(), 4ms);
+  EXPECT_EQ(trader.measure_preconfirmation(account), 4ms);
   chain.loop.silent_ports.insert(ScriptedChain::get_port(2));
-  EXPECT_EQ(measure_preconfirmation(), 9ms);
+  EXPECT_EQ(trader.measure_preconfirmation(account), 9ms);
   EXPECT_THAT(trader.errors, IsEmpty());
 }
 
 TEST_F(DirectPathTest, ADeadValidatorCostsNothingAndIsReplacedWithoutAHandshake) {
   become_direct();
   chain.validators[0].ingress.reset();
-  EXPECT_EQ(measure_preconfirmation(), 4ms);
+  EXPECT_EQ(trader.measure_preconfirmation(account), 4ms);
   EXPECT_NE(trader.client->get_status().validator.value_or(0), 0);
   send_orders_for(1s);
   expect_all_preconfirmed_and_saved();
@@ -99,7 +90,7 @@ TEST_F(DirectPathTest, ADeadValidatorCostsNothingAndIsReplacedWithoutAHandshake)
 TEST_F(DirectPathTest, ASilentValidatorCostsNothingAndIsLeft) {
   become_direct();
   chain.loop.silent_ports.insert(ScriptedChain::get_port(0));
-  for (int count = 0; count < 50; ++count) EXPECT_EQ(measure_preconfirmation(), 4ms);
+  for (int count = 0; count < 50; ++count) EXPECT_EQ(trader.measure_preconfirmation(account), 4ms);
   EXPECT_THAT(trader.errors, SizeIs(1));
   expect_all_preconfirmed_and_saved();
 }
@@ -107,7 +98,7 @@ TEST_F(DirectPathTest, ASilentValidatorCostsNothingAndIsLeft) {
 TEST_F(DirectPathTest, ASlowValidatorCostsNothingAndIsKept) {
   become_direct();
   chain.loop.server_delays[ScriptedChain::get_port(0)] = 5ms;
-  for (int count = 0; count < 500; ++count) EXPECT_LE(measure_preconfirmation(), 9ms);
+  for (int count = 0; count < 500; ++count) EXPECT_LE(trader.measure_preconfirmation(account), 9ms);
   EXPECT_THAT(trader.errors, IsEmpty());
 }
 
@@ -135,7 +126,7 @@ TEST_F(DirectPathTest, WithoutCreditTheClientGoesThroughItsValidator) {
     chain.validators[index].free_counts = {};
   }
   send_orders_for(100ms);
-  EXPECT_EQ(measure_preconfirmation(), 8ms);
+  EXPECT_EQ(trader.measure_preconfirmation(account), 8ms);
 }
 
 TEST_F(DirectPathTest, AMoveWorksAroundAnEpochChange) {
@@ -143,7 +134,7 @@ TEST_F(DirectPathTest, AMoveWorksAroundAnEpochChange) {
   chain.is_epoch_ending = true;
   send_orders_for(200ms);
   chain.validators[0].ingress.reset();
-  EXPECT_LT(measure_preconfirmation(), 15ms);
+  EXPECT_LT(trader.measure_preconfirmation(account), 15ms);
   expect_all_preconfirmed_and_saved();
 }
 
