@@ -38,7 +38,7 @@ async function expectVersionExit(role, { pid, config_file: configFile }) {
 }
 
 test("a version that is voted in starts once a quorum supports it, and the other nodes stop", async (context) => {
-  const options = ["--traders", 20, "--markets", 2, "--proof-profile", "none"];
+  const options = ["--traders", 20, "--markets", 2, "--proof-profile", "none", "--snapshot-blocks", 20];
   const devnet = await Devnet.start(...options, "--set-chain", "parameters.governance_delay_blocks=60");
   context.after(() => devnet.stop());
   const { validators, observers } = await devnet.readNodes();
@@ -79,9 +79,13 @@ test("a version that is voted in starts once a quorum supports it, and the other
   await waitUntil("the old SDK has stopped", () => oldTrader.getStatus().state === "closed");
   await assert.rejects(async () => oldTrader.readAccount(), UNSUPPORTED);
 
+  await waitForBlock(validators[0], first.height + 60);
+  await devnet.runCommand("down", "--validator", 0);
   await runNext("devnet", "start", "--dir", devnet.directory);
-  for (const node of [validators[3], observers[0]]) {
+  for (const node of [validators[0], validators[3], observers[0]]) {
     await waitUntil("the upgraded node is healthy", () => fetchJson(`${node.http_url}/v1/health`));
   }
+  const loads = [...(await readFile(validators[0].log_file, "utf8")).matchAll(/loaded the state of height (\d+)/g)];
+  assert.ok(Number(loads.at(-1)[1]) >= first.height, "a snapshot of the new version loads");
   await runNext("check", "--devnet", devnet.directory, "--history", historyPath);
 });

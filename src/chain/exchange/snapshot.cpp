@@ -5,6 +5,7 @@
 #include "exchange/open_orders.hpp"
 #include "exchange/order_entry.hpp"
 #include "exchange/views.hpp"
+#include "protocol/supported_version.hpp"
 
 namespace tuvalo::exchange {
 namespace {
@@ -104,7 +105,7 @@ class StateDecoder {
 
   void decode() {
     const auto version = decoder_.read<uint16_t>();
-    check(is_within(version, protocol::first_protocol_version, protocol::latest_protocol_version),
+    check(is_within(version, protocol::first_protocol_version, protocol::get_supported_version()),
           "the exchange state has an unknown format version");
     state_.version = static_cast<protocol::ProtocolVersion>(version);
     decoder_.read(state_.height, state_.time_ms, state_.funding_sample_time_ms, state_.trigger_sequence,
