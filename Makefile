@@ -1,4 +1,4 @@
-# Every target installs the packages that it needs. README.md lists the targets.
+# Every target installs the packages that it needs. docs/testing.md lists the targets.
 JOBS ?= $(shell nproc)
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING
 export PATH := $(CURDIR)/build/node/node_modules/.bin:$(PATH)
