@@ -1,5 +1,7 @@
 # Congestion control: overload of the network, the disks or the core threads
 
+[flow-control.md](flow-control.md) describes what replaced this design, and restored its three weakened tests.
+
 ## Problem
 
 Admission looked only at the backlogs of verification and execution ([overload.md](overload.md)). On 21 hosts whose links

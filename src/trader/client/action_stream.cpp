@@ -20,9 +20,15 @@ bool ActionStream::record_submission(uint64_t sequence) {
 
 void ActionStream::stop_waiting_for(uint64_t sequence) {
   first_awaited_ = std::max(first_awaited_, sequence + 1);
+  if (first_awaited_ > promised_sequence_) first_awaited_ = std::max(first_awaited_, refused_sequence_ + 1);
   while (!early_outcomes_.empty() && *early_outcomes_.begin() <= first_awaited_) {
     if (early_outcomes_.extract(early_outcomes_.begin()).value() == first_awaited_) ++first_awaited_;
   }
+}
+
+void ActionStream::record_refusal(uint64_t sequence) {
+  refused_sequence_ = std::max(refused_sequence_, sequence);
+  if (first_awaited_ > promised_sequence_ || sequence == first_awaited_) stop_waiting_for(sequence);
 }
 
 void ActionStream::record_outcome(uint64_t sequence, bool has_taken_effect, bool is_ordered) {

@@ -10,6 +10,16 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
+TEST(ActionStreamRefusalTest, ReleasesLaterActionsOnlyOnceADirectPromiseIsResolved) {
+  ActionStream stream(1);
+  for (int count = 0; count < 2; ++count) stream.take_position(false);
+  stream.record_direct_promise(1);
+  stream.record_refusal(2);
+  EXPECT_EQ(stream.take_position(false).awaited_count, 2);
+  stream.record_outcome(1, true, true);
+  EXPECT_EQ(stream.take_position(false).awaited_count, 1);
+}
+
 TEST(ActionStream, AwaitsOnlyActionsThatMayStillArrive) {
   ActionStream stream(7);
   for (int count = 0; count < 3; ++count) stream.take_position(false);

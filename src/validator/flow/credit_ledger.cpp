@@ -17,8 +17,9 @@ constexpr double cancel_quota_factor = 2;
 
 // For each account that has ever had collateral. A cascade leaves thousands without any, and they must still cancel.
 constexpr Quota floor_quota{.per_second = 2, .burst = 20};
-// For the whole committee. Registrations may overdraw it by another burst.
-constexpr Quota shared_quota{.per_second = 500, .burst = 2'000};
+// For the whole committee. Verifying a burst of 2,000 delayed one result by 60 ms on a small cluster.
+constexpr Quota shared_quota{.per_second = 500, .burst = 600};
+constexpr int64_t registration_burst = 2'400;
 
 // The fair shares add up to this part of what the chain has recently done.
 constexpr double fair_ratio = 0.75;
@@ -135,7 +136,7 @@ void CreditLedger::charge_block(Instant now, protocol::Height height,
 }
 
 bool CreditLedger::has_shared_allowance(Instant now, ActionKind kind) const {
-  const int64_t burst = shared_quota.burst * (kind == ActionKind::registration ? 2 : 1);
+  const int64_t burst = kind == ActionKind::registration ? registration_burst : shared_quota.burst;
   return !shared_allowance_.is_empty({shared_quota.per_second, burst}, now);
 }
 
@@ -197,12 +198,13 @@ double CreditLedger::compute_share_ratio(Instant now, const Account& account, Ac
   return share > 0 ? (usage + account.work_per_action * static_cast<double>(account.held_count)) / share : 1;
 }
 
-std::optional<Denial> CreditLedger::admit_action(Instant now, const AccountId& id, ActionKind kind) {
+std::optional<Denial> CreditLedger::admit_action(Instant now, const AccountId& id, ActionKind kind, bool is_direct) {
   Account account = load_account(now, id);
   const bool is_past_quota = !account.is_within_quota(kind);
   const bool is_shared = is_past_quota && (!collateral_.contains(id) || account.floor.is_empty(floor_quota, now));
   if (is_shared && !has_shared_allowance(now, kind)) return Denial::quota;
-  const int64_t overdraft_count = grant_.pace ? admitted_count_ - grant_.pace->admission_limit : -1;
+  const bool is_paced = grant_.pace && !(is_direct && grant_.pace->is_new);
+  const int64_t overdraft_count = is_paced ? admitted_count_ - grant_.pace->admission_limit : -1;
   if (overdraft_count >= 0 || !has_lane_credit(kind, false)) {
     const double ratio = is_shared && kind == ActionKind::registration ? 0 : compute_share_ratio(now, account, kind);
     if (!has_lane_credit(kind, ratio < 1)) return Denial::capacity;

@@ -40,7 +40,8 @@ class CreditLedger {
   void charge_block(Instant now, protocol::Height height, std::span<const execution::AccountActivity> activities);
 
   // Returns nothing, and charges the account and the lane, if the action may enter the lane.
-  [[nodiscard]] std::optional<Denial> admit_action(Instant now, const protocol::AccountId& id, ActionKind kind);
+  [[nodiscard]] std::optional<Denial> admit_action(Instant now, const protocol::AccountId& id, ActionKind kind,
+                                                   bool is_direct = false);
   // If not, leaders promise its orders only once an ingress has admitted them.
   bool is_within_quota(Instant now, const protocol::AccountId& id) const {
     return load_account(now, id).is_within_quota(ActionKind::order);

@@ -42,6 +42,7 @@ class CreditLedgerTest : public testing::Test {
     std::vector<double> rates(senders.size());
     std::vector<execution::AccountActivity> block;
     block.reserve(senders.size());
+    block.reserve(senders.size());
     for (const Sender& sender : senders) block.push_back({make_id(block.size()), make_usd(sender.collateral_usd)});
     int64_t free_work = 0;
     for (int64_t tick = 0; tick < 10'000; ++tick, now += 1ms) {

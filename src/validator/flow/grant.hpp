@@ -22,6 +22,8 @@ inline constexpr size_t priority_count = 4;
 struct Pace {
   int64_t admission_limit = 0;
   int64_t reserve_count = 0;
+  // While clients are leaving the direct path, it does not apply to their orders, which a leader may have promised.
+  bool is_new = false;
 };
 
 // Each grant replaces the previous one.

@@ -6,13 +6,14 @@
 namespace tuvalo::flow {
 namespace {
 
-// The limit starts this long after the pressure, so that it refuses no order that a leader has already promised.
-constexpr Duration notice_duration = 24ms;
+// How long a Pace is new.
+constexpr Duration notice_duration = 80ms;
+// A longer time between two updates is a stall of this process.
 constexpr Duration max_update_interval = 20ms;
 // What accounts far below their fair share overdraw beyond this is forgiven.
 constexpr int max_overdraft_reserve_count = 4;
 // Of periods in which the delay has risen by half of StageOptions::overload_delay_rise.
-constexpr size_t min_risen_period_count = 3;
+constexpr size_t min_risen_period_count = 4;
 // A rise is forgotten once the queue has not grown for this long.
 constexpr size_t max_level_period_count = 30;
 // Pressure ends this long after its last sign.
@@ -66,7 +67,7 @@ bool StageQueue::detect_overload() {
     run.first_risen_count = queued_count;
   }
   return run.risen_period_count >= min_risen_period_count && rise >= options_.overload_delay_rise &&
-         delay_ - run.first_risen_delay >= options_.overload_delay_rise / 4 && queued_count == run.max_queued_count &&
+         delay_ - run.first_risen_delay >= options_.overload_delay_rise / 2 && queued_count == run.max_queued_count &&
          queued_count > run.first_risen_count * 5 / 4;
 }
 
@@ -133,10 +134,6 @@ std::optional<Pace> StageQueue::update(Instant now, Duration elapsed, int64_t ad
   const bool is_drain_forced = std::exchange(is_drain_forced_, false);
   if (now - elapsed >= pressure_end_time_) {
     unlimited_time_ = now;
-    return std::nullopt;
-  }
-
-  if (now < unlimited_time_ + notice_duration) {
     admission_limit_ = admitted;
     return std::nullopt;
   }
@@ -152,7 +149,8 @@ std::optional<Pace> StageQueue::update(Instant now, Duration elapsed, int64_t ad
   admission_limit_ =
       std::clamp(admission_limit_ + count_orders(elapsed), admitted - max_overdraft_reserve_count * reserve,
                  admitted + count_orders(options_.target_queue_delay + credit_retention));
-  return Pace{static_cast<int64_t>(admission_limit_), static_cast<int64_t>(reserve) + 1};
+  return Pace{static_cast<int64_t>(admission_limit_), static_cast<int64_t>(reserve) + 1,
+              now < unlimited_time_ + notice_duration};
 }
 
 }  // namespace tuvalo::flow

@@ -451,10 +451,10 @@ TEST_F(IngressTest, UnfundedAccountsShareOneAllowanceAcrossConnections) {
   RawTrader second(chain, funded_test_account_count + 1);
   for (RawTrader* sender : {&first, &second, &trader}) {
     sender->log_in();
-    sender->submit(sender->sign(CancelAll{}), 500);
+    sender->submit(sender->sign(CancelAll{}), 150);
   }
   EXPECT_THAT(first.collect_refusals(), IsEmpty());
-  EXPECT_EQ(second.collect_refusals(), std::vector(500, AdmissionRefusal::account_quota));
+  EXPECT_EQ(second.collect_refusals(), std::vector(150, AdmissionRefusal::account_quota));
   EXPECT_THAT(trader.collect_refusals(), IsEmpty());
 }
 

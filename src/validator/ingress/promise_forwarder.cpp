@@ -6,6 +6,7 @@ using protocol::Preconfirmation;
 using protocol::PromiseRouter;
 using protocol::ValidatorIndex;
 
+constexpr size_t promising_leader_count = 3;
 constexpr uint32_t unhedged_packet_interval_us = 5'000;
 
 PromiseForwarder::PromiseForwarder(net::Loop& loop, const Clock& clock, Handlers handlers)
@@ -31,7 +32,7 @@ void PromiseForwarder::set_view(const LeaderView& view, const protocol::LeaderSc
                        {schedule.slots, is_hedging_ ? schedule.packet_interval_us : unhedged_packet_interval_us});
   leaders_.clear();
   for (const protocol::LeaderSlot& slot : schedule.slots) leaders_.push_back(slot.leader);
-  if (leaders_.size() > 1) std::swap(leaders_[0], leaders_[1]);
+  std::ranges::reverse(std::span(leaders_).first(std::min(leaders_.size(), promising_leader_count)));
   if (is_active_) connections_.connect_to_leaders(clock_.get_now(), view);
 }
 
@@ -72,7 +73,7 @@ std::optional<Instant> PromiseForwarder::send_requests() {
   if (now < router_.get_next_packet_time() && !is_packet_full) return router_.get_next_packet_time();
   const PromiseRouter::UnansweredOrder oldest{begin_, orders_.front().arrival_time};
   sent_end_ = get_end();
-  const bool may_repeat = std::exchange(has_decline_, false) || is_hedging_;
+  const bool may_repeat = has_decline_ || is_hedging_;
   const auto hedged_order = may_repeat ? std::optional(oldest) : std::nullopt;
   for (const PromiseRouter::Request& request : router_.plan_requests(now, sent_end_, hedged_order))
     send_request(request);
@@ -80,6 +81,7 @@ std::optional<Instant> PromiseForwarder::send_requests() {
 }
 
 void PromiseForwarder::send_request(const PromiseRouter::Request& request) {
+  has_decline_ = false;
   const bool is_local = request.leader == view_->own_index;
   protocol::TraderMessage message = protocol::PromiseRequest{};
   auto& forwarded = std::get<protocol::PromiseRequest>(message).orders;
@@ -101,7 +103,6 @@ void PromiseForwarder::on_message(ValidatorIndex leader, const protocol::Validat
     on_preconfirmation(leader, *preconfirmation);
   if (std::holds_alternative<protocol::PromiseDeclined>(message)) {
     has_decline_ = true;
-    std::erase(leaders_, leader);
     router_.on_declined(clock_.get_now(), leader);
   }
 }

@@ -22,8 +22,8 @@ class PromiseForwarder {
   PromiseForwarder(net::Loop& loop, const Clock& clock, Handlers handlers);
 
   void set_view(const LeaderView& view, const protocol::LeaderSchedule& schedule);
-  // Without hedging, each order goes at first only to the leader after the next. That one gets the
-  // order's batch before its cutoff even through a queue.
+  // Without hedging, each order goes only to the last leader that is promising. That one gets the order's batch before
+  // its cutoff even through a queue, so it carries no order past an earlier one of the same trader.
   void set_hedging(bool is_hedging) { is_hedging_ = is_hedging; }
   // From now on, connections to upcoming leaders are opened ahead of the orders.
   void activate();
@@ -59,7 +59,7 @@ class PromiseForwarder {
   bool is_active_ = false;
   bool is_hedging_ = true;
   bool has_decline_ = false;                       // since the last request
-  std::vector<protocol::ValidatorIndex> leaders_;  // that have not declined, in the order to ask without hedging
+  std::vector<protocol::ValidatorIndex> leaders_;  // in the order to ask without hedging
   LeaderConnections connections_;
   protocol::PromiseRouter router_;
   std::deque<PendingOrder> orders_;

@@ -95,7 +95,8 @@ std::optional<AdmissionRefusal> Server::admit(Session& session, const crypto::Pl
   const auto* login = find_login(session, *action, order.signed_action.signer);
   if (login == nullptr) return AdmissionRefusal::not_logged_in;
   if (const auto refusal = expiry_window_.check_expiry(action->expiry)) return refusal;
-  const std::optional<flow::Denial> denial = credits_.admit_action(now, login->first, flow::classify_action(*action));
+  const std::optional<flow::Denial> denial =
+      credits_.admit_action(now, login->first, flow::classify_action(*action), !needs_promise);
   if (denial == flow::Denial::quota) return AdmissionRefusal::account_quota;
   if (denial || credits_.is_rationed(now, login->first)) close_direct_path(session, now);
   if (denial) return expiry_window_.is_stalled ? AdmissionRefusal::stalled : AdmissionRefusal::overloaded;

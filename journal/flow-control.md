@@ -1,0 +1,85 @@
+# One flow controller
+
+## Problem
+
+Eight mechanisms governed a lane ([congestion-control.md](congestion-control.md), [overload.md](overload.md)). They refused 5-12% of
+150,000 orders/s on 21 shared hosts that could carry them, and any wait at the ingress cost the 15 ms pre-confirmation. They counted
+orders by connection, so an unregistered key got 18-35% of other traders' orders refused, and refused fill-or-kill orders 41%. Three
+simulator tests had been weakened or removed, and four more failed once leaders promised directly.
+
+## Design
+
+[docs/architecture.md](../docs/architecture.md#overload) has the rules. Three choices matter most.
+
+- **No limit until overload is proven.** A delay that is high proves nothing. One that keeps rising, with a growing queue, does.
+- **Usage comes from block results.** All validators then agree on each account's usage and share without a message, and leaders apply
+  the same rule as the ingress. One decaying number per account serves both the quota and the share.
+- **Nothing waits.** A waiting order is one that a leader has promised and will carry.
+
+Verification and execution as the limit passed almost at once. The links took the rest of the work.
+
+## On full links, every hedge is a multiplier
+
+These are simulator runs with 7 validators at twice the links' capacity, for the 2 s that start 1 s into the overload, on 2 to 6 seeds.
+Rate is a share of the capacity, and 40 blocks is the full count. Each row includes those above, so no gain was measured alone.
+I found each cause in a table of bytes by message type and of each link's queue, per 100 ms.
+
+| Change | What the trace showed | Rate | Blocks |
+|---|---|---|---|
+| The controller alone | Leaders carried up to 6,000 orders that were on their way. After 1 s without a block, clients moved and sent everything again | 0.02-0.45 | 1-2 |
+| Carry only after waiting as long as carrying takes, and longer on a busy link | Every lane relayed, because each compared its offered rate with the others' delivered rates | 0.55-0.62 | 2-5 |
+| Relay by acknowledged bytes; witnesses now go to checkers only | Hedged witness fetches took up to 90% of all links | 0.55-0.62 | 14-22 |
+| Fetches allow for the network delay; links narrowed to the slim order's bytes | Some lanes had no acknowledgement for 300 ms, and found the overload late | 0.50-0.58 | 1-2 |
+| Admit the least while blocks have stopped; do not mark queued peers as down | Slow return to the full rate | 0.69-0.72 | 26-37 |
+| A lasting surge also starts pressure | Accounts below their share were unlimited, and put single links 100 ms behind | 0.70-0.82 | 14-22 |
+| Overdraft graded by distance from the share | After a gap, a validator 5 ms behind fetched the whole 4 MB block | 0.77-0.89 | 17-25 |
+| Fix that; target 7.5 ms of queue, not 18; raise the rate gently | Clients left a validator that was refusing, and its link went idle | 0.86-0.93 | 40-41 |
+| Clients stay; under pressure, forward to the third leader only | | 0.92-0.96, once 0.78 | 40-41 |
+
+With verification as the limit the rate is 0.96, and with execution 0.99, both at 40 blocks. Under 1% of refusals are cancels.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Wait to carry while the oldest missing orders keep arriving | A full batch took 80 ms to reach any peer, so the queue looked dead |
+| That wait without a bound | A trader who skipped its ingress failed every round for 1 s. It is now at most 40 ms unless the leader's own link is queued |
+| Send unanswered forwarded orders again after 100 ms | They arrived long after their batches, counted as missing, and were carried |
+| A fixed bound on a lane's unacknowledged orders | 950-3,300 refusals after a pause of 200 ms |
+| Pressure after two rising periods, not four | Refusals in the burst, step and stall tests |
+| Aim at the delay that also counts as late | The queue passed for a longer path, and grew to 1.3 s in a minute |
+| Direct promises from the shared allowance | The ingress refused those orders and blocks waited for them: finality p99 of 145 ms in a flood's first second |
+| No floor | On 21 hosts, 20,000 liquidated traders emptied the shared allowance, and 4,352 actions were refused |
+| No bound on the unfinalized orders of all lanes | On 21 hosts, a step to 450,000 orders/s fell to 1 block a second. The bound has only a unit test here |
+
+Pre-confirmed orders were dropped by their streams, not by expiry. After a refusal a client stopped waiting for all earlier actions, so a
+later one that a leader carried or ranked first skipped them.
+
+## The tests
+
+The links' capacity follows from an order's bytes: its entry to each peer, its witness to each checker, its outcome, and two promises of
+190 bytes. The promises did not exist when the test was first written. The quiet lanes test was never committed, so it is rebuilt from its
+description. With `--gtest_shuffle --gtest_random_seed=N` the tests take another seed.
+
+## Floods on real processes
+
+One shared 32-core machine at a load average of 50 to 100, clang -O1, single runs with a shared burst of 2,000 unless stated,
+bystanders at 2,000 orders/s. None of their orders was
+refused or dropped in any run. A new trader deposited, registered and traded during the flood of 300,000 a second.
+
+| Flood | Bystanders' finality p99, ms | Control |
+|---|---|---|
+| Unregistered key, 30,000 cancels/s on one connection (4 validators, `standard` proof) | 65 | 63, 71 |
+| The same on four connections | 57, 57; with a shared burst of 2,000 in place of 600: 159, 64, 61 | 57 |
+| 300,000 a second on one connection; on four (one packet, repeated) | 69; 66 | |
+| Refused fill-or-kill, 60,000/s (1 validator, proof `none`) | 74 | 58 |
+| The same at about 270,000/s from five processes, of which 35,000 were admitted | 104 | |
+| A funded account's 60,000 accepted orders/s, none refused | 92 | |
+
+## Not solved
+
+- Of 30 runs of the five hardest link tests on six seeds, six fail: four refuse 2-41 orders on quiet lanes, one refuses 577 after every host
+  has paused, and one reaches 0.78 because clients left a validator that showed no block.
+- A client that moves sends every unresolved order again. One lane offered twelve times its link stalled the chain for seconds that way.
+- A leader whose own lane is idle sees no pressure from the links. It carries up to 16,000 orders for an account, and then 1,600 a second.
+- Any past deposit, however small, earns the floor.
