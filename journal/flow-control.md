@@ -72,9 +72,9 @@ refused or dropped in any run. A new trader deposited, registered and traded dur
 | Unregistered key, 30,000 cancels/s on one connection (4 validators, `standard` proof) | 65 | 63, 71 |
 | The same on four connections | 57, 57; with a shared burst of 2,000 in place of 600: 159, 64, 61 | 57 |
 | 300,000 a second on one connection; on four (one packet, repeated) | 69; 66 | |
-| Refused fill-or-kill, 60,000/s (1 validator, proof `none`) | 74 | 58 |
-| The same at about 270,000/s from five processes, of which 35,000 were admitted | 104 | |
-| A funded account's 60,000 accepted orders/s, none refused | 92 | |
+| Refused fill-or-kill, 60,000/s (1 validator, proof `none`; two runs) | 74, 70 | 58, 59 |
+| The same at about 270,000/s from five processes, of which 35,000 were admitted | 104, 115 | |
+| A funded account's 60,000 accepted orders/s, none refused | 92, 66 | |
 
 ## Not solved
 
