@@ -135,6 +135,18 @@ TEST_F(ClientTest, LeavesAValidatorThatIsCutOffFromTheOthers) {
   EXPECT_THAT(trader.errors, ElementsAre(HasSubstr("neither pre-confirmation nor refusal")));
 }
 
+TEST(StartingClient, LeavesAValidatorThatStaysInTheEpochWithoutAKey) {
+  ScriptedChain chain;
+  intercept_messages<protocol::Status>(chain, 1, [](protocol::Status& status) {
+    status.epoch = {};
+    return true;
+  });
+  const TestClient trader(chain);
+  chain.loop.run_for(3s);
+  EXPECT_EQ(trader.client->get_status().state, ClientState::live);
+  EXPECT_NE(trader.client->get_status().validator, 0);
+}
+
 TEST(DistantClient, StaysWithItsValidator) {
   ScriptedChain chain;
   chain.loop.one_way_delay = 100ms;

@@ -80,7 +80,7 @@ Demand Session::get_demand() {
   const auto oldest = orders_.find_oldest_unanswered(context_.head.get_height());
   return {oldest ? std::optional(oldest->send_time) : std::nullopt,
           orders_.get_unresolved_count() > 0 || reader_.is_busy() || state_ == ClientState::connecting,
-          state_ == ClientState::stalled,
+          state_ == ClientState::stalled || state_ == ClientState::connecting,
           status_time_,
           stall_time_,
           leader_links_.is_enabled() ? std::optional(block_interval_) : std::nullopt};
