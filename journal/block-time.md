@@ -47,3 +47,14 @@ The simulator had shown the second fault in two of 150 seeds, and its check of a
 errors. It now allows only the steps back that came after the block, and only in a process that started after it, which has no other clock.
 
 **Left open.** A majority that is an hour ahead for 30 s leaves timestamps ahead for 20 hours. Intervals stay within 5% meanwhile.
+
+## Chain clocks that stayed apart
+
+Two of 40,000 simulator seeds made one block in six seconds after healing. Witnesses were the first suspect, but a log of each timed-out
+round showed two groups of chain clocks, 49 s and 57 s apart, that refused each other's proposals. Validators had restarted during a step of
+the wall clocks. A peer without a chain clock counted as agreeing with each reader, so each group found itself at the median. A faulty
+validator that echoes each reader's time does the same, so ignoring such peers would not have been enough.
+
+A chain clock now discards a third of stake at each end and moves to the midpoint of the rest, which halves the honest spread with each exchange
+of readings. It moves at a distance of 200 ms instead of 500, because a faulty validator can hold a spread of four times that distance, and
+votes tolerate 1 s. In the `ChainClocks` tests, a split of 60 s was still 59.95 s after a second, and is now within that tolerance.

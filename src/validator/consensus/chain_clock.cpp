@@ -1,13 +1,16 @@
 #include "consensus/chain_clock.hpp"
 
+#include <functional>
+
 namespace tuvalo::consensus {
 namespace {
 
 constexpr Duration update_interval = 50ms;
 constexpr Duration max_sample_age = 2s;
 constexpr int64_t slew_divisor = 20;
-// A chain clock further than this from the committee's median is set to it.
-constexpr Duration max_disagreement = block_time_tolerance / 2;
+// A chain clock further than this from the committee's midpoint is set to it. Faulty validators can keep two honest
+// clocks four times as far apart.
+constexpr Duration max_disagreement = block_time_tolerance / 5;
 // Block time cannot go back, so wall clocks must stay ahead for this long before it steps forward to them.
 constexpr Duration min_step_delay = 30s;
 // A larger step waits longer in proportion: 12 minutes for a day, and 3 days for a year.
@@ -23,12 +26,42 @@ uint64_t to_time_ms(Duration origin, Instant now) {
   return static_cast<uint64_t>(std::max(now.time_since_epoch() + origin, 0us) / 1ms);
 }
 
+using WeightedOrigins = std::vector<std::pair<Duration, Stake>>;
+
 // Faulty validators hold less than half of a quorum, so its median lies within the range of the honest values.
-Duration compute_median(std::vector<std::pair<Duration, Stake>> values, Stake total_stake) {
+Duration compute_median(WeightedOrigins values, Stake total_stake) {
   std::ranges::sort(values);
   auto median = values.begin();
   for (Stake stake = median->second; 2 * stake.value < total_stake.value; stake += median->second) ++median;
   return median->first;
+}
+
+// The first value in `order` that is left once a third of the committee's stake is discarded.
+template <class Order>
+std::optional<Duration> find_trimmed_extreme(WeightedOrigins values, const Committee& committee, Order order) {
+  std::ranges::sort(values, order);
+  Stake total_stake;
+  for (const auto& [origin, stake] : values) {
+    total_stake += stake;
+    if (committee.is_reached(Threshold::one_honest, total_stake)) return origin;
+  }
+  return std::nullopt;
+}
+
+// Every honest validator's trimmed range contains the honest median, so moving to its midpoint halves the spread of the
+// honest clocks. A median would not converge: a faulty validator can complete a majority for each of two groups.
+// `unset_stake` has no chain clock yet. It counts as `initial_origin`, moved toward `values` as far as more than a
+// third of stake supports.
+Duration compute_trimmed_midpoint(WeightedOrigins values, const Committee& committee, Duration initial_origin,
+                                  Stake unset_stake) {
+  const auto find_extreme = [&](auto order) {
+    return find_trimmed_extreme(values, committee, order).value_or(initial_origin);
+  };
+  const Duration unset_origin =
+      std::min(std::max(initial_origin, find_extreme(std::greater())), find_extreme(std::less()));
+  values.emplace_back(unset_origin, unset_stake);
+  const Duration lowest = find_extreme(std::less());
+  return lowest + (find_extreme(std::greater()) - lowest) / 2;
 }
 
 }  // namespace
@@ -60,28 +93,33 @@ void ChainClock::update(Instant now, const Committee& committee, std::optional<V
   }
   if (!committee.is_reached(Threshold::quorum, total_stake)) return;
 
-  // Each sample counts as the value in its range that is nearest to `own_origin`, so no delay can move a clock.
-  const auto find_median = [&](Duration own_origin, const auto& get_origin) {
-    std::vector<std::pair<Duration, Stake>> values;
-    values.reserve(recent.size());
-    for (const auto& [sample, stake] : recent) {
-      const Duration origin = get_origin(sample);
-      values.emplace_back(std::clamp(own_origin, origin, origin + sample.uncertainty), stake);
-    }
-    return compute_median(std::move(values), total_stake);
-  };
-  const Duration wall_median = find_median(wall_origin_, [](const Sample& sample) { return sample.wall_origin; });
+  // Each sample counts as the value in its range that is nearest to this validator's, so no delay can move a clock.
+  WeightedOrigins wall_origins;
+  wall_origins.reserve(recent.size());
+  for (const auto& [sample, stake] : recent)
+    wall_origins.emplace_back(std::clamp(wall_origin_, sample.wall_origin, sample.wall_origin + sample.uncertainty),
+                              stake);
+  const Duration wall_median = compute_median(std::move(wall_origins), total_stake);
   const Duration certified_origin = to_origin(certified_time_ms_, now);
   const Duration initial_origin = std::max(add_remaining_lead(wall_median, now), certified_origin);
   Duration origin = chain_origin_.value_or(initial_origin);
-  const Duration chain_median =
-      find_median(origin, [&](const Sample& sample) { return sample.chain_origin.value_or(initial_origin); });
+  WeightedOrigins chain_origins;
+  Stake unset_stake;
+  for (const auto& [sample, stake] : recent) {
+    if (const std::optional<Duration> earliest = sample.chain_origin) {
+      chain_origins.emplace_back(std::clamp(origin, *earliest, *earliest + sample.uncertainty), stake);
+    } else {
+      unset_stake += stake;
+    }
+  }
+  const Duration chain_midpoint =
+      compute_trimmed_midpoint(std::move(chain_origins), committee, initial_origin, unset_stake);
 
-  if (!chain_origin_ || abs(origin - chain_median) > max_disagreement) origin = chain_median;
+  if (!chain_origin_ || abs(origin - chain_midpoint) > max_disagreement) origin = chain_midpoint;
   origin += std::clamp(wall_median - origin, -elapsed / slew_divisor, elapsed / slew_divisor);
-  time_behind_ = wall_median - chain_median > block_time_tolerance ? time_behind_ + elapsed : 0us;
+  time_behind_ = wall_median - chain_midpoint > block_time_tolerance ? time_behind_ + elapsed : 0us;
   const Duration step_delay =
-      std::max(min_step_delay, (wall_median - chain_median) / (max_prompt_step / min_step_delay));
+      std::max(min_step_delay, (wall_median - chain_midpoint) / (max_prompt_step / min_step_delay));
   if (time_behind_ > step_delay) origin = wall_median;
   // A faulty leader can add the tolerance to its block's time, so following that time fully would let it repeat that.
   chain_origin_ = std::max(origin, certified_origin - block_time_tolerance);

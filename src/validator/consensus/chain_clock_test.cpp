@@ -1,5 +1,9 @@
 // Block time while the wall clocks of one, some or all validators step.
+#include "consensus/chain_clock.hpp"
+
 #include <gtest/gtest.h>
+
+#include <functional>
 
 #include "consensus/swarm_testing.hpp"
 
@@ -135,6 +139,90 @@ TEST_F(BlockTime, DelayedReadingsMoveNoClock) {
         std::abs(static_cast<int64_t>(node.consensus->get_chain_time_ms(swarm.get_now()) - swarm.get_wall_time_ms())),
         5);
   }
+}
+
+// Validators 0 to 2 exchange readings. Validator 3 answers each of them separately.
+class ChainClocks : public testing::Test {
+ protected:
+  using MakeAnswer = std::function<ClockReading(ClockReading)>;
+  static constexpr uint64_t start_time_ms = 1'800'000'000'000;
+
+  void SetUp() override {
+    Swarm swarm{SwarmOptions{}};
+    swarm.start(0);
+    committee = swarm.nodes[0].consensus->get_committee();
+  }
+
+  uint64_t get_true_time_ms() const { return start_time_ms + now.time_since_epoch() / 1ms; }
+  int64_t get_lead_ms(const ChainClock& clock) const {
+    return static_cast<int64_t>(clock.get_time_ms(now) - get_true_time_ms());
+  }
+
+  // Each clock starts among peers whose chain clocks are all ahead by its element of `leads_ms`.
+  void start_clocks(const std::array<uint64_t, 3>& leads_ms) {
+    clocks.assign(leads_ms.size(), ChainClock(now, get_true_time_ms(), 0));
+    now += 50ms;
+    for (size_t index = 0; index < clocks.size(); ++index) {
+      const ClockReading reading{get_true_time_ms(), get_true_time_ms() + leads_ms.at(index)};
+      for (ValidatorIndex peer = 0; peer < 4; ++peer) clocks[index].on_reading(now, peer, reading, 0ms);
+      clocks[index].update(now, *committee, std::nullopt);
+      ASSERT_NEAR(get_lead_ms(clocks[index]), leads_ms.at(index), 5);
+    }
+  }
+
+  void exchange_readings(Duration duration, const MakeAnswer& make_answer) {
+    for (const Instant end = now + duration; now < end; now += 50ms) {
+      std::vector<ClockReading> readings;
+      for (ChainClock& clock : clocks) {
+        clock.set_wall_time(now, get_true_time_ms() + wall_skew_ms);
+        readings.push_back(clock.make_reading(now));
+      }
+      for (ValidatorIndex index = 0; index < 3; ++index) {
+        for (ValidatorIndex peer = 0; peer < 3; ++peer) clocks[index].on_reading(now, peer, readings[peer], 0ms);
+        clocks[index].on_reading(now, 3, make_answer(readings[index]), 0ms);
+        clocks[index].update(now, *committee, index);
+      }
+    }
+  }
+
+  void expect_convergence(const MakeAnswer& make_answer) {
+    using Leads = std::array<uint64_t, 3>;
+    for (const Leads& leads_ms :
+         {Leads{0, 0, 60'000}, Leads{0, 60'000, 60'000}, Leads{5'000, 30'000, 60'000}, Leads{59'100, 60'000, 60'900}}) {
+      start_clocks(leads_ms);
+      exchange_readings(1s, make_answer);
+      const auto [min_ms, max_ms] =
+          std::minmax({get_lead_ms(clocks[0]), get_lead_ms(clocks[1]), get_lead_ms(clocks[2])});
+      EXPECT_LT(max_ms - min_ms, block_time_tolerance / 1ms) << testing::PrintToString(leads_ms);
+    }
+  }
+
+  static ClockReading omit_chain_time(ClockReading reading) { return {reading.wall_time_ms, std::nullopt}; }
+
+  CommitteePtr committee;
+  Instant now;
+  uint64_t wall_skew_ms = 0;
+  std::vector<ChainClock> clocks;
+};
+
+TEST_F(ChainClocks, ConvergeWhileAPeerHasNoChainTime) { expect_convergence(omit_chain_time); }
+
+TEST_F(ChainClocks, ConvergeWhileAPeerEchoesEachClock) { expect_convergence(std::identity()); }
+
+TEST_F(ChainClocks, IgnoreOnePeersChainTime) {
+  for (const uint64_t chain_time_ms : {uint64_t{0}, ~uint64_t{0}}) {
+    start_clocks({0, 0, 0});
+    exchange_readings(1s, [&](ClockReading reading) { return ClockReading{reading.wall_time_ms, chain_time_ms}; });
+    for (const ChainClock& clock : clocks) EXPECT_EQ(get_lead_ms(clock), 0);
+  }
+}
+
+TEST_F(ChainClocks, RestartDuringAWallClockStepFollowsTheRunningClocks) {
+  start_clocks({0, 0, 0});
+  wall_skew_ms = 60'000;
+  clocks[2] = ChainClock(now, get_true_time_ms() + wall_skew_ms, 0);
+  exchange_readings(1s, omit_chain_time);
+  for (const ChainClock& clock : clocks) EXPECT_LE(std::abs(get_lead_ms(clock)), 60);
 }
 
 }  // namespace
