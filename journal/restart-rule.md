@@ -51,3 +51,8 @@ forgotten certificates. It no longer does.
 
 Two cases still wait. A newcomer cannot announce while its running peers are no quorum, so it waits for a stopped peer to return. And
 two newcomers that both lack a record cannot answer for each other, so each needs a quorum from the old members and itself.
+
+**How often the missed first epoch halts a chain.** Four of 40,000 whole-node seeds, whose epochs last about 3 s, halt for good on it. In three,
+the newcomer was down or cut off for that epoch, and another of the five validators then lost its disk. In the fourth no disk was lost: a Byzantine
+validator never stored the announcement, the other peers were no quorum, and a power loss at the epoch's end erased the newcomer's knowledge of a fresh
+block. All four remain. Ending them needs announcements that outlive their committee, which changes the safety argument, the record and the model.
