@@ -490,6 +490,8 @@ void OrderStore::decode_from(Decoder& decoder) {
   } else {
     for (auto& [id, order] : orders_) order.id = id;
     for (Trade& trade : trades_) {
+      if (trade.fill.fee < Money(-exchange::max_money) || trade.fill.fee > Money(exchange::max_money))
+        return decoder.fail("a trade's fee is out of range");
       trade.order_id = trade.fill.client_order_id.value_or(0);
       add_incomes(trade.fill, trade.time_ms, trade.id);
     }
