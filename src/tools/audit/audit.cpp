@@ -165,7 +165,7 @@ class Auditor {
       for (HeightData& data : chunk) {
         if (data.block.result.block.height > saved_height_) break;
         answers_.add_block(data.records, data.orders);
-        fills_.check_block(data.block.result, data.orders, data.records);
+        fills_.check_block(data.block.result, data.orders, data.records, data.block.arrivals);
         order_count_ += data.orders.executed.size();
       }
       if (!chunk.empty() && std::chrono::steady_clock::now() >= progress_time_ + progress_interval)

@@ -292,6 +292,17 @@ std::vector<const UpdateRecord*> FillChecker::collect_records(std::span<const He
   return updates;
 }
 
+// A slow devnet gets some registrations through two validators. The copies are no other client's orders.
+uint64_t FillChecker::count_setup_copies(const BlockOrders& orders, const BlockArrivals& arrivals) {
+  if (update_count_ > 0 || orders.known_envelope_count > 0 || !missing_input_.empty()) return 0;
+  uint64_t copy_count = 0;
+  for (const auto* carried_orders : {&arrivals.presented, &arrivals.deferred}) {
+    for (const CarriedOrder& order : *carried_orders)
+      copy_count += order.height == model_.height && !setup_order_ids_.insert(order.id).second;
+  }
+  return copy_count;
+}
+
 void FillChecker::find_missing_inputs(uint64_t unknown_envelope_count, std::span<const UpdateRecord* const> updates) {
   if (!missing_input_.empty()) return;
   // One envelope per trader, before any trading, is the devnet's registration.
@@ -307,11 +318,11 @@ void FillChecker::find_missing_inputs(uint64_t unknown_envelope_count, std::span
 }
 
 void FillChecker::check_block(const PublishedResult& result, const BlockOrders& orders,
-                              std::span<const HeightRecords> records) {
+                              std::span<const HeightRecords> records, const BlockArrivals& arrivals) {
   model_.height = result.block.height;
   const std::vector<const UpdateRecord*> updates = collect_records(records);
   if (stop_cause_.empty()) {
-    find_missing_inputs(count_unknown_orders(result, orders), updates);
+    find_missing_inputs(count_unknown_orders(result, orders) - count_setup_copies(orders, arrivals), updates);
     if (const Objection objection = recompute_block(result, orders.executed, updates)) {
       if (missing_input_.empty())
         findings_.add_violation(Promise::determinism, "wrong result at height {}: {}", model_.height, *objection);

@@ -21,7 +21,8 @@ class FillChecker {
   FillChecker(const Genesis& genesis, InitialAccounts accounts, Findings& findings);
 
   // `orders.executed` is in execution order.
-  void check_block(const PublishedResult& result, const BlockOrders& orders, std::span<const HeightRecords> records);
+  void check_block(const PublishedResult& result, const BlockOrders& orders, std::span<const HeightRecords> records,
+                   const BlockArrivals& arrivals = {});
   void finish(bool is_strict);
 
  private:
@@ -40,6 +41,7 @@ class FillChecker {
   Objection find_neglected_account();
   void end_block();
   std::vector<const UpdateRecord*> collect_records(std::span<const HeightRecords> records);
+  uint64_t count_setup_copies(const BlockOrders& orders, const BlockArrivals& arrivals);
   void find_missing_inputs(uint64_t unknown_envelope_count, std::span<const UpdateRecord* const> updates);
   bool is_every_account_covered() const;
 
@@ -49,6 +51,7 @@ class FillChecker {
   std::multiset<std::pair<TraderIndex, int64_t>> requested_deposits_;
   std::map<TraderIndex, Height> insolvent_since_;
   uint64_t setup_envelope_count_ = 0;
+  std::set<Hash> setup_order_ids_;
   std::string missing_input_;  // The first that the histories lack.
   std::string stop_cause_;
   uint64_t update_count_ = 0;

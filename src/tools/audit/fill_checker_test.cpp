@@ -213,6 +213,26 @@ TEST(AuditTest, TradingRulesAgreeWithExchangeWhenCancelsAndTriggersExceedABlock)
   EXPECT_GT(findings.get_count("triggers_fired"), 50'000);
 }
 
+TEST(AuditTest, CopyOfARegistrationIsNotAnotherClientsOrder) {
+  for (const bool is_copy : {true, false}) {
+    Findings findings;
+    FillChecker checker({}, {1, initial_balance}, findings);
+    PublishedResult result{};
+    result.block.height = 1;
+    result.certificate.header.order_count = 2;
+    checker.check_block(result, {}, {}, {.presented = {{Hash{1}, 1}, {is_copy ? Hash{1} : Hash{2}, 1}}});
+
+    result.block.height = 2;
+    result.certificate.header.order_count = 0;
+    AccountUpdate update{};
+    update.previous_height = 1;
+    update.events = {DepositEvent{5}};
+    checker.check_block(result, {}, std::array{HeightRecords{.updates = {{0, update}}}});
+    // With another client's order on the chain, the unexplained deposit may be that client's.
+    EXPECT_EQ(findings.get_violation_count(), is_copy ? 1 : 0);
+  }
+}
+
 // Two asks at different prices, and a liquidation that buys from the worse one.
 TEST(AuditTest, LiquidationThatPassesOverBetterOrderIsFound) {
   ExchangeModel model{.markets = {{{{.tick_lot_value = 1, .tiers = {{0, 500, 250}}, .oracle_max_age_ms = 1}, 100}}},
