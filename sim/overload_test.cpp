@@ -196,11 +196,10 @@ TEST_P(OverloadOf, TwiceTheCapacityKeepsTheRateAndTheCancelsAndEndsWithTheLoad) 
   EXPECT_EQ(light_order_count, 0);
 }
 
-// With relays, one link carries about a third of what all do.
 TEST_P(OverloadOf, OneLaneRefusesNothingOnTheQuietLanes) {
   start(0.9);
   offer_load(0.3, 500ms);
-  offer_load(GetParam() == Stage::network ? 0.75 : 2, 3s);
+  offer_load(2, 3s);
   resolve_orders();
   EXPECT_GT(summarize().refused_count, 0);
   EXPECT_EQ(summarize(whole_run, generators_per_lane).refused_count, 0);
