@@ -55,6 +55,21 @@ With verification as the limit the rate is 0.96, and with execution 0.99, both a
 Pre-confirmed orders were dropped by their streams, not by expiry. After a refusal a client stopped waiting for all earlier actions, so a
 later one that a leader carried or ranked first skipped them.
 
+## One lane at twelve times its link
+
+That lane admitted 7,000 orders in the 200 ms before pacing started. Three leaders in a row carried thousands of them and lost their rounds, clients
+moved and sent everything again, and no block came for 8 s. For a time the test was lowered to twice the lane's capacity, which only hid this. It has its
+first load again.
+
+| Attempt | Result |
+|---|---|
+| A bound on the promises that one account holds, 950 or 380 | Still stalled, for 30 s |
+| A bound on the lane's undelivered orders, for accounts above their share: 840, 1,400 or 2,100 | No block for 0.2, 0.5 or 0.7 s, and then the full rate |
+| That bound at 1,340; at 1,670 | 884 refusals after a pause of all hosts; every test passes |
+
+The bound is half a second of `lanes.max_direct_bytes_per_second` in entries, of which orders may fill 70%: 1,670 in the test, and 44,000 by default.
+The range that passes is narrow.
+
 ## The tests
 
 The links' capacity follows from an order's bytes: its entry to each peer, its witness to each checker, its outcome, and two promises of
@@ -80,6 +95,6 @@ refused or dropped in any run. A new trader deposited, registered and traded dur
 
 - Of 30 runs of the five hardest link tests on six seeds, six fail: four refuse 2-41 orders on quiet lanes, one refuses 577 after every host
   has paused, and one reaches 0.78 because clients left a validator that showed no block.
-- A client that moves sends every unresolved order again. One lane offered twelve times its link stalled the chain for seconds that way.
+- A client that moves sends every unresolved order again.
 - A leader whose own lane is idle sees no pressure from the links. It carries up to 16,000 orders for an account, and then 1,600 a second.
 - Any past deposit, however small, earns the floor.

@@ -70,7 +70,11 @@ std::array<int64_t, stage_count> Controller::compute_free_counts(const LaneProgr
     verification_free_count = std::min(verification_free_count, part - (lane.admitted_count - admitted_count_at_halt_));
   }
   const bool can_execute = backlog.unexecuted_block_count < scale(max_unexecuted_block_count);
-  return {backlog.lane_order_capacity, lane_free_count, verification_free_count,
+  // Pacing starts too late for a lane that is offered many times its link. A fair share is never that much.
+  const bool is_link_bounded = backlog.lane_count > 1 && priority < static_cast<size_t>(Priority::fair_order);
+  const int64_t undelivered_count =
+      is_link_bounded ? lane.admitted_count - lane.get_completed_count(Stage::network) : 0;
+  return {scale(backlog.max_undelivered_order_count) - undelivered_count, lane_free_count, verification_free_count,
           can_execute ? backlog.lane_order_capacity : 0};
 }
 

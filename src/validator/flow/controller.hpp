@@ -18,9 +18,10 @@ struct LaneProgress {
 };
 
 struct Backlog {
-  int64_t lane_order_capacity = 0;      // what one block takes from a lane
-  int64_t free_order_count = 0;         // of that
-  int64_t unfinalized_order_count = 0;  // in all lanes
+  int64_t lane_order_capacity = 0;                 // what one block takes from a lane
+  int64_t free_order_count = 0;                    // of that
+  int64_t unfinalized_order_count = 0;             // in all lanes
+  double max_undelivered_order_count = INT32_MAX;  // of this lane, to a leader
   double verifications_per_second = 0;
   int64_t unverified_order_count = 0;  // in all lanes
   int64_t unexecuted_block_count = 0;
