@@ -46,6 +46,18 @@ held a larger lead, and block time jumped by 177 ms between leaders.
 The simulator had shown the second fault in two of 150 seeds, and its check of ages had been relaxed by the sum of all injected clock
 errors. It now allows only the steps back that came after the block, and only in a process that started after it, which has no other clock.
 
+**Understated ages in 10 of 40,000 seeds.** Each subtracted a block's time from a chain clock that was behind the one that had
+stamped the block. Logging every step of every clock separated three causes. The checker is unchanged.
+
+| Cause | Seeds | Fix |
+|---|---|---|
+| A starting validator caught up just before its first clock adjustment, and called a block of 2 s 49 ms old | 6 | It says `catching_up` until that adjustment. Both need a quorum. A validator that saw the chain at height 0 does not wait, because its uptime bounds every age |
+| The committee's clocks stepped forward while a validator was cut off, and the blocks reached it before the readings | 2 | A block is dated no later than the last instant at which over a third of stake was not ahead, plus 0.5 s. Requiring a quorum would make a partly connected validator call a live chain stalled |
+| Restarted validators with slow wall clocks outvoted the running clocks, and a lagging validator dated older blocks after the step back | 2 | Running clocks of over a third of stake bound the restarted ones, so the first guess above was a real fault too. After a step back, heights that were already final keep the previous clock |
+
+An eleventh seed overstated ages by 2.7 s for 20 s: a peer without a chain clock counted as agreeing with each reader, which kept one
+clock ahead ([below](#chain-clocks-that-stayed-apart)). Any fix shifts the seeds, so the `BlockAge` tests construct each cause directly.
+
 **Left open.** A majority that is an hour ahead for 30 s leaves timestamps ahead for 20 hours. Intervals stay within 5% meanwhile.
 
 ## Chain clocks that stayed apart

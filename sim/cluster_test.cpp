@@ -14,11 +14,15 @@ namespace {
 using protocol::Epoch;
 using protocol::Height;
 
+std::optional<transport::PeerMessage> decode_peer_message(const Bytes& frame, uint16_t server_port) {
+  if (server_port == client_port || frame.empty() || frame == protocol::make_version_greeting()) return std::nullopt;
+  return decode<transport::PeerMessage>(frame).value();
+}
+
 template <class Group, class Message>
 bool holds_message(const Bytes& frame, uint16_t server_port) {
-  if (server_port == client_port || frame.empty() || frame == protocol::make_version_greeting()) return false;
-  const transport::PeerMessage message = decode<transport::PeerMessage>(frame).value();
-  return std::holds_alternative<Group>(message) && std::holds_alternative<Message>(std::get<Group>(message));
+  const auto message = decode_peer_message(frame, server_port);
+  return message && std::get_if<Message>(std::get_if<Group>(&*message)) != nullptr;
 }
 
 class ClusterTest : public testing::Test {
@@ -138,6 +142,95 @@ TEST_F(Clocks, StatusShowsAWrongClockAndAValidatorThatIsCutOff) {
   EXPECT_GE(cluster->checker.get_finalized_height(), height + 39);
   cluster->fabric.heal_links();
   expect_clean_history();
+}
+
+// Host 3 obtains the last blocks of a halted chain while its chain clock is behind their times.
+class BlockAge : public ClusterTest {
+ protected:
+  static constexpr Duration halt_duration = 4s;
+
+  void SetUp() override { start({.epoch_blocks = 1000}); }
+
+  void TearDown() override {
+    for (const Host& host : cluster->hosts) cluster->fabric.edit_conditions(host.id).filter = nullptr;
+    expect_clean_history();
+  }
+
+  static bool is_outside_consensus(const transport::PeerMessage& message) {
+    return !std::holds_alternative<consensus::Message>(message);
+  }
+
+  static bool is_heartbeat(const transport::PeerMessage& message) {
+    return std::get_if<consensus::Heartbeat>(std::get_if<consensus::Message>(&message)) != nullptr;
+  }
+
+  void filter_messages(bool (*is_delivered)(const transport::PeerMessage&)) {
+    for (const Host& host : cluster->hosts) {
+      cluster->fabric.edit_conditions(host.id).filter = [=](HostId, uint16_t server_port,
+                                                            const net::SharedFrame& frame) {
+        const auto message = decode_peer_message(*frame, server_port);
+        return !message || is_delivered(*message) ? frame : nullptr;
+      };
+    }
+  }
+
+  void isolate_reader() {
+    for (HostId peer = 0; peer < 3; ++peer) {
+      cluster->fabric.cut_link(peer, 3);
+      cluster->fabric.cut_link(3, peer);
+    }
+  }
+
+  void restart_hosts(std::initializer_list<HostId> hosts, int64_t clock_skew_ms) {
+    for (const HostId host : hosts) {
+      cluster->kill(get_host(host));
+      get_host(host).conditions.clock_skew_ms = clock_skew_ms;
+    }
+    cluster->start_all();
+  }
+
+  void halt_chain() {
+    filter_messages(is_outside_consensus);
+    run_for(halt_duration);
+  }
+
+  node::ValidatorStatus get_reader_status() { return get_host(3).validator->get_status(); }
+
+  void expect_next_height_to_be_old() {
+    const Height height = get_reader_status().finalized_height;
+    ASSERT_TRUE(wait_until([&] { return get_reader_status().finalized_height > height + 5; }));
+    EXPECT_GE(get_reader_status().age, halt_duration - 200ms);
+  }
+};
+
+TEST_F(BlockAge, RestartWithASlowClockDoesNotReportAHaltedChainAsLive) {
+  halt_chain();
+  restart_hosts({3}, -60'000);
+  EXPECT_FALSE(
+      cluster->scheduler.run_until([&] { return get_reader_status().state == protocol::ChainState::live; }, 3s));
+}
+
+TEST_F(BlockAge, IsNotUnderstatedAfterAForwardStepThatTheReaderMissed) {
+  isolate_reader();
+  restart_hosts({0, 1, 2}, 60'000);
+  run_for(3s);
+  halt_chain();
+  cluster->fabric.heal_links();
+  expect_next_height_to_be_old();
+}
+
+TEST_F(BlockAge, IsNotUnderstatedForBlocksFromBeforeABackwardStep) {
+  isolate_reader();
+  run_for(2s);
+  halt_chain();
+  filter_messages(is_heartbeat);
+  cluster->checker.on_clocks_set_back(60s);  // applies only to the restarted hosts
+  restart_hosts({0, 1, 2}, -60'000);
+  cluster->fabric.heal_links();
+  ASSERT_TRUE(wait_until([&] { return !get_reader_status().is_clock_synchronized(); }));
+  run_for(500ms);
+  filter_messages(is_outside_consensus);
+  expect_next_height_to_be_old();
 }
 
 TEST_F(Epochs, ValidatorsJoinLeaveAndChangeStake) {

@@ -38,7 +38,7 @@ Result<> Replica::handle(ValidatorIndex sender, const Heartbeat& heartbeat) {
   peers_.on_report(sender, heartbeat.report, heartbeat.progress.finalized_height, own.finalized_height);
   if (const auto round_trip =
           heartbeat.probe ? peers_.on_probe(now_, sender, heartbeat.probe->round_trip) : std::nullopt) {
-    clock_.on_reading(now_, sender, heartbeat.probe->clock, *round_trip);
+    clock_.on_reading(now_, sender, heartbeat.probe->clock, *round_trip, heartbeat.progress.finalized_height);
   }
   reputation_.on_heartbeat(sender, heartbeat);
   poller_.on_progress(now_, sender, heartbeat.progress, own);

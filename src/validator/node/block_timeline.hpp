@@ -29,10 +29,9 @@ class BlockTimeline {
   }
 
   // The age counts from when this validator saw the proposal, so a little clock skew cannot make a live chain look
-  // stalled. A block that was replayed or fetched, or whose proposal a partition held up, is dated by its own time.
-  void set_newest_certified(protocol::Height height, uint64_t time_ms, uint64_t chain_time_ms) {
-    const uint64_t age_ms = std::max(chain_time_ms, time_ms) - time_ms;
-    const Instant block_time = clock_.get_now() - std::chrono::milliseconds(time_ms == 0 ? 0 : age_ms);
+  // stalled. A block that was replayed or fetched, or whose proposal a partition held up, is dated by `estimated_age`.
+  void set_newest_certified(protocol::Height height, Duration estimated_age) {
+    const Instant block_time = clock_.get_now() - estimated_age;
     if (std::exchange(certified_height_, height) == height) {
       // At a start the chain clock is the host's, which peers may later show to be slow.
       certified_time_ = std::min(certified_time_, block_time + clock_skew_allowance);

@@ -49,9 +49,14 @@ void ValidatorCore::on_tick(Instant due_time) {
   core_.post_after(tick_interval, [this, due_time = clock_.get_now() + tick_interval] { on_tick(due_time); });
 }
 
+void ValidatorCore::update_block_age(protocol::Height height, uint64_t time_ms) {
+  const Duration age = consensus_->get_consensus().estimate_block_age(clock_.get_now(), height, time_ms);
+  timeline_.set_newest_certified(height, age);
+}
+
 void ValidatorCore::update_status() {
   const ledger::LedgerStatus ledger = ledger_->get_status();
-  timeline_.set_newest_certified(ledger.certified_height, ledger.certified_time_ms, get_chain_time_ms());
+  update_block_age(ledger.certified_height, ledger.certified_time_ms);
   const consensus::Consensus& consensus = consensus_->get_consensus();
   const health::Connectivity connectivity = peers_.get_connectivity(clock_.get_now());
   ValidatorStatus status{ChainState::live,
@@ -68,6 +73,9 @@ void ValidatorCore::update_status() {
   status.state = ingress::get_state_at_age(status.state, status.age);
   // A validator that has left the set hears nothing more, so it must not pass its last height off as a halt.
   if (!ledger.is_caught_up || !consensus.get_own_index()) status.state = ChainState::catching_up;
+  // Until its first adjustment, the chain clock is one host's wall clock, and cannot date blocks from before the start.
+  if (ledger.is_caught_up && ledger.certified_height == protocol::Height(0)) has_started_before_first_block_ = true;
+  if (!consensus.is_chain_clock_adjusted() && !has_started_before_first_block_) status.state = ChainState::catching_up;
 
   if (status.is_clock_synchronized() != status_.is_clock_synchronized()) {
     spdlog::log(status.is_clock_synchronized() ? spdlog::level::info : spdlog::level::warn,
@@ -185,8 +193,7 @@ void ValidatorCore::advance_execution(const ledger::LoadedState& state) {
 void ValidatorCore::on_state_loaded(const ledger::LoadedState& state) {
   spdlog::info("loaded the state of height {}", state.block->height);
   // With the chain halted, no later block would set the age.
-  if (state.block->height > protocol::Height(0))
-    timeline_.set_newest_certified(state.block->height, state.block->time_ms, get_chain_time_ms());
+  if (state.block->height > protocol::Height(0)) update_block_age(state.block->height, state.block->time_ms);
   advance_execution(state);
   ingress_->load_collateral();
 }

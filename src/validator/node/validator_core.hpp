@@ -74,6 +74,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   transport::PeerTransport& get_transport(const catch_up::Message& message);
   void update_peers();
   void update_status();
+  void update_block_age(protocol::Height height, uint64_t time_ms);
   uint64_t get_chain_time_ms() { return consensus_->get_consensus().get_chain_time_ms(clock_.get_now()); }
 
   ValidatorConfig config_;
@@ -85,6 +86,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   WorkerPool& compute_;
   Metrics metrics_;
   BlockTimeline timeline_{clock_, metrics_};
+  bool has_started_before_first_block_ = false;
   protocol::SignatureChecker checker_;
   health::PeerHealthTable peers_{clock_.get_now()};
 
