@@ -14,6 +14,8 @@ constexpr StageOptions consensus_options{.period = 48ms, .target_queue_delay = 1
 constexpr StageOptions verification_options{.period = 48ms, .target_queue_delay = 150ms, .overload_delay_rise = 250ms};
 constexpr StageOptions execution_options = verification_options;
 
+// Of Backlog::max_undelivered_order_count. Fewer orders wait for a late leader, and not for the link.
+constexpr double min_link_queue_ratio = 0.1;
 constexpr size_t surge_period_count = 5;
 constexpr double surge_ratio = 1.6;
 // A lane may always admit this part of the mean lane's rate, since a quiet one does not cause the queues that it sees.
@@ -74,8 +76,8 @@ std::array<int64_t, stage_count> Controller::compute_free_counts(const LaneProgr
   const bool is_link_bounded = backlog.lane_count > 1 && priority < static_cast<size_t>(Priority::fair_order);
   const int64_t undelivered_count =
       is_link_bounded ? lane.admitted_count - lane.get_completed_count(Stage::network) : 0;
-  return {scale(backlog.max_undelivered_order_count) - undelivered_count, lane_free_count, verification_free_count,
-          can_execute ? backlog.lane_order_capacity : 0};
+  return {scale(backlog.max_undelivered_order_count.value_or(INT32_MAX)) - undelivered_count, lane_free_count,
+          verification_free_count, can_execute ? backlog.lane_order_capacity : 0};
 }
 
 // Next to a queue, a longer interval delays little and saves the batches' fixed costs. It also keeps a halt from using
@@ -116,6 +118,13 @@ Grant Controller::compute_grant(Instant now, const LaneProgress& lane, const Bac
     if (stage == 0 && backlog.finalized_block_age >= 150ms) queues_.at(stage).force_drain();
     const auto pace =
         queues_.at(stage).update(now, elapsed, lane.admitted_count, lane.completed_counts.at(stage), quiet_rate);
+    if (stage == 0) {
+      const auto undelivered_count = static_cast<double>(lane.admitted_count - lane.completed_counts.front());
+      has_link_queue_ = network.is_under_pressure(now) &&
+                        (has_link_queue_ ||
+                         undelivered_count > min_link_queue_ratio * backlog.max_undelivered_order_count.value_or(0));
+      if (!has_link_queue_ && network.is_under_pressure(now)) continue;
+    }
     if (!grant.bottleneck && queues_.at(stage).is_under_pressure(now)) grant.bottleneck = static_cast<Stage>(stage);
     if (pace && (!grant.pace || pace->admission_limit < grant.pace->admission_limit)) grant.pace = pace;
   }

@@ -18,10 +18,10 @@ struct LaneProgress {
 };
 
 struct Backlog {
-  int64_t lane_order_capacity = 0;                 // what one block takes from a lane
-  int64_t free_order_count = 0;                    // of that
-  int64_t unfinalized_order_count = 0;             // in all lanes
-  double max_undelivered_order_count = INT32_MAX;  // of this lane, to a leader
+  int64_t lane_order_capacity = 0;                    // what one block takes from a lane
+  int64_t free_order_count = 0;                       // of that
+  int64_t unfinalized_order_count = 0;                // in all lanes
+  std::optional<double> max_undelivered_order_count;  // of this lane, to a leader
   double verifications_per_second = 0;
   int64_t unverified_order_count = 0;  // in all lanes
   int64_t unexecuted_block_count = 0;
@@ -50,6 +50,7 @@ class Controller {
   RateMeter finalized_orders_{1s};
   RateMeter received_orders_{100ms};
   std::optional<Instant> grant_time_;
+  bool has_link_queue_ = false;
   int64_t admitted_count_at_halt_ = 0;
   int64_t admitted_count_when_full_ = 0;  // when every backlog last had room for the lowest priority
 };
