@@ -66,6 +66,14 @@ class ControllerTest : public testing::Test {
   Duration total_delay{};  // of the last order
 };
 
+TEST_F(ControllerTest, AQueueFarBelowTheLinksBoundIsLeftToTheSlowerStages) {
+  backlog.max_undelivered_order_count = 60'000;
+  queues[0].orders_per_second = 5'000;
+  offer_load(4'000, 1s);
+  offer_load(10'000, 1s);
+  EXPECT_EQ(grant.bottleneck, Stage::consensus);
+}
+
 TEST_F(ControllerTest, EachOverloadedStageRunsAtItsCapacityWithAShortQueueAndIsNamed) {
   const std::array<Duration, stage_count> max_delays{90ms, 200ms, 220ms, 250ms};
   for (size_t stage = 0; stage < stage_count; ++stage) {

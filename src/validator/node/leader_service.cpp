@@ -20,6 +20,8 @@ constexpr Duration carry_age = 25ms;
 // It carries at about this multiple of LaneOptions::max_direct_bytes_per_second (journal/flow-control.md).
 constexpr double carry_rate_factor = 2;
 constexpr double busy_carry_rate_factor = 0.25;
+// Of that rate. So few orders are not worth a lost round, even on a busy link.
+constexpr double small_carry_seconds = 0.02;
 // A burst shows on this lane within the first. Without them, a trader who skips its ingress could fail every round.
 constexpr Duration max_carry_wait = 40ms;
 constexpr Duration max_busy_carry_wait = 600ms;
@@ -227,12 +229,14 @@ protocol::ArrivalRanks LeaderService::rank_orders(const PendingPayload& pending,
 }
 
 bool LeaderService::is_carrying_due(const Slot& slot) {
-  const double orders_per_second = (is_network_busy_ ? busy_carry_rate_factor : carry_rate_factor) *
-                                   static_cast<double>(context_.config.lanes.max_direct_bytes_per_second) /
-                                   (sizeof(crypto::SealedEntry) + sizeof(crypto::SealedWitness));
+  const double direct_rate = static_cast<double>(context_.config.lanes.max_direct_bytes_per_second) /
+                             (sizeof(crypto::SealedEntry) + sizeof(crypto::SealedWitness));
+  const bool is_busy =
+      is_network_busy_ && static_cast<double>(tracker_.get_missing_count(slot)) > direct_rate * small_carry_seconds;
+  const double orders_per_second = (is_busy ? busy_carry_rate_factor : carry_rate_factor) * direct_rate;
   return tracker_.is_carrying_due(slot, context_.clock.get_now(),
                                   orders_per_second / (slot < current_slot_ ? void_wait_factor : 1),
-                                  is_network_busy_ ? max_busy_carry_wait : max_carry_wait);
+                                  is_busy ? max_busy_carry_wait : max_carry_wait);
 }
 
 void LeaderService::carry_missing_orders(Instant promise_time) {

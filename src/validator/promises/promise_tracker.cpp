@@ -71,9 +71,9 @@ void PromiseTracker::on_promised(PromisedOrders promised) {
   }
 }
 
-bool PromiseTracker::are_all_in_lanes(const Slot& slot) const {
+size_t PromiseTracker::get_missing_count(const Slot& slot) const {
   const auto found = slots_.find(slot);
-  return found == slots_.end() || found->second.are_all_in_lanes();
+  return found != slots_.end() ? found->second.get_missing_count() : 0;
 }
 
 bool PromiseTracker::has_promised_order(const Slot& slot, const Hash& digest) const {

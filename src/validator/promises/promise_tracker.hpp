@@ -24,7 +24,8 @@ class PromiseTracker {
   void on_finalized(Instant now, protocol::Height height, std::span<const protocol::BatchPtr> batches);
   void on_promised(PromisedOrders promised);
 
-  bool are_all_in_lanes(const Slot& slot) const;
+  size_t get_missing_count(const Slot& slot) const;
+  bool are_all_in_lanes(const Slot& slot) const { return get_missing_count(slot) == 0; }
   bool has_promised_order(const Slot& slot, const protocol::Hash& digest) const;
   // Whether the missing orders of `slot` have waited `max_wait`, or as long as carrying them all would take. Sooner,
   // one link would repeat a burst that all lanes are still delivering. The wait at most doubles the delay of carrying.
