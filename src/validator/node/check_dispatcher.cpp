@@ -19,7 +19,6 @@ constexpr double min_item_time_us = 5;
 constexpr double max_item_time_us = 50'000;
 // The time per item is averaged over about this many items.
 constexpr double smoothing_item_count = 2000;
-constexpr double smoothing_reply_count = 16;
 
 Result<VerifierGreeting> read_greeting(ByteView frame) {
   Decoder decoder(frame);
@@ -96,8 +95,7 @@ void CheckDispatcher::dispatch_remotely(size_t item_count) {
   const auto get_wait_seconds = [](const Share& share) {
     if (share.item_count == share.free_count) return std::numeric_limits<double>::infinity();
     return static_cast<double>(share.verifier->pending_item_count + share.item_count) /
-               share.verifier->get_items_per_second() +
-           share.verifier->extra_delay_seconds;
+           share.verifier->get_items_per_second();
   };
   while (item_count > 0) {
     Share& share = *std::ranges::min_element(shares, {}, get_wait_seconds);
@@ -138,7 +136,6 @@ void CheckDispatcher::send_request(Worker& worker, size_t item_count) {
     if (end == queued.end) queue_.pop_front();
   }
   worker.pending_item_count += item_count;
-  request.expected_seconds = static_cast<double>(worker.pending_item_count) / worker.get_items_per_second();
   if (worker.endpoint) {
     return worker.connection->send(std::make_shared<const Bytes>(encode(message)));
   }
@@ -158,9 +155,6 @@ void CheckDispatcher::on_reply(Worker& worker, const VerifyReply& reply) {
   const double item_time_us =
       std::clamp(static_cast<double>(reply.busy_us) / item_count, min_item_time_us, max_item_time_us);
   worker.item_time_us += (item_time_us - worker.item_time_us) * item_count / (item_count + smoothing_item_count);
-  const double extra_delay_seconds = std::clamp<double>(
-      (clock_.get_now() - request.send_time) / 1.0s - request.expected_seconds, 0.0, remote_window_seconds);
-  worker.extra_delay_seconds += (extra_delay_seconds - worker.extra_delay_seconds) / smoothing_reply_count;
 
   auto flag = reply.valid_flags.begin();
   for (const auto& [job, begin, end] : request.slices) {

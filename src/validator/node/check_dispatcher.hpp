@@ -45,7 +45,6 @@ class CheckDispatcher {
     Instant send_time;
     std::vector<Slice> slices;
     size_t item_count = 0;
-    double expected_seconds = 0;
   };
   // The local pool, or one verifier.
   struct Worker {
@@ -54,7 +53,6 @@ class CheckDispatcher {
     bool is_connecting = false;
     size_t thread_count = 0;  // zero while disconnected
     double item_time_us = 0;
-    double extra_delay_seconds = 0;  // of recent replies beyond their expected time, as on a starved or distant host
     std::map<uint64_t, Request> requests;
     size_t pending_item_count = 0;
 
