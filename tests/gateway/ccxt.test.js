@@ -187,6 +187,8 @@ async function changeSettings() {
   assert.equal((await fetchOpenIds(maker, BTC)).length, 1);
   await maker.fapiPrivatePostCountdownCancelAll({ symbol: "BTCUSDC", countdownTime: 200 });
   await waitUntil("the switch has fired", async () => (await fetchOpenIds(maker, BTC)).length === 0);
+  // Otherwise orders are refused for 40 blocks, which a later test can fall within.
+  await maker.fapiPrivatePostCountdownCancelAll({ symbol: "BTCUSDC", countdownTime: 0 });
   assert.ok((await maker.fapiPrivatePutListenKey()).listenKey);
 }
 
