@@ -5,10 +5,10 @@
 namespace tuvalo::consensus {
 namespace {
 
-// The lower bound is above the scheduling delays of a shared host. With the upper one, a leader's death still leaves a
-// gap under 120 ms.
+// The lower bound is above the scheduling delays of a shared host. The upper one lets a starved leader finish, which
+// costs less than a failed round. A dead leader is found sooner, by its silence.
 constexpr Duration min_proposal_timeout = 33ms;
-constexpr Duration max_proposal_timeout = 48ms;
+constexpr Duration max_proposal_timeout = 80ms;
 // From a proposal to its certificate. It covers fetching batches and syncing them.
 constexpr Duration certification_timeout = 150ms;
 // How much longer than usual a suspected leader's proposal may take to be certified.
