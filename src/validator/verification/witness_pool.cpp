@@ -68,8 +68,10 @@ bool WitnessPool::is_proposable(const protocol::Batch& batch, bool is_flushed) c
   const auto found = entries_.find(batch.header.hash);
   if (found == entries_.end() || found->second.is_mismatched) return false;
   const Entry& entry = found->second;
-  return entry.witnesses || entry.is_reported_synced ||
-         (is_trusted(batch.header.lane) && (is_flushed || !entry.reporters.empty()));
+  if (entry.witnesses || entry.is_reported_synced) return true;
+  // A validator that dies just after its flush notice can lose witnesses that were still in its send buffers.
+  const ValidatorIndex lane = batch.header.lane;
+  return is_trusted(lane) && !ranking_.is_down(lane) && (is_flushed || !entry.reporters.empty());
 }
 
 bool WitnessPool::is_trusted(ValidatorIndex lane) const {
