@@ -5,7 +5,7 @@ path, so no tuning could reach 15. Now the trader asks the next two leaders itse
 
 All figures are from 21 validators and 6 load hosts, shared 8-vCPU virtual machines, proof `none`, 40,000 traders and 64 clients, at
 150,000 orders/s with requote bursts unless stated. Latencies are p50 / p99 in ms. **Each is one run of 5 to 8 s**, and equal
-runs differ by a third at p99. Trust the medians and the stage times, and treat a small gain at p99 as unproven.
+runs differ by up to a factor of two at p99. Trust the medians and the stage times, and treat a small gain at p99 as unproven.
 
 ## Why this design
 
@@ -87,9 +87,32 @@ Run-length encoded ranks take about 1.5 KB per block of 7,500 orders.
 
 The remaining inversions come from the network. The load counts from the time of sending, and on these hosts one path is often 5 ms slower than another.
 
+## With the standard proof
+
+Adding 63 verifier hosts left pre-confirmation about the same and added 20 to 40 ms to the median finality. The cutoff is the cause. It gathers
+a block's last batches just before the proposal, so their checks start late, and the wait for verdicts is 14-22 ms where release 0.3.0 had 12.
+
+| Tried | Result |
+|---|---|
+| Prefer the verifiers that replied promptly of late | The same wait in five runs with it and five without. Removed |
+| Hedge a missing verdict after 3 ms | No change. Not kept |
+| Ration a lane only if its queue is long enough to be the link's | Kept. A stalled host's short queue had read as a full link, and orders were refused |
+| Let the proposal timeout grow to 80 ms on noisy hosts | Kept. Three timed-out rounds in 25 s against 15 in 70 s, and a finality p99 of 219 against 291. Only the longer run had a crash, so that pair proves little. Two later runs with a crash gave 219 and 200 |
+
+## Six validators killed at once
+
+Killing 29% of stake at the peak stopped blocks for 0.8, 1.5, 1.5 and 3.3 s, although the simulator showed 60-70 ms. A log line for each proposal, vote and
+awaited witness found the cause: a killed validator's flush notice had reached the leader, and its witnesses nobody. A lane in that state costs a round, and
+the round timeout doubles. A flush notice now counts only while its lane is up. Two runs then had gaps of 153 and 446 ms and refused nothing.
+
+In what remains, voters wait 80-100 ms for the batches of each of the next two blocks. I suspect batches that went through a dead relay, which are fetched only after
+the usual delay. I did not verify that.
+
 ## Next
 
 - The busiest client sends 1,112 bytes per order from one host, and its p99 is about twice that of the others. The leader needs only the entry to promise, and
   the witness only to carry. A request without it would be half the size, but the promise would then depend on the ingress again.
 - The leader builds its block in 3-4 ms after the wait, most of which could be done during it.
+- Checks could start at the ingress, before the batch is sealed. That would hide most of the wait for verdicts.
+- The crash of a cascade holds execution for about 400 ms, and the flow controller then refuses orders in some runs.
 - A round that times out costs 130-200 ms of finality, and the usual cause is one starved host as leader.

@@ -138,6 +138,16 @@ TEST_F(WitnessPoolTest, WitnessesThatMissTheirEntriesAreNeitherProposedNorFetche
   EXPECT_EQ(take_commands<LoadWitnesses>().size(), 0);
 }
 
+TEST_F(WitnessPoolTest, ADownLanesBatchIsProposedOnlyWithItsWitnesses) {
+  const BatchPtr batch = make_batch();
+  pool.on_batch(now, batch);
+  EXPECT_TRUE(pool.is_proposable(*batch, true));
+  ranking.set_availability({.down = {batch->header.lane}});
+  EXPECT_FALSE(pool.is_proposable(*batch, true));
+  pool.on_witnesses_matched(batch->header.hash, witnesses);
+  EXPECT_TRUE(pool.is_proposable(*batch, true));
+}
+
 TEST_F(WitnessPoolTest, AfterAFailedBlockALanesClaimsCountForNothingForAGrowingTime) {
   const BatchPtr batch = make_batch();
   for (const Duration duration : {1min, 2min}) {
