@@ -99,6 +99,20 @@ a block's last batches just before the proposal, so their checks start late, and
 | Ration a lane only if its queue is long enough to be the link's | Kept. A stalled host's short queue had read as a full link, and orders were refused |
 | Let the proposal timeout grow to 80 ms on noisy hosts | Kept. Three timed-out rounds in 25 s against 15 in 70 s, and a finality p99 of 219 against 291. Only the longer run had a crash, so that pair proves little. Two later runs with a crash gave 219 and 200 |
 
+## Against release 0.3.0
+
+Each release ran its own generator. The new one has requote bursts, 64 clients and 20,000 liquidations against 11,000, so only the even rows compare like with like.
+
+| Load, `standard` proof | 0.3.0: pre-confirmation; finality | Direct promises |
+|---|---|---|
+| 90 hosts, the cascade at 150,000, one run each, back to back | 8.9 / 23; 71 / 143 | 6.0 / 25; 90 / 172 |
+| 90 hosts, an even 150,000, one run against several | 9.6 / 30; 86 / 137 | 5.2-6.6 / 14-22; 94-111 / 172-234 |
+| One machine, 4 validators, an even 20,000, medians of three alternating runs | 1.5 / 3.9; 35 / 60 | 0.65 / 4.4; 38 / 64 |
+| The same, 21 validators, an even 4,000 | 2.9 / 9.2; 45 / 72 | 1.1 / 20; 55 / 87. The generator's own lag was 12 at p99, against 1.7 |
+| The same, 4 validators, the cascade at 35,000 | 2.5% refused | 8.5% refused |
+
+The median pre-confirmation gained a third to a half. The p99 gained only under even flow on separate hosts, and **finality is slower in every row**.
+
 ## Six validators killed at once
 
 Killing 29% of stake at the peak stopped blocks for 0.8, 1.5, 1.5 and 3.3 s, although the simulator showed 60-70 ms. A log line for each proposal, vote and
@@ -107,6 +121,9 @@ the round timeout doubles. A flush notice now counts only while its lane is up. 
 
 In what remains, voters wait 80-100 ms for the batches of each of the next two blocks. I suspect batches that went through a dead relay, which are fetched only after
 the usual delay. I did not verify that.
+
+**That is not the whole cause.** With the `standard` proof, straight after the 70 s cascade, two runs with the fix still had gaps of 1.2 and 1.4 s, and refused
+80,000 and 115,000 orders. Release 0.3.0 had 345 ms and 10,533. In the second run three rounds timed out and the mean wait for verdicts was 78 ms. Not traced.
 
 ## Next
 

@@ -43,3 +43,16 @@ I took the first two for one bug, and only rerunning the seeds showed the second
 One report was the checker's error. An order of an unregistered account was refused in a block, the trader missed that
 update, and was told that the order was dropped. The chain keeps no trace of such a refusal, and "dropped" promises only
 that the order had no effect. The check now allows exactly that case.
+
+## Seeds that still fail
+
+These are the failures among 100,440 seeds from 7,000,000 on, with protocol version 2. Any change to a validator shifts them.
+
+| Violation | Seeds | What is known |
+|---|---|---|
+| Blocks never resume | 7000620, 7013832, 7064532, 7080191 | The validator that joined never voted, which fits [a missed first epoch](restart-rule.md) |
+| Blocks never resume | 7035297 | The validator that joined had voted, so the cause may be another. Not traced |
+| An honest member never votes | 7029567, 7032656, 7043197 | It is the validator that joined. The chain runs without it |
+| A block's age is understated by 2.4 s | 7022769 | At the end of a halt in which clocks were stepped. Not traced |
+
+The 100,800 seeds before the last change to the witness pool had ten failures of the same three kinds.
