@@ -19,7 +19,10 @@ struct Evidence {
   std::function<void(PublishedResult&)> edit_result = [](PublishedResult&) {};  // On the first node only.
   std::optional<std::string> status;                                            // On the first node only.
   Height last_served_height = UINT64_MAX;
+  Height missing_height = 0;  // On the first node only.
+  size_t down_node_count = 0;
   bool has_bodies = true;
+  std::array<Height, 2> first_body_heights{};
   std::function<void(FullBlock&)> edit_bodies = [](FullBlock&) {};
 
   OrderRecord& get_saved_order() {
@@ -88,18 +91,24 @@ class RecordedRun {
 
  private:
   std::optional<std::string> fetch_edited(const Evidence& evidence, size_t index, const std::string& target) const {
+    if (index < evidence.down_node_count) throw NodeError("the connection was refused");
     if (index == 0 && target == "/v1/status" && evidence.status) return evidence.status;
     if (target.starts_with("/v1/raw/blocks") && !evidence.has_bodies) return std::nullopt;
     auto body = fetchers_[index](target);
     if (body && target.starts_with("/v1/raw/blocks")) {
       auto blocks = decode_value<std::vector<FullBlock>>(*body);
+      std::erase_if(blocks,
+                    [&](const auto& full) { return full.block.height < evidence.first_body_heights.at(index); });
       std::ranges::for_each(blocks, evidence.edit_bodies);
       return encode_values(blocks);
     }
     if (!body || !target.starts_with("/v1/raw/results")) return body;
     auto results = decode_value<std::vector<PublishedResult>>(*body);
     std::erase_if(results, [&](const auto& result) { return result.block.height > evidence.last_served_height; });
-    if (index == 0) std::ranges::for_each(results, evidence.edit_result);
+    if (index > 0) return encode_values(results);
+    const auto is_missing = [&](const auto& result) { return result.block.height == evidence.missing_height; };
+    results.erase(std::ranges::find_if(results, is_missing), results.end());
+    std::ranges::for_each(results, evidence.edit_result);
     return encode_values(results);
   }
 
@@ -307,6 +316,8 @@ void expect_read_violations(const RecordedRun& run) {
 }
 
 void expect_halt_violations(const RecordedRun& run) {
+  EXPECT_THAT(run.run_audit([](Evidence& evidence) { evidence.records.stalls.push_back({5, 4'000'000, true}); }),
+              testing::IsEmpty());
   expect_violation(run, "P4 .*never said stalled",
                    [](Evidence& evidence) { evidence.records.stalls.push_back({5, 4'000'000, false}); });
   expect_violation(run, "P4 .*ms old, but node-0 reported 0 ms", [](Evidence& evidence) {
@@ -352,6 +363,49 @@ void expect_privacy_violations(const RecordedRun& run) {
   });
 }
 
+void expect_success(const RecordedRun& run, const std::function<void(Evidence&)>& plant, Findings& findings) {
+  run.run_audit(plant, findings);
+  EXPECT_THAT(findings.get_messages(), testing::IsEmpty());
+}
+
+void expect_silence_only_once_decided(const RecordedRun& run) {
+  const auto add_unresolved_order = [](Height expiry_height) {
+    return [expiry_height](Evidence& evidence) {
+      evidence.records.run.end_time_ms = 0;
+      evidence.records.orders.push_back(
+          {.id = {1}, .expiry_height = expiry_height, .resolution = Resolution::unresolved});
+    };
+  };
+  expect_violation(run, "P3 .*neither an outcome nor a drop", add_unresolved_order(1));
+  Findings findings;
+  expect_success(run, add_unresolved_order(run.get_records().run.last_height), findings);
+  EXPECT_EQ(findings.get_count("orders_unresolved"), 1);
+}
+
+void expect_incomplete_nodes_to_be_named(const RecordedRun& run) {
+  Findings with_gap;
+  expect_success(run, [](Evidence& evidence) { evidence.missing_height = 2; }, with_gap);
+  EXPECT_THAT(with_gap.get_notes(), Contains(ContainsRegex("node-0 .* lacks 1 earlier heights")));
+  Findings with_down_node;
+  expect_success(run, [](Evidence& evidence) { evidence.down_node_count = 1; }, with_down_node);
+  EXPECT_THAT(with_down_node.get_notes(), Contains(ContainsRegex("node-0 does not answer")));
+  EXPECT_EQ(with_down_node.get_count("nodes_compared"), 1);
+  EXPECT_THAT([&] { run.run_audit([](Evidence& evidence) { evidence.down_node_count = 2; }); },
+              testing::ThrowsMessage<std::runtime_error>(testing::StartsWith("no node answers")));
+}
+
+void expect_bodies_from_any_node(const RecordedRun& run) {
+  const Height middle_height = run.get_records().run.last_height / 2;
+  Findings pruned_on_one;
+  expect_success(run, [&](Evidence& evidence) { evidence.first_body_heights[0] = middle_height; }, pruned_on_one);
+  EXPECT_EQ(pruned_on_one.get_count("blocks_with_pruned_bodies"),
+            pruned_on_one.get_count("blocks_with_missing_witnesses"));
+  Findings pruned_on_both;
+  expect_success(run, [&](Evidence& evidence) { evidence.first_body_heights.fill(middle_height); }, pruned_on_both);
+  EXPECT_GT(pruned_on_both.get_count("blocks_with_pruned_bodies"),
+            pruned_on_both.get_count("blocks_with_missing_witnesses"));
+}
+
 TEST(AuditTest, PassesRealRunAndFailsOnEachPlantedViolation) {
   const RecordedRun run;
   ASSERT_THAT(run.run_audit([](Evidence&) {}), testing::IsEmpty());
@@ -360,6 +414,9 @@ TEST(AuditTest, PassesRealRunAndFailsOnEachPlantedViolation) {
   expect_determinism_violations(run);
   expect_ordering_violations(run);
   expect_silence_violations(run);
+  expect_silence_only_once_decided(run);
+  expect_incomplete_nodes_to_be_named(run);
+  expect_bodies_from_any_node(run);
   expect_promise_violations(run);
   expect_preconfirmation_counts(run);
   expect_read_violations(run);
