@@ -5,7 +5,7 @@
 
 #include <csignal>
 
-#include "devnet/create.hpp"
+#include "devnet/ports.hpp"
 #include "launch/genesis_file.hpp"
 #include "operator_tools/chain_session.hpp"
 #include "storage/secret_store.hpp"
@@ -49,7 +49,7 @@ std::set<protocol::Epoch> read_secret_epochs(const Path& node_directory) {
 // A firm that was not part of the launch. It has the genesis file and nothing else of the devnet.
 struct Newcomer {
   explicit Newcomer(const Cluster& cluster) : directory(cluster.get_path("newcomer")) {
-    const uint16_t port = require_value(devnet::find_free_ports(5));
+    const uint16_t port = require_value(devnet::reserve_ports(5, cluster.get_devnet().directory));
     const protocol::ValidatorAddresses addresses = launch::make_addresses({"127.0.0.1", port});
     url = "http://" + addresses.http;
     run_tuvalo_to_success({"keygen", "--dir", directory / "keys"});

@@ -1,10 +1,9 @@
 #include "devnet/control.hpp"
 
-#include <sys/file.h>
-
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/json.hpp>
 
+#include "devnet/directory_lock.hpp"
 #include "devnet/feeder.hpp"
 #include "devnet/funding.hpp"
 #include "devnet/host_list.hpp"
@@ -174,13 +173,6 @@ Result<> wait_until_live(const Devnet& devnet) {
 
 }  // namespace
 
-Result<std::shared_ptr<FILE>> lock_devnet(const Devnet& devnet) {
-  FILE* directory = fopen(devnet.directory.c_str(), "re");
-  if (directory == nullptr) return make_error("cannot open {}: {}", devnet.directory.string(), std::strerror(errno));
-  flock(fileno(directory), LOCK_EX);
-  return std::shared_ptr<FILE>(directory, fclose);
-}
-
 Result<> start_nodes(const Devnet& devnet, const StartOptions& options) {
   const std::vector<Node> nodes = TUVALO_TRY(select_nodes(devnet, options.selection));
   const auto is_on_another_host = [&](const Node& node) {
@@ -189,7 +181,7 @@ Result<> start_nodes(const Devnet& devnet, const StartOptions& options) {
   if (std::ranges::any_of(nodes, is_on_another_host)) {
     return make_error("the devnet spans several hosts; on each, run: tuvalo devnet start --dir DIRECTORY --host NAME");
   }
-  const auto lock = TUVALO_TRY(lock_devnet(devnet));
+  const auto lock = TUVALO_TRY(lock_directory(devnet.directory));
   Result<> result;
   for (const Node& node : nodes) {
     const Result<> started = start_node(devnet, node, options);
@@ -200,7 +192,7 @@ Result<> start_nodes(const Devnet& devnet, const StartOptions& options) {
 }
 
 Result<> stop_nodes(const Devnet& devnet, const NodeSelection& selection) {
-  const auto lock = TUVALO_TRY(lock_devnet(devnet));
+  const auto lock = TUVALO_TRY(lock_directory(devnet.directory));
   if (!selection.validator_index) TUVALO_TRY(stop_gateways(devnet));
   std::vector<ProcessId> processes;
   for (const Node& node : TUVALO_TRY(select_nodes(devnet, selection))) {

@@ -38,7 +38,4 @@ struct StartOptions {
 // Starts every node, waits until all are live, and funds the traders. Stops the nodes if it fails.
 [[nodiscard]] Result<> bring_up(const Devnet& devnet, const StartOptions& options, std::ostream& progress);
 
-// Makes concurrent commands on one directory take turns.
-[[nodiscard]] Result<std::shared_ptr<FILE>> lock_devnet(const Devnet& devnet);
-
 }  // namespace tuvalo::devnet

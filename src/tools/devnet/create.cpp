@@ -2,9 +2,9 @@
 
 #include "devnet/host_list.hpp"
 #include "devnet/node_config.hpp"
+#include "devnet/ports.hpp"
 #include "launch/genesis_file.hpp"
 #include "launch/key_files.hpp"
-#include "net/system_runtime.hpp"
 #include "protocol/limits.hpp"
 #include "trace/generator.hpp"
 #include "trace/reader.hpp"
@@ -68,7 +68,7 @@ Result<std::vector<net::Address>> assign_ports(const CreateOptions& options, std
   size_t port_count = 0;
   for (const Node& node : nodes) port_count += get_port_count(node.role);
   size_t port = options.base_port.value_or(default_host_list_base_port);
-  if (!options.base_port && !options.host_list_path) port = TUVALO_TRY(find_free_ports(port_count));
+  if (!options.base_port && !options.host_list_path) port = TUVALO_TRY(reserve_ports(port_count, options.directory));
   TUVALO_TRY(check_range("base port", port, 1, 65'536 - port_count));
 
   std::vector<net::Address> addresses;
@@ -146,23 +146,6 @@ Result<Devnet> write_devnet(const CreateOptions& options, const Path& directory)
 }
 
 }  // namespace
-
-// Searches below the kernel's range for outgoing connections, from a random start, so that devnets can coexist.
-Result<uint16_t> find_free_ports(size_t port_count) {
-  constexpr size_t min_port = 10'000;
-  constexpr size_t max_port = 32'000;
-  net::SystemRuntime runtime;
-  net::Network& network = runtime.create_loop("ports", net::Priority::normal).get_network();
-  for (int attempt = 0; attempt < 100; ++attempt) {
-    const size_t base_port = min_port + crypto::get_system_random().generate_u64() % (max_port - min_port - port_count);
-    size_t port = base_port;
-    while (port < base_port + port_count &&
-           network.listen({.address = {std::string(loopback_host), static_cast<uint16_t>(port)}}, {}))
-      ++port;
-    if (port == base_port + port_count) return base_port;
-  }
-  return make_error("found no {} consecutive free ports; choose them with --base-port", port_count);
-}
 
 Result<Devnet> create_devnet(const CreateOptions& options) {
   std::error_code error;

@@ -36,7 +36,4 @@ struct CreateOptions {
 // Leaves nothing behind if it fails.
 [[nodiscard]] Result<Devnet> create_devnet(const CreateOptions& options);
 
-// Returns the first of `port_count` consecutive loopback ports that are free now.
-[[nodiscard]] Result<uint16_t> find_free_ports(size_t port_count);
-
 }  // namespace tuvalo::devnet

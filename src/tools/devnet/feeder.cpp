@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "devnet/control.hpp"
+#include "devnet/directory_lock.hpp"
 #include "launch/key_files.hpp"
 #include "launch/toml_schema.hpp"
 #include "net/http.hpp"
@@ -217,7 +218,7 @@ class HttpFeeder final : public Feeder {
       if (prices == saved_prices) continue;
       const std::string text = launch::format_toml([&](auto& schema) { bind_prices(schema, prices); });
       // Without the lock, this write could recreate the directory of a devnet that is being deleted.
-      const auto devnet_lock = lock_devnet(devnet_);
+      const auto devnet_lock = lock_directory(devnet_.directory);
       if (devnet_lock && launch::replace_text_file(get_price_path(devnet_), text)) saved_prices = prices;
     }
   }

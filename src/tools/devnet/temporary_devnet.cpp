@@ -1,6 +1,7 @@
 #include "devnet/temporary_devnet.hpp"
 
 #include "devnet/control.hpp"
+#include "devnet/directory_lock.hpp"
 #include "net/system_runtime.hpp"
 
 namespace tuvalo::devnet {
@@ -21,7 +22,7 @@ Result<> run_with_devnet(CreateOptions options, std::ostream& progress,
   const net::ShutdownWatcher watcher([&] {
     const Result<> stopped = stop_nodes(devnet);
     // Held until the process exits, because its other threads still run.
-    const auto lock = lock_devnet(devnet);
+    const auto lock = lock_directory(devnet.directory);
     if (stopped) remove_if_temporary(devnet.directory);
     constexpr int interrupted_exit_code = 130;
     std::_Exit(interrupted_exit_code);

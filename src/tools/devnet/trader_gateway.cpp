@@ -3,6 +3,7 @@
 #include <boost/json.hpp>
 
 #include "devnet/funding.hpp"
+#include "devnet/ports.hpp"
 #include "devnet/wait.hpp"
 #include "gateway/config.hpp"
 #include "launch/toml_schema.hpp"
@@ -41,6 +42,7 @@ Result<ProcessId> launch_gateway(const Devnet& devnet, const Path& directory, st
     TUVALO_TRY(wallet::create_key_file(directory / "trader.key", keys));
   }
   gateway::Config config{.genesis_file = "../genesis.toml", .key_file = "trader.key", .data_directory = "data"};
+  if (port == 0) port = TUVALO_TRY(reserve_ports(1, directory));
   config.listen = TUVALO_TRY(find_free_address(port));
   if (const std::vector<Node> observers = devnet.get_nodes(Role::observer); !observers.empty()) {
     config.observer_url = observers.front().http_url;
