@@ -7,7 +7,7 @@
 namespace tuvalo::crypto {
 namespace {
 
-// Eight lanes take about as long as one or two calls of the library.
+// One group of lanes takes about as long as one or two calls of the library.
 constexpr size_t min_vector_input_count = 2;
 
 class LibraryBackend final : public CurveBackend {
@@ -59,6 +59,16 @@ class LibraryBackend final : public CurveBackend {
 const CurveBackend& get_library_backend() {
   static const LibraryBackend backend;
   return backend;
+}
+
+#ifndef __x86_64__
+const CurveBackend* ifma::find_backend() { return nullptr; }
+const CurveBackend* avx2::find_backend() { return nullptr; }
+#endif
+
+const CurveBackend* find_vector_backend() {
+  const CurveBackend* backend = ifma::find_backend();
+  return backend != nullptr ? backend : avx2::find_backend();
 }
 
 const CurveBackend& choose_backend(size_t input_count) {

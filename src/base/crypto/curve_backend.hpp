@@ -26,9 +26,16 @@ class CurveBackend {
 
 // Calls libsecp256k1 once per input.
 const CurveBackend& get_library_backend();
-// Computes eight inputs at once. Null unless the processor has AVX-512 IFMA.
+// These compute eight and four inputs at once. Each is null unless the processor has its instructions.
+namespace ifma {
+const CurveBackend* find_backend();
+}
+namespace avx2 {
+const CurveBackend* find_backend();
+}
+// The first of those that is not null.
 const CurveBackend* find_vector_backend();
-// The faster of the two for `input_count` inputs.
+// The fastest for `input_count` inputs.
 const CurveBackend& choose_backend(size_t input_count);
 
 }  // namespace tuvalo::crypto

@@ -1,4 +1,4 @@
-// The vector backend must return what libsecp256k1 returns.
+// Each vector backend must return what libsecp256k1 returns.
 #include "crypto/curve_backend.hpp"
 
 #include <gtest/gtest.h>
@@ -47,10 +47,10 @@ SignedDigest make_signature(const SecretKey& secret, const Hash& r, const std::o
   return input;
 }
 
-class CurveBackendTest : public testing::Test {
+class CurveBackendTest : public testing::TestWithParam<std::string> {
  protected:
   void SetUp() override {
-    if (vector_ == nullptr) GTEST_SKIP() << "the processor lacks AVX-512 IFMA";
+    if (vector_ == nullptr) GTEST_SKIP() << "the processor lacks " << GetParam();
   }
 
   // Every digit in the lowest window, every single bit, repeated bytes, values near the group order, and random ones.
@@ -79,11 +79,11 @@ class CurveBackendTest : public testing::Test {
   }
 
   const CurveBackend& library_ = get_library_backend();
-  const CurveBackend* vector_ = find_vector_backend();
+  const CurveBackend* vector_ = GetParam() == "ifma" ? ifma::find_backend() : avx2::find_backend();
   SeededRandom random_{1};
 };
 
-TEST_F(CurveBackendTest, ParsesTheSamePoints) {
+TEST_P(CurveBackendTest, ParsesTheSamePoints) {
   const std::vector<PublicKey> keys = make_keys(1'000);
   const auto expected = library_.parse_points(keys);
   const auto actual = vector_->parse_points(keys);
@@ -93,7 +93,7 @@ TEST_F(CurveBackendTest, ParsesTheSamePoints) {
   }
 }
 
-TEST_F(CurveBackendTest, ComputesTheSameSharedPoints) {
+TEST_P(CurveBackendTest, ComputesTheSameSharedPoints) {
   for (const SecretKey& secret : make_scalars()) {
     const std::array keys{random_.generate_bytes<32>(), get_x_coordinate(multiply_generator(secret))};
     ASSERT_EQ(vector_->compute_shared_points(secret, keys), library_.compute_shared_points(secret, keys))
@@ -101,13 +101,13 @@ TEST_F(CurveBackendTest, ComputesTheSameSharedPoints) {
   }
 }
 
-TEST_F(CurveBackendTest, InvalidKeysDoNotAffectOtherSharedPoints) {
+TEST_P(CurveBackendTest, InvalidKeysDoNotAffectOtherSharedPoints) {
   const std::vector<PublicKey> keys = make_keys(200);
   const SecretKey secret = derive_scalar(random_.generate_bytes<32>());
   EXPECT_EQ(vector_->compute_shared_points(secret, keys), library_.compute_shared_points(secret, keys));
 }
 
-TEST_F(CurveBackendTest, AddsTheSameGeneratorMultiples) {
+TEST_P(CurveBackendTest, AddsTheSameGeneratorMultiples) {
   const std::vector<SecretKey> scalars = make_scalars();
   std::vector<secp256k1_pubkey> random_points, equal_points;
   for (const SecretKey& scalar : scalars) {
@@ -119,14 +119,14 @@ TEST_F(CurveBackendTest, AddsTheSameGeneratorMultiples) {
   }
 }
 
-TEST_F(CurveBackendTest, AdditionPassesThroughInfinity) {
+TEST_P(CurveBackendTest, AdditionPassesThroughInfinity) {
   // The point is -G, and the scalar's lowest digit is 1.
   const std::array points{multiply_generator(SecretKey(offset_integer(parse_integer(order_hex), -1)))};
   const std::array scalars{SecretKey(offset_integer({}, 33))};
   EXPECT_EQ(vector_->add_generator_multiples(points, scalars), library_.add_generator_multiples(points, scalars));
 }
 
-TEST_F(CurveBackendTest, AcceptsAnyInputCount) {
+TEST_P(CurveBackendTest, AcceptsAnyInputCount) {
   std::vector<secp256k1_pubkey> points;
   std::vector<SecretKey> scalars;
   while (points.size() <= 25) {
@@ -136,7 +136,7 @@ TEST_F(CurveBackendTest, AcceptsAnyInputCount) {
   }
 }
 
-TEST_F(CurveBackendTest, RejectsExactlyTheSignaturesWithFlippedBits) {
+TEST_P(CurveBackendTest, RejectsExactlyTheSignaturesWithFlippedBits) {
   std::vector<SignedDigest> inputs;
   std::vector<bool> expected;
   for (size_t bit = 0; bit < 8 * sizeof(SignedDigest); ++bit) {
@@ -153,7 +153,7 @@ TEST_F(CurveBackendTest, RejectsExactlyTheSignaturesWithFlippedBits) {
 }
 
 // A valid signature precedes each invalid one, which must not affect it.
-TEST_F(CurveBackendTest, RejectsOddNoncesInfinityAndValuesOutOfRange) {
+TEST_P(CurveBackendTest, RejectsOddNoncesInfinityAndValuesOutOfRange) {
   std::vector<SignedDigest> inputs;
   std::vector<bool> expected;
   for (const PublicKey& value : make_keys(8)) {
@@ -179,7 +179,7 @@ TEST_F(CurveBackendTest, RejectsOddNoncesInfinityAndValuesOutOfRange) {
 }
 
 // Each call repeats a few keys, one of them invalid, so that later calls mix keys with and without a table.
-TEST_F(CurveBackendTest, FrequentKeysGetTheSameVerdicts) {
+TEST_P(CurveBackendTest, FrequentKeysGetTheSameVerdicts) {
   std::vector<SignedDigest> pool;
   const std::array secrets{derive_scalar({1}), derive_scalar({2}), derive_scalar({3})};
   for (size_t i = 0; i < 200; ++i) {
@@ -206,6 +206,9 @@ TEST_F(CurveBackendTest, FrequentKeysGetTheSameVerdicts) {
     ASSERT_EQ(vector_->verify_signatures(inputs), expected) << "call " << call;
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(InstructionSet, CurveBackendTest, testing::Values("ifma", "avx2"),
+                         [](const auto& info) { return info.param; });
 
 }  // namespace
 }  // namespace tuvalo::crypto

@@ -1,20 +1,20 @@
-// Internal to this library: arithmetic modulo secp256k1's prime p = 2^256 - 0x1000003D1, on eight values at once with
-// AVX-512 IFMA. A value is five limbs of 52 bits, least significant first. No branch or address depends on a value.
+// Internal to this library: arithmetic modulo secp256k1's prime p = 2^256 - 0x1000003D1, on several values at once.
+// A value is five limbs of 52 bits, least significant first. No branch or address depends on a value.
 // Two types keep limbs from overflowing: only an Element can be multiplied, and every addition yields a Sum.
 #pragma once
-
-#include <immintrin.h>
 
 #include <array>
 #include <cstdint>
 
-// Only these functions use AVX-512, so the program still runs on a processor without it.
-#define TUVALO_VECTOR [[gnu::target("avx512f,avx512dq,avx512ifma")]]
-#define TUVALO_VECTOR_INLINE TUVALO_VECTOR [[gnu::always_inline]] inline
+// This header and those that include it are compiled once per instruction set, each time in a namespace of its own.
+#ifdef TUVALO_VECTOR_AVX2
+#include "crypto/avx2_lanes.hpp"
+#else
+#include "crypto/ifma_lanes.hpp"
+#endif
 
-namespace tuvalo::crypto::vector {
+namespace tuvalo::crypto::TUVALO_VECTOR_NAMESPACE {
 
-inline constexpr size_t lane_count = 8;
 inline constexpr size_t limb_count = 5;
 inline constexpr size_t limb_bits = 52;
 inline constexpr size_t top_limb_bits = 48;
@@ -24,39 +24,20 @@ inline constexpr uint64_t prime_complement = 0x1000003D1;  // 2^256 - p
 inline constexpr std::array<uint64_t, limb_count> prime_limbs{limb_mask + 1 - prime_complement, limb_mask, limb_mask,
                                                               limb_mask, top_limb_mask};
 
-using Lanes [[gnu::vector_size(64)]] = uint64_t;
-using LaneMask = uint8_t;  // one bit per lane
-
 // Limbs are below 2^62. An Element or its negation has limbs below 2^53, so a Sum holds up to 512 of them.
-struct alignas(64) Sum {
+struct alignas(sizeof(Lanes)) Sum {
   Lanes limbs[limb_count];
 };
 
 // Limbs are below 2^52, and the top one is below 2^48 + 2^11. The value is therefore below 2p, but may exceed p.
 struct Element : Sum {};
 
-// The unreduced sum of at most two products. Columns are below 2^57.
-struct alignas(64) Product {
+// The unreduced sum of at most two products and a multiple of p. Columns are below 2^59.
+struct alignas(sizeof(Lanes)) Product {
   Lanes columns[2 * limb_count];
 };
 
-// Both ignore the bits of `left` and `right` above the 52nd.
-TUVALO_VECTOR_INLINE Lanes add_low_product(Lanes sum, Lanes left, Lanes right) {
-  return Lanes(_mm512_madd52lo_epu64(__m512i(sum), __m512i(left), __m512i(right)));
-}
-TUVALO_VECTOR_INLINE Lanes add_high_product(Lanes sum, Lanes left, Lanes right) {
-  return Lanes(_mm512_madd52hi_epu64(__m512i(sum), __m512i(left), __m512i(right)));
-}
-
 TUVALO_VECTOR_INLINE Lanes broadcast_word(uint64_t word) { return Lanes{} + word; }
-
-TUVALO_VECTOR_INLINE LaneMask compare_lanes(Lanes left, Lanes right) {
-  return _mm512_cmpeq_epu64_mask(__m512i(left), __m512i(right));
-}
-
-TUVALO_VECTOR_INLINE Lanes select_lanes(LaneMask mask, Lanes if_set, Lanes if_clear) {
-  return Lanes(_mm512_mask_blend_epi64(mask, __m512i(if_clear), __m512i(if_set)));
-}
 
 // `word` must be below 2^52.
 TUVALO_VECTOR_INLINE Element make_element(uint64_t word) { return {{{broadcast_word(word)}}}; }
@@ -106,9 +87,24 @@ TUVALO_VECTOR_INLINE Element propagate_carries(const Sum& value) {
 TUVALO_VECTOR_INLINE Element reduce_sum(const Sum& value) {
   Sum folded = value;
   // The overflow is below 2^14, so its product has no high part.
-  folded.limbs[0] = add_low_product(value.limbs[0], value.limbs[4] >> top_limb_bits, broadcast_word(prime_complement));
+  Lanes high_part{};
+  add_product_parts(folded.limbs[0], high_part, value.limbs[4] >> top_limb_bits, broadcast_word(prime_complement));
   folded.limbs[4] &= top_limb_mask;
   return propagate_carries(folded);
+}
+
+// Zero modulo p. Where low parts can be negative it is 32p * (1 + 2^208), which keeps every column above zero: the
+// ninth gets at most two low parts, and each lower one at most twelve.
+TUVALO_VECTOR_INLINE Product make_zero_product() {
+  Product product{};
+  if constexpr (has_signed_low_products) {
+#pragma GCC unroll 5
+    for (size_t i = 0; i < limb_count; ++i) {
+      product.columns[i] += 32 * prime_limbs[i];
+      product.columns[limb_count - 1 + i] += 32 * prime_limbs[i];
+    }
+  }
+  return product;
 }
 
 TUVALO_VECTOR_INLINE void accumulate_product(Product& product, const Element& left, const Element& right) {
@@ -116,8 +112,7 @@ TUVALO_VECTOR_INLINE void accumulate_product(Product& product, const Element& le
   for (size_t i = 0; i < limb_count; ++i) {
 #pragma GCC unroll 5
     for (size_t j = 0; j < limb_count; ++j) {
-      product.columns[i + j] = add_low_product(product.columns[i + j], left.limbs[i], right.limbs[j]);
-      product.columns[i + j + 1] = add_high_product(product.columns[i + j + 1], left.limbs[i], right.limbs[j]);
+      add_product_parts(product.columns[i + j], product.columns[i + j + 1], left.limbs[i], right.limbs[j]);
     }
   }
 }
@@ -133,26 +128,26 @@ TUVALO_VECTOR_INLINE Element reduce_product(const Product& product) {
     // The product is below 2^514, so the last column has no carry.
     const Lanes column = product.columns[limb_count + i] + carry;
     carry = column >> limb_bits;
-    folded.limbs[i] = add_low_product(product.columns[i] + high_part, column, weight);
-    high_part = add_high_product(Lanes{}, column, weight);
+    folded.limbs[i] = product.columns[i] + high_part;
+    high_part = Lanes{};
+    add_product_parts(folded.limbs[i], high_part, truncate_factor(column), weight);
   }
   // The multiple of 2^256 that remains, below 2^42.
   const Lanes overflow = (folded.limbs[4] >> top_limb_bits) + (high_part << (limb_bits - top_limb_bits));
-  folded.limbs[0] = add_low_product(folded.limbs[0], overflow, broadcast_word(prime_complement));
-  folded.limbs[1] = add_high_product(folded.limbs[1], overflow, broadcast_word(prime_complement));
+  add_product_parts(folded.limbs[0], folded.limbs[1], overflow, broadcast_word(prime_complement));
   folded.limbs[4] &= top_limb_mask;
   return propagate_carries(folded);
 }
 
-TUVALO_VECTOR_INLINE Element operator*(const Element& left, const Element& right) {
-  Product product{};
+TUVALO_VECTOR_PRODUCT Element operator*(const Element& left, const Element& right) {
+  Product product = make_zero_product();
   accumulate_product(product, left, right);
   return reduce_product(product);
 }
 
 // a * b + c * d, with one reduction.
-TUVALO_VECTOR_INLINE Element add_products(const Element& a, const Element& b, const Element& c, const Element& d) {
-  Product product{};
+TUVALO_VECTOR_PRODUCT Element add_products(const Element& a, const Element& b, const Element& c, const Element& d) {
+  Product product = make_zero_product();
   accumulate_product(product, a, b);
   accumulate_product(product, c, d);
   return reduce_product(product);
@@ -230,4 +225,4 @@ inline void get_lane(const Element& element, size_t lane, uint8_t* bytes) {
   __builtin_memcpy(bytes, words.data(), sizeof words);
 }
 
-}  // namespace tuvalo::crypto::vector
+}  // namespace tuvalo::crypto::TUVALO_VECTOR_NAMESPACE

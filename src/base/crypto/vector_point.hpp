@@ -1,4 +1,4 @@
-// Internal to this library: the group law of secp256k1, y^2 = x^3 + 7, and scalar multiplication, on eight points at
+// Internal to this library: the group law of secp256k1, y^2 = x^3 + 7, and scalar multiplication, on several points at
 // once. The formulas are the complete ones of Renes, Costello and Batina (2016), so doubling, opposite points and
 // infinity are no special cases. No branch or address depends on a point or a scalar.
 #pragma once
@@ -7,10 +7,10 @@
 
 #include "crypto/vector_field.hpp"
 
-namespace tuvalo::crypto::vector {
+namespace tuvalo::crypto::TUVALO_VECTOR_NAMESPACE {
 
 inline constexpr uint64_t curve_b = 7;
-inline constexpr LaneMask all_lanes = 0xff;
+inline constexpr LaneMask all_lanes = (1U << lane_count) - 1;
 
 // A scalar is a sum of signed digits, from -16 to 16, times powers of 32.
 inline constexpr size_t window_bits = 5;
@@ -29,7 +29,7 @@ struct Point {
   Element x, y, z;
 };
 
-// The multiples 1 to 16 of one power of 32 times a base point. Lanes hold different multiples: 1 to 8, and 9 to 16.
+// The multiples 1 to 16 of one power of 32 times a base point. Lanes hold consecutive multiples.
 using BaseWindow = std::array<AffinePoint, max_digit / lane_count>;
 using BaseTable = std::array<BaseWindow, window_count>;
 
@@ -96,7 +96,7 @@ TUVALO_VECTOR inline LiftedPoint lift_x(const Element& x) {
   return {{x, normalize_element(negate_lanes(find_odd_lanes(y), y))}, is_valid};
 }
 
-struct alignas(64) Digit {
+struct alignas(sizeof(Lanes)) Digit {
   Lanes magnitude;
   LaneMask is_negative;
 };
@@ -115,21 +115,26 @@ TUVALO_VECTOR_INLINE Digit get_digit(const Scalar& scalar, size_t window) {
   return {select_lanes(is_negative, 2 * max_digit - rounded, rounded), is_negative};
 }
 
-// Picks each lane from the 16 of `low` and `high` with a permutation of registers, so `indexes` may be secret.
-TUVALO_VECTOR_INLINE Element permute_elements(const Element& low, const Element& high, Lanes indexes) {
+// One coordinate of the multiples at `indexes`, which may be secret.
+TUVALO_VECTOR_INLINE Element permute_elements(const BaseWindow& window, Element AffinePoint::* coordinate,
+                                              Lanes indexes) {
   Element result;
 #pragma GCC unroll 5
   for (size_t i = 0; i < limb_count; ++i) {
-    result.limbs[i] = Lanes(_mm512_permutex2var_epi64(__m512i(low.limbs[i]), __m512i(indexes), __m512i(high.limbs[i])));
+    Lanes rows[max_digit / lane_count];
+#pragma GCC unroll 4
+    for (size_t row = 0; row < max_digit / lane_count; ++row) rows[row] = (window[row].*coordinate).limbs[i];
+    result.limbs[i] = permute_lanes(rows, indexes);
   }
   return result;
 }
 
 // The tables of many keys exceed the processor's cache.
 TUVALO_VECTOR_INLINE void prefetch_window(const BaseWindow& window) {
-  const auto* lines = reinterpret_cast<const Lanes*>(&window);
+  constexpr size_t cache_line_bytes = 64;
+  const auto* bytes = reinterpret_cast<const uint8_t*>(&window);
 #pragma GCC unroll 20
-  for (size_t i = 0; i < sizeof window / sizeof(Lanes); ++i) __builtin_prefetch(&lines[i]);
+  for (size_t offset = 0; offset < sizeof window; offset += cache_line_bytes) __builtin_prefetch(&bytes[offset]);
 }
 
 struct LaneBase {
@@ -145,10 +150,10 @@ TUVALO_VECTOR inline Point add_base_multiple(const Point& point, const Scalar& s
     const Digit digit = get_digit(scalar, window);
     AffinePoint term{};
     for (const LaneBase& base : bases) {
-      const auto& [low, high] = (*base.table)[window];
+      const BaseWindow& multiples = (*base.table)[window];
       if (window + 1 < window_count) prefetch_window((*base.table)[window + 1]);
-      term = {select_element(base.lanes, permute_elements(low.x, high.x, digit.magnitude - 1), term.x),
-              select_element(base.lanes, permute_elements(low.y, high.y, digit.magnitude - 1), term.y)};
+      term = {select_element(base.lanes, permute_elements(multiples, &AffinePoint::x, digit.magnitude - 1), term.x),
+              select_element(base.lanes, permute_elements(multiples, &AffinePoint::y, digit.magnitude - 1), term.y)};
     }
     term.y = negate_lanes(digit.is_negative, term.y);
     sum = select_point(compare_lanes(digit.magnitude, Lanes{}), sum, add_points(sum, term));
@@ -177,4 +182,4 @@ TUVALO_VECTOR inline Point multiply_point(const AffinePoint& point, const Scalar
   return sum;
 }
 
-}  // namespace tuvalo::crypto::vector
+}  // namespace tuvalo::crypto::TUVALO_VECTOR_NAMESPACE

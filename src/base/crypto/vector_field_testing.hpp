@@ -1,27 +1,25 @@
 // Compares the field arithmetic with big integers, on limbs at the bounds of their types.
-#ifdef __x86_64__
-
-#include "crypto/vector_field.hpp"
+// One source file per instruction set includes it, with the name of its suite in TUVALO_FIELD_TEST.
+#pragma once
 
 #include <gtest/gtest.h>
 
 #include <boost/multiprecision/cpp_int.hpp>
 #include <random>
 
-#include "crypto/curve_backend.hpp"
+#include "crypto/vector_field.hpp"
 
-namespace tuvalo::crypto::vector {
-namespace {
+namespace tuvalo::crypto::TUVALO_VECTOR_NAMESPACE {
 
 using Integer = boost::multiprecision::uint1024_t;
 
 const Integer prime = (Integer(1) << 256) - prime_complement;
 constexpr uint64_t max_top_limb = top_limb_mask + (1 << 11);
 
-class VectorFieldTest : public testing::Test {
+class TUVALO_FIELD_TEST : public testing::Test {
  protected:
   void SetUp() override {
-    if (find_vector_backend() == nullptr) GTEST_SKIP() << "the processor lacks AVX-512 IFMA";
+    if (!has_instructions()) GTEST_SKIP() << "the processor lacks this instruction set";
   }
 
   // Most limbs are within 2 of zero, of `max_limb` or of the prime's limb, where carries happen.
@@ -41,20 +39,20 @@ class VectorFieldTest : public testing::Test {
   std::mt19937_64 random_{1};
 };
 
-Integer get_integer(const Sum& value, size_t lane) {
+inline Integer get_integer(const Sum& value, size_t lane) {
   Integer integer;
   for (size_t i = limb_count; i-- > 0;) integer = (integer << limb_bits) + value.limbs[i][lane];
   return integer;
 }
 
-void expect_element(const Element& element, size_t lane, const Integer& expected) {
+inline void expect_element(const Element& element, size_t lane, const Integer& expected) {
   for (size_t i = 0; i < limb_count; ++i) {
     EXPECT_LE(element.limbs[i][lane], i + 1 < limb_count ? limb_mask : max_top_limb);
   }
   EXPECT_EQ(get_integer(element, lane) % prime, expected % prime);
 }
 
-TUVALO_VECTOR void check_arithmetic(const std::array<Element, 4>& operands, const Sum& sum) {
+TUVALO_VECTOR inline void check_arithmetic(const std::array<Element, 4>& operands, const Sum& sum) {
   const auto& [a, b, c, d] = operands;
   const Element product = a * b;
   const Element product_sum = add_products(a, b, c, d);
@@ -72,7 +70,7 @@ TUVALO_VECTOR void check_arithmetic(const std::array<Element, 4>& operands, cons
   }
 }
 
-TUVALO_VECTOR void check_powers(const Element& value) {
+TUVALO_VECTOR inline void check_powers(const Element& value) {
   const Element inverse = invert_element(value);
   const Element root = compute_square_root(value);
   for (size_t lane = 0; lane < lane_count; ++lane) {
@@ -81,7 +79,7 @@ TUVALO_VECTOR void check_powers(const Element& value) {
   }
 }
 
-TEST_F(VectorFieldTest, ArithmeticMatchesBigIntegers) {
+TEST_F(TUVALO_FIELD_TEST, ArithmeticMatchesBigIntegers) {
   constexpr uint64_t max_sum_limb = (uint64_t{1} << 62) - 1;
   for (int round = 0; round < 5'000 && !HasFailure(); ++round) {
     std::array<Element, 4> operands;
@@ -92,7 +90,7 @@ TEST_F(VectorFieldTest, ArithmeticMatchesBigIntegers) {
   }
 }
 
-TEST_F(VectorFieldTest, PowersMatchBigIntegers) {
+TEST_F(TUVALO_FIELD_TEST, PowersMatchBigIntegers) {
   for (int round = 0; round < 20 && !HasFailure(); ++round) {
     Element value;
     fill_limbs(value, limb_mask, max_top_limb);
@@ -100,7 +98,4 @@ TEST_F(VectorFieldTest, PowersMatchBigIntegers) {
   }
 }
 
-}  // namespace
-}  // namespace tuvalo::crypto::vector
-
-#endif
+}  // namespace tuvalo::crypto::TUVALO_VECTOR_NAMESPACE

@@ -1,19 +1,15 @@
-// Spreads a CurveBackend's inputs over groups of eight lanes. Lanes past the last input compute values that nobody
-// reads.
-#include "crypto/curve_backend.hpp"
-
-#ifdef __x86_64__
+// Internal to this library: spreads a CurveBackend's inputs over groups of lanes. Lanes past the last input compute
+// values that nobody reads. One source file per instruction set includes it.
+#pragma once
 
 #include <boost/container/static_vector.hpp>
 
+#include "crypto/curve_backend.hpp"
 #include "crypto/frequent_key_cache.hpp"
 #include "crypto/vector_point.hpp"
 #include "util/assert.hpp"
 
-namespace tuvalo::crypto {
-namespace {
-
-using namespace vector;
+namespace tuvalo::crypto::TUVALO_VECTOR_NAMESPACE {
 
 using UncompressedPoint = FixedBytes<65>;
 constexpr size_t x_offset = 1;
@@ -21,7 +17,7 @@ constexpr size_t y_offset = 33;
 
 using BaseTablePtr = std::shared_ptr<const BaseTable>;
 
-static_assert(signature_batch_size == lane_count);
+static_assert(signature_batch_size % lane_count == 0);
 
 // A key's table takes 65 KiB, and about half as long to compute as it saves on this many signatures.
 constexpr size_t min_key_use_count = 64;
@@ -32,10 +28,10 @@ constexpr FixedBytes<32> group_order{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0
                                      0xa0, 0x3b, 0xbf, 0xd2, 0x5e, 0x8c, 0xd0, 0x36, 0x41, 0x41};
 
 // The halves of a signature, r and s in BIP-340.
-ByteView get_nonce(const SignedDigest& input) { return std::span(input.signature).first(32); }
-ByteView get_response(const SignedDigest& input) { return std::span(input.signature).last(32); }
+inline ByteView get_nonce(const SignedDigest& input) { return std::span(input.signature).first(32); }
+inline ByteView get_response(const SignedDigest& input) { return std::span(input.signature).last(32); }
 
-Hash compute_challenge(const SignedDigest& input) {
+inline Hash compute_challenge(const SignedDigest& input) {
   static const Hash tag = compute_sha256(to_bytes("BIP0340/challenge"));
   return Hasher()
       .update(tag)
@@ -46,9 +42,9 @@ Hash compute_challenge(const SignedDigest& input) {
       .finish();
 }
 
-size_t get_group_count(size_t input_count) { return (input_count + lane_count - 1) / lane_count; }
+inline size_t get_group_count(size_t input_count) { return (input_count + lane_count - 1) / lane_count; }
 
-bool has_lane(LaneMask mask, size_t index) { return (mask >> index % lane_count & 1) != 0; }
+inline bool has_lane(LaneMask mask, size_t index) { return (mask >> index % lane_count & 1) != 0; }
 
 template <class Value>
 void wipe_values(std::vector<Value>& values) {
@@ -65,7 +61,7 @@ std::vector<Element> load_elements(std::span<const Input> inputs, const auto& ge
   return groups;
 }
 
-void set_point_lane(AffinePoint& group, size_t lane, const secp256k1_pubkey& point) {
+inline void set_point_lane(AffinePoint& group, size_t lane, const secp256k1_pubkey& point) {
   UncompressedPoint bytes;
   size_t size = bytes.size();
   secp256k1_ec_pubkey_serialize(get_curve_context(), bytes.data(), &size, &point, SECP256K1_EC_UNCOMPRESSED);
@@ -73,7 +69,7 @@ void set_point_lane(AffinePoint& group, size_t lane, const secp256k1_pubkey& poi
   set_lane(group.y, lane, &bytes[y_offset]);
 }
 
-secp256k1_pubkey get_point_lane(const AffinePoint& group, size_t lane) {
+inline secp256k1_pubkey get_point_lane(const AffinePoint& group, size_t lane) {
   UncompressedPoint bytes{SECP256K1_TAG_PUBKEY_UNCOMPRESSED};
   get_lane(group.x, lane, &bytes[x_offset]);
   get_lane(group.y, lane, &bytes[y_offset]);
@@ -89,7 +85,7 @@ struct NormalizedPoint {
 
 // Takes one inversion for all groups (Montgomery's trick). A z of zero is replaced by one, so that it cannot affect
 // the other groups.
-TUVALO_VECTOR std::vector<NormalizedPoint> normalize_points(std::vector<Point>& points) {
+TUVALO_VECTOR inline std::vector<NormalizedPoint> normalize_points(std::vector<Point>& points) {
   std::vector<NormalizedPoint> results(points.size());
   Element product = make_element(1);
   for (size_t group = 0; group < points.size(); ++group) {
@@ -111,7 +107,7 @@ TUVALO_VECTOR std::vector<NormalizedPoint> normalize_points(std::vector<Point>& 
   return results;
 }
 
-TUVALO_VECTOR BaseTablePtr compute_base_table(const secp256k1_pubkey& base) {
+TUVALO_VECTOR inline BaseTablePtr compute_base_table(const secp256k1_pubkey& base) {
   BaseWindow first_window;
   secp256k1_pubkey multiple = base;
   for (size_t i = 0; i < max_digit; ++i) {
@@ -130,7 +126,7 @@ TUVALO_VECTOR BaseTablePtr compute_base_table(const secp256k1_pubkey& base) {
   return table;
 }
 
-BaseTablePtr compute_generator_table() {
+inline BaseTablePtr compute_generator_table() {
   FixedBytes<32> one{};
   one.back() = 1;
   secp256k1_pubkey generator;
@@ -139,7 +135,7 @@ BaseTablePtr compute_generator_table() {
 }
 
 // Null for an invalid key.
-BaseTablePtr compute_negated_key_table(const PublicKey& key) {
+inline BaseTablePtr compute_negated_key_table(const PublicKey& key) {
   std::optional<secp256k1_pubkey> point = parse_point(key);
   if (!point) return nullptr;
   TUVALO_ASSERT(secp256k1_ec_pubkey_negate(get_curve_context(), &*point) == 1);
@@ -157,7 +153,7 @@ struct KeyProduct {
 };
 
 // -eP for one group, whose inputs without a table come first. Tables cost a seventh of multiply_point().
-TUVALO_VECTOR KeyProduct multiply_negated_keys(std::span<const PlannedInput> group, const Scalar& challenge) {
+TUVALO_VECTOR inline KeyProduct multiply_negated_keys(std::span<const PlannedInput> group, const Scalar& challenge) {
   if (!group.front().key_table) {
     const LiftedPoint key =
         lift_x(load_elements(group, [](const PlannedInput& entry) { return entry.input->public_key; }).front());
@@ -307,19 +303,11 @@ class VectorBackend final : public CurveBackend {
   mutable FrequentKeyCache<BaseTable> key_tables_{max_key_table_count, min_key_use_count};
 };
 
-}  // namespace
-
-const CurveBackend* find_vector_backend() {
-  if (!__builtin_cpu_supports("avx512ifma") || !__builtin_cpu_supports("avx512dq")) return nullptr;
+inline const CurveBackend* find_supported_backend() {
+  if (!has_instructions()) return nullptr;
   // Never destroyed, so a thread that outlives main() does not lose its tables.
   static const auto* const backend = new VectorBackend();
   return backend;
 }
 
-}  // namespace tuvalo::crypto
-
-#else
-
-const tuvalo::crypto::CurveBackend* tuvalo::crypto::find_vector_backend() { return nullptr; }
-
-#endif
+}  // namespace tuvalo::crypto::TUVALO_VECTOR_NAMESPACE
