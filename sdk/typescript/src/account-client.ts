@@ -18,7 +18,6 @@ import { SigningQueue } from "./signing-queue.js";
 import type { LinkContext, ValidatorLink } from "./validator-link.js";
 
 const requestTimeoutMs = 1000;
-const refusalTimeoutMs = 500;
 const retryDelayMs = 50;
 const maxEmptyReplyCount = 10;
 
@@ -38,8 +37,6 @@ export class AccountClient implements SessionHandler {
   private readonly dropProver: DropProver;
   private readonly refusingValidators = new Set<number>();
   private readonly validatorsWithoutUpdates = new Set<number>();
-  /** Of the first refusal since the last pre-confirmation. */
-  private firstRefusalTimeMs: number | undefined;
   private hasDeliveredHeight: boolean;
   private mayMissUpdates = false;
   private isFetchingUpdates = false;
@@ -53,7 +50,9 @@ export class AccountClient implements SessionHandler {
     private readonly listener: AccountListener,
   ) {
     this.session = new Session(context, this);
-    this.tracker = new OrderTracker(resumeAfter ?? 0n);
+    this.tracker = new OrderTracker(resumeAfter ?? 0n, (state) =>
+      state === "saved" ? this.session.answers.onSaved() : this.session.answers.onDrop(this.session.activeTimeMs),
+    );
     this.queue = new SigningQueue(context, this.session, pool, this.tracker.stream, (orders) => this.addOrders(orders));
     this.hasDeliveredHeight = resumeAfter !== undefined;
     this.dropProver = new DropProver(context, (cause, validator) => listener.onFailure(cause, validator));
@@ -76,7 +75,6 @@ export class AccountClient implements SessionHandler {
   }
 
   onReady(): void {
-    this.firstRefusalTimeMs = undefined;
     this.sender.sendOrders(this.tracker.restartOrders(this.session.head.height, this.session.activeTimeMs));
     this.queue.scheduleSigning();
   }
@@ -85,7 +83,7 @@ export class AccountClient implements SessionHandler {
     if (validator !== undefined) this.sender.handleMessage(message, validator);
     try {
       if (message.kind === "loginReply") this.handleLogin(message);
-      if (message.kind === "preconfirmation") this.handlePreconfirmation(message);
+      if (message.kind === "preconfirmation") this.handlePreconfirmation(message, validator);
       if (message.kind === "provenUpdates") this.handleUpdates(message);
       if (message.kind === "refusals") this.handleRefusals(message);
     } catch (error) {
@@ -146,7 +144,7 @@ export class AccountClient implements SessionHandler {
     this.mayMissUpdates ||= result.updateHeightBound > this.tracker.deliveredHeight;
   }
 
-  private handlePreconfirmation(evidence: Preconfirmation): void {
+  private handlePreconfirmation(evidence: Preconfirmation, sender: number | undefined): void {
     const awaited = evidence.orders.filter((order) => this.tracker.awaitsPromise(order));
     // The second leader's promise adds nothing, and is not worth a signature check.
     if (awaited.length === 0) return;
@@ -155,16 +153,14 @@ export class AccountClient implements SessionHandler {
       leader: this.context.verifier.verifyPreconfirmation(evidence),
       evidence,
     } as const;
-    for (const { orderId } of awaited) this.tracker.addAnswer(orderId, answer);
-    this.firstRefusalTimeMs = undefined;
+    const isDirect = sender !== this.session.validator?.index || this.sender.isDirect;
+    for (const { orderId } of awaited) this.tracker.addPromise(orderId, answer, isDirect);
+    this.session.answers.onPreconfirmation(this.session.activeTimeMs);
   }
 
-  /** Refusals are not signed, so a validator that gives nothing else is left. */
   private handleRefusals({ orders }: MessageOf<"refusals">): void {
-    for (const { orderId, reason } of orders) this.tracker.addAnswer(orderId, { state: "refused", reason });
-    this.firstRefusalTimeMs ??= this.session.activeTimeMs;
-    if (this.session.activeTimeMs - this.firstRefusalTimeMs > refusalTimeoutMs) {
-      throw new Error(`every order was refused for ${refusalTimeoutMs} ms`);
+    for (const { orderId, reason } of orders) {
+      if (this.tracker.addRefusal(orderId, reason)) this.session.answers.onRefusal(this.session.activeTimeMs);
     }
   }
 

@@ -27,6 +27,8 @@ export class ActionStream {
   private passedSequence = 0;
   /** The highest that is known to have taken effect. */
   private effectiveSequence = 0;
+  private promisedSequence = 0;
+  private refusedSequence = 0;
   private firstAwaited = 1;
   /** Sequences above `firstAwaited` that have an outcome. */
   private readonly earlyOutcomes = new Set<number>();
@@ -50,7 +52,20 @@ export class ActionStream {
 
   /** The action at `sequence` will probably never arrive, so later ones wait neither for it nor for those before it. */
   stopWaitingFor(sequence: number): void {
-    while (this.earlyOutcomes.delete(this.firstAwaited) || this.firstAwaited <= sequence) ++this.firstAwaited;
+    const isReleased = (next: number) =>
+      next <= sequence || (next > this.promisedSequence && next <= this.refusedSequence);
+    while (this.earlyOutcomes.delete(this.firstAwaited) || isReleased(this.firstAwaited)) ++this.firstAwaited;
+  }
+
+  /** A leader may carry such an action, and later ones may then overtake it. */
+  recordDirectPromise(sequence: number): void {
+    this.promisedSequence = Math.max(this.promisedSequence, sequence);
+  }
+
+  /** Like `stopWaitingFor`, once that passes no action with a direct promise. */
+  recordRefusal(sequence: number): void {
+    this.refusedSequence = Math.max(this.refusedSequence, sequence);
+    if (this.firstAwaited > this.promisedSequence || sequence === this.firstAwaited) this.stopWaitingFor(sequence);
   }
 
   recordOutcome({ sequence, isNamedCancel }: SequencedAction, refusal: RefusalReason | undefined): void {

@@ -6,7 +6,7 @@ export const defaultExpiryBlocks = 8;
 export const maxExpiryBlocks = 40;
 const unseenBlockMargin = 2;
 const expiryTimeMarginMs = 2000;
-const stallAgeMs = 500;
+export const stallAgeMs = 500;
 const maxResultLagMs = 1000;
 const maxClockDrift = 0.01;
 

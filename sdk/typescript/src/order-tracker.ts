@@ -6,7 +6,7 @@ import { ActionStream } from "./action-stream.js";
 import type { SequencedAction } from "./action-stream.js";
 import type { SignedAction } from "./crypto/envelope.js";
 import type { AnsweredProgress, Order } from "./order.js";
-import type { OrderFingerprint } from "./schema/messages.js";
+import type { AdmissionRefusal, OrderFingerprint } from "./schema/messages.js";
 import type { AccountUpdate } from "./schema/trading.js";
 
 export interface SignedOrder extends SequencedAction {
@@ -23,10 +23,13 @@ export class OrderTracker {
   readonly stream = new ActionStream();
   // By order id, in the order of signing.
   private readonly unresolved = new Map<string, SignedOrder>();
-  private readonly refusedIds = new Set<string>();
   private readonly unconfirmedSendTimesMs = new Map<string, number>();
 
-  constructor(public deliveredHeight: bigint) {}
+  /** `onEnd` is not called for the drop of a refused order. */
+  constructor(
+    public deliveredHeight: bigint,
+    private readonly onEnd: (state: "saved" | "dropped") => void,
+  ) {}
 
   get unresolvedCount(): number {
     return this.unresolved.size;
@@ -56,7 +59,7 @@ export class OrderTracker {
     this.unconfirmedSendTimesMs.clear();
     const orders: SignedOrder[] = [];
     for (const [id, signed] of this.unresolved) {
-      if (this.refusedIds.has(id) || signed.expiryHeight <= verifiedHeight) continue;
+      if (signed.order.progress.state === "refused" || signed.expiryHeight <= verifiedHeight) continue;
       if (signed.order.progress.state !== "preconfirmed") this.unconfirmedSendTimesMs.set(id, nowMs);
       orders.push(signed);
     }
@@ -74,16 +77,25 @@ export class OrderTracker {
     return this.isUnanswered(signed) && equalBytes(signed.witnessDigest, witnessDigest);
   }
 
-  addAnswer(orderId: Uint8Array, answer: AnsweredProgress): void {
+  /** Call it only for an order that awaits a promise. `isDirect` is false if the ingress asked the leader. */
+  addPromise(orderId: Uint8Array, answer: AnsweredProgress, isDirect: boolean): void {
     const id = bytesToHex(orderId);
     const signed = this.unresolved.get(id);
     if (signed === undefined) return;
     this.unconfirmedSendTimesMs.delete(id);
-    if (answer.state === "refused" && signed.order.progress.state !== "preconfirmed") {
-      this.refusedIds.add(id);
-      this.stream.stopWaitingFor(signed.sequence);
-    }
+    if (isDirect) this.stream.recordDirectPromise(signed.sequence);
     signed.order.setAnswer(answer);
+  }
+
+  /** Returns false if the order is unknown or already has an answer. */
+  addRefusal(orderId: Uint8Array, reason: AdmissionRefusal): boolean {
+    const id = bytesToHex(orderId);
+    const signed = this.unresolved.get(id);
+    if (signed === undefined || !this.isUnanswered(signed)) return false;
+    this.unconfirmedSendTimesMs.delete(id);
+    this.stream.recordRefusal(signed.sequence);
+    signed.order.setAnswer({ state: "refused", reason });
+    return true;
   }
 
   /** Returns true if `update` is the account's next one. Otherwise it is old, or reveals a gap. */
@@ -101,7 +113,9 @@ export class OrderTracker {
       const range = [firstEventIndex, firstEventIndex + eventCount] as const;
       const id = bytesToHex(orderId);
       const signed = this.unresolved.get(id);
-      if (signed !== undefined) this.stream.recordOutcome(signed, refusal?.reason);
+      if (signed === undefined) continue;
+      this.stream.recordOutcome(signed, refusal?.reason);
+      this.onEnd("saved");
       this.removeOrder(id)?.setFinal({
         state: "saved",
         height: update.height,
@@ -134,6 +148,7 @@ export class OrderTracker {
     for (const [id, signed] of this.unresolved) {
       if (signed.expiryHeight > height && !this.stream.isSkipped(signed)) continue;
       this.stream.stopWaitingFor(signed.sequence);
+      if (signed.order.progress.state !== "refused") this.onEnd("dropped");
       this.removeOrder(id)?.setFinal({ state: "dropped" });
     }
   }
@@ -141,7 +156,6 @@ export class OrderTracker {
   private removeOrder(id: string): Order | undefined {
     const order = this.unresolved.get(id)?.order;
     this.unresolved.delete(id);
-    this.refusedIds.delete(id);
     this.unconfirmedSendTimesMs.delete(id);
     return order;
   }

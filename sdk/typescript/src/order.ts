@@ -67,9 +67,8 @@ export class Order implements OrderHandle {
     return this.waitForValue(() => this.final, timeoutMs);
   }
 
-  /** A pre-confirmation stands, whatever a later validator answers. */
   setAnswer(answer: AnsweredProgress): void {
-    if (this.answer?.state !== "preconfirmed") this.answer = answer;
+    this.answer = answer;
     this.notifyListeners();
   }
 

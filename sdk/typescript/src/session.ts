@@ -5,7 +5,8 @@
 import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { ChainHead } from "./chain-head.js";
+import { AnswerMonitor, confirmationTimeoutMs } from "./answer-monitor.js";
+import { ChainHead, stallAgeMs } from "./chain-head.js";
 import { TimeoutError, toError, UnknownEpochError } from "./errors.js";
 import type { ResultCertificate, ValidatorInfo } from "./schema/chain.js";
 import type { MessageOf, ValidatorMessage } from "./schema/messages.js";
@@ -17,7 +18,10 @@ const unconfirmedProbeDelayMs = 15;
 const unresolvedProbeDelayMs = 150;
 const idleProbeDelayMs = 1000;
 const probeTimeoutMs = 60;
-const confirmationTimeoutMs = 200;
+// Refusals are not signed, so a validator that gives nothing else is left.
+const maxRefusalStreakMs = 1000;
+// A faulty validator can get orders pre-confirmed and still keep every one of them from executing.
+const maxDropStreakMs = 500;
 export const connectTimeoutMs = 500;
 const progressTimeoutMs = 1000;
 const maxTimeoutFactor = 32;
@@ -43,6 +47,7 @@ export class Session {
   /** Set while it is logged in. */
   link: ValidatorLink | undefined;
   validator: ValidatorInfo | undefined;
+  answers = new AnswerMonitor();
   /** Advances only while the event loop runs. */
   activeTimeMs = 0;
 
@@ -51,6 +56,7 @@ export class Session {
   private attemptedLink: ValidatorLink | undefined;
   private statusEpoch = 0;
   private connectedAtMs = 0;
+  private linkLossTimeMs = Infinity;
   private lastReplyTimeMs = 0;
   private probeTimeMs: number | undefined;
   private roundTripMs = 0;
@@ -66,6 +72,11 @@ export class Session {
   get keyEpoch(): number {
     const { latestEpoch } = this.context.verifier;
     return Math.min(Math.max(this.statusEpoch, latestEpoch - 1, 1), latestEpoch);
+  }
+
+  /** No new block is known, because the chain has halted or no validator can be reached. */
+  get isStalled(): boolean {
+    return this.head.isStalled || (this.link === undefined && this.activeTimeMs - this.linkLossTimeMs > stallAgeMs);
   }
 
   /** False when the head is too old to derive an expiry from, as after a blocked event loop. */
@@ -132,6 +143,7 @@ export class Session {
       this.roundTripMs = this.activeTimeMs - loginStartMs;
       this.connectedAtMs = performance.now();
       this.probeTimeMs = undefined;
+      this.answers = new AnswerMonitor();
       this.link = link;
       this.handler.onReady();
     } catch (error) {
@@ -139,6 +151,7 @@ export class Session {
     }
     const cause = await link.closed;
     const servedMs = this.link === undefined ? 0 : performance.now() - this.connectedAtMs;
+    if (this.link !== undefined) this.linkLossTimeMs = this.activeTimeMs;
     this.link = undefined;
     this.reportFailure(cause, validator.addresses.client, validator.index);
     return servedMs;
@@ -197,9 +210,18 @@ export class Session {
       if (startMs === undefined || this.activeTimeMs - startMs <= timeoutMs) return;
       link.close(new TimeoutError(`no ${expected} within ${timeoutMs} ms`));
     };
+    const checkStreak = (streakMs: number, baseMs: number, state: string) => {
+      if (streakMs >= this.scaleTimeout(baseMs))
+        link.close(new TimeoutError(`every order was ${state} for ${streakMs} ms`));
+    };
     const unconfirmedTimeMs = this.handler.getOldestUnconfirmedTimeMs();
     checkTimeout(this.probeTimeMs, probeTimeoutMs, "status");
-    checkTimeout(unconfirmedTimeMs, confirmationTimeoutMs, "pre-confirmation or refusal");
+    if (unconfirmedTimeMs !== undefined) {
+      const startMs = this.answers.getConfirmationStartMs(unconfirmedTimeMs);
+      checkTimeout(startMs, confirmationTimeoutMs, "pre-confirmation or refusal");
+    }
+    checkStreak(this.answers.refusalStreakMs, maxRefusalStreakMs, "refused");
+    checkStreak(this.answers.dropStreakMs, maxDropStreakMs, "dropped");
     if (this.probeTimeMs !== undefined) return;
 
     let delayMs = this.handler.hasUnresolvedOrders() ? unresolvedProbeDelayMs : idleProbeDelayMs;

@@ -169,9 +169,9 @@ export class Trader extends EventEmitter<TraderEvents> {
   }
 
   getStatus(): TraderStatus {
-    const { head, link, validator } = this.client.session;
+    const { head, link, validator, isStalled } = this.client.session;
     let state: TraderStatus["state"] = link === undefined ? "connecting" : "live";
-    if (head.isStalled) state = "stalled";
+    if (isStalled) state = "stalled";
     if (this.closeReason !== undefined) state = "closed";
     return {
       state,

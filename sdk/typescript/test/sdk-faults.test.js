@@ -239,3 +239,13 @@ test("in a halt the trader says stalled and drops nothing, and afterwards the or
   assert.ok(["saved", "dropped"].includes((await handle.waitUntilFinal(timeoutMs)).state));
   await waitUntil("the trader is live", () => trader.getStatus().state === "live");
 });
+
+test("a trader that can reach no validator says stalled", async (context) => {
+  let isReachable = true;
+  const openTransport = interceptMessages((message) => (isReachable ? message : undefined));
+  const trader = await connectTrader(context, devnet, keys, { openTransport });
+  isReachable = false;
+  await waitUntil("the trader is stalled", () => trader.getStatus().state === "stalled");
+  isReachable = true;
+  await waitUntil("the trader is live", () => trader.getStatus().state === "live");
+});

@@ -98,7 +98,7 @@ test("the first signed action has the first saved order's id", () => {
 
 test("the session verifies, and proves three outcomes and a drop", () => {
   const verifier = createVerifier();
-  const tracker = new OrderTracker(0n);
+  const tracker = new OrderTracker(0n, () => {});
   const dropHeight = findMessages("dropReply")[0].message.statement.height;
   const orders = [...vectors.saved_order_ids, ...vectors.dropped_order_ids].map((id) => {
     const order = new Order(() => "");
@@ -110,7 +110,7 @@ test("the session verifies, and proves three outcomes and a drop", () => {
     if (message.certificate) verifier.verifyCertificate(message.certificate);
   for (const { message } of findMessages("preconfirmation")) {
     const leader = verifier.verifyPreconfirmation(message);
-    for (const { orderId } of message.orders) tracker.addAnswer(orderId, { state: "preconfirmed", leader });
+    for (const { orderId } of message.orders) tracker.addPromise(orderId, { state: "preconfirmed", leader }, true);
   }
   assert.deepEqual(getStates(), Array(4).fill("preconfirmed"));
   for (const { message } of findMessages("provenUpdates")) {
@@ -129,7 +129,7 @@ test("the session verifies, and proves three outcomes and a drop", () => {
 });
 
 test("an update after a gap resolves nothing", () => {
-  const tracker = new OrderTracker(5n);
+  const tracker = new OrderTracker(5n, () => {});
   const order = new Order(() => "");
   tracker.addOrder({ order, action: { commitment: new Uint8Array(32) }, expiryHeight: 8n }, 0);
   assert.ok(!tracker.addUpdate({ height: 9n, previousHeight: 7n, isRegistered: true, outcomes: [], events: [] }, 0n));
@@ -140,7 +140,7 @@ test("an update after a gap resolves nothing", () => {
 
 test("a promise of an order with another witness is not awaited", () => {
   const [promised] = findMessages("preconfirmation")[0].message.orders;
-  const tracker = new OrderTracker(0n);
+  const tracker = new OrderTracker(0n, () => {});
   const { orderId: commitment, witnessDigest } = promised;
   tracker.addOrder({ order: new Order(() => ""), action: { commitment }, witnessDigest }, 0);
   assert.ok(tracker.awaitsPromise(promised));

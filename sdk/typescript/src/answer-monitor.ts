@@ -1,0 +1,58 @@
+// What has become of the orders on one connection, from which a session decides to move. It does no I/O.
+interface Streak {
+  readonly startMs: number;
+  readonly endMs: number;
+}
+
+const extendStreak = (streak: Streak | undefined, nowMs: number) => ({
+  startMs: streak?.startMs ?? nowMs,
+  endMs: nowMs,
+});
+const getDurationMs = (streak: Streak | undefined) => (streak === undefined ? 0 : streak.endMs - streak.startMs);
+
+export const confirmationTimeoutMs = 200;
+
+export class AnswerMonitor {
+  private preconfirmationTimeMs = -Infinity;
+  private refusalTimeMs = -Infinity;
+  private refusals: Streak | undefined;
+  private drops: Streak | undefined;
+
+  /** From the first to the last refusal since the last pre-confirmation. */
+  get refusalStreakMs(): number {
+    return getDurationMs(this.refusals);
+  }
+
+  /** From the first to the last drop since the last outcome. */
+  get dropStreakMs(): number {
+    return getDurationMs(this.drops);
+  }
+
+  onPreconfirmation(nowMs: number): void {
+    this.preconfirmationTimeMs = nowMs;
+    this.refusals = undefined;
+  }
+
+  onRefusal(nowMs: number): void {
+    this.refusalTimeMs = nowMs;
+    this.refusals = extendStreak(this.refusals, nowMs);
+  }
+
+  onSaved(): void {
+    this.drops = undefined;
+  }
+
+  /** For an order that was not refused first. */
+  onDrop(nowMs: number): void {
+    this.drops = extendStreak(this.drops, nowMs);
+  }
+
+  /**
+   * Returns when the timeout of an unanswered order starts. A validator that still answers earlier orders is draining
+   * a backlog, to which a move would add. So is one that refuses some, and a leader may have declined what it admitted.
+   */
+  getConfirmationStartMs(sendTimeMs: number): number {
+    const backlogEndMs = Math.min(this.preconfirmationTimeMs, sendTimeMs + confirmationTimeoutMs);
+    return Math.max(sendTimeMs, backlogEndMs, this.refusalTimeMs);
+  }
+}

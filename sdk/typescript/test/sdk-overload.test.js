@@ -1,0 +1,129 @@
+// Refusals neither reorder a trader's actions nor make it leave a validator that still works.
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { hexToBytes } from "@noble/curves/utils.js";
+import { decode, encode, openTlsTransport } from "@tuvalo/sdk";
+
+import { Devnet, waitUntil } from "../../../tests/harness/devnet.js";
+import { ActionStream } from "../dist/action-stream.js";
+import { AnswerMonitor } from "../dist/answer-monitor.js";
+import { struct } from "../dist/codec.js";
+import { actionSize } from "../dist/crypto/envelope.js";
+import { TraderMessage, ValidatorMessage } from "../dist/schema/messages.js";
+import { ActionBody, Expiry, StreamPosition } from "../dist/schema/trading.js";
+import { connectTrader, expiryBlocks, readKeys, timeoutMs } from "./support.js";
+
+const Action = struct({ expiry: Expiry, body: ActionBody, position: StreamPosition });
+const cancelAll = { kind: "cancelAll", market: 0, scope: "all" };
+let devnet;
+
+before(async () => {
+  devnet = await Devnet.start("--traders", 1, "--markets", 1, "--observers", 0, "--proof-profile", "none");
+});
+after(() => devnet.stop());
+
+/** Returns a trader whose envelopes reach no validator, and a function that refuses an order as its validator would. */
+async function connectWithoutIngress(context, promisePath) {
+  const positions = [];
+  let deliverFrame;
+  const openTransport = async (options) => {
+    const transport = await openTlsTransport(options);
+    const sendFrame = (frame) => {
+      const { kind, orders, isSubscribed } = decode(TraderMessage, frame);
+      if (isSubscribed) deliverFrame = options.onFrame;
+      for (const { plaintext } of kind === "promiseRequest" ? orders : []) {
+        positions.push(decode(Action, plaintext.subarray(0, actionSize), true).position);
+      }
+      if (kind !== "submit") transport.sendFrame(frame);
+    };
+    return { ...transport, sendFrame };
+  };
+  const trader = await connectTrader(context, devnet, await readKeys(devnet, 0), { openTransport, promisePath });
+  await waitUntil(`the path is ${promisePath}`, () => trader.getStatus().promisePath === promisePath);
+  // It polls once per turn of the event loop, so the refusal precedes any reply.
+  const refuseOrder = async (handle) => {
+    while (handle.id === undefined) await new Promise(setImmediate);
+    const orders = [{ orderId: hexToBytes(handle.id), reason: "overloaded" }];
+    deliverFrame(encode(ValidatorMessage, { kind: "refusals", orders }));
+  };
+  return { trader, positions, refuseOrder };
+}
+
+/** Calls `step` until the trader leaves a validator because of its answers, and returns the reason. */
+async function runUntilFailover(trader, step) {
+  const findFailure = () => trader.failures.find(({ message }) => /every order|pre-confirmation/.test(message));
+  const deadlineMs = Date.now() + timeoutMs;
+  for (; findFailure() === undefined && Date.now() < deadlineMs; await sleep(10)) await step();
+  return findFailure()?.message;
+}
+
+test("a refusal releases later actions only once a direct promise is resolved", () => {
+  const stream = new ActionStream();
+  const takeAwaitedCount = () => stream.takePosition(false).awaitedCount;
+  assert.deepEqual([takeAwaitedCount(), takeAwaitedCount()], [0, 1]);
+  stream.recordDirectPromise(1);
+  stream.recordRefusal(2);
+  assert.equal(takeAwaitedCount(), 2);
+  stream.recordOutcome({ sequence: 1, isNamedCancel: false }, undefined);
+  assert.equal(takeAwaitedCount(), 1);
+  stream.recordRefusal(4);
+  assert.equal(takeAwaitedCount(), 0);
+});
+
+test("pre-confirmations delay an unanswered order's timeout once, and refusals for as long as they come", () => {
+  const monitor = new AnswerMonitor();
+  assert.equal(monitor.getConfirmationStartMs(100), 100);
+  monitor.onPreconfirmation(150);
+  assert.equal(monitor.getConfirmationStartMs(100), 150);
+  monitor.onPreconfirmation(800);
+  assert.equal(monitor.getConfirmationStartMs(100), 300);
+  monitor.onRefusal(900);
+  monitor.onRefusal(950);
+  assert.equal(monitor.refusalStreakMs, 50);
+  monitor.onPreconfirmation(960);
+  assert.deepEqual([monitor.getConfirmationStartMs(100), monitor.refusalStreakMs], [950, 0]);
+});
+
+test("an action after a refusal still awaits the one that a leader has promised", async (context) => {
+  const { trader, positions, refuseOrder } = await connectWithoutIngress(context, "direct");
+  const submitAction = () => trader.submitOperation(cancelAll, expiryBlocks);
+  const position = await waitUntil("a refusal comes between a promise and its outcome", async () => {
+    const promised = submitAction();
+    await promised.waitForPreconfirmation(timeoutMs);
+    const refused = submitAction();
+    await refuseOrder(refused);
+    const last = submitAction();
+    await last.waitForPreconfirmation(timeoutMs);
+    const states = [promised, refused, last].map(({ progress }) => progress.state).join();
+    await last.waitUntilFinal(timeoutMs);
+    return states === "preconfirmed,refused,preconfirmed" && positions.at(-1);
+  });
+  assert.ok(position.awaitedCount >= 2, `awaitedCount is ${position.awaitedCount}`);
+});
+
+test("an unanswered order is no reason to leave a validator that refuses others", async (context) => {
+  const { trader, refuseOrder } = await connectWithoutIngress(context, "light");
+  trader.submitOperation(cancelAll, expiryBlocks);
+  const reason = await runUntilFailover(trader, () => refuseOrder(trader.submitOperation(cancelAll, expiryBlocks)));
+  assert.match(reason, /every order was refused/);
+});
+
+test("repeating one refusal does not keep the trader", async (context) => {
+  const { trader, refuseOrder } = await connectWithoutIngress(context, "light");
+  trader.submitOperation(cancelAll, expiryBlocks);
+  const refused = trader.submitOperation(cancelAll, expiryBlocks);
+  assert.match(await runUntilFailover(trader, () => refuseOrder(refused)), /no pre-confirmation or refusal/);
+});
+
+test("drops form a streak until an order is saved", () => {
+  const monitor = new AnswerMonitor();
+  monitor.onDrop(100);
+  monitor.onPreconfirmation(200);
+  monitor.onDrop(700);
+  assert.equal(monitor.dropStreakMs, 600);
+  monitor.onSaved();
+  monitor.onDrop(800);
+  assert.equal(monitor.dropStreakMs, 0);
+});
