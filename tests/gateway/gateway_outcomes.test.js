@@ -47,6 +47,22 @@ async function modifyWithoutOverfill() {
   }
 }
 
+// Modifies are in flight all the time, so some are pre-confirmed just after the block that ends their order.
+async function acknowledgeNoChangeOfEndedOrder() {
+  const terms = { symbol: "BTCUSDC", side: "BUY", price: 99_000, quantity: 0.001, newOrderRespType: "ACK" };
+  for (let attempt = 0; attempt < 20; ++attempt) {
+    const { orderId } = await gateway.call("POST", "/fapi/v1/order", { ...terms, type: "LIMIT", timeInForce: "IOC" });
+    const modifyUntilRefused = async () => {
+      for (;;) {
+        const { code, stage } = await gateway.call("PUT", "/fapi/v1/order", { ...terms, orderId });
+        if (code !== undefined) return;
+        assert.equal(stage, "preconfirmed");
+      }
+    };
+    await Promise.all(Array.from({ length: 16 }, modifyUntilRefused));
+  }
+}
+
 async function fireAcknowledgedStop() {
   const [{ contracts }] = await trader.fetchPositions([BTC]);
   await other.createOrder(BTC, "limit", "buy", contracts, 99_000);
@@ -159,6 +175,7 @@ describe("the gateway's outcomes", () => {
   });
   it("pages by id through its own and the terminal's orders", pageThroughOrders);
   it("never fills more than a modify's quantity", modifyWithoutOverfill);
+  it("reports no modify of an ended order as done", acknowledgeNoChangeOfEndedOrder);
   it("fires an acknowledged stop, and refuses a crossed one in its reply", fireAcknowledgedStop);
   it("executes no order after a failed change of leverage", dependOnSettings);
   it("gives a liquidation an order and an event", reportLiquidation);

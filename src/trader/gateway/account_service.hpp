@@ -27,6 +27,8 @@ struct Submission {
   protocol::MarketId market = 0;
   bool awaits_outcome = true;  // If false, the pre-confirmation is reported instead of the outcome.
   std::string order_name{};
+  // Of a cancel or a modify. If that order ends before the pre-confirmation, the outcome is reported.
+  std::optional<LocalOrderId> changed_order_id{};
 };
 
 struct AccountEnvironment {
@@ -84,6 +86,7 @@ class AccountService final : private client::Listener {
     Instant deadline;
     protocol::MarketId market = 0;
     bool awaits_outcome = true;
+    std::optional<LocalOrderId> changed_order_id;
     ProgressHandler on_progress;
     std::optional<protocol::AdmissionRefusal> admission_refusal{};
   };

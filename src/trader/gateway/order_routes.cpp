@@ -115,15 +115,14 @@ ApiResult<> place_order(AccountService& account, const Parameters& parameters, D
 // A cancel or a modify.
 struct OrderChangeRequest {
   Submission submission;
-  LocalOrderId id = 0;
   Describe describe = nullptr;
+
+  LocalOrderId get_order_id() const { return *submission.changed_order_id; }
 };
 
 // The order as it will be if nothing precedes the change.
 ApiResult<json::value> describe_preconfirmed_change(const AccountService& account, const OrderChangeRequest& request) {
-  const Order* current = account.get_store().find_order(request.id);
-  if (current == nullptr || current->has_ended()) return describe_by_id(account, request.id, request.describe);
-  Order order = *current;
+  Order order = *account.get_store().find_order(request.get_order_id());
   const auto* amend = std::get_if<protocol::AmendOrder>(&request.submission.action);
   const bool is_cancel = amend == nullptr || *amend->total_size <= order.filled_size;
   if (!is_cancel) {
@@ -139,11 +138,11 @@ ApiResult<json::value> describe_preconfirmed_change(const AccountService& accoun
 // A cancel that overtakes its order is refused, and yet it ends that order.
 void answer_refused_cancel(AccountService& account, const OrderChangeRequest& request, const ApiError& error,
                            const Reply& reply) {
-  account.wait_for_outcome(request.id, [=, &account](const ApiResult<>& settled) {
+  account.wait_for_outcome(request.get_order_id(), [=, &account](const ApiResult<>& settled) {
     if (!settled) return reply(tl::unexpected(settled.error()));
-    const Order* order = account.get_store().find_order(request.id);
+    const Order* order = account.get_store().find_order(request.get_order_id());
     if (order != nullptr && order->reason == get_name(protocol::TradingRefusal::cancelled_before_arrival)) {
-      return reply(describe_by_id(account, request.id, request.describe));
+      return reply(describe_by_id(account, request.get_order_id(), request.describe));
     }
     if (order != nullptr && !order->has_ended()) return reply(make_drop_error());
     reply(tl::unexpected(ApiError{ErrorCode::cancel_rejected, error.message}));
@@ -152,7 +151,7 @@ void answer_refused_cancel(AccountService& account, const OrderChangeRequest& re
 
 ApiResult<> change_order(AccountService& account, const OrderChangeRequest& request, const Reply& reply) {
   return account.submit(request.submission, [=, &account](const ApiResult<Progress>& progress) {
-    if (progress == Progress::executed) return reply(describe_by_id(account, request.id, request.describe));
+    if (progress == Progress::executed) return reply(describe_by_id(account, request.get_order_id(), request.describe));
     if (progress == Progress::preconfirmed) return reply(describe_preconfirmed_change(account, request));
     if (progress) return reply(make_drop_error());
     if (progress.error().code == ErrorCode::no_such_order &&
@@ -175,7 +174,7 @@ ApiResult<> submit_cancel(AccountService& account, const Parameters& parameters,
   const Order& order = *TUVALO_TRY(find_open_order(account, parameters, ErrorCode::cancel_rejected));
   const protocol::CancelOrder cancel{order.terms.client_order_id, order.terms.market};
   const bool awaits_outcome = TUVALO_TRY(parse_awaits_outcome(parameters, true));
-  return change_order(account, {{cancel, cancel.market, awaits_outcome}, order.id, describe}, reply);
+  return change_order(account, {{cancel, cancel.market, awaits_outcome, {}, order.id}, describe}, reply);
 }
 
 // Only a cancel whose order may still be in the queue waits there.
@@ -203,7 +202,7 @@ ApiResult<> submit_modify(AccountService& account, const Parameters& parameters,
   amend.price = TUVALO_TRY(parse_price(parameters, "price", market));
   amend.total_size = TUVALO_TRY(parse_quantity(parameters, market));
   const bool awaits_outcome = TUVALO_TRY(parse_awaits_outcome(parameters, true));
-  return change_order(account, {{amend, amend.market, awaits_outcome}, order.id, describe}, reply);
+  return change_order(account, {{amend, amend.market, awaits_outcome, {}, order.id}, describe}, reply);
 }
 
 ApiResult<> modify_order(AccountService& account, const Parameters& parameters, Describe describe, const Reply& reply) {
