@@ -42,17 +42,52 @@ a block that needed one of them. The simulator had missed it because it gave new
 
 The model found two halts in the first version, which had passed the directed tests. A newcomer could announce, restart before it
 had written a record, and never prove again that it was new; the record is now synced first. And a newcomer that misses its whole first
-epoch cannot use the rule, because announcements are kept per committee. That one remains, and counts as a lost disk. The model's first
+epoch cannot use the rule, because announcements are kept per committee. That one remained for a while; see below. The model's first
 form kept every peer's answer in every state and had not finished after 10 minutes and 5 GB. Clearing answers once they are used, with
 two lost disks in place of five, leaves 668,000 states.
 
 Reading the code for this showed that a validator without a record counted toward its peers' quorums of answers, though it may have
 forgotten certificates. It no longer does.
 
-Two cases still wait. A newcomer cannot announce while its running peers are no quorum, so it waits for a stopped peer to return. And
-two newcomers that both lack a record cannot answer for each other, so each needs a quorum from the old members and itself.
-
 **How often the missed first epoch halts a chain.** Four of 40,000 whole-node seeds, whose epochs last about 3 s, halt for good on it. In three,
 the newcomer was down or cut off for that epoch, and another of the five validators then lost its disk. In the fourth no disk was lost: a Byzantine
 validator never stored the announcement, the other peers were no quorum, and a power loss at the epoch's end erased the newcomer's knowledge of a fresh
-block. All four remain. Ending them needs announcements that outlive their committee, which changes the safety argument, the record and the model.
+block.
+
+## A newcomer in any epoch
+
+The eight failing seeds of the last sweep no longer failed on the commit that listed them, nor with any of its last five changes to
+validators reverted. All eight have a join. So I aimed the scenario instead: in 40% of seeds with a join, the faults start as the newcomer
+joins or after it has been down for up to two epochs. Then 12 of 637 seeds with a join failed, against about 1 in 2,800. I traced three:
+
+- Two halts: the newcomer missed its first epoch, and a peer then lost its disk.
+- One newcomer that never voted. It had missed its first epoch, and reached only the idle twin of the Byzantine validator. Its three other
+  peers were no quorum, so it never learned H, although the chain was moving.
+
+| Option | Outcome |
+|---|---|
+| Keep announcements across epochs | Unsafe alone: quorums of two committees need not share an honest peer |
+| The same, and ask a quorum of every committee since the join, or always the committee that admitted it | Safe, but peers that have left or have ever lost a disk can never answer, so the halt returns |
+| Keep the holders in the record, and check them against each new committee | One peer that never acknowledges can block an old member for good |
+| Make a candidate a member only once its node has a record | Removes announcements and every limit, but a candidate must follow the chain and submit records before it is a peer, and a join no longer takes effect at the next epoch |
+| List the newcomers in `EpochInfo`, and announce in every epoch while listed | Works, but changes execution's state, both SDKs and the auditor |
+| The same, with "its lane is empty" as that list | Chosen. Every block already has every lane's tip, and tips never go back |
+
+The safety argument stays within one committee. A newcomer signs in an epoch only after its announcement in that epoch, or after a block
+with its batch is final. In the second case a quorum is locked on that block, which is why a peer checks its highest certified block
+and not its final one. The history of committees and one of four record states are gone, and a non-member may now write a record.
+
+The first batch ends the newcomer's protection, so it must wait for a complete record. The model finds a halt if the lane opens without a
+record, and another if it opens on a provisional one.
+
+**How many holders.** Peers that are down can neither answer nor acknowledge. Let the newcomer have stake v. If it may proceed without
+answers from stake a and without acknowledgements from stake s, safety needs a + s <= 2/3 - v, so no rule of this kind tolerates a third in both.
+I kept a = 1/3. The holders used to have to be a quorum, which assumes that a full third can be faulty. Among five equal stakes only a fifth can, so
+the rule now bounds the faulty stake by the validators that fit in a third. A fifth validator then completes a quorum while a peer stays down.
+Splitting the margin evenly does that too, but halts a set of four after one lost disk.
+
+With both changes, 0 of 964 seeds with a join failed. The model grew to 27.6 million states, and has 6.8 million without a separate bit
+for a fresh block in memory.
+
+Two cases still wait. In a set of four, a newcomer needs all three peers. And two newcomers that both lack a record cannot answer
+for each other, so each needs a quorum from the old members and itself.

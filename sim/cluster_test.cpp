@@ -104,6 +104,42 @@ TEST_F(Epochs, NewcomerEndsTheHaltAfterAPeerLosesItsDisk) {
   expect_clean_history();
 }
 
+TEST_F(Epochs, NewcomerThatMissedItsFirstEpochsEndsTheHaltAfterAPeerLosesItsDisk) {
+  start();
+  Operators operators(*cluster);
+  Host& newcomer = operators.join(10'000);
+  ASSERT_TRUE(wait_until([&] { return cluster->is_member(newcomer); }));
+  ASSERT_TRUE(wait_for_epochs(2));
+  run_for(500ms);
+  empty_disk(3);
+  cluster->start_all();
+  expect_clean_history();
+}
+
+TEST_F(Epochs, NewcomerLeavesItsLaneEmptyUntilItHasASafetyRecord) {
+  start();
+  Operators operators(*cluster);
+  Host& newcomer = operators.join(10'000);
+  // With another nonce, the responses let the newcomer follow the chain but do not count for the restart rule.
+  cluster->fabric.edit_conditions(newcomer.id).filter = [](HostId, uint16_t server_port, net::SharedFrame frame) {
+    auto message = decode_peer_message(*frame, server_port);
+    auto* request =
+        message ? std::get_if<consensus::StatusRequest>(std::get_if<consensus::Message>(&*message)) : nullptr;
+    if (request == nullptr) return frame;
+    ++request->nonce;
+    return std::make_shared<const Bytes>(encode(*message));
+  };
+  cluster->start(newcomer);
+  ASSERT_TRUE(wait_until([&] { return newcomer.validator->get_status().state == protocol::ChainState::live; }));
+  ASSERT_TRUE(wait_for_epochs(2));
+  EXPECT_EQ(get_lane_tip(cluster->checker.get_finalized_tips(), newcomer.validator_index).sequence, 0U);
+  empty_disk(3);
+  cluster->start_all();
+  run_for(500ms);
+  cluster->fabric.edit_conditions(newcomer.id).filter = nullptr;
+  expect_clean_history();
+}
+
 TEST_F(Clocks, MarkFollowsTheFeedsAfterFastClocksAreCorrected) {
   start();
   const auto get_result = [&] { return cluster->checker.find_result(cluster->checker.get_executed_height()); };

@@ -66,6 +66,7 @@ class Scenario {
     misbehave();
     if (scheduler_.draw_chance(80)) scheduler_.run_for(1200ms);
     if (scheduler_.draw_chance(15)) keep_down_for_epochs();
+    if (newcomer_ != nullptr && scheduler_.draw_chance(40)) wait_for_join();
     for (uint64_t count = 4 + scheduler_.draw(16); count > 0 && checker_.get_violation().empty(); --count) {
       if (scheduler_.draw_chance(epoch_change_percent_)) wait_for_epoch_change();
       inject(faults_[scheduler_.draw(faults_.size())], cluster_.hosts[scheduler_.draw(cluster_.hosts.size())]);
@@ -100,7 +101,7 @@ class Scenario {
     if (has_leaver) operators_.enqueue(3, protocol::Leave{});
     may_any_disk_fail_ = validator_count > 4 && byzantine_ == nullptr && !has_leaver &&
                          cluster_.genesis.parameters.jail_after_blocks > 1000;
-    if (scheduler_.draw_chance(30)) operators_.join(10'000);
+    if (scheduler_.draw_chance(30)) newcomer_ = &operators_.join(10'000);
   }
 
   // Returns at a random moment between the choice of the next validator set and its first blocks.
@@ -234,6 +235,14 @@ class Scenario {
     cluster_.start(host);
   }
 
+  // The faults begin as the newcomer joins, or once it has been down for up to two epochs.
+  void wait_for_join() {
+    const bool is_late = scheduler_.draw_chance(50);
+    if (is_late) cluster_.kill(*newcomer_);
+    const bool has_joined = scheduler_.run_until([&] { return cluster_.is_member(*newcomer_); }, 4s);
+    if (has_joined && is_late) scheduler_.run_for(scheduler_.draw({}, 5s));
+  }
+
   void damage_disk() {
     if (fragile_ == nullptr) return;
     if (may_any_disk_fail_ && fragile_->validator && cluster_.has_caught_up(checker_.get_executed_height())) {
@@ -352,6 +361,7 @@ class Scenario {
   Host* byzantine_ = nullptr;
   Host* twin_ = nullptr;
   Host* fragile_ = nullptr;
+  Host* newcomer_ = nullptr;
   bool may_any_disk_fail_ = false;  // one at a time
   std::unique_ptr<storage::MemoryFileSystem> backup_;
 };

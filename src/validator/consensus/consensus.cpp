@@ -116,6 +116,8 @@ const BlockPtr& Consensus::get_finalized_block() const { return replica_->finali
 
 bool Consensus::is_voting() const { return replica_->is_voting(); }
 
+bool Consensus::has_complete_record() const { return replica_->get_synced_record_state() == RecordState::complete; }
+
 const Counters& Consensus::get_counters() const { return replica_->counters_; }
 
 }  // namespace tuvalo::consensus

@@ -27,6 +27,7 @@ struct StartState {
   std::vector<BlockPtr> recovered_blocks;  // those stored for RequirePayload, in any order
   uint64_t nonce = 0;                      // random, and fresh at every start
   Duration block_interval = 50ms;
+  size_t genesis_validator_count = 0;  // validators with this index or a higher one joined later
 };
 
 struct LeaderSlot {
@@ -65,8 +66,8 @@ class Consensus {
   void on_payload_built(Instant now, Round round, const Hash& parent_hash, protocol::Payload payload);
   void on_payload_available(Instant now, const Hash& block_hash);
   void on_block_executed(Instant now, Height height);
-  // Pass every proven committee, in order from epoch 0. A later epoch starts here once a peer
-  // proves that the previous one has ended, because an epoch proof alone does not show that.
+  // Pass every proven committee. A later epoch starts here once a peer proves that the previous one has ended, because
+  // an epoch proof alone does not show that.
   void add_committee(Instant now, const CommitteePtr& committee);
   // While false, peers skip this validator's rounds. Initially true.
   void set_ready_to_lead(bool is_ready);
@@ -101,6 +102,9 @@ class Consensus {
   const BlockPtr& get_finalized_block() const;
   // True for a member that has passed the restart rule and whose execution keeps up with finality.
   bool is_voting() const;
+  // While false, this validator must add no batch to its lane. Once its first batch is final it is no newcomer, and so
+  // could not end a halt without a complete safety record.
+  bool has_complete_record() const;
   const Counters& get_counters() const;
 
  private:

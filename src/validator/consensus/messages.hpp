@@ -73,19 +73,18 @@ struct Heartbeat {
 
 // How far a validator's safety record is known to cover everything that it has signed. See restart_rule.hpp.
 //   missing      lost, or contradicted by a peer
-//   unannounced  new, and its owner may not sign before a quorum has stored its announcement
-//   provisional  an announced newcomer's, complete for the current epoch only
-TUVALO_NAMED_ENUM(RecordState, missing, unannounced, provisional, complete)
+//   provisional  a newcomer's, complete for the current epoch only
+TUVALO_NAMED_ENUM(RecordState, missing, provisional, complete)
 
 // What a validator's disk says of a peer's announcement in the current epoch.
-//   absent  it has certainly acknowledged none
+//   absent  it has certainly acknowledged none, and the peer's lane is empty in its highest certified block
 //   stored  it will never answer `absent` again, even after a crash
-TUVALO_NAMED_ENUM(AnnouncementState, absent, unsynced, stored)
+TUVALO_NAMED_ENUM(AnnouncementState, absent, unknown, stored)
 
 struct StatusRequest {
   uint64_t nonce = 0;
   Height finalized_height;
-  std::optional<Epoch> announced_epoch;  // the sender started without a record, and is about to sign in this epoch
+  std::optional<Epoch> announced_epoch;  // the sender is a newcomer, and is about to sign in this epoch
   TUVALO_FIELDS(nonce, finalized_height, announced_epoch)
 };
 
@@ -103,7 +102,7 @@ struct StatusResponse {
   RoundCertificates certificates;
   LatestSignatures requester_signatures;
   RecordState record_state = RecordState::missing;
-  AnnouncementState requester_announcement = AnnouncementState::unsynced;
+  AnnouncementState requester_announcement = AnnouncementState::unknown;
   TUVALO_FIELDS(nonce, finalized, certificates, requester_signatures, record_state, requester_announcement)
 };
 

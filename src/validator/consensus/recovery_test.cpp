@@ -170,9 +170,11 @@ TEST_F(Recovery, HeartbeatsCarryTheVerificationBacklog) {
 // Validator 4 joins in epoch 1 with an empty disk, and cannot execute, like a newcomer before its first snapshot.
 class Newcomer : public SwarmTest {
  protected:
-  Swarm& run_until_joined(uint64_t seed = 1, uint64_t stake = 10) {
-    Swarm& swarm = swarm_.emplace(SwarmOptions{seed, {{10, 10, 10, 10, 0}, {10, 10, 10, 10, stake}}, 150});
-    swarm.nodes[4].disk.safety_record.reset();
+  Swarm& run_until_joined(uint64_t seed = 1, const std::vector<uint64_t>& stakes = {10, 10, 10, 10, 10}) {
+    SwarmOptions options{.seed = seed, .epoch_length_blocks = 150, .genesis_validator_count = 4};
+    options.stakes.assign(8, stakes);
+    options.stakes.front().back() = 0;
+    Swarm& swarm = swarm_.emplace(std::move(options));
     swarm.nodes[4].execution_latency = 1h;
     for (size_t i = 0; i < 4; ++i) swarm.start(i);
     EXPECT_TRUE(swarm.wait_for_blocks(151, 20s));
@@ -189,11 +191,21 @@ class Newcomer : public SwarmTest {
     const Height height = swarm_->get_height(0) + 10;
     return swarm_->run_until([&] { return swarm_->get_height(0) >= height; }, 3s);
   }
+
+  // The restart erases the newcomer's signatures from the peers' memory, so only their disks show that it has signed.
+  void expect_to_count_as_a_lost_disk() {
+    lose_record(3);
+    swarm_->nodes[4].disk.executed_block = protocol::make_genesis_block(swarm_->get_committee({})->get_chain_id());
+    lose_record(4);
+    restart_all();
+    EXPECT_FALSE(wait_for_progress());
+    EXPECT_FALSE(swarm_->nodes[4].disk.safety_record);
+  }
 };
 
 TEST_F(Newcomer, EndsTheHaltAfterAPeerLosesItsRecord) {
   for (uint64_t seed = 0; seed < 24; ++seed) {
-    Swarm& swarm = run_until_joined(seed, 10 + seed % 10);
+    Swarm& swarm = run_until_joined(seed, {10, 10, 10, 10, 10 + seed % 10});
     if (seed % 2 == 0) swarm.start(4);
     swarm.run_for(swarm.draw(0ms, 300ms));
     lose_record(3);
@@ -212,21 +224,81 @@ TEST_F(Newcomer, IsNotNewAgainAfterItLosesItsOwnRecord) {
   swarm.run_for(500ms);
   swarm.crash(3);
   ASSERT_TRUE(wait_for_progress());
-  // The restart erases its signatures from the peers' memory, so only the stored announcement is left.
-  lose_record(3);
-  lose_record(4);
-  restart_all();
-  EXPECT_FALSE(wait_for_progress());
-  EXPECT_FALSE(swarm.nodes[4].disk.safety_record);
+  expect_to_count_as_a_lost_disk();
 }
 
-TEST_F(Newcomer, SignsNothingBeforeAQuorumStoresItsAnnouncement) {
-  Swarm& swarm = run_until_joined();
+// In a set of four, the newcomer, the stopped peer and one faulty peer would be a quorum.
+TEST_F(Newcomer, SignsNothingWhileAQuorumCouldDenyItsAnnouncement) {
+  Swarm& swarm = run_until_joined(1, {10, 10, 0, 10, 10});
   swarm.crash(3);
   swarm.start(4);
   EXPECT_FALSE(wait_for_progress());
   lose_record(3);
   EXPECT_TRUE(wait_for_progress());
+}
+
+TEST_F(Newcomer, CompletesAQuorumWhileAPeerStaysDown) {
+  Swarm& swarm = run_until_joined();
+  swarm.crash(3);
+  swarm.start(4);
+  EXPECT_TRUE(wait_for_progress());
+}
+
+TEST_F(Newcomer, WithMoreThanAThirdOfStakeSignsOnceAllPeersHoldItsAnnouncement) {
+  Swarm& swarm = swarm_.emplace(
+      SwarmOptions{.stakes = {{1, 1, 1, 0}, {1, 1, 1, 3}}, .epoch_length_blocks = 50, .genesis_validator_count = 3});
+  swarm.start_all();
+  EXPECT_TRUE(swarm.wait_for_blocks(70, 10s));
+}
+
+TEST_F(Newcomer, EndsAHaltAfterItWasDownForWholeEpochs) {
+  for (const bool is_peer_running : {true, false}) {
+    Swarm& swarm = run_until_joined();
+    ASSERT_TRUE(swarm.wait_for_blocks(320, 30s));
+    lose_record(3);
+    if (!is_peer_running) swarm.crash(3);
+    swarm.start(4);
+    EXPECT_TRUE(wait_for_progress()) << "is_peer_running " << is_peer_running;
+    EXPECT_EQ(swarm.auditor.get_violation(), "");
+  }
+}
+
+TEST_F(Newcomer, EndsAHaltAfterItStoppedAtAnyStepInAnEarlierEpoch) {
+  for (Duration uptime = 0ms; uptime < 2s; uptime += 10ms + uptime / 4) {
+    Swarm& swarm = run_until_joined();
+    swarm.nodes[4].execution_latency = 1ms;
+    swarm.start(4);
+    swarm.run_for(uptime);
+    swarm.crash(4);
+    ASSERT_TRUE(swarm.wait_for_blocks(160, 20s));
+    lose_record(3);
+    swarm.start(4);
+    ASSERT_TRUE(wait_for_progress()) << "uptime " << uptime / 1ms << " ms";
+    EXPECT_EQ(swarm.auditor.get_violation(), "");
+  }
+}
+
+TEST_F(Newcomer, AnnouncesInEveryEpochWhileItsLaneIsEmpty) {
+  Swarm& swarm = run_until_joined();
+  swarm.crash(3);
+  swarm.start(4);
+  get_consensus(4).set_ready_to_lead(false);  // In the swarm, only a leader extends its lane.
+  ASSERT_TRUE(swarm.run_until([&] { return swarm.get_height(0) > Height(310); }, 20s));
+  expect_to_count_as_a_lost_disk();
+}
+
+TEST_F(Newcomer, IsNotNewInTheEpochAfterItsFirstBatch) {
+  Swarm& swarm = run_until_joined();
+  swarm.nodes[4].execution_latency = 1ms;
+  swarm.start(4);
+  ASSERT_TRUE(swarm.wait_for_blocks(160, 20s));
+  swarm.filter = [](size_t, size_t to, const Message& message) {
+    const auto* response = std::get_if<StatusResponse>(&message);
+    EXPECT_FALSE(to == 4 && response != nullptr && response->certificates.get_epoch() == Epoch(2) &&
+                 response->requester_announcement == AnnouncementState::absent);
+    return Duration();
+  };
+  expect_to_count_as_a_lost_disk();
 }
 
 // radixdlt/babylon-node PR 243

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "consensus/block_rules.hpp"
 #include "util/overloaded.hpp"
 
 namespace tuvalo::consensus {
@@ -33,6 +34,7 @@ Replica::Replica(StartState state, std::optional<SafetyRecord> record, Signature
       keys_(std::move(state.keys)),
       nonce_(state.nonce),
       block_interval_(state.block_interval),
+      genesis_validator_count_(state.genesis_validator_count),
       now_(now),
       rules_(record ? record->voting : VotingState{}),
       leader_round_limit_(record ? record->leader_round_limit : Round()),
@@ -210,7 +212,6 @@ void Replica::learn_committee(const Block& block) {
 }
 
 void Replica::add_committee(const CommitteePtr& committee) {
-  restart_.add_to_history(*committee);
   const Epoch epoch = committee->get_epoch();
   if (epoch <= get_epoch()) return;
   later_committees_.try_emplace(epoch, committee);
@@ -229,7 +230,9 @@ void Replica::enter_epoch(CommitteePtr committee) {
   const BlockPtr& finalized = finalizer_.get_newest_block();
   if (get_finalized_round() == Round()) state.start_hash = finalized->hash;
   state.highest.qc = make_epoch_start_qc(epoch, finalized->hash);
-  restart_.enter_epoch(now_, state.committee, state.own_index, rules_.get_epoch());
+  const bool is_newcomer =
+      state.own_index && *state.own_index >= genesis_validator_count_ && is_lane_empty(*finalized, *state.own_index);
+  restart_.enter_epoch(now_, state.committee, state.own_index, rules_.get_epoch(), is_newcomer);
   if (rules_.get_epoch() < epoch) {
     announced_peers_.reset();
     if (has_record()) announced_peers_.emplace();

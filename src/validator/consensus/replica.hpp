@@ -142,6 +142,9 @@ class Replica {
   Round get_finalized_round() const;
   bool may_sign() const { return epoch_->own_index && restart_.may_sign() && rules_.get_epoch() == get_epoch(); }
   bool has_record() const { return restart_.get_record_state() != RecordState::missing; }
+  RecordState get_synced_record_state() const {
+    return revisions_.is_synced(record_state_revision_) ? recorded_state_ : RecordState::missing;
+  }
   bool is_voting() const;
   std::optional<Instant> get_next_deadline() const;
 
@@ -155,6 +158,7 @@ class Replica {
   const std::vector<crypto::SigningKey> keys_;
   const uint64_t nonce_;
   const Duration block_interval_;
+  const size_t genesis_validator_count_;
   Instant now_;
   std::vector<Command> commands_;
   Counters counters_;

@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include "consensus/block_rules.hpp"
 #include "consensus/replica.hpp"
 
 namespace tuvalo::consensus {
@@ -71,9 +72,15 @@ void Replica::store_announcement(ValidatorIndex peer) {
 
 // Without the list, this validator answers `absent` to nobody for the rest of the epoch.
 AnnouncementState Replica::get_announcement_state(ValidatorIndex peer) const {
-  if (announced_peers_ && std::ranges::count(*announced_peers_, peer) == 0) return AnnouncementState::absent;
+  if (announced_peers_ && std::ranges::count(*announced_peers_, peer) == 0) {
+    // The peer may know that a block with its batch is final before this validator does, and then needs no
+    // announcement.
+    BlockPtr block = tree_.find(epoch_->highest.qc.statement.block_hash);
+    while (block && block->is_epoch_tail) block = tree_.find(block->get_parent_hash());
+    return block && is_lane_empty(*block, peer) ? AnnouncementState::absent : AnnouncementState::unknown;
+  }
   return !has_record() || revisions_.is_synced(announcement_revision_) ? AnnouncementState::stored
-                                                                       : AnnouncementState::unsynced;
+                                                                       : AnnouncementState::unknown;
 }
 
 Result<> Replica::handle(ValidatorIndex sender, const StatusRequest& request) {
@@ -111,7 +118,8 @@ Result<> Replica::handle(ValidatorIndex sender, const StatusResponse& response) 
   }
   if (epoch == get_epoch()) TUVALO_TRY(learn_certificates(response.certificates.qc, response.certificates.tc));
   if (response.nonce == nonce_ && !restart_.may_sign() && rules_.get_epoch() == get_epoch()) {
-    restart_.on_response(sender, response, contradicts_record(response.requester_signatures));
+    restart_.on_response(sender, response,
+                         !restart_.is_finished() && contradicts_record(response.requester_signatures));
     if (!has_record()) announced_peers_.reset();
   }
   return {};
@@ -164,7 +172,7 @@ void Replica::send_requests() {
   const Progress own = get_progress();
   StatusRequest status_request{nonce_, own.finalized_height};
   // The record comes first, because after its announcement a newcomer cannot prove again that it is new.
-  if (restart_.get_record_state() == RecordState::unannounced && revisions_.is_synced(record_state_revision_))
+  if (restart_.needs_announcement() && get_synced_record_state() != RecordState::missing)
     status_request.announced_epoch = get_epoch();
   if (!restart_.may_sign() && now_ >= next_inquiry_at_) {
     next_inquiry_at_ = now_ + inquiry_interval;

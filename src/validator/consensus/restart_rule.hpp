@@ -4,9 +4,10 @@
 // H is the highest ended round known to a quorum. Whatever the validator signed before it started names a round of at
 // most H + 2, and its promises one of at most H + 2 + max_promise_lead_rounds.
 //
-// A newcomer's empty disk looks like a lost one. So a validator that starts without a record signs nothing before a
-// quorum of peers has stored its announcement. If it is in its first epoch, and the peers that hold no announcement are
-// a quorum together with it, the two quorums would share an honest peer: it has never signed.
+// A newcomer is a member that joined after the genesis and has no batch in a final block. Its empty disk looks like a
+// lost one, so in each epoch it signs nothing before peers have stored its announcement. It waits for so many that the
+// other peers and the faulty ones cannot be a quorum with it. If such a quorum does answer that it holds neither an
+// announcement nor a certified batch, the validator has therefore signed nothing in this epoch.
 #pragma once
 
 #include <set>
@@ -22,12 +23,13 @@ class RestartRule {
  public:
   explicit RestartRule(RecordState record_state) : record_state_(record_state) {}
 
-  // Ignored unless `committee` is of epoch 0 or follows the last one that was not ignored.
-  void add_to_history(const Committee& committee);
   // The inquiry starts over unless the epoch that ended is known to have outlasted the restart.
-  void enter_epoch(Instant now, CommitteePtr committee, std::optional<ValidatorIndex> own_index, Epoch record_epoch);
+  void enter_epoch(Instant now, CommitteePtr committee, std::optional<ValidatorIndex> own_index, Epoch record_epoch,
+                   bool is_newcomer);
 
-  bool may_sign() const { return may_sign_; }
+  bool may_sign() const { return is_finished_ && !needs_announcement_; }
+  bool is_finished() const { return is_finished_; }
+  bool needs_announcement() const { return needs_announcement_; }
   RecordState get_record_state() const { return record_state_; }
   bool needs_response_from(ValidatorIndex peer) const;
 
@@ -35,7 +37,7 @@ class RestartRule {
   void on_response(ValidatorIndex peer, const StatusResponse& response, bool is_contradicted);
   void on_block_finalized(Instant now, const Block& block);
 
-  // Returns H + 2 at the moment when signing becomes allowed, or round 0 if the epoch began after the restart.
+  // Returns H + 2 at the moment when the inquiry finishes, or round 0 if the epoch began after the restart.
   // `certificates` are the highest learned, those of every response included.
   std::optional<Round> try_finish(Instant now, const RoundCertificates& certificates, Height executed_height,
                                   Duration round_trip);
@@ -43,21 +45,18 @@ class RestartRule {
  private:
   using Peers = std::set<ValidatorIndex>;
 
-  bool is_quorum(const Peers& peers, bool includes_self) const;
-  bool has_quorum() const { return is_quorum(responders_, record_state_ != RecordState::missing); }
-  bool is_announced() const {
-    return record_state_ >= RecordState::provisional || is_quorum(announcement_holders_, false);
-  }
-  bool is_in_first_epoch() const;
-  void update_record_state();
+  Stake sum_stake(const Peers& peers) const;
+  Stake get_own_stake() const { return own_index_ ? committee_->get_stake(*own_index_) : Stake(); }
+  bool has_quorum() const;
+  bool proves_absence(Stake peer_stake) const;
+  void on_announcement_state(ValidatorIndex peer, AnnouncementState state);
 
   CommitteePtr committee_;
   std::optional<ValidatorIndex> own_index_;
-  boost::container::flat_map<ValidatorIndex, Epoch> first_epochs_;  // complete for the epochs before `history_end_`
-  Epoch history_end_;
   RecordState record_state_;
-  bool may_sign_ = false;
+  bool is_finished_ = false;
   bool is_contradicted_ = false;
+  bool needs_announcement_ = false;
   Peers responders_;  // only those with a record, since others may have forgotten certificates
   Peers announcement_holders_;
   Peers peers_without_announcement_;
