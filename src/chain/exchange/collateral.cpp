@@ -17,6 +17,13 @@ int64_t compute_account_steps_left(const State& state, Account& account) {
   return std::max<int64_t>(step_count - state.get_block_work(account).account_steps, 0);
 }
 
+// A failed check that finds no step left is the cheapest of all, so without this a flood's cost per order would fall as
+// its rate rises. `overdraft_count` covers all accounts, so splitting the flood among them does not avoid it.
+int64_t compute_overdraft_work(int64_t overdraft_count) {
+  constexpr int64_t overdrafts_per_work_unit = 4;
+  return std::clamp<int64_t>(overdraft_count / overdrafts_per_work_unit, 0, max_account_steps);
+}
+
 }  // namespace
 
 // The shares sum to half of `shared_size`, so no set of accounts can take another account's.
@@ -94,6 +101,7 @@ void charge_steps(State& state, Account& account, int64_t step_count, StepKind k
   state.budget.trigger_steps -= step_count;
   if (kind == StepKind::fill_or_kill_check && !state.is_version_1()) {
     state.budget.fill_or_kill_steps -= step_count - own_steps;
+    if (step_count > own_steps) work.total += compute_overdraft_work(-state.budget.fill_or_kill_steps);
   } else {
     state.budget.account_steps -= own_steps;
     state.budget.match_steps -= step_count - own_steps;

@@ -63,6 +63,24 @@ TEST_F(Work, RefusedFillOrKillOrdersStarveNeitherStopsNorOtherOrders) {
   EXPECT_EQ(exchange.get_block_work(sender), 0);
 }
 
+TEST_F(Work, FailedFillOrKillCheckPastTheBudgetCostsMoreAsTheFloodGrows) {
+  for (int count = 0; count < 60; ++count) place(maker, -1, 100);
+  const auto measure_work = [&](AccountIndex account, int order_count) {
+    const uint32_t previous_work = exchange.get_block_work(account);
+    for (int count = 0; count < order_count; ++count) EXPECT_NE(apply(account, make_fill_or_kill(61, 100)), "ok");
+    return exchange.get_block_work(account) - previous_work;
+  };
+  const AccountIndex sender = add_account(to_usd(100'000));
+  EXPECT_EQ(measure_work(sender, 1), 61);
+  measure_work(sender, 1'000);
+  EXPECT_GT(measure_work(sender, 1), 2 * 61);
+  measure_work(sender, 5'000);
+  EXPECT_EQ(measure_work(sender, 1), 2 + max_account_steps);
+  EXPECT_EQ(measure_work(add_account(to_usd(100'000)), 1), 61);
+  advance_block();
+  EXPECT_EQ(measure_work(sender, 1), 61);
+}
+
 TEST_F(Work, SweepThatUsesTheSharedStepsLeavesOthersTheirOwn) {
   const AccountIndex taker = add_account(to_usd(10'000));
   for (int count = 0; count < 70'000; ++count) place(maker, -1, 100);
