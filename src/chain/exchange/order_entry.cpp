@@ -23,6 +23,9 @@ struct Entry {
   Taker taker;
   TimeInForce time_in_force;
   bool is_crossing;
+
+  // Not an aggregate, because GCC would clear it and then copy a temporary Taker into it, which stalls on every field.
+  Entry(State& state, AccountIndex index, const PlaceOrder& order);
 };
 
 bool can_rest(TimeInForce time_in_force) {
@@ -36,28 +39,22 @@ int64_t compute_limit_price(const Market& market, const PlaceOrder& order) {
                                  : std::max(market.get_mark() - slippage, market.band_limit[Side::sell]);
 }
 
-Entry make_entry(State& state, AccountIndex index, const PlaceOrder& order) {
-  Market& market = state.markets[order.market];
-  Account& account = state.accounts[index];
+Entry::Entry(State& state, AccountIndex index, const PlaceOrder& order)
+    : market(state.markets[order.market]),
+      account(state.accounts[index]),
+      position(account.positions.find_or_add(order.market)),
+      time_in_force(order.time_in_force) {
+  if (order.type == OrderType::market && time_in_force != TimeInForce::fok) time_in_force = TimeInForce::ioc;
   const int64_t price = compute_limit_price(market, order);
-  const bool is_immediate = order.type == OrderType::market && order.time_in_force != TimeInForce::fok;
-  // Initialized field by field, because GCC clears a partly initialized aggregate with a slow string instruction.
-  Taker taker;
   taker.account = index;
-  taker.client_order_id = order.client_order_id;
+  taker.client_order_id.emplace(order.client_order_id);
   taker.side = order.side;
   taker.limit_price = price;
   taker.remaining_size = order.size.value;
   taker.reduce_only = order.reduce_only;
-  const bool is_crossing = state.books.is_crossing(order.market, order.side, price) &&
-                           find_open_match(state, order.market, get_opposite(order.side), price) != no_index;
+  is_crossing = state.books.is_crossing(order.market, order.side, price) &&
+                find_open_match(state, order.market, get_opposite(order.side), price) != no_index;
   if (is_crossing) taker.steps_left = compute_step_limit(state, account, StepKind::match);
-  return {market,
-          account,
-          account.positions.find_or_add(order.market),
-          taker,
-          is_immediate ? TimeInForce::ioc : order.time_in_force,
-          is_crossing};
 }
 
 // Whether the order can only close a position, even if the account's other orders on its side fill first.
@@ -173,7 +170,7 @@ bool was_due_at_every_recent_mark(const Market& market, const PlaceOrder& order)
 }
 
 TradingResult place_plain_order(State& state, AccountIndex account, const PlaceOrder& order) {
-  Entry entry = make_entry(state, account, order);
+  Entry entry(state, account, order);
   if (!state.fired_switch_heights.empty() && can_rest(entry.time_in_force) &&
       has_fired_switch(state, account, order.market)) {
     return refuse(TradingRefusal::dead_man_switch_fired);
@@ -266,7 +263,7 @@ TradingResult check_order_fields(const State& state, const PlaceOrder& order) {
     state.emit(account, event);
     return {};
   }
-  Entry entry = make_entry(state, account, order);
+  Entry entry(state, account, order);
   TUVALO_TRY(check_entry(state, entry, old_order.size));
   remove_resting_order(state, index);
   state.emit(account, event);
@@ -335,7 +332,7 @@ void fire_trigger(State& state, OrderKey key) {
     order.size = Size(state.accounts[key.account].positions.find_or_add(order.market).get_closable_lots(order.side));
   }
   state.emit(key.account, protocol::OrderTriggeredEvent{order.client_order_id, order.market});
-  Entry entry = make_entry(state, key.account, order);
+  Entry entry(state, key.account, order);
   if (const TradingResult result = check_new_entry(state, entry)) {
     execute_entry(state, entry, 0);
   } else {

@@ -71,9 +71,14 @@ class OrderTable {
 
   [[gnu::noinline]] void double_capacity() {
     mask_ = 2 * mask_ + 1;
-    for (const Slot& entry : std::exchange(slots_, std::vector<Slot>(mask_ + 1))) {
-      if (entry.index != no_index) store_entry(entry);
+    std::vector<Slot> entries = std::exchange(slots_, std::vector<Slot>(mask_ + 1));
+    // Compacted first and without a branch, because whether a slot is empty is unpredictable.
+    size_t entry_count = 0;
+    for (const Slot entry : entries) {
+      entries[entry_count] = entry;
+      entry_count += static_cast<size_t>(entry.index != no_index);
     }
+    for (const Slot entry : std::span(entries).first(entry_count)) store_entry(entry);
   }
 
   std::vector<Slot> slots_ = std::vector<Slot>(initial_capacity);
