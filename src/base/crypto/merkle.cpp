@@ -27,6 +27,11 @@ std::vector<Hash> compute_parents(std::span<const Hash> level) {
   return parents;
 }
 
+Hash compute_top(std::vector<Hash> level) {
+  while (level.size() > 1) level = compute_parents(level);
+  return level.empty() ? Hash{} : level.front();
+}
+
 // Joins complete subtrees, given highest first, into the node above them.
 Hash join_peaks(std::span<const Hash> peaks) {
   Hash node = peaks.back();
@@ -143,9 +148,19 @@ MerkleMultiProof MerkleTree::get_range_proof(size_t first_index, size_t count) c
 }
 
 Hash compute_merkle_root(std::span<const Hash> leaves) {
-  MerkleAccumulator accumulator;
-  for (const Hash& leaf : leaves) accumulator.append(leaf);
-  return accumulator.get_root();
+  return compute_merkle_root(leaves.size(), [&](size_t index) { return leaves[index]; }, get_inline_pool());
+}
+
+Hash compute_merkle_root(size_t leaf_count, const std::function<Hash(size_t)>& get_leaf, WorkerPool& pool) {
+  constexpr size_t subtree_leaf_count = size_t{1} << 10;
+  std::vector<Hash> subtrees((leaf_count + subtree_leaf_count - 1) / subtree_leaf_count);
+  pool.run_for_each(subtrees.size(), 1, [&](size_t subtree) {
+    const size_t begin = subtree * subtree_leaf_count;
+    std::vector<Hash> leaves(std::min(subtree_leaf_count, leaf_count - begin));
+    for (size_t offset = 0; offset < leaves.size(); ++offset) leaves[offset] = get_leaf(begin + offset);
+    subtrees[subtree] = compute_top(std::move(leaves));
+  });
+  return hash_root(leaf_count, compute_top(std::move(subtrees)));
 }
 
 std::optional<Hash> compute_root_from_path(const Hash& leaf, const MerklePath& path) {

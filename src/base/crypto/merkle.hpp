@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "crypto/hash.hpp"
+#include "util/task_runner.hpp"
 
 namespace tuvalo::crypto {
 
@@ -50,6 +51,8 @@ class MerkleTree {
 
 // Defined for no leaves too.
 Hash compute_merkle_root(std::span<const Hash> leaves);
+// The same for the leaves get_leaf(0) to get_leaf(`leaf_count` - 1), with subtrees computed in parallel.
+Hash compute_merkle_root(size_t leaf_count, const std::function<Hash(size_t)>& get_leaf, WorkerPool& pool);
 
 // These accept untrusted input, and return nothing if the proof's shape does not fit the indexes and the leaf count.
 [[nodiscard]] std::optional<Hash> compute_root_from_path(const Hash& leaf, const MerklePath& path);

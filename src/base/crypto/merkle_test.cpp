@@ -36,6 +36,13 @@ TEST(Merkle, EveryPathLeadsToRootAndNoAlteredPathDoes) {
   }
 }
 
+TEST(Merkle, RootFromSubtreesEqualsRootOfTree) {
+  for (const size_t count : {1'023, 1'024, 1'025, 2'048, 3'073, 5'000}) {
+    const std::vector<Hash> leaves = make_leaves(count);
+    EXPECT_EQ(compute_merkle_root(leaves), MerkleTree(leaves).get_root()) << count;
+  }
+}
+
 TEST(Merkle, ProvesEverySubset) {
   for (uint32_t count = 1; count <= 11; ++count) {
     const MerkleTree tree(make_leaves(count));

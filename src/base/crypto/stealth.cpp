@@ -18,6 +18,25 @@ FixedBytes<48> make_note_context(const StealthOutput& output) {
   return context;
 }
 
+// ChaCha20-Poly1305 as in RFC 8439, section 2.8. libsodium's own function takes twice as long on a note, because it
+// computes the three blocks of key stream one after another.
+void seal_note(const SecretKey& key, const NoteBytes& note, StealthOutput& output) {
+  constexpr size_t block_size = 64;
+  SecretBytes<4 * block_size> stream;  // the least for which libsodium uses vector lanes
+  crypto_stream_chacha20_ietf(stream.bytes.data(), stream.bytes.size(), note_nonce.data(), key.bytes.data());
+  struct {
+    FixedBytes<48> context;
+    NoteBytes ciphertext{};
+    uint64_t context_size = sizeof context;
+    uint64_t ciphertext_size = note_size;
+  } message{make_note_context(output)};
+  static_assert(sizeof message.context % 16 == 0 && note_size % 16 == 0, "RFC 8439 pads both to 16 bytes");
+  for (size_t i = 0; i < note_size; ++i) message.ciphertext[i] = note[i] ^ stream.bytes[block_size + i];
+  std::ranges::copy(message.ciphertext, output.sealed_note.begin());
+  crypto_onetimeauth_poly1305(&output.sealed_note[note_size], reinterpret_cast<const uint8_t*>(&message),
+                              sizeof message, stream.bytes.data());
+}
+
 SecretKey derive_tweak(const SecretKey& channel_secret, uint64_t index) {
   return derive_scalar(compute_prf(channel_secret.bytes, "key", index));
 }
@@ -107,11 +126,7 @@ std::vector<StealthOutput> StealthChannel::create_outputs(std::span<const Output
   for (size_t i = 0; i < requests.size(); ++i) {
     const auto& [channel, index, note] = requests[i];
     outputs[i] = {.tag = channel->derive_tag(index), .address = addresses[i]};
-    const auto context = make_note_context(outputs[i]);
-    const SecretKey key(channel->derive_note_key(index));
-    crypto_aead_chacha20poly1305_ietf_encrypt(outputs[i].sealed_note.data(), nullptr, note.data(), note.size(),
-                                              context.data(), context.size(), nullptr, note_nonce.data(),
-                                              key.bytes.data());
+    seal_note(SecretKey(channel->derive_note_key(index)), note, outputs[i]);
   }
   return outputs;
 }

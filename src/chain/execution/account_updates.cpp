@@ -1,4 +1,5 @@
 #include "execution/settler.hpp"
+#include "execution/sort_by_prefix.hpp"
 
 namespace tuvalo::execution {
 
@@ -7,14 +8,12 @@ using namespace protocol;
 AccountUpdates::AccountUpdates(std::vector<AccountUpdate> updates, const std::vector<Hash>& leaves)
     : updates_(std::move(updates)), leaf_indexes_(updates_.size()) {
   // Any fixed order of the hashes hides the accounts' order; comparing a leading word first is the fastest.
-  std::vector<std::pair<uint64_t, uint32_t>> order(leaves.size());
-  for (uint32_t index = 0; index < leaves.size(); ++index) {
-    order[index] = {std::bit_cast<uint64_t>(crypto::truncate_bytes<8>(leaves[index])), index};
-  }
-  std::ranges::sort(order);
+  const auto get_prefix = [&](uint32_t index) {
+    return std::bit_cast<uint64_t>(crypto::truncate_bytes<8>(leaves[index]));
+  };
   std::vector<Hash> sorted_leaves;
   sorted_leaves.reserve(leaves.size());
-  for (const auto& [prefix, index] : order) {
+  for (const uint32_t index : sort_by_prefix(leaves.size(), get_prefix, std::less())) {
     if (index < leaf_indexes_.size()) leaf_indexes_[index] = static_cast<uint32_t>(sorted_leaves.size());
     sorted_leaves.push_back(leaves[index]);
   }

@@ -2,9 +2,9 @@
 
 #include <boost/endian/conversion.hpp>
 #include <numeric>
-#include <ranges>
 
 #include "execution/padding.hpp"
+#include "execution/sort_by_prefix.hpp"
 #include "protocol/note.hpp"
 #include "util/assert.hpp"
 
@@ -21,19 +21,16 @@ constexpr size_t task_account_count = 64;
 constexpr size_t task_output_count = 64;
 constexpr size_t task_channel_count = 32;
 
-// The indexes below `count`, ascending by get_value(index). A value starts with 8 bytes that are compared first and
-// nearly always decide, so the sort moves and reads only those.
+// The indexes below `count`, ascending by get_value(index), whose first 8 bytes must be its most significant.
 std::vector<uint32_t> sort_indexes(size_t count, const auto& get_value) {
-  std::vector<std::pair<uint64_t, uint32_t>> keys(count);
-  for (uint32_t index = 0; index < count; ++index) {
-    keys[index] = {boost::endian::load_big_u64(reinterpret_cast<const uint8_t*>(&get_value(index))), index};
-  }
-  std::ranges::sort(keys, [&](const auto& left, const auto& right) {
-    return left.first != right.first ? left.first < right.first : get_value(left.second) < get_value(right.second);
-  });
-  std::vector<uint32_t> indexes(count);
-  std::ranges::copy(keys | std::views::values, indexes.begin());
-  return indexes;
+  return sort_by_prefix(
+      count,
+      [&](uint32_t index) { return boost::endian::load_big_u64(reinterpret_cast<const uint8_t*>(&get_value(index))); },
+      [&](uint32_t left, uint32_t right) { return get_value(left) < get_value(right); });
+}
+
+void run_both(WorkerPool& pool, const auto& first_task, const auto& second_task) {
+  pool.run_for_each(2, 1, [&](size_t index) { index == 0 ? first_task() : second_task(); });
 }
 
 // The indexes of `items`, grouped by account slot and otherwise in order.
@@ -88,24 +85,30 @@ class BlockSettlement {
   void settle(BlockResult& result, ResultHeader& header, WorkerPool& pool) {
     pool.run_for_each(updates_.size(), task_account_count, [&](size_t index) { build_update(index); });
 
-    outputs_.resize(get_padded_count(notes_.size(), "output-count"));
-    pool.run_parallel(outputs_.size(), task_output_count,
-                      [&](size_t begin, size_t end) { create_outputs(begin, end); });
+    const size_t output_count = get_padded_count(notes_.size(), "output-count");
+    output_groups_.resize((output_count + task_output_count - 1) / task_output_count);
+    output_leaves_.resize(output_count);
+    pool.run_for_each(output_groups_.size(), 1, [&](size_t group) { create_outputs(group); });
 
-    // Each tree has sequential steps, which overlap with the work on the other.
-    pool.run_for_each(2, 1, [&](size_t task) {
-      if (task == 0) {
-        result.updates = commit_updates(result.dummy_ids, pool);
-      } else {
-        result.outputs = sort_outputs();
-        header.output_root = compute_output_root(result.outputs, pool);
-      }
-    });
+    // These have sequential steps, which overlap with the work on the others.
+    const auto commit_outputs = [&] {
+      const std::vector<uint32_t> indexes =
+          sort_indexes(output_count, [&](uint32_t index) -> const crypto::StealthOutput& { return get_output(index); });
+      run_both(
+          pool, [&] { result.outputs = gather_outputs(indexes); },
+          [&] {
+            header.output_root = crypto::compute_merkle_root(
+                output_count, [&](size_t rank) { return output_leaves_[indexes[rank]]; }, pool);
+          });
+    };
+    run_both(pool, commit_outputs, [&] { result.updates = commit_updates(result.dummy_ids, pool); });
   }
 
  private:
   struct PendingNote {
-    Note note;
+    const TradingEvent* event = nullptr;
+    const WithdrawalAuthorization* withdrawal = nullptr;
+    Money balance;
     uint32_t update_index = 0;
     uint32_t offset = 0;  // among the update's notes
   };
@@ -169,22 +172,19 @@ class BlockSettlement {
     auto offset = static_cast<uint32_t>(update.stealth_addresses.size());
     auto withdrawal = update.withdrawals.rbegin();
     for (auto event = update.events.rbegin(); event != update.events.rend(); ++event) {
-      std::optional<Note> note = make_note(*event);
-      if (!note) continue;
-      note->balance = balance;
-      balance -= note->amount;
-      if (note->kind == NoteKind::withdrawal) {
-        note->withdrawal_id = withdrawal->id;
-        note->destination = withdrawal->destination;
-        ++withdrawal;
-      }
+      const std::optional<Money> amount = get_cash_change(*event);
+      if (!amount) continue;
+      const auto* authorization = std::holds_alternative<WithdrawalEvent>(*event) ? &*withdrawal++ : nullptr;
       --offset;
-      notes_[note_offsets_[index] + offset] = {*note, static_cast<uint32_t>(index), offset};
+      notes_[note_offsets_[index] + offset] = {&*event, authorization, balance, static_cast<uint32_t>(index), offset};
+      balance -= *amount;
     }
   }
 
   // Real outputs come first, in the order of `notes_`, and then the dummies.
-  void create_outputs(size_t begin, size_t end) {
+  void create_outputs(size_t group) {
+    const size_t begin = group * task_output_count;
+    const size_t end = std::min(begin + task_output_count, output_leaves_.size());
     const size_t real_end = std::clamp(notes_.size(), begin, end);
     std::vector<crypto::StealthChannel::OutputRequest> requests;
     requests.reserve(real_end - begin);
@@ -193,23 +193,35 @@ class BlockSettlement {
       const TouchedAccount& account = effects_.accounts[slots_[pending.update_index]];
       const crypto::StealthChannel& channel = *channels_[*account.index];
       const uint64_t note_index = account.first_note_index + pending.offset;
-      requests.push_back({&channel, note_index, encode_note(pending.note, derive_note_mask(channel, note_index))});
+      Note note = make_note(*pending.event).value();
+      note.balance = pending.balance;
+      if (pending.withdrawal != nullptr) {
+        note.withdrawal_id = pending.withdrawal->id;
+        note.destination = pending.withdrawal->destination;
+      }
+      requests.push_back({&channel, note_index, encode_note(note, derive_note_mask(channel, note_index))});
     }
-    std::ranges::copy(crypto::StealthChannel::create_outputs(requests), &outputs_[begin]);
-    for (size_t index = begin; index < real_end; ++index) {
-      updates_[notes_[index].update_index].stealth_addresses[notes_[index].offset] = outputs_[index].address;
-    }
-    for (size_t index = real_end; index < end; ++index) {
-      outputs_[index] = crypto::create_dummy_output(secret_, height_.value, index);
+    std::vector<crypto::StealthOutput>& outputs = output_groups_[group];
+    outputs = crypto::StealthChannel::create_outputs(requests);
+    for (size_t index = begin; index < end; ++index) {
+      if (index < real_end) {
+        updates_[notes_[index].update_index].stealth_addresses[notes_[index].offset] = outputs[index - begin].address;
+      } else {
+        outputs.push_back(crypto::create_dummy_output(secret_, height_.value, index));
+      }
+      output_leaves_[index] = compute_output_leaf(outputs[index - begin]);
     }
   }
 
-  std::vector<crypto::StealthOutput> sort_outputs() const {
-    const auto get_output = [&](uint32_t index) -> const crypto::StealthOutput& { return outputs_[index]; };
-    std::vector<crypto::StealthOutput> sorted;
-    sorted.reserve(outputs_.size());
-    std::ranges::transform(sort_indexes(outputs_.size(), get_output), std::back_inserter(sorted), get_output);
-    return sorted;
+  const crypto::StealthOutput& get_output(size_t index) const {
+    return output_groups_[index / task_output_count][index % task_output_count];
+  }
+
+  std::vector<crypto::StealthOutput> gather_outputs(std::span<const uint32_t> indexes) const {
+    std::vector<crypto::StealthOutput> outputs;
+    outputs.reserve(indexes.size());
+    for (const uint32_t index : indexes) outputs.push_back(get_output(index));
+    return outputs;
   }
 
   AccountUpdates commit_updates(std::vector<AccountId>& dummy_ids, WorkerPool& pool) {
@@ -238,7 +250,9 @@ class BlockSettlement {
   std::vector<AccountUpdate> updates_;
   std::vector<size_t> note_offsets_;
   std::vector<PendingNote> notes_;
-  std::vector<crypto::StealthOutput> outputs_;  // unsorted
+  // Unsorted. Each task allocates its own group, so the page faults of a large block are parallel too.
+  std::vector<std::vector<crypto::StealthOutput>> output_groups_;
+  std::vector<Hash> output_leaves_;
 };
 
 }  // namespace

@@ -87,11 +87,9 @@ Result<Note> decode_note(const crypto::NoteBytes& bytes, const std::optional<Has
 
 Hash compute_output_leaf(const crypto::StealthOutput& output) { return crypto::hash_encoded("tuvalo/output", output); }
 
-Hash compute_output_root(std::span<const crypto::StealthOutput> outputs, WorkerPool& pool) {
-  constexpr size_t task_output_count = 1024;
-  std::vector<Hash> leaves(outputs.size());
-  pool.run_for_each(leaves.size(), task_output_count, [&](size_t i) { leaves[i] = compute_output_leaf(outputs[i]); });
-  return crypto::compute_merkle_root(leaves);
+Hash compute_output_root(std::span<const crypto::StealthOutput> outputs) {
+  return crypto::compute_merkle_root(
+      outputs.size(), [&](size_t index) { return compute_output_leaf(outputs[index]); }, get_inline_pool());
 }
 
 }  // namespace tuvalo::protocol

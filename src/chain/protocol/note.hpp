@@ -5,7 +5,6 @@
 #pragma once
 
 #include "protocol/withdrawal.hpp"
-#include "util/task_runner.hpp"
 
 namespace tuvalo::protocol {
 
@@ -48,6 +47,6 @@ crypto::NoteBytes encode_note(const Note& note, const Hash& mask);
 // The leaf of `output` under ResultHeader::output_root.
 Hash compute_output_leaf(const crypto::StealthOutput& output);
 // ResultHeader::output_root of a block's `outputs`, which are in their published order.
-Hash compute_output_root(std::span<const crypto::StealthOutput> outputs, WorkerPool& pool = get_inline_pool());
+Hash compute_output_root(std::span<const crypto::StealthOutput> outputs);
 
 }  // namespace tuvalo::protocol
