@@ -18,6 +18,7 @@ node_modules/.package-lock.json: package-lock.json
 	@npm ci --ignore-scripts --loglevel error
 
 typescript: node_modules/.package-lock.json
+	@scripts/install-packages build
 	@npm run --silent build
 
 package: build

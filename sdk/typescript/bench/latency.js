@@ -77,7 +77,8 @@ async function measureTrader(trader, label) {
   for (const failure of trader.failures) console.error(`left a validator: ${failure.message}`);
 }
 
-const devnet = await Devnet.start("--validators", options.validators, "--observers", 0, "--traders", 1, "--markets", 1);
+const size = ["--validators", options.validators, "--observers", 0, "--traders", 1, "--markets", 1];
+const devnet = await Devnet.start(...size, "--proof-profile", "none");
 try {
   for (const signingThreadCount of options.threads.split(",").map(Number)) {
     for (const promisePath of options.paths.split(",")) {

@@ -28,7 +28,7 @@ class Reader {
 
 class Writer {
   size = 0;
-  bytes = new Uint8Array(64);
+  bytes = new Uint8Array(1024);
 
   writeBytes(bytes: Uint8Array): void {
     if (this.size + bytes.length > this.bytes.length) {
@@ -47,9 +47,15 @@ export interface Codec<T> {
 }
 export type Infer<C> = C extends Codec<infer T> ? T : never;
 
+// Its buffer is reused. A getter of the value may call `encode`, and then gets a new writer.
+let idleWriter: Writer | undefined;
+
 export function encode<T>(codec: Codec<T>, value: NoInfer<T>): Uint8Array {
-  const writer = new Writer();
+  const writer = idleWriter ?? new Writer();
+  idleWriter = undefined;
+  writer.size = 0;
   codec.write(writer, value);
+  idleWriter = writer;
   return writer.bytes.slice(0, writer.size);
 }
 

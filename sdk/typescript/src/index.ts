@@ -3,7 +3,7 @@ export { ChainVerifier } from "./chain-verifier.js";
 export { CodecError, decode, encode } from "./codec.js";
 export { deriveKeys, formatViewerKey, generatePhrase, parseKeyFile, parseViewerKey } from "./crypto/keys.js";
 export type { Signer, TraderKeys, ViewerKey } from "./crypto/keys.js";
-export { SigningKey } from "./crypto/schnorr.js";
+export { signatureBackend, SigningKey } from "./crypto/schnorr.js";
 export { formatUnits, microUsd, parseUnits } from "./decimal.js";
 export { TimeoutError, UnknownEpochError, UnsupportedVersionError, VerificationError } from "./errors.js";
 export type { PromisePath } from "./order-sender.js";

@@ -1,9 +1,10 @@
 // The signed, unresolved orders of one account, and its delivered height: every update up to it has been handled.
 // It does no I/O, and takes only verified input.
-import { bytesToHex, equalBytes } from "@noble/curves/utils.js";
+import { equalBytes } from "@noble/curves/utils.js";
 
 import { ActionStream } from "./action-stream.js";
 import type { SequencedAction } from "./action-stream.js";
+import { formatHex } from "./bytes.js";
 import type { SignedAction } from "./crypto/envelope.js";
 import type { AnsweredProgress, Order } from "./order.js";
 import type { AdmissionRefusal, OrderFingerprint } from "./schema/messages.js";
@@ -49,7 +50,7 @@ export class OrderTracker {
   }
 
   addOrder(signed: SignedOrder, nowMs: number): void {
-    const id = (signed.order.id = bytesToHex(signed.action.commitment));
+    const id = (signed.order.id = formatHex(signed.action.commitment));
     this.unresolved.set(id, signed);
     this.unconfirmedSendTimesMs.set(id, nowMs);
   }
@@ -72,14 +73,14 @@ export class OrderTracker {
 
   /** A promise of another witness does not count, because that copy may be invalid. */
   awaitsPromise({ orderId, witnessDigest }: OrderFingerprint): boolean {
-    const signed = this.unresolved.get(bytesToHex(orderId));
+    const signed = this.unresolved.get(formatHex(orderId));
     if (signed?.witnessDigest === undefined) return false;
     return this.isUnanswered(signed) && equalBytes(signed.witnessDigest, witnessDigest);
   }
 
   /** Call it only for an order that awaits a promise. `isDirect` is false if the ingress asked the leader. */
   addPromise(orderId: Uint8Array, answer: AnsweredProgress, isDirect: boolean): void {
-    const id = bytesToHex(orderId);
+    const id = formatHex(orderId);
     const signed = this.unresolved.get(id);
     if (signed === undefined) return;
     this.unconfirmedSendTimesMs.delete(id);
@@ -89,7 +90,7 @@ export class OrderTracker {
 
   /** Returns false if the order is unknown or already has an answer. */
   addRefusal(orderId: Uint8Array, reason: AdmissionRefusal): boolean {
-    const id = bytesToHex(orderId);
+    const id = formatHex(orderId);
     const signed = this.unresolved.get(id);
     if (signed === undefined || !this.isUnanswered(signed)) return false;
     this.unconfirmedSendTimesMs.delete(id);
@@ -111,7 +112,7 @@ export class OrderTracker {
     );
     for (const { orderId, refusal, firstEventIndex, eventCount } of update.outcomes) {
       const range = [firstEventIndex, firstEventIndex + eventCount] as const;
-      const id = bytesToHex(orderId);
+      const id = formatHex(orderId);
       const signed = this.unresolved.get(id);
       if (signed === undefined) continue;
       this.stream.recordOutcome(signed, refusal?.reason);

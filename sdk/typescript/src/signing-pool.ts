@@ -2,19 +2,20 @@
 import { once } from "node:events";
 import { Worker } from "node:worker_threads";
 
+import { signatureBackend } from "./crypto/schnorr.js";
 import type { SigningKey } from "./crypto/schnorr.js";
 
 // The event loop cannot seal and verify what more threads would sign, so their orders would only age towards expiry.
 const maxThreadCount = 4;
-// A slice is sent as one message and costs one pre-confirmation to verify, so larger ones raise the rate. Signing on
-// the event loop, though, delays every reply.
-const inlineSliceSize = 32;
-const threadSliceSize = 128;
+// A slice is sent as one message and costs one pre-confirmation to verify, so larger ones raise the rate. They also
+// delay their first order and every reply, so only a long queue gets them.
+const minSliceSize = 32;
+const minSliceCount = 16;
 
 export class SigningPool {
-  /** The most digests to pass to one call of `signDigests`, and the most calls to have in progress. */
-  readonly sliceSize: number;
+  /** The most calls of `signDigests` to have in progress. */
   readonly maxSliceCount: number;
+  private readonly maxSliceSize: number;
   private workers: Worker[] = [];
   private idleWorkers: Worker[] = [];
   private readonly abortController = new AbortController();
@@ -26,8 +27,14 @@ export class SigningPool {
     if (!Number.isInteger(threadCount) || threadCount < 0 || threadCount > maxThreadCount) {
       throw new RangeError(`signingThreadCount must be an integer from 0 to ${maxThreadCount}, not ${threadCount}`);
     }
-    this.sliceSize = threadCount === 0 ? inlineSliceSize : threadSliceSize;
+    const portableSliceSize = threadCount === 0 ? minSliceSize : 128;
+    this.maxSliceSize = signatureBackend === "native" ? 256 : portableSliceSize;
     this.maxSliceCount = Math.max(threadCount, 1);
+  }
+
+  /** The most digests to pass to the next call of `signDigests`. */
+  getSliceSize(queuedCount: number): number {
+    return Math.min(Math.max(Math.ceil(queuedCount / minSliceCount), minSliceSize), this.maxSliceSize);
   }
 
   /** Resolves once every thread has built its tables, so the first orders do not expire while they wait for that. */

@@ -1,9 +1,10 @@
 // Holds submitted actions until they can be sent, and then signs them in order. An action gets its expiry when it is
 // signed, so the end of a long burst is as fresh as its start. Each turn of the event loop handles one slice, so
 // replies are read and the chain's head stays current during a burst.
-import { concatBytes, randomBytes } from "@noble/hashes/utils.js";
+import { randomBytes } from "@noble/hashes/utils.js";
 
 import type { ActionStream } from "./action-stream.js";
+import { joinBytes } from "./bytes.js";
 import { encode } from "./codec.js";
 import { commitAction, saltSize } from "./crypto/envelope.js";
 import { toError } from "./errors.js";
@@ -89,9 +90,10 @@ export class SigningQueue {
     }
     if (this.queued.length === 0 || !this.session.canSign || this.slices.length === this.pool.maxSliceCount) return;
     if (this.registration?.isFinal === false) return;
-    const registrationIndex = this.queued.slice(0, this.pool.sliceSize).findIndex(({ kind }) => kind === "register");
+    const sliceSize = this.pool.getSliceSize(this.queued.length);
+    const registrationIndex = this.queued.slice(0, sliceSize).findIndex(({ kind }) => kind === "register");
     this.registration = this.queued[registrationIndex]?.order;
-    const slice: Slice = { queued: this.queued.splice(0, registrationIndex + 1 || this.pool.sliceSize) };
+    const slice: Slice = { queued: this.queued.splice(0, registrationIndex + 1 || sliceSize) };
     this.slices.push(slice);
     void this.signSlice(slice.queued).then((orders) => {
       slice.signed = orders;
@@ -111,7 +113,7 @@ export class SigningQueue {
       const action = commitAction(
         verifier.chainId,
         signer.key.publicKey,
-        concatBytes(encode(Expiry, expiry), body, position ? encode(StreamPosition, position) : new Uint8Array()),
+        joinBytes(encode(Expiry, expiry), body, position ? encode(StreamPosition, position) : new Uint8Array()),
         salt,
       );
       return {

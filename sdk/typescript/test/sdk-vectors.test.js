@@ -6,12 +6,22 @@ import { test } from "node:test";
 import { schnorr } from "@noble/curves/secp256k1.js";
 import { bytesToHex, concatBytes, hexToBytes, numberToBytesBE } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { deriveKeys, formatViewerKey, generatePhrase, parseKeyFile, parseViewerKey, SigningKey } from "@tuvalo/sdk";
+import {
+  deriveKeys,
+  formatViewerKey,
+  generatePhrase,
+  parseKeyFile,
+  parseViewerKey,
+  signatureBackend,
+  SigningKey,
+} from "@tuvalo/sdk";
 
+import { runProgram } from "../../../tests/harness/devnet.js";
 import { commitAction, computeWitnessDigest, EnvelopeSealer } from "../dist/crypto/envelope.js";
 import { verifyMerklePath, verifyMerkleProof } from "../dist/crypto/merkle.js";
+import { loadNativeBackend } from "../dist/crypto/native-schnorr.js";
+import { portableBackend } from "../dist/crypto/portable-schnorr.js";
 import { Prover } from "../dist/crypto/proof.js";
-import { VerifyingKey } from "../dist/crypto/schnorr.js";
 import { StealthChannel } from "../dist/crypto/stealth.js";
 
 const textFields = new Set(["phrase", "viewer_key_text", "profile"]);
@@ -107,18 +117,19 @@ test("the viewer key finds and decrypts the published outputs", () => {
   }
 });
 
-test("signatures equal noble's, and verification agrees with noble's on altered ones", () => {
+function compareWithNoble(backend) {
   const { Fn } = schnorr.Point;
   for (let seed = 0; seed < 32; ++seed) {
     const secret = sha256(Uint8Array.of(seed));
     const digest = sha256(secret);
     const key = new SigningKey(secret);
-    const signature = key.signDigest(digest);
+    const signature = backend.createSigner(secret)(digest);
     assert.deepEqual(signature, schnorr.sign(digest, secret, new Uint8Array(32)));
 
-    const verifyingKey = new VerifyingKey(key.publicKey);
-    assert.ok(verifyingKey.verifySignature(digest, signature));
-    assert.ok(!verifyingKey.verifySignature(secret, signature));
+    const verifySignature = backend.createVerifier(key.publicKey);
+    assert.ok(verifySignature(digest, signature));
+    assert.ok(!verifySignature(secret, signature));
+    assert.ok(!verifySignature(digest, signature.subarray(0, 63)));
     const [nonceX, response] = [signature.subarray(0, 32), Fn.fromBytes(signature.subarray(32))];
     const challenge = BigInt(
       `0x${bytesToHex(schnorr.utils.taggedHash("BIP0340/challenge", nonceX, key.publicKey, digest))}`,
@@ -131,7 +142,32 @@ test("signatures equal noble's, and verification agrees with noble's on altered 
     forgeries.push(signature.with(seed, signature[seed] ^ 1), signature.with(32 + seed, signature[32 + seed] ^ 1));
     for (const forgery of forgeries) {
       assert.ok(!schnorr.verify(forgery, digest, key.publicKey));
-      assert.ok(!verifyingKey.verifySignature(digest, forgery));
+      assert.ok(!verifySignature(digest, forgery));
     }
   }
+}
+
+for (const backend of [loadNativeBackend(), portableBackend]) {
+  test(`${backend.name} signatures equal noble's, and verification agrees with noble's on altered ones`, () =>
+    compareWithNoble(backend));
+}
+
+test("the addon refuses arguments of another type or size, and keys off the curve", () => {
+  const backend = loadNativeBackend();
+  const signDigest = backend.createSigner(keys.key.exportSecret());
+  for (const digest of [undefined, "x".repeat(32), new Uint8Array(31), new Uint8Array(33), new Uint16Array(32)]) {
+    assert.throws(() => signDigest(digest), TypeError);
+  }
+  assert.throws(() => backend.createSigner(new Uint8Array(32)), RangeError);
+  assert.ok(!backend.createVerifier(new Uint8Array(32))(chainId, signDigest(chainId)));
+});
+
+test("the SDK uses the addon, and gives the same signature without it", async () => {
+  assert.equal(signatureBackend, "native");
+  const script = `import { signatureBackend, SigningKey } from "@tuvalo/sdk";
+    const bytes = Buffer.from("${bytesToHex(chainId)}", "hex");
+    console.log(signatureBackend, new SigningKey(bytes).signDigest(bytes).join());`;
+  const commandArguments = ["--no-addons", "--input-type=module", "--eval", script];
+  const output = await runProgram(process.execPath, commandArguments, { cwd: import.meta.dirname });
+  assert.equal(output, `portable ${new SigningKey(chainId).signDigest(chainId).join()}\n`);
 });

@@ -1,6 +1,7 @@
 // Commits to an action and seals it to an epoch's key. Sealing the same signed action again keeps its order id.
-import { concatBytes, randomBytes } from "@noble/hashes/utils.js";
+import { randomBytes } from "@noble/hashes/utils.js";
 
+import { joinBytes } from "../bytes.js";
 import { encode, u32, u64 } from "../codec.js";
 import { computeTaggedHash } from "./hash.js";
 import { HpkeSender } from "./hpke.js";
@@ -30,13 +31,12 @@ export function commitAction(
   unpaddedAction: Uint8Array,
   salt: Uint8Array,
 ): CommittedAction {
-  const action = new Uint8Array(actionSize);
-  action.set(unpaddedAction);
+  const action = joinBytes(unpaddedAction, new Uint8Array(actionSize - unpaddedAction.length));
   return { action, signer, salt, commitment: computeTaggedHash("tuvalo/commitment", chainId, salt, signer, action) };
 }
 
 export function encodePlaintext({ action, signer, signature, salt }: SignedAction): Uint8Array {
-  return concatBytes(action, signer, signature, salt);
+  return joinBytes(action, signer, signature, salt);
 }
 
 export function getProof(envelope: Uint8Array): Uint8Array {
@@ -73,7 +73,7 @@ export class EnvelopeSealer {
   sealAction(action: SignedAction): Uint8Array {
     const { commitment } = action;
     const { sequence, ciphertext } = this.sender.sealMessage(commitment, encodePlaintext(action));
-    return concatBytes(
+    return joinBytes(
       this.encodedEpoch,
       this.sender.encapsulatedKey,
       encode(u64, sequence),

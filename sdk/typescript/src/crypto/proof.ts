@@ -1,7 +1,8 @@
 // The prover of the stand-in proof, which has the size and verification cost of a validity proof and proves nothing.
 import { schnorr } from "@noble/curves/secp256k1.js";
-import { bytesToNumberBE, concatBytes } from "@noble/curves/utils.js";
+import { bytesToNumberBE } from "@noble/curves/utils.js";
 
+import { formatHex, joinBytes } from "../bytes.js";
 import { computePrf, computeTaggedHash } from "./hash.js";
 
 const { Fp } = schnorr.Point;
@@ -15,8 +16,8 @@ export class Prover {
   }
 
   createProof(commitment: Uint8Array): Uint8Array {
-    const start = bytesToNumberBE(computeTaggedHash("tuvalo/proof-start", commitment));
+    const start = BigInt(`0x${formatHex(computeTaggedHash("tuvalo/proof-start", commitment))}`);
     const end = Fp.toBytes(Fp.mul(start, this.multiplier));
-    return concatBytes(end, ...[1n, 2n, 3n].map((index) => computePrf(end, "proof", index)));
+    return joinBytes(end, ...[1n, 2n, 3n].map((index) => computePrf(end, "proof", index)));
   }
 }
