@@ -104,20 +104,23 @@ TEST(Withholding, AWeakerRuleLosesWitnessesInThatPowerLoss) {
   active_weakening = Weakening::none;
 }
 
-// The parameter is whether the ingress dies right after it has claimed to have sent the witnesses.
+// The parameter is whether the ingress dies as soon as its batch is proposed.
 class WithheldLane : public testing::TestWithParam<bool> {};
 
 TEST_P(WithheldLane, FailsOneProposal) {
   // Validator 0 has too little stake to lead. Every leader gets its entries, and nobody its witnesses.
   WithholdingCluster cluster(0, {10'000, 9'000'000, 9'000'000, 9'000'000, 9'000'000, 9'000'000, 9'000'000});
   std::map<protocol::Round, Height> proposed_heights;
-  cluster.watch_proposals([&](const protocol::Block& block) { proposed_heights[block.round] = block.height; });
-  bool has_withheld = false;
+  std::optional<uint64_t> withheld_sequence;
+  cluster.watch_proposals([&](const protocol::Block& block) {
+    proposed_heights[block.round] = block.height;
+    if (GetParam() && withheld_sequence && get_lane_tip(block.payload.lane_tips, 0).sequence >= withheld_sequence)
+      cluster.scheduler.run_after(0ms, [&] { cluster.cut_power(cluster.hosts[0]); });
+  });
   cluster.start_withholding([&](PeerMessage& message) {
-    if (auto* batch = find_message<lanes::Message, lanes::BatchMessage>(message))
-      has_withheld |= std::exchange(batch->witnesses, std::nullopt).has_value();
-    if (GetParam() && has_withheld && find_message<lanes::Message, lanes::FlushNotice>(message) != nullptr)
-      cluster.scheduler.run_after(3ms, [&] { cluster.cut_power(cluster.hosts[0]); });
+    auto* batch = find_message<lanes::Message, lanes::BatchMessage>(message);
+    if (batch != nullptr && std::exchange(batch->witnesses, std::nullopt) && !withheld_sequence)
+      withheld_sequence = batch->batch->header.sequence;
   });
   EXPECT_TRUE(cluster.wait_for_blocks(40));
   const uint64_t height_count = (proposed_heights.rbegin()->second - proposed_heights.begin()->second).value + 1;

@@ -44,6 +44,8 @@ size_t choose_connection_thread_count(const Options& options, const Workload& wo
   uint64_t needed_count =
       1 + workload.get_peak_rate() / orders_per_connection_thread + options.connection_count / 5'000;
   for (const Burst& burst : options.bursts) needed_count += burst.action_count / options.shard_count / 10'000;
+  // At a low rate each order takes packets and a promise of its own, and so several times as long.
+  needed_count = std::max(needed_count, std::min<uint64_t>(workload.get_peak_rate() / 1'000, 8));
   return std::min<size_t>(needed_count, std::max<size_t>(1, net::get_available_core_count() / 2));
 }
 

@@ -13,7 +13,8 @@ struct Proposal {
   BlockPtr block;
   std::optional<TimeoutCertificate> tc;  // of the previous round, unless the block's parent is from that round
   Signature signature{};
-  TUVALO_FIELDS(block, tc, signature)
+  uint16_t build_time_us = 0;  // how long the payload took; it only paces the next block, so it is not signed
+  TUVALO_FIELDS(block, tc, signature, build_time_us)
 };
 
 struct Vote {

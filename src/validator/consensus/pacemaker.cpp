@@ -31,11 +31,13 @@ uint64_t to_milliseconds(Duration duration) { return static_cast<uint64_t>(durat
 
 }  // namespace
 
+Instant ProposalTiming::get_start_time() const { return proposed_at - std::min(build_time, max_build_time); }
+
 Pacemaker::Pacemaker(Duration block_interval, Instant now)
     : block_interval_(block_interval),
       proposal_timeout_(min_proposal_timeout, max_proposal_timeout),
       round_entered_at_(now),
-      parent_proposed_at_(now - block_interval) {}
+      parent_timing_{now - block_interval} {}
 
 void Pacemaker::discount_stall(Instant now, Duration stall) {
   if (get_slot_start() < now) round_entered_at_ = std::min(get_slot_start() + stall, now);
@@ -55,30 +57,30 @@ void Pacemaker::on_proposal(Instant now, Duration round_trip) {
   proposal_timeout_.add_sample(now, now - get_slot_start(), 2 * round_trip);
 }
 
-void Pacemaker::on_block_certified(Instant now, std::optional<Instant> proposed_at) {
-  parent_proposed_at_ = proposed_at.value_or(now);
-  parent_scheduled_at_ = get_scheduled_time(parent_proposed_at_);
-  const Duration latency = std::min(now - parent_proposed_at_, max_certification_latency);
+void Pacemaker::on_block_certified(Instant now, const ProposalTiming& timing) {
+  parent_timing_ = timing;
+  parent_scheduled_at_ = get_scheduled_time(timing.get_start_time());
+  const Duration latency = std::min(now - timing.proposed_at, max_certification_latency);
   certification_latency_ = std::max(latency, certification_latency_ * 3 / 4);
 }
 
 // Counting from each arrival would add every proposal's delay to the interval, and counting on the wall clock would
 // depend on skew. So each validator keeps its own schedule, which follows the earliest arrivals.
-Instant Pacemaker::get_scheduled_time(Instant proposed_at) const {
-  return std::clamp(parent_scheduled_at_ + block_interval_, proposed_at - max_schedule_lag, proposed_at);
+Instant Pacemaker::get_scheduled_time(Instant start_time) const {
+  return std::clamp(parent_scheduled_at_ + block_interval_, start_time - max_schedule_lag, start_time);
 }
 
-Instant Pacemaker::get_child_proposal_time(Instant scheduled_at, Instant proposed_at) const {
+Instant Pacemaker::get_child_proposal_time(Instant scheduled_at, Instant start_time) const {
   const Duration catch_up = std::min(max_catch_up_per_block, block_interval_ / 2);
-  return std::max(scheduled_at, proposed_at - catch_up) + block_interval_;
+  return std::max(scheduled_at, start_time - catch_up) + block_interval_;
 }
 
 Instant Pacemaker::get_proposal_time() const {
-  return get_child_proposal_time(parent_scheduled_at_, parent_proposed_at_);
+  return get_child_proposal_time(parent_scheduled_at_, parent_timing_.get_start_time());
 }
 
-Instant Pacemaker::get_next_proposal_time(Instant proposed_at) const {
-  return get_child_proposal_time(get_scheduled_time(proposed_at), proposed_at);
+Instant Pacemaker::get_next_proposal_time(const ProposalTiming& timing) const {
+  return get_child_proposal_time(get_scheduled_time(timing.get_start_time()), timing.get_start_time());
 }
 
 bool Pacemaker::is_block_time_acceptable(const Block& block, const Block& parent, uint64_t chain_time_ms,

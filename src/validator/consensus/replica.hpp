@@ -32,7 +32,7 @@ class Replica {
 
   struct ReceivedProposal {
     Proposal proposal;
-    Instant proposed_at;
+    ProposalTiming timing;
     bool is_handled = false;  // voted for or rejected
     bool has_equivocated = false;
   };
@@ -49,6 +49,7 @@ class Replica {
     std::optional<std::pair<ValidatorIndex, Hash>> unknown_vote;  // a vote that arrived without its proposal
     Instant next_proposal_request;
     std::optional<Hash> payload_request;  // the parent's hash in the outstanding BuildPayload
+    std::optional<Instant> payload_requested_at;
     bool has_proposed = false;
   };
 

@@ -281,7 +281,7 @@ std::vector<LeaderSlot> Replica::get_upcoming_leaders(size_t count) const {
   const bool has_proposal = proposal != epoch_->proposals.end();
   const Round first_round = state.has_proposed || state.timeout_sent_at || has_proposal ? get_round() + 1 : get_round();
   Instant proposal_time = has_proposal && !state.timeout_sent_at
-                              ? pacemaker_.get_next_proposal_time(proposal->second.proposed_at)
+                              ? pacemaker_.get_next_proposal_time(proposal->second.timing)
                               : pacemaker_.get_proposal_time();
   count = std::min(count, get_committee().get_validators().size());
   std::vector<LeaderSlot> slots;

@@ -41,7 +41,8 @@ Result<> Replica::handle(ValidatorIndex /*sender*/, const Proposal& proposal) {
   TUVALO_TRY(check_justification(proposal));
   TUVALO_TRY(learn_certificates(block.parent, proposal.tc));
   const Duration transit = std::min(peers_.get_round_trip(leader), peers_.get_quorum_round_trip()) / 2;
-  epoch_->proposals.emplace(block.round, ReceivedProposal{proposal, now_ - transit});
+  epoch_->proposals.emplace(block.round,
+                            ReceivedProposal{proposal, {now_ - transit, Duration(proposal.build_time_us)}});
   if (block.round == get_round()) pacemaker_.on_proposal(now_, peers_.get_quorum_round_trip());
   if (block.hash == epoch_->highest.qc.statement.block_hash) tree_.insert(proposal.block);
   return {};
@@ -119,13 +120,13 @@ void Replica::adopt_qc(QuorumCertificate qc) {
   const BlockRef certified = qc.statement;
   const bool ends_round = certified.round >= get_round();
   epoch_->highest.qc = std::move(qc);
-  std::optional<Instant> proposed_at;
+  ProposalTiming timing{now_};
   const auto received = epoch_->proposals.find(certified.round);
   if (received != epoch_->proposals.end() && received->second.proposal.block->hash == certified.block_hash) {
     tree_.insert(received->second.proposal.block);
-    proposed_at = received->second.proposed_at;
+    timing = received->second.timing;
   }
-  pacemaker_.on_block_certified(now_, proposed_at);
+  pacemaker_.on_block_certified(now_, timing);
   reputation_.on_leader_succeeded(get_committee().get_leader(certified.round));
   if (epoch_->highest.tc && epoch_->highest.tc->round <= certified.round) epoch_->highest.tc.reset();
   if (ends_round) enter_round(RoundEnd::certified);
@@ -236,6 +237,7 @@ void Replica::try_propose() {
   if (is_epoch_tail_parent(*parent, get_epoch())) {
     propose(parent, {});
   } else if (std::exchange(epoch_->round.payload_request, parent->hash) != parent->hash) {
+    epoch_->round.payload_requested_at = now_;
     commands_.emplace_back(BuildPayload{get_round(), parent});
   }
 }
@@ -262,9 +264,11 @@ void Replica::propose(const BlockPtr& parent, protocol::Payload payload) {
             .parent = std::move(qc),
             .payload = std::move(payload),
             .version = get_committee().get_version()});
+  const Duration build_time = std::min(now_ - epoch_->round.payload_requested_at.value_or(now_), max_build_time);
   // The synced leader_round_limit already covers this round.
   held_messages_.push_back(
-      {Proposal{block, epoch_->highest.tc, sign(protocol::ProposalStatement{get_block_ref(*block)})}});
+      {Proposal{block, epoch_->highest.tc, sign(protocol::ProposalStatement{get_block_ref(*block)}),
+                static_cast<uint16_t>(build_time / 1us)}});
 }
 
 }  // namespace tuvalo::consensus

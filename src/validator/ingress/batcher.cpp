@@ -10,6 +10,8 @@ namespace tuvalo::ingress {
 constexpr size_t full_order_count = 256;
 static_assert(full_order_count <= protocol::max_batch_order_count);
 constexpr size_t max_batch_count_without_verdict = 2048;
+// A batch covers two thirds of the time to the cutoff, so at most four batch intervals.
+constexpr int max_lookahead_interval_count = 6;
 
 SealedBatch::SealedBatch(std::vector<protocol::OrderId> order_ids, std::vector<SessionId> sessions)
     : order_ids_(std::move(order_ids)), sessions_(std::move(sessions)), indexes_by_session_(sessions_.size()) {
@@ -41,7 +43,15 @@ void Batcher::add(const crypto::PlainOrder& order, SessionId session) {
 bool Batcher::is_full() const { return open_sessions_.size() >= full_order_count; }
 
 std::optional<Instant> Batcher::get_deadline() const {
-  return open_sessions_.empty() ? std::nullopt : std::optional(seal_time_ + batch_interval_);
+  if (open_sessions_.empty()) return std::nullopt;
+  Instant deadline = cutoff_time_;
+  if (cutoff_time_ <= seal_time_) {
+    deadline = seal_time_ + batch_interval_;
+  } else if (cutoff_time_ > seal_time_ + 2 * batch_interval_) {
+    const Instant horizon = std::min(cutoff_time_, seal_time_ + max_lookahead_interval_count * batch_interval_);
+    deadline = seal_time_ + (horizon - seal_time_) * 2 / 3;
+  }
+  return std::max(deadline, seal_time_ + min_interval_);
 }
 
 OutgoingBatch Batcher::seal(Instant now, const execution::EpochKey& key) {

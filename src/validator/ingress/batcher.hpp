@@ -45,7 +45,12 @@ class Batcher {
  public:
   explicit Batcher(Duration batch_interval) : batch_interval_(batch_interval) {}
 
-  void set_interval(Duration batch_interval) { batch_interval_ = batch_interval; }
+  // Flow control's bound, which also holds at the cutoff.
+  void set_min_interval(Duration interval) { min_interval_ = interval; }
+  // A batch is due at `time`, when the next leader starts to wait for it. Earlier ones are further apart, since no
+  // block waits for them. They get shorter toward `time`, so that few of the block's orders are then still to be
+  // verified.
+  void set_cutoff_time(Instant time) { cutoff_time_ = time; }
 
   // Requires !is_full().
   void add(const crypto::PlainOrder& order, SessionId session);
@@ -65,6 +70,8 @@ class Batcher {
 
  private:
   Duration batch_interval_;
+  Duration min_interval_{};
+  Instant cutoff_time_ = Instant::min();
   Instant seal_time_ = Instant::min();
   BatchToken last_token_;
   std::vector<crypto::PlainOrder> open_orders_;

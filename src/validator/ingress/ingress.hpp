@@ -58,8 +58,8 @@ class Ingress {
   virtual void load_collateral(protocol::Height height, std::span<const execution::AccountActivity> accounts) = 0;
   virtual void charge_block(protocol::Height height, std::span<const execution::AccountActivity> activities) = 0;
 
-  // False while the next leader's cutoff is ahead. No block waits for a batch then, so batches are further apart.
-  virtual void set_cutoff_due(bool is_due) = 0;
+  // See Batcher::set_cutoff_time().
+  virtual void set_cutoff_time(Instant time) = 0;
   virtual void set_leader_view(const LeaderView& view) = 0;
   // Before it returns, Backend::track_promises() has had every order promised under the previous reservation.
   virtual void set_reservation(std::optional<promises::Reservation> reservation) = 0;

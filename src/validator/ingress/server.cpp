@@ -89,7 +89,7 @@ void Server::set_keys(const execution::KeyRing& keys) {
 void Server::set_grant(const flow::Grant& grant, protocol::Height ordered_height) {
   credits_.set_grant(grant);
   expiry_window_.ordered_height = ordered_height;
-  min_batch_interval_ = grant.min_batch_interval;
+  batcher_.set_min_interval(grant.min_batch_interval);
   forwarder_.set_hedging(!grant.bottleneck && !grant.is_network_busy);
 }
 

@@ -39,7 +39,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void charge_block(protocol::Height height, std::span<const execution::AccountActivity> activities) override {
     credits_.charge_block(get_now(), height, activities);
   }
-  void set_cutoff_due(bool is_due) override;
+  void set_cutoff_time(Instant time) override;
   void set_leader_view(const LeaderView& view) override;
   void set_reservation(std::optional<promises::Reservation> reservation) override;
   void return_credits(std::span<const promises::CreditReturn> credits) override;
@@ -165,8 +165,6 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   ExpiryWindow expiry_window_;
   flow::CreditLedger credits_;
   Batcher batcher_;
-  Duration min_batch_interval_{};
-  bool is_cutoff_due_ = true;
   Instant batch_deadline_ = Instant::max();
 
   std::optional<promises::PromiseSigner> signer_;

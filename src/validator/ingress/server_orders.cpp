@@ -8,8 +8,6 @@ using protocol::AdmissionRefusal;
 
 // An order needs a few blocks to execute, so the previous key is refused this long before it stops working.
 constexpr uint64_t previous_key_margin_blocks = 4;
-// Every batch costs each validator's core thread a fixed time (journal/direct-promises.md).
-constexpr int relaxed_interval_factor = 4;
 
 // Encodes ValidatorMessage(ProvenUpdates) without copying the updates. `indexes` are into updates.get_updates().
 void encode_proven_updates(Bytes& frame, const protocol::ResultCertificate& certificate,
@@ -117,8 +115,6 @@ void Server::seal_batch() {
 }
 
 void Server::seal_batch_when_due() {
-  batcher_.set_interval(
-      std::max(options_.batch_interval * (is_cutoff_due_ ? 1 : relaxed_interval_factor), min_batch_interval_));
   const std::optional<Instant> deadline = batcher_.get_deadline();
   if (!deadline) return;
   const Instant now = get_now();
@@ -126,8 +122,8 @@ void Server::seal_batch_when_due() {
   set_timer(batch_deadline_, *deadline, &Server::seal_batch_when_due);
 }
 
-void Server::set_cutoff_due(bool is_due) {
-  is_cutoff_due_ = is_due;
+void Server::set_cutoff_time(Instant time) {
+  batcher_.set_cutoff_time(time);
   seal_batch_when_due();
 }
 

@@ -47,8 +47,11 @@ struct Context {
   // From sending a batch of this lane until a leader acknowledges it, smoothed.
   Duration batch_round_trip{};
   bool pushes_to_guards = options.max_guard_push_orders_per_second > 0;
+  bool is_proposal_due = false;
+  bool has_deferred_batch = false;
   std::vector<Command> commands;
 
+  bool is_upcoming_leader(ValidatorIndex index) const { return std::ranges::count(view.upcoming_leaders, index) > 0; }
   bool is_suspected(ValidatorIndex index) const { return std::ranges::binary_search(view.suspected, index); }
   bool is_silent(ValidatorIndex index) const { return std::ranges::binary_search(view.silent, index); }
 
@@ -76,14 +79,26 @@ struct Context {
     return std::ranges::count(get_checkers(digest, pushes_to_guards), index) > 0;
   }
 
-  // Sends a deferrable copy to each recipient, with `witnesses` for those that get them.
+  // Sends a copy to each recipient, with `witnesses` for those that get them. Their copies leave first, so a leader
+  // that has the batch can expect the voters to have its witnesses.
+  //
+  // An upcoming leader defers the copies, which spreads them out, because its promises would wait behind a burst. The
+  // other leader gets its copy at once, and so needs the witnesses itself.
   void push_batch(std::vector<ValidatorIndex> recipients, const BatchPtr& batch,
                   const std::optional<protocol::WitnessesPtr>& witnesses) {
-    const auto holders = std::ranges::partition(
-        recipients, [&](ValidatorIndex peer) { return !gets_witnesses(batch->header.hash, peer); });
-    commands.emplace_back(SendMessage{{holders.begin(), holders.end()}, BatchMessage{batch, {}, witnesses}, true});
+    const bool is_deferred = is_upcoming_leader(own_index) && !is_proposal_due;
+    has_deferred_batch |= is_deferred;
+    const auto holders = std::ranges::partition(recipients, [&](ValidatorIndex peer) {
+      return !gets_witnesses(batch->header.hash, peer) && !(is_deferred && is_upcoming_leader(peer));
+    });
+    commands.emplace_back(
+        SendMessage{{holders.begin(), holders.end()}, BatchMessage{batch, {}, witnesses}, is_deferred});
     recipients.erase(holders.begin(), holders.end());
-    commands.emplace_back(SendMessage{std::move(recipients), BatchMessage{batch}, true});
+    commands.emplace_back(SendMessage{std::move(recipients), BatchMessage{batch}, is_deferred});
+  }
+
+  void flush_batches() {
+    if (std::exchange(has_deferred_batch, false)) commands.emplace_back(FlushMessages{});
   }
 };
 

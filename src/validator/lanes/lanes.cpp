@@ -23,7 +23,6 @@ void Lanes::submit_batch(Instant now, BatchToken token, protocol::BatchBody body
                          bool is_relayed) {
   context_.now = now;
   writer_.submit(token, std::move(body), digest, is_relayed);
-  if (flushed_sequence_) on_proposal_due();
 }
 
 void Lanes::on_message(Instant now, ValidatorIndex sender, Message message) {
@@ -34,7 +33,6 @@ void Lanes::on_message(Instant now, ValidatorIndex sender, Message message) {
                    if (announcement.tip.lane == sender) selector_.on_announcement(announcement);
                  },
                  [&](const TipAcknowledgement& acknowledgement) { writer_.on_acknowledgement(acknowledgement.tip); },
-                 [&](const FlushNotice& notice) { selector_.on_flush_notice(sender, notice); },
                  [&](const BatchRequest& request) { fetcher_.on_request(sender, request); },
                  [&](const BatchReply& reply) { fetcher_.on_reply(sender, reply); },
              },
@@ -73,7 +71,6 @@ void Lanes::on_batch(ValidatorIndex sender, const BatchMessage& message) {
     std::vector<ValidatorIndex> peers = context_.list_peers(sender);
     std::erase_if(peers, [&](ValidatorIndex peer) { return std::ranges::count(*message.relay_exclusions, peer) > 0; });
     context_.push_batch(std::move(peers), batch, message.witnesses);
-    has_deferred_relay_ = true;
   }
 }
 
@@ -95,12 +92,6 @@ void Lanes::set_committee(protocol::CommitteePtr committee, ValidatorIndex own_i
   if (has_new_identity) writer_.rebuild();
   selector_.retry_announcements();
   payload_checks_.clear();
-}
-
-void Lanes::set_leader_view(LeaderView view) {
-  const bool has_new_leaders = view.upcoming_leaders != context_.view.upcoming_leaders;
-  context_.view = std::move(view);
-  if (has_new_leaders && flushed_sequence_) on_proposal_due();
 }
 
 std::vector<BatchPtr> Lanes::find_batches(const LaneTips& from, const LaneTips& to) const {
@@ -150,14 +141,9 @@ Chain Lanes::require_batches(const LaneTips& parent_tips, const protocol::Block&
   return all;
 }
 
-void Lanes::on_proposal_due() {
-  flushed_sequence_ = writer_.get_tip().sequence;
-  has_deferred_relay_ = false;
-  const std::vector<ValidatorIndex>& leaders = context_.view.upcoming_leaders;
-  if (!leaders.empty() && leaders.front() != context_.own_index &&
-      *flushed_sequence_ > get_lane_tip(context_.finalized_tips, context_.own_index).sequence)
-    context_.commands.emplace_back(SendMessage{{leaders.front()}, FlushNotice{*flushed_sequence_}, true});
-  context_.commands.emplace_back(FlushMessages{});
+void Lanes::set_proposal_due(bool is_due) {
+  context_.is_proposal_due = is_due;
+  if (is_due) context_.flush_batches();
 }
 
 void Lanes::check_payload(Instant now, protocol::BlockPtr block, protocol::BlockPtr parent) {
@@ -166,11 +152,8 @@ void Lanes::check_payload(Instant now, protocol::BlockPtr block, protocol::Block
   for (const LaneTip& tip : block->payload.lane_tips) {
     if (tip.sequence == 0 || (is_advanced(tip) && context_.committee->find_validator(tip.lane) == nullptr)) return;
   }
-  // The other voters are waiting for whatever this validator has deferred since the proposal was due.
-  const uint64_t own_sequence = get_lane_tip(block->payload.lane_tips, context_.own_index).sequence;
-  if (own_sequence > flushed_sequence_.value_or(0) || has_deferred_relay_)
-    context_.commands.emplace_back(FlushMessages{});
-  flushed_sequence_.reset();
+  // The proposal may have come before it was due.
+  context_.flush_batches();
   PayloadCheck check{std::move(block), std::move(parent)};
   if (try_finish(check)) return;
   if (payload_checks_.size() == max_payload_check_count) payload_checks_.pop_front();

@@ -18,7 +18,7 @@ class Lanes {
   void on_tick(Instant now);
 
   void set_committee(protocol::CommitteePtr committee, ValidatorIndex own_index, const crypto::SigningKey& key);
-  void set_leader_view(LeaderView view);
+  void set_leader_view(LeaderView view) { context_.view = std::move(view); }
   // Whether flow control limits this lane because of the network.
   void set_paced(bool is_paced) { relay_planner_.set_paced(is_paced); }
   // Returns the newly final batches that are in the pool.
@@ -28,8 +28,6 @@ class Lanes {
 
   LaneTips build_tips(Instant now, const LaneTips& parent_tips, const AvailabilityTest& is_available,
                       const BatchTest& is_proposable, const BatchTest& is_timely);
-  // Whether a FlushNotice covers the batch.
-  bool is_flushed(const LaneTip& tip) const { return selector_.is_flushed(tip); }
   // The unfinalized batches that the next build_tips() is likely to consider.
   std::vector<BatchPtr> find_candidate_batches() const {
     return find_batches(context_.finalized_tips, selector_.get_newest_tips());
@@ -37,8 +35,8 @@ class Lanes {
   // The batches after `from` and up to `to`, as far as the pool links them to `to`.
   std::vector<BatchPtr> find_batches(const LaneTips& from, const LaneTips& to) const;
   const LaneTips& get_finalized_tips() const { return context_.finalized_tips; }
-  // Until the proposal comes, no batch is deferred, so each reaches the voters with it and not a hop after it.
-  void on_proposal_due();
+  // While it is true no batch is deferred, so each reaches the voters with the proposal and not a hop after it.
+  void set_proposal_due(bool is_due);
   bool pushes_to_guards() const { return context_.pushes_to_guards; }
   // Leads to an AcceptPayload command once the block's batches are here, unless its tips are invalid.
   void check_payload(Instant now, protocol::BlockPtr block, protocol::BlockPtr parent);
@@ -78,9 +76,6 @@ class Lanes {
   TipSelector selector_{context_, fetcher_};
   protocol::Height finalized_height_;
   std::deque<PayloadCheck> payload_checks_;
-  // Of this lane. It is set while a proposal is due.
-  std::optional<uint64_t> flushed_sequence_;
-  bool has_deferred_relay_ = false;
 };
 
 }  // namespace tuvalo::lanes

@@ -23,6 +23,7 @@ class LanesTest : public testing::Test {
     std::map<protocol::Hash, BatchPtr> log;
     size_t stored_batch_count = 0;
     size_t sent_batch_count = 0;
+    size_t deferred_message_count = 0;
     size_t flush_count = 0;
     size_t witness_offer_count = 0;
   };
@@ -52,6 +53,7 @@ class LanesTest : public testing::Test {
   void deliver(ValidatorIndex sender, const SendMessage& send) {
     for (const ValidatorIndex recipient : send.recipients) {
       nodes[sender].sent_batch_count += std::holds_alternative<BatchMessage>(send.message) ? 1 : 0;
+      nodes[sender].deferred_message_count += send.is_deferrable ? 1 : 0;
       if (is_lost(sender, recipient)) continue;
       nodes[recipient].lanes->on_message(now, sender, decode<Message>(encode(send.message)).value());
     }
@@ -170,15 +172,24 @@ TEST_F(LanesTest, BatchIsProposedAcceptedAndReleased) {
   EXPECT_EQ(nodes[0].released_tokens, std::vector<uint64_t>{7});
 }
 
-TEST_F(LanesTest, ProposalFlushesOnlyALaneThatGrewAfterItWasDue) {
-  submit(4, 1);
-  submit(5, 1);
-  for (const ValidatorIndex lane : {4, 5}) nodes[lane].lanes->on_proposal_due();
-  submit(5, 2);
+TEST_F(LanesTest, OnlyAnUpcomingLeaderDefersBatchesAndOnlyUntilAProposalIsDue) {
+  for (const ValidatorIndex lane : {2, 4}) {
+    submit(lane, 1);
+    nodes[lane].lanes->set_proposal_due(true);
+    submit(lane, 2);
+  }
   const BlockPtr block = propose(1, genesis);
-  for (const ValidatorIndex lane : {4, 5}) EXPECT_TRUE(is_accepted_by(lane, block, genesis));
-  EXPECT_EQ(nodes[4].flush_count, 1);
-  EXPECT_EQ(nodes[5].flush_count, 2);
+  for (const ValidatorIndex lane : {2, 4}) EXPECT_TRUE(is_accepted_by(lane, block, genesis));
+  EXPECT_EQ(nodes[2].deferred_message_count, nodes.size() - 1);
+  EXPECT_EQ(nodes[2].flush_count, 1);
+  EXPECT_EQ(nodes[4].deferred_message_count, 0);
+  EXPECT_EQ(nodes[4].flush_count, 0);
+}
+
+TEST_F(LanesTest, OtherLeaderGetsTheWitnessesOfADeferredBatch) {
+  submit(2, 1);
+  EXPECT_EQ(nodes[1].witness_offer_count, 1);
+  EXPECT_EQ(nodes[6].witness_offer_count, 0);
 }
 
 TEST_F(LanesTest, SecondLeaderAcknowledgesWhenTheFirstIsDead) {
@@ -490,15 +501,6 @@ TEST_F(LanesTest, BlockStopsBeforeTheFirstBatchThatIsNotProposable) {
   for (uint64_t token = 1; token <= 3; ++token) submit(0, token);
   is_proposable = [](const protocol::Batch& batch) { return batch.header.sequence != 2; };
   EXPECT_EQ(propose(1, genesis)->payload.lane_tips.at(0).sequence, 1);
-}
-
-TEST_F(LanesTest, EachLeaderWhoseProposalIsDueGetsAFlushNotice) {
-  submit(0, 1);
-  EXPECT_FALSE(nodes[1].lanes->is_flushed(get_only_tip(0)));
-  nodes[0].lanes->on_proposal_due();
-  nodes[0].lanes->set_leader_view({{2, 3}});
-  run_until_idle();
-  for (const size_t leader : {1, 2}) EXPECT_TRUE(nodes[leader].lanes->is_flushed(get_only_tip(0)));
 }
 
 TEST_F(LanesTest, HotLaneIsRelayed) {

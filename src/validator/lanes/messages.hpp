@@ -35,13 +35,6 @@ struct TipAcknowledgement {
   TUVALO_FIELDS(tip)
 };
 
-// Tells the next leader that no batch of the sender's lane up to `sequence` is still deferred. The checkers then get
-// their witnesses even if the sender dies.
-struct FlushNotice {
-  uint64_t sequence = 0;
-  TUVALO_FIELDS(sequence)
-};
-
 // Asks for `tip` and its predecessors after `after_sequence`.
 struct BatchRequest {
   LaneTip tip;
@@ -54,7 +47,7 @@ struct BatchReply {
   TUVALO_FIELDS(batches)
 };
 
-using Message = std::variant<BatchMessage, TipAnnouncement, TipAcknowledgement, BatchRequest, BatchReply, FlushNotice>;
+using Message = std::variant<BatchMessage, TipAnnouncement, TipAcknowledgement, BatchRequest, BatchReply>;
 
 struct SendMessage {
   std::vector<ValidatorIndex> recipients;

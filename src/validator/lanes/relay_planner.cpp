@@ -67,7 +67,7 @@ std::optional<ValidatorIndex> RelayPlanner::assign_relay(size_t byte_count) {
     const double spare_rate = mean_bytes_per_second_ - lane.bytes_per_second;
     // The upcoming leaders are busy with promises.
     if (index == context_.own_index || spare_rate <= 0 || context_.is_suspected(index) ||
-        std::ranges::count(context_.view.upcoming_leaders, index) > 0) {
+        context_.is_upcoming_leader(index)) {
       continue;
     }
     const double cost = lane.relay_cost + byte_count / spare_rate;

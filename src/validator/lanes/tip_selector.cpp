@@ -11,11 +11,6 @@ void TipSelector::on_announcement(const TipAnnouncement& announcement) {
 
 void TipSelector::on_batch_pushed(const LaneTip& tip) { lanes_[tip.lane].pushed = tip; }
 
-bool TipSelector::is_flushed(const LaneTip& tip) const {
-  const auto found = lanes_.find(tip.lane);
-  return found != lanes_.end() && tip.sequence <= found->second.flushed_sequence;
-}
-
 // Voters that fetch a tip check its signature, so a bad one can cost this leader its block. Checking every request's
 // would take a third of the core thread, so a lane's own connection vouches for its tips until one has been bad.
 bool TipSelector::is_tip_acceptable(const LaneTip& tip) {

@@ -20,10 +20,6 @@ class TipSelector {
   void on_announcement(const TipAnnouncement& announcement);
   // Counts as an announcement that needs no answer, because the block may be built before the real one is read.
   void on_batch_pushed(const LaneTip& tip);
-  void on_flush_notice(ValidatorIndex lane, const FlushNotice& notice) {
-    lanes_[lane].flushed_sequence = notice.sequence;
-  }
-  bool is_flushed(const LaneTip& tip) const;
   // Has the next acknowledge_tips() look again at every announcement that it could not answer.
   void retry_announcements() { has_work_ = true; }
   void acknowledge_tips();
@@ -36,7 +32,6 @@ class TipSelector {
 
  private:
   struct Lane {
-    uint64_t flushed_sequence = 0;
     LaneTip pushed;
     LaneTip announced;
     LaneTip acknowledged;

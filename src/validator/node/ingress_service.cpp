@@ -18,9 +18,8 @@ Duration choose_batch_interval(const ValidatorConfig& config, size_t validator_c
 
 Result<> IngressService::start(WorkerPool& login_pool, const crypto::SigningKey& key, size_t validator_count) {
   const ValidatorConfig& config = context_.config;
-  batch_interval_ = choose_batch_interval(config, validator_count);
   ingress_ = TUVALO_TRY(ingress::start_ingress(
-      {config.listen.client, config.tls_identity, batch_interval_},
+      {config.listen.client, config.tls_identity, choose_batch_interval(config, validator_count)},
       {loop_, context_.clock, login_pool, *this, std::make_shared<protocol::Genesis>(config.genesis), key}));
   return {};
 }

@@ -18,7 +18,6 @@ class IngressService final : private ingress::Backend {
       : context_(context), loop_(loop), handlers_(std::move(handlers)) {}
 
   [[nodiscard]] Result<> start(WorkerPool& login_pool, const crypto::SigningKey& key, size_t validator_count);
-  Duration get_batch_interval() const { return batch_interval_; }
   // Gives the ingress every account's collateral. Call it whenever the state has been replaced.
   void load_collateral();
 
@@ -46,7 +45,6 @@ class IngressService final : private ingress::Backend {
   ValidatorContext& context_;
   net::Loop& loop_;
   Handlers handlers_;
-  Duration batch_interval_{};
   std::shared_ptr<ingress::Ingress> ingress_;
 };
 

@@ -7,6 +7,8 @@
 namespace tuvalo::node {
 namespace {
 
+constexpr Duration min_arrival_skew = 300us;
+constexpr Duration max_arrival_skew = 2ms;
 constexpr size_t reserved_batch_count = 96;
 // Carried orders are split over up to this many relays, so a large share costs the leader one copy.
 constexpr size_t max_carry_batch_count = 32;
@@ -116,20 +118,20 @@ void LaneService::update_leader_view(const consensus::Consensus& consensus) {
   expect_proposal(consensus.get_next_proposal_time());
 }
 
-Duration LaneService::get_cutoff_lead() const {
-  return std::min({ingress_.get_batch_interval() + 2 * context_.peers.get_quorum_round_trip(),
-                   context_.config.max_cutoff_wait,
-                   Duration(std::chrono::milliseconds(context_.config.genesis.block_interval_ms)) / 4});
+Duration LaneService::get_arrival_skew() const {
+  return std::min(min_arrival_skew + context_.peers.get_quorum_round_trip() / 2, max_arrival_skew);
 }
 
 void LaneService::expect_proposal(std::optional<Instant> due_time) {
   if (std::exchange(proposal_due_time_, due_time) == due_time) return;
-  ingress_.post([](ingress::Ingress& ingress) { ingress.set_cutoff_due(false); });
+  ingress_.post([time = due_time ? *due_time + get_arrival_skew() : Instant::max()](ingress::Ingress& ingress) {
+    ingress.set_cutoff_time(time);
+  });
+  lanes_.set_proposal_due(false);
   if (!due_time) return;
-  context_.core.post_after(*due_time - get_cutoff_lead() - context_.clock.get_now(), [this, due_time] {
+  context_.core.post_after(*due_time - context_.clock.get_now(), [this, due_time] {
     if (due_time != proposal_due_time_) return;
-    ingress_.post([](ingress::Ingress& ingress) { ingress.set_cutoff_due(true); });
-    lanes_.on_proposal_due();
+    lanes_.set_proposal_due(true);
     verification_.edit_witnesses().on_proposal_due();
     drain_.request();
   });

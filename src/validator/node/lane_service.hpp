@@ -42,8 +42,8 @@ class LaneService {
   }
   const lanes::Lanes& get_lanes() const { return lanes_; }
   protocol::ValidatorIndex get_own_lane() const { return identity_.index; }
-  // From a leader's cutoff to its proposal: the time in which an order gets from a trader through a lane to the leader.
-  Duration get_cutoff_lead() const;
+  // How much later than its leader an order may reach its ingress. Lanes seal a batch this long after the cutoff.
+  Duration get_arrival_skew() const;
   protocol::Height get_finalized_height() const { return finalized_height_; }
   size_t get_free_order_count() const;
   const flow::LaneProgress& update_progress();

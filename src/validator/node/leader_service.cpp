@@ -14,7 +14,10 @@ constexpr size_t schedule_slot_count = 5;
 // A schedule whose times have moved by less is not sent again.
 constexpr Duration schedule_tolerance = 8ms;
 // A leader whose parent is this late promises again, or its block would lack the orders of a whole slow round.
-constexpr Duration reopen_delay = 25ms;
+constexpr Duration reopen_delay = 35ms;
+// The wait for promised orders after the cutoff (journal/finality.md).
+constexpr Duration max_cutoff_wait = 10ms;
+constexpr Duration batch_sealing_time = 700us;
 // The next leader carries a promised order that has been in no lane for this long, ahead of its cutoff.
 constexpr Duration carry_age = 25ms;
 // It carries at about this multiple of LaneOptions::max_direct_bytes_per_second (journal/flow-control.md).
@@ -80,9 +83,9 @@ void LeaderService::update_reservation(const consensus::Consensus& consensus, co
   if (slot != reserved_slot_ && !can_carry_orders(lanes_.get_lanes().get_room())) slot.reset();
   if (slot && slot->round == next_slot->round) {
     const Instant now = context_.clock.get_now();
-    const Instant cutoff_time = next_slot->proposal_time - lanes_.get_cutoff_lead();
+    const Instant cutoff_time = next_slot->proposal_time;
     const bool is_cutoff_due = now >= cutoff_time || (cutoff_ && cutoff_->slot == slot);
-    if (is_cutoff_due && now < next_slot->proposal_time + reopen_delay) return start_cutoff(*slot);
+    if (is_cutoff_due && now < cutoff_time + reopen_delay) return start_cutoff(*slot);
     if (now < cutoff_time && cutoff_time - now <= consensus::max_tick_interval &&
         std::exchange(cutoff_timer_time_, cutoff_time) != cutoff_time) {
       context_.core.post_after(cutoff_time - now, [this, &consensus] { update_view(consensus); });
@@ -97,16 +100,14 @@ void LeaderService::update_reservation(const consensus::Consensus& consensus, co
 
 void LeaderService::update_schedule(const protocol::CommitteePtr& committee,
                                     std::span<const consensus::LeaderSlot> slots) {
-  const Duration lead = lanes_.get_cutoff_lead();
-  const auto is_unchanged = [lead](const consensus::LeaderSlot& slot, const ingress::LeaderView::Slot& sent) {
-    return slot.leader == sent.leader &&
-           std::chrono::abs(slot.proposal_time - lead - sent.cutoff_time) <= schedule_tolerance;
+  const auto is_unchanged = [](const consensus::LeaderSlot& slot, const ingress::LeaderView::Slot& sent) {
+    return slot.leader == sent.leader && std::chrono::abs(slot.proposal_time - sent.cutoff_time) <= schedule_tolerance;
   };
   if (sent_view_ && sent_view_->committee == committee && std::ranges::equal(slots, sent_view_->slots, is_unchanged))
     return;
   const Identity identity = find_identity(*committee, context_.config.consensus_keys);
   sent_view_ = {committee, identity.index, identity.key};
-  for (const consensus::LeaderSlot& slot : slots) sent_view_->slots.push_back({slot.leader, slot.proposal_time - lead});
+  for (const consensus::LeaderSlot& slot : slots) sent_view_->slots.push_back({slot.leader, slot.proposal_time});
   ingress_.post([view = *sent_view_](ingress::Ingress& ingress) { ingress.set_leader_view(view); });
 }
 
@@ -119,11 +120,7 @@ void LeaderService::request_payload(const protocol::CommitteePtr& committee, con
 
 void LeaderService::start_cutoff(const Slot& slot) {
   if (cutoff_ && cutoff_->slot == slot) return;
-  cutoff_ = {slot, ++cutoff_count_, context_.clock.get_now() + context_.config.max_cutoff_wait};
-  context_.core.post_after(context_.config.max_cutoff_wait, [this] {
-    // Timers run first, and queued batches may hold the missing orders.
-    context_.core.post([this] { build_task_.request(); });
-  });
+  cutoff_ = {slot, ++cutoff_count_};
   reserved_slot_.reset();
   // The reply follows the last promised orders through the core loop's queue.
   ingress_.post([this, number = cutoff_count_](ingress::Ingress& ingress) {
@@ -135,8 +132,7 @@ void LeaderService::start_cutoff(const Slot& slot) {
 void LeaderService::on_cutoff(uint64_t number, Instant time) {
   if (!cutoff_ || cutoff_->number != number) return;
   cutoff_->time = time;
-  // The other lanes' flush notices are on their way.
-  fetch_lacking_witnesses(cutoff_->slot, true);
+  fetch_lacking_witnesses(cutoff_->slot);
   build_task_.request();
 }
 
@@ -154,15 +150,11 @@ void LeaderService::on_witness_progress() {
   if (pending_) build_task_.request();
 }
 
-bool LeaderService::is_proposable(const protocol::Batch& batch) const {
-  return verification_.get_witnesses().is_proposable(batch, lanes_.get_lanes().is_flushed(batch.get_tip()));
-}
-
-bool LeaderService::fetch_lacking_witnesses(const Slot& slot, bool is_limited_to_distrusted_lanes) {
+bool LeaderService::fetch_lacking_witnesses(const Slot& slot) {
   const verification::WitnessPool& witnesses = verification_.get_witnesses();
   bool has_promised_order = false;
   for (const protocol::BatchPtr& batch : lanes_.get_lanes().find_candidate_batches()) {
-    if (is_proposable(*batch) || (is_limited_to_distrusted_lanes && witnesses.is_trusted(batch->header.lane))) continue;
+    if (witnesses.is_proposable(*batch)) continue;
     const protocol::Hash& digest = batch->header.hash;
     const bool is_promised = tracker_.has_promised_order(slot, digest);
     if (is_network_busy_ && !is_promised) continue;
@@ -173,11 +165,31 @@ bool LeaderService::fetch_lacking_witnesses(const Slot& slot, bool is_limited_to
   return has_promised_order;
 }
 
+// It lasts as long as a batch takes to come, and then as long as carrying the missing orders would delay the voters.
+Duration LeaderService::compute_cutoff_wait(const Slot& slot) {
+  if (fetch_lacking_witnesses(slot)) return max_cutoff_wait;
+  const size_t missing_count = tracker_.get_missing_count(slot);
+  if (missing_count == 0) return {};
+  const Duration batch_delay = lanes_.get_arrival_skew() + context_.peers.get_quorum_round_trip() + batch_sealing_time;
+  const auto carry_delay =
+      std::chrono::ceil<Duration>(static_cast<double>(missing_count) / get_direct_order_rate() * 1s);
+  return std::min(batch_delay + carry_delay, max_cutoff_wait);
+}
+
+void LeaderService::request_build_at(Instant time) {
+  if (time >= build_timer_time_) return;
+  build_timer_time_ = time;
+  context_.core.post_after(time - context_.clock.get_now(), [this, time] {
+    if (time == build_timer_time_) build_timer_time_ = Instant::max();
+    // Timers run first, and queued batches may hold the missing orders.
+    context_.core.post([this] { build_task_.request(); });
+  });
+}
+
 void LeaderService::try_build_payload() {
   if (!pending_ || !cutoff_ || cutoff_->slot != pending_->slot || !cutoff_->time) return;
-  if (context_.clock.get_now() < cutoff_->wait_end_time &&
-      (!tracker_.are_all_in_lanes(pending_->slot) || fetch_lacking_witnesses(pending_->slot, false)))
-    return;
+  const Instant wait_end_time = *cutoff_->time + compute_cutoff_wait(pending_->slot);
+  if (context_.clock.get_now() < wait_end_time) return request_build_at(wait_end_time);
   if (!is_carrying_due(pending_->slot)) return;
   const PendingPayload pending = *std::exchange(pending_, std::nullopt);
   // The tracker counts every final batch as carried by an ancestor.
@@ -202,7 +214,7 @@ std::optional<protocol::Payload> LeaderService::build_payload(const PendingPaylo
     protocol::Payload payload{lanes_.edit_lanes().build_tips(
         context_.clock.get_now(), parent.payload.lane_tips,
         std::bind_front(&verification::Scheduler::is_decided, &verification_.get_scheduler()),
-        std::bind_front(&LeaderService::is_proposable, this), is_timely)};
+        std::bind_front(&verification::WitnessPool::is_proposable, &verification_.get_witnesses()), is_timely)};
     const lanes::Lanes& lanes = lanes_.get_lanes();
     const auto uncarried_orders = tracker_.find_uncarried_orders(
         pending.slot, parent.height + 1, lanes.find_batches(lanes.get_finalized_tips(), payload.lane_tips));
@@ -228,9 +240,13 @@ protocol::ArrivalRanks LeaderService::rank_orders(const PendingPayload& pending,
       sort_batches(lanes_.get_lanes().find_batches(parent->payload.lane_tips, tips), parent->height + 1));
 }
 
+double LeaderService::get_direct_order_rate() const {
+  return static_cast<double>(context_.config.lanes.max_direct_bytes_per_second) /
+         (sizeof(crypto::SealedEntry) + sizeof(crypto::SealedWitness));
+}
+
 bool LeaderService::is_carrying_due(const Slot& slot) {
-  const double direct_rate = static_cast<double>(context_.config.lanes.max_direct_bytes_per_second) /
-                             (sizeof(crypto::SealedEntry) + sizeof(crypto::SealedWitness));
+  const double direct_rate = get_direct_order_rate();
   const bool is_busy =
       is_network_busy_ && static_cast<double>(tracker_.get_missing_count(slot)) > direct_rate * small_carry_seconds;
   const double orders_per_second = (is_busy ? busy_carry_rate_factor : carry_rate_factor) * direct_rate;

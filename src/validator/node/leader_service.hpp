@@ -1,7 +1,7 @@
 // This validator's turns as leader: hands the ingress the right to promise, and builds a payload that keeps every
 // promise made under it.
 //
-// Shortly before the proposal is due, the leader stops promising. That is the cutoff. It waits briefly for the promised
+// When the proposal is due, the leader stops promising. That is the cutoff. It waits briefly for the promised
 // orders that are still on their way through other lanes, and carries the rest itself. If it cannot, it does not
 // propose, which voids its promises instead of breaking them.
 #pragma once
@@ -35,7 +35,6 @@ class LeaderService {
   struct Cutoff {
     promises::Slot slot;
     uint64_t number = 0;
-    Instant wait_end_time;
     std::optional<Instant> time;  // empty until the ingress has handed over its last promise
   };
   struct PendingPayload {
@@ -48,12 +47,14 @@ class LeaderService {
   void update_schedule(const protocol::CommitteePtr& committee, std::span<const consensus::LeaderSlot> slots);
   void start_cutoff(const promises::Slot& slot);
   void on_cutoff(uint64_t number, Instant time);
-  bool is_proposable(const protocol::Batch& batch) const;
   // Fetches the witnesses of the batches that are not proposable without. Returns whether one has a promised order.
-  bool fetch_lacking_witnesses(const promises::Slot& slot, bool is_limited_to_distrusted_lanes);
+  bool fetch_lacking_witnesses(const promises::Slot& slot);
+  Duration compute_cutoff_wait(const promises::Slot& slot);
+  void request_build_at(Instant time);
   void try_build_payload();
   std::optional<protocol::Payload> build_payload(const PendingPayload& pending);
   protocol::ArrivalRanks rank_orders(const PendingPayload& pending, const protocol::LaneTips& tips) const;
+  double get_direct_order_rate() const;
   bool is_carrying_due(const promises::Slot& slot);
   void carry_missing_orders(Instant promise_time);
   void carry_orders(std::span<const crypto::PlainOrder> orders);
@@ -74,6 +75,7 @@ class LeaderService {
   std::optional<Cutoff> cutoff_;
   uint64_t cutoff_count_ = 0;
   Instant cutoff_timer_time_;
+  Instant build_timer_time_ = Instant::max();
   std::optional<PendingPayload> pending_;
   std::optional<lanes::AcceptPayload> last_accepted_;
   protocol::Height finalized_height_;

@@ -58,9 +58,7 @@ struct ValidatorConfig {
 
   // At least this long between two batches of the lane. Zero chooses it from the validator count.
   Duration batch_interval{};
-  Duration deferral_interval = 12ms;  // at most this long before a batch is sent to peers that are not about to lead
-  // How long a leader waits after its cutoff for promised orders, before it carries them (journal/direct-promises.md).
-  Duration max_cutoff_wait = 10ms;
+  Duration deferral_interval = 12ms;  // at most this long before a message that is not urgent leaves
   lanes::LaneOptions lanes;
   verification::SchedulerOptions verification;
 };

@@ -14,11 +14,7 @@ static_assert(tick_interval <= consensus::max_tick_interval);
 void ValidatorCore::on_peer_message(protocol::ValidatorIndex sender, transport::PeerMessage message) {
   const Overloaded route{
       [&](consensus::Message& inner) { consensus_->on_message(sender, inner); },
-      [&](lanes::Message& inner) {
-        const bool is_flush_notice = std::holds_alternative<lanes::FlushNotice>(inner);
-        lanes_->on_message(sender, std::move(inner));
-        if (is_flush_notice) leader_->on_witness_progress();
-      },
+      [&](lanes::Message& inner) { lanes_->on_message(sender, std::move(inner)); },
       [&](verification::Message& inner) { verification_->edit_scheduler().on_message(sender, inner); },
       [&](verification::WitnessMessage& inner) {
         verification_->edit_witnesses().on_message(clock_.get_now(), sender, inner);

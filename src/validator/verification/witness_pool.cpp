@@ -63,15 +63,15 @@ protocol::WitnessesPtr WitnessPool::find_witnesses(const Hash& digest) const {
   return found != entries_.end() ? found->second.witnesses : nullptr;
 }
 
-bool WitnessPool::is_proposable(const protocol::Batch& batch, bool is_flushed) const {
+bool WitnessPool::is_proposable(const protocol::Batch& batch) const {
   if (!batch.body.has_entries()) return true;
   const auto found = entries_.find(batch.header.hash);
   if (found == entries_.end() || found->second.is_mismatched) return false;
   const Entry& entry = found->second;
   if (entry.witnesses || entry.is_reported_synced) return true;
-  // A validator that dies just after its flush notice can lose witnesses that were still in its send buffers.
+  // A validator that dies can lose witnesses that were still in its send buffers.
   const ValidatorIndex lane = batch.header.lane;
-  return is_trusted(lane) && !ranking_.is_down(lane) && (is_flushed || !entry.reporters.empty());
+  return is_trusted(lane) && !ranking_.is_down(lane);
 }
 
 bool WitnessPool::is_trusted(ValidatorIndex lane) const {

@@ -97,9 +97,9 @@ class WitnessPool {
   void mark_final(Instant now, std::span<const protocol::BatchPtr> batches);
   // Null unless they are in memory.
   protocol::WitnessesPtr find_witnesses(const protocol::Hash& digest) const;
-  // Whether voters can be expected to get the batch's witnesses. `is_flushed` is its lane's claim to have sent them.
-  bool is_proposable(const protocol::Batch& batch, bool is_flushed) const;
-  // False for a time after a block failed with witnesses of this lane missing. Its claims then count for nothing.
+  // Whether voters can be expected to get the batch's witnesses.
+  bool is_proposable(const protocol::Batch& batch) const;
+  // False for a time after a block failed with witnesses of this lane missing.
   bool is_trusted(protocol::ValidatorIndex lane) const;
 
   std::vector<WitnessCommand> take_commands(Instant now);

@@ -131,32 +131,31 @@ TEST_F(WitnessPoolTest, WitnessesThatMissTheirEntriesAreNeitherProposedNorFetche
   pool.fetch_witnesses(batch->header.hash);
   pool.on_match_failed(take_commands<MatchWitnesses>().at(0));
   ASSERT_EQ(take_request(), 1);
-  EXPECT_TRUE(pool.is_proposable(*batch, true));
+  EXPECT_TRUE(pool.is_proposable(*batch));
   pool.on_message(now, 1, WitnessReply{batch->header.hash, witnesses});
   pool.on_match_failed(take_commands<MatchWitnesses>().at(0));
-  EXPECT_FALSE(pool.is_proposable(*batch, true));
+  EXPECT_FALSE(pool.is_proposable(*batch));
   EXPECT_EQ(take_commands<LoadWitnesses>().size(), 0);
 }
 
 TEST_F(WitnessPoolTest, ADownLanesBatchIsProposedOnlyWithItsWitnesses) {
   const BatchPtr batch = make_batch();
   pool.on_batch(now, batch);
-  EXPECT_TRUE(pool.is_proposable(*batch, true));
+  EXPECT_TRUE(pool.is_proposable(*batch));
   ranking.set_availability({.down = {batch->header.lane}});
-  EXPECT_FALSE(pool.is_proposable(*batch, true));
+  EXPECT_FALSE(pool.is_proposable(*batch));
   pool.on_witnesses_matched(batch->header.hash, witnesses);
-  EXPECT_TRUE(pool.is_proposable(*batch, true));
+  EXPECT_TRUE(pool.is_proposable(*batch));
 }
 
 TEST_F(WitnessPoolTest, AfterAFailedBlockALanesClaimsCountForNothingForAGrowingTime) {
   const BatchPtr batch = make_batch();
   for (const Duration duration : {1min, 2min}) {
     pool.require_block(now, block, std::array{batch});
-    EXPECT_FALSE(pool.is_proposable(*batch, false));
-    EXPECT_TRUE(pool.is_proposable(*batch, true));
+    EXPECT_TRUE(pool.is_proposable(*batch));
     for (int count = 0; count < 2; ++count) pool.on_tick(now += 50ms);
     pool.on_tick(now += duration - 1ms);
-    EXPECT_FALSE(pool.is_proposable(*batch, true));
+    EXPECT_FALSE(pool.is_proposable(*batch));
     pool.on_tick(now += 1ms);
   }
 }
