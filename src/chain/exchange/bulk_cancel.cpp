@@ -23,9 +23,13 @@ class Selection {
 
   void remove_orders(CancelReason reason) {
     boost::container::small_vector<std::pair<ClientOrderId, OrderIndex>, 16> orders;
+    const OrderBooks& books = state_.books;
+    visit_lists([&](const Position& /*position*/, const OrderList& list) { prefetch_line(&books[list.first]); });
     visit_lists([&](const Position& /*position*/, const OrderList& list) {
-      state_.books.visit_list(
-          list, [&](OrderIndex index, const Order& order) { orders.emplace_back(order.client_order_id, index); });
+      books.visit_list(list, [&](OrderIndex index, const Order& order) {
+        orders.emplace_back(order.client_order_id, index);
+        books.prefetch_removal(order);
+      });
     });
     std::ranges::sort(orders);
     for (const auto& [client_order_id, index] : orders) cancel_resting_order(state_, index, reason);
@@ -86,7 +90,7 @@ class Selection {
 };
 
 // Overlaps the cache misses of one turn's removals.
-void prefetch_removals(const OrderBooks& books, const std::list<CancelledList>& lists) {
+void prefetch_removals(const OrderBooks& books, const Account& account, const CancelledLists& lists) {
   int64_t count = 0;
   for (auto list = lists.begin(); list != lists.end() && count++ < deferred_cancels_per_turn; ++list) {
     prefetch_line(&books[list->orders.first]);
@@ -95,15 +99,15 @@ void prefetch_removals(const OrderBooks& books, const std::list<CancelledList>& 
   for (const CancelledList& list : lists) {
     for (OrderIndex index = list.orders.first; index != no_index; index = books[index].next_in_position) {
       if (count++ == deferred_cancels_per_turn) return;
-      books.prefetch_neighbors(books[index]);
-      books.prefetch_slot(books.compute_hash({books[index].account, books[index].client_order_id}));
+      books.prefetch_removal(books[index]);
+      prefetch_line(&account.positions.find(books[index].market)->cancelled_list_count);
     }
   }
 }
 
 // Returns the number of orders removed, which is below `deferred_cancels_per_turn` only if none is left.
-int64_t remove_account_orders(State& state, AccountIndex account, std::list<CancelledList>& lists) {
-  prefetch_removals(state.books, lists);
+int64_t remove_account_orders(State& state, AccountIndex account, CancelledLists& lists) {
+  prefetch_removals(state.books, state.accounts[account], lists);
   int64_t count = 0;
   for (; count < deferred_cancels_per_turn && !lists.empty(); ++count) {
     auto& [orders, reason] = lists.front();
@@ -155,6 +159,11 @@ void remove_cancelled_orders(State& state) {
   int64_t budget = std::max(state.budget.bulk_cancels, min_deferred_cancels_per_block);
   for (auto entry = accounts.lower_bound(state.next_removal_account); budget > 0 && !accounts.empty();) {
     if (entry == accounts.end()) entry = accounts.begin();
+    if (const auto next = std::next(entry); next != accounts.end()) {
+      prefetch_objects(std::span(&std::as_const(state).accounts[next->first], 1));
+      prefetch_objects(std::span<const CancelledList>(
+          next->second.data(), std::min<size_t>(next->second.size(), deferred_cancels_per_turn)));
+    }
     const int64_t count = remove_account_orders(state, entry->first, entry->second);
     budget -= count;
     // An entry with nothing left is not encoded, so it must not move the cursor.

@@ -246,9 +246,12 @@ uint64_t Exchange::get_resting_order_count() const { return state_->books.get_or
 Totals Exchange::compute_totals() const { return exchange::compute_totals(*state_); }
 
 void Exchange::encode_to(Encoder& encoder) const {
-  const Bytes body = encode_state(*state_);
-  encoder.write_bytes(body);
-  encoder.write(crypto::compute_sha256(body));
+  crypto::Hasher hasher;
+  encode_state(*state_, [&](ByteView part) {
+    hasher.update(part);
+    encoder.write_bytes(part);
+  });
+  encoder.write(hasher.finish());
 }
 
 void Exchange::decode_from(Decoder& decoder) {
@@ -263,6 +266,10 @@ void Exchange::decode_from(Decoder& decoder) {
   state_ = std::move(state);
 }
 
-FixedBytes<32> Exchange::compute_state_hash() const { return crypto::compute_sha256(encode_state(*state_)); }
+FixedBytes<32> Exchange::compute_state_hash() const {
+  crypto::Hasher hasher;
+  encode_state(*state_, [&](ByteView part) { hasher.update(part); });
+  return hasher.finish();
+}
 
 }  // namespace tuvalo::exchange

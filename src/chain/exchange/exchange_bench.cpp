@@ -235,5 +235,33 @@ void measure_cancel_all(benchmark::State& state) {
 }
 BENCHMARK(measure_cancel_all)->Iterations(3)->UseManualTime()->Unit(benchmark::kMillisecond);
 
+// 40,000 accounts cancel their 25 orders each, 3,000 accounts per block.
+void measure_mass_cancel(benchmark::State& state) {
+  constexpr AccountIndex account_count = 40'000;
+  constexpr MarketId market_count = 120;
+  TestVenue venue;
+  for (MarketId market = 0; market < market_count; ++market)
+    venue.add_market(make_test_market(fmt::format("M{}", market)), 10'000);
+  for (AccountIndex account = 0; account < account_count; ++account) venue.add_account(to_usd(1'000'000));
+  std::mt19937_64 random(1);
+  for (uint32_t index = 0; index < 25 * account_count; ++index) {
+    const auto price = static_cast<int64_t>(5'000 + random() % 5'000);
+    venue.place(index % account_count, 1, price, random() % market_count);
+    if (index % 4'096 == 0) venue.advance_block(0);
+  }
+  while (state.KeepRunning()) {
+    double seconds = 0;
+    for (AccountIndex account = 0; venue.exchange.get_resting_order_count() > 0;) {
+      Actions actions;
+      while (account < account_count && actions.size() < 3'000) actions.emplace_back(account++, protocol::CancelAll{});
+      seconds += measure_seconds([&] { run_actions(venue, actions); });
+      if (account < account_count || actions.empty()) continue;
+      state.counters["encode_ms"] = 1e3 * measure_seconds([&] { benchmark::DoNotOptimize(encode(venue.exchange)); });
+    }
+    state.SetIterationTime(seconds);
+  }
+}
+BENCHMARK(measure_mass_cancel)->Iterations(1)->UseManualTime()->Unit(benchmark::kMillisecond);
+
 }  // namespace
 }  // namespace tuvalo::exchange

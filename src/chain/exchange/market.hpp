@@ -12,6 +12,15 @@ namespace tuvalo::exchange {
 
 using RankedAccount = std::pair<int64_t, AccountIndex>;
 
+// The nodes of these trees are rarely cached. A linear search overlaps the misses within a node, and a binary one
+// cannot.
+template <class Compare>
+struct LinearSearchOrder : Compare {
+  using absl_btree_prefer_linear_node_search = std::true_type;  // NOLINT(readability-identifier-naming)
+};
+template <class Compare>
+using RankedAccountSet = absl::btree_set<RankedAccount, LinearSearchOrder<Compare>>;
+
 struct Tier {
   int64_t notional_floor = 0;
   int64_t initial_bps = 0;
@@ -74,7 +83,7 @@ struct Market {
   MarketId id = 0;
   Wide open_interest = 0;
   BySide<AccountSet> holders;
-  BySide<absl::btree_set<RankedAccount, std::greater<>>> review_index;
+  BySide<RankedAccountSet<std::greater<>>> review_index;
 
   void derive_values();
 

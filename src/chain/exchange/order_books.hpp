@@ -156,8 +156,12 @@ class OrderBooks {
     if ((directory.occupied >> get_page_slot(key) & 1) == 0) return nullptr;
     return &pages_[directory.pages[get_page_slot(key)]].levels[get_level_slot(key)];
   }
-  // Prefetches what remove() writes.
+  // These prefetch what remove() writes, without and with the order's slot in the table.
   void prefetch_neighbors(const Order& order) const;
+  void prefetch_removal(const Order& order) const {
+    prefetch_neighbors(order);
+    prefetch_slot(compute_hash({order.account, order.client_order_id}));
+  }
 
   // Calls `visit(price, level)`, best price first, while it returns true.
   void visit_levels(MarketId market, Side side, auto&& visit) const {

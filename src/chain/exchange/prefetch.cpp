@@ -129,8 +129,7 @@ void SweepPrefetcher::prefetch_batch(const Order& best) {
   boost::container::static_vector<AccountIndex, AccountPrefetcher::batch_size> makers;
   books.visit_orders(best.market, best.side, [&](const Order& order) {
     makers.push_back(order.account);
-    books.prefetch_neighbors(order);
-    books.prefetch_slot(books.compute_hash({order.account, order.client_order_id}));
+    books.prefetch_removal(order);
     return makers.size() < makers.capacity();
   });
   AccountPrefetcher(state_, best.market).advance(makers.begin(), makers.end());

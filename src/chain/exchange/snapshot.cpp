@@ -71,12 +71,42 @@ void encode_list_orders(Encoder& encoder, const State& state) {
   write_batch();
 }
 
+void encode_book_side(Encoder& encoder, const State& state, MarketId market, Side side, const auto& flush_if_large) {
+  constexpr size_t levels_per_batch = 32;
+  constexpr size_t max_prefetched_level_length = 128;
+  const OrderBooks& books = state.books;
+  std::vector<OrderIndex> first_indexes;
+  const auto write_batch = [&] {
+    std::vector<OrderIndex> cursors = first_indexes;
+    books.visit_chains(cursors, &Order::next_in_level, max_prefetched_level_length,
+                       [&](size_t /*chain*/, const Order& order) {
+                         if (!state.cancelled_orders.empty()) prefetch_line(&state.accounts[order.account].positions);
+                       });
+    for (const OrderIndex first_index : first_indexes) {
+      for (OrderIndex index = first_index; index != no_index; index = books[index].next_in_level) {
+        if (!is_cancelled(state, books[index])) encoder.write(true, books[index]);
+        flush_if_large();
+      }
+    }
+    first_indexes.clear();
+  };
+  books.visit_levels(market, side, [&](int64_t /*price*/, const OrderBooks::Level& level) {
+    prefetch_line(&books[first_indexes.emplace_back(level.first)]);
+    if (first_indexes.size() == levels_per_batch) write_batch();
+    return true;
+  });
+  write_batch();
+  encoder.write(false);
+}
+
 // The part of the state that version 1 does not have.
-void encode_deferred_work(Encoder& encoder, const State& state) {
+void encode_deferred_work(Encoder& encoder, const State& state, const auto& flush_if_large) {
   encoder.write(state.fired_switch_heights, state.next_removal_account, state.interrupted_liquidation,
                 state.ranking_equities);
   encode_list_orders(encoder, state);
   for (const auto& [account, lists] : state.cancelled_orders) {
+    flush_if_large();
+    for (const CancelledList& list : lists) prefetch_line(&state.books[list.orders.first]);
     for (const CancelledList& list : lists) {
       encoder.write(true, account, state.books[list.orders.first].market, list.reason, list.orders.count);
       state.books.visit_list(list.orders, [&](OrderIndex /*index*/, const Order& order) {
@@ -354,29 +384,30 @@ class StateDecoder {
 
 }  // namespace
 
-Bytes encode_state(const State& state) {
+void encode_state(const State& state, const std::function<void(ByteView)>& on_part) {
+  constexpr size_t min_part_bytes = 64 << 10;
   Bytes bytes;
-  bytes.reserve(size_t{192} * state.accounts.get_count() + size_t{48} * state.books.get_order_count());
   Encoder encoder(bytes);
+  const auto flush_if_large = [&] {
+    if (bytes.size() < min_part_bytes) return;
+    on_part(bytes);
+    bytes.clear();
+  };
   encoder.write(uint16_t{state.version}, state.height, state.time_ms, state.funding_sample_time_ms,
                 state.trigger_sequence, state.discovery_wait_blocks, state.treasury,
                 static_cast<uint32_t>(state.markets.size()));
   for (const Market& market : state.markets) encode_market(encoder, state, market);
   encoder.write(state.accounts.get_count());
-  for (AccountIndex index = 0; index < state.accounts.get_count(); ++index)
+  for (AccountIndex index = 0; index < state.accounts.get_count(); ++index) {
     encode_account(encoder, state, state.accounts[index]);
+    flush_if_large();
+  }
   for (const Market& market : state.markets) {
-    for (const Side side : both_sides) {
-      state.books.visit_orders(market.id, side, [&](const Order& order) {
-        if (!is_cancelled(state, order)) encoder.write(true, order);
-        return true;
-      });
-      encoder.write(false);
-    }
+    for (const Side side : both_sides) encode_book_side(encoder, state, market.id, side, flush_if_large);
   }
   encoder.write(state.triggers, state.dead_man_deadlines_ms, state.blocked_id_queue, state.review_queue);
-  if (!state.is_version_1()) encode_deferred_work(encoder, state);
-  return bytes;
+  if (!state.is_version_1()) encode_deferred_work(encoder, state, flush_if_large);
+  on_part(bytes);
 }
 
 void decode_state(Decoder& decoder, State& state) { StateDecoder(decoder, state).decode(); }

@@ -7,7 +7,8 @@
 
 namespace tuvalo::exchange {
 
-Bytes encode_state(const State& state);
+// Passes the encoding to `on_part` in consecutive parts, so that a large state needs no second buffer of its size.
+void encode_state(const State& state, const std::function<void(ByteView)>& on_part);
 
 // Requires an empty `state`, which is unusable if `decoder` fails.
 void decode_state(Decoder& decoder, State& state);

@@ -1,9 +1,9 @@
 // The whole state of the exchange, shared by the modules of this library and hidden from all others.
 #pragma once
 
+#include <boost/container/devector.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
-#include <list>
 
 #include "exchange/account.hpp"
 #include "exchange/market.hpp"
@@ -31,6 +31,7 @@ struct CancelledList {
   OrderList orders;
   CancelReason reason = CancelReason::cancel_all;
 };
+using CancelledLists = boost::container::devector<CancelledList>;
 
 // One market's trigger orders for one direction of the mark (`Side::buy` is upward), in the order in which they fire:
 // by sign x trigger price, then by sequence.
@@ -93,7 +94,7 @@ struct State {
   // These keep their defaults in version 1.
   absl::btree_map<DeadManKey, uint64_t> fired_switch_heights;
   // Has an entry for each account with cancelled resting or trigger orders that await removal. Oldest list first.
-  absl::btree_map<AccountIndex, std::list<CancelledList>> cancelled_orders;
+  absl::btree_map<AccountIndex, CancelledLists> cancelled_orders;
   AccountIndex next_removal_account = 0;
   std::optional<AccountIndex> interrupted_liquidation;
   std::vector<int64_t> ranking_equities;  // By account, or `no_level`. See get_ranking_equity().
@@ -102,7 +103,7 @@ struct State {
   std::vector<BySide<TriggerIndex>> trigger_indexes;
   absl::btree_set<std::pair<uint64_t, DeadManKey>> dead_man_queue;
   boost::unordered_flat_set<OrderKey, OrderKeyHash> blocked_ids;
-  absl::btree_set<RankedAccount> liquidation_queue;
+  RankedAccountSet<std::less<>> liquidation_queue;
 
   // Not encoded, and without effect across blocks.
   uint64_t valuation_epoch = 1;  // Advances whenever a mark, a funding index or a parameter changes.

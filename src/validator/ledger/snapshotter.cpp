@@ -160,7 +160,8 @@ std::shared_ptr<Checkpoint> Snapshotter::read_checkpoint(Height height, Origin o
 
 Bytes Snapshotter::encode_checkpoint(const Hashed<Block>& block, ByteView settler_encoding) {
   Bytes encoding;
-  encoding.reserve(snapshot_bytes_ + snapshot_bytes_ / 8);
+  // Untouched pages cost nothing, while growing would copy the whole encoding.
+  encoding.reserve(2 * snapshot_bytes_);
   Encoder encoder(encoding);
   encoder.write(block);
   encoder.write_bytes(settler_encoding);
