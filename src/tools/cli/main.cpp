@@ -8,9 +8,10 @@
 #include "cli/commands.hpp"
 
 // By default jemalloc returns every allocation above 8 MiB to the kernel when it is freed, so each burst of orders
-// would fault its block's arrays in again (journal/execution-steps.md).
+// would fault its block's arrays in again. It also returns pages on whichever thread frees next, which would be one
+// that a block waits for (journal/execution-steps.md).
 extern "C" {
-const char* malloc_conf = "oversize_threshold:67108864";
+const char* malloc_conf = "oversize_threshold:67108864,background_thread:true,max_background_threads:1";
 }
 
 namespace tuvalo::cli {
