@@ -97,9 +97,15 @@ CreditLedger::Account CreditLedger::load_account(Instant now, const AccountId& i
 }
 
 CreditLedger::Account& CreditLedger::edit_account(Instant now, const AccountId& id) {
-  auto entry = accounts_.find(id);
-  if (entry == accounts_.end()) entry = accounts_.emplace(id, load_account(now, id)).first;
+  const auto entry = accounts_.find(id);
+  if (entry == accounts_.end()) return store_account(id, load_account(now, id));
   entry->second.decay(now);
+  return entry->second;
+}
+
+CreditLedger::Account& CreditLedger::store_account(const AccountId& id, const Account& account) {
+  const auto [entry, is_new] = accounts_.insert_or_assign(id, account);
+  if (is_new) idle_check_queue_.push_back(id);
   return entry->second;
 }
 
@@ -217,7 +223,7 @@ std::optional<Denial> CreditLedger::admit_action(Instant now, const AccountId& i
   if (is_shared) take_shared_allowance(now, account);
   if (is_past_quota && !is_shared) account.floor.take(floor_quota, now);
   account.prepay(1, kind);
-  accounts_.insert_or_assign(id, account);
+  store_account(id, account);
   ++admitted_count_;
   return std::nullopt;
 }
@@ -247,7 +253,7 @@ std::optional<Denial> CreditLedger::hold_promise(Instant now, const AccountId& i
   }
   if (!can_hold_promise(account)) return Denial::capacity;
   ++account.held_count;
-  accounts_.insert_or_assign(id, account);
+  store_account(id, account);
   ++held_count_;
   return std::nullopt;
 }
@@ -271,15 +277,23 @@ void CreditLedger::release_promises(Instant now, const AccountId& id, int64_t or
   account.prepay(order_count, ActionKind::cancel);
 }
 
-void CreditLedger::forget_idle_accounts(Instant now) {
+bool CreditLedger::forget_idle_accounts(Instant now) {
   constexpr double negligible_count = 0.1;
-  for (auto& [id, account] : accounts_) account.decay(now);
-  erase_if(accounts_, [now](const auto& entry) {
-    const Account& account = entry.second;
+  constexpr size_t max_check_count = 1'024;
+  if (unchecked_count_ == 0) unchecked_count_ = idle_check_queue_.size();
+  for (size_t count = 0; count < max_check_count && unchecked_count_ > 0; ++count, --unchecked_count_) {
+    const auto entry = accounts_.find(idle_check_queue_.front());
+    idle_check_queue_.pop_front();
+    Account& account = entry->second;
+    account.decay(now);
     const bool is_floor_full = !account.floor.is_empty({floor_quota.per_second, 1}, now);
-    return is_floor_full && account.held_count == 0 &&
-           std::max(account.usage, account.carried_count) < negligible_count;
-  });
+    if (is_floor_full && account.held_count == 0 && std::max(account.usage, account.carried_count) < negligible_count) {
+      accounts_.erase(entry);
+    } else {
+      idle_check_queue_.push_back(entry->first);
+    }
+  }
+  return unchecked_count_ == 0;
 }
 
 }  // namespace tuvalo::flow

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 
 #include "execution/effects.hpp"
 #include "flow/grant.hpp"
@@ -56,7 +57,8 @@ class CreditLedger {
   // The orders are in a lane. With `is_carried` it is the leader's own, which leaves `id` a debt.
   void release_promises(Instant now, const protocol::AccountId& id, int64_t order_count, bool is_carried);
 
-  void forget_idle_accounts(Instant now);
+  // Checks a bounded number of accounts, so that no order waits long. Returns true once it has passed over all of them.
+  bool forget_idle_accounts(Instant now);
   size_t get_active_account_count() const { return accounts_.size(); }
 
  private:
@@ -83,6 +85,7 @@ class CreditLedger {
 
   Account load_account(Instant now, const protocol::AccountId& id) const;
   Account& edit_account(Instant now, const protocol::AccountId& id);
+  Account& store_account(const protocol::AccountId& id, const Account& account);
   bool has_shared_allowance(Instant now, ActionKind kind) const;
   void take_shared_allowance(Instant now, const Account& account);
   bool has_lane_credit(ActionKind kind, bool is_fair) const;
@@ -101,6 +104,8 @@ class CreditLedger {
   boost::unordered_flat_map<protocol::AccountId, Collateral, FixedBytesHash> collateral_;
   // Those that were charged recently. A denied action adds none.
   boost::unordered_flat_map<protocol::AccountId, Account, FixedBytesHash> accounts_;
+  std::deque<protocol::AccountId> idle_check_queue_;  // The keys of `accounts_`.
+  size_t unchecked_count_ = 0;                        // In the current pass.
 };
 
 }  // namespace tuvalo::flow

@@ -42,7 +42,6 @@ class CreditLedgerTest : public testing::Test {
     std::vector<double> rates(senders.size());
     std::vector<execution::AccountActivity> block;
     block.reserve(senders.size());
-    block.reserve(senders.size());
     for (const Sender& sender : senders) block.push_back({make_id(block.size()), make_usd(sender.collateral_usd)});
     int64_t free_work = 0;
     for (int64_t tick = 0; tick < 10'000; ++tick, now += 1ms) {
@@ -208,6 +207,19 @@ TEST_F(CreditLedgerTest, UnderPressureALeaderCarriesLittleAboveTheFairShare) {
   EXPECT_EQ(hold_all_promises(0, 100'000), 0);
   EXPECT_NEAR(hold_all_promises(1, 100'000), 3'000, 1);
   EXPECT_EQ(ledger.hold_forwarded_promise(now, make_id(9)), std::nullopt);
+}
+
+TEST_F(CreditLedgerTest, IdleAccountsAreForgottenInBoundedSteps) {
+  std::vector<execution::AccountActivity> activities(5'000);
+  for (size_t index = 0; index < activities.size(); ++index) activities[index] = {make_id(index), make_usd(100), 1, 1};
+  charge_block(activities);
+  now += 1min;
+  activities.resize(2'000);
+  charge_block(activities);
+  size_t step_count = 1;
+  while (!ledger.forget_idle_accounts(now)) ++step_count;
+  EXPECT_EQ(step_count, 5);
+  EXPECT_EQ(ledger.get_active_account_count(), activities.size());
 }
 
 }  // namespace

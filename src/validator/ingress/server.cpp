@@ -40,6 +40,7 @@ Result<> Server::listen() {
   };
   listener_ = TUVALO_TRY(environment_.loop.get_network().listen(std::move(listen_options), std::move(on_accept)));
   schedule(sweep_interval, &Server::close_idle_and_slow_sessions);
+  schedule(sweep_interval, &Server::forget_idle_accounts);
   return {};
 }
 
@@ -212,10 +213,14 @@ void Server::disconnect_all(const std::string& detail) {
   }
 }
 
+void Server::forget_idle_accounts() {
+  constexpr Duration step_interval = 1ms;
+  schedule(credits_.forget_idle_accounts(get_now()) ? sweep_interval : step_interval, &Server::forget_idle_accounts);
+}
+
 void Server::close_idle_and_slow_sessions() {
   schedule(sweep_interval, &Server::close_idle_and_slow_sessions);
   const Instant now = get_now();
-  credits_.forget_idle_accounts(now);
   std::vector<std::pair<size_t, SessionId>> queues;
   size_t total_bytes = 0;
   for (const SessionId id : sessions_.get_ids()) {

@@ -84,6 +84,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void disconnect(Session& session, protocol::Disconnect cause);
   void disconnect_all(const std::string& detail);
   void close_idle_and_slow_sessions();
+  void forget_idle_accounts();
   static void pause(Session& session);
   static void resume(Session& session);
 
