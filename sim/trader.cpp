@@ -85,6 +85,7 @@ void Trader::submit_faulty_order() {
 
 void Trader::on_signed(const client::OrderRef& order, const crypto::SignedAction& action) {
   checker_.on_signed(order.id, action, is_faulty_);
+  expiry_heights_.emplace(order.id, decode_expiry(action.action).height);
   cluster_.promises.on_signed(action);
 }
 
@@ -99,6 +100,11 @@ void Trader::resolve(const client::OrderRef& order, OrderState state) {
   if (std::exchange(orders_.at(order.id), state) != OrderState::sent) {
     checker_.fail("P3: order {} ended twice", format_id(order.id));
   }
+}
+
+void Trader::on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& preconfirmed) {
+  const Promise& promise = promises_.emplace(order.id, preconfirmed->message.promise.promise).first->second;
+  spdlog::debug("order {} is promised for round {} of epoch {}", format_id(order.id), promise.round, promise.epoch);
 }
 
 void Trader::on_saved(const client::OrderRef& order, const client::Saved& saved) {
@@ -155,6 +161,14 @@ void Trader::on_connection_error(const Error& error) { spdlog::debug("connection
 void Trader::check_history() {
   for (const auto& [id, state] : orders_) {
     if (state == OrderState::sent) checker_.fail("P3: order {} of trader {} never ended", format_id(id), host_);
+  }
+  for (const auto& [id, promise] : promises_) {
+    const BlockPtr block = checker_.find_block(promise.epoch, promise.round);
+    const bool is_kept = block && !block->is_epoch_tail && !checker_.is_excused(block->proposer);
+    if (is_kept && block->height <= expiry_heights_.at(id) && !is_faulty_ && orders_.at(id) == OrderState::dropped) {
+      checker_.fail("P3: order {} of trader {} was dropped, although block {} kept its promise", format_id(id), host_,
+                    block->height);
+    }
   }
 }
 

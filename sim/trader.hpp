@@ -24,7 +24,8 @@ class Trader final : client::Listener {
   size_t get_saved_count() const { return saved_count_; }
   size_t get_dropped_count() const { return dropped_count_; }
   size_t get_unresolved_count() const { return client_->get_unresolved_count(); }
-  // P3, once the chain has passed every order's expiry: each order has ended.
+  // P3, once the chain has passed every order's expiry: each order has ended, and none was dropped whose promise
+  // was kept by its expiry.
   void check_history();
 
   MachineConditions conditions;
@@ -40,6 +41,7 @@ class Trader final : client::Listener {
   void resolve(const client::OrderRef& order, OrderState state);
 
   void on_signed(const client::OrderRef& order, const crypto::SignedAction& action) override;
+  void on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& preconfirmed) override;
   void on_saved(const client::OrderRef& order, const client::Saved& saved) override;
   void on_dropped(const client::OrderRef& order) override;
   void on_unknown(const client::OrderRef& order, client::UnknownCause cause) override;
@@ -62,6 +64,8 @@ class Trader final : client::Listener {
   protocol::ClientOrderId next_client_order_id_ = 1;
   uint64_t faulty_sequence_ = 1;
   std::map<protocol::OrderId, OrderState> orders_;
+  std::map<protocol::OrderId, protocol::Promise> promises_;
+  std::map<protocol::OrderId, protocol::Height> expiry_heights_;
   protocol::Height last_update_height_;
   size_t saved_count_ = 0;
   size_t dropped_count_ = 0;

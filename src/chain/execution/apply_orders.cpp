@@ -193,10 +193,13 @@ class OrderApplier final : public ActionExecutor {
     add_outcome(action.id, {touch_account(action.account), tl::unexpected(refusal)});
   }
 
-  StreamLimits get_limits(const ActionRef& action) override {
+  size_t get_max_stream_count(const ActionRef& action) override {
     const Account& account = state_.accounts[action.account];
-    return compute_stream_limits(account.key == action.signer, account.is_funded,
-                                 exchange_.get_balance(action.account));
+    return compute_max_stream_count(account.key == action.signer, account.is_funded);
+  }
+
+  size_t get_waiting_weight(AccountIndex account) override {
+    return compute_waiting_weight(state_.accounts[account].is_funded, exchange_.get_balance(account));
   }
 
   // The outcome gets the events since the previous one.

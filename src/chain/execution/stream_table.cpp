@@ -12,10 +12,12 @@ using exchange::AccountIndex;
 
 namespace {
 
-constexpr StreamLimits unfunded_limits{8, 4};
-constexpr StreamLimits funded_limits{128, 64};
-constexpr Money balance_per_waiting_action{10 * micro_usd_per_usd};
-constexpr size_t max_account_waiting_count = max_waiting_action_count / 2;
+constexpr size_t unfunded_stream_count = 8;
+constexpr size_t funded_stream_count = 128;
+constexpr size_t unfunded_waiting_weight = 4;
+constexpr size_t funded_waiting_weight = 64;
+constexpr Money balance_per_waiting_weight{10 * micro_usd_per_usd};
+constexpr size_t max_waiting_weight = max_waiting_action_count / 2;
 // The memory of an idle account's streams is freed within this many blocks.
 constexpr size_t sweep_blocks = 1024;
 
@@ -31,11 +33,14 @@ void refuse_unless_cancel(const ActionRef& action, ActionRefusal refusal, Action
 
 }  // namespace
 
-StreamLimits compute_stream_limits(bool is_account_key, bool is_funded, Money balance) {
-  const StreamLimits& base = is_funded ? funded_limits : unfunded_limits;
-  const auto backed_count = static_cast<size_t>(std::max<int64_t>(0, balance.value) / balance_per_waiting_action.value);
-  return {base.stream_count * (is_account_key ? 2 : 1),
-          std::min(base.waiting_action_count + backed_count, max_account_waiting_count)};
+size_t compute_max_stream_count(bool is_account_key, bool is_funded) {
+  return (is_funded ? funded_stream_count : unfunded_stream_count) * (is_account_key ? 2 : 1);
+}
+
+size_t compute_waiting_weight(bool is_funded, Money balance) {
+  const auto backed_weight =
+      static_cast<size_t>(std::max<int64_t>(0, balance.value) / balance_per_waiting_weight.value);
+  return std::min((is_funded ? funded_waiting_weight : unfunded_waiting_weight) + backed_weight, max_waiting_weight);
 }
 
 void StreamTable::prefetch_streams(AccountIndex account) const {
@@ -74,7 +79,7 @@ StreamTable::Stream* StreamTable::find_or_open_stream(const ActionRef& action, A
   }
   erase_expired_streams(accounts_[action.account]);
   // Evicting a stream instead would let its earlier actions execute after its later ones.
-  if (streams.size() >= executor.get_limits(action).stream_count) return nullptr;
+  if (streams.size() >= executor.get_max_stream_count(action)) return nullptr;
   Stream stream{.id = id, .signer = action.signer, .last_height = height_};
   found = std::ranges::lower_bound(streams, get_stream_key(stream), {}, get_stream_key);
   return &*streams.insert(found, std::move(stream));
@@ -93,12 +98,10 @@ void StreamTable::execute_next(Stream& stream, const ActionRef& action, bool has
 void StreamTable::add_early_action(Stream& stream, const ActionRef& action, ActionExecutor& executor) {
   const StreamPosition& position = action.body.stream;
   const bool is_cancel = is_named_cancel(action.body.operation);
-  advance_stream(action.account, stream, position.sequence - 1 - position.awaited_count, executor);
-  const bool has_room = waiting_count_ < max_waiting_action_count &&
-                        accounts_[action.account].waiting_count < executor.get_limits(action).waiting_action_count;
-  // Without room, the stream gives up the missing actions rather than the one that has arrived.
-  if (stream.passed_sequence == position.sequence - 1 || (!has_room && !is_cancel)) {
-    advance_stream(action.account, stream, position.sequence - 1, executor);
+  if (position.awaited_count < UINT16_MAX) {
+    advance_stream(action.account, stream, position.sequence - 1 - position.awaited_count, executor);
+  }
+  if (stream.passed_sequence == position.sequence - 1) {
     execute_next(stream, action, false, executor);
     return advance_stream(action.account, stream, position.sequence, executor);
   }
@@ -110,7 +113,7 @@ void StreamTable::add_early_action(Stream& stream, const ActionRef& action, Acti
     entry.cancel_result = executor.execute_action(action, false);
     entry.deadline = height_ + default_expiry_blocks;
   }
-  if (!has_room) return;
+  stream.last_height = height_;
   stream.waiting.emplace(position.sequence, std::make_shared<const WaitingAction>(entry));
   ++waiting_count_;
   if (accounts_[action.account].waiting_count++ == 0) waiting_accounts_.insert(action.account);
@@ -135,12 +138,29 @@ void StreamTable::advance_stream(AccountIndex account, Stream& stream, uint64_t 
   stream.last_height = height_;
 }
 
-void StreamTable::release_due_actions(AccountIndex account, Stream& stream, ActionExecutor& executor) {
-  const auto is_due = [&](const auto& entry) { return entry.second->deadline <= height_; };
-  const auto last_due = std::find_if(stream.waiting.rbegin(), stream.waiting.rend(),
-                                     [&](const auto& entry) { return is_due(entry) && !entry.second->cancel_result; });
-  if (last_due != stream.waiting.rend()) advance_stream(account, stream, last_due->first, executor);
-  subtract_waiting_count(account, absl::erase_if(stream.waiting, is_due));
+void StreamTable::release_due_actions(AccountIndex account, Height max_deadline, ActionExecutor& executor) {
+  const auto is_due = [&](const auto& entry) { return entry.second->deadline <= max_deadline; };
+  for (Stream& stream : accounts_[account].streams) {
+    const auto last_due = std::find_if(stream.waiting.rbegin(), stream.waiting.rend(), [&](const auto& entry) {
+      return is_due(entry) && !entry.second->cancel_result;
+    });
+    if (last_due != stream.waiting.rend()) advance_stream(account, stream, last_due->first, executor);
+    subtract_waiting_count(account, absl::erase_if(stream.waiting, is_due));
+  }
+}
+
+// Without room, a stream gives up the missing actions rather than those that have arrived.
+void StreamTable::release_excess_actions(ActionExecutor& executor) {
+  std::vector<std::pair<size_t, AccountIndex>> loads;
+  loads.reserve(waiting_accounts_.size());
+  for (const AccountIndex account : waiting_accounts_) {
+    loads.emplace_back(accounts_[account].waiting_count * max_waiting_weight / executor.get_waiting_weight(account),
+                       account);
+  }
+  std::ranges::sort(loads, std::greater());
+  for (auto load = loads.begin(); waiting_count_ > max_waiting_action_count; ++load) {
+    release_due_actions(load->second, Height(UINT64_MAX), executor);
+  }
 }
 
 void StreamTable::subtract_waiting_count(AccountIndex account, size_t count) {
@@ -149,9 +169,8 @@ void StreamTable::subtract_waiting_count(AccountIndex account, size_t count) {
 }
 
 void StreamTable::end_block(ActionExecutor& executor) {
-  for (const AccountIndex account : waiting_accounts_) {
-    for (Stream& stream : accounts_[account].streams) release_due_actions(account, stream, executor);
-  }
+  for (const AccountIndex account : waiting_accounts_) release_due_actions(account, height_, executor);
+  if (waiting_count_ > max_waiting_action_count) release_excess_actions(executor);
   std::erase_if(waiting_accounts_, [&](AccountIndex account) { return accounts_[account].waiting_count == 0; });
   for (size_t account = height_.value % sweep_blocks; account < accounts_.size(); account += sweep_blocks) {
     erase_expired_streams(accounts_[account]);

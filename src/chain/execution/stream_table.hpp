@@ -12,17 +12,14 @@
 
 namespace tuvalo::execution {
 
-// Over all accounts. It bounds the state, and the work that a block inherits from earlier ones.
-inline constexpr size_t max_waiting_action_count = 65'536;
-
-// What one account may hold.
-struct StreamLimits {
-  size_t stream_count = 0;
-  size_t waiting_action_count = 0;
-};
+// Over all accounts, at the end of a block. It bounds the state, and the work that a block inherits from earlier ones.
+// Under overload nearly every action follows a refused one, so it holds max_stream_wait_blocks full blocks.
+inline constexpr size_t max_waiting_action_count = 131'072;
 
 // The account key may open twice as many streams, so trade keys cannot keep it from revoking them.
-StreamLimits compute_stream_limits(bool is_account_key, bool is_funded, protocol::Money balance);
+size_t compute_max_stream_count(bool is_account_key, bool is_funded);
+// Past max_waiting_action_count, the accounts with the most waiting actions per unit of weight skip their gaps.
+size_t compute_waiting_weight(bool is_funded, protocol::Money balance);
 
 // An action whose signer was authorized for `account` on arrival.
 struct ActionRef {
@@ -40,8 +37,8 @@ class ActionExecutor {
   // Returns whether the action took effect.
   virtual bool execute_action(const ActionRef& action, bool has_waited) = 0;
   virtual void refuse_action(const ActionRef& action, protocol::ActionRefusal refusal) = 0;
-  // Called only when `action` opens a stream or must wait.
-  virtual StreamLimits get_limits(const ActionRef& action) = 0;
+  virtual size_t get_max_stream_count(const ActionRef& action) = 0;
+  virtual size_t get_waiting_weight(exchange::AccountIndex account) = 0;
 };
 
 class StreamTable {
@@ -99,7 +96,8 @@ class StreamTable {
   void add_early_action(Stream& stream, const ActionRef& action, ActionExecutor& executor);
   // Skips the gaps up to `sequence`, and executes the waiting actions that then follow no gap.
   void advance_stream(exchange::AccountIndex account, Stream& stream, uint64_t sequence, ActionExecutor& executor);
-  void release_due_actions(exchange::AccountIndex account, Stream& stream, ActionExecutor& executor);
+  void release_due_actions(exchange::AccountIndex account, protocol::Height max_deadline, ActionExecutor& executor);
+  void release_excess_actions(ActionExecutor& executor);
   void subtract_waiting_count(exchange::AccountIndex account, size_t count);
 
   protocol::Height height_;

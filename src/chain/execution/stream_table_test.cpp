@@ -16,7 +16,7 @@ PlaceOrder make_order(ClientOrderId id) { return {id, 0, Side::buy, test_price, 
 
 // Waits for every earlier action of stream 7.
 StreamPosition make_position(uint64_t sequence, bool requires_predecessor = false) {
-  return {7, sequence, requires_predecessor, static_cast<uint16_t>(sequence - 1)};
+  return {7, sequence, requires_predecessor, static_cast<uint16_t>(std::min<uint64_t>(sequence - 1, UINT16_MAX))};
 }
 
 class StreamsTest : public testing::Test {
@@ -161,7 +161,7 @@ TEST_F(StreamsTest, AnotherSignerCannotAdvanceAStream) {
 
 TEST_F(StreamsTest, ATradeKeyAtTheStreamLimitCanStillCancelAndBeRevoked) {
   use_trade_key();
-  const size_t limit = compute_stream_limits(false, true, {}).stream_count;
+  const size_t limit = compute_max_stream_count(false, true);
   for (uint64_t id = 0; id < limit; ++id) submit(make_order(id), {id, 1});
   EXPECT_EQ(chain.run_order(submit(make_order(limit), {limit, 1})), "too_many_streams");
   EXPECT_EQ(chain.run_order(submit(CancelOrder{0, 0}, {limit, 2})), "ok");
@@ -169,14 +169,18 @@ TEST_F(StreamsTest, ATradeKeyAtTheStreamLimitCanStillCancelAndBeRevoked) {
   EXPECT_EQ(chain.run_order(submit(RevokeKey{trade_key}, {limit, 1})), "ok");
 }
 
-TEST_F(StreamsTest, AnAccountWithoutRoomSkipsItsGapAtOnce) {
+TEST_F(StreamsTest, NoAccountSkipsAGapWhileTheTableHasRoom) {
   use_unfunded_account();
-  const size_t limit = compute_stream_limits(true, false, {}).waiting_action_count;
   std::vector<OrderId> ids;
-  for (uint64_t sequence = 2; ids.size() < limit; ++sequence) ids.push_back(submit_order(sequence));
+  for (uint64_t sequence = 2; sequence < 100; ++sequence) ids.push_back(submit_order(sequence));
   EXPECT_THAT(run_block(), IsEmpty());
-  ids.push_back(submit_order(100));
+  ids.insert(ids.begin(), submit_order(1));
   EXPECT_EQ(run_block(), ids);
+}
+
+TEST_F(StreamsTest, TheLargestAwaitedCountAwaitsEveryEarlierAction) {
+  submit_order(100'000);
+  EXPECT_EQ(chain.run_order(submit_order(1)), "ok");
 }
 
 TEST_F(StreamsTest, OutputCountsDoNotShowWhetherAnActionWaited) {
@@ -207,15 +211,17 @@ class RecordingExecutor : public ActionExecutor {
     return true;
   }
   void refuse_action(const ActionRef& /*action*/, ActionRefusal refusal) override { refusals.push_back(refusal); }
-  StreamLimits get_limits(const ActionRef& /*action*/) override {
-    return compute_stream_limits(true, true, to_usd(1'000'000));
+  size_t get_max_stream_count(const ActionRef& /*action*/) override { return 1; }
+  // Account 2 is unfunded.
+  size_t get_waiting_weight(exchange::AccountIndex account) override {
+    return account == 2 ? compute_waiting_weight(false, {}) : compute_waiting_weight(true, to_usd(1'000'000));
   }
 
   std::map<exchange::AccountIndex, std::vector<uint64_t>> sequences;
   std::vector<ActionRefusal> refusals;
 };
 
-TEST(StreamTable, AFullTableSkipsGapsAtOnceAndLosesNoAction) {
+TEST(StreamTable, AFullTableSkipsTheGapsOfTheLeastBackedAccountAndLosesNoAction) {
   constexpr uint64_t last_sequence = max_waiting_action_count / 2 + 1;
   StreamTable table;
   RecordingExecutor executor;
@@ -231,16 +237,21 @@ TEST(StreamTable, AFullTableSkipsGapsAtOnceAndLosesNoAction) {
 
   table = decode<StreamTable>(encode(table)).value();
   table.begin_block(Height(2));
-  add_action(2, 2);
+  for (uint64_t sequence = 2; sequence <= 6; ++sequence) add_action(2, sequence);
+  add_action(3, 2);
+  table.end_block(executor);
+  EXPECT_EQ(executor.sequences[2].size(), 5);
+  EXPECT_THAT(executor.sequences[3], IsEmpty());
+  EXPECT_LE(table.get_waiting_count(), max_waiting_action_count);
+
+  table.begin_block(Height(3));
   add_action(2, 1);
-  EXPECT_THAT(executor.refusals, ElementsAre(ActionRefusal::skipped));
   add_action(0, 1);
-  add_action(2, 4);
-  EXPECT_THAT(executor.sequences[2], ElementsAre(2));
+  EXPECT_THAT(executor.refusals, ElementsAre(ActionRefusal::skipped));
 
   table.begin_block(Height(2 + max_stream_wait_blocks));
   table.end_block(executor);
-  EXPECT_THAT(executor.sequences[2], ElementsAre(2, 4));
+  EXPECT_THAT(executor.sequences[3], ElementsAre(2));
   EXPECT_EQ(executor.sequences[0].size(), last_sequence);
   EXPECT_EQ(executor.sequences[1].size(), last_sequence - 1);
   for (const auto& [account, sequences] : executor.sequences) EXPECT_TRUE(std::ranges::is_sorted(sequences));

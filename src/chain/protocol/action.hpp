@@ -58,6 +58,7 @@ struct StreamPosition {
   bool requires_predecessor = false;  // Refuse the action unless the previous one of its stream took effect.
   // How many actions directly before this one may still arrive; less than `sequence`. The stream stops waiting for all
   // earlier ones, so neither a refused action nor a stream that the chain has forgotten delays this one.
+  // UINT16_MAX stands for all earlier actions.
   uint16_t awaited_count = 0;
   TUVALO_FIELDS(id, sequence, requires_predecessor, awaited_count)
   bool operator==(const StreamPosition&) const = default;

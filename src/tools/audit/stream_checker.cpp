@@ -19,7 +19,7 @@ uint64_t get_sequence(const OrderRecord& record) {
 }  // namespace
 
 void StreamChecker::add_sent_order(const OrderRecord& record) {
-  if (record.stream.sequence <= record.stream.awaited_count) return;
+  if (record.stream.sequence <= record.stream.awaited_count || record.stream.awaited_count == UINT16_MAX) return;
   uint64_t& sequence = get_stream(record).abandoned_sequence;
   sequence = std::max(sequence, record.stream.sequence - 1 - record.stream.awaited_count);
 }

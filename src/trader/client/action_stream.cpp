@@ -14,31 +14,23 @@ protocol::StreamPosition ActionStream::take_position(bool requires_predecessor) 
 
 bool ActionStream::record_submission(uint64_t sequence) {
   if (sequence <= submitted_sequence_ || sequence > last_sequence_) return false;
-  submitted_sequence_ = sequence;
+  while (++submitted_sequence_ < sequence) stop_waiting_for(submitted_sequence_);
   return true;
 }
 
 void ActionStream::stop_waiting_for(uint64_t sequence) {
-  first_awaited_ = std::max(first_awaited_, sequence + 1);
-  if (first_awaited_ > promised_sequence_) first_awaited_ = std::max(first_awaited_, refused_sequence_ + 1);
-  while (!early_outcomes_.empty() && *early_outcomes_.begin() <= first_awaited_) {
-    if (early_outcomes_.extract(early_outcomes_.begin()).value() == first_awaited_) ++first_awaited_;
+  if (sequence > first_awaited_) unawaited_sequences_.insert(sequence);
+  if (sequence == first_awaited_) ++first_awaited_;
+  while (!unawaited_sequences_.empty() && *unawaited_sequences_.begin() <= first_awaited_) {
+    if (unawaited_sequences_.extract(unawaited_sequences_.begin()).value() == first_awaited_) ++first_awaited_;
   }
-}
-
-void ActionStream::record_refusal(uint64_t sequence) {
-  refused_sequence_ = std::max(refused_sequence_, sequence);
-  if (first_awaited_ > promised_sequence_ || sequence == first_awaited_) stop_waiting_for(sequence);
 }
 
 void ActionStream::record_outcome(uint64_t sequence, bool has_taken_effect, bool is_ordered) {
   if (has_taken_effect) effective_sequence_ = std::max(effective_sequence_, sequence);
   if (is_ordered) passed_sequence_ = std::max(passed_sequence_, sequence);
-  if (is_ordered || sequence <= first_awaited_) {
-    stop_waiting_for(sequence);
-  } else {
-    early_outcomes_.insert(sequence);
-  }
+  first_awaited_ = std::max(first_awaited_, passed_sequence_ + 1);
+  stop_waiting_for(sequence);
 }
 
 }  // namespace tuvalo::client

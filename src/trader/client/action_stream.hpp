@@ -1,7 +1,6 @@
 // Numbers one account's actions, and knows which of them a later one should still wait for. A pure state machine.
 #pragma once
 
-#include <algorithm>
 #include <set>
 
 #include "protocol/action.hpp"
@@ -18,12 +17,9 @@ class ActionStream {
   // Returns false unless `sequence` was taken and is above every one submitted so far.
   bool record_submission(uint64_t sequence);
 
-  // The action at `sequence` will probably never arrive, so later ones wait neither for it nor for those before it.
+  // For an action that was refused, dropped or never submitted. Later actions go on waiting for it while they wait for
+  // an earlier one, because a position cannot give up one without the other.
   void stop_waiting_for(uint64_t sequence);
-  // A leader may carry such an action, and later ones may then overtake it.
-  void record_direct_promise(uint64_t sequence) { promised_sequence_ = std::max(promised_sequence_, sequence); }
-  // stop_waiting_for(), once that passes no action with a direct promise.
-  void record_refusal(uint64_t sequence);
   // `is_ordered`: the outcome shows that the chain's stream has passed `sequence`.
   void record_outcome(uint64_t sequence, bool has_taken_effect, bool is_ordered);
   // Whether a later outcome proves that the action at `sequence` can no longer execute, unless it is a named cancel.
@@ -35,10 +31,8 @@ class ActionStream {
   uint64_t submitted_sequence_ = 0;
   uint64_t passed_sequence_ = 0;
   uint64_t effective_sequence_ = 0;  // The highest that is known to have taken effect.
-  uint64_t promised_sequence_ = 0;
-  uint64_t refused_sequence_ = 0;
   uint64_t first_awaited_ = 1;
-  std::set<uint64_t> early_outcomes_;  // Above `first_awaited_`.
+  std::set<uint64_t> unawaited_sequences_;  // Above `first_awaited_`.
 };
 
 }  // namespace tuvalo::client

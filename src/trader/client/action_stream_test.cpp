@@ -10,11 +10,10 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-TEST(ActionStreamRefusalTest, ReleasesLaterActionsOnlyOnceADirectPromiseIsResolved) {
+TEST(ActionStream, GivesUpARefusedActionOnlyOnceTheEarlierOnesAreResolved) {
   ActionStream stream(1);
   for (int count = 0; count < 2; ++count) stream.take_position(false);
-  stream.record_direct_promise(1);
-  stream.record_refusal(2);
+  stream.stop_waiting_for(2);
   EXPECT_EQ(stream.take_position(false).awaited_count, 2);
   stream.record_outcome(1, true, true);
   EXPECT_EQ(stream.take_position(false).awaited_count, 1);
@@ -27,7 +26,7 @@ TEST(ActionStream, AwaitsOnlyActionsThatMayStillArrive) {
   EXPECT_EQ(stream.take_position(false), (StreamPosition{7, 4, false, 3}));
   stream.record_outcome(1, true, true);
   EXPECT_EQ(stream.take_position(false), (StreamPosition{7, 5, false, 2}));
-  stream.stop_waiting_for(5);
+  for (const uint64_t sequence : {5, 3, 4}) stream.stop_waiting_for(sequence);
   EXPECT_EQ(stream.take_position(false), (StreamPosition{7, 6, false, 0}));
   EXPECT_FALSE(stream.is_skipped(3));
 }
@@ -72,6 +71,24 @@ TEST_F(ClientStreamTest, AnActionAwaitsNeitherResolvedNorRefusedOnes) {
   EXPECT_EQ(submit_and_get_position().awaited_count, 0);
   ASSERT_TRUE(chain.loop.run_until([&] { return !trader.refusals.empty(); }));
   EXPECT_EQ(submit_and_get_position().awaited_count, 0);
+}
+
+TEST_F(ClientStreamTest, AnActionAwaitsAPreconfirmedOneThatPrecedesARefusedOne) {
+  const protocol::OrderId order = submit_and_lose(protocol::PlaceOrder{});
+  ASSERT_THAT(trader.preconfirmed, ElementsAre(order));
+  chain.validators[0].free_counts = {};
+  chain.validators[0].send_grant();
+  EXPECT_EQ(submit_and_get_position().awaited_count, 1);
+  ASSERT_THAT(trader.refusals, SizeIs(1));
+  EXPECT_EQ(submit_and_get_position().awaited_count, 2);
+}
+
+TEST_F(ClientStreamTest, AShortExpiryDoesNotEndTheWaitForAPredecessor) {
+  trader.submit(account, 2, {.expiry_blocks = 1});
+  chain.loop.run_for(5ms);
+  ASSERT_THAT(trader.signed_actions, SizeIs(2));
+  EXPECT_EQ(protocol::decode_expiry(trader.signed_actions[1].action.action).height,
+            protocol::decode_expiry(trader.signed_actions[0].action.action).height + protocol::max_stream_wait_blocks);
 }
 
 TEST_F(ClientStreamTest, ALaterOutcomeDropsALostOrderButNotALostCancel) {
@@ -127,6 +144,7 @@ TEST_F(ClientStreamTest, RejectsSignedActionsThatWouldMakeADropUnprovable) {
   EXPECT_TRUE(submit(trader.client->take_stream_position(account).value(), 0));
   EXPECT_EQ(submit(first, 0).error(), SubmitError::stream_position_out_of_order);
   EXPECT_EQ(submit(trader.client->take_stream_position(account).value(), 1).error(), SubmitError::invalid_expiry);
+  ASSERT_TRUE(trader.wait_until_resolved());
   EXPECT_EQ(submit_and_get_position().awaited_count, 0);
 }
 

@@ -71,7 +71,8 @@ struct AccountOptions {
 
 struct SubmitOptions {
   uint64_t tag = 0;
-  // 1 to protocol::max_expiry_blocks, counted from the estimate of the height at which the order leaves.
+  // 1 to protocol::max_expiry_blocks, counted from the estimate of the height at which the order leaves. An action
+  // that may have to wait for an earlier one of its stream gets at least 4.
   uint64_t expiry_blocks = protocol::default_expiry_blocks;
   // The chain refuses the action as `predecessor_failed` unless this client's previous one for the account took effect.
   bool requires_predecessor = false;

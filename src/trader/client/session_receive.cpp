@@ -120,12 +120,10 @@ Result<> Session::handle(Link& link, protocol::Preconfirmation& message) {
   }
   const protocol::ValidatorIndex leader = TUVALO_TRY(context_.get_verifier().verify_preconfirmation(message));
   const auto preconfirmed = std::make_shared<const Preconfirmed>(Preconfirmed{leader, std::move(message)});
-  const bool is_direct = &link != connector_.get_primary() || uses_direct_path();
   for (const crypto::OrderFingerprint& promised : preconfirmed->message.orders) {
     Order* order = find_awaited_order(promised);
     if (order == nullptr) continue;
     order->is_preconfirmed = true;
-    if (is_direct) context_.accounts[order->account].actions.record_direct_promise(order->sequence);
     monitor_.on_preconfirmation(context_.get_now());
     context_.get_listener().on_preconfirmed(make_ref(*order), preconfirmed);
   }
@@ -137,7 +135,7 @@ Result<> Session::handle(Link& link, const protocol::Refusals& refusals) {
   for (const auto& [id, reason] : refusals.orders) {
     Order* order = orders_.find(id);
     if (order == nullptr || order->is_preconfirmed || std::exchange(order->is_refused, true)) continue;
-    context_.accounts[order->account].actions.record_refusal(order->sequence);
+    context_.accounts[order->account].actions.stop_waiting_for(order->sequence);
     monitor_.on_refusal(context_.get_now());
     context_.get_listener().on_refused(make_ref(*order), reason);
   }

@@ -13,6 +13,8 @@ constexpr size_t signing_chunk_size = 32;
 constexpr Duration min_signing_interval = 250us;
 // About twice what one order takes on an idle core.
 constexpr Duration assumed_signing_time = 50us;
+// An earlier expiry would end an action's wait before the block that a leader has promised to its predecessor.
+constexpr uint64_t min_waiting_expiry_blocks = protocol::max_stream_wait_blocks + 1;
 
 struct SigningJob {
   OrderNumber number;
@@ -118,6 +120,9 @@ SubmitResult Session::submit_body(const AccountId& account, protocol::ActionBody
   protocol::Action action{*get_expiry(options.expiry_blocks + wait / block_interval_), body};
   if (auto* account_action = std::get_if<protocol::AccountAction>(&action.body)) {
     account_action->stream = context_.accounts[*index].actions.take_position(options.requires_predecessor);
+    if (account_action->stream.awaited_count > 0 && !protocol::is_named_cancel(account_action->operation)) {
+      action.expiry.height = std::max(action.expiry.height, get_expiry(min_waiting_expiry_blocks)->height);
+    }
   }
   const crypto::SignedAction unsigned_action{
       .action = protocol::encode_action(action),
