@@ -95,7 +95,7 @@ TEST_F(ClientStreamTest, ALaterOutcomeDropsALostOrderButNotALostCancel) {
   const protocol::OrderId order = submit_and_lose(protocol::PlaceOrder{});
   submit_and_lose(protocol::CancelOrder{});
   trader.submit(account);
-  chain.loop.run_for(100ms);
+  chain.loop.run_for(100ms + protocol::max_stream_wait_blocks * 50ms);
   EXPECT_EQ(trader.saved, trader.submitted);
   EXPECT_THAT(trader.dropped, ElementsAre(order));
 }

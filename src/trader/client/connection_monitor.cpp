@@ -9,6 +9,8 @@ constexpr Duration read_grace = 2ms;
 constexpr Duration max_refusal_streak = 1s;
 // A faulty validator can get orders pre-confirmed and still keep every one of them from executing.
 constexpr Duration max_drop_streak = 500ms;
+// A validator that is cut off names no leaders, so pre-confirmations excuse a stall, for up to this long.
+constexpr Duration max_excused_stall = 2s;
 
 void ConnectionMonitor::on_connected(Duration round_trip, Instant now) {
   round_trip_ = round_trip;
@@ -31,11 +33,17 @@ void ConnectionMonitor::on_frame(Instant time) {
 
 void ConnectionMonitor::on_preconfirmation(Instant now) {
   first_refusal_time_.reset();
-  answer_time_ = now;
+  preconfirmation_time_ = answer_time_ = now;
+}
+
+void ConnectionMonitor::on_saved() {
+  first_refusal_time_.reset();
+  first_drop_time_.reset();
 }
 
 void ConnectionMonitor::on_refusal(Instant now) {
   if (!first_refusal_time_) first_refusal_time_ = now;
+  if (last_refusal_time_ < now - timeouts_.confirmation) overload_start_time_ = now;
   last_refusal_time_ = answer_time_ = now;
 }
 
@@ -49,6 +57,11 @@ void ConnectionMonitor::increase_backoff(Instant now) {
   backoff_time_ = now;
 }
 
+bool ConnectionMonitor::is_overloaded() const {
+  return last_refusal_time_ >=
+         std::max(overload_start_time_ + timeouts_.confirmation, probe_time_ - timeouts_.confirmation);
+}
+
 // Any frame shows that the validator is alive, but only a status or a result keeps the client's height current.
 Instant ConnectionMonitor::get_probe_time(const Demand& demand) const {
   const Instant news_time = std::max(demand.head_time, probe_time_);
@@ -60,7 +73,9 @@ Instant ConnectionMonitor::get_probe_time(const Demand& demand) const {
       time = std::min(time, frame_time_ + *demand.schedule_interval + timeouts_.unconfirmed_probe_delay);
     }
   }
-  if (!demand.oldest_unanswered_send_time || demand.is_stalled) return time;
+  if (demand.is_stalled) return time;
+  if (demand.awaits_next_block) time = std::min(time, news_time + timeouts_.unconfirmed_probe_delay);
+  if (!demand.oldest_unanswered_send_time) return time;
   return std::min(time, std::max(frame_time_, *demand.oldest_unanswered_send_time) + timeouts_.unconfirmed_probe_delay);
 }
 
@@ -70,20 +85,27 @@ ConnectionMonitor::Deadline ConnectionMonitor::find_earliest_deadline(const Dema
 
   Deadline earliest{get_probe_time(demand), MonitorAction::send_probe};
   if (is_probe_unanswered_) {
-    const Duration timeout = demand.has_unresolved_work ? timeouts_.probe : timeouts_.connect;
-    earliest = {probe_time_ + scale(timeout), MonitorAction::leave_silent};
+    // The replies of an overloaded validator queue on its link.
+    const bool is_urgent = demand.has_unresolved_work && !is_overloaded();
+    earliest = {probe_time_ + scale(is_urgent ? timeouts_.probe : timeouts_.connect), MonitorAction::leave_silent};
+    // No validator is better while all are silent.
+    if (demand.leader_frame_time.value_or(Instant::max()) <= probe_time_ &&
+        probe_time_ < frame_time_ + timeouts_.connect) {
+      return {earliest.first, MonitorAction::probe_all_validators};
+    }
   }
   if (send_time) {
     // A validator that is still answering earlier orders is draining a backlog, and a move would add to it.
     // So is one that refuses some, and under overload a leader may have declined an order that it admitted.
-    const Instant start_time =
-        std::max(std::clamp(answer_time_, *send_time, *send_time + timeouts_.confirmation), last_refusal_time_);
+    const Instant start_time = std::max({std::clamp(answer_time_, *send_time, *send_time + timeouts_.confirmation),
+                                         last_refusal_time_, connect_time_, shared_silence_time_});
     earliest = std::min(earliest, {start_time + scale(timeouts_.confirmation), MonitorAction::leave_unconfirmed});
   }
   // From one connection, a validator that is cut off looks the same as a halted chain.
   if (demand.is_stalled) {
-    earliest = std::min(
-        earliest, {std::max(connect_time_, demand.stall_time) + scale(timeouts_.stall), MonitorAction::leave_stalled});
+    const Instant start_time = std::max(connect_time_, demand.stall_time);
+    const Instant excused_time = std::clamp(preconfirmation_time_, start_time, start_time + max_excused_stall);
+    earliest = std::min(earliest, {excused_time + scale(timeouts_.stall), MonitorAction::leave_stalled});
   }
   if (first_refusal_time_ && last_refusal_time_ - *first_refusal_time_ >= scale(max_refusal_streak)) {
     earliest = std::min(earliest, {last_refusal_time_, MonitorAction::leave_refusing});
@@ -104,7 +126,8 @@ MonitorAction ConnectionMonitor::poll(const Demand& demand, Instant now) {
   const bool had_grace = std::exchange(grace_end_time_, std::nullopt).has_value();
   const auto [deadline, action] = find_earliest_deadline(demand);
   if (now < deadline) return MonitorAction::none;
-  if (action == MonitorAction::send_probe) {
+  if (action == MonitorAction::probe_all_validators) shared_silence_time_ = now;
+  if (action <= MonitorAction::probe_all_validators) {
     probe_time_ = now;
     is_probe_unanswered_ = true;
   } else if (!had_grace) {

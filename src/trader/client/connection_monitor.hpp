@@ -13,10 +13,12 @@ struct Demand {
   Instant head_time;                          // When the validator last showed its newest block.
   Instant stall_time;                         // When `is_stalled` last became true. A brief stall is no reason to move.
   std::optional<Duration> schedule_interval;  // Set while the validator should push a leader schedule this often.
+  std::optional<Instant> leader_frame_time;   // The latest on a link to another validator. Set if one is open.
+  bool awaits_next_block = false;
 };
 
-TUVALO_NAMED_ENUM(MonitorAction, none, send_probe, leave_silent, leave_unconfirmed, leave_stalled, leave_refusing,
-                  leave_dropping)
+TUVALO_NAMED_ENUM(MonitorAction, none, send_probe, probe_all_validators, leave_silent, leave_unconfirmed, leave_stalled,
+                  leave_refusing, leave_dropping)
 
 class ConnectionMonitor {
  public:
@@ -26,7 +28,7 @@ class ConnectionMonitor {
   void on_frame(Instant time);
   void on_preconfirmation(Instant now);
   void on_refusal(Instant now);
-  void on_saved() { first_drop_time_.reset(); }
+  void on_saved();
   // For an order that was not refused.
   void on_drop(Instant now);
   void increase_backoff(Instant now);
@@ -40,6 +42,7 @@ class ConnectionMonitor {
     return !is_probe_unanswered_ && std::max(probe_time_, connect_time_) > time;
   }
 
+  Instant get_frame_time() const { return frame_time_; }
   Duration get_connect_timeout() const { return timeouts_.connect * get_backoff_factor(); }
 
  private:
@@ -47,6 +50,8 @@ class ConnectionMonitor {
 
   // One timeout is most likely the validator's fault, so only the second one doubles the timeouts.
   int64_t get_backoff_factor() const { return int64_t{1} << std::max(recent_timeout_count_ - 1, 0); }
+  // Whether the validator had been refusing orders for some time when the latest probe left.
+  bool is_overloaded() const;
   Instant get_probe_time(const Demand& demand) const;
   Deadline find_earliest_deadline(const Demand& demand) const;
 
@@ -55,12 +60,15 @@ class ConnectionMonitor {
   Instant backoff_time_;
   Duration round_trip_{};
   Instant connect_time_;
+  Instant shared_silence_time_ = Instant::min();
   Instant frame_time_;
   Instant probe_time_;
+  Instant preconfirmation_time_ = Instant::min();
   Instant answer_time_;  // of the last pre-confirmation or refusal
   bool is_probe_unanswered_ = false;
   std::optional<Instant> work_start_time_;  // Since then the client has had unresolved work.
   std::optional<Instant> first_refusal_time_;
+  Instant overload_start_time_;
   Instant last_refusal_time_ = Instant::min();
   std::optional<Instant> first_drop_time_;
   Instant last_drop_time_;

@@ -43,6 +43,15 @@ TEST_F(ConnectionMonitorTest, StaysWhileAnOverloadedValidatorRefusesOtherOrders)
   EXPECT_EQ(measure_time_to_leave(refuse_order), 902ms);
 }
 
+TEST_F(ConnectionMonitorTest, WaitsLongerForTheRepliesOfAnOverloadedValidator) {
+  const auto refuse_order = [this](Instant now) {
+    if (now > start_time + 300ms) return;
+    monitor.on_frame(now);
+    monitor.on_refusal(now);
+  };
+  EXPECT_EQ(measure_time_to_leave(refuse_order), 502ms);
+}
+
 TEST_F(ConnectionMonitorTest, LeavesASilentValidatorAfterOneProbe) {
   monitor.on_refusal(start_time);
   EXPECT_EQ(measure_time_to_leave([](Instant /*now*/) {}), 62ms);

@@ -111,6 +111,28 @@ TEST_F(DirectPathTest, ADelayThatAllValidatorsShareCausesNoMove) {
   EXPECT_THAT(trader.errors, IsEmpty());
 }
 
+TEST_F(DirectPathTest, APauseOfAllValidatorsCausesNoMove) {
+  become_direct();
+  for (size_t index = 0; index < chain.validators.size(); ++index) {
+    chain.loop.server_delays[ScriptedChain::get_port(index)] = 250ms;
+  }
+  trader.submit(account);
+  ASSERT_TRUE(trader.wait_until_resolved());
+  EXPECT_THAT(trader.errors, IsEmpty());
+}
+
+TEST_F(DirectPathTest, AMoveDuringAHaltRepeatsNoPreconfirmedOrder) {
+  become_direct();
+  chain.is_halted = true;
+  send_orders_for(100ms);
+  ASSERT_TRUE(chain.loop.run_until([&] { return trader.errors.size() == 3; }, 30s));
+  size_t admitted_count = 0;
+  for (const auto& validator : chain.validators) admitted_count += validator.ingress->get_statistics().admitted_count;
+  EXPECT_EQ(admitted_count, trader.submitted.size());
+  chain.is_halted = false;
+  expect_all_preconfirmed_and_saved();
+}
+
 TEST_F(DirectPathTest, AnotherValidatorsDeathIsNoError) {
   become_direct();
   chain.validators[3].ingress.reset();

@@ -50,9 +50,18 @@ void LeaderLinks::poll(const Link* primary, bool is_busy, Duration connect_timeo
     }
     if (!entry.link || !entry.link->is_ready()) continue;
     entry.link->log_in_next_accounts(is_busy);
-    if (now - entry.probe_time < keepalive_interval) continue;
-    entry.probe_time = now;
-    entry.link->send(protocol::StatusRequest{protocol::Height(UINT64_MAX)});
+    if (now - entry.probe_time >= keepalive_interval) probe_link(entry);
+  }
+}
+
+void LeaderLinks::probe_link(Entry& entry) {
+  entry.probe_time = context_.get_now();
+  entry.link->send(protocol::StatusRequest{protocol::Height(UINT64_MAX)});
+}
+
+void LeaderLinks::probe_links() {
+  for (auto& [validator, entry] : links_) {
+    if (entry.link && entry.link->is_ready()) probe_link(entry);
   }
 }
 

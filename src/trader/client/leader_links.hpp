@@ -23,6 +23,10 @@ class LeaderLinks {
   Link* find_link(protocol::ValidatorIndex validator) const;
   // Whether each link has failed, or has all accounts logged in.
   bool is_settled() const;
+  void probe_links();
+  void on_frame() { frame_time_ = context_.get_now(); }
+  // Of the latest frame on any link. Empty without links.
+  std::optional<Instant> get_frame_time() const { return links_.empty() ? std::nullopt : frame_time_; }
   void on_status(const Link& link, const protocol::Status& status);
   void on_login_reply(Link& link, bool is_busy);
   // Returns the link if it is ready and its validator last said that it was live.
@@ -39,11 +43,13 @@ class LeaderLinks {
   };
 
   Entry* find_entry(const Link& link);
+  void probe_link(Entry& entry);
 
   Context& context_;
   LinkListener& listener_;
   std::map<protocol::ValidatorIndex, Entry> links_;
   Instant next_poll_time_ = Instant::min();
+  std::optional<Instant> frame_time_;
   Instant window_start_time_;
   size_t window_order_count_ = 0;
   Instant busy_end_time_ = Instant::min();

@@ -62,6 +62,7 @@ void OrderQueue::mark_sent(protocol::Epoch key_epoch, Instant now) {
   sent_numbers_.push_back(first_unsent_);
   Order& order = orders_[first_unsent_++ - begin_];
   order.has_left = order.is_sent = true;
+  order.is_on_old_connection = false;
   order.key_epoch = key_epoch;
   order.send_time = now;
 }
@@ -69,6 +70,24 @@ void OrderQueue::mark_sent(protocol::Epoch key_epoch, Instant now) {
 void OrderQueue::rewind(OrderNumber number) {
   first_unsent_ = std::clamp(number, begin_, first_unsent_);
   for (number = std::max(number, begin_); number < get_end(); ++number) orders_[number - begin_].is_sent = false;
+}
+
+void OrderQueue::record_move() {
+  for (Order& order : orders_) order.is_on_old_connection = order.is_sent;
+}
+
+size_t OrderQueue::resend_old_orders(bool includes_preconfirmed) {
+  first_unsent_ = begin_;
+  size_t omitted_count = 0;
+  for (Order& order : orders_) {
+    if (!order.is_on_old_connection || order.is_resolved) continue;
+    if (order.is_preconfirmed && !includes_preconfirmed) {
+      ++omitted_count;
+    } else {
+      order.is_sent = false;
+    }
+  }
+  return omitted_count;
 }
 
 Order* OrderQueue::find_unanswered(uint64_t send_number, protocol::Height height) {

@@ -29,7 +29,8 @@ struct Order {
   bool is_barrier = false;
   bool is_held = false;
   bool is_signed = false;
-  bool is_sent = false;  // On the current connection.
+  bool is_sent = false;
+  bool is_on_old_connection = false;  // It was last sent before the client's latest move.
   bool has_left = false;
   bool is_preconfirmed = false;
   bool is_refused = false;
@@ -67,12 +68,15 @@ class OrderQueue {
   void mark_sent(protocol::Epoch key_epoch, Instant now);
   // Sends every unresolved order from `number` on again.
   void rewind(OrderNumber number);
+  void record_move();
+  // Sends the orders again that were last sent before record_move(). Returns how many pre-confirmed ones it left out.
+  size_t resend_old_orders(bool includes_preconfirmed);
   // Makes the orders sendable whose barriers are resolved, or have expired by `height`.
   void release_held_orders(protocol::Height height);
 
   // Each mark_sent() takes the next send number. Held and repeated orders make these differ from order numbers.
   uint64_t get_send_end() const { return send_begin_ + sent_numbers_.size(); }
-  // Null unless that order is on the current connection with neither pre-confirmation nor refusal.
+  // Null unless that order was sent and has neither pre-confirmation nor refusal.
   Order* find_unanswered(uint64_t send_number, protocol::Height height);
   std::optional<protocol::PromiseRouter::UnansweredOrder> find_oldest_unanswered(protocol::Height height);
 

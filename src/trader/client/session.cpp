@@ -83,7 +83,9 @@ Demand Session::get_demand() {
           state_ == ClientState::stalled || state_ == ClientState::connecting,
           status_time_,
           stall_time_,
-          leader_links_.is_enabled() ? std::optional(block_interval_) : std::nullopt};
+          leader_links_.is_enabled() ? std::optional(block_interval_) : std::nullopt,
+          leader_links_.get_frame_time(),
+          resend_height_.has_value()};
 }
 
 void Session::poll() {
@@ -123,7 +125,8 @@ void Session::watch_primary() {
   if (primary == nullptr) return;
   if (primary_activity_ != nullptr && can_skip_probe(context_.get_now())) use_shared_activity(*primary);
   const MonitorAction action = monitor_.poll(get_demand(), context_.get_now());
-  if (action == MonitorAction::send_probe) {
+  if (action == MonitorAction::probe_all_validators) leader_links_.probe_links();
+  if (action == MonitorAction::send_probe || action == MonitorAction::probe_all_validators) {
     primary->send(protocol::StatusRequest{context_.head.get_height()});
   } else if (action != MonitorAction::none) {
     on_close(*primary, {fmt::format("leaving validator {}: {}", *primary->get_validator(), describe_cause(action))});
@@ -158,7 +161,9 @@ void Session::adopt_primary(Link& link) {
   }
   monitor_.on_connected(link.get_round_trip(), context_.get_now());
   block_interval_ = std::chrono::milliseconds(context_.get_verifier().get_genesis()->block_interval_ms);
-  orders_.rewind(orders_.get_begin());
+  orders_.record_move();
+  is_primary_new_ = true;
+  resend_height_.reset();
   reader_.on_new_link();
   login_retries_.clear();
 }

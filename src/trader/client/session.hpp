@@ -113,6 +113,9 @@ class Session final : public Client,
   Instant timer_deadline_ = Instant::max();
   ClientState state_ = ClientState::connecting;
   Instant status_time_;
+  bool is_primary_new_ = false;  // It has sent no status since the move.
+  // Leaders carry pre-confirmed orders, so after a move those are sent again only if this block lacks them too.
+  std::optional<protocol::Height> resend_height_;
   Instant stall_time_;
   ClientStatus reported_status_;
   Instant report_time_;

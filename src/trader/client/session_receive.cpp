@@ -17,6 +17,8 @@ Result<> Session::on_message(Link& link, protocol::ValidatorMessage& message) {
     const Instant now = context_.get_now();
     monitor_.on_frame(now);
     if (primary_activity_ != nullptr) primary_activity_->record_frame(now);
+  } else {
+    leader_links_.on_frame();
   }
   const auto read = [&](auto& reply) -> Result<> {
     if (&link == connector_.get_primary()) reader_.on_reply(reply);
@@ -49,6 +51,8 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
   context_.head.on_status(status.height, std::chrono::milliseconds(std::min(status.age_ms, max_age_ms)), status_time_);
   if (status.certificate && is_known_epoch(status.certificate->header.epoch))
     share_head(link, status.certificate->header);
+  if (std::exchange(is_primary_new_, false) && orders_.resend_old_orders(false) > 0)
+    resend_height_ = context_.head.get_height() + 1;
   TUVALO_TRY(prepare_sealer(link.get_epoch()));
   if (state_ == ClientState::connecting && sealer_) state_ = ClientState::live;
   return {};
@@ -253,6 +257,10 @@ void Session::review_orders() {
     }
   }
   if (first_to_reseal) orders_.rewind(*first_to_reseal);
+  if (resend_height_ && height >= *resend_height_) {
+    resend_height_.reset();
+    orders_.resend_old_orders(true);
+  }
   orders_.release_held_orders(height);
 }
 

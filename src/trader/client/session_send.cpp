@@ -17,6 +17,7 @@ constexpr Duration light_duration = 500ms;
 constexpr Duration direct_timeout = 100ms;
 
 void send_promise_request(Link& link, const OrderPacket& packet) {
+  if (packet.orders.empty()) return;
   link.log_in(packet.accounts);
   link.send(protocol::PromiseRequest{packet.orders});
 }
@@ -100,7 +101,7 @@ void Session::seal_new_orders(OrderPacket& packet, std::vector<crypto::Envelope>
   while (Order* order = orders_.find_next_to_send(height)) {
     if (envelopes.size() == protocol::max_submit_envelope_count) return request_poll();
     order->proof = crypto::get_proof(envelopes.emplace_back(sealer_->seal(order->action)));
-    packet.orders.emplace_back(order->action, order->proof);
+    if (!order->is_preconfirmed) packet.orders.emplace_back(order->action, order->proof);
     packet.accounts.push_back(order->account);
     order->witness_digest = crypto::compute_witness_digest(order->id, order->action.signature, order->proof);
     const bool has_left = order->has_left;
@@ -126,7 +127,8 @@ void Session::request_promises(const OrderPacket& new_orders, uint64_t first_new
   if (!oldest) return;
   set_timer(router_.get_retry_time(now, *oldest));
   const Link* primary = connector_.get_primary();
-  if (primary != nullptr && now - oldest->send_time > direct_timeout + 2 * primary->get_round_trip()) {
+  if (primary != nullptr &&
+      monitor_.get_frame_time() - oldest->send_time > direct_timeout + 2 * primary->get_round_trip()) {
     light_end_time_ = now + light_duration;
   }
 }
@@ -141,7 +143,7 @@ void Session::repeat_request(Link& link, const PromiseRouter::Request& request) 
     // A longer backlog is a queue, which more copies would only lengthen.
     if (packet.orders.size() == protocol::max_submit_envelope_count) break;
   }
-  if (!packet.orders.empty()) send_promise_request(link, packet);
+  send_promise_request(link, packet);
 }
 
 void Session::send_remaining_logins(Link& link) {

@@ -14,8 +14,12 @@ constexpr StageOptions consensus_options{.period = 48ms, .target_queue_delay = 1
 constexpr StageOptions verification_options{.period = 48ms, .target_queue_delay = 150ms, .overload_delay_rise = 250ms};
 constexpr StageOptions execution_options = verification_options;
 
-// Of Backlog::max_undelivered_order_count. Fewer orders wait for a late leader, and not for the link.
-constexpr double min_link_queue_ratio = 0.1;
+// Both of Backlog::direct_entries_per_second (journal/flow-control.md). Fewer orders than the second wait for a late
+// leader, and not for the link.
+constexpr double max_undelivered_seconds = 0.5;
+constexpr double min_link_queue_seconds = 0.05;
+// Consensus recovers from failed rounds only once the links are empty.
+constexpr Duration link_drain_block_age = 150ms;
 constexpr size_t surge_period_count = 5;
 constexpr double surge_ratio = 1.6;
 // A lane may always admit this part of the mean lane's rate, since a quiet one does not cause the queues that it sees.
@@ -74,10 +78,11 @@ std::array<int64_t, stage_count> Controller::compute_free_counts(const LaneProgr
   const bool can_execute = backlog.unexecuted_block_count < scale(max_unexecuted_block_count);
   // Pacing starts too late for a lane that is offered many times its link. A fair share is never that much.
   const bool is_link_bounded = backlog.lane_count > 1 && priority < static_cast<size_t>(Priority::fair_order);
-  const int64_t undelivered_count =
-      is_link_bounded ? lane.admitted_count - lane.get_completed_count(Stage::network) : 0;
-  return {scale(backlog.max_undelivered_order_count.value_or(INT32_MAX)) - undelivered_count, lane_free_count,
-          verification_free_count, can_execute ? backlog.lane_order_capacity : 0};
+  const int64_t link_free_count =
+      is_link_bounded && backlog.direct_entries_per_second
+          ? scale(*backlog.direct_entries_per_second * max_undelivered_seconds) - lane.get_undelivered_count()
+          : INT32_MAX;
+  return {link_free_count, lane_free_count, verification_free_count, can_execute ? backlog.lane_order_capacity : 0};
 }
 
 // Next to a queue, a longer interval delays little and saves the batches' fixed costs. It also keeps a halt from using
@@ -87,45 +92,69 @@ Duration Controller::compute_batch_interval(Instant now) const {
   return std::min(std::max(get_age(Stage::network) / 4, get_age(Stage::verification) / 64), max_batch_interval);
 }
 
-Grant Controller::compute_grant(Instant now, const LaneProgress& lane, const Backlog& backlog) {
+std::array<int64_t, priority_count> Controller::apply_backlog_bounds(Instant now, const LaneProgress& lane,
+                                                                     const Backlog& backlog) {
   if (backlog.finalized_block_age < halt_age) admitted_count_at_halt_ = lane.admitted_count;
-  Grant grant{.promise_limit = backlog.free_order_count, .lane_count = backlog.lane_count};
+  std::array<int64_t, priority_count> limits{};
   for (size_t priority = 0; priority < priority_count; ++priority) {
     const std::array free_counts = compute_free_counts(lane, backlog, priority);
     const auto* const least = std::ranges::min_element(free_counts);
-    grant.admission_limits.at(priority) = lane.admitted_count + *least;
+    limits.at(priority) = lane.admitted_count + *least;
     if (priority == 0 && *least > 0) admitted_count_when_full_ = lane.admitted_count;
     if (*least <= 0) queues_.at(least - free_counts.begin()).apply_pressure(now);
   }
+  return limits;
+}
 
+double Controller::compute_mean_lane_rate(const Backlog& backlog) const {
+  return received_orders_.get_rate() / static_cast<double>(backlog.lane_count);
+}
+
+double Controller::compute_quiet_rate(const Backlog& backlog) const {
+  return min_orders_per_second + quiet_lane_ratio * compute_mean_lane_rate(backlog);
+}
+
+std::optional<Pace> Controller::update_network_stage(Instant now, Duration elapsed, const LaneProgress& lane,
+                                                     const Backlog& backlog) {
+  if (backlog.lane_count == 1) {
+    has_link_queue_ = false;
+    return std::nullopt;
+  }
+  StageQueue& network = queues_.front();
+  // Without acknowledgements, a stall and a growing queue look alike. Only the second follows a lasting rise in the
+  // rate.
+  if (network.find_min_arrival_rate(now, surge_period_count) >
+      surge_ratio * std::max({admitted_orders_.get_rate(), compute_mean_lane_rate(backlog), min_orders_per_second}))
+    network.apply_pressure(now);
+  if (backlog.finalized_block_age >= link_drain_block_age) network.force_drain();
+  // A lane that is too quiet to be relayed does not cause the queue on its link.
+  const double entries_per_second = backlog.direct_entries_per_second.value_or(0);
+  const double min_rate =
+      std::max(compute_quiet_rate(backlog), entries_per_second / static_cast<double>(backlog.lane_count - 1));
+  const auto pace =
+      network.update(now, elapsed, lane.admitted_count, lane.get_completed_count(Stage::network), min_rate);
+  has_link_queue_ |= static_cast<double>(lane.get_undelivered_count()) > min_link_queue_seconds * entries_per_second;
+  has_link_queue_ &= network.is_under_pressure(now);
+  return has_link_queue_ ? pace : std::nullopt;
+}
+
+Grant Controller::compute_grant(Instant now, const LaneProgress& lane, const Backlog& backlog) {
+  Grant grant{.admission_limits = apply_backlog_bounds(now, lane, backlog),
+              .promise_limit = backlog.free_order_count,
+              .lane_count = backlog.lane_count};
   const Duration elapsed = std::max(now - std::exchange(grant_time_, now).value_or(now), 1us);
   received_orders_.update(elapsed, lane.received_count);
   finalized_orders_.update(elapsed, lane.received_count - backlog.unfinalized_order_count);
   admitted_orders_.update(elapsed, lane.admitted_count);
-  const double mean_lane_rate = received_orders_.get_rate() / static_cast<double>(backlog.lane_count);
-  // Without acknowledgements, a stall and a growing queue look alike. Only the second follows a lasting rise in the
-  // rate.
-  StageQueue& network = queues_.front();
-  if (network.find_min_arrival_rate(now, surge_period_count) >
-      surge_ratio * std::max({admitted_orders_.get_rate(), mean_lane_rate, min_orders_per_second}))
-    network.apply_pressure(now);
-  const double quiet_rate = min_orders_per_second + quiet_lane_ratio * mean_lane_rate;
 
-  // A stage's delay includes that of the stages before it, so the first under pressure is the cause. A
-  // validator without peers has no network stage.
-  for (size_t stage = backlog.lane_count > 1 ? 0 : 1; stage < stage_count; ++stage) {
-    // Consensus recovers from failed rounds only once the links are empty.
-    if (stage == 0 && backlog.finalized_block_age >= 150ms) queues_.at(stage).force_drain();
+  grant.pace = update_network_stage(now, elapsed, lane, backlog);
+  if (has_link_queue_) grant.bottleneck = Stage::network;
+  // A stage's delay includes that of the stages before it, so the first under pressure is the cause.
+  for (const Stage stage : {Stage::consensus, Stage::verification, Stage::execution}) {
+    StageQueue& queue = queues_.at(static_cast<size_t>(stage));
     const auto pace =
-        queues_.at(stage).update(now, elapsed, lane.admitted_count, lane.completed_counts.at(stage), quiet_rate);
-    if (stage == 0) {
-      const auto undelivered_count = static_cast<double>(lane.admitted_count - lane.completed_counts.front());
-      has_link_queue_ = network.is_under_pressure(now) &&
-                        (has_link_queue_ ||
-                         undelivered_count > min_link_queue_ratio * backlog.max_undelivered_order_count.value_or(0));
-      if (!has_link_queue_ && network.is_under_pressure(now)) continue;
-    }
-    if (!grant.bottleneck && queues_.at(stage).is_under_pressure(now)) grant.bottleneck = static_cast<Stage>(stage);
+        queue.update(now, elapsed, lane.admitted_count, lane.get_completed_count(stage), compute_quiet_rate(backlog));
+    if (!grant.bottleneck && queue.is_under_pressure(now)) grant.bottleneck = stage;
     if (pace && (!grant.pace || pace->admission_limit < grant.pace->admission_limit)) grant.pace = pace;
   }
   grant.is_network_busy = estimate_network_delay(now) > 0us;

@@ -14,14 +14,15 @@ struct LaneProgress {
   int64_t received_count = 0;  // of all lanes
 
   int64_t get_completed_count(Stage stage) const { return completed_counts.at(static_cast<size_t>(stage)); }
+  int64_t get_undelivered_count() const { return admitted_count - get_completed_count(Stage::network); }
   void complete_orders(Stage stage, uint64_t end_count);
 };
 
 struct Backlog {
-  int64_t lane_order_capacity = 0;                    // what one block takes from a lane
-  int64_t free_order_count = 0;                       // of that
-  int64_t unfinalized_order_count = 0;                // in all lanes
-  std::optional<double> max_undelivered_order_count;  // of this lane, to a leader
+  int64_t lane_order_capacity = 0;                  // what one block takes from a lane
+  int64_t free_order_count = 0;                     // of that
+  int64_t unfinalized_order_count = 0;              // in all lanes
+  std::optional<double> direct_entries_per_second;  // what this lane sends to all peers together without relays
   double verifications_per_second = 0;
   int64_t unverified_order_count = 0;  // in all lanes
   int64_t unexecuted_block_count = 0;
@@ -43,6 +44,14 @@ class Controller {
   // How many more orders of `priority` the backlog before each stage has room for.
   std::array<int64_t, stage_count> compute_free_counts(const LaneProgress& lane, const Backlog& backlog,
                                                        size_t priority) const;
+  // Returns Grant::admission_limits, and puts each stage whose backlog is full under pressure.
+  std::array<int64_t, priority_count> apply_backlog_bounds(Instant now, const LaneProgress& lane,
+                                                           const Backlog& backlog);
+  double compute_mean_lane_rate(const Backlog& backlog) const;
+  double compute_quiet_rate(const Backlog& backlog) const;
+  // Also sets `has_link_queue_`.
+  std::optional<Pace> update_network_stage(Instant now, Duration elapsed, const LaneProgress& lane,
+                                           const Backlog& backlog);
   Duration compute_batch_interval(Instant now) const;
 
   std::array<StageQueue, stage_count> queues_;

@@ -67,11 +67,21 @@ class ControllerTest : public testing::Test {
 };
 
 TEST_F(ControllerTest, AQueueFarBelowTheLinksBoundIsLeftToTheSlowerStages) {
-  backlog.max_undelivered_order_count = 60'000;
+  backlog.direct_entries_per_second = 120'000;
   queues[0].orders_per_second = 5'000;
   offer_load(4'000, 1s);
   offer_load(10'000, 1s);
   EXPECT_EQ(grant.bottleneck, Stage::consensus);
+}
+
+TEST_F(ControllerTest, DrainingTheLinksLeavesALaneItsUnrelayedRate) {
+  backlog.direct_entries_per_second = 9'000;
+  network.orders_per_second = 400;
+  offer_load(300, 1s);
+  while (!grant.bottleneck) offer_load(4'000, tick_interval);
+  ASSERT_EQ(grant.bottleneck, Stage::network);
+  backlog.finalized_block_age = 200ms;
+  EXPECT_GE(offer_load(750, 200ms), 750);
 }
 
 TEST_F(ControllerTest, EachOverloadedStageRunsAtItsCapacityWithAShortQueueAndIsNamed) {

@@ -160,11 +160,12 @@ class ScriptedChain : public protocol::TestChain {
 
   void make_block() {
     auto result = std::make_shared<execution::BlockResult>();
-    std::map<protocol::AccountId, protocol::AccountUpdate> updates;
+    Updates updates;
     for (const protocol::AccountId& account : std::exchange(deposits, {})) {
       updates[account].events.emplace_back(protocol::DepositEvent{protocol::Money(1)});
     }
     for (const PendingBatch& batch : std::exchange(pending_, {})) execute(batch, updates);
+    for (auto& [key, stream] : streams_) release_actions(key.first, stream, updates);
     result->updates = seal_updates(updates);
     result->revoked_keys = std::exchange(revoked_keys, {});
 
@@ -193,6 +194,16 @@ class ScriptedChain : public protocol::TestChain {
   }
 
  private:
+  using Updates = std::map<protocol::AccountId, protocol::AccountUpdate>;
+
+  struct WaitingAction {
+    std::optional<protocol::OrderId> id;  // empty for a named cancel, which has executed
+    protocol::Height deadline;
+  };
+  struct Stream {
+    uint64_t next_sequence = 1;
+    std::map<uint64_t, WaitingAction> waiting;
+  };
   struct PendingBatch {
     Validator* validator;
     BatchToken token;
@@ -238,7 +249,7 @@ class ScriptedChain : public protocol::TestChain {
     validator.ingress->set_leader_view(view);
   }
 
-  void execute(const PendingBatch& batch, std::map<protocol::AccountId, protocol::AccountUpdate>& updates) {
+  void execute(const PendingBatch& batch, Updates& updates) {
     protocol::Verdict verdict;
     const protocol::Epoch key_epoch(batch.body.orders.entries.key_epoch);
     const protocol::Batch full{
@@ -258,24 +269,47 @@ class ScriptedChain : public protocol::TestChain {
           key_epoch == get_epoch() || get_height() < epoch_start_height_ + protocol::previous_key_blocks;
       if (!is_key_usable || action.expiry.height <= get_height() || !used_ids_.insert(id).second) continue;
       const auto* account_action = std::get_if<protocol::AccountAction>(&action.body);
-      if (account_action != nullptr && is_skipped(*account_action)) continue;
-      updates[account_action != nullptr ? account_action->account : crypto::derive_account_id(opened.signer)]
-          .outcomes.push_back({id});
-      executed_orders.push_back(id);
+      if (account_action == nullptr) {
+        add_outcome(updates[crypto::derive_account_id(opened.signer)], id);
+      } else {
+        add_action(*account_action, id, action.expiry.height, updates);
+      }
     }
     if (!batch.validator->ingress) return;
     batch.validator->ingress->on_verdict(batch.token, verdict);
     batch.validator->ingress->on_finalized(batch.token);
   }
 
-  // As on the real chain, no action executes after a later one of its stream. Here none waits.
-  bool is_skipped(const protocol::AccountAction& action) {
-    if (action.stream.sequence == 0 || protocol::is_named_cancel(action.operation)) return false;
-    uint64_t& passed = passed_sequences_[{action.account, action.stream.id}];
-    return action.stream.sequence <= std::exchange(passed, std::max(passed, action.stream.sequence));
+  void add_outcome(protocol::AccountUpdate& update, const protocol::OrderId& id) {
+    update.outcomes.push_back({id});
+    executed_orders.push_back(id);
   }
 
-  execution::AccountUpdates seal_updates(std::map<protocol::AccountId, protocol::AccountUpdate>& by_account) {
+  // As on the real chain, an action waits for a gap, and none executes after a later one of its stream.
+  void add_action(const protocol::AccountAction& action, const protocol::OrderId& id, protocol::Height expiry_height,
+                  Updates& updates) {
+    const protocol::StreamPosition& position = action.stream;
+    const bool is_ordered = position.sequence != 0 && !protocol::is_named_cancel(action.operation);
+    if (!is_ordered) add_outcome(updates[action.account], id);
+    Stream& stream = streams_[{action.account, position.id}];
+    if (position.sequence < stream.next_sequence) return;
+    stream.next_sequence = std::max(stream.next_sequence, position.sequence - position.awaited_count);
+    stream.waiting[position.sequence] = {is_ordered ? std::optional(id) : std::nullopt,
+                                         std::min(get_height() + 1 + protocol::max_stream_wait_blocks, expiry_height)};
+    release_actions(action.account, stream, updates);
+  }
+
+  void release_actions(const protocol::AccountId& account, Stream& stream, Updates& updates) {
+    const auto is_due = [this](const auto& entry) { return entry.second.deadline <= get_height() + 1; };
+    for (; !stream.waiting.empty(); stream.waiting.erase(stream.waiting.begin())) {
+      const auto& [sequence, action] = *stream.waiting.begin();
+      if (sequence > stream.next_sequence && std::ranges::none_of(stream.waiting, is_due)) return;
+      stream.next_sequence = std::max(stream.next_sequence, sequence + 1);
+      if (action.id) add_outcome(updates[account], *action.id);
+    }
+  }
+
+  execution::AccountUpdates seal_updates(Updates& by_account) {
     std::vector<protocol::AccountUpdate> updates;
     std::vector<protocol::Hash> leaves;
     for (auto& [account, update] : by_account) {
@@ -302,7 +336,7 @@ class ScriptedChain : public protocol::TestChain {
   std::vector<std::pair<execution::BlockResultPtr, protocol::SignatureSet>> results_;
   std::map<protocol::AccountId, std::set<protocol::Height>> update_heights_;
   std::set<protocol::OrderId> used_ids_;
-  std::map<std::pair<protocol::AccountId, uint64_t>, uint64_t> passed_sequences_;
+  std::map<std::pair<protocol::AccountId, uint64_t>, Stream> streams_;
 };
 
 }  // namespace tuvalo::ingress

@@ -4,9 +4,6 @@
 
 namespace tuvalo::node {
 
-// Of LaneOptions::max_direct_bytes_per_second (journal/flow-control.md).
-constexpr double max_undelivered_seconds = 0.5;
-
 void FlowService::on_tick(Instant now, const protocol::Committee& committee) {
   const protocol::Height height = lanes_.get_finalized_height();
   if (std::exchange(finalized_height_, height) != height) finalized_time_ = now;
@@ -18,8 +15,8 @@ void FlowService::on_tick(Instant now, const protocol::Committee& committee) {
       .lane_order_capacity = protocol::max_lane_bytes / sizeof(crypto::SealedEntry),
       .free_order_count = static_cast<int64_t>(lanes_.get_free_order_count()),
       .unfinalized_order_count = lanes_.count_unfinalized_orders(committee.get_validators().size()),
-      .max_undelivered_order_count = static_cast<double>(context_.config.lanes.max_direct_bytes_per_second) *
-                                     max_undelivered_seconds / sizeof(crypto::SealedEntry),
+      .direct_entries_per_second =
+          static_cast<double>(context_.config.lanes.max_direct_bytes_per_second) / sizeof(crypto::SealedEntry),
       .verifications_per_second = verification_.estimate_capacity(),
       .unverified_order_count = static_cast<int64_t>(verification_.get_scheduler().get_undecided_order_count()),
       .unexecuted_block_count = static_cast<int64_t>((height - executed_height).value),

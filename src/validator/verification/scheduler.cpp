@@ -16,6 +16,7 @@ constexpr size_t hedge_window_divisor = 2;
 constexpr Duration max_check_time = 100ms;
 constexpr Duration flush_interval_per_validator = 200us;
 constexpr int network_delay_factor = 2;
+constexpr Duration max_fetch_hold = 1s;
 constexpr Duration missing_key_retry_delay = 100ms;
 
 bool is_well_formed(const protocol::Verdict& verdict) {
@@ -330,10 +331,17 @@ void Scheduler::start_checks(Instant now) {
 }
 
 void Scheduler::start_fetches() {
-  while (!fetches_.empty() && fetches_.begin()->first + network_delay_factor * network_delay_ <= now_) {
-    const auto found = entries_.find(fetches_.extract(fetches_.begin()).mapped());
-    if (found != entries_.end() && found->second.progress == Progress::fetching)
-      commands_.emplace_back(FetchWitnesses{found->first});
+  for (auto fetch = fetches_.begin();
+       fetch != fetches_.end() && fetch->first + network_delay_factor * network_delay_ <= now_;) {
+    const auto found = entries_.find(fetch->second);
+    const bool is_fetching = found != entries_.end() && found->second.progress == Progress::fetching;
+    // On queued links, a fetch would delay the votes for a block, and no verdict is needed before that is final.
+    if (is_fetching && network_delay_ > 0us && !found->second.required_height && now_ < fetch->first + max_fetch_hold) {
+      ++fetch;
+      continue;
+    }
+    if (is_fetching) commands_.emplace_back(FetchWitnesses{found->first});
+    fetch = fetches_.erase(fetch);
   }
 }
 

@@ -193,6 +193,17 @@ TEST_F(SchedulerTest, FlushesReportsOnProposedBatchesAtALimitedRate) {
   EXPECT_EQ(count_commands<FlushReports>(scheduler.take_commands(now + 5ms)), 1);
 }
 
+TEST_F(SchedulerTest, OnQueuedLinksACheckFetchesItsWitnessesOnceItsBlockIsFinal) {
+  scheduler.set_network_delay(10ms);
+  scheduler.on_batch(now, batch);
+  scheduler.on_tips_proposed(now, {batch->get_tip()});
+  for (const Instant end_time = now + 500ms; now < end_time; now += 1ms) {
+    ASSERT_EQ(count_commands<FetchWitnesses>(scheduler.take_commands(now)), 0);
+  }
+  EXPECT_EQ(get_verdict(), std::nullopt);
+  EXPECT_EQ(count_commands<FetchWitnesses>(scheduler.take_commands(now)), 1);
+}
+
 TEST_F(SchedulerTest, ACheckWaitsForItsWitnessesAndIsNoBacklogMeanwhile) {
   scheduler.on_batch(now, batch);
   size_t fetch_count = 0;
