@@ -16,16 +16,20 @@ namespace {
 
 constexpr size_t validator_count = 7;
 constexpr size_t checker_count = validator_count / 3 + 1;
+constexpr size_t guard_count = 2 * validator_count / 3 + 1;
 constexpr size_t generators_per_lane = 3;
 constexpr double capacity_per_second = 20'000;
 constexpr size_t pushed_witness_bytes = sizeof(crypto::SealedWitness) - sizeof(protocol::OrderId);
-// The links carry that many orders, their replies and an idle chain's messages.
-constexpr size_t peer_bytes_per_order =
-    (sizeof(crypto::SealedEntry) * validator_count + pushed_witness_bytes * checker_count) * (validator_count - 1) /
-    validator_count;
 constexpr size_t reply_bytes_per_order = 100 + 2 * 190;  // its outcome, and the promises of two leaders
-constexpr double link_bytes_per_second =
-    capacity_per_second * (peer_bytes_per_order + reply_bytes_per_order) / validator_count + 600'000;
+
+// The links carry `capacity_per_second` orders, their replies and an idle chain's messages.
+double compute_link_bytes_per_second(size_t witness_recipient_count) {
+  const size_t peer_bytes_per_order =
+      (sizeof(crypto::SealedEntry) * validator_count + pushed_witness_bytes * witness_recipient_count) *
+      (validator_count - 1) / validator_count;
+  return capacity_per_second * static_cast<double>(peer_bytes_per_order + reply_bytes_per_order) / validator_count +
+         600'000;
+}
 
 using flow::Stage;
 
@@ -54,12 +58,14 @@ class Overload : public testing::Test {
   // The first lane gets `first_share` of the flow, and the other `lane_count` - 1 equal shares.
   void start(double first_share = 1.0 / validator_count, size_t lane_count = validator_count) {
     const int seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
+    link_bytes_per_second = compute_link_bytes_per_second(pushes_to_guards ? guard_count : checker_count);
+    const uint64_t max_guard_rate = pushes_to_guards ? ClusterOptions().max_guard_push_orders_per_second : 0;
     cluster.emplace(ClusterOptions{.seed = static_cast<uint64_t>(seed),
                                    .stakes_usd = std::vector<uint64_t>(validator_count, 10'000),
                                    .epoch_blocks = 10'000,
                                    .snapshot_blocks = snapshot_blocks,
                                    .max_direct_bytes_per_second = static_cast<uint64_t>(link_bytes_per_second / 8),
-                                   .max_guard_push_orders_per_second = 0});
+                                   .max_guard_push_orders_per_second = max_guard_rate});
     processor_time.emplace(cluster->scheduler);
     cluster->start_all();
     ASSERT_TRUE(wait_until([&] { return cluster->has_caught_up(protocol::Height(10)); }));
@@ -158,6 +164,8 @@ class Overload : public testing::Test {
 
   static constexpr HostId first_generator_host = 32;
   Stage limited_stage = Stage::network;
+  bool pushes_to_guards = false;
+  double link_bytes_per_second = 0;
   uint64_t snapshot_blocks = 10'000;
   std::optional<Cluster> cluster;
   std::optional<ProcessorTime> processor_time;
@@ -166,25 +174,44 @@ class Overload : public testing::Test {
   size_t light_order_count = 0;
 };
 
-class OverloadOf : public Overload, public testing::WithParamInterface<Stage> {
- protected:
-  OverloadOf() { limited_stage = GetParam(); }
+// With `pushes_to_guards`, witnesses go to a batch's guards too, as they do by default.
+struct Limit {
+  Stage stage;
+  bool pushes_to_guards = false;
+
+  friend std::ostream& operator<<(std::ostream& stream, const Limit& limit) {
+    return stream << get_name(limit.stage) << (limit.pushes_to_guards ? "_with_guards" : "");
+  }
 };
-INSTANTIATE_TEST_SUITE_P(, OverloadOf, testing::Values(Stage::network, Stage::verification, Stage::execution),
-                         [](const auto& test) { return std::string(get_name(test.param)); });
+
+class OverloadOf : public Overload, public testing::WithParamInterface<Limit> {
+ protected:
+  OverloadOf() {
+    limited_stage = GetParam().stage;
+    pushes_to_guards = GetParam().pushes_to_guards;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, OverloadOf,
+                         testing::Values(Limit{Stage::network}, Limit{Stage::network, true}, Limit{Stage::verification},
+                                         Limit{Stage::execution}),
+                         testing::PrintToStringParamName());
+
+class LimitedLinks : public OverloadOf {};
+INSTANTIATE_TEST_SUITE_P(, LimitedLinks, testing::Values(Limit{Stage::network}, Limit{Stage::network, true}),
+                         testing::PrintToStringParamName());
 
 TEST_P(OverloadOf, TwiceTheCapacityKeepsTheRateAndTheCancelsAndEndsWithTheLoad) {
   start();
   offer_load(0.3, 500ms);
   // Execution may fall behind for longer before that counts as overload, as it does in a liquidation cascade.
-  offer_load(2, GetParam() == Stage::execution ? 3s : 1s);
+  offer_load(2, limited_stage == Stage::execution ? 3s : 1s);
   const Period overload = offer_load(2, 2s);
   offer_load(0.3, 1s);
   light_order_count = 0;
   const Period recovered = offer_load(0.3, 500ms);
   resolve_orders();
   EXPECT_GT(summarize(overload).finished_count, 0.9 * capacity_per_second * 2);
-  if (GetParam() == Stage::network) {
+  if (limited_stage == Stage::network) {
     EXPECT_GT(summarize(overload).saved_count, 0.9 * capacity_per_second * 2);
   }
   EXPECT_GE(overload.block_count, 19 * 2);
@@ -327,7 +354,7 @@ TEST_F(Overload, IdleAccountsKeepTheirQuotaAcrossARestartAndASnapshotDownload) {
   expect_every_order_saved();
 }
 
-TEST_F(Overload, PausesAndADeadValidatorCauseNoRefusal) {
+TEST_P(LimitedLinks, PausesAndADeadValidatorCauseNoRefusal) {
   start(0.2, 5);
   offer_load(0.4, 500ms);
   for (const size_t paused_count : {size_t{1}, validator_count}) {
@@ -341,7 +368,7 @@ TEST_F(Overload, PausesAndADeadValidatorCauseNoRefusal) {
   expect_every_order_saved();
 }
 
-TEST_F(Overload, DistantMinorityCausesNoRefusal) {
+TEST_P(LimitedLinks, DistantMinorityCausesNoRefusal) {
   start(0.2, 5);
   for (const HostId host : {5, 6}) cluster->fabric.edit_conditions(host).extra_delay = 100ms;
   offer_load(0, 1s);
@@ -349,7 +376,7 @@ TEST_F(Overload, DistantMinorityCausesNoRefusal) {
   expect_every_order_saved();
 }
 
-TEST_F(Overload, ConsecutiveLeadersThatPromiseNothingCauseNoRefusal) {
+TEST_P(LimitedLinks, ConsecutiveLeadersThatPromiseNothingCauseNoRefusal) {
   start(0.2, 5);
   for (const HostId host : {5, 6}) {
     cluster->fabric.edit_conditions(host).filter = [](HostId, uint16_t server_port, net::SharedFrame frame) {

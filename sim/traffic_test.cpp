@@ -21,17 +21,18 @@ struct Measurement {
   size_t unsaved_count = 0;
 };
 
-ClusterOptions make_options() {
+ClusterOptions make_options(bool pushes_to_guards) {
   ClusterOptions options{.stakes_usd = {10, 9, 8, 7, 7, 6, 6, 5, 5, 5, 4, 4, 4, 3, 3, 3, 3, 2, 2, 2, 2},
                          .epoch_blocks = 10'000,
                          .snapshot_blocks = 10'000,
                          .max_body_bytes = node::ValidatorConfig().max_body_bytes};
-  options.max_guard_push_orders_per_second = 0;
+  if (!pushes_to_guards) options.max_guard_push_orders_per_second = 0;
   for (uint64_t& stake_usd : options.stakes_usd) stake_usd *= 10'000;
   return options;
 }
 
-class Traffic : public testing::Test {
+// The parameter: whether witnesses go to a batch's guards too, as they do by default.
+class Traffic : public testing::TestWithParam<bool> {
  protected:
   void SetUp() override {
     cluster.start_all();
@@ -97,20 +98,24 @@ class Traffic : public testing::Test {
     return measurement;
   }
 
-  Cluster cluster{make_options()};
+  Cluster cluster{make_options(GetParam())};
   Scheduler& scheduler = cluster.scheduler;
   std::deque<LoadGenerator> generators;
 };
 
-TEST_F(Traffic, AValidatorReceivesAndStoresAtMost250BytesPerOrder) {
+INSTANTIATE_TEST_SUITE_P(, Traffic, testing::Bool(),
+                         [](const auto& test) { return test.param ? "guards" : "checkers"; });
+
+TEST_P(Traffic, AValidatorReceivesAndStoresFewBytesPerOrder) {
+  const double max_bytes_per_order = GetParam() ? 330 : 250;
   const Measurement measurement = run_load(1s, [](Duration) {});
-  EXPECT_LE(measurement.received_bytes_per_order, 250);
-  EXPECT_LE(measurement.stored_bytes_per_order, 250);
+  EXPECT_LE(measurement.received_bytes_per_order, max_bytes_per_order);
+  EXPECT_LE(measurement.stored_bytes_per_order, max_bytes_per_order);
   EXPECT_LT(measurement.p99_finality_delay, 75ms);
   EXPECT_EQ(measurement.unsaved_count, 0);
 }
 
-TEST_F(Traffic, FinalityStaysUnder100MsWhileSomeHostStallsInEveryBlock) {
+TEST_P(Traffic, FinalityStaysUnder100MsWhileSomeHostStallsInEveryBlock) {
   const Measurement measurement = run_load(2s, [&](Duration) {
     if (scheduler.draw(25) > 0) return;
     cluster.hosts[scheduler.draw(cluster.hosts.size())].conditions.paused_until =
@@ -120,7 +125,7 @@ TEST_F(Traffic, FinalityStaysUnder100MsWhileSomeHostStallsInEveryBlock) {
   EXPECT_EQ(measurement.unsaved_count, 0);
 }
 
-TEST_F(Traffic, PowerLossOf29PercentOfStakeCausesNoLongGap) {
+TEST_P(Traffic, PowerLossOf29PercentOfStakeCausesNoLongGap) {
   const Measurement measurement = run_load(1s, [&](Duration elapsed) {
     if (elapsed != 300ms) return;
     for (const HostId host : {1, 3, 10, 11, 13, 20}) cluster.cut_power(cluster.hosts[host]);

@@ -81,6 +81,7 @@ TEST_F(ControllerTest, DrainingTheLinksLeavesALaneItsUnrelayedRate) {
   while (!grant.bottleneck) offer_load(4'000, tick_interval);
   ASSERT_EQ(grant.bottleneck, Stage::network);
   backlog.finalized_block_age = 200ms;
+  offer_load(750, 48ms);
   EXPECT_GE(offer_load(750, 200ms), 750);
 }
 

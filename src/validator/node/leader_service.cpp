@@ -150,24 +150,25 @@ void LeaderService::on_witness_progress() {
   if (pending_) build_task_.request();
 }
 
-bool LeaderService::fetch_lacking_witnesses(const Slot& slot) {
+size_t LeaderService::fetch_lacking_witnesses(const Slot& slot) {
   const verification::WitnessPool& witnesses = verification_.get_witnesses();
-  bool has_promised_order = false;
+  size_t order_count = 0;
   for (const protocol::BatchPtr& batch : lanes_.get_lanes().find_candidate_batches()) {
     if (witnesses.is_proposable(*batch)) continue;
     const protocol::Hash& digest = batch->header.hash;
     const bool is_promised = tracker_.has_promised_order(slot, digest);
     if (is_network_busy_ && !is_promised) continue;
-    has_promised_order |= is_promised;
+    if (is_promised) order_count += batch->body.get_order_count();
     // edit_witnesses() leads to on_witness_progress(), and so back here.
     if (witnesses.can_start_fetch(digest)) verification_.edit_witnesses().fetch_witnesses(digest);
   }
-  return has_promised_order;
+  return order_count;
 }
 
 // It lasts as long as a batch takes to come, and then as long as carrying the missing orders would delay the voters.
 Duration LeaderService::compute_cutoff_wait(const Slot& slot) {
-  if (fetch_lacking_witnesses(slot)) return max_cutoff_wait;
+  if (const size_t order_count = fetch_lacking_witnesses(slot); order_count > 0)
+    return std::max(max_cutoff_wait, compute_carry_wait(slot, order_count));
   const size_t missing_count = tracker_.get_missing_count(slot);
   if (missing_count == 0) return {};
   const Duration batch_delay = lanes_.get_arrival_skew() + context_.peers.get_quorum_round_trip() + batch_sealing_time;
@@ -245,14 +246,19 @@ double LeaderService::get_direct_order_rate() const {
          (sizeof(crypto::SealedEntry) + sizeof(crypto::SealedWitness));
 }
 
+// Sooner, one link would repeat a burst that all lanes are still delivering. The wait at most doubles the delay.
+Duration LeaderService::compute_carry_wait(const Slot& slot, size_t order_count) const {
+  const double direct_seconds = static_cast<double>(order_count) / get_direct_order_rate();
+  const bool is_busy = is_network_busy_ && direct_seconds > small_carry_seconds;
+  const double seconds = direct_seconds / (is_busy ? busy_carry_rate_factor : carry_rate_factor) *
+                         (slot < current_slot_ ? void_wait_factor : 1);
+  return std::min(std::chrono::round<Duration>(seconds * 1s), is_busy ? max_busy_carry_wait : max_carry_wait);
+}
+
 bool LeaderService::is_carrying_due(const Slot& slot) {
-  const double direct_rate = get_direct_order_rate();
-  const bool is_busy =
-      is_network_busy_ && static_cast<double>(tracker_.get_missing_count(slot)) > direct_rate * small_carry_seconds;
-  const double orders_per_second = (is_busy ? busy_carry_rate_factor : carry_rate_factor) * direct_rate;
-  return tracker_.is_carrying_due(slot, context_.clock.get_now(),
-                                  orders_per_second / (slot < current_slot_ ? void_wait_factor : 1),
-                                  is_busy ? max_busy_carry_wait : max_carry_wait);
+  const std::optional<Instant> promise_time = tracker_.find_median_missing_time(slot);
+  return !promise_time ||
+         context_.clock.get_now() >= *promise_time + compute_carry_wait(slot, tracker_.get_missing_count(slot));
 }
 
 void LeaderService::carry_missing_orders(Instant promise_time) {

@@ -47,14 +47,17 @@ class LeaderService {
   void update_schedule(const protocol::CommitteePtr& committee, std::span<const consensus::LeaderSlot> slots);
   void start_cutoff(const promises::Slot& slot);
   void on_cutoff(uint64_t number, Instant time);
-  // Fetches the witnesses of the batches that are not proposable without. Returns whether one has a promised order.
-  bool fetch_lacking_witnesses(const promises::Slot& slot);
+  // Fetches the witnesses of the batches that are not proposable without. Returns the order count of those that have a
+  // promised order.
+  size_t fetch_lacking_witnesses(const promises::Slot& slot);
   Duration compute_cutoff_wait(const promises::Slot& slot);
   void request_build_at(Instant time);
   void try_build_payload();
   std::optional<protocol::Payload> build_payload(const PendingPayload& pending);
   protocol::ArrivalRanks rank_orders(const PendingPayload& pending, const protocol::LaneTips& tips) const;
   double get_direct_order_rate() const;
+  // How long `order_count` promised orders are awaited before this validator carries them.
+  Duration compute_carry_wait(const promises::Slot& slot, size_t order_count) const;
   bool is_carrying_due(const promises::Slot& slot);
   void carry_missing_orders(Instant promise_time);
   void carry_orders(std::span<const crypto::PlainOrder> orders);

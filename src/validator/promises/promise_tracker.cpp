@@ -81,13 +81,8 @@ bool PromiseTracker::has_promised_order(const Slot& slot, const Hash& digest) co
   return found != slots_.end() && found->second.has_promised_order(digest);
 }
 
-bool PromiseTracker::is_carrying_due(const Slot& slot, Instant now, double carried_orders_per_second,
-                                     Duration max_wait) {
-  const auto found = slots_.find(slot);
-  if (found == slots_.end() || found->second.are_all_in_lanes()) return true;
-  const Duration wait = now - found->second.find_oldest_missing_time();
-  return wait >= max_wait ||
-         wait / 1.0s * carried_orders_per_second >= static_cast<double>(found->second.get_missing_count());
+std::optional<Instant> PromiseTracker::find_median_missing_time(const Slot& slot) {
+  return get_missing_count(slot) > 0 ? std::optional(slots_.at(slot).find_median_missing_time()) : std::nullopt;
 }
 
 // A promise for a round that has passed is void, and its order still reaches a lane before the slot is forgotten.

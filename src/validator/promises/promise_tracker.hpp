@@ -27,9 +27,8 @@ class PromiseTracker {
   size_t get_missing_count(const Slot& slot) const;
   bool are_all_in_lanes(const Slot& slot) const { return get_missing_count(slot) == 0; }
   bool has_promised_order(const Slot& slot, const protocol::Hash& digest) const;
-  // Whether the missing orders of `slot` have waited `max_wait`, or as long as carrying them all would take. Sooner,
-  // one link would repeat a burst that all lanes are still delivering. The wait at most doubles the delay of carrying.
-  bool is_carrying_due(const Slot& slot, Instant now, double carried_orders_per_second, Duration max_wait);
+  // Of the promises for `slot` whose orders are in no lane, so a few old orders do not make a new burst look overdue.
+  std::optional<Instant> find_median_missing_time(const Slot& slot);
   // The orders promised by `time`, for `slot` or an earlier one, that are in no lane. The caller puts them in its own.
   // Slots that fail `is_due`, and later ones, give only the orders that two final blocks have missed.
   std::vector<crypto::PlainOrder> take_missing_orders(const Slot& slot, Instant time,

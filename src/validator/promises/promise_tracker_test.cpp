@@ -92,12 +92,15 @@ TEST_F(PromiseTrackerTest, AFinalBatchCountsOnlyWithinTheAncestorsThatThePromise
   EXPECT_THAT(find_uncarried({}, 12 + max_promise_ancestor_count), ElementsAre(first));
 }
 
-TEST_F(PromiseTrackerTest, CarryingIsDueOnceTheWaitEqualsItsOwnDuration) {
+TEST_F(PromiseTrackerTest, OneOldOrderDoesNotMakeNewerOnesOverdue) {
+  EXPECT_EQ(tracker.find_median_missing_time(slot), std::nullopt);
   promise(first);
+  const std::optional<Instant> first_time = tracker.find_median_missing_time(slot);
+  now += 1s;
   promise(second);
-  EXPECT_FALSE(tracker.is_carrying_due(slot, now + 18ms, 100, 1s));
-  EXPECT_TRUE(tracker.is_carrying_due(slot, now + 18ms, 100, 19ms));
-  EXPECT_TRUE(tracker.is_carrying_due(slot, now + 20ms, 100, 1s));
+  EXPECT_EQ(tracker.find_median_missing_time(slot), now);
+  receive_batch({second});
+  EXPECT_EQ(tracker.find_median_missing_time(slot), first_time);
 }
 
 TEST_F(PromiseTrackerTest, AnOrderThatTwoBlocksMissedIsCarriedBeforeItsRound) {

@@ -64,9 +64,10 @@ bool SlotPromises::has_promised_order(const protocol::Hash& digest) const {
          std::ranges::any_of(found->second, [this](uint32_t index) { return states_[index].promised != nullptr; });
 }
 
-Instant SlotPromises::find_oldest_missing_time() {
-  while (states_[awaited_indexes_.front()].is_in_lane) awaited_indexes_.pop_front();
-  return states_[awaited_indexes_.front()].promise_time;
+Instant SlotPromises::find_median_missing_time() {
+  if (awaited_indexes_.size() > missing_count_)
+    std::erase_if(awaited_indexes_, [this](uint32_t index) { return states_[index].is_in_lane; });
+  return states_[awaited_indexes_[missing_count_ / 2]].promise_time;
 }
 
 std::vector<crypto::PlainOrder> SlotPromises::take_missing_orders(Instant time) {

@@ -21,8 +21,8 @@ class SlotPromises {
   bool has_promised_order(const protocol::Hash& digest) const;
   bool are_all_in_lanes() const { return missing_count_ == 0; }
   size_t get_missing_count() const { return missing_count_; }
-  // Of the oldest order that is in no lane. Requires one.
-  Instant find_oldest_missing_time();
+  // Of the promises whose orders are in no lane. Requires one.
+  Instant find_median_missing_time();
   // Returns the orders promised by `time` that are in no lane, and counts them as carried.
   std::vector<crypto::PlainOrder> take_missing_orders(Instant time);
   // The promised orders that are in none of these batches.
