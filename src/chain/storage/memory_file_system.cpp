@@ -14,15 +14,15 @@ constexpr size_t sector_size = 512;
 struct Inode {
   Bytes contents;
   size_t synced_size = 0;
-  // For each sector written since the last sync: its contents before each of those writes. Empty stands for zeros.
-  std::map<size_t, std::vector<Bytes>> earlier_sectors;
+  // For each write of a sector since the last sync: its offset and its contents before. Empty stands for zeros.
+  std::vector<std::pair<size_t, Bytes>> earlier_sectors;
 
   void write(uint64_t offset, ByteView bytes) {
     const size_t old_size = contents.size();
     if (old_size < offset + bytes.size()) contents.resize(offset + bytes.size());
     for (size_t start = offset - offset % sector_size; start < offset + bytes.size(); start += sector_size) {
-      earlier_sectors[start].emplace_back(contents.begin() + std::min(start, old_size),
-                                          contents.begin() + std::min(start + sector_size, old_size));
+      earlier_sectors.emplace_back(start, Bytes(contents.begin() + std::min(start, old_size),
+                                                contents.begin() + std::min(start + sector_size, old_size)));
     }
     std::ranges::copy(bytes, contents.begin() + offset);
   }
@@ -34,7 +34,9 @@ struct Inode {
 
   void lose_power(std::mt19937_64& random) {
     const uint64_t loss_percent = std::array{0, 5, 50, 100}[random() % 4];
-    for (auto& [start, versions] : earlier_sectors) {
+    std::map<size_t, std::vector<Bytes>> sector_versions;
+    for (auto& [start, version] : earlier_sectors) sector_versions[start].push_back(std::move(version));
+    for (auto& [start, versions] : sector_versions) {
       if (random() % 100 >= loss_percent) continue;
       Bytes& version = versions[loss_percent == 100 ? 0 : random() % versions.size()];
       version.resize(std::min(sector_size, contents.size() - start));
