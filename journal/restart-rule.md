@@ -89,5 +89,22 @@ Splitting the margin evenly does that too, but halts a set of four after one los
 With both changes, 0 of 964 seeds with a join failed. The model grew to 27.6 million states, and has 6.8 million without a separate bit
 for a fresh block in memory.
 
-Two cases still wait. In a set of four, a newcomer needs all three peers. And two newcomers that both lack a record cannot answer
-for each other, so each needs a quorum from the old members and itself.
+## No stake without a record
+
+That version is commit `0f7c2ea`. It still halted, and the simulator could not see it, because healing restarted every host. I let the faulty
+validators stay down for good. Then 3 of 600 seeds halted with five of six validators running: the newcomer was needed for the quorum, and could not
+announce without the dead peer. The bound above says that no announcement rule avoids this while v > 0.
+
+So v is now 0. A validator enters the set without voting stake, and gets it once it is present. Votes, proposals and now price reports all need a
+synced record, so a member with stake and no record has really lost its disk. This is the fourth option of the table at a fraction of its cost:
+as a member, the newcomer already has peers, a lane and the epoch key. I had missed it because I took "member" to mean "has stake".
+
+| Choice | Reason |
+|---|---|
+| A stake of 0, not 1 micro-USD | Increases stop 1 micro-USD below a third, so with such a validator down, that unit would decide the quorum |
+| The epoch ends early once the newcomer is present | Otherwise it would wait an hour for its stake |
+| The same for a validator that returns from jail | A dead disk is a likely reason for its absence |
+
+Announcements, the four record states and the history of committees are gone, and P1 no longer rests on an exception. A validator can now
+also join while another is down, which the cap of a fifth refused. The model has 56,000 states. With the faulty validators down for good,
+0 of 432 seeds with a join failed.

@@ -22,6 +22,8 @@ Newcomers also share at most a fifth of the stake; one with a larger bond enters
 keep it out for ever. An increase stops below a third, or money alone would buy the veto that admission is meant to
 control.
 
+Protocol version 2 replaced that fifth: a newcomer has no stake until it is present ([restart-rule.md](restart-rule.md#no-stake-without-a-record)).
+
 Validators can still die between the choice and the boundary. The key announcement is a second test: it needs
 acknowledgements from a quorum of the new set, and in practice only running members of the old set give them. If it does
 not come in 200 blocks the set is chosen again.

@@ -92,31 +92,45 @@ using Retention = ClusterTest;
 using ShippedFault = ClusterTest;
 using Verification = ClusterTest;
 
-TEST_F(Epochs, NewcomerEndsTheHaltAfterAPeerLosesItsDisk) {
+TEST_F(Epochs, ChainSurvivesALostDiskWhileANewcomerIsDown) {
   start();
   Operators operators(*cluster);
   Host& newcomer = operators.join(10'000);
   ASSERT_TRUE(wait_until([&] { return cluster->is_member(newcomer); }));
-  run_for(500ms);
-  cluster->kill(get_host(3));
-  empty_disk(3);
+  for (const HostId host : {3, 2}) {
+    run_for(500ms);
+    empty_disk(host);
+    cluster->start(get_host(host));
+    ASSERT_TRUE(wait_until_all_vote());
+    ASSERT_TRUE(wait_for_epochs(1));
+  }
+  empty_disk(1);
   cluster->start_all();
   expect_clean_history();
 }
 
-TEST_F(Epochs, NewcomerThatMissedItsFirstEpochsEndsTheHaltAfterAPeerLosesItsDisk) {
-  start();
+// The parameters are the time since the join, and whether the peer stays down or returns with an empty disk.
+class Join : public ClusterTest, public testing::WithParamInterface<std::tuple<int, bool>> {};
+
+TEST_P(Join, SurvivesAPowerLossAndAFailedPeer) {
+  const auto [delay_ms, is_peer_down] = GetParam();
+  start({.epoch_blocks = 100});
   Operators operators(*cluster);
   Host& newcomer = operators.join(10'000);
+  cluster->start(newcomer);
   ASSERT_TRUE(wait_until([&] { return cluster->is_member(newcomer); }));
-  ASSERT_TRUE(wait_for_epochs(2));
-  run_for(500ms);
+  run_for(delay_ms * 1ms);
+  for (Host& host : cluster->hosts) cluster->cut_power(host);
   empty_disk(3);
   cluster->start_all();
+  if (is_peer_down) cluster->kill(get_host(3));
+  EXPECT_TRUE(wait_until([&] { return cluster->checker.get_epoch_info().validators.back().stake.value > 0; }));
   expect_clean_history();
 }
 
-TEST_F(Epochs, NewcomerLeavesItsLaneEmptyUntilItHasASafetyRecord) {
+INSTANTIATE_TEST_SUITE_P(Epochs, Join, testing::Combine(testing::Values(0, 100, 2'100, 2'500), testing::Bool()));
+
+TEST_F(Epochs, NewcomerGetsNoStakeBeforeItHasASafetyRecord) {
   start();
   Operators operators(*cluster);
   Host& newcomer = operators.join(10'000);
@@ -132,7 +146,7 @@ TEST_F(Epochs, NewcomerLeavesItsLaneEmptyUntilItHasASafetyRecord) {
   cluster->start(newcomer);
   ASSERT_TRUE(wait_until([&] { return newcomer.validator->get_status().state == protocol::ChainState::live; }));
   ASSERT_TRUE(wait_for_epochs(2));
-  EXPECT_EQ(get_lane_tip(cluster->checker.get_finalized_tips(), newcomer.validator_index).sequence, 0U);
+  EXPECT_EQ(cluster->checker.get_epoch_info().validators.back().stake, protocol::Stake());
   empty_disk(3);
   cluster->start_all();
   run_for(500ms);

@@ -172,7 +172,9 @@ class Scenario {
   }
 
   void start_later(Host& host) {
-    scheduler_.run_after(scheduler_.draw({}, 600ms), [this, &host] { cluster_.start(host); });
+    scheduler_.run_after(scheduler_.draw({}, 600ms), [this, &host] {
+      if (!removed_hosts_.contains(host.id)) cluster_.start(host);
+    });
   }
 
   std::vector<HostId> list_all_hosts() const {
@@ -307,6 +309,15 @@ class Scenario {
     }
   }
 
+  void remove_faulty_hosts() {
+    for (Host* host : {byzantine_, twin_, fragile_}) {
+      if (host == nullptr) continue;
+      spdlog::info("host {} stays down", host->id);
+      cluster_.cut_power(*host);
+      removed_hosts_.insert(host->id);
+    }
+  }
+
   void expect_within_timeout(std::string_view expectation, const std::function<bool()>& condition) {
     const auto is_decided = [&] { return !checker_.get_violation().empty() || condition(); };
     if (scheduler_.run_until(is_decided, recovery_timeout)) return;
@@ -317,6 +328,7 @@ class Scenario {
   void check_recovery() {
     spdlog::info("healing for good");
     heal();
+    if (scheduler_.draw_chance(30)) remove_faulty_hosts();
     const Height height = checker_.get_finalized_height() + 5;
     expect_within_timeout("blocks resume", [&] { return checker_.get_executed_height() >= height; });
     expect_within_timeout("every honest member votes", [&] { return cluster_.has_caught_up(height); });
@@ -362,6 +374,7 @@ class Scenario {
   Host* twin_ = nullptr;
   Host* fragile_ = nullptr;
   Host* newcomer_ = nullptr;
+  std::set<HostId> removed_hosts_;
   bool may_any_disk_fail_ = false;  // one at a time
   std::unique_ptr<storage::MemoryFileSystem> backup_;
 };

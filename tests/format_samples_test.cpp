@@ -111,8 +111,6 @@ TEST_F(FormatSamplesTest, SafetyRecordOpens) {
   const Bytes bytes = read_sample("safety-record", [&] { return encode_safety_record(expected); });
   EXPECT_EQ(encode(require_value(consensus::decode_safety_record(bytes))), encode(expected));
 
-  expected.state = consensus::RecordState::provisional;
-  expected.announced_peers = {2, 5};
   expected.clock_convergence_time_ms = 6;
   const Bytes second = read_sample("safety-record-2", [&] { return encode_safety_record(expected); });
   EXPECT_EQ(encode(require_value(consensus::decode_safety_record(second))), encode(expected));

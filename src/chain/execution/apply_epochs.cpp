@@ -80,8 +80,19 @@ bool is_upgrade_due(const StateData& state) {
          state.operators.upgrades.choose_next_version(committee, committee.get_validators()) > committee.get_version();
 }
 
-// An epoch ends on schedule, or as soon as the previous key is out of use if that starts a protocol version or
-// removes a slashed validator.
+// Whether the next validator set would lack a slashed member, or give a newcomer its stake.
+bool is_set_change_due(const StateData& state, const StakingContext& context) {
+  const Staking& staking = state.operators.staking;
+  return std::ranges::any_of(state.committee->get_validators(), [&](const ValidatorInfo& member) {
+    const bool is_slashed = staking.is_slashed(member.index);
+    if (!is_slashed && member.stake.value > 0) return false;
+    const std::vector<ValidatorInfo> next = staking.select_next_validators(context);
+    const auto found = std::ranges::find(next, member.index, &ValidatorInfo::index);
+    return is_slashed ? found == next.end() : found != next.end() && found->stake.value > 0;
+  });
+}
+
+// An epoch ends on schedule, or as soon as the previous key is out of use if an upgrade or a set change is due.
 bool is_selection_due(const StateData& state, const StakingContext& context) {
   if (state.next_epoch) return false;
   if (state.pending_epoch) {
@@ -91,13 +102,7 @@ bool is_selection_due(const StateData& state, const StakingContext& context) {
   const uint64_t block_count = get_epoch_block_count(state.cursor) + epoch_change_blocks;
   if (block_count >= state.parameters.epoch_blocks) return true;
   if (block_count < min_epoch_blocks) return false;
-  if (is_upgrade_due(state)) return true;
-  const Staking& staking = state.operators.staking;
-  const auto count_slashed = [&](const std::vector<ValidatorInfo>& validators) {
-    return std::ranges::count_if(validators, [&](const ValidatorInfo& info) { return staking.is_slashed(info.index); });
-  };
-  const auto slashed_count = count_slashed(state.committee->get_validators());
-  return slashed_count > 0 && count_slashed(staking.select_next_validators(context)) < slashed_count;
+  return is_upgrade_due(state) || is_set_change_due(state, context);
 }
 
 void select_pending_epoch(StateData& state, StakingContext& context) {

@@ -230,24 +230,28 @@ void Staking::jail_absent_validators(StakingContext& context) {
   const auto is_active = [&](const ValidatorInfo& member) {
     return get_validator(member.index).status == ValidatorStatus::active;
   };
-  auto active_count = static_cast<size_t>(std::ranges::count_if(members, is_active));
+  auto voter_count = static_cast<size_t>(std::ranges::count_if(
+      members, [&](const ValidatorInfo& member) { return is_active(member) && member.stake.value > 0; }));
   for (const ValidatorInfo& member : members) {
     Operator& entry = get_validator(member.index);
-    if (active_count <= min_unjailed_count) return;
     if (!is_active(member) || entry.last_seen_height + context.parameters.jail_after_blocks >= context.height) continue;
+    if (member.stake.value > 0) {
+      if (voter_count <= min_unjailed_count) continue;
+      --voter_count;
+    }
     entry.status = ValidatorStatus::jailed;
-    --active_count;
     report(context, StakingEventKind::jailed, entry.key, entry);
   }
 }
 
 std::vector<ValidatorInfo> Staking::select_next_validators(const StakingContext& context) const {
-  SelectionInput input{context.committee.get_validators()};
+  SelectionInput input{.current = context.committee.get_validators(), .version = context.committee.get_version()};
   for (const AccountId& id : operator_ids_) {
     const Operator& entry = operators_.at(id);
     if (entry.status == ValidatorStatus::active) {
       input.requested.push_back(make_validator_info(*entry.index, entry.descriptor, entry.bond));
     }
+    if (entry.status == ValidatorStatus::left) input.leaving.push_back(*entry.index);
     if (is_present(entry, context.height)) input.present.push_back(*entry.index);
   }
   return select_validators(input);
@@ -278,7 +282,8 @@ void Staking::start_epoch(const Committee& previous, StakingContext& context) {
   for (auto& [id, entry] : operators_) {
     entry.present_block_count = 0;
     const Stake voting_stake = entry.index ? context.committee.get_stake(*entry.index) : Stake();
-    if (voting_stake.value > 0 && previous.find_validator(*entry.index) == nullptr) {
+    if (entry.index && context.committee.find_validator(*entry.index) != nullptr &&
+        previous.find_validator(*entry.index) == nullptr) {
       // A newcomer's absence is counted from here, but it is not present until it is seen.
       entry.last_seen_height = context.height - std::min(context.height.value, presence_blocks + 1);
     }

@@ -18,7 +18,7 @@ class Staking {
  public:
   // A validator is present for this many blocks after it proposes, votes in a certificate or reports prices.
   static constexpr uint64_t presence_blocks = 60;
-  // Jailing never leaves fewer active validators.
+  // Jailing never leaves fewer active validators with voting stake.
   static constexpr size_t min_unjailed_count = 4;
 
   Staking() = default;

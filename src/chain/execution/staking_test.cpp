@@ -90,7 +90,7 @@ class StakingTest : public testing::Test {
   ExecutedChain chain;
 };
 
-TEST_F(StakingTest, JoiningNeedsABondAndAQuorumAndRampsUp) {
+TEST_F(StakingTest, JoiningNeedsABondAndAQuorum) {
   EXPECT_THAT(run_request(5, Join{make_descriptor(5), to_stake(1'000)}), HasSubstr("deposit to its balance first"));
   fund(5, 20'000);
   EXPECT_THAT(run_request(5, Join{make_descriptor(5), to_stake(999)}), HasSubstr("below min_bond"));
@@ -104,19 +104,55 @@ TEST_F(StakingTest, JoiningNeedsABondAndAQuorumAndRampsUp) {
   EXPECT_EQ(get_voting_stake(5), Stake());
   EXPECT_EQ(run_request(3, vote), "ok");
   chain.run_to_next_epoch();
-  EXPECT_EQ(get_voting_stake(5), to_stake(12'500));
+  EXPECT_EQ(chain.state.get_committee()->get_validators().size(), 6);
+  EXPECT_EQ(get_voting_stake(5), Stake());
   chain.run_to_next_epoch();
   EXPECT_EQ(get_voting_stake(5), to_stake(20'000));
 }
 
-TEST_F(StakingTest, ANewcomerWaitsWhileItWouldCostTheQuorum) {
-  chain.absent = {4};
+TEST_F(StakingTest, ANewcomerHasNoStakeUntilItIsPresentAndThenEndsTheEpoch) {
+  chain.absent = {5};
   join(5, 20'000);
   chain.run_to_next_epoch();
+  Height first_height = chain.state.get_height();
+  chain.run_to_next_epoch();
   EXPECT_EQ(get_voting_stake(5), Stake());
+  EXPECT_GT(chain.state.get_height(), first_height + 90);
+
+  first_height = chain.state.get_height();
   chain.absent = {};
   chain.run_to_next_epoch();
-  EXPECT_GT(get_voting_stake(5), Stake());
+  EXPECT_EQ(get_voting_stake(5), to_stake(20'000));
+  EXPECT_LE(chain.state.get_height(), first_height + min_epoch_blocks);
+}
+
+TEST_F(StakingTest, ANewcomerCanJoinWhileAValidatorIsDown) {
+  chain.absent = {4};
+  join(5, 10'000);
+  chain.run_to_next_epoch();
+  chain.run_to_next_epoch();
+  EXPECT_EQ(get_voting_stake(5), to_stake(10'000));
+  EXPECT_EQ(get_voting_stake(4), to_stake(10'000));
+}
+
+TEST_F(StakingTest, ADepartureThatWouldConcentrateStakeWaitsForItsReplacement) {
+  join(5, 10'000);
+  join(6, 10'000);
+  for (const int leaver : {2, 3, 4}) EXPECT_EQ(run_request(leaver, Leave{}), "ok");
+  for (int epoch = 0; epoch < 2; ++epoch) {
+    chain.run_to_next_epoch();
+    EXPECT_LT(3 * get_voting_stake(0).value, chain.state.get_committee()->get_total_stake().value);
+  }
+  EXPECT_EQ(chain.state.get_committee()->get_validators().size(), 4);
+}
+
+TEST_F(StakingTest, AnAbsentNewcomerIsJailedAndIsNotOneOfTheLastFourValidators) {
+  join(5, 10'000);
+  EXPECT_EQ(run_request(4, Leave{}), "ok");
+  chain.absent = {3, 5};
+  chain.run_blocks(420);
+  EXPECT_EQ(get_operator(3).status, ValidatorStatus::active);
+  EXPECT_EQ(get_operator(5).status, ValidatorStatus::jailed);
 }
 
 TEST_F(StakingTest, AddedStakeNeverReachesAThird) {
@@ -191,10 +227,11 @@ TEST_F(StakingTest, AKeyIsAnnouncedOnlyWithAQuorumOfAcknowledgements) {
 
 TEST_F(StakingTest, APendingSetThatCannotDealIsChosenAgain) {
   join(5, 20'000);
+  chain.run_to_next_epoch();
   chain.is_dealing = false;
   chain.run_blocks(100);
-  ASSERT_EQ(chain.state.get_pending_epoch()->validators.size(), 6);
-  chain.absent = {4};
+  ASSERT_EQ(chain.state.get_pending_epoch()->validators.at(5).stake, to_stake(20'000));
+  chain.absent = {4, 5};
   chain.is_dealing = true;
   chain.run_to_next_epoch();
   EXPECT_EQ(get_voting_stake(5), Stake());
@@ -306,6 +343,18 @@ class Version1StakingTest : public StakingTest {
  protected:
   Version1StakingTest() : StakingTest(first_protocol_version) {}
 };
+
+TEST_F(Version1StakingTest, ANewcomerGetsAFifthAtOnceUnlessThatCostsTheQuorum) {
+  chain.absent = {4};
+  join(5, 20'000);
+  chain.run_to_next_epoch();
+  EXPECT_EQ(chain.state.get_committee()->find_validator(5), nullptr);
+  chain.absent = {};
+  chain.run_to_next_epoch();
+  EXPECT_EQ(get_voting_stake(5), to_stake(12'500));
+  chain.run_to_next_epoch();
+  EXPECT_EQ(get_voting_stake(5), to_stake(20'000));
+}
 
 TEST_F(Version1StakingTest, TheRecordsOfVersion2HaveNoEffect) {
   EXPECT_THAT(run_request(0, CastVote{UpgradeProtocol{2}}), HasSubstr("no such proposal"));

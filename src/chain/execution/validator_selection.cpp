@@ -52,8 +52,18 @@ bool try_change(Members& members, ValidatorIndex index, const std::optional<Memb
   return true;
 }
 
+// Whether another member would hold a third of the stake without `leaver`.
+bool concentrates_stake(Members members, ValidatorIndex leaver) {
+  members.erase(leaver);
+  const Tally tally = count_stake(members);
+  return std::ranges::any_of(members, [&](const auto& entry) {
+    return 3 * entry.second.info.stake.value >= static_cast<uint64_t>(tally.total);
+  });
+}
+
 void update_stake(Members& members, const ValidatorInfo& requested) {
   Member member = members.at(requested.index);
+  if (member.info.stake.value == 0 && !member.is_ready) return;
   const uint64_t others = static_cast<uint64_t>(count_stake(members).total) - member.info.stake.value;
   const Stake below_third(others == 0 ? 0 : (others - 1) / 2);
   const Stake stake = std::min(requested.stake, std::max(member.info.stake, below_third));
@@ -76,10 +86,17 @@ std::vector<ValidatorInfo> select_validators(const SelectionInput& input) {
   for (const ValidatorInfo& member : input.current) {
     members[member.index] = {member, std::ranges::count(input.present, member.index) > 0};
   }
+  const bool is_version_1 = input.version == first_protocol_version;
+  const bool has_stakeless_entry =
+      !is_version_1 && std::ranges::any_of(input.requested, [&](const ValidatorInfo& requested) {
+        return !members.contains(requested.index);
+      });
   for (const ValidatorInfo& member : input.current) {
-    if (std::ranges::count(input.requested, member.index, &ValidatorInfo::index) == 0) {
-      try_change(members, member.index, std::nullopt);
-    }
+    if (std::ranges::count(input.requested, member.index, &ValidatorInfo::index) > 0) continue;
+    // It waits for one epoch only, so a newcomer that never starts cannot hold it back.
+    const bool awaits_replacement = has_stakeless_entry && std::ranges::count(input.leaving, member.index) > 0 &&
+                                    concentrates_stake(members, member.index);
+    if (!awaits_replacement) try_change(members, member.index, std::nullopt);
   }
   std::vector<ValidatorInfo> newcomers;
   for (const ValidatorInfo& requested : input.requested) {
@@ -90,10 +107,11 @@ std::vector<ValidatorInfo> select_validators(const SelectionInput& input) {
     update_stake(members, requested);
     update_descriptor(members, requested);
   }
-  Stake allowance(static_cast<uint64_t>(count_stake(members).total / 4));
+  Stake allowance(is_version_1 ? static_cast<uint64_t>(count_stake(members).total / 4) : 0);
   for (ValidatorInfo& newcomer : newcomers) {
+    if (is_version_1 && allowance.value == 0) break;
     newcomer.stake = std::min(newcomer.stake, allowance);
-    if (newcomer.stake.value > 0 && try_change(members, newcomer.index, Member{newcomer})) allowance -= newcomer.stake;
+    if (try_change(members, newcomer.index, Member{newcomer})) allowance -= newcomer.stake;
   }
   std::vector<ValidatorInfo> validators;
   for (auto& [index, member] : members) validators.push_back(std::move(member.info));

@@ -47,15 +47,15 @@ Result<CommitteePtr> Committee::create(const ChainId& chain_id, EpochInfo info) 
     if (i > 0 && validator.index <= validators[i - 1].index) {
       return make_error("validator index {} is not in ascending order", validator.index);
     }
-    if (validator.stake.value == 0 || validator.stake.value > max_total_stake - total_stake.value) {
-      return make_error("stake {} of validator {} is zero or takes the total past 2^60", validator.stake,
-                        validator.index);
+    if (validator.stake.value > max_total_stake - total_stake.value) {
+      return make_error("stake {} of validator {} takes the total past 2^60", validator.stake, validator.index);
     }
     if (!keys.insert(validator.consensus_key).second || !keys.insert(validator.tls_key).second) {
       return make_error("validator {} repeats a consensus key or TLS key", validator.index);
     }
     total_stake += validator.stake;
   }
+  if (total_stake.value == 0) return make_error("the total stake is zero");
   return CommitteePtr(new Committee(chain_id, std::move(info), total_stake));
 }
 

@@ -62,7 +62,7 @@ enum class Threshold : uint8_t {
 // Immutable, so threads share it freely.
 class Committee {
  public:
-  // Fails on an empty or oversized set, unordered indexes, a zero or overflowing stake, or a repeated key.
+  // Fails on an empty or oversized set, unordered indexes, a zero or overflowing total stake, or a repeated key.
   [[nodiscard]] static Result<std::shared_ptr<const Committee>> create(const ChainId& chain_id, EpochInfo info);
 
   const ChainId& get_chain_id() const { return chain_id_; }
@@ -72,7 +72,7 @@ class Committee {
   const std::vector<ValidatorInfo>& get_validators() const { return info_.validators; }
   // Null for a non-member.
   const ValidatorInfo* find_validator(ValidatorIndex index) const;
-  // Zero for a non-member.
+  // Zero for a non-member, and for a newcomer that has not been present yet.
   Stake get_stake(ValidatorIndex index) const;
   Stake get_total_stake() const { return total_stake_; }
   bool is_reached(Threshold threshold, Stake stake) const;

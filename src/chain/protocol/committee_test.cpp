@@ -43,10 +43,16 @@ TEST(Committee, NamesTheOneInvalidSignatureAmongNewAndRememberedOnes) {
 }
 
 TEST(Committee, LeadersFollowStake) {
-  const TestCommittee validators({1, 2, 5, 8});
-  std::vector<uint64_t> round_counts(4);
+  const TestCommittee validators({0, 1, 2, 5, 8});
+  std::vector<uint64_t> round_counts(5);
   for (uint64_t round = 0; round < 1600; ++round) ++round_counts[validators.committee->get_leader(Round(round))];
-  EXPECT_EQ(round_counts, (std::vector<uint64_t>{100, 200, 500, 800}));
+  EXPECT_EQ(round_counts, (std::vector<uint64_t>{0, 100, 200, 500, 800}));
+}
+
+TEST(Committee, RejectsATotalStakeOfZero) {
+  EpochInfo info = TestCommittee({0, 1}).committee->get_info();
+  info.validators.back().stake = Stake();
+  EXPECT_FALSE(Committee::create({}, info));
 }
 
 }  // namespace

@@ -45,10 +45,6 @@ bool is_epoch_tail_parent(const Block& parent, Epoch epoch) {
   return parent.epoch == epoch && (parent.is_epoch_tail || parent.payload.next_epoch);
 }
 
-bool is_lane_empty(const Block& block, ValidatorIndex lane) {
-  return protocol::get_lane_tip(block.payload.lane_tips, lane).sequence == 0;
-}
-
 Height get_child_height(const Block& parent, Epoch epoch) {
   return is_epoch_tail_parent(parent, epoch) ? parent.height : parent.height + 1;
 }

@@ -9,8 +9,6 @@ namespace tuvalo::consensus {
 bool is_epoch_tail_parent(const Block& parent, Epoch epoch);
 
 Height get_child_height(const Block& parent, Epoch epoch);
-// Whether neither `block` nor an ancestor has a batch of `lane`. `block` must not be an epoch tail.
-bool is_lane_empty(const Block& block, ValidatorIndex lane);
 
 // Checks height, time and payload. The caller checks the proposer and the parent's certificate.
 [[nodiscard]] Result<> check_block(const Committee& committee, const Block& block, const Block& parent,

@@ -83,8 +83,7 @@ class ByzantineScheduler {
   std::optional<Duration> intercept(size_t from, size_t to, const Message& message) {
     if (const auto* request = std::get_if<StatusRequest>(&message)) {
       if (swarm_.nodes[from].consensus->is_voting()) return std::nullopt;
-      if (to < byzantine_count_)
-        swarm_.deliver(to, from, StatusResponse{.nonce = request->nonce, .record_state = RecordState::complete});
+      if (to < byzantine_count_) swarm_.deliver(to, from, StatusResponse{.nonce = request->nonce, .has_record = true});
       return Duration();
     }
     if (const auto* request = std::get_if<BlockRequest>(&message)) {

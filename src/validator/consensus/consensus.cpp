@@ -116,7 +116,9 @@ const BlockPtr& Consensus::get_finalized_block() const { return replica_->finali
 
 bool Consensus::is_voting() const { return replica_->is_voting(); }
 
-bool Consensus::has_complete_record() const { return replica_->get_synced_record_state() == RecordState::complete; }
+bool Consensus::has_synced_record() const {
+  return replica_->has_record() && replica_->revisions_.is_synced(replica_->new_record_revision_);
+}
 
 const Counters& Consensus::get_counters() const { return replica_->counters_; }
 

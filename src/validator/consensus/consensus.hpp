@@ -27,7 +27,6 @@ struct StartState {
   std::vector<BlockPtr> recovered_blocks;  // those stored for RequirePayload, in any order
   uint64_t nonce = 0;                      // random, and fresh at every start
   Duration block_interval = 50ms;
-  size_t genesis_validator_count = 0;  // validators with this index or a higher one joined later
 };
 
 struct LeaderSlot {
@@ -102,9 +101,8 @@ class Consensus {
   const BlockPtr& get_finalized_block() const;
   // True for a member that has passed the restart rule and whose execution keeps up with finality.
   bool is_voting() const;
-  // While false, this validator must add no batch to its lane. Once its first batch is final it is no newcomer, and so
-  // could not end a halt without a complete safety record.
-  bool has_complete_record() const;
+  // Whether a safety record that no peer has contradicted is synced, so that this validator could help to end a halt.
+  bool has_synced_record() const;
   const Counters& get_counters() const;
 
  private:

@@ -72,21 +72,10 @@ struct Heartbeat {
   TUVALO_FIELDS(probe, progress, report, first_leader_round, suspects)
 };
 
-// How far a validator's safety record is known to cover everything that it has signed. See restart_rule.hpp.
-//   missing      lost, or contradicted by a peer
-//   provisional  a newcomer's, complete for the current epoch only
-TUVALO_NAMED_ENUM(RecordState, missing, provisional, complete)
-
-// What a validator's disk says of a peer's announcement in the current epoch.
-//   absent  it has certainly acknowledged none, and the peer's lane is empty in its highest certified block
-//   stored  it will never answer `absent` again, even after a crash
-TUVALO_NAMED_ENUM(AnnouncementState, absent, unknown, stored)
-
 struct StatusRequest {
   uint64_t nonce = 0;
   Height finalized_height;
-  std::optional<Epoch> announced_epoch;  // the sender is a newcomer, and is about to sign in this epoch
-  TUVALO_FIELDS(nonce, finalized_height, announced_epoch)
+  TUVALO_FIELDS(nonce, finalized_height)
 };
 
 // The newest statement of each type that one validator holds from another.
@@ -102,9 +91,8 @@ struct StatusResponse {
   std::optional<ProvenBlock> finalized;  // present if it is above the request's height
   RoundCertificates certificates;
   LatestSignatures requester_signatures;
-  RecordState record_state = RecordState::missing;
-  AnnouncementState requester_announcement = AnnouncementState::unknown;
-  TUVALO_FIELDS(nonce, finalized, certificates, requester_signatures, record_state, requester_announcement)
+  bool has_record = false;  // RestartRule::has_record() of the sender
+  TUVALO_FIELDS(nonce, finalized, certificates, requester_signatures, has_record)
 };
 
 // Asks for a block and its ancestors above `known_height`.

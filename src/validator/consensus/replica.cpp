@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "consensus/block_rules.hpp"
 #include "util/overloaded.hpp"
 
 namespace tuvalo::consensus {
@@ -34,18 +33,15 @@ Replica::Replica(StartState state, std::optional<SafetyRecord> record, Signature
       keys_(std::move(state.keys)),
       nonce_(state.nonce),
       block_interval_(state.block_interval),
-      genesis_validator_count_(state.genesis_validator_count),
       now_(now),
       rules_(record ? record->voting : VotingState{}),
       leader_round_limit_(record ? record->leader_round_limit : Round()),
-      recorded_state_(record ? record->state : RecordState::missing),
-      announced_peers_(record ? record->announced_peers : std::nullopt),
       recorded_finality_(record ? record->finalized : std::nullopt),
       finalizer_(state.finalized_block),
       pacemaker_(state.block_interval, now),
       clock_(now, wall_time_ms, record ? record->clock_convergence_time_ms : 0),
       reputation_(peers),
-      restart_(recorded_state_),
+      restart_(record.has_value()),
       executed_height_(state.finalized_block->height),
       executed_at_(now) {
   tree_.insert(state.finalized_block);
@@ -134,23 +130,14 @@ bool Replica::release_synced_messages() {
 
 void Replica::write_safety_record() {
   // Writing a record before the restart rule allows it would make the loss of the old one undetectable.
-  if (!has_record()) {
-    recorded_state_ = RecordState::missing;
-    return;
-  }
-  if (recorded_state_ != restart_.get_record_state()) {
-    rules_.raise_lock(epoch_->highest);
-    recorded_state_ = restart_.get_record_state();
-    record_state_revision_ = revisions_.mark_changed();
-  }
+  if (!has_record()) return;
   if (may_sign() && leader_round_limit_ < get_round() + max_promise_lead_rounds) revisions_.mark_changed();
   if (!revisions_.try_start_write()) return;
   if (may_sign()) leader_round_limit_ = std::max(leader_round_limit_, get_round() + leader_reservation_rounds);
   written_leader_round_limit_ = {rules_.get_epoch(), leader_round_limit_};
   const std::optional<ProvenBlock>& finalized = recorded_finality_ ? recorded_finality_ : finalizer_.get_proven_block();
-  commands_.emplace_back(
-      PersistSafetyRecord{encode_safety_record({rules_.get_state(), leader_round_limit_, finalized, recorded_state_,
-                                                announced_peers_, clock_.get_convergence_time_ms()})});
+  commands_.emplace_back(PersistSafetyRecord{
+      encode_safety_record({rules_.get_state(), leader_round_limit_, finalized, clock_.get_convergence_time_ms()})});
 }
 
 void Replica::on_safety_record_synced() {
@@ -230,12 +217,8 @@ void Replica::enter_epoch(CommitteePtr committee) {
   const BlockPtr& finalized = finalizer_.get_newest_block();
   if (get_finalized_round() == Round()) state.start_hash = finalized->hash;
   state.highest.qc = make_epoch_start_qc(epoch, finalized->hash);
-  const bool is_newcomer =
-      state.own_index && *state.own_index >= genesis_validator_count_ && is_lane_empty(*finalized, *state.own_index);
-  restart_.enter_epoch(now_, state.committee, state.own_index, rules_.get_epoch(), is_newcomer);
+  restart_.enter_epoch(now_, state.committee, state.own_index);
   if (rules_.get_epoch() < epoch) {
-    announced_peers_.reset();
-    if (has_record()) announced_peers_.emplace();
     rules_ = SafetyRules({.lock = state.highest});
     leader_round_limit_ = Round();
   } else if (rules_.get_epoch() == epoch) {
@@ -257,8 +240,8 @@ Round Replica::get_finalized_round() const {
   return block.epoch == get_epoch() ? block.round : Round();
 }
 
-// A slow executor holds the chain back by not voting. One that does not run at all, such as a newcomer's before its
-// first snapshot, would gain nothing by that, so it leaves the limit to the peers that execute.
+// A slow executor holds the chain back by not voting. One that does not run at all, as during a snapshot
+// download, would gain nothing by that, so it leaves the limit to the peers that execute.
 bool Replica::is_voting() const {
   if (!may_sign()) return false;
   const auto keeps_up = [&](Height executed_height) {

@@ -118,8 +118,6 @@ class Replica {
   Result<> handle(ValidatorIndex sender, const BlockRequest& request);
   Result<> handle(ValidatorIndex sender, const BlockResponse& response);
   void remember_signature(ValidatorIndex sender, const Message& message);
-  void store_announcement(ValidatorIndex peer);
-  AnnouncementState get_announcement_state(ValidatorIndex peer) const;
   bool contradicts_record(const LatestSignatures& signatures);
   bool try_spend_response_budget(ValidatorIndex peer);
   void try_finish_restart();
@@ -142,10 +140,7 @@ class Replica {
   // Round 0 until a block of this epoch is final.
   Round get_finalized_round() const;
   bool may_sign() const { return epoch_->own_index && restart_.may_sign() && rules_.get_epoch() == get_epoch(); }
-  bool has_record() const { return restart_.get_record_state() != RecordState::missing; }
-  RecordState get_synced_record_state() const {
-    return revisions_.is_synced(record_state_revision_) ? recorded_state_ : RecordState::missing;
-  }
+  bool has_record() const { return restart_.has_record(); }
   bool is_voting() const;
   std::optional<Instant> get_next_deadline() const;
 
@@ -159,17 +154,13 @@ class Replica {
   const std::vector<crypto::SigningKey> keys_;
   const uint64_t nonce_;
   const Duration block_interval_;
-  const size_t genesis_validator_count_;
   Instant now_;
   std::vector<Command> commands_;
   Counters counters_;
 
   SafetyRules rules_;
   Round leader_round_limit_;
-  RecordState recorded_state_;  // as of revision `record_state_revision_`
-  uint64_t record_state_revision_ = 0;
-  std::optional<std::vector<ValidatorIndex>> announced_peers_;  // as of revision `announcement_revision_`
-  uint64_t announcement_revision_ = 0;
+  uint64_t new_record_revision_ = 0;  // the revision that replaces a lost or contradicted record
   RecordRevisions revisions_;
   std::pair<Epoch, Round> written_leader_round_limit_;
   std::vector<HeldMessage> held_messages_;

@@ -1,6 +1,5 @@
 #include <spdlog/spdlog.h>
 
-#include "consensus/block_rules.hpp"
 #include "consensus/replica.hpp"
 
 namespace tuvalo::consensus {
@@ -64,36 +63,11 @@ bool Replica::try_spend_response_budget(ValidatorIndex peer) {
   return true;
 }
 
-void Replica::store_announcement(ValidatorIndex peer) {
-  if (!announced_peers_ || std::ranges::count(*announced_peers_, peer) > 0) return;
-  announced_peers_->push_back(peer);
-  announcement_revision_ = revisions_.mark_changed();
-}
-
-// Without the list, this validator answers `absent` to nobody for the rest of the epoch.
-AnnouncementState Replica::get_announcement_state(ValidatorIndex peer) const {
-  if (announced_peers_ && std::ranges::count(*announced_peers_, peer) == 0) {
-    // The peer may know that a block with its batch is final before this validator does, and then needs no
-    // announcement.
-    BlockPtr block = tree_.find(epoch_->highest.qc.statement.block_hash);
-    while (block && block->is_epoch_tail) block = tree_.find(block->get_parent_hash());
-    return block && is_lane_empty(*block, peer) ? AnnouncementState::absent : AnnouncementState::unknown;
-  }
-  return !has_record() || revisions_.is_synced(announcement_revision_) ? AnnouncementState::stored
-                                                                       : AnnouncementState::unknown;
-}
-
 Result<> Replica::handle(ValidatorIndex sender, const StatusRequest& request) {
   // Until this validator is back in the epoch of its record, its certificates would understate what it has seen.
   const bool is_behind_record = rules_.get_epoch() > get_epoch();
   if (is_behind_record || !try_spend_response_budget(sender)) return {};
-  if (request.announced_epoch == get_epoch()) store_announcement(sender);
-  StatusResponse response{request.nonce,
-                          std::nullopt,
-                          epoch_->highest,
-                          latest_signatures_[sender],
-                          restart_.get_record_state(),
-                          get_announcement_state(sender)};
+  StatusResponse response{request.nonce, std::nullopt, epoch_->highest, latest_signatures_[sender], has_record()};
   const std::optional<ProvenBlock>& proven = finalizer_.get_proven_block();
   if (proven && proven->block->height > request.finalized_height) response.finalized = proven;
   commands_.emplace_back(SendMessage{sender, std::move(response)});
@@ -118,9 +92,7 @@ Result<> Replica::handle(ValidatorIndex sender, const StatusResponse& response) 
   }
   if (epoch == get_epoch()) TUVALO_TRY(learn_certificates(response.certificates.qc, response.certificates.tc));
   if (response.nonce == nonce_ && !restart_.may_sign() && rules_.get_epoch() == get_epoch()) {
-    restart_.on_response(sender, response,
-                         !restart_.is_finished() && contradicts_record(response.requester_signatures));
-    if (!has_record()) announced_peers_.reset();
+    restart_.on_response(sender, response, contradicts_record(response.requester_signatures));
   }
   return {};
 }
@@ -139,8 +111,13 @@ bool Replica::contradicts_record(const LatestSignatures& signatures) {
 
 void Replica::try_finish_restart() {
   if (rules_.get_epoch() != get_epoch()) return;
+  const bool had_record = has_record();
   const std::optional<Round> last_unsafe_round =
       restart_.try_finish(now_, epoch_->highest, executed_height_, peers_.get_quorum_round_trip());
+  if (has_record() && !had_record) {
+    rules_.raise_lock(epoch_->highest);
+    new_record_revision_ = revisions_.mark_changed();
+  }
   if (!last_unsafe_round) return;
   rules_.resume(epoch_->highest, *last_unsafe_round);
   if (*last_unsafe_round > Round()) {
@@ -170,10 +147,7 @@ Result<> Replica::handle(ValidatorIndex /*sender*/, const BlockResponse& respons
 
 void Replica::send_requests() {
   const Progress own = get_progress();
-  StatusRequest status_request{nonce_, own.finalized_height};
-  // The record comes first, because after its announcement a newcomer cannot prove again that it is new.
-  if (restart_.needs_announcement() && get_synced_record_state() != RecordState::missing)
-    status_request.announced_epoch = get_epoch();
+  const StatusRequest status_request{nonce_, own.finalized_height};
   if (!restart_.may_sign() && now_ >= next_inquiry_at_) {
     next_inquiry_at_ = now_ + inquiry_interval;
     for (const protocol::ValidatorInfo& validator : get_committee().get_validators()) {

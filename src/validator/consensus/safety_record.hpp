@@ -12,12 +12,8 @@ struct SafetyRecord {
   Round leader_round_limit;
   // Kept so that a validator that has left an epoch can always prove to its peers that the epoch ended.
   std::optional<ProvenBlock> finalized;
-  RecordState state = RecordState::complete;
-  // The peers that have announced in this epoch. Absent if this validator may have forgotten some.
-  std::optional<std::vector<ValidatorIndex>> announced_peers;
   uint64_t clock_convergence_time_ms = 0;  // ChainClock::get_convergence_time_ms()
-  TUVALO_FIELDS(voting, leader_round_limit, finalized, since_format<2>, state, announced_peers,
-                clock_convergence_time_ms)
+  TUVALO_FIELDS(voting, leader_round_limit, finalized, since_format<2>, clock_convergence_time_ms)
 };
 
 Bytes encode_safety_record(const SafetyRecord& record);

@@ -22,7 +22,6 @@ Swarm::Swarm(SwarmOptions options)
     nodes[i].index = i < keys_.keys.size() ? static_cast<ValidatorIndex>(i) : options_.twins[i - keys_.keys.size()];
     nodes[i].is_honest = std::ranges::count(options_.twins, nodes[i].index) == 0;
     nodes[i].disk.executed_block = genesis;
-    if (nodes[i].index >= options_.genesis_validator_count) nodes[i].disk.safety_record.reset();
   }
 }
 
@@ -52,7 +51,6 @@ void Swarm::start(size_t node_index) {
                    disk.executed_block,
                    disk.logged_blocks,
                    random_()};
-  state.genesis_validator_count = options_.genesis_validator_count;
   node.peers = std::make_unique<health::PeerHealthTable>(now_);
   node.consensus =
       Consensus::create(std::move(state), checker_, *node.peers, now_, get_wall_time_ms() + node.clock_skew_ms).value();
@@ -234,8 +232,7 @@ void Swarm::run(size_t node_index, const BuildPayload& command) {
   Node& node = nodes[node_index];
   protocol::Payload payload{command.parent->payload.lane_tips};
   const uint64_t sequence = protocol::get_lane_tip(payload.lane_tips, node.index).sequence + 1;
-  if (node.consensus->has_complete_record())
-    protocol::set_lane_tip(payload.lane_tips, {node.index, sequence, crypto::hash_encoded("test/batch", random_())});
+  protocol::set_lane_tip(payload.lane_tips, {node.index, sequence, crypto::hash_encoded("test/batch", random_())});
   if ((command.parent->height.value + 1) % options_.epoch_length_blocks == 0) {
     const Epoch epoch = get_next_block_epoch(*command.parent);
     payload.result_certificate = announce_next_epoch(*command.parent, epoch);

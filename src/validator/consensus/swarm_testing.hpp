@@ -19,8 +19,7 @@ struct SwarmOptions {
   Duration min_delay = 500us;
   Duration max_delay = 1500us;
   Duration sync_latency = 500us;
-  Duration max_build_latency{};               // from BuildPayload to its answer
-  size_t genesis_validator_count = SIZE_MAX;  // the other nodes start without a safety record
+  Duration max_build_latency{};  // from BuildPayload to its answer
 };
 
 class Swarm {

@@ -120,7 +120,7 @@ void PeerHealthTable::update(Instant now, std::span<const ValidatorIndex> watche
   update_certified_height();
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     auto& [index, peer] = *entry;
-    const bool is_member = peer.stake != Stake();
+    const bool is_member = committee_->find_validator(index) != nullptr;
     if (!is_member && now - peer.last_heard_at > non_member_lifetime) {
       entry = peers_.erase(entry);
       continue;

@@ -25,8 +25,7 @@ Result<> ConsensusService::open(const protocol::CommitteePtr& committee, const l
                               .finalized_block = recovered.finalized_block,
                               .recovered_blocks = recovered.blocks,
                               .nonce = context_.random.generate_u64(),
-                              .block_interval = std::chrono::milliseconds(config.genesis.block_interval_ms),
-                              .genesis_validator_count = config.genesis.validators.size()};
+                              .block_interval = std::chrono::milliseconds(config.genesis.block_interval_ms)};
   auto file = storage::SafetyFile::open(context_.file_system, get_safety_path(config.data_directory));
   if (storage::has_error(file, storage::ErrorKind::fatal)) return tl::unexpected(file.error());
   if (file) {

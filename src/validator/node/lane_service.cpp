@@ -35,7 +35,7 @@ void LaneService::submit_batch(ingress::BatchToken token, protocol::BatchBody bo
                                const protocol::BodyDigest& digest) {
   progress_.admitted_count = static_cast<int64_t>(token.value);
   const Instant now = context_.clock.get_now();
-  if (!has_lane()) {
+  if (!identity_.is_member()) {
     progress_.complete_orders(flow::Stage::execution, token.value);
     return ingress_.post([token](ingress::Ingress& ingress) { ingress.on_abandoned(token); });
   }
@@ -55,7 +55,7 @@ bool LaneService::submit_record(Bytes record) {
 
 size_t LaneService::get_free_order_count() const {
   const lanes::LaneRoom room = lanes_.get_room();
-  if (!has_lane() || room.batch_count <= reserved_batch_count) return 0;
+  if (!identity_.is_member() || room.batch_count <= reserved_batch_count) return 0;
   return room.order_count;
 }
 
@@ -63,7 +63,8 @@ bool LaneService::carry_orders(const execution::EpochKey& key, std::span<const c
   const size_t batch_order_count = std::clamp((orders.size() + max_carry_batch_count - 1) / max_carry_batch_count,
                                               min_carry_batch_order_count, protocol::max_batch_order_count);
   const lanes::LaneRoom room = lanes_.get_room();
-  if (!has_lane() || orders.size() > std::min(room.order_count, room.batch_count * batch_order_count)) return false;
+  if (!identity_.is_member() || orders.size() > std::min(room.order_count, room.batch_count * batch_order_count))
+    return false;
   const bool is_relayed = orders.size() > min_relayed_order_count;
   for (size_t offset = 0; offset < orders.size(); offset += batch_order_count) {
     protocol::BatchBody body =
@@ -104,7 +105,6 @@ void LaneService::on_epoch_started(const protocol::CommitteePtr& committee) {
 }
 
 void LaneService::update_leader_view(const consensus::Consensus& consensus) {
-  has_complete_record_ = consensus.has_complete_record();
   lanes::LeaderView view;
   for (const consensus::LeaderSlot& slot : consensus.get_upcoming_leaders(2))
     view.upcoming_leaders.push_back(slot.leader);

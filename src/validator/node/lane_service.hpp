@@ -60,7 +60,6 @@ class LaneService {
     std::optional<protocol::Height> finalized_height;  // an upper bound
   };
 
-  bool has_lane() const { return identity_.is_member() && has_complete_record_; }
   void evict_batches(protocol::Height executed_height);
   void load_batches(const lanes::LoadBatches& load);
   void expect_proposal(std::optional<Instant> due_time);
@@ -72,7 +71,6 @@ class LaneService {
   VerificationService& verification_;
   Handlers handlers_;
   Identity identity_;
-  bool has_complete_record_ = false;  // Consensus::has_complete_record()
   lanes::Lanes lanes_;
   net::CoalescedTask drain_{context_.core, [this] { run_commands(); }};
 

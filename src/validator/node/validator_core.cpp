@@ -41,7 +41,9 @@ void ValidatorCore::on_tick(Instant due_time) {
   flow_->on_tick(now, *committee_);
   keys_->on_tick(now);
   update_status();
-  if (status_.state == ChainState::live) feeds_->on_tick(now, get_chain_time_ms());
+  // A report makes this validator present, which gives a newcomer its voting stake.
+  if (status_.state == ChainState::live && consensus_->get_consensus().has_synced_record())
+    feeds_->on_tick(now, get_chain_time_ms());
   core_.post_after(tick_interval, [this, due_time = clock_.get_now() + tick_interval] { on_tick(due_time); });
 }
 
