@@ -86,8 +86,8 @@ bool CreditLedger::Account::is_within_quota(ActionKind kind) const {
 }
 
 CreditLedger::Account CreditLedger::load_account(Instant now, const AccountId& id) const {
-  if (const auto active = accounts_.find(id); active != accounts_.end()) {
-    Account account = active->second;
+  if (const auto active = account_indexes_.find(id); active != account_indexes_.end()) {
+    Account account = accounts_[active->second].second;
     account.decay(now);
     return account;
   }
@@ -97,16 +97,17 @@ CreditLedger::Account CreditLedger::load_account(Instant now, const AccountId& i
 }
 
 CreditLedger::Account& CreditLedger::edit_account(Instant now, const AccountId& id) {
-  const auto entry = accounts_.find(id);
-  if (entry == accounts_.end()) return store_account(id, load_account(now, id));
-  entry->second.decay(now);
-  return entry->second;
+  const auto entry = account_indexes_.find(id);
+  if (entry == account_indexes_.end()) return store_account(id, load_account(now, id));
+  Account& account = accounts_[entry->second].second;
+  account.decay(now);
+  return account;
 }
 
 CreditLedger::Account& CreditLedger::store_account(const AccountId& id, const Account& account) {
-  const auto [entry, is_new] = accounts_.insert_or_assign(id, account);
-  if (is_new) idle_check_queue_.push_back(id);
-  return entry->second;
+  const auto [entry, is_new] = account_indexes_.try_emplace(id, accounts_.size());
+  if (is_new) return accounts_.emplace_back(id, account).second;
+  return accounts_[entry->second].second = account;
 }
 
 void CreditLedger::load_collateral(protocol::Height height,
@@ -127,7 +128,7 @@ void CreditLedger::charge_block(Instant now, protocol::Height height,
     if (collateral.value == 0 && !collateral_.contains(id)) continue;
     Collateral& known = collateral_[id];
     if (known.height <= height) known = {convert_to_usd(collateral), height};
-    if (work == 0 && !accounts_.contains(id)) continue;
+    if (work == 0 && !account_indexes_.contains(id)) continue;
 
     Account& account = edit_account(now, id);
     account.collateral_usd = known.usd;
@@ -280,18 +281,17 @@ void CreditLedger::release_promises(Instant now, const AccountId& id, int64_t or
 bool CreditLedger::forget_idle_accounts(Instant now) {
   constexpr double negligible_count = 0.1;
   constexpr size_t max_check_count = 1'024;
-  if (unchecked_count_ == 0) unchecked_count_ = idle_check_queue_.size();
-  for (size_t count = 0; count < max_check_count && unchecked_count_ > 0; ++count, --unchecked_count_) {
-    const auto entry = accounts_.find(idle_check_queue_.front());
-    idle_check_queue_.pop_front();
-    Account& account = entry->second;
+  if (unchecked_count_ == 0) unchecked_count_ = accounts_.size();
+  for (size_t count = 0; count < max_check_count && unchecked_count_ > 0; ++count) {
+    auto& [id, account] = accounts_[--unchecked_count_];
     account.decay(now);
     const bool is_floor_full = !account.floor.is_empty({floor_quota.per_second, 1}, now);
-    if (is_floor_full && account.held_count == 0 && std::max(account.usage, account.carried_count) < negligible_count) {
-      accounts_.erase(entry);
-    } else {
-      idle_check_queue_.push_back(entry->first);
-    }
+    if (!is_floor_full || account.held_count != 0 || std::max(account.usage, account.carried_count) >= negligible_count)
+      continue;
+    account_indexes_.at(accounts_.back().first) = unchecked_count_;
+    account_indexes_.erase(id);
+    accounts_[unchecked_count_] = accounts_.back();
+    accounts_.pop_back();
   }
   return unchecked_count_ == 0;
 }

@@ -102,10 +102,11 @@ class CreditLedger {
   double fair_usage_per_usd_ = 0;
   Instant fair_share_expiry_time_ = Instant::min();
   boost::unordered_flat_map<protocol::AccountId, Collateral, FixedBytesHash> collateral_;
-  // Those that were charged recently. A denied action adds none.
-  boost::unordered_flat_map<protocol::AccountId, Account, FixedBytesHash> accounts_;
-  std::deque<protocol::AccountId> idle_check_queue_;  // The keys of `accounts_`.
-  size_t unchecked_count_ = 0;                        // In the current pass.
+  // Those that were charged recently. A denied action adds none. They are outside the hash table because a rehash
+  // stalls every order for a time in proportion to the table's bytes.
+  std::deque<std::pair<protocol::AccountId, Account>> accounts_;
+  boost::unordered_flat_map<protocol::AccountId, uint32_t, FixedBytesHash> account_indexes_;
+  size_t unchecked_count_ = 0;  // The accounts below this index await the current pass of forget_idle_accounts().
 };
 
 }  // namespace tuvalo::flow

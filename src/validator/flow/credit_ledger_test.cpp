@@ -214,12 +214,14 @@ TEST_F(CreditLedgerTest, IdleAccountsAreForgottenInBoundedSteps) {
   for (size_t index = 0; index < activities.size(); ++index) activities[index] = {make_id(index), make_usd(100), 1, 1};
   charge_block(activities);
   now += 1min;
-  activities.resize(2'000);
+  activities.erase(activities.begin() + 1'000, activities.end() - 1'000);
+  activities.back().work = 1'000'000;
   charge_block(activities);
   size_t step_count = 1;
   while (!ledger.forget_idle_accounts(now)) ++step_count;
   EXPECT_EQ(step_count, 5);
   EXPECT_EQ(ledger.get_active_account_count(), activities.size());
+  for (size_t index = 0; index < 5'000; ++index) EXPECT_EQ(ledger.is_within_quota(now, make_id(index)), index != 4'999);
 }
 
 }  // namespace
