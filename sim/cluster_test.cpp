@@ -297,6 +297,32 @@ TEST_F(Epochs, ValidatorsJoinLeaveAndChangeStake) {
   expect_clean_history();
 }
 
+// After a power loss, that validator may be the only one that has stored them with their verdicts.
+TEST_F(Epochs, LastBlocksOfAnEpochAreFetchedFromAValidatorThatHasLeft) {
+  start({.stakes_usd = {10'000, 10'000, 10'000, 10'000, 10'000}, .snapshot_blocks = 1000});
+  Operators operators(*cluster);
+  operators.enqueue(4, protocol::Leave{});
+  cluster->kill(get_host(0));
+  ASSERT_TRUE(wait_until([&] { return !cluster->is_member(get_host(4)); }));
+  run_for(1500ms);
+  const auto filter_catch_up = [&](HostId host) {
+    cluster->fabric.edit_conditions(host).filter = [](HostId receiver, uint16_t port, const net::SharedFrame& frame) {
+      const auto message = decode_peer_message(*frame, port);
+      const bool is_delivered = receiver != 0 || !message || std::holds_alternative<consensus::Message>(*message) ||
+                                holds_message<catch_up::Message, catch_up::EpochProofReply>(*frame, port);
+      return is_delivered ? frame : nullptr;
+    };
+  };
+  for (const HostId host : {1, 2, 3, 4}) filter_catch_up(host);
+  cluster->start(get_host(0));
+  ASSERT_TRUE(wait_until([&] { return get_host(0).validator->get_status().epoch == get_epoch(); }));
+  cluster->fabric.edit_conditions(4).filter = nullptr;
+  const auto get_height = [&](HostId host) { return get_host(host).validator->get_status().finalized_height; };
+  EXPECT_TRUE(wait_until([&] { return get_height(0) + 1 >= get_height(4); }));
+  for (const HostId host : {1, 2, 3}) cluster->fabric.edit_conditions(host).filter = nullptr;
+  expect_clean_history();
+}
+
 TEST_F(Epochs, DealerThatCrashesMidDealIsReplaced) {
   start();
   for (int repetition = 0; repetition < 4; ++repetition) {

@@ -169,9 +169,12 @@ using Message =
                  AncestorRequest, AncestorReply, BlockRequest, BlockReply, ManifestRequest, ManifestReply, ChunkRequest,
                  ChunkReply, HistoryRequest, HistoryReply, ForkCheckRequest, ForkCheckReply>;
 
-// A validator that has left the set may still sign the last results of its epoch, but is served nothing private.
+// A validator that has left the set still signs the last results of its epoch, and may hold the only certified copy of
+// those blocks. So its statuses and replies count, but it is served nothing private.
 inline bool is_for_members_only(const Message& message) {
-  return !std::holds_alternative<ResultVote>(message) && !std::holds_alternative<CertificateRequest>(message);
+  const auto holds_any_of = [&]<class... Types>() { return (std::holds_alternative<Types>(message) || ...); };
+  return !holds_any_of.operator()<ResultVote, CertificateRequest, PeerStatus, CertificateReply, EpochProofReply,
+                                  AncestorReply, BlockReply, ManifestReply, ChunkReply, HistoryReply, ForkCheckReply>();
 }
 
 // A status goes to every peer, and often under a backlog, so it shares the live mesh's next packet.
