@@ -7,6 +7,8 @@ using namespace protocol;
 constexpr size_t max_recent_block_count = 256;
 // About 250 MB. It covers an order's longest life at 400,000 orders/s.
 constexpr size_t max_recent_order_count = 1'000'000;
+// About 300 MB with their events. One order can cause 131,072.
+constexpr size_t max_recent_output_count = 1'000'000;
 // Outcomes and events, of about 50 bytes each.
 constexpr size_t max_page_item_count = 65'536;
 // Bounds the time for which one turn of a request holds the archive runner.
@@ -15,9 +17,12 @@ constexpr size_t max_store_read_count = 512;
 void RecentResults::add_entry(Entry entry) {
   if (!entries_.empty() && entries_.back().result->header.height + 1 != entry.result->header.height) *this = {};
   order_count_ += entry.result->header.order_count;
+  output_count_ += entry.result->header.output_count;
   entries_.push_back(std::move(entry));
-  while (entries_.size() > max_recent_block_count || order_count_ > max_recent_order_count) {
+  while (entries_.size() > max_recent_block_count || order_count_ > max_recent_order_count ||
+         output_count_ > max_recent_output_count) {
     order_count_ -= entries_.front().result->header.order_count;
+    output_count_ -= entries_.front().result->header.output_count;
     entries_.pop_front();
   }
 }

@@ -25,6 +25,7 @@ class RecentResults {
  private:
   std::deque<Entry> entries_;
   size_t order_count_ = 0;
+  size_t output_count_ = 0;
 };
 
 // The search for an account's first updates above `after`. It narrows as it runs, so another finder can continue it.
