@@ -8,9 +8,6 @@ namespace tuvalo::sim {
 
 using protocol::Height;
 
-// Covers the clock skew between a leader and a reader, and the time from finality to a result certificate.
-constexpr Duration age_tolerance = 1500ms;
-
 Checker::Checker(Scheduler& scheduler, const protocol::Genesis& genesis)
     : scheduler_(scheduler), epoch_info_(protocol::create_genesis_committee(genesis).value()->get_info()) {}
 
@@ -101,18 +98,14 @@ void Checker::check_drop(const Execution& execution) {
   }
 }
 
-void Checker::check_status(size_t host, const node::ValidatorStatus& status, Instant started_at) {
+void Checker::check_status(size_t host, const node::ValidatorStatus& status) {
   const Height height = status.finalized_height;
   if (height > get_executed_height()) return fail("P4: host {} reports height {}, which is not final", host, height);
   const auto block = blocks_.find(height);
-  if (block == blocks_.end() || status.state == protocol::ChainState::catching_up) return;
+  if (block == blocks_.end()) return;
+  if (status.is_age_estimated && status.state == protocol::ChainState::catching_up) return;
   const Duration age = scheduler_.get_now() - block->second.finalized_at;
-  Duration tolerance = age_tolerance;
-  for (const auto& [stepped_at, step] : clock_setbacks_) {
-    const Instant finalized_at = block->second.finalized_at;
-    if (finalized_at < started_at && finalized_at < stepped_at + age_tolerance) tolerance += step;
-  }
-  if (status.age + tolerance < age) {
+  if (status.age < age) {
     fail("P4: host {} reports height {} as {} ms old, but it is {} ms old", host, height, status.age / 1ms, age / 1ms);
   }
 }

@@ -43,10 +43,8 @@ class Checker {
   void on_signed(const protocol::OrderId& order_id, const crypto::SignedAction& action, bool is_trader_faulty);
   // P3: the action has not executed and never does.
   void on_dropped(const protocol::OrderId& order_id);
-  // P4: a read names a final height and does not understate its age.
-  // Only wall clocks can date a block that was final before `started_at`, so steps back since then are allowed for.
-  void check_status(size_t host, const node::ValidatorStatus& status, Instant started_at);
-  void on_clocks_set_back(Duration step) { clock_setbacks_.emplace_back(scheduler_.get_now(), step); }
+  // P4: a read names a final height and does not understate its age, unless it says that it cannot bound it.
+  void check_status(size_t host, const node::ValidatorStatus& status);
 
   protocol::Height get_finalized_height() const;
   protocol::Height get_executed_height() const;
@@ -83,7 +81,6 @@ class Checker {
   void record_effects(const execution::BlockResult& result);
 
   Scheduler& scheduler_;
-  std::vector<std::pair<Instant, Duration>> clock_setbacks_;
   std::string violation_;
   std::set<protocol::ValidatorIndex> faulty_;
   std::set<protocol::ValidatorIndex> excused_;

@@ -113,7 +113,6 @@ void Cluster::start(Host& host) {
   if (host.validator) return;
   spdlog::info("starting host {}", host.id);
   host.conditions.paused_until = {};
-  host.started_at = scheduler.get_now();
   host.process = &create_process(host.id, host.conditions);
   host.validator = node::create_validator(
       make_config(host),
@@ -215,7 +214,7 @@ void Cluster::log_status() const {
 
 void Cluster::run_periodic_checks() {
   for (const Host& host : hosts) {
-    if (host.validator) checker.check_status(host.id, host.validator->get_status(), host.started_at);
+    if (host.validator) checker.check_status(host.id, host.validator->get_status());
   }
   promises.poll();
   scheduler.run_after(50ms, [this] { run_periodic_checks(); });

@@ -42,7 +42,6 @@ struct Host {
   MachineConditions conditions;
   std::unique_ptr<storage::MemoryFileSystem> disk;
   bool has_failing_disk = false;  // a fatal error is expected
-  Instant started_at;
   Process* process = nullptr;
   std::unique_ptr<node::Validator> validator;  // null while stopped
 };

@@ -274,13 +274,58 @@ TEST_F(BlockAge, IsNotUnderstatedForBlocksFromBeforeABackwardStep) {
   run_for(2s);
   halt_chain();
   filter_messages(is_heartbeat);
-  cluster->checker.on_clocks_set_back(60s);  // applies only to the restarted hosts
   restart_hosts({0, 1, 2}, -60'000);
   cluster->fabric.heal_links();
   ASSERT_TRUE(wait_until([&] { return !get_reader_status().is_clock_synchronized(); }));
   run_for(500ms);
   filter_messages(is_outside_consensus);
   expect_next_height_to_be_old();
+}
+
+TEST_F(BlockAge, IsMarkedAsEstimatedAfterEveryValidatorRestartsDuringAHalt) {
+  halt_chain();
+  filter_messages(
+      [](const transport::PeerMessage& message) { return is_outside_consensus(message) || is_heartbeat(message); });
+  restart_hosts({0, 1, 2, 3}, -60'000);
+  ASSERT_TRUE(wait_until([&] { return get_reader_status().finalized_height > Height(0); }));
+  const auto appears_fresh = [&] {
+    const node::ValidatorStatus status = get_reader_status();
+    return !status.is_age_estimated || status.state == protocol::ChainState::live || status.age < 2s;
+  };
+  EXPECT_FALSE(cluster->scheduler.run_until(appears_fresh, 3s));
+}
+
+// Host 0 and the reader hold half of the stake, and host 0 hides the committee's step from it.
+TEST_F(BlockAge, IsNotUnderstatedWhenTheOnlyReachablePeerLies) {
+  isolate_reader();
+  restart_hosts({0, 1, 2}, 60'000);
+  run_for(3s);
+  halt_chain();
+  cluster->fabric.edit_conditions(0).filter = [height = get_reader_status().finalized_height](
+                                                  HostId receiver, uint16_t server_port,
+                                                  const net::SharedFrame& frame) {
+    auto message = decode_peer_message(*frame, server_port);
+    if (!message || is_outside_consensus(*message)) return frame;
+    auto* heartbeat = std::get_if<consensus::Heartbeat>(std::get_if<consensus::Message>(&*message));
+    if (receiver != 3 || heartbeat == nullptr || !heartbeat->probe) return net::SharedFrame();
+    heartbeat->probe->clock.chain_time_ms = heartbeat->probe->clock.wall_time_ms -= 60'000;
+    heartbeat->probe->max_certified_height = height;
+    return std::make_shared<const Bytes>(encode(*message));
+  };
+  cluster->fabric.heal_links();
+  for (const HostId peer : {1, 2}) cluster->fabric.cut_link(peer, 3);
+  run_for(2s);
+  cluster->fabric.heal_links();
+  ASSERT_TRUE(
+      wait_until([&] { return get_reader_status().finalized_height + 2 >= cluster->checker.get_executed_height(); }));
+  EXPECT_GE(get_reader_status().age, halt_duration + 2s - 200ms);
+}
+
+TEST_F(BlockAge, StaysUnder250MsWhileBlocksFlowWithAValidatorDown) {
+  cluster->kill(get_host(0));
+  run_for(1s);
+  EXPECT_FALSE(cluster->scheduler.run_until([&] { return get_reader_status().age > 250ms; }, 3s));
+  cluster->start_all();
 }
 
 TEST_F(Epochs, ValidatorsJoinLeaveAndChangeStake) {

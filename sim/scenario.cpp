@@ -218,15 +218,11 @@ class Scenario {
   // Steps the clocks of any set of validators, and corrects them some seconds later.
   void step_clocks() {
     const int64_t skew_ms = std::array{-60'000, -3'000, 3'000, 60'000}[scheduler_.draw(4)];
-    if (skew_ms < 0) cluster_.checker.on_clocks_set_back(-1ms * skew_ms);
     const uint64_t host_percent = 25 * (1 + scheduler_.draw(4));
     for (Host& host : cluster_.hosts) {
       if (!scheduler_.draw_chance(host_percent)) continue;
       host.conditions.clock_skew_ms = skew_ms;
-      scheduler_.run_after(scheduler_.draw(1s, 4s), [this, &host, skew_ms] {
-        host.conditions.clock_skew_ms = 0;
-        if (skew_ms > 0) cluster_.checker.on_clocks_set_back(1ms * skew_ms);
-      });
+      scheduler_.run_after(scheduler_.draw(1s, 4s), [&host] { host.conditions.clock_skew_ms = 0; });
     }
   }
 

@@ -49,8 +49,10 @@ ApiClient::ApiClient(std::string url, Duration timeout) : url_(std::move(url)) {
 
 Result<std::optional<std::string>> ApiClient::fetch_body(const std::string& target, bool may_be_absent, ByteView body) {
   net::HttpResponse response = TUVALO_TRY(transport_(body.empty() ? "GET" : "POST", target, to_text(body)));
-  tip_ = {Height(get_integer_header(response, "X-Finalized-Height")), get_integer_header(response, "X-Age-Ms")};
-  if (response.status == 404 && may_be_absent && net::find_header(response.headers, "X-Age-Ms")) return std::nullopt;
+  const bool has_tip = net::find_header(response.headers, "X-Age-Ms").has_value();
+  tip_ = {Height(get_integer_header(response, "X-Finalized-Height")), get_integer_header(response, "X-Age-Ms"),
+          !has_tip || get_integer_header(response, "X-Age-Estimated") != 0};
+  if (response.status == 404 && may_be_absent && has_tip) return std::nullopt;
   if (response.status != 200) {
     return make_error("{} returned status {}: {}", target.substr(0, target.find('?')), response.status,
                       get_error_cause(response));

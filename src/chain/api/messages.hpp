@@ -9,10 +9,11 @@
 
 namespace tuvalo::api {
 
-// Every reply carries these: in a JSON body as fields, and always as the headers X-Finalized-Height and X-Age-Ms.
+// Every reply carries these: in a JSON body as fields, and always as headers.
 struct ChainTip {
   protocol::Height finalized_height;
   uint64_t age_ms = 0;
+  bool is_age_estimated = false;  // see BlockAge
 };
 
 // A reply to a range request holds at least one item, and ends early after this many items or bytes, or at a gap.

@@ -102,6 +102,7 @@ Result<json::object, HttpError> describe_chain(const PublicApiSources& sources, 
 net::HttpResponse add_headers(net::HttpResponse response, const ChainTip& tip) {
   response.headers.emplace_back("X-Finalized-Height", std::to_string(tip.finalized_height.value));
   response.headers.emplace_back("X-Age-Ms", std::to_string(tip.age_ms));
+  if (tip.is_age_estimated) response.headers.emplace_back("X-Age-Estimated", "1");
   response.headers.emplace_back("X-Content-Type-Options", "nosniff");
   return response;
 }
@@ -184,6 +185,7 @@ net::HttpResponse PublicApi::make_json_response(json::object body, unsigned stat
   const ChainTip tip = sources_.get_tip();
   body["finalized_height"] = tip.finalized_height.value;
   body["age_ms"] = tip.age_ms;
+  if (tip.is_age_estimated) body["is_age_estimated"] = true;
   return add_headers({status, "application/json", json::serialize(body) + "\n"}, tip);
 }
 

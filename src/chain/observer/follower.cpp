@@ -22,6 +22,7 @@ constexpr Duration verifying_witness_timeout = 500ms;
 constexpr uint64_t max_orders_per_poll = 200'000;
 constexpr uint64_t max_heights_per_poll = 256;
 constexpr uint64_t max_live_lag_blocks = 40;
+constexpr uint64_t min_stall_age_ms = 1000;
 constexpr size_t max_heights_without_quorum = 16;
 
 }  // namespace
@@ -75,6 +76,7 @@ Follower::Attempt<std::vector<VerifiedResult>> Follower::fetch_results(Height fi
     if (!next && next.error().is_fatal) return tl::unexpected(next.error());
   }
   std::vector<api::PublishedResult> results = TUVALO_TRY(std::move(fetched));
+  ages_.add_report(get_upstream().get_tip(), poll_time_, archive_.get_progress().last_block->height);
   std::vector<VerifiedResult> verified;
   uint64_t order_count = 0;
   for (api::PublishedResult& result : results) {
@@ -259,6 +261,10 @@ Follower::Attempt<> Follower::repair_archive() {
   return {};
 }
 
+uint64_t Follower::get_stall_age_ms() const {
+  return std::max(min_stall_age_ms, 4 * uint64_t{config_.genesis.block_interval_ms});
+}
+
 void Follower::select_next_upstream(Instant now) {
   upstream_index_ = (upstream_index_ + 1) % upstreams_.size();
   last_progress_time_ = now;
@@ -285,9 +291,11 @@ Result<Duration> Follower::poll_upstream(Instant now) {
   }
   const Height height = archive_.get_progress().last_block->height;
   counters_.is_caught_up = height > Height(0) && upstream_height <= height + max_live_lag_blocks;
-  if (*height_count > 0) {
+  if (*height_count > 0) last_errors_[upstream_index_].clear();
+  // The observer would repeat the age of an upstream that lags or overstates it.
+  const bool is_upstream_stale = counters_.is_caught_up && get_upstream().get_tip().age_ms > get_stall_age_ms();
+  if (*height_count > 0 && !is_upstream_stale) {
     last_progress_time_ = now;
-    last_errors_[upstream_index_].clear();
   } else if (now - last_progress_time_ > max_upstream_idle_time) {
     select_next_upstream(now);
   }

@@ -1,13 +1,14 @@
 // Copies the chain from upstream nodes into an archive. It trusts only the genesis: nothing is stored before its
 // certificate and hashes are checked, and an upstream that fails, lags or serves invalid data is replaced by the next.
 //
-// poll_upstream() blocks on the network and the disk, so it needs a thread of its own. get_counters() is thread-safe.
+// poll_upstream() blocks on the network and the disk, so it needs a thread of its own. The getters are thread-safe.
 #pragma once
 
 #include <deque>
 
 #include "api/api_client.hpp"
 #include "observer/archive.hpp"
+#include "observer/upstream_ages.hpp"
 #include "observer/witness_collector.hpp"
 #include "protocol/signature_checker.hpp"
 
@@ -37,6 +38,9 @@ class Follower {
   [[nodiscard]] Result<Duration> poll_upstream(Instant now);
 
   const FollowerCounters& get_counters() const { return counters_; }
+  const UpstreamAges& get_ages() const { return ages_; }
+  // A node whose newest block is older is stalled.
+  uint64_t get_stall_age_ms() const;
 
  private:
   // A failure of this node's own storage or version is fatal; any other is the upstream's.
@@ -100,6 +104,7 @@ class Follower {
   // A withdrawal proof needs a quorum's signatures, which an upstream may gather after it first serves the result.
   std::deque<protocol::Height> heights_without_quorum_;
   FollowerCounters counters_;
+  UpstreamAges ages_;
 };
 
 }  // namespace tuvalo::observer

@@ -181,6 +181,36 @@ TEST_F(FollowerTest, RepairsDamagedResultsAndRebuildsADeletedIndex) {
   expect_same_data(observer);
 }
 
+api::ApiClient connect_with_header(const ServedChain& chain, const std::string& name, const std::string& value) {
+  return connect_directly(chain.api, "http://test", [=](const net::HttpRequest&, net::HttpResponse& response) {
+    response.headers.emplace(response.headers.begin(), name, value);
+  });
+}
+
+TEST_F(FollowerTest, DatesABlockByTheHighestAgeThatAnUpstreamReports) {
+  TestObserver observer(chain.genesis, {connect_directly(chain.api), connect_with_header(chain, "X-Age-Ms", "60000")});
+  observer.poll_upstream();
+  const UpstreamAges& ages = observer.follower->get_ages();
+  EXPECT_THAT(ages.find_time_before_finality(chain.get_height()), testing::Optional(testing::Le(Instant(4s) - 60s)));
+  EXPECT_FALSE(ages.find_time_before_finality(chain.get_height() - 1));
+}
+
+TEST_F(FollowerTest, TakesNoBoundFromAnEstimatedAge) {
+  TestObserver observer(chain.genesis, {connect_with_header(chain, "X-Age-Estimated", "1")});
+  observer.poll_upstream();
+  EXPECT_EQ(observer.get_height(), chain.get_height());
+  EXPECT_FALSE(observer.follower->get_ages().find_time_before_finality(chain.get_height()));
+}
+
+TEST_F(FollowerTest, LeavesAnUpstreamThatServesNewBlocksAsStale) {
+  TestObserver observer(chain.genesis, {connect_with_header(chain, "X-Age-Ms", "60000"), connect_directly(chain.api)});
+  for (int poll_count = 0; poll_count < 2; ++poll_count) {
+    add_blocks(1);
+    observer.poll_upstream(1);
+  }
+  EXPECT_EQ(observer.follower->get_ages().find_time_before_finality(chain.get_height()), Instant(2s) - 7ms);
+}
+
 TEST_F(FollowerTest, GathersAQuorumForWithdrawals) {
   protocol::ResultCertificate certificate = chain.add_block({.withdrawal_hashes = {{1}}}).certificate;
   TestObserver observer(chain);

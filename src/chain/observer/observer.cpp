@@ -6,6 +6,7 @@
 
 #include <boost/json/object.hpp>
 
+#include "api/block_age.hpp"
 #include "net/system_runtime.hpp"
 #include "observer/explorer_api.hpp"
 #include "pages/pages.hpp"
@@ -17,7 +18,6 @@ namespace {
 using api::HttpResult;
 using protocol::Height;
 
-constexpr uint64_t min_stall_age_ms = 1000;
 constexpr size_t probe_thread_count = 8;
 
 prometheus::MetricFamily make_metric(std::string_view name, std::string help, double value) {
@@ -54,7 +54,7 @@ void add_index_routes(api::PublicApi& public_api, const Archive& archive, Worker
 Observer::Observer(ObserverConfig config, net::Runtime& runtime, std::function<void(Error)> on_failure)
     : config_(std::move(config)),
       clock_(runtime.get_clock()),
-      start_time_ms_(clock_.get_wall_time_ms()),
+      started_at_(clock_.get_now()),
       loop_(runtime.create_loop("follower", net::Priority::normal)),
       on_failure_(std::move(on_failure)) {}
 
@@ -105,10 +105,6 @@ void Observer::extend_indexes(net::Loop& loop) {
 void Observer::poll_upstream() {
   const Result<Duration> delay = follower_->poll_upstream(clock_.get_now());
   if (!delay) return on_failure_(delay.error());
-  if (const Height height = archive_->get_progress().last_block->height; height.value != arrived_height_) {
-    arrival_time_ = clock_.get_now();
-    arrived_height_ = height.value;
-  }
   loop_.post_after(*delay, [this] { poll_upstream(); });
 }
 
@@ -126,20 +122,15 @@ void Observer::handle_request(net::HttpRequest request, std::shared_ptr<net::Htt
 
 api::ChainTip Observer::get_tip() const {
   const protocol::BlockPtr block = archive_->get_progress().last_block;
-  const uint64_t time_ms = block->height == Height(0) ? start_time_ms_ : block->time_ms;
-  uint64_t age_ms = std::max(clock_.get_wall_time_ms(), time_ms) - time_ms;
-  // Block time can be ahead of this clock, which must not hide a halt.
-  if (block->height > Height(0) && block->height.value == arrived_height_) {
-    const Instant arrival_time = arrival_time_;
-    age_ms = std::max<uint64_t>(age_ms, (clock_.get_now() - arrival_time) / 1ms);
-  }
-  return {block->height, age_ms};
+  const api::AgeEvidence evidence{started_at_, block->time_ms,
+                                  follower_->get_ages().find_time_before_finality(block->height)};
+  const api::BlockAge age = api::compute_block_age(evidence, clock_.get_now(), clock_.get_wall_time_ms());
+  return {block->height, static_cast<uint64_t>(age.duration / 1ms), age.is_estimated};
 }
 
 net::HttpResponse Observer::get_status(bool is_health_check) const {
   const protocol::BlockPtr block = archive_->get_progress().last_block;
-  const bool is_stalled =
-      get_tip().age_ms > std::max<uint64_t>(min_stall_age_ms, 4 * uint64_t{config_.genesis.block_interval_ms});
+  const bool is_stalled = get_tip().age_ms > follower_->get_stall_age_ms();
   const std::string_view state = !follower_->get_counters().is_caught_up ? "catching_up"
                                  : is_stalled                            ? "stalled"
                                                                          : "live";

@@ -32,10 +32,7 @@ class Observer {
 
   const ObserverConfig config_;
   const Clock& clock_;
-  const uint64_t start_time_ms_;
-  // The newest height, and when it arrived. The time is written first.
-  std::atomic<uint64_t> arrived_height_ = 0;
-  std::atomic<Instant> arrival_time_{};
+  const Instant started_at_;
   net::Loop& loop_;
   std::function<void(Error)> on_failure_;
   std::unique_ptr<Archive> archive_;

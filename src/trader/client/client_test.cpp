@@ -272,6 +272,20 @@ TEST_F(ClientTest, ReportsAStallAndDecidesNothingUntilBlocksResume) {
   EXPECT_EQ(trader.statuses.back().state, ClientState::live);
 }
 
+TEST_F(ClientTest, DoesNotTakeAPushedResultOfAStalledValidatorForAFreshOne) {
+  chain.is_halted = true;
+  trader.submit(account);
+  chain.loop.run_for(20ms);
+  const Height height = chain.get_height();
+  for (auto& validator : chain.validators)
+    validator.ingress->set_status({protocol::ChainState::stalled, height + 1, 60s});
+  chain.make_block();
+  ASSERT_TRUE(trader.wait_until_resolved());
+  chain.loop.run_for(2ms);
+  EXPECT_EQ(trader.client->get_status().height, height + 1);
+  EXPECT_GE(trader.client->get_status().age, 60s);
+}
+
 TEST_F(ClientTest, ReportsAStallWhenNoValidatorAnswers) {
   for (auto& validator : chain.validators) validator.ingress.reset();
   chain.loop.run_for(2s);

@@ -11,15 +11,10 @@ constexpr int64_t slew_divisor = 20;
 // A chain clock further than this from the committee's midpoint is set to it. Faulty validators can keep two honest
 // clocks four times as far apart.
 constexpr Duration max_disagreement = block_time_tolerance / 5;
-constexpr Duration max_honest_spread = 4 * max_disagreement;
 // Block time cannot go back, so wall clocks must stay ahead for this long before it steps forward to them.
 constexpr Duration min_step_delay = 30s;
 // A larger step waits longer in proportion: 12 minutes for a day, and 3 days for a year.
 constexpr Duration max_prompt_step = 1h;
-// Covers the interval between readings and their round trip.
-constexpr Duration confirmation_allowance = 500ms;
-// How far the heights that a third of stake reports can trail the newest final block.
-constexpr uint64_t max_reported_lag_blocks = 3;
 // Keeps the arithmetic on a faulty peer's reading from overflowing.
 constexpr uint64_t max_time_ms = uint64_t{1} << 50;
 
@@ -44,9 +39,8 @@ Duration compute_median(WeightedOrigins values) {
 }
 
 // The first value in `order` that is left once a third of the committee's stake is discarded.
-template <class Value, class Order>
-std::optional<Value> find_trimmed_extreme(std::vector<std::pair<Value, Stake>> values, const Committee& committee,
-                                          Order order) {
+template <class Order>
+std::optional<Duration> find_trimmed_extreme(WeightedOrigins values, const Committee& committee, Order order) {
   std::ranges::sort(values, order);
   Stake total_stake;
   for (const auto& [value, stake] : values) {
@@ -75,45 +69,31 @@ Duration compute_trimmed_midpoint(WeightedOrigins values, const Committee& commi
 }  // namespace
 
 ChainClock::ChainClock(Instant now, uint64_t wall_time_ms, uint64_t convergence_time_ms)
-    : wall_origin_(to_origin(wall_time_ms, now)),
-      convergence_time_ms_(convergence_time_ms),
-      updated_at_(now),
-      confirmed_at_(now) {}
+    : wall_origin_(to_origin(wall_time_ms, now)), convergence_time_ms_(convergence_time_ms), updated_at_(now) {}
 
 void ChainClock::set_wall_time(Instant now, uint64_t wall_time_ms) {
   wall_origin_ = to_origin(wall_time_ms, now);
   latest_wall_origin_ = std::max(latest_wall_origin_, wall_origin_);
 }
 
-void ChainClock::on_reading(Instant now, ValidatorIndex sender, const ClockReading& reading, Duration round_trip,
-                            Height finalized_height) {
+void ChainClock::on_reading(Instant now, ValidatorIndex sender, const ClockReading& reading, Duration round_trip) {
   // A reading is rounded down to a millisecond.
-  Sample sample{now, round_trip + 1ms, to_origin(reading.wall_time_ms, now), finalized_height};
+  Sample sample{now, round_trip + 1ms, to_origin(reading.wall_time_ms, now)};
   if (reading.chain_time_ms) sample.chain_origin = to_origin(*reading.chain_time_ms, now);
   samples_.insert_or_assign(sender, sample);
 }
 
-void ChainClock::update(Instant now, const Committee& committee, std::optional<ValidatorIndex> own_index,
-                        Height finalized_height) {
+void ChainClock::update(Instant now, const Committee& committee, std::optional<ValidatorIndex> own_index) {
   if (now - updated_at_ < update_interval) return;
   const Duration elapsed = now - std::exchange(updated_at_, now);
-  if (own_index) samples_.insert_or_assign(*own_index, Sample{now, {}, wall_origin_, finalized_height, chain_origin_});
+  if (own_index) samples_.insert_or_assign(*own_index, Sample{now, {}, wall_origin_, chain_origin_});
   WeightedSamples recent;
   Stake total_stake;
   for (const auto& [index, sample] : samples_) {
     if (now - sample.received_at <= max_sample_age)
       total_stake += recent.emplace_back(sample, committee.get_stake(index)).second;
   }
-  if (committee.is_reached(Threshold::quorum, total_stake)) {
-    const std::optional<Duration> previous_origin = chain_origin_;
-    adjust_origin(now, elapsed, committee, recent);
-    if (!previous_origin) {
-      confirmed_at_ = now;
-    } else if (chain_origin_ < *previous_origin - max_disagreement) {
-      record_backward_step(*previous_origin, finalized_height, committee, recent);
-    }
-  }
-  update_confirmation_time(committee, recent);
+  if (committee.is_reached(Threshold::quorum, total_stake)) adjust_origin(now, elapsed, committee, recent);
 }
 
 void ChainClock::adjust_origin(Instant now, Duration elapsed, const Committee& committee,
@@ -151,41 +131,6 @@ void ChainClock::adjust_origin(Instant now, Duration elapsed, const Committee& c
   host_clock_offset_ = wall_origin_ - wall_median;
   const Duration lead = std::min(*chain_origin_ - wall_median, max_prompt_step);
   convergence_time_ms_ = lead > update_interval ? to_time_ms(wall_median + slew_divisor * lead, now) : 0;
-}
-
-void ChainClock::record_backward_step(Duration previous_origin, Height finalized_height, const Committee& committee,
-                                      const WeightedSamples& samples) {
-  std::vector<std::pair<Height, Stake>> heights;
-  heights.reserve(samples.size());
-  for (const auto& [sample, stake] : samples) heights.emplace_back(sample.finalized_height, stake);
-  const Height reported_height = find_trimmed_extreme(std::move(heights), committee, std::greater()).value_or(Height());
-  BackwardStep step{previous_origin, std::max(reported_height, finalized_height) + max_reported_lag_blocks};
-  if (backward_step_ && finalized_height <= backward_step_->last_height) {
-    step = {std::max(step.previous_origin, backward_step_->previous_origin),
-            std::max(step.last_height, backward_step_->last_height)};
-  }
-  backward_step_ = step;
-}
-
-void ChainClock::update_confirmation_time(const Committee& committee, const WeightedSamples& samples) {
-  if (!chain_origin_) return;
-  std::vector<std::pair<Instant, Stake>> send_times;
-  for (const auto& [sample, stake] : samples) {
-    if (sample.chain_origin && *sample.chain_origin <= *chain_origin_ + max_honest_spread)
-      send_times.emplace_back(sample.received_at - sample.uncertainty, stake);
-  }
-  if (const auto send_time = find_trimmed_extreme(std::move(send_times), committee, std::greater()))
-    confirmed_at_ = std::max(confirmed_at_, *send_time);
-}
-
-Duration ChainClock::estimate_block_age(Instant now, Height height, uint64_t time_ms) const {
-  if (time_ms == 0) return 0us;  // the genesis block has no time
-  const Duration block_origin = to_origin(time_ms, now);
-  Duration age = std::max(to_origin(get_time_ms(now), now) - block_origin, 0us);
-  if (backward_step_ && height <= backward_step_->last_height)
-    age = std::max(age, backward_step_->previous_origin - block_origin);
-  // A block from after `confirmed_at_` may carry the time of clocks that have stepped forward.
-  return std::max(age, now - confirmed_at_ - confirmation_allowance);
 }
 
 Duration ChainClock::add_remaining_lead(Duration wall_origin, Instant now) const {

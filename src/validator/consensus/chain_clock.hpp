@@ -19,20 +19,15 @@ class ChainClock {
   ChainClock(Instant now, uint64_t wall_time_ms, uint64_t convergence_time_ms);
 
   void set_wall_time(Instant now, uint64_t wall_time_ms);
-  // `reading` left `sender` at most `round_trip` ago, when it had finalized `finalized_height`.
-  void on_reading(Instant now, ValidatorIndex sender, const ClockReading& reading, Duration round_trip,
-                  Height finalized_height);
+  // `reading` left `sender` at most `round_trip` ago.
+  void on_reading(Instant now, ValidatorIndex sender, const ClockReading& reading, Duration round_trip);
   // A quorum has voted for a block of time `time_ms`.
   void on_certified_time(uint64_t time_ms) { certified_time_ms_ = std::max(certified_time_ms_, time_ms); }
   // Adjusts the clock, if a quorum has sent recent readings.
-  void update(Instant now, const Committee& committee, std::optional<ValidatorIndex> own_index,
-              Height finalized_height);
+  void update(Instant now, const Committee& committee, std::optional<ValidatorIndex> own_index);
 
   // Until the first adjustment, this is the host's wall clock, without its steps back, plus the remaining lead.
   uint64_t get_time_ms(Instant now) const;
-  bool is_adjusted() const { return chain_origin_.has_value(); }
-  // The age of a final block. It errs high if the committee's clocks may have stepped relative to this one.
-  Duration estimate_block_age(Instant now, Height height, uint64_t time_ms) const;
   ClockReading make_reading(Instant now) const;
   // The host's wall clock minus the median, as of the last adjustment.
   Duration get_host_clock_offset() const { return host_clock_offset_; }
@@ -46,21 +41,11 @@ class ChainClock {
     Instant received_at;
     Duration uncertainty;  // the true origins are up to this much later
     Duration wall_origin;
-    Height finalized_height;
     std::optional<Duration> chain_origin;
   };
   using WeightedSamples = std::vector<std::pair<Sample, Stake>>;
 
-  // Blocks up to `last_height` may carry times of the clock before the step.
-  struct BackwardStep {
-    Duration previous_origin;
-    Height last_height;
-  };
-
   void adjust_origin(Instant now, Duration elapsed, const Committee& committee, const WeightedSamples& samples);
-  void record_backward_step(Duration previous_origin, Height finalized_height, const Committee& committee,
-                            const WeightedSamples& samples);
-  void update_confirmation_time(const Committee& committee, const WeightedSamples& samples);
   Duration add_remaining_lead(Duration wall_origin, Instant now) const;
 
   Duration wall_origin_{};
@@ -71,10 +56,6 @@ class ChainClock {
   uint64_t certified_time_ms_ = 0;
   Duration host_clock_offset_{};
   Instant updated_at_;
-  // Until this instant, over a third of stake had clocks that were not ahead of this one, so no quorum's were.
-  // Before the first adjustment, it is the start of the process.
-  Instant confirmed_at_;
-  std::optional<BackwardStep> backward_step_;
   Duration time_behind_{};  // for how long the committee's chain clocks have trailed its wall clocks
 };
 

@@ -164,8 +164,8 @@ class ChainClocks : public testing::Test {
     now += 50ms;
     for (size_t index = 0; index < clocks.size(); ++index) {
       const ClockReading reading{get_true_time_ms(), get_true_time_ms() + leads_ms.at(index)};
-      for (ValidatorIndex peer = 0; peer < 4; ++peer) clocks[index].on_reading(now, peer, reading, 0ms, Height());
-      clocks[index].update(now, *committee, std::nullopt, Height());
+      for (ValidatorIndex peer = 0; peer < 4; ++peer) clocks[index].on_reading(now, peer, reading, 0ms);
+      clocks[index].update(now, *committee, std::nullopt);
       ASSERT_NEAR(get_lead_ms(clocks[index]), leads_ms.at(index), 5);
     }
   }
@@ -178,10 +178,9 @@ class ChainClocks : public testing::Test {
         readings.push_back(clock.make_reading(now));
       }
       for (ValidatorIndex index = 0; index < 3; ++index) {
-        for (ValidatorIndex peer = 0; peer < 3; ++peer)
-          clocks[index].on_reading(now, peer, readings[peer], 0ms, Height());
-        clocks[index].on_reading(now, 3, make_answer(readings[index]), 0ms, Height());
-        clocks[index].update(now, *committee, index, Height());
+        for (ValidatorIndex peer = 0; peer < 3; ++peer) clocks[index].on_reading(now, peer, readings[peer], 0ms);
+        clocks[index].on_reading(now, 3, make_answer(readings[index]), 0ms);
+        clocks[index].update(now, *committee, index);
       }
     }
   }

@@ -95,10 +95,8 @@ std::optional<Instant> Consensus::get_next_proposal_time() const {
 
 uint64_t Consensus::get_chain_time_ms(Instant now) const { return replica_->clock_.get_time_ms(now); }
 
-bool Consensus::is_chain_clock_adjusted() const { return replica_->clock_.is_adjusted(); }
-
-Duration Consensus::estimate_block_age(Instant now, Height height, uint64_t time_ms) const {
-  return replica_->clock_.estimate_block_age(now, height, time_ms);
+std::optional<Instant> Consensus::find_time_before_finality(const Committee& committee, Height height) const {
+  return replica_->finality_time_bound_.find_time_before_finality(committee, height);
 }
 
 Duration Consensus::get_host_clock_offset() const { return replica_->clock_.get_host_clock_offset(); }

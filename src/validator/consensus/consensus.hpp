@@ -86,10 +86,8 @@ class Consensus {
 
   // The committee's time, which blocks and oracle reports carry. See chain_clock.hpp.
   uint64_t get_chain_time_ms(Instant now) const;
-  // False until the chain clock has been compared with a quorum's.
-  bool is_chain_clock_adjusted() const;
-  // The age of the final block at `height`, whose time is `time_ms`.
-  Duration estimate_block_age(Instant now, Height height, uint64_t time_ms) const;
+  // An instant at which the block of `committee` at `height` was certainly not yet final. See finality_time_bound.hpp.
+  std::optional<Instant> find_time_before_finality(const Committee& committee, Height height) const;
   // This host's wall clock minus the median of the committee's.
   Duration get_host_clock_offset() const;
 

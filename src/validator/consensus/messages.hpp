@@ -59,7 +59,10 @@ struct ClockReading {
 struct Probe {
   health::RoundTripProbe round_trip;
   ClockReading clock;
-  TUVALO_FIELDS(round_trip, clock)
+  // The sender has seen no quorum certificate above this height. Absent while it may not sign, because it may have
+  // forgotten one.
+  std::optional<Height> max_certified_height;
+  TUVALO_FIELDS(round_trip, clock, max_certified_height)
 };
 
 // Unsigned and non-binding: it affects timing, never safety.

@@ -67,7 +67,7 @@ void Replica::set_time(Instant now) {
 
 void Replica::on_tick(uint64_t wall_time_ms) {
   clock_.set_wall_time(now_, wall_time_ms);
-  clock_.update(now_, get_committee(), epoch_->own_index, get_progress().finalized_height);
+  clock_.update(now_, get_committee(), epoch_->own_index);
   send_heartbeats();
   advance();
   send_requests();

@@ -8,6 +8,7 @@
 
 #include "consensus/chain_clock.hpp"
 #include "consensus/consensus.hpp"
+#include "consensus/finality_time_bound.hpp"
 #include "consensus/finalizer.hpp"
 #include "consensus/heartbeat_timer.hpp"
 #include "consensus/leader_reputation.hpp"
@@ -133,6 +134,7 @@ class Replica {
   std::vector<LeaderSlot> get_upcoming_leaders(size_t count) const;
   std::optional<Round> get_promise_round() const;
   Progress get_progress() const;
+  std::optional<Height> find_max_certified_height() const;
 
   const Committee& get_committee() const { return *epoch_->committee; }
   Epoch get_epoch() const { return get_committee().get_epoch(); }
@@ -175,6 +177,7 @@ class Replica {
   Finalizer finalizer_;
   Pacemaker pacemaker_;
   ChainClock clock_;
+  FinalityTimeBound finality_time_bound_;
   LeaderReputation reputation_;
   HeartbeatTimer heartbeat_timer_;
   RestartRule restart_;

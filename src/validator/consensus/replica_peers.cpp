@@ -33,12 +33,21 @@ Progress Replica::get_progress() const {
   return {get_epoch(), get_round(), epoch_->highest.qc.statement.round, finalizer_.get_newest_block()->height};
 }
 
+// A certificate names no height, but each round adds at most one.
+std::optional<Height> Replica::find_max_certified_height() const {
+  if (!may_sign()) return std::nullopt;
+  const Progress own = get_progress();
+  return own.finalized_height + (own.qc_round - std::min(own.qc_round, get_finalized_round())).value;
+}
+
 Result<> Replica::handle(ValidatorIndex sender, const Heartbeat& heartbeat) {
   const Progress own = get_progress();
   peers_.on_report(sender, heartbeat.report, heartbeat.progress.finalized_height, own.finalized_height);
   if (const auto round_trip =
           heartbeat.probe ? peers_.on_probe(now_, sender, heartbeat.probe->round_trip) : std::nullopt) {
-    clock_.on_reading(now_, sender, heartbeat.probe->clock, *round_trip, heartbeat.progress.finalized_height);
+    clock_.on_reading(now_, sender, heartbeat.probe->clock, *round_trip);
+    if (const std::optional<Height> height = heartbeat.probe->max_certified_height)
+      finality_time_bound_.on_report(sender, now_ - *round_trip, *height);
   }
   reputation_.on_heartbeat(sender, heartbeat);
   poller_.on_progress(now_, sender, heartbeat.progress, own);
@@ -211,8 +220,10 @@ void Replica::send_heartbeats() {
 void Replica::send_to_peers(Heartbeat heartbeat, HeartbeatPlan plan) {
   if (plan.has_probe) {
     peers_.update_quorum_round_trip();
+    const std::optional<Height> max_certified_height = find_max_certified_height();
+    if (max_certified_height) finality_time_bound_.on_report(*epoch_->own_index, now_, *max_certified_height);
     for (const ValidatorIndex peer : peers_.list_peers()) {
-      heartbeat.probe = Probe{peers_.make_probe(now_, peer), clock_.make_reading(now_)};
+      heartbeat.probe = Probe{peers_.make_probe(now_, peer), clock_.make_reading(now_), max_certified_height};
       commands_.emplace_back(SendMessage{peer, heartbeat});
     }
   } else {

@@ -206,6 +206,9 @@ void Server::push_updates(Session& session) {
   encode_proven_updates(frame_, *certificate_, pushed_result_->updates, session.update_indexes);
   session.update_indexes.clear();
   session.connection->send(frame_);
+  // A client dates a pushed result by its arrival, unless a status follows.
+  if (status_.state == protocol::ChainState::stalled && status_.finalized_height == get_height())
+    session.connection->send(encode(protocol::ValidatorMessage(make_status())));
 }
 
 }  // namespace tuvalo::ingress

@@ -48,6 +48,7 @@ void LedgerService::on_state_loaded(Checkpoint& checkpoint) {
   executed_block_ = loaded.block;
   certified_root_ = {height, checkpoint.settler.get_last_root()};
   certified_time_ms_ = loaded.block->time_ms;
+  certified_epoch_ = loaded.block->epoch;
   progress_at_ = context_.clock.get_now();
   queue_.reset(loaded.block);
   certifier_.reset(height);

@@ -40,7 +40,8 @@ struct LedgerEnvironment {
 struct LedgerStatus {
   protocol::Height executed_height;
   protocol::Height certified_height;
-  uint64_t certified_time_ms = 0;     // that block's time
+  uint64_t certified_time_ms = 0;  // that block's time
+  protocol::Epoch certified_epoch;
   protocol::Height finalized_height;  // the highest that is known to be final
   // False from the start until a quorum is known not to be ahead, while far behind, and after a result mismatch.
   // Reads are answered with `catching_up` while it is false.

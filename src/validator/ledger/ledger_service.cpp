@@ -138,6 +138,7 @@ LedgerStatus LedgerService::get_status() const {
   return {executed_block_->height,
           certified_root_.height,
           certified_time_ms_,
+          certified_epoch_,
           get_target_height(),
           is_caught_up_ && !context_.has_found_fork,
           history_repairer_.get_status()};
@@ -253,6 +254,7 @@ void LedgerService::on_certified(const ResultCertificate& certificate) {
   const Height height = certificate.header.height;
   certified_root_ = {height, certificate.header.hash};
   certified_time_ms_ = certificate.header.time_ms;
+  certified_epoch_ = certificate.header.epoch;
 
   // A read of the replica continues on the archive runner, so the block is queued there first.
   archive_.store_block(block, certificate);

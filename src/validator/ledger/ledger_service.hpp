@@ -101,6 +101,7 @@ class LedgerService {
   std::deque<ExecutedBlockPtr> uncertified_blocks_;
   TrustedRoot certified_root_;
   uint64_t certified_time_ms_ = 0;
+  protocol::Epoch certified_epoch_;
   // What the host has been told. These exceed the heights above while a mismatch is repaired.
   std::optional<protocol::Height> reported_executed_height_;
   protocol::Height reported_certified_height_;

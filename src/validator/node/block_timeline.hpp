@@ -1,4 +1,4 @@
-// Follows each block through a validator, for the stage metrics and for the age of the newest certified block.
+// Follows each block through a validator, for the stage metrics.
 #pragma once
 
 #include <map>
@@ -13,7 +13,7 @@ class BlockTimeline {
   BlockTimeline(const Clock& clock, Metrics& metrics) : clock_(clock), metrics_(metrics) {}
 
   void on_proposal(protocol::Height height) {
-    entries_[height] = {clock_.get_now(), clock_.get_now(), Stage::consensus};
+    entries_[height] = {clock_.get_now(), Stage::consensus};
     if (entries_.size() > max_entry_count) entries_.erase(entries_.begin());
   }
 
@@ -28,30 +28,12 @@ class BlockTimeline {
     entry.stage = static_cast<Stage>(static_cast<uint8_t>(stage) + 1);
   }
 
-  // The age counts from when this validator saw the proposal, so a little clock skew cannot make a live chain look
-  // stalled. A block that was replayed or fetched, or whose proposal a partition held up, is dated by `estimated_age`.
-  void set_newest_certified(protocol::Height height, Duration estimated_age) {
-    const Instant block_time = clock_.get_now() - estimated_age;
-    if (std::exchange(certified_height_, height) == height) {
-      // At a start the chain clock is the host's, which peers may later show to be slow.
-      certified_time_ = std::min(certified_time_, block_time + clock_skew_allowance);
-      return;
-    }
-    certified_time_ = block_time;
-    if (const auto found = entries_.find(height); found != entries_.end()) {
-      certified_time_ = std::min(found->second.proposal_time, certified_time_ + clock_skew_allowance);
-    }
-    entries_.erase(entries_.begin(), entries_.upper_bound(height));
-  }
-
-  Duration get_age() const { return clock_.get_now() - certified_time_; }
+  void forget_through(protocol::Height height) { entries_.erase(entries_.begin(), entries_.upper_bound(height)); }
 
  private:
   static constexpr size_t max_entry_count = 256;
-  static constexpr Duration clock_skew_allowance = 500ms;
 
   struct Entry {
-    Instant proposal_time;
     Instant stage_start_time;
     Stage stage = Stage::consensus;
   };
@@ -59,8 +41,6 @@ class BlockTimeline {
   const Clock& clock_;
   Metrics& metrics_;
   std::map<protocol::Height, Entry> entries_;
-  std::optional<protocol::Height> certified_height_;
-  Instant certified_time_ = clock_.get_now();
 };
 
 }  // namespace tuvalo::node

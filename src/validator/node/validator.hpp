@@ -23,6 +23,7 @@ struct ValidatorStatus {
   bool is_voting = false;
   protocol::Epoch newest_known_epoch;  // whose committee is proven
   ledger::HistoryStatus history;
+  bool is_age_estimated = true;  // otherwise `age` is an upper bound
   bool is_quorum_reachable = false;
   Duration clock_offset{};  // this host's wall clock minus the median of the committee's
 

@@ -40,40 +40,47 @@ void ValidatorCore::on_tick(Instant due_time) {
   leader_->on_tick(now, network_delay > 0us);
   flow_->on_tick(now, *committee_);
   keys_->on_tick(now);
+  const ingress::ChainStatus previous = get_chain_status();
   update_status();
+  if (status_.state != previous.state || status_.finalized_height != previous.finalized_height)
+    ingress_->post([status = get_chain_status()](ingress::Ingress& ingress) { ingress.set_status(status); });
   // A report makes this validator present, which gives a newcomer its voting stake.
   if (status_.state == ChainState::live && consensus_->get_consensus().has_synced_record())
     feeds_->on_tick(now, get_chain_time_ms());
   core_.post_after(tick_interval, [this, due_time = clock_.get_now() + tick_interval] { on_tick(due_time); });
 }
 
-void ValidatorCore::update_block_age(protocol::Height height, uint64_t time_ms) {
-  const Duration age = consensus_->get_consensus().estimate_block_age(clock_.get_now(), height, time_ms);
-  timeline_.set_newest_certified(height, age);
+api::BlockAge ValidatorCore::compute_certified_block_age(const ledger::LedgerStatus& ledger) {
+  api::AgeEvidence evidence{.started_at = started_at_, .block_time_ms = ledger.certified_time_ms};
+  if (ledger.certified_epoch.value < committees_.size()) {
+    evidence.time_before_finality = consensus_->get_consensus().find_time_before_finality(
+        *committees_[ledger.certified_epoch.value], ledger.certified_height);
+  }
+  return api::compute_block_age(evidence, clock_.get_now(), get_chain_time_ms());
 }
 
 void ValidatorCore::update_status() {
   const ledger::LedgerStatus ledger = ledger_->get_status();
-  update_block_age(ledger.certified_height, ledger.certified_time_ms);
+  const api::BlockAge age = compute_certified_block_age(ledger);
   const consensus::Consensus& consensus = consensus_->get_consensus();
   const health::Connectivity connectivity = peers_.get_connectivity(clock_.get_now());
   ValidatorStatus status{ChainState::live,
                          ledger.certified_height,
-                         timeline_.get_age(),
+                         age.duration,
                          committee_->get_epoch(),
                          consensus.get_current_slot().leader,
                          consensus.is_voting() && connectivity != health::Connectivity::cut_off,
                          committees_.back()->get_epoch()};
   status.history = ledger.history;
+  status.is_age_estimated = age.is_estimated;
   status.is_quorum_reachable = connectivity == health::Connectivity::quorum;
   status.clock_offset = consensus.get_host_clock_offset();
   status.protocol_version = committee_->get_version();
   status.state = ingress::get_state_at_age(status.state, status.age);
   // A validator that has left the set hears nothing more, so it must not pass its last height off as a halt.
   if (!ledger.is_caught_up || !consensus.get_own_index()) status.state = ChainState::catching_up;
-  // Until its first adjustment, the chain clock is one host's wall clock, and cannot date blocks from before the start.
-  if (ledger.is_caught_up && ledger.certified_height == protocol::Height(0)) has_started_before_first_block_ = true;
-  if (!consensus.is_chain_clock_adjusted() && !has_started_before_first_block_) status.state = ChainState::catching_up;
+  // A trader's Status cannot mark an age as estimated.
+  if (age.is_estimated && ledger.certified_height > protocol::Height(0)) status.state = ChainState::catching_up;
 
   if (status.is_clock_synchronized() != status_.is_clock_synchronized()) {
     spdlog::log(status.is_clock_synchronized() ? spdlog::level::info : spdlog::level::warn,
@@ -82,11 +89,6 @@ void ValidatorCore::update_status() {
   if (status.state != status_.state || status.is_voting != status_.is_voting) {
     spdlog::info("{} at height {}, {}", get_name(status.state), status.finalized_height,
                  status.is_voting ? "voting" : "not voting");
-  }
-  if (status.state != status_.state || status.finalized_height != status_.finalized_height) {
-    ingress_->post([status](ingress::Ingress& ingress) {
-      ingress.set_status({status.state, status.finalized_height, status.age});
-    });
   }
   const std::lock_guard lock(status_mutex_);
   status_ = status;
@@ -190,8 +192,6 @@ void ValidatorCore::advance_execution(const ledger::LoadedState& state) {
 
 void ValidatorCore::on_state_loaded(const ledger::LoadedState& state) {
   spdlog::info("loaded the state of height {}", state.block->height);
-  // With the chain halted, no later block would set the age.
-  if (state.block->height > protocol::Height(0)) update_block_age(state.block->height, state.block->time_ms);
   advance_execution(state);
   ingress_->load_collateral();
 }
@@ -208,11 +208,14 @@ void ValidatorCore::on_executed(const protocol::BlockPtr& block, const execution
 void ValidatorCore::on_certified(const execution::BlockResultPtr& result,
                                  const protocol::ResultCertificate& certificate) {
   const protocol::ResultHeader& header = result->header;
-  ingress_->post([result, signatures = certificate.signatures](ingress::Ingress& ingress) {
+  timeline_.finish_stage(header.height, Stage::certificate);
+  timeline_.forget_through(header.height);
+  update_status();
+  // One task sets both, so that no trader gets one block's age with another's result.
+  ingress_->post([status = get_chain_status(), result, signatures = certificate.signatures](ingress::Ingress& ingress) {
+    ingress.set_status(status);
     ingress.on_result(result, signatures);
   });
-  timeline_.finish_stage(header.height, Stage::certificate);
-  update_status();
   if (header.epoch > certified_epoch_) {
     certified_epoch_ = header.epoch;
     update_peers();

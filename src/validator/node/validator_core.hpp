@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "api/block_age.hpp"
 #include "net/sharded_loop.hpp"
 #include "node/absence_service.hpp"
 #include "node/block_timeline.hpp"
@@ -74,7 +75,8 @@ class ValidatorCore final : public Validator, private ledger::Host {
   transport::PeerTransport& get_transport(const catch_up::Message& message);
   void update_peers();
   void update_status();
-  void update_block_age(protocol::Height height, uint64_t time_ms);
+  ingress::ChainStatus get_chain_status() const { return {status_.state, status_.finalized_height, status_.age}; }
+  api::BlockAge compute_certified_block_age(const ledger::LedgerStatus& ledger);
   uint64_t get_chain_time_ms() { return consensus_->get_consensus().get_chain_time_ms(clock_.get_now()); }
 
   ValidatorConfig config_;
@@ -86,7 +88,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   WorkerPool& compute_;
   Metrics metrics_;
   BlockTimeline timeline_{clock_, metrics_};
-  bool has_started_before_first_block_ = false;
+  const Instant started_at_ = clock_.get_now();
   protocol::SignatureChecker checker_;
   health::PeerHealthTable peers_{clock_.get_now()};
 

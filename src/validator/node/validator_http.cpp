@@ -12,7 +12,7 @@ constexpr size_t max_operator_body_bytes = size_t{16} << 20;
 
 api::ChainTip get_tip(const Validator& validator) {
   const ValidatorStatus status = validator.get_status();
-  return {status.finalized_height, static_cast<uint64_t>(status.age / 1ms)};
+  return {status.finalized_height, static_cast<uint64_t>(status.age / 1ms), status.is_age_estimated};
 }
 
 }  // namespace

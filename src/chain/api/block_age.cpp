@@ -1,0 +1,17 @@
+#include "api/block_age.hpp"
+
+#include <algorithm>
+
+namespace tuvalo::api {
+
+constexpr Duration min_estimated_age = 2s;
+
+BlockAge compute_block_age(const AgeEvidence& evidence, Instant now, uint64_t time_ms) {
+  Duration age = now - evidence.time_before_finality.value_or(evidence.started_at - min_estimated_age);
+  // A block that was proposed before a halt and finalized after it is as old as its contents.
+  if (evidence.block_time_ms > 0 && evidence.block_time_ms < time_ms)
+    age = std::max<Duration>(age, std::chrono::milliseconds(time_ms - evidence.block_time_ms));
+  return {age, !evidence.time_before_finality};
+}
+
+}  // namespace tuvalo::api
