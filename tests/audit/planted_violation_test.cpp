@@ -173,6 +173,25 @@ void expect_finality_violations(const RecordedRun& run) {
   });
 }
 
+// Repeats an outcome in its trader's next update, within the order's expiry.
+void expect_double_execution_across_blocks(const RecordedRun& run) {
+  const std::vector<UpdateRecord>& updates = run.get_records().updates;
+  for (const OrderRecord& order : run.get_records().orders) {
+    if (order.resolution != Resolution::finalized) continue;
+    const auto next = std::ranges::find_if(updates, [&](const UpdateRecord& record) {
+      return record.trader == order.trader && record.update.previous_height == order.saved_height &&
+             record.update.height <= order.expiry_height;
+    });
+    if (next == updates.end()) continue;
+    const std::string pattern =
+        fmt::format("P2 .*executed twice, at heights {} and {}$", order.saved_height, next->update.height);
+    return expect_violation(run, pattern, [&](Evidence& evidence) {
+      evidence.records.updates[next - updates.begin()].update.outcomes.push_back({.order_id = order.id});
+    });
+  }
+  FAIL() << "no trader of the run has two updates within an order's expiry";
+}
+
 void expect_determinism_violations(const RecordedRun& run) {
   expect_violation(run, "P2 .*node-0 has another result", [](Evidence& evidence) {
     evidence.edit_result = [](PublishedResult& result) { result.certificate.header.update_root[0] ^= 1; };
@@ -308,6 +327,12 @@ void expect_read_violations(const RecordedRun& run) {
   expect_in_read("P4 .*reported 1 ms and the state stalled", [](ReadRecord& read) {
     read.status = {"stalled", read.status.height, 1, read.status.request_time_ms + 10'000};
   });
+  EXPECT_THAT(run.run_audit([](Evidence& evidence) {
+    NodeStatus& status = evidence.reads[0].status;
+    status = {"stalled", status.height, status.age_ms + 10'000, status.request_time_ms + 10'000};
+    evidence.status = R"({"state": "stalled", "finalized_height": 1, "age_ms": 86400000})";
+  }),
+              testing::IsEmpty());
   expect_in_read("P4 .*the state live", [](ReadRecord& read) {
     read.status = {"live", read.status.height, read.status.age_ms + 10'000, read.status.request_time_ms + 10'000};
   });
@@ -412,6 +437,7 @@ TEST(AuditTest, PassesRealRunAndFailsOnEachPlantedViolation) {
   ASSERT_THAT(run.run_audit([](Evidence& evidence) { evidence.has_bodies = false; }), testing::IsEmpty());
   expect_finality_violations(run);
   expect_determinism_violations(run);
+  expect_double_execution_across_blocks(run);
   expect_ordering_violations(run);
   expect_silence_violations(run);
   expect_silence_only_once_decided(run);
