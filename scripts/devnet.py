@@ -34,8 +34,8 @@ class Devnet:
         subprocess.run([TUVALO, "devnet", command, "--dir", self.directory, "--validator", str(index)], check=True,
                        stdout=subprocess.DEVNULL)
 
-    def fetch_text(self, index, target):
-        with urllib.request.urlopen(self.read_validator(index)["http_url"] + target, timeout=10) as response:
+    def fetch_text(self, index, target, url_key="http_url"):
+        with urllib.request.urlopen(self.read_validator(index)[url_key] + target, timeout=10) as response:
             return response.read().decode()
 
     def get_status(self, index):
@@ -45,7 +45,7 @@ class Devnet:
             return {"state": "down", "is_voting": False, "finalized_height": 0}
 
     def fetch_metrics(self, index):
-        lines = self.fetch_text(index, "/metrics").splitlines()
+        lines = self.fetch_text(index, "/metrics", "operator_url").splitlines()
         samples = (line.rsplit(maxsplit=1) for line in lines if not line.startswith("#"))
         return {name.removeprefix("tuvalo_"): float(value) for name, value in samples}
 

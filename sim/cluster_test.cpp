@@ -63,7 +63,8 @@ class ClusterTest : public testing::Test {
 
   int read_counter(HostId host, std::string_view name) {
     std::optional<std::string> text;
-    get_host(host).validator->format_metrics([&](std::string metrics) { text = std::move(metrics); });
+    get_host(host).validator->format_metrics(node::Audience::operator_only,
+                                             [&](std::string metrics) { text = std::move(metrics); });
     EXPECT_TRUE(wait_until([&] { return text.has_value(); }));
     const std::string prefix = fmt::format("\ntuvalo_{} ", name);
     return std::stoi(text->substr(text->find(prefix) + prefix.size()));

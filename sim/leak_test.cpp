@@ -22,11 +22,18 @@ struct ScriptedAction {
   size_t trader_index = 0;
   TradingAction action;
 };
+// Orders that one trader sends at once. Those from `live_count` on have expired already.
+struct Burst {
+  size_t trader_index = 0;
+  uint64_t order_count = 0;
+  uint64_t live_count = 0;
+};
 using Script = std::function<ScriptedAction(uint64_t index)>;
 // By the host and the name of the file, or by the host, the endpoint and the line of its reply.
 using PublicView = std::map<std::string, std::string>;
 
 constexpr uint64_t action_count = 12;
+constexpr std::array<uint64_t, 3> deposits_usd{1'000'000, 1'000'000, 1};
 
 struct CapturingResponder final : net::HttpResponder {
   void reply(net::HttpResponse value) override { response = std::move(value); }
@@ -79,11 +86,7 @@ std::string remove_process_baseline(const std::string& line) {
 class ScriptedRun final : client::Listener {
  public:
   explicit ScriptedRun(const Script& script) {
-    cluster_.start_all();
-    start_traders();
-    // Batch digests assign verification work, so validator 0 runs alone while they differ between runs.
-    cluster_.kill(cluster_.hosts[1]);
-    cluster_.scheduler.run_for(2s);
+    start_chain();
     for (uint64_t index = 0; index < action_count; ++index) {
       loop_.post([this, next = script(index)] {
         EXPECT_TRUE(client_->submit(traders_[next.trader_index].get_account_id(), next.action));
@@ -100,25 +103,56 @@ class ScriptedRun final : client::Listener {
     EXPECT_EQ(saved_count_, traders_.size() + action_count);
     EXPECT_EQ(cluster_.checker.get_violation(), "");
   }
+  explicit ScriptedRun(const Burst& burst) {
+    start_chain();
+    loop_.post([this, burst] { submit_burst(burst); });
+    cluster_.scheduler.run_for(20ms);
+    // The proofs of the drops would come at other times in each run.
+    process_.stop();
+    cluster_.scheduler.run_for(1s);
+    record_replies(cluster_.hosts[0]);
+    cluster_.hosts[0].validator->format_metrics(node::Audience::operator_only,
+                                                [this](std::string text) { operator_metrics = std::move(text); });
+    cluster_.scheduler.run_for(10ms);
+  }
   ~ScriptedRun() override { process_.stop(); }
 
   PublicView view;
   size_t private_byte_count = 0;  // of the account updates
+  uint64_t refused_count = 0;
+  std::string operator_metrics;
 
  private:
+  void on_refused(const client::OrderRef& /*order*/, AdmissionRefusal /*reason*/) override { ++refused_count; }
   void on_saved(const client::OrderRef& /*order*/, const client::Saved& /*saved*/) override { ++saved_count_; }
   void on_update(const ResultHeader& /*header*/, const AccountUpdate& update) override {
     private_byte_count += encode(update).size();
   }
 
-  void start_traders() {
-    for (const size_t index : {0, 1}) {
+  void start_chain() {
+    cluster_.start_all();
+    for (size_t index = 0; index < deposits_usd.size(); ++index) {
       traders_.push_back(crypto::TraderKeys::from_seed(crypto::hash_encoded("sim/trader", index)));
-      cluster_.add_deposit(DepositTarget::account, traders_.back().get_account_id(), 1'000'000);
+      cluster_.add_deposit(DepositTarget::account, traders_.back().get_account_id(), deposits_usd[index]);
       loop_.post([this, index] { EXPECT_TRUE(client_->add_account({traders_[index].account_key})); });
       loop_.post_after(3s, [this, index] { EXPECT_TRUE(client_->register_account(traders_[index])); });
     }
     cluster_.scheduler.run_for(4s);
+    // Batch digests assign verification work, so validator 0 runs alone while they differ between runs.
+    cluster_.kill(cluster_.hosts[1]);
+    cluster_.scheduler.run_for(2s);
+  }
+
+  void submit_burst(const Burst& burst) {
+    const crypto::TraderKeys& trader = traders_[burst.trader_index];
+    for (uint64_t index = 0; index < burst.order_count; ++index) {
+      const Expiry expiry{client_->get_status().height + max_expiry_blocks, index < burst.live_count ? UINT64_MAX : 0};
+      const Action action{expiry, AccountAction{trader.get_account_id(), TradingAction(CancelOrder{index + 1})}};
+      EXPECT_TRUE(client_->submit_signed(
+          trader.get_account_id(),
+          crypto::sign_action(cluster_.genesis.compute_chain_id(), trader.account_key, encode_action(action),
+                              process_.get_random().generate_bytes<16>())));
+    }
   }
 
   void record_files(Host& host) {
@@ -168,7 +202,8 @@ class ScriptedRun final : client::Listener {
   Process& process_ = cluster_.create_process(32, conditions_);
   net::Loop& loop_ = process_.create_loop("client", net::Priority::latency_critical);
   std::shared_ptr<client::Client> client_ =
-      client::start_client({.verifier = client::ChainVerifier::create(cluster_.genesis).value()},
+      client::start_client({.verifier = client::ChainVerifier::create(cluster_.genesis).value(),
+                            .promise_path = client::PromisePath::light},
                            {loop_, process_, process_.get_random(), *this})
           .value();
   std::vector<crypto::TraderKeys> traders_;
@@ -201,6 +236,12 @@ const std::map<std::string, Script> scripts{
      }},
 };
 
+std::vector<std::pair<std::string, std::string>> list_differences(const ScriptedRun& first, const ScriptedRun& second) {
+  std::vector<std::pair<std::string, std::string>> differences;
+  std::ranges::set_symmetric_difference(first.view, second.view, std::back_inserter(differences));
+  return differences;
+}
+
 TEST(Leak, PublicNumbersDoNotDependOnOrderContents) {
   const ScriptedRun control([](uint64_t index) -> ScriptedAction { return {0, CancelOrder{index + 1}}; });
   ASSERT_THAT(control.view, testing::Contains(testing::Pair(testing::_, "tuvalo_snapshots_downloaded_total 1")));
@@ -208,10 +249,23 @@ TEST(Leak, PublicNumbersDoNotDependOnOrderContents) {
     SCOPED_TRACE(script_name);
     const ScriptedRun run(script);
     EXPECT_GT(run.private_byte_count, control.private_byte_count);
-    std::vector<std::pair<std::string, std::string>> differences;
-    std::ranges::set_symmetric_difference(control.view, run.view, std::back_inserter(differences));
-    EXPECT_THAT(differences, testing::IsEmpty());
+    EXPECT_THAT(list_differences(control, run), testing::IsEmpty());
   }
+}
+
+// Blocks show how many orders were admitted, so the control has as many refused for another cause.
+TEST(Leak, PublicNumbersDoNotShowThatAnAccountReachedItsQuota) {
+  constexpr uint64_t order_count = 1000;
+  const ScriptedRun run(Burst{2, order_count, order_count});
+  ASSERT_GT(run.refused_count, 0);
+  EXPECT_THAT(run.operator_metrics,
+              testing::HasSubstr(
+                  fmt::format("tuvalo_refused_orders_total{{reason=\"account_quota\"}} {}\n", run.refused_count)));
+  const ScriptedRun control(Burst{0, order_count, order_count - run.refused_count});
+  EXPECT_THAT(list_differences(control, run), testing::IsEmpty());
+  EXPECT_THAT(run.view,
+              testing::Not(testing::Contains(testing::Pair(
+                  testing::HasSubstr("/metrics"), testing::EndsWith(fmt::format("_total {}", run.refused_count))))));
 }
 
 }  // namespace

@@ -51,7 +51,7 @@ class Traffic : public testing::TestWithParam<bool> {
     for (const Host& host : cluster.hosts) {
       if (!host.validator) continue;
       ++running_count;
-      host.validator->format_metrics([&](const std::string& text) {
+      host.validator->format_metrics(node::Audience::operator_only, [&](const std::string& text) {
         values.push_back(std::stod(text.substr(text.find(prefix) + prefix.size())));
       });
     }

@@ -20,7 +20,7 @@ before(async () => {
 });
 after(() => devnet.stop());
 
-const fetchMetrics = async (node) => (await fetch(`${node.http_url}/metrics`)).text();
+const fetchMetrics = async (node) => (await fetch(`${node.operator_url ?? node.http_url}/metrics`)).text();
 
 /** Runs `tuvalo status` until it exits with `exitCode`, and returns its standard output. */
 async function waitForStatus(exitCode, ...options) {

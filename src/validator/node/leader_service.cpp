@@ -280,9 +280,4 @@ void LeaderService::on_tick(Instant now, bool is_network_busy) {
   ingress_.post([credits = std::move(credits)](ingress::Ingress& ingress) { ingress.return_credits(credits); });
 }
 
-void LeaderService::export_metrics() const {
-  context_.metrics.set_value("carried_orders_total", "Promised orders that no other lane delivered in time",
-                             carried_order_count_);
-}
-
 }  // namespace tuvalo::node

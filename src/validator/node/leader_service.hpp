@@ -29,7 +29,7 @@ class LeaderService {
   void on_payload_accepted(const lanes::AcceptPayload& accepted) { last_accepted_ = accepted; }
   void on_finalized(protocol::Height height, std::span<const protocol::BatchPtr> batches);
   void on_tick(Instant now, bool is_network_busy);
-  void export_metrics() const;
+  uint64_t get_carried_order_count() const { return carried_order_count_; }
 
  private:
   struct Cutoff {

@@ -68,7 +68,7 @@ void Metrics::set_value(const std::string& name, const std::string& help, const 
   state_->set_value("tuvalo_" + name, help, {{"reason", reason}}, value);
 }
 
-std::string Metrics::format_text() {
+void Metrics::update_process_values() {
   size_t page_count = 0;
   size_t resident_page_count = 0;
   std::ifstream("/proc/self/statm") >> page_count >> resident_page_count;
@@ -79,7 +79,8 @@ std::string Metrics::format_text() {
       static_cast<double>(storage::get_padded_size(resident_page_count * getpagesize(), memory_unit_bytes)));
   state_->set_value("process_cpu_seconds_total", "Processor time", {},
                     std::floor(static_cast<double>(std::clock()) / CLOCKS_PER_SEC));
-  return prometheus::TextSerializer().Serialize(state_->registry.Collect());
 }
+
+std::string Metrics::format_text() const { return prometheus::TextSerializer().Serialize(state_->registry.Collect()); }
 
 }  // namespace tuvalo::node

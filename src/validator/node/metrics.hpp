@@ -22,6 +22,10 @@ enum class Stage : uint8_t {
   core_delay,   // how late the core loop's timer fires
 };
 
+// What traders send and are refused follows from their collateral and their orders' contents, so only the operator sees
+// it.
+enum class Audience : uint8_t { everyone, operator_only };
+
 // Thread-safe.
 class Metrics {
  public:
@@ -33,8 +37,10 @@ class Metrics {
   void set_value(const std::string& name, const std::string& help, double value);
   void set_value(const std::string& name, const std::string& help, const std::string& reason, double value);
 
-  // The text format, with the process's processor time and resident memory.
-  std::string format_text();
+  // Sets the process's processor time and resident memory.
+  void update_process_values();
+
+  std::string format_text() const;
 
  private:
   struct State;

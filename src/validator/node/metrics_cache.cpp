@@ -13,7 +13,8 @@ bool MetricsCache::try_read(Reader reader) {
   }
   if (waiting_readers_.size() == max_waiting_reader_count) return false;
   waiting_readers_.push_back(std::move(reader));
-  if (waiting_readers_.size() == 1) validator_.format_metrics(std::bind_front(&MetricsCache::on_collected, this));
+  if (waiting_readers_.size() == 1)
+    validator_.format_metrics(audience_, std::bind_front(&MetricsCache::on_collected, this));
   return true;
 }
 

@@ -13,7 +13,7 @@ class MetricsCache {
  public:
   using Reader = std::function<void(const std::string& text)>;
 
-  explicit MetricsCache(Validator& validator) : validator_(validator) {}
+  MetricsCache(Validator& validator, Audience audience) : validator_(validator), audience_(audience) {}
 
   // Returns false, and never calls `reader`, if too many are waiting.
   [[nodiscard]] bool try_read(Reader reader);
@@ -22,6 +22,7 @@ class MetricsCache {
   void on_collected(std::string text);
 
   Validator& validator_;
+  const Audience audience_;
   std::mutex mutex_;
   std::vector<Reader> waiting_readers_;
   std::string text_;

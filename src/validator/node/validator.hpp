@@ -56,7 +56,7 @@ class Validator {
   [[nodiscard]] virtual Result<> start() = 0;
 
   virtual ValidatorStatus get_status() const = 0;
-  virtual void format_metrics(std::function<void(std::string)> on_done) = 0;
+  virtual void format_metrics(Audience audience, std::function<void(std::string)> on_done) = 0;
   // `read` gets the newest certified state, or null while no state is loaded.
   virtual void read_state(std::function<void(const execution::State*)> read) = 0;
   // They hold only certified heights.

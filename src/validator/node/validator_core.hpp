@@ -25,7 +25,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
 
   // Defined in validator_requests.cpp.
   ValidatorStatus get_status() const override;
-  void format_metrics(std::function<void(std::string)> on_done) override;
+  void format_metrics(Audience audience, std::function<void(std::string)> on_done) override;
   void read_state(std::function<void(const execution::State*)> read) override;
   const storage::ResultStore& get_result_store() const override { return ledger_->get_result_store(); }
   const storage::BatchLog& get_batch_log() const override { return ledger_->get_batch_log(); }

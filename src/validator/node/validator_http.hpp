@@ -30,8 +30,8 @@ class ValidatorHttp {
   Validator& validator_;
   api::PublicApi api_;
   StateEndpoints state_endpoints_;
-  MetricsCache public_metrics_{validator_};
-  MetricsCache operator_metrics_{validator_};
+  MetricsCache public_metrics_{validator_, Audience::everyone};
+  MetricsCache operator_metrics_{validator_, Audience::operator_only};
   std::unique_ptr<net::HttpServer> public_server_;
   std::unique_ptr<net::HttpServer> operator_server_;
 };

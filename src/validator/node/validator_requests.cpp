@@ -4,7 +4,10 @@
 namespace tuvalo::node {
 namespace {
 
-void export_ingress_metrics(Metrics& metrics, const ingress::Statistics& statistics) {
+std::string format_trader_metrics(const ingress::Statistics& statistics, uint64_t carried_order_count) {
+  Metrics metrics;
+  metrics.set_value("carried_orders_total", "Promised orders that no other lane delivered in time",
+                    carried_order_count);
   metrics.set_value("trader_connections", "Open connections of traders", statistics.connection_count);
   metrics.set_value("admitted_orders_total", "Orders admitted to this lane", statistics.admitted_count);
   metrics.set_value("preconfirmed_orders_total", "Orders of light clients with a promise",
@@ -25,6 +28,7 @@ void export_ingress_metrics(Metrics& metrics, const ingress::Statistics& statist
                       std::string(get_name(static_cast<protocol::DisconnectReason>(i))),
                       statistics.disconnect_counts[i]);
   }
+  return metrics.format_text();
 }
 
 void export_ledger_metrics(Metrics& metrics, const ledger::Ledger& ledger) {
@@ -94,18 +98,21 @@ void ValidatorCore::export_metrics() {
   export_ledger_metrics(metrics_, *ledger_);
   lanes_->export_metrics();
   verification_->export_metrics();
-  leader_->export_metrics();
   flow_->export_metrics();
   feeds_->export_metrics();
 }
 
-void ValidatorCore::format_metrics(std::function<void(std::string)> on_done) {
-  core_.post([this, on_done = std::move(on_done)] {
+void ValidatorCore::format_metrics(Audience audience, std::function<void(std::string)> on_done) {
+  core_.post([this, audience, on_done = std::move(on_done)] {
     export_metrics();
-    ingress_->post([this, on_done](ingress::Ingress& ingress) {
-      compute_.post([this, on_done, statistics = ingress.get_statistics()] {
-        export_ingress_metrics(metrics_, statistics);
-        on_done(metrics_.format_text());
+    const auto finish = [this, on_done](const std::string& operator_text) {
+      metrics_.update_process_values();
+      on_done(metrics_.format_text() + operator_text);
+    };
+    if (audience == Audience::everyone) return compute_.post([finish] { finish(""); });
+    ingress_->post([this, finish, carried_count = leader_->get_carried_order_count()](ingress::Ingress& ingress) {
+      compute_.post([finish, carried_count, statistics = ingress.get_statistics()] {
+        finish(format_trader_metrics(statistics, carried_count));
       });
     });
   });
