@@ -11,6 +11,8 @@
 #include "execution/chain_testing.hpp"
 #include "execution/deposit_tracker.hpp"
 #include "gateway/journal.hpp"
+#include "gateway/journal_key.hpp"
+#include "gateway/journal_testing.hpp"
 #include "gateway/market_history.hpp"
 #include "gateway/order_store.hpp"
 #include "harness/process.hpp"
@@ -155,12 +157,28 @@ void write_gateway_journal(const Path& path) {
   std::filesystem::remove(path / "lock");
 }
 
+// Leaves the journal with an encrypted checkpoint and an encrypted record.
+void open_gateway_journal(const Path& path, gateway::OrderStore& store) {
+  gateway::InlineRunner runner;
+  gateway::Journal journal({storage::get_posix_file_system(), runner, runner}, runner, {});
+  const crypto::SecretKey key = require_value(gateway::load_journal_key(path, crypto::SigningKey::from_seed({1}), {}));
+  require_value(journal.open(path, store, key));
+  journal.compact();
+  require_value(journal.close(encode(gateway::Record(gateway::GatewayStopped{}))));
+  std::filesystem::remove(path / "lock");
+}
+
+void write_encrypted_gateway_journal(const Path& path) {
+  write_gateway_journal(path);
+  gateway::OrderStore store;
+  open_gateway_journal(path, store);
+}
+
 TEST_F(FormatSamplesTest, GatewayJournalOpens) {
-  for (const char* name : {"gateway-journal", "gateway-journal-2"}) {
+  for (const char* name : {"gateway-journal", "gateway-journal-2", "gateway-journal-encrypted"}) {
     SCOPED_TRACE(name);
     gateway::OrderStore store;
-    const storage::JournalReader reader = gateway::make_journal_reader(store);
-    require_value(storage::RecordJournal::open(files, copy_sample(name, write_gateway_journal), reader));
+    open_gateway_journal(copy_sample(name, write_encrypted_gateway_journal), store);
     ASSERT_EQ(store.get_orders().size(), 2);
     EXPECT_EQ(store.find_order_by_name("order-1")->filled_size, protocol::Size(4));
     EXPECT_EQ(store.get_trades().at(0).stealth_address, crypto::StealthAddress{7});

@@ -140,7 +140,7 @@ async function tradeUntilRevoked(context) {
   await assert.rejects(runTuvalo("gateway", "--config", configFile), /never authorized/);
 
   await runTuvalo("key", "authorize", ...keyOptions);
-  const { address } = await runGateway(context, configFile);
+  const { child, address } = await runGateway(context, configFile);
   const [apiKey, apiSecret] = (await readFile(join(directory, "data/credentials.toml"), "utf8")).match(/[0-9a-f]{64}/g);
   const bot = new Gateway({ url: `http://${address}`, api_key: apiKey, api_secret: apiSecret });
   const placeWithBot = () => bot.call("POST", "/fapi/v1/order", { ...ORDER, newOrderRespType: "RESULT" });
@@ -159,6 +159,16 @@ async function tradeUntilRevoked(context) {
     return reply.code !== -1007 && reply;
   });
   assert.equal(code, -2015);
+
+  // The journal and the credentials outlive the key.
+  child.kill();
+  await once(child, "exit");
+  const nextConfig = `${config.replace("trade.key", gateway.key_file)}listen = "127.0.0.1:0"\n`;
+  await writeFile(configFile, nextConfig);
+  await assert.rejects(runTuvalo("gateway", "--config", configFile), /set previous_key_file/);
+  await writeFile(configFile, `${nextConfig}previous_key_file = "trade.key"\n`);
+  bot.url = `http://${(await runGateway(context, configFile)).address}`;
+  assert.ok((await bot.call("GET", "/fapi/v1/order", { orderId })).submitTimeUs > 0);
 }
 
 async function reportHalt() {

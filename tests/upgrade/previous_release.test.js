@@ -114,6 +114,14 @@ test("a deposit that version 1 credited is reported, and not queued again", asyn
 });
 
 test("the gateway remembers its orders, and trading goes on against an old resting order", async () => {
+  const dataDirectory = join(devnet.directory, "gateway-10/data");
+  const holdsText = (text) =>
+    runProgram("grep", ["-rqF", text, dataDirectory]).then(
+      () => true,
+      ({ code }) => code !== 1,
+    );
+  const oldName = expected.gatewayOrders[0].clientOrderId;
+  assert.ok(await holdsText(oldName));
   const gateway = new Gateway(JSON.parse(await devnet.runCommand("gateway", "--trader", 10)));
   const getOrder = (name) => gateway.call("GET", "/fapi/v1/order", { symbol: "BTCUSDC", origClientOrderId: name });
   for (const order of expected.gatewayOrders) assertUnchanged(await getOrder(order.clientOrderId), order);
@@ -123,6 +131,8 @@ test("the gateway remembers its orders, and trading goes on against an old resti
   assert.equal(filled.status, "FILLED", JSON.stringify(filled));
   const { positions } = await observations.readAccount(devnet, 10);
   assert.equal(positions[0].size, "0.004", "the repeated client order id must not execute");
+  await waitUntil("the journal is encrypted", async () => !(await holdsText(oldName)));
+  assert.ok(!(await holdsText(gateway.api_secret)));
 
   const { height } = await observations.runAsTrader(devnet, 10, "balance");
   const blocks = await Promise.all(validators.map((validator) => observations.waitForBlock(validator, height)));

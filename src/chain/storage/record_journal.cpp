@@ -7,6 +7,7 @@ namespace {
 
 // Checkpoint N covers the record files up to N. A record is a u32 size and a frame.
 constexpr std::string_view checkpoint_suffix = ".checkpoint";
+constexpr std::string_view unfinished_checkpoint_suffix = ".checkpoint.tmp";
 constexpr std::string_view records_suffix = ".records";
 
 StorageResult<> name_path(const Result<>& result, const Path& path) {
@@ -111,6 +112,7 @@ StorageResult<RecordJournal::BackgroundTask> RecordJournal::start_compaction(Jou
     TUVALO_TRY(file_system.replace_file(directory / format_numbered_name(last_number, checkpoint_suffix),
                                         make_frame(FrameType::journal_checkpoint, make_checkpoint())));
     TUVALO_TRY(remove_files_below(file_system, directory, checkpoint_suffix, last_number));
+    TUVALO_TRY(remove_files_below(file_system, directory, unfinished_checkpoint_suffix, last_number));
     return remove_files_below(file_system, directory, records_suffix, last_number + 1);
   };
 }

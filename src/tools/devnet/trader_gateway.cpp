@@ -61,7 +61,8 @@ Result<std::string> start_gateway(const Devnet& devnet, std::optional<uint32_t> 
   if (trader_index) TUVALO_TRY(devnet.check_trader_index(*trader_index));
   const Path directory = devnet.directory / fmt::format("{}{}", directory_prefix,
                                                         trader_index ? std::to_string(*trader_index) : "personal");
-  const gateway::Credentials credentials = TUVALO_TRY(gateway::read_or_create_credentials(directory / "data"));
+  const gateway::Credentials credentials =
+      TUVALO_TRY(gateway::read_or_create_credentials(directory / "data", directory / "trader.key"));
   std::optional<ProcessId> process = TUVALO_TRY(find_running_process(directory));
   if (!process) process = TUVALO_TRY(launch_gateway(devnet, directory, trader_index, port));
   const net::Address address = TUVALO_TRY(gateway::read_config(directory / "config.toml")).listen;

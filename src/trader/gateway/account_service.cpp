@@ -28,12 +28,13 @@ constexpr LocalOrderId restart_order_id_step = uint64_t{1} << 24;
 
 }  // namespace
 
-Result<> AccountService::start(const Path& journal_directory, client::ClientOptions options,
-                               const crypto::SigningKey& key, const protocol::AccountId& account) {
+Result<> AccountService::start(const Path& journal_directory, const crypto::SecretKey& journal_key,
+                               client::ClientOptions options, const crypto::SigningKey& key,
+                               const protocol::AccountId& account) {
   verifier_ = options.verifier;
   key_ = key;
   account_ = account;
-  TUVALO_TRY(open_journal(journal_directory));
+  TUVALO_TRY(open_journal(journal_directory, journal_key));
   environment_.loop.post([this, options = std::move(options)] {
     auto client =
         client::start_client(options, {environment_.loop, environment_.clock, crypto::get_system_random(), *this});
@@ -51,8 +52,8 @@ Result<> AccountService::stop() {
   return {};
 }
 
-Result<> AccountService::open_journal(const Path& directory) {
-  TUVALO_TRY(journal_.open(directory, store_));
+Result<> AccountService::open_journal(const Path& directory, const crypto::SecretKey& key) {
+  TUVALO_TRY(journal_.open(directory, store_, key));
   GatewayStarted started{verifier_->get_chain_id(), account_,
                          min_first_order_id + crypto::get_system_random().generate_u64() % first_order_id_range};
   if (const std::optional<GatewayStarted>& previous = store_.get_identity()) {

@@ -51,8 +51,9 @@ class AccountService final : private client::Listener {
         request_timeout_(request_timeout),
         journal_(environment_.disk, environment_.loop, [this](const Error& error) { fail(error); }) {}
 
-  [[nodiscard]] Result<> start(const Path& journal_directory, client::ClientOptions options,
-                               const crypto::SigningKey& key, const protocol::AccountId& account);
+  [[nodiscard]] Result<> start(const Path& journal_directory, const crypto::SecretKey& journal_key,
+                               client::ClientOptions options, const crypto::SigningKey& key,
+                               const protocol::AccountId& account);
   // Records that this run lost no order. Call it once all threads have stopped, unless the service has failed.
   [[nodiscard]] Result<> stop();
 
@@ -107,7 +108,7 @@ class AccountService final : private client::Listener {
   void on_status(const client::ClientStatus& status) override;
   void on_connection_error(const Error& error) override;
 
-  Result<> open_journal(const Path& directory);
+  Result<> open_journal(const Path& directory, const crypto::SecretKey& key);
   void add_account();
   void refresh_markets();
   void load_account();

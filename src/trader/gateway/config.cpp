@@ -1,5 +1,7 @@
 #include "gateway/config.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "crypto/random.hpp"
 #include "gateway/request_guard.hpp"
 #include "launch/toml_schema.hpp"
@@ -22,6 +24,8 @@ void bind_config(launch::TomlSchema& schema, Config& config) {
   bind_seeds(schema, config.seeds);
   schema.require("key_file", config.key_file);
   schema.bind("passphrase_file", config.passphrase_file);
+  schema.bind("previous_key_file", config.previous_key_file);
+  schema.bind("previous_passphrase_file", config.previous_passphrase_file);
   schema.require("data_directory", config.data_directory);
   schema.bind("listen", config.listen);
   schema.bind("request_timeout_ms", config.request_timeout, 100ms);
@@ -39,6 +43,23 @@ Result<> validate_config(const Config& config) {
   if (config.request_timeout > 25s) return make_error("request_timeout_ms is above 25000");
   if (config.observer_url) TUVALO_TRY(net::parse_url(*config.observer_url));
   return {};
+}
+
+// Every step leaves `path` readable.
+Result<> move_behind_link(const Path& path, const Path& directory) {
+  const Path target =
+      directory / fmt::format("credentials-{}.toml", to_hex(crypto::get_system_random().generate_bytes<4>()));
+  TUVALO_TRY(
+      launch::create_text_file(target, TUVALO_TRY(launch::read_text_file(path)), launch::FileAccess::owner_only));
+  const Path link = path.parent_path() / (target.stem().string() + ".link");
+  std::error_code error;
+  const Path relative_target = std::filesystem::relative(target, absolute(path).parent_path(), error);
+  if (!error) std::filesystem::create_symlink(relative_target, link, error);
+  if (!error) std::filesystem::rename(link, path, error);
+  if (!error) return {};
+  const std::string cause = error.message();
+  std::filesystem::remove(target, error);
+  return make_error("cannot link to {}: {}", target.string(), cause);
 }
 
 }  // namespace
@@ -73,7 +94,7 @@ Result<> write_known_validators(const Path& data_directory, std::vector<net::Add
       launch::format_toml([&](launch::TomlSchema& schema) { bind_seeds(schema, addresses); }));
 }
 
-Result<Credentials> read_or_create_credentials(const Path& data_directory) {
+Result<Credentials> read_or_create_credentials(const Path& data_directory, const Path& key_file) {
   const Path path = data_directory / "credentials.toml";
   crypto::RandomSource& random = crypto::get_system_random();
   Credentials credentials{to_hex(random.generate_bytes<32>()), to_hex(random.generate_bytes<32>())};
@@ -82,11 +103,19 @@ Result<Credentials> read_or_create_credentials(const Path& data_directory) {
     schema.require("api_secret", credentials.api_secret);
   };
   if (std::error_code error; !std::filesystem::exists(path, error)) {
+    if (const Path target = std::filesystem::read_symlink(path, error); !error) {
+      return make_error("{} links to {}, which is missing: restore it, or delete the link to get new credentials",
+                        path.string(), target.string());
+    }
     TUVALO_TRY(launch::create_text_file(path, launch::format_toml(bind_credentials), launch::FileAccess::owner_only));
   }
   TUVALO_TRY(launch::read_toml_file(path, bind_credentials, launch::FileAccess::owner_only));
   if (std::min(credentials.api_key.size(), credentials.api_secret.size()) < min_credential_length) {
     return make_error("{}: api_key and api_secret need at least {} characters", path.string(), min_credential_length);
+  }
+  if (std::error_code error; !std::filesystem::is_symlink(path, error)) {
+    if (const Result<> moved = move_behind_link(path, key_file.parent_path()); !moved)
+      spdlog::warn("the API secret stays in {}, so leave it out of backups: {}", path.string(), moved.error().message);
   }
   return credentials;
 }

@@ -19,6 +19,9 @@ struct Config {
 
   Path key_file;
   std::optional<Path> passphrase_file;
+  // Opens the journal once after `key_file` was replaced.
+  std::optional<Path> previous_key_file;
+  std::optional<Path> previous_passphrase_file;
   Path data_directory;
   net::Address listen{"127.0.0.1", 8470};
   // After it, a request is answered as "outcome unknown".
@@ -41,8 +44,9 @@ struct Credentials {
   std::string api_secret;
 };
 
-// Reads credentials.toml in `data_directory`, and first creates it with random values if it is missing.
-[[nodiscard]] Result<Credentials> read_or_create_credentials(const Path& data_directory);
+// Reads credentials.toml in `data_directory`, and first creates it with random values if it is missing. It
+// becomes a symbolic link to a file beside `key_file`, so that a copy of the directory holds no secret.
+[[nodiscard]] Result<Credentials> read_or_create_credentials(const Path& data_directory, const Path& key_file);
 
 // The address of the trading page. The credentials are in the fragment, which a browser sends to no server.
 std::string make_page_url(const net::Address& address, const Credentials& credentials);

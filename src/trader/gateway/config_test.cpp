@@ -11,6 +11,11 @@ using testing::HasSubstr;
 
 struct ConfigTest : testing::Test {
   storage::TemporaryDirectory directory;
+  const Path credentials_path = directory.get_path() / "data/credentials.toml";
+
+  Result<Credentials> read_credentials() const {
+    return read_or_create_credentials(credentials_path.parent_path(), directory.get_path() / "keys/trade.key");
+  }
 
   Result<Config> read(const std::string& extra_lines) const {
     const Path path = directory.get_path() / "gateway.toml";
@@ -27,13 +32,30 @@ TEST_F(ConfigTest, NamesWhatIsWrong) {
   EXPECT_THAT(read(genesis + "listn = ''").error().message, HasSubstr("listn"));
 }
 
+TEST_F(ConfigTest, MovesExistingCredentialsOutOfTheDataDirectory) {
+  const std::string text = fmt::format("api_key = '{:k<32}'\napi_secret = '{:s<32}'\n", "", "");
+  ASSERT_TRUE(launch::create_text_file(credentials_path, text, launch::FileAccess::owner_only));
+  EXPECT_EQ(read_credentials().value().api_secret, std::string(32, 's'));
+  EXPECT_EQ(read_symlink(credentials_path).parent_path(), "../keys");
+  EXPECT_EQ(launch::read_text_file(credentials_path, launch::FileAccess::owner_only).value(), text);
+  remove(credentials_path);
+  EXPECT_NE(read_credentials().value().api_secret, std::string(32, 's'));
+}
+
+TEST_F(ConfigTest, NamesTheMissingTargetOfTheCredentialsLink) {
+  ASSERT_TRUE(read_credentials());
+  remove_all(directory.get_path() / "keys");
+  EXPECT_THAT(read_credentials().error().message, HasSubstr("links to ../keys/credentials-"));
+}
+
 TEST_F(ConfigTest, CreatesPrivateCredentialsOnce) {
-  const Credentials first = read_or_create_credentials(directory.get_path()).value();
-  EXPECT_EQ(read_or_create_credentials(directory.get_path()).value().api_secret, first.api_secret);
+  const Credentials first = read_credentials().value();
+  EXPECT_EQ(read_credentials().value().api_secret, first.api_secret);
+  EXPECT_TRUE(is_symlink(credentials_path));
   EXPECT_NE(first.api_key, first.api_secret);
-  std::filesystem::permissions(directory.get_path() / "credentials.toml", std::filesystem::perms::others_read,
+  std::filesystem::permissions(credentials_path, std::filesystem::perms::others_read,
                                std::filesystem::perm_options::add);
-  EXPECT_FALSE(read_or_create_credentials(directory.get_path()));
+  EXPECT_FALSE(read_credentials());
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/journal_key.hpp"
 #include "gateway/market_data_service.hpp"
 #include "gateway/page_routes.hpp"
 #include "gateway/request_guard.hpp"
@@ -45,6 +46,12 @@ Result<std::optional<crypto::ViewerKey>> find_viewer_key(const Config& config, c
   if (key->account_id != wallet::get_signer(key_file).account)
     return make_error("{} is for another account than key_file", path);
   return *key;
+}
+
+Result<crypto::SigningKey> read_previous_key(const Config& config) {
+  if (!config.previous_key_file) return make_error("it is not set");
+  const Path passphrase_path = config.previous_passphrase_file.value_or(config.passphrase_file.value_or(Path()));
+  return wallet::get_signer(TUVALO_TRY(wallet::read_key_file(*config.previous_key_file, passphrase_path))).key;
 }
 
 // The next start can then do without the configured seeds.
@@ -144,7 +151,10 @@ Result<> run_gateway(const Config& config, const Options& options) {
       TUVALO_TRY(wallet::read_key_file(config.key_file, config.passphrase_file.value_or(Path())));
   const wallet::TradeKey signer = wallet::get_signer(key_file);
   const std::optional<crypto::ViewerKey> viewer_key = TUVALO_TRY(find_viewer_key(config, key_file));
-  const Credentials credentials = TUVALO_TRY(read_or_create_credentials(config.data_directory));
+  const Credentials credentials = TUVALO_TRY(read_or_create_credentials(config.data_directory, config.key_file));
+  const Path journal_directory = config.data_directory / "journal";
+  const crypto::SecretKey journal_key =
+      TUVALO_TRY(load_journal_key(journal_directory, signer.key, [&] { return read_previous_key(config); }));
   AccountIdentity identity{signer.account, client_options.verifier->get_chain_id(), {}, config.genesis_file};
   if (std::holds_alternative<crypto::TraderKeys>(key_file)) identity.account_key_file = config.key_file;
 
@@ -187,7 +197,7 @@ Result<> run_gateway(const Config& config, const Options& options) {
       make_server_options(config),
       std::bind_front(&Dispatcher::handle, Dispatcher(options, credentials, *router, streams, clock))));
   Result<> started = market_data.start(config.data_directory / "markets").and_then([&] {
-    return account.start(config.data_directory / "journal", client_options, signer.key, signer.account);
+    return account.start(journal_directory, journal_key, client_options, signer.key, signer.account);
   });
   if (started) shutdown.wait();
   runtime.stop();

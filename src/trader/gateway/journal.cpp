@@ -2,9 +2,56 @@
 
 #include <spdlog/spdlog.h>
 
+#include "crypto/aead.hpp"
+
 namespace tuvalo::gateway {
+namespace {
 
 constexpr uint64_t max_file_bytes = 64 << 20;
+constexpr uint8_t encryption_marker = 0xff;
+constexpr std::string_view records_context = "gateway/journal-records-1";
+constexpr std::string_view checkpoint_context = "gateway/journal-checkpoint-1";
+
+bool is_encrypted(ByteView bytes) { return !bytes.empty() && bytes.front() == encryption_marker; }
+
+Bytes encrypt_bytes(const crypto::SecretKey& key, std::string_view context, ByteView plaintext) {
+  Bytes bytes = crypto::seal_bytes(key, to_bytes(context), plaintext, crypto::get_system_random());
+  bytes.insert(bytes.begin(), encryption_marker);
+  return bytes;
+}
+
+Result<Bytes> decrypt_bytes(const crypto::SecretKey& key, std::string_view context, ByteView bytes) {
+  return crypto::open_bytes(key, to_bytes(context), bytes.subspan(1));
+}
+
+}  // namespace
+
+storage::JournalReader make_decrypting_reader(const storage::JournalReader& reader, const crypto::SecretKey& key) {
+  const auto on_checkpoint = [=](ByteView bytes) -> Result<> {
+    if (!is_encrypted(bytes)) return reader.on_checkpoint(bytes);
+    return reader.on_checkpoint(TUVALO_TRY(decrypt_bytes(key, checkpoint_context, bytes)));
+  };
+  const auto on_record = [=](ByteView bytes) -> Result<> {
+    if (!is_encrypted(bytes)) return reader.on_record(bytes);
+    const Bytes records = TUVALO_TRY(decrypt_bytes(key, records_context, bytes));
+    for (ByteView rest = records; !rest.empty();) {
+      const size_t end = sizeof(uint32_t) + Decoder(rest).read<uint32_t>();
+      if (end > rest.size()) return make_error("an encrypted record is truncated");
+      TUVALO_TRY(reader.on_record(rest.first(end).subspan(sizeof(uint32_t))));
+      rest = rest.subspan(end);
+    }
+    return {};
+  };
+  return {on_checkpoint, on_record};
+}
+
+storage::JournalReader Journal::add_decryption(const storage::JournalReader& reader) const {
+  return key_ ? make_decrypting_reader(reader, *key_) : reader;
+}
+
+Bytes Journal::encrypt_checkpoint(Bytes checkpoint) const {
+  return key_ ? encrypt_bytes(*key_, checkpoint_context, checkpoint) : std::move(checkpoint);
+}
 
 Result<> Journal::open_files(const storage::Path& directory, const storage::JournalReader& reader) {
   auto files = storage::RecordJournal::open(environment_.file_system, directory, reader);
@@ -16,8 +63,21 @@ Result<> Journal::open_files(const storage::Path& directory, const storage::Jour
   return {};
 }
 
+void Journal::append(ByteView record) {
+  if (!key_) return files_->append(record);
+  Encoder encoder(unencrypted_records_);
+  encoder.write(static_cast<uint32_t>(record.size()));
+  encoder.write_bytes(record);
+}
+
+storage::StorageResult<> Journal::write_records() {
+  if (!unencrypted_records_.empty()) files_->append(encrypt_bytes(*key_, records_context, unencrypted_records_));
+  unencrypted_records_.clear();
+  return files_->flush();
+}
+
 void Journal::flush() {
-  if (const auto flushed = files_->flush(); !flushed) on_failure_({flushed.error().message});
+  if (const auto flushed = write_records(); !flushed) on_failure_({flushed.error().message});
 }
 
 void Journal::start_sync(Task on_synced) {
@@ -42,9 +102,9 @@ void Journal::compact() {
 }
 
 storage::StorageResult<> Journal::close(ByteView last_record) {
-  TUVALO_TRY(files_->flush().and_then(files_->make_sync_task()));
+  TUVALO_TRY(write_records().and_then(files_->make_sync_task()));
   append(last_record);
-  return files_->flush().and_then(files_->make_sync_task());
+  return write_records().and_then(files_->make_sync_task());
 }
 
 void Journal::run_in_background(TaskRunner& runner, storage::RecordJournal::BackgroundTask task, Task on_success) {

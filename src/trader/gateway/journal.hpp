@@ -1,7 +1,9 @@
 // A state's journal, with its syncs and compactions on other threads. A flushed record survives the death of the
-// process, and a synced one a power loss.
+// process, and a synced one a power loss. With a key, the records of each flush are encrypted together, and so is each
+// checkpoint.
 #pragma once
 
+#include "crypto/secret.hpp"
 #include "storage/record_journal.hpp"
 #include "util/codec.hpp"
 #include "util/task_runner.hpp"
@@ -22,6 +24,9 @@ storage::JournalReader make_journal_reader(State& state) {
   return {on_checkpoint, on_record};
 }
 
+// Decrypts what is encrypted, and passes the rest on unchanged. No encoding of a State may start with the byte 0xff.
+storage::JournalReader make_decrypting_reader(const storage::JournalReader& reader, const crypto::SecretKey& key);
+
 struct JournalEnvironment {
   storage::FileSystem& file_system;
   TaskRunner& sync_runner;
@@ -34,17 +39,20 @@ class Journal {
   Journal(JournalEnvironment environment, TaskRunner& loop, std::function<void(const Error&)> on_failure)
       : environment_(environment), loop_(loop), on_failure_(std::move(on_failure)) {}
 
-  // Restores `state` from `directory`.
+  // Restores `state` from `directory`. With `key`, the next compaction removes any unencrypted files.
   template <class State>
-  [[nodiscard]] Result<> open(const storage::Path& directory, State& state) {
-    start_compaction_ = [](storage::RecordJournal& files) {
+  [[nodiscard]] Result<> open(const storage::Path& directory, State& state,
+                              const std::optional<crypto::SecretKey>& key = std::nullopt) {
+    key_ = key;
+    start_compaction_ = [this](storage::RecordJournal& files) {
       const auto copy = std::make_shared<State>();
-      return files.start_compaction(make_journal_reader(*copy), [copy] { return copy->encode_checkpoint(); });
+      return files.start_compaction(add_decryption(make_journal_reader(*copy)),
+                                    [this, copy] { return encrypt_checkpoint(copy->encode_checkpoint()); });
     };
-    return open_files(directory, make_journal_reader(state));
+    return open_files(directory, add_decryption(make_journal_reader(state)));
   }
 
-  void append(ByteView record) { files_->append(record); }
+  void append(ByteView record);
   void flush();
   // Calls `on_synced` once everything appended so far is durable. Does nothing while a sync runs, or if nothing was
   // appended since the last.
@@ -54,6 +62,9 @@ class Journal {
   [[nodiscard]] storage::StorageResult<> close(ByteView last_record);
 
  private:
+  storage::JournalReader add_decryption(const storage::JournalReader& reader) const;
+  Bytes encrypt_checkpoint(Bytes checkpoint) const;
+  storage::StorageResult<> write_records();
   Result<> open_files(const storage::Path& directory, const storage::JournalReader& reader);
   void run_in_background(TaskRunner& runner, storage::RecordJournal::BackgroundTask task, Task on_success);
 
@@ -63,6 +74,8 @@ class Journal {
   std::function<storage::StorageResult<storage::RecordJournal::BackgroundTask>(storage::RecordJournal&)>
       start_compaction_;
   std::optional<storage::RecordJournal> files_;
+  std::optional<crypto::SecretKey> key_;
+  Bytes unencrypted_records_;  // each after its size
   uint64_t synced_byte_count_ = 0;
   bool is_syncing_ = false;
 };
