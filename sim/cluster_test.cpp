@@ -369,6 +369,24 @@ TEST_F(Epochs, LastBlocksOfAnEpochAreFetchedFromAValidatorThatHasLeft) {
   expect_clean_history();
 }
 
+TEST_F(Epochs, RotatingTheConsensusKeyKeepsTheDepositQueue) {
+  start();
+  Operators operators(*cluster);
+  operators.rotate_consensus_key(1);
+  cluster->kill(get_host(1));
+  cluster->start_all();
+  ASSERT_TRUE(wait_until_all_vote());
+  const protocol::PublicKey first_key = cluster->checker.get_epoch_info().validators[1].consensus_key;
+  const protocol::Deposit deposit{1000, protocol::DepositTarget::insurance_fund, {}, protocol::Money(5)};
+  get_host(1).validator->apply_deposit_request({{deposit}}, [](const auto&) {});
+  ASSERT_TRUE(wait_until([&] { return cluster->checker.get_epoch_info().validators[1].consensus_key != first_key; }));
+  run_for(3s);
+  size_t queued_count = 0;
+  get_host(1).validator->apply_deposit_request({}, [&](const auto& status) { queued_count = status->queued_count; });
+  EXPECT_TRUE(wait_until([&] { return queued_count == 1; }));
+  expect_clean_history();
+}
+
 TEST_F(Epochs, DealerThatCrashesMidDealIsReplaced) {
   start();
   for (int repetition = 0; repetition < 4; ++repetition) {

@@ -20,6 +20,7 @@
 #include "launch/key_files.hpp"
 #include "ledger/executor.hpp"
 #include "ledger/signed_results.hpp"
+#include "node/deposit_file.hpp"
 #include "observer/archive.hpp"
 #include "statement/disclosure.hpp"
 #include "statement/statement_file.hpp"
@@ -127,6 +128,16 @@ TEST_F(FormatSamplesTest, SignedResultsOpen) {
   auto results = require_value(decode<ledger::SignedResults>(bytes));
   EXPECT_FALSE(results.try_record(Height(9), {2}));
   EXPECT_TRUE(results.try_record(Height(9), {1}));
+}
+
+TEST_F(FormatSamplesTest, DepositQueueOpens) {
+  const storage::StorageKey key({}, crypto::get_system_random());
+  const execution::DepositRequest queue{{{7, protocol::DepositTarget::account, {1}, protocol::Money(5)}}, {8}};
+  const Path path = copy_sample("deposit-queue", [&](const Path& sample_path) {
+    require_value(files.create_directory(sample_path));
+    require_value(node::DepositFile(files, sample_path, key).write_queue(queue));
+  });
+  EXPECT_EQ(encode(require_value(node::DepositFile(files, path, key).read_queue())), encode(queue));
 }
 
 // A checkpoint in which order 1 is open and has one fill, then records that send order 2 and list used ids.

@@ -90,6 +90,28 @@ test("a wrong deposit is corrected, a reused id is refused, and the insurance fu
   assert.equal(reused.body.error, "deposit 5000 is already credited with other contents");
 });
 
+test("a deposit that a validator accepted is credited after its restart", async () => {
+  const readFund = async () =>
+    (await callOperator(devnet, validators[0], "/v1/solvency").catch(() => undefined))?.body.insurance_fund_micro_usd;
+  const oldFund = await readFund();
+  await devnet.runCommand("down");
+  // One validator runs at a time, so no attestation reaches a block.
+  for (const validator of validators.slice(0, 3)) {
+    await devnet.runCommand("start", "--validator", validator.index);
+    const deposits = [{ id: 5_001, target: "insurance_fund", amount: 7 }];
+    await waitUntil("the deposit is accepted", async () => {
+      const reply = await callOperator(devnet, validator, "/v1/deposits", { deposits }).catch(() => undefined);
+      return reply?.status === 200;
+    });
+    await devnet.runCommand("down");
+  }
+  await devnet.runCommand("start");
+  await waitUntil("the deposit is credited", async () => (await readFund()) >= oldFund + 7);
+  await Promise.all(
+    validators.map(({ http_url: url }) => waitUntil("it is healthy", () => fetchJson(`${url}/v1/health`))),
+  );
+});
+
 test("a withdrawal to the zero address or with a wrong checksum is refused", async () => {
   const causes = { ["00".repeat(20)]: /zero address/, "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAeD": /EIP-55/ };
   const output = ["--output", join(devnet.scratchDirectory, "proof")];

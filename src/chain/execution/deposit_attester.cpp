@@ -70,6 +70,23 @@ Result<DepositQueueStatus> DepositAttester::apply_request(const DepositRequest& 
   return DepositQueueStatus{queued_count, conflicting_ids_, std::move(unverified_ids)};
 }
 
+DepositRequest DepositAttester::list_queue() const {
+  DepositRequest queue;
+  for (const auto& [id, entry] : entries_) {
+    entry.deposit.is_retraction() ? queue.retracted_ids.push_back(id) : queue.deposits.push_back(entry.deposit);
+  }
+  return queue;
+}
+
+void DepositAttester::set_key(const crypto::SigningKey& consensus_key) {
+  key_ = consensus_key;
+  schedule_.clear();
+  for (auto& [id, entry] : entries_) {
+    entry = {entry.deposit, min_retry_blocks};
+    schedule_.emplace(entry.due_height, id);
+  }
+}
+
 bool DepositAttester::check_finished(const Entry& entry, const State& state) {
   const Deposit& deposit = entry.deposit;
   const DepositTracker& tracker = state.get_deposits();

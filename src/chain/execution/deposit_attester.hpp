@@ -1,5 +1,5 @@
 // Turns the deposits that an operator has seen on the other chain into sealed attestation records, and repeats each
-// until it is credited. It holds them in memory only: after a restart the operator's feed submits them again.
+// until it is credited.
 #pragma once
 
 #include <deque>
@@ -12,6 +12,7 @@ namespace tuvalo::execution {
 struct DepositRequest {
   std::vector<protocol::Deposit> deposits;
   std::vector<uint64_t> retracted_ids{};  // An id that is also in `deposits` gets those contents instead.
+  TUVALO_FIELDS(deposits, retracted_ids)
 };
 
 struct DepositQueueStatus {
@@ -36,6 +37,10 @@ class DepositAttester {
   [[nodiscard]] Result<DepositQueueStatus> apply_request(const DepositRequest& request, const State* state);
   // Returns a record for this validator's lane if deposits are due. Call it after each block.
   std::optional<Bytes> poll_attestation(const State& state, const KeyRing& keys);
+  // The request that restores the queue.
+  DepositRequest list_queue() const;
+  // Every queued deposit becomes due, because the chain ignores records under the previous key.
+  void set_key(const crypto::SigningKey& consensus_key);
 
  private:
   struct Entry {

@@ -22,6 +22,7 @@ enum class FrameType : uint16_t {
   saved_statement = 9,
   journal_record = 10,
   journal_checkpoint = 11,
+  deposit_queue = 12,
 };
 inline constexpr uint16_t format_version = 1;
 inline constexpr size_t frame_overhead_size = 16;

@@ -9,15 +9,24 @@ namespace tuvalo::node {
 
 FeedService::FeedService(ValidatorContext& context, const crypto::SigningKey& key,
                          std::function<void(Bytes record)> submit_record)
-    : context_(context), submit_record_(std::move(submit_record)) {
+    : context_(context),
+      submit_record_(std::move(submit_record)),
+      attester_(key, context.random),
+      deposit_file_(context.file_system, context.config.data_directory, {context.config.storage_key, context.random}),
+      disk_(context.runtime.create_loop("deposits", net::Priority::normal)) {
   set_key(key);
+}
+
+Result<> FeedService::load_deposits() {
+  TUVALO_TRY(attester_.apply_request(TUVALO_TRY(deposit_file_.read_queue()), nullptr));
+  return {};
 }
 
 void FeedService::set_key(const crypto::SigningKey& key) {
   if (key_ && key_->get_public_key() == key.get_public_key()) return;
+  if (key_) context_.ledger.read_state([this, key](const execution::State*) { attester_.set_key(key); });
   key_ = key;
   reporter_.emplace(context_.config.genesis.compute_chain_id(), key);
-  attester_ = std::make_shared<execution::DepositAttester>(key, context_.random);
   next_repeat_time_ = {};
 }
 
@@ -31,16 +40,21 @@ Result<> FeedService::set_prices(const std::vector<protocol::OraclePrice>& price
 }
 
 void FeedService::apply_deposit_request(execution::DepositRequest request, Validator::DepositHandler on_done) {
-  context_.ledger.read_state([attester = attester_, request = std::move(request),
-                              on_done = std::move(on_done)](const execution::State* state) {
-    const auto status = attester->apply_request(request, state);
-    if (!status) spdlog::warn("refused the operator's deposits: {}", status.error().message);
-    if (status && !status->unverified_ids.empty()) {
-      spdlog::warn("ignored {} deposits, from id {}, that protocol version 1 credited with unknown contents",
-                   status->unverified_ids.size(), status->unverified_ids.front());
-    }
-    on_done(status);
-  });
+  context_.ledger.read_state(
+      [this, request = std::move(request), on_done = std::move(on_done)](const execution::State* state) {
+        const auto status = attester_.apply_request(request, state);
+        if (!status) spdlog::warn("refused the operator's deposits: {}", status.error().message);
+        if (status && !status->unverified_ids.empty()) {
+          spdlog::warn("ignored {} deposits, from id {}, that protocol version 1 credited with unknown contents",
+                       status->unverified_ids.size(), status->unverified_ids.front());
+        }
+        if (!status || (request.deposits.empty() && request.retracted_ids.empty())) return on_done(status);
+        // The file keeps credited deposits until the next request. After a restart, the first poll discards them.
+        disk_.post([this, status, on_done, queue = attester_.list_queue()] {
+          const storage::StorageResult<> written = deposit_file_.write_queue(queue);
+          written ? on_done(status) : context_.fail({written.error().message});
+        });
+      });
 }
 
 void FeedService::on_tick(Instant now, uint64_t chain_time_ms) {
@@ -52,10 +66,9 @@ void FeedService::on_tick(Instant now, uint64_t chain_time_ms) {
 }
 
 void FeedService::on_block_executed() {
-  context_.ledger.read_state([this, attester = attester_, keys = epoch_keys_,
-                              key = *key_](const execution::State* state) {
+  context_.ledger.read_state([this, keys = epoch_keys_, key = *key_](const execution::State* state) {
     if (state == nullptr) return;
-    for (const auto& record : {attester->poll_attestation(*state, keys), execution::poll_version_report(*state, key)}) {
+    for (const auto& record : {attester_.poll_attestation(*state, keys), execution::poll_version_report(*state, key)}) {
       if (record) context_.core.post([this, bytes = *record] { submit_record_(bytes); });
     }
   });

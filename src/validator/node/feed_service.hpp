@@ -3,6 +3,7 @@
 
 #include "execution/deposit_attester.hpp"
 #include "execution/oracle_reporter.hpp"
+#include "node/deposit_file.hpp"
 #include "node/validator.hpp"
 #include "node/validator_context.hpp"
 
@@ -13,12 +14,15 @@ class FeedService {
   FeedService(ValidatorContext& context, const crypto::SigningKey& key,
               std::function<void(Bytes record)> submit_record);
 
+  // Call it before the core loop runs any task.
+  [[nodiscard]] Result<> load_deposits();
+
   // A held price is reported until it is set again. Any other goes stale unless the feed repeats it.
   [[nodiscard]] Result<> set_prices(const std::vector<protocol::OraclePrice>& prices, bool is_held);
-  // Calls `on_done` on the execution runner.
+  // Calls `on_done` on another thread, once the queue is durable.
   void apply_deposit_request(execution::DepositRequest request, Validator::DepositHandler on_done);
 
-  // Prices and deposits given before a change of key must be fed again.
+  // Prices given before a change of key must be fed again.
   void set_key(const crypto::SigningKey& key);
   void set_epoch_keys(const execution::KeyRing& keys) { epoch_keys_ = keys; }
   // Call both only while the validator is live.
@@ -32,7 +36,9 @@ class FeedService {
   std::optional<crypto::SigningKey> key_;
   execution::KeyRing epoch_keys_;
   std::optional<execution::OracleReporter> reporter_;
-  std::shared_ptr<execution::DepositAttester> attester_;  // used on the execution runner
+  execution::DepositAttester attester_;  // used on the execution runner
+  DepositFile deposit_file_;             // written on `disk_`
+  TaskRunner& disk_;
   std::map<protocol::MarketId, protocol::OraclePrice> held_prices_;
   Instant next_repeat_time_;
 };

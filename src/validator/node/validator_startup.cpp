@@ -118,6 +118,7 @@ Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered
   for (const protocol::CommitteePtr& committee : committees_) absences_->add_committee(committee);
 
   TUVALO_TRY(keys_->load_secrets());
+  TUVALO_TRY(feeds_->load_deposits());
   TUVALO_TRY(consensus_->open(committee_, recovered, checker_));
   TUVALO_TRY(ingress_->start(compute_, key, committee_->get_validators().size()));
   TUVALO_TRY(live_transport_->start());
