@@ -164,7 +164,11 @@ async function retryAfterTheChainForgotTheId() {
     (await gateway.call("POST", "/fapi/v1/order", { ...ORDER, newOrderRespType: "RESULT" })).status,
     "FILLED",
   );
+  const needsAcknowledgement = async () =>
+    (await gateway.send("GET", "/tuvalo/v1/status")).body.needs_outage_acknowledgement;
+  assert.equal(await needsAcknowledgement(), true);
   await gateway.call("POST", "/tuvalo/v1/acknowledgeOutage");
+  assert.equal(await needsAcknowledgement(), false);
   assert.equal((await placeOrder(gateway, "after-the-outage", "RESULT")).status, "FILLED");
 }
 

@@ -306,6 +306,25 @@ test("the trading page needs the gateway's credentials", async () => {
   await waitForText(page, "account", "Equity");
 });
 
+test("the trading page takes no order until a long outage is acknowledged", async () => {
+  const page = await openPage(gateway.page_url);
+  // gateway_restart.test.js covers the outage that sets this field.
+  let isAcknowledged = false;
+  const { body: status } = await gateway.send("GET", "/tuvalo/v1/status");
+  await page.route("**/tuvalo/v1/status", (route) =>
+    route.fulfill({ json: { ...status, state: "live", needs_outage_acknowledgement: !isAcknowledged } }),
+  );
+  await waitForText(page, "outage-notice", "cannot tell whether its last orders executed");
+  await waitForText(page, "market-name", "BTCUSDC");
+  assert.ok(await page.isDisabled("#submit-order"));
+
+  const reply = page.waitForResponse("**/tuvalo/v1/acknowledgeOutage?*");
+  await page.getByRole("button", { name: "Resume trading" }).click();
+  isAcknowledged = (await reply).ok();
+  await page.locator("#outage-notice").waitFor({ state: "hidden" });
+  await page.locator("#submit-order:enabled").waitFor();
+});
+
 test("markup in a validator name or a client order id stays text", async () => {
   const keyDirectory = join(cluster.devnet.directory, "validator-2/keys");
   await runTuvalo("stake", "update", "--url", cluster.validators[0].http_url, "--keys", keyDirectory, "--name", markup);

@@ -3,7 +3,10 @@ import { createElement, createSpan, getElement, setContent } from "./dom.js";
 import { formatDecimal, formatDuration } from "./format.js";
 import { fetchJson } from "./polling.js";
 
-/** @typedef {{state: string, finalized_height: number, age_ms: number, epoch?: number}} ChainStatus */
+/**
+ * @typedef {{state: string, finalized_height: number, age_ms: number, epoch?: number,
+ *   is_age_estimated?: boolean, needs_outage_acknowledgement?: boolean}} ChainStatus
+ */
 
 const pollIntervalMs = 400;
 const pageTitle = document.title;
@@ -15,7 +18,8 @@ const pageTitle = document.title;
 function describeStatus(status, serverName) {
   if (!status) return ["bad", "Disconnected", `The ${serverName} does not answer. Everything below is out of date.`];
   if (status.state === "live") return ["good", "Live", ""];
-  const lastBlock = `block ${formatDecimal(status.finalized_height)}, ${formatDuration(status.age_ms)} ago`;
+  const age = `${status.is_age_estimated ? "an estimated " : ""}${formatDuration(status.age_ms)}`;
+  const lastBlock = `block ${formatDecimal(status.finalized_height)}, ${age} ago`;
   if (status.state !== "stalled") return ["warning", "Catching up", `The ${serverName} is at ${lastBlock}.`];
   const explanation =
     `Nothing has been finalized since ${lastBlock}. No order executes until blocks resume, and saved orders are safe. ` +

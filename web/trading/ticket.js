@@ -1,10 +1,11 @@
 // The order ticket. It sends what was typed: the gateway refuses a value off the market's grid, and nothing rounds it.
 import { createFacts, createSpan, getElement, getInput, onSubmit, setContent } from "../common/dom.js";
-import { formatDecimal, formatMoney, formatName } from "../common/format.js";
+import { formatDecimal, formatMoney, formatName, getErrorMessage } from "../common/format.js";
 import { marketRestrictions } from "../common/market_state.js";
 import { ReplyError } from "../common/polling.js";
 import { createStatus } from "./tables.js";
 
+/** @import { ChainStatus } from "../common/chain_status.js" */
 /** @import { Gateway, Market, Position } from "./gateway.js" */
 /** @typedef {"done" | "refused" | "duplicate" | "unknown"} Outcome */
 
@@ -31,6 +32,7 @@ export class Ticket {
   #market;
   #markPrice = "";
   #isChainLive = false;
+  #needsOutageAcknowledgement = false;
   #isSending = false;
   #positionSize = 0;
   #hasChosenReduceOnly = false;
@@ -48,6 +50,7 @@ export class Ticket {
     getElement("ticket").addEventListener("input", () => this.#render());
     onSubmit("ticket", () => this.#placeOrder());
     onSubmit("leverage-form", () => this.#setLeverage());
+    onSubmit("outage-notice", () => this.#acknowledgeOutage());
   }
 
   /**
@@ -67,9 +70,11 @@ export class Ticket {
     this.#render();
   }
 
-  /** @param {boolean} isLive */
-  setChainLive(isLive) {
-    this.#isChainLive = isLive;
+  /** @param {ChainStatus} [status] */
+  setChainStatus(status) {
+    this.#isChainLive = status?.state === "live";
+    this.#needsOutageAcknowledgement = Boolean(status?.needs_outage_acknowledgement);
+    getElement("outage-notice").hidden = !this.#needsOutageAcknowledgement;
     this.#render();
   }
 
@@ -111,7 +116,8 @@ export class Ticket {
     const state = this.#market?.state ?? "";
     getElement("market-restriction").hidden = !marketRestrictions[state];
     setContent("market-restriction", marketRestrictions[state] ?? "");
-    const takesOrders = this.#isChainLive && state !== "paused" && state !== "settled";
+    const takesOrders =
+      this.#isChainLive && !this.#needsOutageAcknowledgement && state !== "paused" && state !== "settled";
 
     const baseAsset = this.#market?.baseAsset ?? "";
     const price = type === "MARKET" ? this.#markPrice : getValue(isMarketOrder ? "trigger-price" : "price");
@@ -162,6 +168,15 @@ export class Ticket {
     }
     this.#isSending = false;
     this.#render();
+  }
+
+  async #acknowledgeOutage() {
+    setContent("outage-message");
+    try {
+      await this.#gateway.sendRequest("POST", "tuvalo/v1/acknowledgeOutage");
+    } catch (error) {
+      setContent("outage-message", getErrorMessage(error));
+    }
   }
 
   async #setLeverage() {

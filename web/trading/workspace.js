@@ -75,7 +75,7 @@ export class Workspace {
   /** @param {ChainStatus} [status] */
   setChainStatus(status) {
     this.#status = status;
-    this.ticket.setChainLive(status?.state === "live");
+    this.ticket.setChainStatus(status);
   }
 
   #findPosition() {

@@ -105,6 +105,7 @@ ApiResult<json::value> get_chain_status(Services& services, const Parameters& /*
   return json::object{{"state", get_name(status.state)},
                       {"finalized_height", status.height.value},
                       {"age_ms", status.age / 1ms},
+                      {"needs_outage_acknowledgement", !services.account.check_unused_names()},
                       {"validator", status.validator ? json::value(*status.validator) : json::value()}};
 }
 
