@@ -160,5 +160,16 @@ TEST_F(DirectPathTest, AMoveWorksAroundAnEpochChange) {
   expect_all_preconfirmed_and_saved();
 }
 
+TEST(IdleDirectClient, ReportsNoStallWhenEpochsChange) {
+  ScriptedChain chain;
+  TestClient trader(chain, 1, nullptr, nullptr, PromisePath::direct);
+  trader.add_account({make_test_key(0)});
+  for (int epoch_count = 0; epoch_count < 20; ++epoch_count) {
+    chain.is_epoch_ending = true;
+    chain.loop.run_for(2s + epoch_count * 50ms);
+  }
+  EXPECT_THAT(trader.statuses, testing::Each(testing::Field(&ClientStatus::state, testing::Ne(ClientState::stalled))));
+}
+
 }  // namespace
 }  // namespace tuvalo::client

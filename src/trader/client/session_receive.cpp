@@ -47,7 +47,8 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
   leader_links_.on_status(link, status);
   if (&link != connector_.get_primary()) return {};
 
-  status_time_ = context_.get_now();
+  // A pushed status has no certificate, so its higher height must not make the verified head look stale.
+  if (status.height <= context_.head.get_height()) status_time_ = context_.get_now();
   context_.head.on_status(status.height, std::chrono::milliseconds(std::min(status.age_ms, max_age_ms)), status_time_);
   if (status.certificate && is_known_epoch(status.certificate->header.epoch))
     share_head(link, status.certificate->header);
