@@ -73,6 +73,9 @@ test("status tells a healthy, a degraded and a halted chain apart", async () => 
   assert.equal(degraded.health, "degraded");
   assert.equal(degraded.voting_stake_share, 0.8);
   assert.equal(degraded.validators[3].state, "unreachable");
+  await waitUntil("a fifth of stake is unreachable", async () =>
+    /^tuvalo_reachable_stake_ratio 0\.8/m.test(await fetchMetrics(nodes.validators[0])),
+  );
 
   await devnet.runCommand("down", "--validator", 2);
   const halted = await waitForStatus(4);

@@ -37,11 +37,11 @@ groups:
           summary: The validator computed another result than the chain. Check its version and memory.
 
       - alert: TuvaloQuorumAtRisk
-        expr: tuvalo_connected_peers + 1 <= 0.75 * tuvalo_validators
+        expr: tuvalo_reachable_stake_ratio <= 0.75
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: A quarter or more of the validators are not connected. The chain halts at a third of stake.
+          summary: A quarter or more of the stake is unreachable. The chain halts at a third.
 
       - alert: TuvaloPeerDisconnected
         expr: tuvalo_connected_peers + 1 < tuvalo_validators

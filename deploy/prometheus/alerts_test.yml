@@ -76,21 +76,17 @@ tests:
 
   - interval: 5s
     input_series:
-      - series: tuvalo_connected_peers{job="tuvalo-validator",instance="healthy"}
-        values: 15x120
-      - series: tuvalo_validators{job="tuvalo-validator",instance="healthy"}
-        values: 21x120
-      - series: tuvalo_connected_peers{job="tuvalo-validator",instance="failing"}
-        values: 20x60 14x60
-      - series: tuvalo_validators{job="tuvalo-validator",instance="failing"}
-        values: 21x120
+      - series: tuvalo_reachable_stake_ratio{job="tuvalo-validator",instance="healthy"}
+        values: 0.76x120
+      - series: tuvalo_reachable_stake_ratio{job="tuvalo-validator",instance="failing"}
+        values: 1x60 0.72x60
     alert_rule_test:
       - alertname: TuvaloQuorumAtRisk
         eval_time: 10m
         exp_alerts:
           - exp_labels: { job: tuvalo-validator, instance: failing, severity: critical }
             exp_annotations:
-              summary: A quarter or more of the validators are not connected. The chain halts at a third of stake.
+              summary: A quarter or more of the stake is unreachable. The chain halts at a third.
 
   - interval: 5s
     input_series:

@@ -189,11 +189,16 @@ bool PeerHealthTable::is_impaired(ValidatorIndex validator) const {
   return committee_->is_reached(Threshold::quorum, stake);
 }
 
-Connectivity PeerHealthTable::get_connectivity(Instant now) const {
+Stake PeerHealthTable::get_reachable_stake(Instant now) const {
   Stake stake = own_stake_;
   for (const auto& [index, peer] : peers_) {
     if (peer.probe_clock_offset && now - peer.last_heard_at < connectivity_timeout) stake += peer.stake;
   }
+  return stake;
+}
+
+Connectivity PeerHealthTable::get_connectivity(Instant now) const {
+  const Stake stake = get_reachable_stake(now);
   if (committee_->is_reached(Threshold::quorum, stake)) return Connectivity::quorum;
   return stake > own_stake_ && committee_->is_reached(Threshold::one_honest, stake) ? Connectivity::below_quorum
                                                                                     : Connectivity::cut_off;

@@ -83,6 +83,9 @@ void ValidatorCore::export_metrics() {
   metrics_.set_value("is_voting", "1 while this validator votes", status_.is_voting ? 1 : 0);
   metrics_.set_value("is_quorum_reachable", "1 while this validator and the peers that it hears are a quorum",
                      status_.is_quorum_reachable ? 1 : 0);
+  metrics_.set_value("reachable_stake_ratio", "The share of stake of this validator and the peers that it hears",
+                     static_cast<double>(peers_.get_reachable_stake(clock_.get_now()).value) /
+                         static_cast<double>(committee_->get_total_stake().value));
   metrics_.set_value("clock_offset_seconds", "This host's clock minus the median of the validators' clocks",
                      std::chrono::duration<double>(status_.clock_offset).count());
   metrics_.set_value(
