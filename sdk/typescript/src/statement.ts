@@ -1,6 +1,7 @@
 // Reads an account's statement from an observer, by viewer key, as docs/statement-protocol.md specifies. The observer
 // learns only tag prefixes, and cannot alter or invent an entry.
 import { bytesToHex, bytesToNumberBE, equalBytes } from "@noble/curves/utils.js";
+import { randomBytes } from "@noble/hashes/utils.js";
 
 import { ChainVerifier } from "./chain-verifier.js";
 import { decode, encode } from "./codec.js";
@@ -47,6 +48,8 @@ const maxBucketSize = 1024;
 const maxLookupBucketCount = 1024;
 const maxLookupOutputCount = 16_384;
 const minSignificantOutputCount = 64;
+// The expected outputs of each round. An honest epoch fails the first once in 70 times, and the second once in 10^9.
+const sampleOutputCounts = [8, 64];
 const completenessBitCount = 8;
 
 function getTagPrefix(tag: Uint8Array, bitCount: number): bigint {
@@ -87,6 +90,22 @@ class EpochScan {
     this.expectedBucketSize = outputCount / 2 ** this.bitCount;
     this.maxWindowSize = Math.min(maxLookupBucketCount, Math.floor(maxLookupOutputCount / 2 / (bucketSize + 1)));
     this.tip = summary.tip.header;
+  }
+
+  /** An overstated output count would draw prefixes that identify the account's outputs, so random ones go first. */
+  async checkBucketSize(): Promise<void> {
+    const { epoch, bitCount, expectedBucketSize } = this;
+    if (bitCount === 0) return;
+    for (const outputCount of sampleOutputCounts) {
+      const prefixes = new Set<bigint>();
+      const bucketCount = Math.min(2 ** bitCount, outputCount / expectedBucketSize);
+      while (prefixes.size < bucketCount) prefixes.add(getTagPrefix(randomBytes(8), bitCount));
+      const matches = [...(await this.fetchBuckets(prefixes)).values()].filter(
+        ({ header, output }) => header.epoch === epoch && prefixes.has(getTagPrefix(output.tag, bitCount)),
+      );
+      if (3 * matches.length >= prefixes.size * expectedBucketSize) return;
+    }
+    throw new VerificationError(`outputs of epoch ${epoch} were omitted, or their number was overstated`);
   }
 
   async findEntries(): Promise<void> {
@@ -135,15 +154,14 @@ class EpochScan {
     return height;
   }
 
-  /** Returns the next `size` notes by index, with `undefined` for those that the observer did not return. */
-  private async lookUpWindow(size: number): Promise<(StatementEntry | undefined)[]> {
+  /** Returns the proven outputs by their hexadecimal tags. */
+  private async fetchBuckets(prefixes: ReadonlySet<bigint>) {
     const { epoch, bitCount, tip } = this;
-    const tags = Array.from({ length: size }, (_, offset) => this.channel.deriveTag(this.entries.length + offset));
     // Sorted, so that the request does not show the order of the notes.
-    const prefixes = [...new Set(tags.map((tag) => getTagPrefix(tag, bitCount)))].sort((a, b) => Number(a - b));
-    const request = { tipHeight: tip.height, buckets: prefixes.map((bits) => ({ epoch, bitCount, bits })) };
+    const buckets = [...prefixes].sort((a, b) => Number(a - b)).map((bits) => ({ epoch, bitCount, bits }));
+    const request = { tipHeight: tip.height, buckets };
     const reply = await this.observer.fetchValue(LookupReply, "lookup", encode(LookupRequest, request));
-    const outputsByTag = new Map(
+    return new Map(
       reply.flatMap(({ header, historyPath, outputs }) => {
         if (!equalBytes(header.hash, tip.hash) && !verifyMerklePath(tip.historyRoot, header.hash, historyPath)) {
           throw new VerificationError(`the result of height ${header.height} is not in the certified history`);
@@ -156,7 +174,15 @@ class EpochScan {
         });
       }),
     );
-    const expectedCount = Math.round(prefixes.length * this.expectedBucketSize);
+  }
+
+  /** Returns the next `size` notes by index, with `undefined` for those that the observer did not return. */
+  private async lookUpWindow(size: number): Promise<(StatementEntry | undefined)[]> {
+    const { epoch, bitCount } = this;
+    const tags = Array.from({ length: size }, (_, offset) => this.channel.deriveTag(this.entries.length + offset));
+    const prefixes = new Set(tags.map((tag) => getTagPrefix(tag, bitCount)));
+    const outputsByTag = await this.fetchBuckets(prefixes);
+    const expectedCount = Math.round(prefixes.size * this.expectedBucketSize);
     if (expectedCount >= minSignificantOutputCount && outputsByTag.size < expectedCount / 4) {
       throw new VerificationError(
         `${outputsByTag.size} outputs arrived, but the stated count implies ${expectedCount}`,
@@ -183,6 +209,7 @@ async function scanEpochs(observer: ObserverClient, options: StatementOptions): 
   let unprovenHeight = (observer.verifier.getAnnouncementHeight(fromEpoch) ?? 0n) + 1n;
   for (let epoch = fromEpoch; epoch <= summary.tip.header.epoch; ++epoch) {
     const scan = new EpochScan(observer, summary, epoch, options);
+    await scan.checkBucketSize();
     await scan.findEntries();
     for (const entry of scan.entries) {
       const previousBalance = entries.at(-1)?.balance ?? (fromEpoch === 1 ? 0n : undefined);

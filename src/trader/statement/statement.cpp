@@ -5,6 +5,7 @@
 #include <deque>
 #include <set>
 
+#include "statement/bucket_check.hpp"
 #include "statement/chain_reader.hpp"
 
 namespace tuvalo::statement {
@@ -58,7 +59,12 @@ class Updater {
     statement_.is_proven_complete = false;
     for (const Entry& entry : statement_.entries) TUVALO_TRY(advance_position(entry));
     for (Epoch epoch = start_epoch; epoch <= tip.epoch || !scans_.empty();) {
-      for (; epoch <= tip.epoch && scans_.size() < max_open_epoch_count; ++epoch) TUVALO_TRY(open_scan(epoch));
+      std::vector<BucketPlan> plans;
+      for (; epoch <= tip.epoch && scans_.size() < max_open_epoch_count; ++epoch) {
+        TUVALO_TRY(open_scan(epoch));
+        plans.push_back({epoch, scans_.back().bit_count, scans_.back().bucket_size});
+      }
+      TUVALO_TRY(check_bucket_sizes(observer_, summary_.tip.header, std::move(plans)));
       TUVALO_TRY(look_up_windows());
       TUVALO_TRY(commit_entries());
       if (options_.on_progress) options_.on_progress();

@@ -108,11 +108,20 @@ TEST_F(StatementTest, ResumesFromAFileAfterAnyInterruption) {
     chain.add_block({{&account}, 8, {}, allowed_count % 3 == 0});
     observer.poll_upstream(1);
   }
-  size_t bucket_count = 0;
-  require_value(update(statement, [&](const net::HttpRequest& request, auto&) {
-    if (!request.body.empty()) bucket_count += decode<api::LookupRequest>(to_bytes(request.body))->buckets.size();
-  }));
-  EXPECT_EQ(get_notes(statement), account.notes);
+  // The account's prefixes are those that every repetition sends. The others are random.
+  constexpr int repetition_count = 16;
+  std::map<Bytes, int> request_counts;
+  for (int repetition = 0; repetition < repetition_count; ++repetition) {
+    Statement resumed = statement;
+    require_value(update(resumed, [&](const net::HttpRequest& request, auto&) {
+      if (request.body.empty()) return;
+      const auto lookup = require_value(decode<api::LookupRequest>(to_bytes(request.body)));
+      for (const api::EpochBucket& bucket : lookup.buckets) ++request_counts[encode(bucket)];
+    }));
+    EXPECT_EQ(get_notes(resumed), account.notes);
+  }
+  int bucket_count = 0;
+  for (const auto& [bucket, count] : request_counts) bucket_count += count / repetition_count;
   EXPECT_LE(bucket_count, 8);
   EXPECT_THAT(load_statement(disk, "/state", other.keys.viewer_key).error().message, HasSubstr("another viewer key"));
 }
@@ -157,8 +166,10 @@ TEST_F(StatementTest, NamesAnObserverThatOmitsAnyNote) {
                 HasSubstr("omitted"));
   }
   const auto omit_all = make_filter<LookupReply>("/v1/raw/lookup", [](LookupReply& reply) { reply.clear(); });
-  // With larger buckets, the check of their expected size can fail first.
-  EXPECT_THAT(get_error(omit_all, {.bucket_size = 1, .proves_completeness = true}),
+  const auto omit_own = [&](const net::HttpRequest& request, net::HttpResponse& response) {
+    for (const Entry& entry : entries) omit_output(entry.address)(request, response);
+  };
+  EXPECT_THAT(get_error(omit_own, {.bucket_size = 1, .proves_completeness = true}),
               HasSubstr("omitted note 0 of epoch 1"));
   EXPECT_THAT(get_error(omit_all, {.proves_completeness = true}), HasSubstr("it omitted"));
 }
@@ -202,6 +213,19 @@ TEST_F(StatementTest, SendsPrefixesOnlyAndNoticesAnInflatedOutputCount) {
     for (auto& [epoch, count] : summary.output_counts) count <<= 25;
   });
   EXPECT_THAT(get_error(inflate, {.bucket_size = 8}), HasSubstr("overstated"));
+}
+
+TEST_F(StatementTest, AnInflatedOutputCountDrawsNoPrefixOfTheAccount) {
+  const auto inflate = make_filter<api::IndexSummary>("/v1/raw/index", [](auto& summary) {
+    for (auto& [epoch, count] : summary.output_counts) count <<= 30;
+  });
+  const auto expect_no_output =
+      make_filter<LookupReply>("/v1/raw/lookup", [](auto& reply) { EXPECT_TRUE(reply.empty()); });
+  EXPECT_THAT(get_error([&](const net::HttpRequest& request, net::HttpResponse& response) {
+                inflate(request, response);
+                expect_no_output(request, response);
+              }),
+              HasSubstr("overstated"));
 }
 
 TEST_F(StatementTest, AnObserverFromACheckpointServesLaterEpochsOnly) {
