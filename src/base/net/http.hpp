@@ -49,6 +49,8 @@ class WebSocket {
   virtual void send(std::string message) = 0;
   // Sends what is queued, then closes.
   virtual void close() = 0;
+  // Runs `task` on the connection's server thread, unless the server has stopped.
+  virtual void post(Task task) = 0;
 };
 
 // All are optional and run on a server thread, one at a time for one connection.
@@ -68,6 +70,8 @@ class HttpResponder {
   virtual bool is_websocket_upgrade() const = 0;
   // Requires is_websocket_upgrade().
   virtual void accept_websocket(WebSocketHandlers handlers) = 0;
+  // Runs `task` on the connection's server thread, unless the server has stopped.
+  virtual void post(Task task) = 0;
 };
 
 // Runs on a server thread and should not block.

@@ -181,6 +181,8 @@ class Responder final : public HttpResponder {
     post_answer([handlers = std::move(handlers)](HttpSession& session) { session.upgrade_to_websocket(handlers); });
   }
 
+  void post(Task task) override { mailbox_->post(std::move(task)); }
+
  private:
   void post_answer(std::function<void(HttpSession&)> answer) {
     mailbox_->post([weak_session = session_, number = request_number_, answer = std::move(answer)] {

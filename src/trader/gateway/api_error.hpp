@@ -66,8 +66,6 @@ template <class... Args>
   return tl::unexpected(ApiError{code, fmt::format(format, std::forward<Args>(args)...)});
 }
 
-using Reply = std::function<void(ApiResult<json::value>)>;
-
 json::value describe_error(const ApiError& error);
 unsigned get_http_status(const ApiResult<json::value>& result);
 std::string format_body(const ApiResult<json::value>& result);

@@ -17,7 +17,8 @@ namespace {
 
 using ResponderPtr = std::shared_ptr<net::HttpResponder>;
 
-constexpr size_t http_thread_count = 2;
+// A request costs a server thread about three times what it costs the account's loop.
+constexpr size_t max_http_thread_count = 6;
 // Each waiting request holds a connection.
 constexpr size_t max_connection_count = 16'384;
 constexpr size_t max_body_bytes = 128 << 10;
@@ -77,6 +78,10 @@ std::vector<std::string> list_node_urls(const Config& config, const client::Chai
   return urls;
 }
 
+void send_result(net::HttpResponder& responder, const ApiResult<json::value>& result) {
+  responder.reply(make_response(result));
+}
+
 class Dispatcher {
  public:
   Dispatcher(const Options& options, const Credentials& credentials, Router& router, StreamHub& streams,
@@ -85,7 +90,7 @@ class Dispatcher {
 
   void handle(const net::HttpRequest& request, const ResponderPtr& responder) const {
     if (const ApiResult<> started = dispatch(request, responder); !started) {
-      responder->reply(make_response(tl::unexpected(started.error())));
+      send_result(*responder, tl::unexpected(started.error()));
     }
   }
 
@@ -100,8 +105,7 @@ class Dispatcher {
     if (access == Access::signature) TUVALO_TRY(check_signature(request, credentials_));
     Parameters parameters = TUVALO_TRY(Parameters::parse_request(request));
     if (access == Access::signature) TUVALO_TRY(check_timestamp(parameters, clock_.get_wall_time_ms()));
-    router_.start(*route, std::move(parameters),
-                  [responder](const ApiResult<json::value>& result) { responder->reply(make_response(result)); });
+    router_.start(*route, std::move(parameters), make_reply(responder, send_result));
     return {};
   }
 
@@ -135,7 +139,7 @@ net::HttpServerOptions make_server_options(const Config& config) {
     return response;
   };
   return {.address = config.listen,
-          .thread_count = http_thread_count,
+          .thread_count = std::clamp<size_t>(net::get_available_core_count() / 2, 2, max_http_thread_count),
           .priority = net::Priority::latency_critical,
           .max_connection_count = max_connection_count,
           .max_header_bytes = max_body_bytes,

@@ -12,7 +12,7 @@ tl::unexpected<ApiError> make_drop_error() {
   return make_api_error(ErrorCode::unavailable, "The action was dropped: it had no effect and never will.");
 }
 
-ApiResult<json::value> describe_by_id(const AccountService& account, LocalOrderId id, Describe describe) {
+ApiResult<ReplyBody> describe_by_id(const AccountService& account, LocalOrderId id, Describe describe) {
   const Order* order = account.get_store().find_order(id);
   if (order == nullptr) return make_api_error(ErrorCode::no_such_order, "Order does not exist.");
   if (order->status == OrderStatus::unknown) {
@@ -20,7 +20,9 @@ ApiResult<json::value> describe_by_id(const AccountService& account, LocalOrderI
         ErrorCode::outcome_unknown,
         "Execution status unknown: the order's updates are no longer available. The statement has its fills.");
   }
-  return describe(*order, account.get_markets()->get_market(order->terms.market));
+  return ReplyBody::defer([describe, copy = *order, markets = account.get_markets()] {
+    return describe(copy, markets->get_market(copy.terms.market));
+  });
 }
 
 // `missing_code` is the error for an order that the gateway does not know.
@@ -121,7 +123,7 @@ struct OrderChangeRequest {
 };
 
 // The order as it will be if nothing precedes the change.
-ApiResult<json::value> describe_preconfirmed_change(const AccountService& account, const OrderChangeRequest& request) {
+ReplyBody describe_preconfirmed_change(const AccountService& account, const OrderChangeRequest& request) {
   Order order = *account.get_store().find_order(request.get_order_id());
   const auto* amend = std::get_if<protocol::AmendOrder>(&request.submission.action);
   const bool is_cancel = amend == nullptr || *amend->total_size <= order.filled_size;
@@ -129,10 +131,12 @@ ApiResult<json::value> describe_preconfirmed_change(const AccountService& accoun
     order.terms.price = *amend->price;
     order.terms.size = *amend->total_size;
   }
-  json::object object = request.describe(order, account.get_markets()->get_market(order.terms.market));
-  object["stage"] = "preconfirmed";
-  if (is_cancel) object[object.contains("status") ? "status" : "algoStatus"] = "PENDING_CANCEL";
-  return object;
+  return ReplyBody::defer([describe = request.describe, order, is_cancel, markets = account.get_markets()] {
+    json::object object = describe(order, markets->get_market(order.terms.market));
+    object["stage"] = "preconfirmed";
+    if (is_cancel) object[object.contains("status") ? "status" : "algoStatus"] = "PENDING_CANCEL";
+    return object;
+  });
 }
 
 // A cancel that overtakes its order is refused, and yet it ends that order.
@@ -223,9 +227,11 @@ ApiResult<> get_order(AccountService& account, const Parameters& parameters, Des
   return {};
 }
 
-ApiResult<json::value> get_open_order(Services& services, const Parameters& parameters) {
-  const Order* order = TUVALO_TRY(find_open_order(services.account, parameters, ErrorCode::no_such_order));
-  return describe_by_id(services.account, order->id, describe_order);
+ApiResult<> get_open_order(AccountService& account, const Parameters& parameters, Describe describe,
+                           const Reply& reply) {
+  const Order* order = TUVALO_TRY(find_open_order(account, parameters, ErrorCode::no_such_order));
+  reply(describe_by_id(account, order->id, describe));
+  return {};
 }
 
 ApiResult<json::value> test_order(Services& services, const Parameters& parameters) {
@@ -248,12 +254,19 @@ Route make_order_route(OrderHandler handler, Describe describe) {
 }
 
 // Clients read every error inside a batch as a rejection, so one unknown outcome makes the whole reply an error.
-ApiResult<json::value> make_batch_result(json::array results, size_t unknown_count) {
-  if (unknown_count == 0) return results;
+ApiResult<ReplyBody> make_batch_result(std::vector<ReplyBody> results, size_t unknown_count) {
+  const size_t element_count = results.size();
+  ReplyBody body = ReplyBody::defer([results = std::move(results)]() mutable {
+    json::array values;
+    values.reserve(results.size());
+    for (ReplyBody& result : results) values.push_back(std::move(result).build());
+    return values;
+  });
+  if (unknown_count == 0) return body;
   ApiError error{ErrorCode::outcome_unknown,
                  fmt::format("Execution status unknown for {} of the batch's {} elements; 'data' has each result.",
-                             unknown_count, results.size())};
-  error.data = std::move(results);
+                             unknown_count, element_count)};
+  error.data = std::move(body).build();
   return tl::unexpected(std::move(error));
 }
 
@@ -261,14 +274,14 @@ ApiResult<json::value> make_batch_result(json::array results, size_t unknown_cou
 void run_batch(AccountService& account, const Parameters& request, json::array elements, OrderHandler handler,
                const Reply& reply) {
   struct Batch {
-    json::array results;
+    std::vector<ReplyBody> results;
     size_t missing_count = 0;
     size_t unknown_count = 0;
   };
-  const auto batch = std::make_shared<Batch>(Batch{json::array(elements.size()), elements.size()});
+  const auto batch = std::make_shared<Batch>(Batch{std::vector<ReplyBody>(elements.size()), elements.size()});
   const std::optional<std::string_view> response_type = request.find("newOrderRespType");
   for (size_t index = 0; index < elements.size(); ++index) {
-    const Reply store_result = [batch, index, reply](ApiResult<json::value> result) {
+    const Reply store_result = [batch, index, reply](ApiResult<ReplyBody> result) {
       if (!result && result.error().code == ErrorCode::outcome_unknown) ++batch->unknown_count;
       batch->results[index] = result ? std::move(*result) : describe_error(result.error());
       if (--batch->missing_count == 0) reply(make_batch_result(std::move(batch->results), batch->unknown_count));
@@ -328,7 +341,7 @@ void add_order_routes(Routes& routes) {
       {"PUT /fapi/v1/order", make_order_route(modify_order, describe_order)},
       {"GET /fapi/v1/order", make_order_route(get_order, describe_order)},
       {"DELETE /fapi/v1/order", make_order_route(cancel_order, describe_order)},
-      {"GET /fapi/v1/openOrder", {Access::signature, make_query_handler(get_open_order)}},
+      {"GET /fapi/v1/openOrder", make_order_route(get_open_order, describe_order)},
       {"POST /fapi/v1/order/test", {Access::signature, make_query_handler(test_order)}},
       {"POST /fapi/v1/batchOrders", make_batch_route(place_order)},
       {"PUT /fapi/v1/batchOrders", make_batch_route(modify_order)},

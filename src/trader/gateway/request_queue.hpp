@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "gateway/api_error.hpp"
+#include "gateway/reply.hpp"
 
 namespace tuvalo::gateway {
 

@@ -337,6 +337,7 @@ void measure_websocket(benchmark::State& state, SteadyClock::time_point start) {
 void send_with_gateway_websocket(benchmark::State& state) { measure_websocket(state, SteadyClock::now() + 500ms); }
 BENCHMARK(send_with_gateway_websocket)
     ->ArgNames({"orders", "rate"})
+    ->Args({10'000, 0})
     ->Args({50'000, 5'000})
     ->Iterations(1)
     ->Unit(benchmark::kMillisecond);

@@ -40,10 +40,12 @@ class ApiSession {
 
   void on_message(std::string_view message) {
     const SocketRequest request = parse_socket_request(message);
-    const Reply reply = [socket = socket_, id = json::serialize(request.id)](const ApiResult<json::value>& result) {
-      socket->send(fmt::format(R"({{"id":{},"status":{},"{}":{},"rateLimits":[]}})", id, get_http_status(result),
-                               result ? "result" : "error", format_body(result)));
+    const auto send_result = [id = json::serialize(request.id)](net::WebSocket& socket,
+                                                                const ApiResult<json::value>& result) {
+      socket.send(fmt::format(R"({{"id":{},"status":{},"{}":{},"rateLimits":[]}})", id, get_http_status(result),
+                              result ? "result" : "error", format_body(result)));
     };
+    const Reply reply = make_reply(socket_, send_result);
     if (const ApiResult<> started = start(request, reply); !started) reply(tl::unexpected(started.error()));
   }
 
