@@ -58,6 +58,7 @@ export class AccountClient implements SessionHandler {
     this.dropProver = new DropProver(context, (cause, validator) => listener.onFailure(cause, validator));
     this.sender = new OrderSender(context, this.session, this.tracker, promisePath, {
       onMessage: (message, leader) => {
+        this.session.onLeaderReply();
         if (message.kind === "preconfirmation" || message.kind === "promiseDeclined") this.onMessage(message, leader);
       },
       onClose: (cause, leader) => {
@@ -75,7 +76,7 @@ export class AccountClient implements SessionHandler {
   }
 
   onReady(): void {
-    this.sender.sendOrders(this.tracker.restartOrders(this.session.head.height, this.session.activeTimeMs));
+    this.sender.resendOrders();
     this.queue.scheduleSigning();
   }
 
@@ -83,7 +84,7 @@ export class AccountClient implements SessionHandler {
     if (validator !== undefined) this.sender.handleMessage(message, validator);
     try {
       if (message.kind === "loginReply") this.handleLogin(message);
-      if (message.kind === "preconfirmation") this.handlePreconfirmation(message, validator);
+      if (message.kind === "preconfirmation") this.handlePreconfirmation(message);
       if (message.kind === "provenUpdates") this.handleUpdates(message);
       if (message.kind === "refusals") this.handleRefusals(message);
     } catch (error) {
@@ -104,13 +105,21 @@ export class AccountClient implements SessionHandler {
     }
     if (!this.isProvingDrop && !this.tracker.hasGap && this.tracker.hasOrderExpiredAt(head.height))
       void this.proveDrop();
-    this.sender.maintainLinks();
+    this.sender.onTick();
     this.queue.scheduleSigning();
     this.listener.onTick();
   }
 
   hasUnresolvedOrders(): boolean {
     return this.tracker.unresolvedCount > 0;
+  }
+
+  awaitsNextBlock(): boolean {
+    return this.sender.awaitsNextBlock;
+  }
+
+  probeLeaders(): void {
+    this.sender.probeLeaders();
   }
 
   usesDirectPath(): boolean {
@@ -144,7 +153,7 @@ export class AccountClient implements SessionHandler {
     this.mayMissUpdates ||= result.updateHeightBound > this.tracker.deliveredHeight;
   }
 
-  private handlePreconfirmation(evidence: Preconfirmation, sender: number | undefined): void {
+  private handlePreconfirmation(evidence: Preconfirmation): void {
     const awaited = evidence.orders.filter((order) => this.tracker.awaitsPromise(order));
     // The second leader's promise adds nothing, and is not worth a signature check.
     if (awaited.length === 0) return;
@@ -153,8 +162,7 @@ export class AccountClient implements SessionHandler {
       leader: this.context.verifier.verifyPreconfirmation(evidence),
       evidence,
     } as const;
-    const isDirect = sender !== this.session.validator?.index || this.sender.isDirect;
-    for (const { orderId } of awaited) this.tracker.addPromise(orderId, answer, isDirect);
+    for (const { orderId } of awaited) this.tracker.addPromise(orderId, answer);
     this.session.answers.onPreconfirmation(this.session.activeTimeMs);
   }
 

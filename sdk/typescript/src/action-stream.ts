@@ -27,11 +27,9 @@ export class ActionStream {
   private passedSequence = 0;
   /** The highest that is known to have taken effect. */
   private effectiveSequence = 0;
-  private promisedSequence = 0;
-  private refusedSequence = 0;
   private firstAwaited = 1;
-  /** Sequences above `firstAwaited` that have an outcome. */
-  private readonly earlyOutcomes = new Set<number>();
+  /** Above `firstAwaited`. */
+  private readonly unawaitedSequences = new Set<number>();
 
   takePosition(requiresPredecessor: boolean): StreamPosition {
     // The chain may have forgotten a predecessor that is known to have taken effect.
@@ -50,30 +48,22 @@ export class ActionStream {
     this.stopWaitingFor(++this.lastSequence);
   }
 
-  /** The action at `sequence` will probably never arrive, so later ones wait neither for it nor for those before it. */
+  /**
+   * For an action that was refused, dropped or never sent. Later actions go on waiting for it while they wait for an
+   * earlier one, because a position cannot give up one without the other.
+   */
   stopWaitingFor(sequence: number): void {
-    const isReleased = (next: number) =>
-      next <= sequence || (next > this.promisedSequence && next <= this.refusedSequence);
-    while (this.earlyOutcomes.delete(this.firstAwaited) || isReleased(this.firstAwaited)) ++this.firstAwaited;
-  }
-
-  /** A leader may carry such an action, and later ones may then overtake it. */
-  recordDirectPromise(sequence: number): void {
-    this.promisedSequence = Math.max(this.promisedSequence, sequence);
-  }
-
-  /** Like `stopWaitingFor`, once that passes no action with a direct promise. */
-  recordRefusal(sequence: number): void {
-    this.refusedSequence = Math.max(this.refusedSequence, sequence);
-    if (this.firstAwaited > this.promisedSequence || sequence === this.firstAwaited) this.stopWaitingFor(sequence);
+    if (sequence >= this.firstAwaited) this.unawaitedSequences.add(sequence);
+    while (this.unawaitedSequences.delete(this.firstAwaited) || this.firstAwaited <= this.passedSequence) {
+      ++this.firstAwaited;
+    }
   }
 
   recordOutcome({ sequence, isNamedCancel }: SequencedAction, refusal: RefusalReason | undefined): void {
     const isOrdered = !isNamedCancel && !unorderedRefusals.has(refusal);
     if (refusal === undefined && sequence > this.effectiveSequence) this.effectiveSequence = sequence;
     if (isOrdered && sequence > this.passedSequence) this.passedSequence = sequence;
-    if (isOrdered || sequence <= this.firstAwaited) this.stopWaitingFor(sequence);
-    else this.earlyOutcomes.add(sequence);
+    this.stopWaitingFor(sequence);
   }
 
   /** Whether a later outcome proves that the action can no longer execute. */

@@ -15,6 +15,8 @@ export const confirmationTimeoutMs = 200;
 export class AnswerMonitor {
   private preconfirmationTimeMs = -Infinity;
   private refusalTimeMs = -Infinity;
+  private overloadStartMs = -Infinity;
+  private sharedSilenceTimeMs = -Infinity;
   private refusals: Streak | undefined;
   private drops: Streak | undefined;
 
@@ -34,12 +36,27 @@ export class AnswerMonitor {
   }
 
   onRefusal(nowMs: number): void {
+    if (nowMs - this.refusalTimeMs > confirmationTimeoutMs) this.overloadStartMs = nowMs;
     this.refusalTimeMs = nowMs;
     this.refusals = extendStreak(this.refusals, nowMs);
   }
 
   onSaved(): void {
-    this.drops = undefined;
+    this.refusals = this.drops = undefined;
+  }
+
+  /** No validator has answered a probe. */
+  onSharedSilence(nowMs: number): void {
+    this.sharedSilenceTimeMs = nowMs;
+  }
+
+  /** Whether refusals have kept coming up to about `timeMs`. The replies of such a validator queue on its link. */
+  isOverloadedAt(timeMs: number): boolean {
+    return this.refusalTimeMs >= Math.max(this.overloadStartMs + confirmationTimeoutMs, timeMs - confirmationTimeoutMs);
+  }
+
+  hasPreconfirmationSince(timeMs: number): boolean {
+    return this.preconfirmationTimeMs >= timeMs;
   }
 
   /** For an order that was not refused first. */
@@ -53,6 +70,6 @@ export class AnswerMonitor {
    */
   getConfirmationStartMs(sendTimeMs: number): number {
     const backlogEndMs = Math.min(this.preconfirmationTimeMs, sendTimeMs + confirmationTimeoutMs);
-    return Math.max(sendTimeMs, backlogEndMs, this.refusalTimeMs);
+    return Math.max(sendTimeMs, backlogEndMs, this.refusalTimeMs, this.sharedSilenceTimeMs);
   }
 }

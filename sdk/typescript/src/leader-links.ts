@@ -24,6 +24,11 @@ interface Entry {
   deadlineMs: number;
 }
 
+/** A timeout closes the link, which `runLink` reports. */
+function probeLink(link: ValidatorLink, timeoutMs: number): void {
+  link.requestReply({ kind: "statusRequest", knownHeight: maxHeight }, "status", timeoutMs).catch(() => {});
+}
+
 export class LeaderLinks {
   private readonly entries = new Map<number, Entry>();
 
@@ -49,13 +54,16 @@ export class LeaderLinks {
       if (entry !== undefined && nowMs < entry.deadlineMs) continue;
       if (entry !== undefined && !entry.link.isClosed) {
         entry.deadlineMs = nowMs + keepaliveIntervalMs;
-        // A timeout closes the link, which `runLink` reports.
-        entry.link.requestReply({ kind: "statusRequest", knownHeight: maxHeight }, "status", timeoutMs).catch(() => {});
+        probeLink(entry.link, timeoutMs);
       } else if (validator.index !== ingress) {
         // One per call, so that the handshakes do not block the event loop together.
         return void this.runLink(validator, entry?.failureCount ?? 0, timeoutMs);
       }
     }
+  }
+
+  probeLinks(timeoutMs: number): void {
+    for (const { link, isLoggedIn } of this.entries.values()) if (isLoggedIn) probeLink(link, timeoutMs);
   }
 
   close(): void {

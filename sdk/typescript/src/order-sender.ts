@@ -33,6 +33,8 @@ export class OrderSender {
   private readonly unsentOrders = new Set<SignedOrder>();
   /** Of the orders sent to leaders, oldest first. Answered ones are removed lazily. */
   private readonly requestTimesMs = new Map<SignedOrder, number>();
+  /** Leaders carry pre-confirmed orders, so after a move those are sent again only if the next block lacks them too. */
+  private promised: { readonly orders: SignedOrder[]; readonly height: bigint } | undefined;
   private sealer: EnvelopeSealer | undefined;
   private envelopes = new WeakMap<SignedOrder, Uint8Array>();
   private timer: NodeJS.Timeout | undefined;
@@ -61,6 +63,18 @@ export class OrderSender {
     return this.isDirectEnabled && performance.now() >= this.lightEndTimeMs && this.router.hasReachableLeaders();
   }
 
+  get awaitsNextBlock(): boolean {
+    return this.promised !== undefined;
+  }
+
+  /** Call it on a new connection. */
+  resendOrders(): void {
+    const { height } = this.session.head;
+    const orders = this.tracker.listOrders("preconfirmed", height);
+    this.promised = orders.length > 0 ? { orders, height } : undefined;
+    this.sendOrders(this.tracker.restartOrders(height, this.session.activeTimeMs));
+  }
+
   sendOrders(orders: readonly SignedOrder[]): void {
     for (const order of orders) this.unsentOrders.add(order);
     this.flushOrders();
@@ -79,8 +93,18 @@ export class OrderSender {
     this.lastCreditDecline = { leader: validator, timeMs: nowMs };
   }
 
-  maintainLinks(): void {
-    const { link, validator } = this.session;
+  probeLeaders(): void {
+    this.links.probeLinks(this.session.scaleTimeout(connectTimeoutMs));
+  }
+
+  onTick(): void {
+    const { link, validator, head } = this.session;
+    if (link !== undefined && this.promised !== undefined && head.height > this.promised.height) {
+      this.sendOrders(
+        this.promised.orders.filter(({ order, expiryHeight }) => !order.isFinal && expiryHeight > head.height),
+      );
+      this.promised = undefined;
+    }
     link?.setScheduleSubscription(this.isDirectEnabled);
     if (!this.isDirectEnabled) this.links.close();
     else if (link && validator) this.links.maintainLinks(validator.index, this.session.scaleTimeout(connectTimeoutMs));
@@ -140,7 +164,8 @@ export class OrderSender {
     const sendTimeMs = performance.now();
     for (const order of newOrders) this.requestTimesMs.set(order, sendTimeMs);
     if (this.requestTimesMs.size > 0) this.scheduleFlush(hedgeDelayMs);
-    const waitMs = this.session.activeTimeMs - (this.tracker.getOldestUnconfirmedTimeMs() ?? Infinity);
+    // An ingress that is silent too is no better path.
+    const waitMs = this.session.lastReplyTimeMs - (this.tracker.getOldestUnconfirmedTimeMs() ?? Infinity);
     if (waitMs > this.session.scaleTimeout(directTimeoutMs)) this.lightEndTimeMs = nowMs + lightDurationMs;
   }
 

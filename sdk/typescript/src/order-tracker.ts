@@ -55,15 +55,18 @@ export class OrderTracker {
     this.unconfirmedSendTimesMs.set(id, nowMs);
   }
 
-  /** Returns the orders to send on a new connection, in their first order, and restarts their confirmation times. */
+  /** Returns the unexpired orders in `state`, in the order of signing. */
+  listOrders(state: "sent" | "preconfirmed", verifiedHeight: bigint): SignedOrder[] {
+    return [...this.unresolved.values()].filter(
+      ({ order, expiryHeight }) => order.progress.state === state && expiryHeight > verifiedHeight,
+    );
+  }
+
+  /** Returns the unanswered orders to send on a new connection, and restarts their confirmation times. */
   restartOrders(verifiedHeight: bigint, nowMs: number): SignedOrder[] {
     this.unconfirmedSendTimesMs.clear();
-    const orders: SignedOrder[] = [];
-    for (const [id, signed] of this.unresolved) {
-      if (signed.order.progress.state === "refused" || signed.expiryHeight <= verifiedHeight) continue;
-      if (signed.order.progress.state !== "preconfirmed") this.unconfirmedSendTimesMs.set(id, nowMs);
-      orders.push(signed);
-    }
+    const orders = this.listOrders("sent", verifiedHeight);
+    for (const { action } of orders) this.unconfirmedSendTimesMs.set(formatHex(action.commitment), nowMs);
     return orders;
   }
 
@@ -78,13 +81,12 @@ export class OrderTracker {
     return this.isUnanswered(signed) && equalBytes(signed.witnessDigest, witnessDigest);
   }
 
-  /** Call it only for an order that awaits a promise. `isDirect` is false if the ingress asked the leader. */
-  addPromise(orderId: Uint8Array, answer: AnsweredProgress, isDirect: boolean): void {
+  /** Call it only for an order that awaits a promise. */
+  addPromise(orderId: Uint8Array, answer: AnsweredProgress): void {
     const id = formatHex(orderId);
     const signed = this.unresolved.get(id);
     if (signed === undefined) return;
     this.unconfirmedSendTimesMs.delete(id);
-    if (isDirect) this.stream.recordDirectPromise(signed.sequence);
     signed.order.setAnswer(answer);
   }
 
@@ -94,7 +96,7 @@ export class OrderTracker {
     const signed = this.unresolved.get(id);
     if (signed === undefined || !this.isUnanswered(signed)) return false;
     this.unconfirmedSendTimesMs.delete(id);
-    this.stream.recordRefusal(signed.sequence);
+    this.stream.stopWaitingFor(signed.sequence);
     signed.order.setAnswer({ state: "refused", reason });
     return true;
   }

@@ -24,6 +24,8 @@ const maxRefusalStreakMs = 1000;
 const maxDropStreakMs = 500;
 export const connectTimeoutMs = 500;
 const progressTimeoutMs = 1000;
+// A validator that is cut off names no leaders, so pre-confirmations excuse a stall, for up to this much longer.
+const maxExcusedStallMs = 2000;
 const maxTimeoutFactor = 32;
 const timeoutFactorHalfLifeMs = 30_000;
 const retryDelayMs = 100;
@@ -36,6 +38,9 @@ export interface SessionHandler {
   onFailure(cause: Error, validator: number | undefined): void;
   onTick(): void;
   hasUnresolvedOrders(): boolean;
+  /** Whether orders will be sent again once the head advances. */
+  awaitsNextBlock(): boolean;
+  probeLeaders(): void;
   /** Whether orders go straight to the leaders, which works without a link too. */
   usesDirectPath(): boolean;
   /** The `activeTimeMs` at which the oldest order with neither pre-confirmation nor refusal was sent. */
@@ -50,6 +55,7 @@ export class Session {
   answers = new AnswerMonitor();
   /** Advances only while the event loop runs. */
   activeTimeMs = 0;
+  lastReplyTimeMs = 0;
 
   private isStopped = false;
   private ticker: NodeJS.Timeout | undefined;
@@ -57,7 +63,7 @@ export class Session {
   private statusEpoch = 0;
   private connectedAtMs = 0;
   private linkLossTimeMs = Infinity;
-  private lastReplyTimeMs = 0;
+  private hasLeaderReplied = false;
   private probeTimeMs: number | undefined;
   private roundTripMs = 0;
   // Doubles with each timeout and decays, so an overloaded or distant client does not move for ever.
@@ -109,6 +115,11 @@ export class Session {
     clearInterval(this.ticker);
     this.attemptedLink?.close();
     this.link = undefined;
+  }
+
+  /** Another validator has sent a message. */
+  onLeaderReply(): void {
+    this.hasLeaderReplied = true;
   }
 
   scaleTimeout(baseMs: number): number {
@@ -184,8 +195,10 @@ export class Session {
       const nowMs = performance.now();
       this.head.addStatus(status.height, status.ageMs, nowMs);
       // The validator may be cut off from a chain that goes on.
-      if (nowMs - Math.max(this.head.verifiedAtMs, this.connectedAtMs) > progressTimeoutMs) {
-        this.link?.close(new Error(`no result above height ${this.head.height} for ${progressTimeoutMs} ms`));
+      const isExcused = this.answers.hasPreconfirmationSince(this.activeTimeMs - stallAgeMs);
+      const timeoutMs = progressTimeoutMs + (isExcused ? maxExcusedStallMs : 0);
+      if (nowMs - Math.max(this.head.verifiedAtMs, this.connectedAtMs) > timeoutMs) {
+        this.link?.close(new Error(`no result above height ${this.head.height} for ${timeoutMs} ms`));
       }
     }
   }
@@ -215,7 +228,20 @@ export class Session {
         link.close(new TimeoutError(`every order was ${state} for ${streakMs} ms`));
     };
     const unconfirmedTimeMs = this.handler.getOldestUnconfirmedTimeMs();
-    checkTimeout(this.probeTimeMs, probeTimeoutMs, "status");
+    if (this.probeTimeMs !== undefined) {
+      const baseMs = this.answers.isOverloadedAt(this.probeTimeMs) ? connectTimeoutMs : probeTimeoutMs;
+      // No validator is better while all are silent.
+      const isSilenceShared =
+        this.handler.usesDirectPath() &&
+        !this.hasLeaderReplied &&
+        this.probeTimeMs < this.lastReplyTimeMs + connectTimeoutMs;
+      if (isSilenceShared && this.activeTimeMs - this.probeTimeMs > this.scaleTimeout(baseMs)) {
+        this.probeTimeMs = this.activeTimeMs;
+        this.answers.onSharedSilence(this.activeTimeMs);
+        this.handler.probeLeaders();
+      }
+      checkTimeout(this.probeTimeMs, baseMs, "status");
+    }
     if (unconfirmedTimeMs !== undefined) {
       const startMs = this.answers.getConfirmationStartMs(unconfirmedTimeMs);
       checkTimeout(startMs, confirmationTimeoutMs, "pre-confirmation or refusal");
@@ -225,11 +251,13 @@ export class Session {
     if (this.probeTimeMs !== undefined) return;
 
     let delayMs = this.handler.hasUnresolvedOrders() ? unresolvedProbeDelayMs : idleProbeDelayMs;
-    if (unconfirmedTimeMs !== undefined) delayMs = unconfirmedProbeDelayMs;
+    const awaitsBlock = this.handler.awaitsNextBlock() && !this.head.isStalled;
+    if (unconfirmedTimeMs !== undefined || awaitsBlock) delayMs = unconfirmedProbeDelayMs;
     const quietMs = this.activeTimeMs - Math.max(this.lastReplyTimeMs, unconfirmedTimeMs ?? 0);
     const isHeadOld = performance.now() - this.head.shownAtMs > idleProbeDelayMs;
     if (quietMs < delayMs && !isHeadOld) return;
     this.probeTimeMs = this.activeTimeMs;
+    this.hasLeaderReplied = false;
     link.sendMessage({ kind: "statusRequest", knownHeight: this.head.height });
   }
 }

@@ -15,6 +15,9 @@ import type { Session } from "./session.js";
 import type { SigningPool } from "./signing-pool.js";
 import type { LinkContext } from "./validator-link.js";
 
+// An earlier expiry would end an action's wait before the block that a leader has promised to its predecessor.
+const minWaitingExpiryBlocks = 4;
+
 export interface QueuedOrder {
   readonly order: Order;
   readonly body: Uint8Array;
@@ -108,7 +111,12 @@ export class SigningQueue {
     const salts = randomBytes(saltSize * slice.length);
     const unsigned = slice.map(({ order, body, kind, requiresPredecessor, expiryBlocks }, index) => {
       const position = kind === "register" ? undefined : this.stream.takePosition(requiresPredecessor);
-      const expiry = this.session.head.computeExpiry(expiryBlocks, verifier.genesis.blockIntervalMs, nowMs);
+      const minBlocks = kind === "ordered" && position?.awaitedCount !== 0 ? minWaitingExpiryBlocks : 0;
+      const expiry = this.session.head.computeExpiry(
+        Math.max(expiryBlocks, minBlocks),
+        verifier.genesis.blockIntervalMs,
+        nowMs,
+      );
       const salt = salts.subarray(saltSize * index, saltSize * (index + 1));
       const action = commitAction(
         verifier.chainId,

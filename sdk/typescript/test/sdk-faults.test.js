@@ -143,20 +143,17 @@ test("a withheld update is fetched when the next one reveals the gap", async (co
   assert.equal(trader.updates.at(-1).previousHeight, trader.updates.at(-2).height);
 });
 
-test("a validator that refuses every order is left, and a refused order that executes is still saved", async (context) => {
+test("a refused order that executes is still saved", async (context) => {
   const refuseOrder = ({ orderId }) => ({ orderId, reason: "overloaded" });
   const openTransport = interceptMessages((message) =>
     message.kind === "preconfirmation" ? { kind: "refusals", orders: message.orders.map(refuseOrder) } : message,
   );
   const trader = await connectTrader(context, devnet, keys, { openTransport });
-  const results = [];
-  await waitUntil("the validator was left", async () => {
+  await waitUntil("a refused order is saved", async () => {
     const handle = trader.placeOrder(await makeIocOrder(trader), expiryBlocks);
     const answer = await handle.waitForPreconfirmation(timeoutMs);
-    results.push(`${answer.state} ${(await handle.waitUntilFinal(timeoutMs)).state}`);
-    return countFailures(trader, /every order was refused/) > 0;
+    return `${answer.state} ${(await handle.waitUntilFinal(timeoutMs)).state}` === "refused saved";
   });
-  assert.ok(results.includes("refused saved"));
 });
 
 test("a resumeAfter above the chain's height does not connect", async (context) => {

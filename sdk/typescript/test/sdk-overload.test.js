@@ -1,5 +1,6 @@
 // Refusals neither reorder a trader's actions nor make it leave a validator that still works.
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -13,7 +14,7 @@ import { struct } from "../dist/codec.js";
 import { actionSize } from "../dist/crypto/envelope.js";
 import { TraderMessage, ValidatorMessage } from "../dist/schema/messages.js";
 import { ActionBody, Expiry, StreamPosition } from "../dist/schema/trading.js";
-import { connectTrader, expiryBlocks, readKeys, timeoutMs } from "./support.js";
+import { connectTrader, expiryBlocks, interceptMessages, isSubmitFrame, readKeys, timeoutMs } from "./support.js";
 
 const Action = struct({ expiry: Expiry, body: ActionBody, position: StreamPosition });
 const cancelAll = { kind: "cancelAll", market: 0, scope: "all" };
@@ -26,7 +27,7 @@ after(() => devnet.stop());
 
 /** Returns a trader whose envelopes reach no validator, and a function that refuses an order as its validator would. */
 async function connectWithoutIngress(context, promisePath) {
-  const positions = [];
+  const actions = [];
   let deliverFrame;
   const openTransport = async (options) => {
     const transport = await openTlsTransport(options);
@@ -34,7 +35,7 @@ async function connectWithoutIngress(context, promisePath) {
       const { kind, orders, isSubscribed } = decode(TraderMessage, frame);
       if (isSubscribed) deliverFrame = options.onFrame;
       for (const { plaintext } of kind === "promiseRequest" ? orders : []) {
-        positions.push(decode(Action, plaintext.subarray(0, actionSize), true).position);
+        actions.push(decode(Action, plaintext.subarray(0, actionSize), true));
       }
       if (kind !== "submit") transport.sendFrame(frame);
     };
@@ -48,7 +49,7 @@ async function connectWithoutIngress(context, promisePath) {
     const orders = [{ orderId: hexToBytes(handle.id), reason: "overloaded" }];
     deliverFrame(encode(ValidatorMessage, { kind: "refusals", orders }));
   };
-  return { trader, positions, refuseOrder };
+  return { trader, actions, refuseOrder };
 }
 
 /** Calls `step` until the trader leaves a validator because of its answers, and returns the reason. */
@@ -59,17 +60,27 @@ async function runUntilFailover(trader, step) {
   return findFailure()?.message;
 }
 
-test("a refusal releases later actions only once a direct promise is resolved", () => {
+test("a refusal releases later actions only once the earlier ones are resolved", () => {
   const stream = new ActionStream();
   const takeAwaitedCount = () => stream.takePosition(false).awaitedCount;
   assert.deepEqual([takeAwaitedCount(), takeAwaitedCount()], [0, 1]);
-  stream.recordDirectPromise(1);
-  stream.recordRefusal(2);
+  stream.stopWaitingFor(2);
   assert.equal(takeAwaitedCount(), 2);
   stream.recordOutcome({ sequence: 1, isNamedCancel: false }, undefined);
   assert.equal(takeAwaitedCount(), 1);
-  stream.recordRefusal(4);
+  stream.stopWaitingFor(4);
+  stream.stopWaitingFor(3);
   assert.equal(takeAwaitedCount(), 0);
+});
+
+test("a validator counts as overloaded after 200 ms of refusals, and until 200 ms after the last", () => {
+  const monitor = new AnswerMonitor();
+  for (const timeMs of [0, 500, 600]) monitor.onRefusal(timeMs);
+  assert.ok(!monitor.isOverloadedAt(600));
+  monitor.onRefusal(700);
+  assert.deepEqual([monitor.isOverloadedAt(900), monitor.isOverloadedAt(910)], [true, false]);
+  monitor.onSaved();
+  assert.equal(monitor.refusalStreakMs, 0);
 });
 
 test("pre-confirmations delay an unanswered order's timeout once, and refusals for as long as they come", () => {
@@ -87,7 +98,7 @@ test("pre-confirmations delay an unanswered order's timeout once, and refusals f
 });
 
 test("an action after a refusal still awaits the one that a leader has promised", async (context) => {
-  const { trader, positions, refuseOrder } = await connectWithoutIngress(context, "direct");
+  const { trader, actions, refuseOrder } = await connectWithoutIngress(context, "direct");
   const submitAction = () => trader.submitOperation(cancelAll, expiryBlocks);
   const position = await waitUntil("a refusal comes between a promise and its outcome", async () => {
     const promised = submitAction();
@@ -98,7 +109,7 @@ test("an action after a refusal still awaits the one that a leader has promised"
     await last.waitForPreconfirmation(timeoutMs);
     const states = [promised, refused, last].map(({ progress }) => progress.state).join();
     await last.waitUntilFinal(timeoutMs);
-    return states === "preconfirmed,refused,preconfirmed" && positions.at(-1);
+    return states === "preconfirmed,refused,preconfirmed" && actions.at(-1).position;
   });
   assert.ok(position.awaitedCount >= 2, `awaitedCount is ${position.awaitedCount}`);
 });
@@ -126,4 +137,63 @@ test("drops form a streak until an order is saved", () => {
   monitor.onSaved();
   monitor.onDrop(800);
   assert.equal(monitor.dropStreakMs, 0);
+});
+
+test("an action that awaits another lives at least 4 blocks", async (context) => {
+  const { trader, actions } = await connectWithoutIngress(context, "direct");
+  for (let count = 0; count < 2; ++count) trader.submitOperation(cancelAll, 1);
+  trader.cancelOrder({ clientOrderId: 1n, market: 0 }, 1);
+  await waitUntil("the actions were sent", () => actions.length >= 3);
+  assert.deepEqual(
+    actions.slice(0, 3).map(({ expiry }) => expiry.height - actions[0].expiry.height),
+    [0n, 3n, 0n],
+  );
+});
+
+test("after a move, a pre-confirmed order is sent again only once a block has come without its outcome", async (context) => {
+  let hiddenKinds = [];
+  let isForging = false;
+  let submitCount = 0;
+  const alterMessage = (message) => {
+    if (message.kind !== "status") return hiddenKinds.includes(message.kind) ? undefined : message;
+    if (!isForging) return hiddenKinds.includes("certificate") ? { ...message, certificate: undefined } : message;
+    isForging = false;
+    return { kind: "genesisReply", genesis: { ...trader.genesis, blockIntervalMs: 1 } };
+  };
+  const countFrame = (frame) => (submitCount += Number(isSubmitFrame(frame))) >= 0;
+  const options = { openTransport: interceptMessages(alterMessage, countFrame), promisePath: "light" };
+  const trader = await connectTrader(context, devnet, await readKeys(devnet, 0), options);
+  hiddenKinds = ["provenUpdates", "updatesReply", "certificate"];
+  const handle = trader.submitOperation(cancelAll, expiryBlocks);
+  assert.equal((await handle.waitForPreconfirmation(timeoutMs)).state, "preconfirmed");
+  const { validator, height } = trader.getStatus();
+  [isForging, submitCount] = [true, 0];
+  await waitUntil("the trader has moved", () => ![validator, undefined].includes(trader.getStatus().validator));
+  assert.equal(submitCount, 0);
+  hiddenKinds.pop();
+  const newHeight = await waitUntil(
+    "the head advances",
+    () => trader.getStatus().height > height && trader.getStatus().height,
+  );
+  if (newHeight < height + BigInt(expiryBlocks / 2)) await waitUntil("the order is sent again", () => submitCount > 0);
+});
+
+test("a direct trader probes the others before it leaves a silent validator", async (context) => {
+  let isSilent = false;
+  let leaderProbeCount = 0;
+  const countFrame = (frame) =>
+    (leaderProbeCount += Number(decode(TraderMessage, frame).knownHeight === 2n ** 64n - 1n)) >= 0;
+  const openTransport = interceptMessages((message) => (isSilent ? undefined : message), countFrame);
+  const trader = await connectTrader(context, devnet, await readKeys(devnet, 0), {
+    openTransport,
+    promisePath: "direct",
+  });
+  await waitUntil("the path is direct", async () => {
+    await trader.submitOperation(cancelAll, expiryBlocks).waitUntilFinal(timeoutMs);
+    return trader.getStatus().promisePath === "direct";
+  });
+  [isSilent, leaderProbeCount] = [true, 0];
+  trader.submitOperation(cancelAll, expiryBlocks);
+  await once(trader, "validatorFailure");
+  assert.ok(leaderProbeCount > 0);
 });
