@@ -49,8 +49,6 @@ class WebSocket {
   virtual void send(std::string message) = 0;
   // Sends what is queued, then closes.
   virtual void close() = 0;
-  // Runs `task` on the connection's server thread, unless the server has stopped.
-  virtual void post(Task task) = 0;
 };
 
 // All are optional and run on a server thread, one at a time for one connection.

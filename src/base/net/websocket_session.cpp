@@ -94,8 +94,6 @@ class WebSocketHandle final : public WebSocket {
     });
   }
 
-  void post(Task task) override { mailbox_->post(std::move(task)); }
-
  private:
   std::weak_ptr<WebSocketSession> session_;
   std::shared_ptr<HttpMailbox> mailbox_;

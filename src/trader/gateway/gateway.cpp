@@ -78,8 +78,10 @@ std::vector<std::string> list_node_urls(const Config& config, const client::Chai
   return urls;
 }
 
-void send_result(net::HttpResponder& responder, const ApiResult<json::value>& result) {
-  responder.reply(make_response(result));
+void send_result(const ResponderPtr& responder, ApiResult<ReplyBody> result) {
+  if (!result || !result->is_deferred()) return responder->reply(make_response(build_result(std::move(result))));
+  responder->post(
+      [responder, body = std::move(*result)]() mutable { responder->reply(make_response(std::move(body).build())); });
 }
 
 class Dispatcher {
@@ -90,7 +92,7 @@ class Dispatcher {
 
   void handle(const net::HttpRequest& request, const ResponderPtr& responder) const {
     if (const ApiResult<> started = dispatch(request, responder); !started) {
-      send_result(*responder, tl::unexpected(started.error()));
+      send_result(responder, tl::unexpected(started.error()));
     }
   }
 
@@ -105,7 +107,7 @@ class Dispatcher {
     if (access == Access::signature) TUVALO_TRY(check_signature(request, credentials_));
     Parameters parameters = TUVALO_TRY(Parameters::parse_request(request));
     if (access == Access::signature) TUVALO_TRY(check_timestamp(parameters, clock_.get_wall_time_ms()));
-    router_.start(*route, std::move(parameters), make_reply(responder, send_result));
+    router_.start(*route, std::move(parameters), std::bind_front(send_result, responder));
     return {};
   }
 

@@ -40,12 +40,13 @@ class ApiSession {
 
   void on_message(std::string_view message) {
     const SocketRequest request = parse_socket_request(message);
-    const auto send_result = [id = json::serialize(request.id)](net::WebSocket& socket,
-                                                                const ApiResult<json::value>& result) {
-      socket.send(fmt::format(R"({{"id":{},"status":{},"{}":{},"rateLimits":[]}})", id, get_http_status(result),
-                              result ? "result" : "error", format_body(result)));
+    // A bot sends everything on one socket, whose thread is then busier than the account's loop. So the body is built
+    // here.
+    const Reply reply = [socket = socket_, id = json::serialize(request.id)](ApiResult<ReplyBody> body) {
+      const ApiResult<json::value> result = build_result(std::move(body));
+      socket->send(fmt::format(R"({{"id":{},"status":{},"{}":{},"rateLimits":[]}})", id, get_http_status(result),
+                               result ? "result" : "error", format_body(result)));
     };
-    const Reply reply = make_reply(socket_, send_result);
     if (const ApiResult<> started = start(request, reply); !started) reply(tl::unexpected(started.error()));
   }
 
