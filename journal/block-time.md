@@ -57,6 +57,7 @@ stamped the block. Logging every step of every clock separated three causes. The
 
 An eleventh seed overstated ages by 2.7 s for 20 s: a peer without a chain clock counted as agreeing with each reader, which kept one
 clock ahead ([below](#chain-clocks-that-stayed-apart)). Any fix shifts the seeds, so the `BlockAge` tests construct each cause directly.
+These corrections were later replaced by [a bound that needs no clock](block-age.md).
 
 **Left open.** A majority that is an hour ahead for 30 s leaves timestamps ahead for 20 hours. Intervals stay within 5% meanwhile.
 
