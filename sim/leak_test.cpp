@@ -37,6 +37,7 @@ constexpr std::array<uint64_t, 3> deposits_usd{1'000'000, 1'000'000, 1};
 
 struct CapturingResponder final : net::HttpResponder {
   void reply(net::HttpResponse value) override { response = std::move(value); }
+  void post(Task task) override { task(); }
   bool is_websocket_upgrade() const override { return false; }
   void accept_websocket(net::WebSocketHandlers /*handlers*/) override {}
 
