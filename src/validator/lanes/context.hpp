@@ -20,6 +20,12 @@ struct LaneOptions {
   uint64_t max_guard_push_orders_per_second = 500'000;
   // Bounds the batches that a validator keeps while its execution is behind.
   size_t max_pool_bytes = size_t{2} << 30;
+
+  // Orders per second, with their witnesses.
+  double get_direct_order_rate() const {
+    return static_cast<double>(max_direct_bytes_per_second) /
+           (sizeof(crypto::SealedEntry) + sizeof(crypto::SealedWitness));
+  }
 };
 
 // What consensus currently expects.

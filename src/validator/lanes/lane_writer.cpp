@@ -7,6 +7,12 @@ namespace {
 
 constexpr Duration announcement_retry_interval = 200ms;
 constexpr Duration min_pause_duration = 10ms;
+constexpr Duration relay_margin = 8ms;
+
+std::optional<protocol::WitnessesPtr> strip_commitments(const protocol::WitnessesPtr& witnesses) {
+  if (!witnesses) return std::nullopt;
+  return std::make_shared<protocol::Witnesses>(witnesses->strip_commitments());
+}
 
 }  // namespace
 
@@ -66,14 +72,44 @@ void LaneWriter::disseminate(Outstanding& entry, bool is_relayed) {
       is_relayed ? relay_planner_.assign_relay(byte_count) : relay_planner_.choose_relay(byte_count);
   std::vector<ValidatorIndex> recipients =
       relay ? context_.view.upcoming_leaders : context_.list_peers(context_.own_index);
-  std::optional<protocol::WitnessesPtr> witnesses;
-  if (entry.witnesses) witnesses = std::make_shared<protocol::Witnesses>(entry.witnesses->strip_commitments());
   if (relay) {
     entry.direct_recipients = recipients;
-    context_.send(*relay, BatchMessage{entry.batch, recipients, witnesses});
+    send_to_relay(entry, *relay);
     std::erase(recipients, context_.own_index);
   }
-  context_.push_batch(std::move(recipients), entry.batch, witnesses);
+  context_.push_batch(std::move(recipients), entry.batch, strip_commitments(entry.witnesses));
+}
+
+void LaneWriter::send_to_relay(Outstanding& entry, ValidatorIndex relay) {
+  entry.awaited_relay = relay;
+  entry.relay_send_time = context_.now;
+  context_.send(relay, BatchMessage{entry.batch, entry.direct_recipients, strip_commitments(entry.witnesses)});
+}
+
+void LaneWriter::on_relayed(ValidatorIndex relay, const LaneTip& tip) {
+  relay_planner_.on_relay_answered(relay);
+  const std::optional<size_t> index = find_outstanding(tip);
+  if (!index || outstanding_[*index].awaited_relay != relay) return;
+  Outstanding& entry = outstanding_[*index];
+  entry.awaited_relay.reset();
+  if (entry.relay_send_time < relayed_send_time_) return;
+  relayed_send_time_ = entry.relay_send_time;
+  relay_round_trip_ = context_.now - entry.relay_send_time;
+}
+
+void LaneWriter::replace_failed_relays() {
+  // On full links, a second copy would only lengthen the queues.
+  if (relay_planner_.is_paced()) return;
+  const Instant late_send_time = std::min(relayed_send_time_, context_.now - 2 * relay_round_trip_ - relay_margin);
+  for (Outstanding& entry : outstanding_) {
+    if (!entry.awaited_relay || (entry.relay_send_time > late_send_time && !context_.is_silent(*entry.awaited_relay)))
+      continue;
+    relay_planner_.on_relay_failed(*entry.awaited_relay);
+    // A relay that is only late has probably stalled, and will still forward the batch.
+    if (!context_.is_silent(*entry.awaited_relay)) continue;
+    const std::optional<ValidatorIndex> relay = relay_planner_.assign_relay(entry.batch->body.get_byte_count());
+    if (relay && !relay_planner_.has_failed(*relay)) send_to_relay(entry, *relay);
+  }
 }
 
 // A new leader cannot propose a batch before it has all predecessors, so it gets those that a relay may still hold.

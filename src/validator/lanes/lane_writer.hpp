@@ -24,6 +24,10 @@ class LaneWriter {
   // Sends the announcements that are due.
   void announce_tip();
   void on_acknowledgement(const LaneTip& tip);
+  void on_relayed(ValidatorIndex relay, const LaneTip& tip);
+  // Avoids a relay that is late although that of a later batch has answered, and sends a silent one's batches again.
+  // Otherwise every voter would fetch them, and take this lane for one that withholds batches.
+  void replace_failed_relays();
   void on_tips_finalized();
   // A proposal cannot wait for them to be read from the log.
   void restore_evicted_batches();
@@ -56,6 +60,8 @@ class LaneWriter {
     // For a relayed batch: the leaders that have got it from this validator.
     std::optional<std::vector<ValidatorIndex>> direct_recipients;
     bool is_acknowledged = false;
+    std::optional<ValidatorIndex> awaited_relay;
+    Instant relay_send_time;
   };
   struct LeaderState {
     LaneTip announced_tip;
@@ -67,6 +73,7 @@ class LaneWriter {
   void add_round_trip(Duration round_trip);
   void store_batch(const Outstanding& entry);
   void disseminate(Outstanding& entry, bool is_relayed);
+  void send_to_relay(Outstanding& entry, ValidatorIndex relay);
   void send_relayed_batches(ValidatorIndex leader);
   std::optional<size_t> find_outstanding(const LaneTip& tip) const;
 
@@ -77,6 +84,9 @@ class LaneWriter {
   std::deque<Outstanding> outstanding_;
   size_t outstanding_byte_count_ = 0;
   std::map<ValidatorIndex, LeaderState> leaders_;
+  // Of the newest batch that a relay has acknowledged.
+  Instant relayed_send_time_;
+  Duration relay_round_trip_{};
 };
 
 }  // namespace tuvalo::lanes

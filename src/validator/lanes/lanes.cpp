@@ -33,6 +33,7 @@ void Lanes::on_message(Instant now, ValidatorIndex sender, Message message) {
                    if (announcement.tip.lane == sender) selector_.on_announcement(announcement);
                  },
                  [&](const TipAcknowledgement& acknowledgement) { writer_.on_acknowledgement(acknowledgement.tip); },
+                 [&](const RelayAcknowledgement& acknowledgement) { writer_.on_relayed(sender, acknowledgement.tip); },
                  [&](const BatchRequest& request) { fetcher_.on_request(sender, request); },
                  [&](const BatchReply& reply) { fetcher_.on_reply(sender, reply); },
              },
@@ -67,7 +68,9 @@ void Lanes::on_batch(ValidatorIndex sender, const BatchMessage& message) {
   if (is_from_owner) selector_.on_batch_pushed(batch->get_tip());
   if (message.witnesses && (!message.relay_exclusions || context_.gets_witnesses(digest, context_.own_index)))
     context_.commands.emplace_back(OfferWitnesses{digest, *message.witnesses});
-  if (is_new && is_from_owner && message.relay_exclusions) {
+  if (!is_from_owner || !message.relay_exclusions) return;
+  context_.send(sender, RelayAcknowledgement{batch->get_tip()});
+  if (is_new) {
     std::vector<ValidatorIndex> peers = context_.list_peers(sender);
     std::erase_if(peers, [&](ValidatorIndex peer) { return std::ranges::count(*message.relay_exclusions, peer) > 0; });
     context_.push_batch(std::move(peers), batch, message.witnesses);
@@ -77,6 +80,7 @@ void Lanes::on_batch(ValidatorIndex sender, const BatchMessage& message) {
 void Lanes::on_tick(Instant now) {
   context_.now = now;
   fetcher_.on_tick();
+  writer_.replace_failed_relays();
   // Measured as quiet, a paused lane would send its whole backlog to every peer.
   if (!writer_.is_paused()) relay_planner_.on_tick();
   selector_.check_proposed_tips();

@@ -516,6 +516,25 @@ TEST_F(LanesTest, HotLaneIsRelayed) {
   EXPECT_EQ(nodes[0].acknowledged_tokens.size(), 2);
 }
 
+TEST_F(LanesTest, LateRelayIsAvoidedAndItsBatchIsSentAgainOnceItIsSilent) {
+  options.max_direct_bytes_per_second = 1000;
+  restart(0);
+  advance(25ms);
+  submit(0, 1, 100);
+  advance(25ms);
+  is_lost = [](auto, auto recipient) { return recipient == 3; };
+  submit(0, 2, 100);
+  advance(10ms);
+  submit(0, 3, 100);
+  advance(1ms);
+  for (uint64_t token = 4; token <= 12; ++token) submit(0, token, 100);
+  EXPECT_EQ(nodes[6].stored_batch_count, 11);
+  nodes[0].lanes->set_leader_view({{1, 2}, {3}, {3}});
+  advance(1ms);
+  EXPECT_EQ(nodes[6].stored_batch_count, 12);
+  EXPECT_EQ(nodes[6].lanes->get_fetch_count(), 0);
+}
+
 TEST_F(LanesTest, HotLaneIsStillRelayedAfterAPause) {
   options.max_direct_bytes_per_second = 1000;
   restart(0);

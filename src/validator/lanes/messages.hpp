@@ -35,6 +35,12 @@ struct TipAcknowledgement {
   TUVALO_FIELDS(tip)
 };
 
+// The sender has relayed this batch.
+struct RelayAcknowledgement {
+  LaneTip tip;
+  TUVALO_FIELDS(tip)
+};
+
 // Asks for `tip` and its predecessors after `after_sequence`.
 struct BatchRequest {
   LaneTip tip;
@@ -47,7 +53,8 @@ struct BatchReply {
   TUVALO_FIELDS(batches)
 };
 
-using Message = std::variant<BatchMessage, TipAnnouncement, TipAcknowledgement, BatchRequest, BatchReply>;
+using Message =
+    std::variant<BatchMessage, TipAnnouncement, TipAcknowledgement, BatchRequest, BatchReply, RelayAcknowledgement>;
 
 struct SendMessage {
   std::vector<ValidatorIndex> recipients;

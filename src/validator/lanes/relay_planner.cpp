@@ -22,20 +22,25 @@ void RelayPlanner::on_tick() {
   window_start_ = context_.now;
 
   const auto& validators = context_.committee->get_validators();
-  mean_bytes_per_second_ = 0;
+  double total_rate = 0;
+  double lane_count = 0;
   for (const protocol::ValidatorInfo& validator : validators) {
     Lane& lane = lanes_[validator.index];
     const uint64_t total = context_.pool.get_inserted_byte_count(validator.index);
     const double rate = (total - std::exchange(lane.counted_byte_count, total)) * 1e6 / elapsed.count();
     lane.bytes_per_second += smoothing_factor * (rate - lane.bytes_per_second);
     lane.relay_cost *= 1 - smoothing_factor / 4;
-    mean_bytes_per_second_ += lane.bytes_per_second / validators.size();
+    // Dead lanes would put every other one above the mean.
+    if (context_.is_suspected(validator.index)) continue;
+    total_rate += lane.bytes_per_second;
+    ++lane_count;
   }
+  mean_bytes_per_second_ = total_rate / std::max(lane_count, 1.0);
 
-  context_.pushes_to_guards = mean_bytes_per_second_ * validators.size() / sizeof(crypto::SealedEntry) <
-                              context_.options.max_guard_push_orders_per_second;
+  context_.pushes_to_guards =
+      total_rate / sizeof(crypto::SealedEntry) < context_.options.max_guard_push_orders_per_second;
 
-  const double peer_count = validators.size() - 1.0;
+  const double peer_count = lane_count - 1;
   const double own_rate = lanes_[context_.own_index].bytes_per_second;
   const double limit = std::max<double>(context_.options.max_direct_bytes_per_second,
                                         tolerated_excess * mean_bytes_per_second_ * peer_count);
@@ -46,7 +51,7 @@ void RelayPlanner::on_tick() {
   // Other lanes show only what their links deliver. When all are queued, each would otherwise take itself for hot.
   const double acknowledged_rate = std::exchange(acknowledged_byte_count_, 0) * 1e6 / elapsed.count();
   acknowledged_bytes_per_second_ += smoothing_factor * (acknowledged_rate - acknowledged_bytes_per_second_);
-  const double peers_rate = mean_bytes_per_second_ * validators.size() - own_rate;
+  const double peers_rate = total_rate - own_rate;
   const bool is_hot = acknowledged_bytes_per_second_ * peer_count >= hot_lane_ratio * peers_rate;
   relayed_share_ = is_hot ? share : std::min(relayed_share_, share);
 }
@@ -60,7 +65,7 @@ std::optional<ValidatorIndex> RelayPlanner::choose_relay(size_t byte_count) {
 
 std::optional<ValidatorIndex> RelayPlanner::assign_relay(size_t byte_count) {
   std::optional<ValidatorIndex> relay;
-  double lowest_cost = 0;
+  std::pair<bool, double> lowest_cost;
   for (const protocol::ValidatorInfo& validator : context_.committee->get_validators()) {
     const ValidatorIndex index = validator.index;
     const Lane& lane = lanes_[index];
@@ -70,12 +75,12 @@ std::optional<ValidatorIndex> RelayPlanner::assign_relay(size_t byte_count) {
         context_.is_upcoming_leader(index)) {
       continue;
     }
-    const double cost = lane.relay_cost + byte_count / spare_rate;
+    const std::pair cost{has_failed(index), lane.relay_cost + byte_count / spare_rate};
     if (relay && cost >= lowest_cost) continue;
     relay = index;
     lowest_cost = cost;
   }
-  if (relay) lanes_[*relay].relay_cost = lowest_cost;
+  if (relay) lanes_[*relay].relay_cost = lowest_cost.second;
   return relay;
 }
 

@@ -14,6 +14,11 @@ class RelayPlanner {
 
   // Measures the lanes' rates.
   void on_tick();
+  // A failed relay is the last choice until it answers, or a second has passed.
+  void on_relay_failed(ValidatorIndex relay) { lanes_[relay].usable_time = context_.now + 1s; }
+  void on_relay_answered(ValidatorIndex relay) { lanes_[relay].usable_time = {}; }
+  bool has_failed(ValidatorIndex relay) const { return context_.now < lanes_.at(relay).usable_time; }
+  bool is_paced() const { return is_paced_; }
   void set_paced(bool is_paced) { is_paced_ = is_paced; }
   // A leader has acknowledged that much of this lane.
   void on_acknowledged(size_t byte_count) { acknowledged_byte_count_ += byte_count; }
@@ -26,6 +31,7 @@ class RelayPlanner {
 
  private:
   struct Lane {
+    Instant usable_time;  // of its validator as a relay
     uint64_t counted_byte_count = 0;
     double bytes_per_second = 0;
     double relay_cost = 0;  // bytes handed to it, each divided by its spare rate

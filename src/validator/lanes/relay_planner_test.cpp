@@ -71,6 +71,14 @@ TEST_F(RelayPlannerTest, EvenLoadIsNotRelayed) {
   EXPECT_TRUE(count_relayed_batches(100).empty());
 }
 
+TEST_F(RelayPlannerTest, EvenLoadIsNotRelayedWhileAThirdOfTheLanesAreDown) {
+  context.view.suspected = {8, 9, 10, 11};
+  std::map<ValidatorIndex, size_t> byte_counts;
+  for (ValidatorIndex lane = 0; lane < 8; ++lane) byte_counts[lane] = 20'000;
+  measure_rates(byte_counts);
+  EXPECT_TRUE(count_relayed_batches(100).empty());
+}
+
 TEST_F(RelayPlannerTest, RelaysOnlyTheShareAboveTheLimit) {
   measure_rates({{0, 4000}});  // 1.76 MB/s to 11 peers; relaying everything would save 1.232 MB/s
   EXPECT_NEAR(planner.get_relayed_share(), 0.76 / 1.232, 0.001);

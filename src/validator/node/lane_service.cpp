@@ -12,9 +12,10 @@ constexpr Duration max_arrival_skew = 2ms;
 constexpr size_t reserved_batch_count = 96;
 // Carried orders are split over up to this many relays, so a large share costs the leader one copy.
 constexpr size_t max_carry_batch_count = 32;
-constexpr size_t min_carry_batch_order_count = 128;
-// Fewer orders reach the voters sooner without waiting for the slowest relay (journal/direct-promises.md).
-constexpr size_t min_relayed_order_count = 768;
+// These two are times at LaneOptions::get_direct_order_rate(). Fewer orders reach the voters sooner without waiting for
+// the slowest relay, and more would hold up the proposal behind them (journal/direct-promises.md).
+constexpr double min_relayed_carry_seconds = 0.01;
+constexpr double min_carry_batch_seconds = 0.0025;
 static_assert(flow::max_held_promise_count <= max_carry_batch_count * protocol::max_batch_order_count);
 
 }  // namespace
@@ -60,12 +61,15 @@ size_t LaneService::get_free_order_count() const {
 }
 
 bool LaneService::carry_orders(const execution::EpochKey& key, std::span<const crypto::PlainOrder> orders) {
-  const size_t batch_order_count = std::clamp((orders.size() + max_carry_batch_count - 1) / max_carry_batch_count,
-                                              min_carry_batch_order_count, protocol::max_batch_order_count);
+  const double direct_rate = context_.config.lanes.get_direct_order_rate();
+  const size_t batch_order_count =
+      std::min(std::max((orders.size() + max_carry_batch_count - 1) / max_carry_batch_count,
+                        static_cast<size_t>(direct_rate * min_carry_batch_seconds)),
+               protocol::max_batch_order_count);
   const lanes::LaneRoom room = lanes_.get_room();
   if (!identity_.is_member() || orders.size() > std::min(room.order_count, room.batch_count * batch_order_count))
     return false;
-  const bool is_relayed = orders.size() > min_relayed_order_count;
+  const bool is_relayed = static_cast<double>(orders.size()) > direct_rate * min_relayed_carry_seconds;
   for (size_t offset = 0; offset < orders.size(); offset += batch_order_count) {
     protocol::BatchBody body =
         key.seal_batch(orders.subspan(offset, std::min(batch_order_count, orders.size() - offset)));

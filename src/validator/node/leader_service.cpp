@@ -172,8 +172,8 @@ Duration LeaderService::compute_cutoff_wait(const Slot& slot) {
   const size_t missing_count = tracker_.get_missing_count(slot);
   if (missing_count == 0) return {};
   const Duration batch_delay = lanes_.get_arrival_skew() + context_.peers.get_quorum_round_trip() + batch_sealing_time;
-  const auto carry_delay =
-      std::chrono::ceil<Duration>(static_cast<double>(missing_count) / get_direct_order_rate() * 1s);
+  const auto carry_delay = std::chrono::ceil<Duration>(static_cast<double>(missing_count) /
+                                                       context_.config.lanes.get_direct_order_rate() * 1s);
   return std::min(batch_delay + carry_delay, max_cutoff_wait);
 }
 
@@ -241,14 +241,9 @@ protocol::ArrivalRanks LeaderService::rank_orders(const PendingPayload& pending,
       sort_batches(lanes_.get_lanes().find_batches(parent->payload.lane_tips, tips), parent->height + 1));
 }
 
-double LeaderService::get_direct_order_rate() const {
-  return static_cast<double>(context_.config.lanes.max_direct_bytes_per_second) /
-         (sizeof(crypto::SealedEntry) + sizeof(crypto::SealedWitness));
-}
-
 // Sooner, one link would repeat a burst that all lanes are still delivering. The wait at most doubles the delay.
 Duration LeaderService::compute_carry_wait(const Slot& slot, size_t order_count) const {
-  const double direct_seconds = static_cast<double>(order_count) / get_direct_order_rate();
+  const double direct_seconds = static_cast<double>(order_count) / context_.config.lanes.get_direct_order_rate();
   const bool is_busy = is_network_busy_ && direct_seconds > small_carry_seconds;
   const double seconds = direct_seconds / (is_busy ? busy_carry_rate_factor : carry_rate_factor) *
                          (slot < current_slot_ ? void_wait_factor : 1);

@@ -55,7 +55,6 @@ class LeaderService {
   void try_build_payload();
   std::optional<protocol::Payload> build_payload(const PendingPayload& pending);
   protocol::ArrivalRanks rank_orders(const PendingPayload& pending, const protocol::LaneTips& tips) const;
-  double get_direct_order_rate() const;
   // How long `order_count` promised orders are awaited before this validator carries them.
   Duration compute_carry_wait(const promises::Slot& slot, size_t order_count) const;
   bool is_carrying_due(const promises::Slot& slot);

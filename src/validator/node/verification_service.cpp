@@ -59,10 +59,9 @@ void VerificationService::on_tick(Instant now, const consensus::Consensus& conse
     const std::optional<uint32_t> backlog_ms = peers.get_health(index).report.verification_backlog_ms;
     // A queue makes peers look silent or distant, each to other validators. Those would then disagree on a batch's
     // checkers, and fetch the witnesses that were not pushed to them.
-    const Instant impaired_time = impaired_times_.try_emplace(index, now).first->second;
-    const bool is_down = peers.is_impaired(index) &&
-                         (scheduler_.get_ranking().is_down(index) || now >= impaired_time + 4 * network_delay);
-    if (!peers.is_impaired(index)) impaired_times_[index] = now;
+    Instant& down_time = down_times_[index];
+    if (!peers.is_impaired(index)) down_time = now + 4 * network_delay;
+    const bool is_down = peers.is_impaired(index) && (scheduler_.get_ranking().is_down(index) || now >= down_time);
     if (backlog_ms && !is_down) {
       backlogs_ms.emplace_back(*backlog_ms, index);
     } else {
@@ -85,7 +84,7 @@ void VerificationService::on_tick(Instant now, const consensus::Consensus& conse
       std::max(min_window_order_count, static_cast<size_t>(dispatcher_.get_items_per_second() * window_seconds)));
   scheduler.set_network_delay(network_delay);
   scheduler.on_tick(now);
-  witnesses_.set_quorum_round_trip(peers.get_quorum_round_trip() + 2 * network_delay);
+  witnesses_.set_quorum_round_trip(peers.get_quorum_round_trip());
   witnesses_.set_network_delay(network_delay);
   witnesses_.on_tick(now);
 }

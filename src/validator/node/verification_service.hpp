@@ -67,7 +67,7 @@ class VerificationService {
   verification::Scheduler scheduler_;
   verification::WitnessPool witnesses_{scheduler_.get_ranking()};
   execution::KeyRing keys_;
-  std::map<protocol::ValidatorIndex, Instant> impaired_times_;  // when each was last unimpaired
+  std::map<protocol::ValidatorIndex, Instant> down_times_;  // from when each counts as down, if it stays impaired
   net::Loop& loop_;
   CheckDispatcher dispatcher_;
   net::CoalescedTask drain_{context_.core, [this] { run_commands(); }};

@@ -86,7 +86,8 @@ void WitnessPool::distrust_lane(ValidatorIndex lane) {
 }
 
 void WitnessPool::watch_batch(const Hash& digest, bool is_last_check) {
-  watched_batches_.push_back({now_ + stalled_block_timeout + quorum_round_trip_, digest, is_last_check});
+  watched_batches_.push_back(
+      {now_ + stalled_block_timeout + quorum_round_trip_ + 2 * network_delay_, digest, is_last_check});
 }
 
 bool WitnessPool::has_earlier_key(const Entry& entry) const {
@@ -297,9 +298,11 @@ void WitnessPool::abandon_vote() {
   vote_.reset();
 }
 
+// The network delay is capped, because its estimate can grow faster than time passes while this vote holds up the
+// chain.
 Instant WitnessPool::get_hedge_time() const {
   if (!vote_ || vote_->has_hedged) return Instant::max();
-  return vote_->start_time + quorum_round_trip_ +
+  return vote_->start_time + quorum_round_trip_ + std::min(2 * network_delay_, max_hedge_margin) +
          std::clamp(hedge_delay_factor * report_delay_, min_hedge_margin, max_hedge_margin);
 }
 

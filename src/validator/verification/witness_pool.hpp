@@ -65,7 +65,10 @@ class WitnessPool {
   // Call it after the ranking has changed its committee.
   void on_committee_changed();
   void set_quorum_round_trip(Duration round_trip) { quorum_round_trip_ = round_trip; }
-  void set_network_delay(Duration delay) { requests_.set_network_delay(delay); }
+  void set_network_delay(Duration delay) {
+    network_delay_ = delay;
+    requests_.set_network_delay(delay);
+  }
 
   // For every batch, before any other call that names it.
   void on_batch(Instant now, const protocol::BatchPtr& batch);
@@ -212,6 +215,7 @@ class WitnessPool {
   std::optional<PendingVote> vote_;
   Duration report_delay_{};  // from require_block() to a checker's awaited report, smoothed
   Duration quorum_round_trip_{};
+  Duration network_delay_{};
   uint64_t hedged_vote_count_ = 0;
 
   protocol::LaneTips finalized_tips_;

@@ -124,6 +124,13 @@ TEST_F(WitnessPoolTest, AGuardFetchesFromAReporterWhenAReportIsLateAndSkipsBadDa
   EXPECT_TRUE(is_vote_permitted());
 }
 
+TEST_F(WitnessPoolTest, AGuardFetchesBeforeTheRoundTimesOutWhileTheNetworkDelayKeepsGrowing) {
+  pool.require_block(now, block, std::array{make_batch()});
+  now += 100ms;
+  pool.set_network_delay(100ms);
+  EXPECT_EQ(take_commands<LoadWitnesses>().size(), 1);
+}
+
 TEST_F(WitnessPoolTest, WitnessesThatMissTheirEntriesAreNeitherProposedNorFetchedAgain) {
   const BatchPtr batch = make_batch();
   pool.on_batch(now, batch);
