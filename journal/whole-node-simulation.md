@@ -44,9 +44,9 @@ One report was the checker's error. An order of an unregistered account was refu
 update, and was told that the order was dropped. The chain keeps no trace of such a refusal, and "dropped" promises only
 that the order had no effect. The check now allows exactly that case.
 
-## Seeds that still fail
+## Seeds that failed
 
-These are the failures among 100,440 seeds from 7,000,000 on, with protocol version 2. Any change to a validator shifts them.
+These were the failures among 100,440 seeds from 7,000,000 on, with protocol version 2. Any change to a validator shifts them.
 
 | Violation | Seeds | What is known |
 |---|---|---|
@@ -56,3 +56,23 @@ These are the failures among 100,440 seeds from 7,000,000 on, with protocol vers
 | A block's age is understated by 2.4 s | 7022769 | At the end of a halt in which clocks were stepped. Not traced |
 
 The 100,800 seeds before the last change to the witness pool had ten failures of the same three kinds.
+
+## Aiming at the rare halts
+
+None of those seeds failed on the commit that listed them, and I did not find the build that produced them. Faults and timing share one
+generator, so only a seed's set-up survives a change. Aiming the scenario found the same kinds, and more, in minutes:
+
+| Change to the scenario | Failures | Cause |
+|---|---|---|
+| Faults start as a newcomer joins, or after it has missed epochs | 12 of 637 seeds with a join | [The missed first epoch](restart-rule.md#a-newcomer-in-any-epoch) |
+| The faulty validators stay down after healing | 3 of 600 | [The newcomer needed the dead peer](restart-rule.md#no-stake-without-a-record) |
+| The same | 1 of the next 3,000 | A validator left, and every host then lost power. See below |
+| Mostly power losses and disk damage, during epoch changes (not kept) | 2 of 4,974 | No halt. One was the checker's: a second check lacked the exception for unregistered accounts. In the other, a client resubmitted an action that its stream had just skipped, and got a promise and then a drop |
+
+In the third row, only the validator that had left still stored one of its epoch's last blocks with its verdicts. Having stored the result, it no
+longer served the witnesses, and the others ignored its statuses and replies, because the filter that keeps private data from former members
+applied to both directions. Execution stopped for good. It now applies to requests only. Seed 7035297 had the same symptoms, but I cannot
+show that it had this cause.
+
+**Cost of a seed.** It is about 0.6 s on an EPYC core, and the profile is flat. The largest item, at 10%, was the in-memory file system's writes, which
+kept a map of unsynced sectors; that is now a vector, and I did not time the change by itself. Huge pages in jemalloc made 8 seeds slower, 3.8 s against 3.3.

@@ -325,6 +325,8 @@ class Scenario {
     spdlog::info("healing for good");
     heal();
     if (scheduler_.draw_chance(30)) remove_faulty_hosts();
+    // No leader promises a registration, so with its misuse the faulty trader would register only by chance.
+    if (traders_.back().get_saved_count() == 0) set_path_misuse(cluster_, first_trader_host + trader_count - 1, {});
     const Height height = checker_.get_finalized_height() + 5;
     expect_within_timeout("blocks resume", [&] { return checker_.get_executed_height() >= height; });
     expect_within_timeout("every honest member votes", [&] { return cluster_.has_caught_up(height); });

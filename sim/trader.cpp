@@ -163,6 +163,9 @@ void Trader::check_history() {
     if (state == OrderState::sent) checker_.fail("P3: order {} of trader {} never ended", format_id(id), host_);
   }
   for (const auto& [id, promise] : promises_) {
+    // A trader who misses the refusal of an unregistered account is told of a drop, which Checker::check_drop() judges.
+    const Checker::Execution* execution = checker_.find_execution(id);
+    if (execution != nullptr && !execution->is_registered) continue;
     const BlockPtr block = checker_.find_block(promise.epoch, promise.round);
     const bool is_kept = block && !block->is_epoch_tail && !checker_.is_excused(block->proposer);
     if (is_kept && block->height <= expiry_heights_.at(id) && !is_faulty_ && orders_.at(id) == OrderState::dropped) {
