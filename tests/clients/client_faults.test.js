@@ -144,8 +144,10 @@ const checkRecord = (record) => findViolations(record, record.views ? gatewayChe
 for (const name of ["sdk", "gateway"]) {
   test(`the ${name} trader was told the truth`, (context) => {
     const counts = {};
-    for (const { kind, answer } of records[name].actions)
-      (counts[kind] ??= {})[answer] = (counts[kind]?.[answer] ?? 0) + 1;
+    for (const { kind, answer, final, reply } of records[name].actions) {
+      const label = (final?.state ?? reply.stage) === "dropped" ? "dropped" : answer;
+      counts[kind] = { ...counts[kind], [label]: (counts[kind]?.[label] ?? 0) + 1 };
+    }
     context.diagnostic(JSON.stringify({ ...counts, statementEntries: records[name].statement.entries.length }));
     const violations = checkRecord(records[name]);
     assert.ok(violations.length === 0, `${violations.length} violations:\n${violations.slice(0, 10).join("\n")}`);

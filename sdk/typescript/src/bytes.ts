@@ -12,3 +12,8 @@ export function formatHex(bytes: Uint8Array): string {
   copy.set(bytes);
   return copy.toString("hex");
 }
+
+/** Returns views of `size` bytes each. */
+export function splitBytes(bytes: Uint8Array, size: number): Uint8Array[] {
+  return Array.from({ length: bytes.length / size }, (_, index) => bytes.subarray(size * index, size * (index + 1)));
+}

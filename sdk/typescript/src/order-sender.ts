@@ -1,10 +1,9 @@
 // Seals signed orders, and sends them to the ingress and, on the direct path, to the next leaders.
 import { computeWitnessDigest, encodePlaintext, EnvelopeSealer, getProof } from "./crypto/envelope.js";
-import type { SignedAction } from "./crypto/envelope.js";
 import { Prover } from "./crypto/proof.js";
 import { LeaderLinks } from "./leader-links.js";
 import type { LeaderListener } from "./leader-links.js";
-import type { OrderTracker, SignedOrder } from "./order-tracker.js";
+import type { OrderTracker, SealedOrder, SignedOrder } from "./order-tracker.js";
 import { PromiseRouter } from "./promise-router.js";
 import { maxSubmitEnvelopeCount } from "./schema/messages.js";
 import type { ValidatorMessage } from "./schema/messages.js";
@@ -36,7 +35,6 @@ export class OrderSender {
   /** Leaders carry pre-confirmed orders, so after a move those are sent again only if the next block lacks them too. */
   private promised: { readonly orders: SignedOrder[]; readonly height: bigint } | undefined;
   private sealer: EnvelopeSealer | undefined;
-  private envelopes = new WeakMap<SignedOrder, Uint8Array>();
   private timer: NodeJS.Timeout | undefined;
   private rateWindow = { startMs: -Infinity, orderCount: 0 };
   private busyEndTimeMs = -Infinity;
@@ -152,13 +150,7 @@ export class OrderSender {
     const newOrders = orders.filter((order) => this.tracker.isUnanswered(order) && !this.requestTimesMs.has(order));
     for (const [leader, requested] of this.router.planRequests(newOrders, this.findOverdueOrders(nowMs), nowMs)) {
       for (const packet of this.sealPackets(requested)) {
-        this.findLink(leader)?.sendMessage({
-          kind: "promiseRequest",
-          orders: packet.map(({ action, envelope }) => ({
-            plaintext: encodePlaintext(action),
-            proof: getProof(envelope),
-          })),
-        });
+        this.findLink(leader)?.sendMessage({ kind: "promiseRequest", orders: packet });
       }
     }
     const sendTimeMs = performance.now();
@@ -187,14 +179,20 @@ export class OrderSender {
     this.timer = setTimeout(() => setImmediate(() => this.flushOrders()), Math.ceil(delayMs));
   }
 
-  private *sealPackets(orders: readonly SignedOrder[]): Generator<{ action: SignedAction; envelope: Uint8Array }[]> {
+  private *sealPackets(orders: readonly SignedOrder[]): Generator<SealedOrder[]> {
     for (let start = 0; start < orders.length; start += maxSubmitEnvelopeCount) {
       const sealer = this.getSealer();
       yield orders.slice(start, start + maxSubmitEnvelopeCount).map((order) => {
-        const envelope = this.envelopes.get(order) ?? sealer.sealAction(order.action);
-        this.envelopes.set(order, envelope);
+        if (order.sealed?.keyEpoch === sealer.epoch) return order.sealed;
+        const envelope = sealer.sealAction(order.action);
         order.witnessDigest ??= computeWitnessDigest(order.action, envelope);
-        return { action: order.action, envelope };
+        order.sealed = {
+          keyEpoch: sealer.epoch,
+          envelope,
+          plaintext: encodePlaintext(order.action),
+          proof: getProof(envelope),
+        };
+        return order.sealed;
       });
     }
   }
@@ -205,7 +203,6 @@ export class OrderSender {
     if (this.sealer?.epoch !== epoch) {
       const key = { chainId: verifier.chainId, epoch, publicKey: verifier.getEpochKeys(epoch).envelopeKey };
       this.sealer = new EnvelopeSealer(key, new Prover(verifier.genesis.proofIterationCount));
-      this.envelopes = new WeakMap();
     }
     return this.sealer;
   }

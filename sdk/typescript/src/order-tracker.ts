@@ -10,12 +10,21 @@ import type { AnsweredProgress, Order } from "./order.js";
 import type { AdmissionRefusal, OrderFingerprint } from "./schema/messages.js";
 import type { AccountUpdate } from "./schema/trading.js";
 
+/** What an ingress gets of an order, and what a leader gets. */
+export interface SealedOrder {
+  readonly keyEpoch: number;
+  readonly envelope: Uint8Array;
+  readonly plaintext: Uint8Array;
+  readonly proof: Uint8Array;
+}
+
 export interface SignedOrder extends SequencedAction {
   readonly order: Order;
   readonly action: SignedAction;
   readonly expiryHeight: bigint;
   /** Set when the order is first sealed. */
-  witnessDigest?: Uint8Array;
+  witnessDigest: Uint8Array | undefined;
+  sealed: SealedOrder | undefined;
 }
 
 export class OrderTracker {

@@ -2,6 +2,9 @@
 import { once } from "node:events";
 import { Worker } from "node:worker_threads";
 
+import { concatBytes } from "@noble/hashes/utils.js";
+
+import { splitBytes } from "./bytes.js";
 import { signatureBackend } from "./crypto/schnorr.js";
 import type { SigningKey } from "./crypto/schnorr.js";
 
@@ -60,9 +63,9 @@ export class SigningPool {
   }
 
   private async signOnWorker(worker: Worker, digests: Uint8Array[]): Promise<Uint8Array[]> {
-    worker.postMessage(digests);
-    const [signatures] = (await once(worker, "message", { signal: this.abortController.signal })) as [Uint8Array[]];
+    worker.postMessage(concatBytes(...digests));
+    const [signatures] = (await once(worker, "message", { signal: this.abortController.signal })) as [Uint8Array];
     this.idleWorkers.push(worker);
-    return signatures;
+    return splitBytes(signatures, 64);
   }
 }

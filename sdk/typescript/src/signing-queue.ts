@@ -130,14 +130,15 @@ export class SigningQueue {
         expiryHeight: expiry.height,
         sequence: Number(position?.sequence ?? 0),
         isNamedCancel: kind === "namedCancel",
+        witnessDigest: undefined,
+        sealed: undefined,
       };
     });
     try {
       const signatures = await this.pool.signDigests(unsigned.map(({ action }) => action.commitment));
-      return unsigned.map((entry, index) => ({
-        ...entry,
-        action: { ...entry.action, signature: signatures[index] as Uint8Array },
-      }));
+      return unsigned.map((entry, index) =>
+        Object.assign(entry, { action: Object.assign(entry.action, { signature: signatures[index] as Uint8Array }) }),
+      );
     } catch (error) {
       for (const { sequence } of unsigned) this.stream.stopWaitingFor(sequence);
       markNotSent(slice, `signing failed: ${toError(error).message}`);

@@ -1,9 +1,12 @@
-// The body of one thread of a SigningPool. It answers each array of digests with their signatures.
+// The body of one thread of a SigningPool. It answers concatenated digests with their concatenated signatures.
 import { parentPort, workerData } from "node:worker_threads";
 
+import { concatBytes } from "@noble/hashes/utils.js";
+
+import { splitBytes } from "./bytes.js";
 import { SigningKey } from "./crypto/schnorr.js";
 
 const key = new SigningKey(workerData as Uint8Array);
-parentPort?.on("message", (digests: Uint8Array[]) =>
-  parentPort?.postMessage(digests.map((digest) => key.signDigest(digest))),
+parentPort?.on("message", (digests: Uint8Array) =>
+  parentPort?.postMessage(concatBytes(...splitBytes(digests, 32).map((digest) => key.signDigest(digest)))),
 );
