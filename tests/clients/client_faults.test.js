@@ -148,7 +148,11 @@ for (const name of ["sdk", "gateway"]) {
       const label = (final?.state ?? reply.stage) === "dropped" ? "dropped" : answer;
       counts[kind] = { ...counts[kind], [label]: (counts[kind]?.[label] ?? 0) + 1 };
     }
-    context.diagnostic(JSON.stringify({ ...counts, statementEntries: records[name].statement.entries.length }));
+    const { statement, views } = records[name];
+    const recoveredOrderCount = views?.orders.filter(({ submitTimeUs }) => submitTimeUs === null).length;
+    context.diagnostic(
+      JSON.stringify({ ...counts, statementEntryCount: statement.entries.length, recoveredOrderCount }),
+    );
     const violations = checkRecord(records[name]);
     assert.ok(violations.length === 0, `${violations.length} violations:\n${violations.slice(0, 10).join("\n")}`);
   });

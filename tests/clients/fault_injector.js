@@ -20,7 +20,7 @@ export class FaultInjector {
   }
 
   async runCycle() {
-    const kinds = ["kill", "kill all", "pause", "halt", "empty disk", "kill gateway", "kill gateway", "restart SDK"];
+    const kinds = ["kill", "kill all", "pause", "halt", "empty disk", "kill gateway", "power loss", "restart SDK"];
     while (kinds.length > 0) {
       this.#validators = (await this.devnet.readNodes()).validators;
       const pair = new Set([this.random.removeElement(kinds), this.random.removeElement(kinds)]);
@@ -48,7 +48,8 @@ export class FaultInjector {
   }
 
   async #injectFault(kind, index, pair) {
-    if (kind === "kill gateway") await this.gateway.killGateway();
+    if (kind === "kill gateway" && !pair.has("power loss")) await this.gateway.killGateway();
+    if (kind === "power loss") await this.gateway.cutPower();
     if (kind === "restart SDK") this.sdkConnection = this.sdk.connect();
     if (kind === "kill" || kind === "empty disk") await this.#killValidator(index);
     if (kind === "kill all") await Promise.all(this.#validators.map((_, other) => this.#killValidator(other)));
@@ -57,7 +58,7 @@ export class FaultInjector {
     if (kind !== "halt") return;
     this.#pauseValidator((index + 1) % this.#validators.length);
     // P4: a client says that the chain has stopped.
-    if (!pair.has("kill gateway")) await this.gateway.gateway.waitForState("stalled");
+    if (!pair.has("kill gateway") && !pair.has("power loss")) await this.gateway.gateway.waitForState("stalled");
     if (!pair.has("restart SDK")) {
       await waitUntil("the SDK is stalled", () => this.sdk.trader.getStatus().state === "stalled");
     }

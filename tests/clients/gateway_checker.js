@@ -9,6 +9,8 @@ const streamLagBlocks = 40;
 const requestedReasons = ["requested", "cancel_all", "dead_man_switch", "total_size_filled"];
 
 const findMarket = (markets, symbol) => markets.find(({ name }) => name === symbol);
+const listOrderNames = (actions) =>
+  new Map(actions.map(({ order, orderId }) => [orderId, order && getOrderName(order)]));
 
 function getExpectedStatus(chain, orderId) {
   const end = chain.findEnd(orderId);
@@ -20,16 +22,21 @@ function getExpectedStatus(chain, orderId) {
 
 function checkOrderList({ actions, views, markets }, chain, report) {
   const promise = "the gateway lists each order's true outcome";
-  const names = new Map(actions.map(({ order, orderId }) => [orderId, order && getOrderName(order)]));
+  const names = listOrderNames(actions);
   for (const order of views.orders) if (!["saved", "dropped"].includes(order.stage)) report(promise, order);
   const rows = views.orders
     .filter(
       ({ stage, status, reason }) =>
         stage === "saved" && status !== "REJECTED" && reason !== "cancelled_before_arrival",
     )
-    .map(({ clientOrderId, height, status, executedQty, price, symbol }) => {
+    .map(({ clientOrderId, chainOrderId, submitTimeUs, height, status, executedQty, price, symbol }) => {
       const { tick, lot } = findMarket(markets, symbol);
-      return [clientOrderId, height, status, parseUnits(executedQty, lot), parseUnits(price, tick)].join();
+      // Of an order whose record a power loss took, the gateway has no height, and no name until a request gives it.
+      const isLost = submitTimeUs === null;
+      const name =
+        isLost && clientOrderId === `external_${chainOrderId}` ? names.get(BigInt(chainOrderId)) : clientOrderId;
+      const acceptedHeight = isLost ? chain.listEvents(BigInt(chainOrderId))[0]?.height : height;
+      return [name, acceptedHeight, status, parseUnits(executedQty, lot), parseUnits(price, tick)].join();
     });
   const expectedRows = [...chain.eventsByOrderId].map(([orderId, [{ height, order }]]) => {
     const { price } = chain.listEvents(orderId, "orderModified")[0] ?? order ?? {};
@@ -70,19 +77,27 @@ function checkAccount({ views, markets, chainUpdates }, chain, report) {
 function checkUserStream({ actions, views, markets }, chain, report) {
   const promise = "stream events are final and complete";
   const ordersById = new Map(views.orders.map((order) => [order.orderId, order]));
-  for (const { events } of views.connections) {
+  const names = listOrderNames(actions);
+  const lostOrders = views.orders.filter(({ submitTimeUs }) => submitTimeUs === null);
+  const lostOrdersByName = new Map(lostOrders.map((order) => [names.get(BigInt(order.chainOrderId)), order]));
+  for (const { events, isTruncated } of views.connections) {
+    // An order whose record was lost has another `orderId` after the restart.
+    const findOrder = ({ i: id, c: name }) =>
+      ordersById.get(id) ?? (isTruncated ? lostOrdersByName.get(name) : undefined);
     const changes = events.filter(({ e: type }) => type === "ORDER_TRADE_UPDATE").map((event) => event.o);
     const trades = changes.filter(({ x: type }) => type === "TRADE");
     const expectedTrades = views.trades.filter(({ id }) => id >= trades[0]?.t).slice(0, trades.length);
     const expectedRows = expectedTrades.map(({ id, orderId, price, qty }) => [id, orderId, price, qty].join());
     compareRows(
       promise,
-      trades.map((trade) => [trade.t, trade.i, trade.L, trade.l].join()),
+      trades.map((trade) => [trade.t, findOrder(trade)?.orderId, trade.L, trade.l].join()),
       expectedRows,
       report,
     );
     for (const change of changes) {
-      const order = ordersById.get(change.i);
+      const order = findOrder(change);
+      const hadNoEffect = change.X === "REJECTED" || /^dropped|cancelled_before_arrival/.test(change.reason);
+      if (isTruncated && hadNoEffect && !ordersById.has(change.i)) continue;
       const { lot } = findMarket(markets, change.s);
       const isStatusKept = ["NEW", "PARTIALLY_FILLED", order?.status].includes(change.X);
       if (!order || !isStatusKept || parseUnits(change.z, lot) > parseUnits(order.executedQty, lot)) {

@@ -1,6 +1,9 @@
 // Sends a workload through a gateway's HTTP and WebSocket APIs as docs/gateway.md tells a bot to, and records every
 // answer and every event of the user stream.
 import { once } from "node:events";
+import { readdir, stat, truncate } from "node:fs/promises";
+import { dirname, join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { formatUnits } from "@tuvalo/sdk";
 import WebSocket from "ws";
@@ -12,6 +15,8 @@ import { Gateway } from "../harness/gateway.js";
 const unknownCode = -1007;
 const lostReply = { code: unknownCode, msg: "the connection was lost" };
 const pageSize = 1000;
+const unsyncedDurationMs = 300;
+const rebootDurationMs = 3000;
 
 export const getOrderName = (order) => `order-${order.number}`;
 
@@ -46,7 +51,7 @@ function classifyReply(kind, reply) {
 }
 
 export class GatewayDriver {
-  /** For each run of the gateway, the user stream's `events` and a `lastHeight` that it was still open at. */
+  /** For each run of the gateway, the user stream's `events`, a `lastHeight` at which it was open, and `isTruncated`. */
   connections = [];
   #cancelledOrders = new Set();
   #replyHandlers = new Map();
@@ -78,6 +83,21 @@ export class GatewayDriver {
     if (this.#apiSocket.readyState !== WebSocket.OPEN) throw new Error("the gateway closed its WebSocket API");
     process.kill(this.gateway.pid, "SIGKILL");
     await new Promise((resolve) => this.#apiSocket.on("close", resolve));
+  }
+
+  /** Kills the gateway and removes its last records, as a power loss does when the disk is slow. */
+  async cutPower() {
+    const directory = join(dirname(this.gateway.config_file), "data/journal");
+    const path = join(
+      directory,
+      (await readdir(directory)).sort().findLast((name) => name.endsWith(".records")),
+    );
+    const { size } = await stat(path);
+    await sleep(unsyncedDurationMs);
+    this.connections.at(-1).isTruncated = true;
+    await this.killGateway();
+    await sleep(rebootDurationMs);
+    await truncate(path, size);
   }
 
   async sendAction(action) {
@@ -123,15 +143,16 @@ export class GatewayDriver {
     const id = entry.reply.orderId ?? entry.reply.algoId;
     if (entry.answer === "unknown" && id === undefined && action.variant & 4) {
       await waitUntil("the gateway answers", async () => (await this.#call("GET", "ping")).code === undefined);
-      if (!this.#cancelledOrders.has(action.order)) return this.sendAction(action);
+      if (!this.#cancelledOrders.has(action.order)) return this.sendAction({ ...action, isRetry: true });
     }
     if (entry.answer === "unknown") {
-      const query = id === undefined ? { origClientOrderId: getOrderName(action.order) } : { orderId: id };
       entry.reply = await waitUntil(`${getOrderName(action.order)} has an outcome`, async () => {
-        const reply = await this.#call("GET", path, query);
+        const reply = await this.#call("GET", path, { origClientOrderId: getOrderName(action.order) });
         return ![unknownCode, -1001].includes(reply.code) && reply;
       });
       entry.answer = classifyReply("place", entry.reply);
+      // Without an acknowledgement, the order that the query found may be an earlier attempt.
+      if (entry.answer === "executed" && action.isRetry && id === undefined) entry.answer = "duplicate";
     }
     entry.height = entry.reply.height ?? undefined;
   }

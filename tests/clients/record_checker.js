@@ -54,7 +54,7 @@ export class ChainHistory {
   }
 }
 
-function checkAnswers({ actions }, chain, report) {
+function checkAnswers({ actions, views }, chain, report) {
   for (const action of actions) if (action.answer === undefined) report("every action is answered", action);
   const actionsByOrderId = groupByOrderId(actions);
   for (const action of actions.filter(({ order }) => order)) {
@@ -67,7 +67,9 @@ function checkAnswers({ actions }, chain, report) {
     if (answer === "executed" && !isInRange && !isOvertaking) report("an executed action is saved", action, effect);
     if (answer === "duplicate" && !effect) report("a duplicate id was accepted", action);
     if (effect && !attempts.some(mayHaveExecuted)) report("a failed action has no effect", action, effect);
-    if (action.isPreconfirmed && action.reply?.code === -2013) report("a pre-confirmation has an outcome", action);
+    const isForgotten =
+      kind === "place" && action.reply?.code === -2013 && !views.connections[action.connectionIndex]?.isTruncated;
+    if (action.isPreconfirmed && isForgotten) report("a pre-confirmation has an outcome", action);
     if (attempts.filter((other) => other.answer === "executed").length > 1) report("an order executes once", action);
   }
   for (const [orderId, events] of chain.eventsByOrderId) {
