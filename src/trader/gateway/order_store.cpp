@@ -203,12 +203,9 @@ void OrderStore::apply_record(const UpdateSaved& record) {
 
 // `failure_reason` is empty unless the action is known to have had no effect.
 void OrderStore::finish_action(const OrderId& id, std::string_view failure_reason) {
-  const auto found = pending_actions_.find(id);
-  if (found == pending_actions_.end()) return;
-  const bool is_reported = !failure_reason.empty() && changes_ != nullptr;
-  const std::optional<ClientOrderId> chain_id =
-      is_reported ? find_changed_order_id(found->second.action) : std::nullopt;
-  pending_actions_.erase(found);
+  const auto node = pending_actions_.extract(id);
+  if (!node || failure_reason.empty() || changes_ == nullptr) return;
+  const std::optional<ClientOrderId> chain_id = find_changed_order_id(node.mapped().action);
   const Order* order = chain_id ? find_order_by_chain_id(*chain_id) : nullptr;
   if (order == nullptr || order->status != OrderStatus::open) return;
   report_change(ChangeKind::change_failed, *order);
@@ -479,17 +476,14 @@ Result<OrderStore> OrderStore::decode_checkpoint(ByteView bytes) {
 }
 
 void OrderStore::encode_to(Encoder& encoder) const {
-  const std::map<OrderId, PendingAction> sorted_actions(pending_actions_.begin(), pending_actions_.end());
-  encoder.write(identity_, first_height_, update_height_, last_sequence_, last_trade_id_, sorted_actions,
+  encoder.write(identity_, first_height_, update_height_, last_sequence_, last_trade_id_, pending_actions_,
                 isolated_markets_, orders_, ended_ids_, trades_, has_started_numbering_, skipped_ranges_, incomes_,
                 unseen_chain_ids_, is_running_, lost_orders_, first_lost_id_);
 }
 
 void OrderStore::decode_from(Decoder& decoder) {
-  std::map<OrderId, PendingAction> sorted_actions;
-  decoder.read(identity_, first_height_, update_height_, last_sequence_, last_trade_id_, sorted_actions,
+  decoder.read(identity_, first_height_, update_height_, last_sequence_, last_trade_id_, pending_actions_,
                isolated_markets_, orders_, ended_ids_, trades_);
-  pending_actions_ = {sorted_actions.begin(), sorted_actions.end()};
   if (decoder.get_format_version() >= 2) {
     decoder.read(has_started_numbering_, skipped_ranges_, incomes_, unseen_chain_ids_, is_running_, lost_orders_,
                  first_lost_id_);

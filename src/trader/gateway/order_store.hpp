@@ -2,7 +2,6 @@
 // of those records restores it. A pure state machine.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <functional>
 #include <map>
@@ -254,7 +253,7 @@ class OrderStore {
   protocol::Height update_height_;
   uint64_t last_sequence_ = 0;
   uint64_t last_trade_id_ = 0;
-  boost::unordered_flat_map<protocol::OrderId, PendingAction, FixedBytesHash> pending_actions_;
+  std::map<protocol::OrderId, PendingAction> pending_actions_;
   std::set<protocol::MarketId> isolated_markets_;
   std::map<LocalOrderId, Order> orders_;
   std::deque<LocalOrderId> ended_ids_;  // In the order in which they ended.
@@ -269,7 +268,7 @@ class OrderStore {
 
   std::set<LocalOrderId> unended_ids_;
   std::unordered_map<std::string, LocalOrderId> ids_by_name_;
-  boost::unordered_flat_map<protocol::ClientOrderId, LocalOrderId> ids_by_chain_id_;
+  std::unordered_map<protocol::ClientOrderId, LocalOrderId> ids_by_chain_id_;
   std::vector<OrderChange>* changes_ = nullptr;
 };
 
