@@ -162,7 +162,8 @@ export class AccountClient implements SessionHandler {
       leader: this.context.verifier.verifyPreconfirmation(evidence),
       evidence,
     } as const;
-    for (const { orderId } of awaited) this.tracker.addPromise(orderId, answer);
+    const now = { height: this.session.head.height, timeMs: performance.now() };
+    for (const { orderId } of awaited) this.tracker.addPromise(orderId, answer, now);
     this.session.answers.onPreconfirmation(this.session.activeTimeMs);
   }
 

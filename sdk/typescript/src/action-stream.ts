@@ -27,6 +27,7 @@ export class ActionStream {
   private passedSequence = 0;
   /** The highest that is known to have taken effect. */
   private effectiveSequence = 0;
+  private promisedSequence = 0;
   private firstAwaited = 1;
   /** Above `firstAwaited`. */
   private readonly unawaitedSequences = new Set<number>();
@@ -57,6 +58,14 @@ export class ActionStream {
     while (this.unawaitedSequences.delete(this.firstAwaited) || this.firstAwaited <= this.passedSequence) {
       ++this.firstAwaited;
     }
+  }
+
+  /** Returns whether a later action may be in a block already, where its wait for this one has started. */
+  recordPromise({ sequence, isNamedCancel }: SequencedAction, wasResent: boolean): boolean {
+    if (isNamedCancel || sequence === 0) return false;
+    this.promisedSequence = Math.max(this.promisedSequence, sequence);
+    // After a move, nothing shows which orders the previous validator passed on.
+    return sequence < (wasResent ? this.lastSequence : this.promisedSequence);
   }
 
   recordOutcome({ sequence, isNamedCancel }: SequencedAction, refusal: RefusalReason | undefined): void {

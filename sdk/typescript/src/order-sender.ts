@@ -68,7 +68,7 @@ export class OrderSender {
   /** Call it on a new connection. */
   resendOrders(): void {
     const { height } = this.session.head;
-    const orders = this.tracker.listOrders("preconfirmed", height);
+    const orders = this.tracker.listUnexpiredOrders(height).filter(({ isPromised }) => isPromised);
     this.promised = orders.length > 0 ? { orders, height } : undefined;
     this.sendOrders(this.tracker.restartOrders(height, this.session.activeTimeMs));
   }

@@ -18,6 +18,11 @@ export interface SealedOrder {
   readonly proof: Uint8Array;
 }
 
+export interface Moment {
+  readonly height: bigint;
+  readonly timeMs: number;
+}
+
 export interface SignedOrder extends SequencedAction {
   readonly order: Order;
   readonly action: SignedAction;
@@ -25,6 +30,11 @@ export interface SignedOrder extends SequencedAction {
   /** Set when the order is first sealed. */
   witnessDigest: Uint8Array | undefined;
   sealed: SealedOrder | undefined;
+  /** A promise is late once the verified height and the monotonic time have both reached these. */
+  readonly lateFrom: Moment;
+  /** Also set by a promise that was not reported. */
+  isPromised: boolean;
+  wasResent: boolean;
 }
 
 export class OrderTracker {
@@ -64,23 +74,24 @@ export class OrderTracker {
     this.unconfirmedSendTimesMs.set(id, nowMs);
   }
 
-  /** Returns the unexpired orders in `state`, in the order of signing. */
-  listOrders(state: "sent" | "preconfirmed", verifiedHeight: bigint): SignedOrder[] {
-    return [...this.unresolved.values()].filter(
-      ({ order, expiryHeight }) => order.progress.state === state && expiryHeight > verifiedHeight,
-    );
+  /** In the order of signing. */
+  listUnexpiredOrders(verifiedHeight: bigint): SignedOrder[] {
+    return [...this.unresolved.values()].filter(({ expiryHeight }) => expiryHeight > verifiedHeight);
   }
 
   /** Returns the unanswered orders to send on a new connection, and restarts their confirmation times. */
   restartOrders(verifiedHeight: bigint, nowMs: number): SignedOrder[] {
     this.unconfirmedSendTimesMs.clear();
-    const orders = this.listOrders("sent", verifiedHeight);
-    for (const { action } of orders) this.unconfirmedSendTimesMs.set(formatHex(action.commitment), nowMs);
+    const orders = this.listUnexpiredOrders(verifiedHeight).filter((signed) => this.isUnanswered(signed));
+    for (const signed of orders) {
+      signed.wasResent = true;
+      this.unconfirmedSendTimesMs.set(formatHex(signed.action.commitment), nowMs);
+    }
     return orders;
   }
 
-  isUnanswered({ order }: SignedOrder): boolean {
-    return order.progress.state === "sent";
+  isUnanswered({ order, isPromised }: SignedOrder): boolean {
+    return !isPromised && order.progress.state === "sent";
   }
 
   /** A promise of another witness does not count, because that copy may be invalid. */
@@ -90,13 +101,19 @@ export class OrderTracker {
     return this.isUnanswered(signed) && equalBytes(signed.witnessDigest, witnessDigest);
   }
 
-  /** Call it only for an order that awaits a promise. */
-  addPromise(orderId: Uint8Array, answer: AnsweredProgress): void {
+  /**
+   * Call it only for an order that awaits a promise. The order stays `sent` if the promise is so late that a later action
+   * may stop waiting for it before the promised block.
+   */
+  addPromise(orderId: Uint8Array, answer: AnsweredProgress, now: Moment): void {
     const id = formatHex(orderId);
     const signed = this.unresolved.get(id);
     if (signed === undefined) return;
     this.unconfirmedSendTimesMs.delete(id);
-    signed.order.setAnswer(answer);
+    signed.isPromised = true;
+    const { lateFrom, wasResent } = signed;
+    const mayBeOvertaken = this.stream.recordPromise(signed, wasResent);
+    if (!mayBeOvertaken || now.height < lateFrom.height || now.timeMs < lateFrom.timeMs) signed.order.setAnswer(answer);
   }
 
   /** Returns false if the order is unknown or already has an answer. */

@@ -17,6 +17,8 @@ import type { LinkContext } from "./validator-link.js";
 
 // An earlier expiry would end an action's wait before the block that a leader has promised to its predecessor.
 const minWaitingExpiryBlocks = 4;
+// Leaders promise up to two blocks ahead, so a promise that is this late can lie beyond a successor's wait.
+const latePromiseBlocks = 2;
 
 export interface QueuedOrder {
   readonly order: Order;
@@ -108,6 +110,11 @@ export class SigningQueue {
   private async signSlice(slice: QueuedOrder[]): Promise<SignedOrder[]> {
     const { verifier, signer } = this.context;
     const nowMs = performance.now();
+    // The height alone can jump, because an idle client's is old, and the time alone also passes in a halt.
+    const lateFrom = {
+      height: this.session.head.height + BigInt(latePromiseBlocks),
+      timeMs: nowMs + latePromiseBlocks * verifier.genesis.blockIntervalMs,
+    };
     const salts = randomBytes(saltSize * slice.length);
     const unsigned = slice.map(({ order, body, kind, requiresPredecessor, expiryBlocks }, index) => {
       const position = kind === "register" ? undefined : this.stream.takePosition(requiresPredecessor);
@@ -132,6 +139,9 @@ export class SigningQueue {
         isNamedCancel: kind === "namedCancel",
         witnessDigest: undefined,
         sealed: undefined,
+        lateFrom,
+        isPromised: false,
+        wasResent: false,
       };
     });
     try {

@@ -12,6 +12,8 @@ import { ActionStream } from "../dist/action-stream.js";
 import { AnswerMonitor } from "../dist/answer-monitor.js";
 import { struct } from "../dist/codec.js";
 import { actionSize } from "../dist/crypto/envelope.js";
+import { OrderTracker } from "../dist/order-tracker.js";
+import { Order } from "../dist/order.js";
 import { TraderMessage, ValidatorMessage } from "../dist/schema/messages.js";
 import { ActionBody, Expiry, StreamPosition } from "../dist/schema/trading.js";
 import { connectTrader, expiryBlocks, interceptMessages, isSubmitFrame, readKeys, timeoutMs } from "./support.js";
@@ -71,6 +73,34 @@ test("a refusal releases later actions only once the earlier ones are resolved",
   stream.stopWaitingFor(4);
   stream.stopWaitingFor(3);
   assert.equal(takeAwaitedCount(), 0);
+});
+
+test("a late promise is not reported if a successor may have passed its order", () => {
+  const getStates = (promisedSequences, now, { hasMoved = false, isNamedCancel = false } = {}) => {
+    const tracker = new OrderTracker(0n, () => {});
+    const orders = [1, 2].map((sequence) => {
+      tracker.stream.takePosition(false);
+      const order = new Order(() => "");
+      const limits = { expiryHeight: 10n, lateFrom: { height: 2n, timeMs: 100 } };
+      tracker.addOrder(
+        { order, sequence, isNamedCancel, action: { commitment: Uint8Array.of(sequence) }, ...limits },
+        0,
+      );
+      return order;
+    });
+    if (hasMoved) tracker.restartOrders(0n, 0);
+    for (const sequence of promisedSequences)
+      tracker.addPromise(Uint8Array.of(sequence), { state: "preconfirmed" }, now);
+    assert.deepEqual(tracker.restartOrders(0n, 0), []);
+    return orders.map(({ progress }) => progress.state).join();
+  };
+  const late = { height: 2n, timeMs: 100 };
+  assert.equal(getStates([2, 1], late), "sent,preconfirmed");
+  assert.equal(getStates([1, 2], late, { hasMoved: true }), "sent,preconfirmed");
+  assert.equal(getStates([1, 2], late), "preconfirmed,preconfirmed");
+  assert.equal(getStates([2, 1], late, { isNamedCancel: true }), "preconfirmed,preconfirmed");
+  assert.equal(getStates([2, 1], { ...late, height: 1n }), "preconfirmed,preconfirmed");
+  assert.equal(getStates([2, 1], { ...late, timeMs: 99 }), "preconfirmed,preconfirmed");
 });
 
 test("a validator counts as overloaded after 200 ms of refusals, and until 200 ms after the last", () => {

@@ -110,7 +110,8 @@ test("the session verifies, and proves three outcomes and a drop", () => {
     if (message.certificate) verifier.verifyCertificate(message.certificate);
   for (const { message } of findMessages("preconfirmation")) {
     const leader = verifier.verifyPreconfirmation(message);
-    for (const { orderId } of message.orders) tracker.addPromise(orderId, { state: "preconfirmed", leader }, true);
+    for (const { orderId } of message.orders)
+      tracker.addPromise(orderId, { state: "preconfirmed", leader }, { height: 0n, timeMs: 0 });
   }
   assert.deepEqual(getStates(), Array(4).fill("preconfirmed"));
   for (const { message } of findMessages("provenUpdates")) {
