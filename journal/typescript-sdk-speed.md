@@ -88,3 +88,37 @@ way to cut these was found:
 | OpenSSL's secp256k1, through `createECDH` | 471 for the multiplication alone | | Slower |
 | libsecp256k1 in WebAssembly (`tiny-secp256k1`) | 306 | 340 | 0.3 ms of 3, for a binary in the package |
 | Nonces computed in idle time | Not built | | It would remove most of the signing time, but a restored snapshot of the machine would reuse a nonce and reveal the key |
+
+## libsecp256k1, and the event loop
+
+**Roofline.** An order needs one signature of about 20 µs, 16 SHA-256 blocks and 212 bytes of AES-GCM, so a burst of 10,000 could take 0.25 s
+on one core. It took 5 s. The noble calls above were the whole gap for one order too: a signature and a check cost 1 ms, a block's certificate
+1.4 ms more, and each validator's first signature built a table for 15 ms.
+
+| Library | Sign, µs | Verify, µs | Verdict |
+|---|---|---|---|
+| noble with cached tables | 359 | 730 | Kept for hosts without the addon |
+| `tiny-secp256k1` (WebAssembly) | 269 | 303 | It takes the secret on each call, and one multiplication alone costs 129 µs |
+| An addon of under 100 lines over the system's libsecp256k1 | 26 | Not timed alone | Chosen |
+
+I wanted to link the library statically, so that the package would need nothing. Debian's archive is not position-independent. The shared library
+also gets security updates.
+
+These are p99 times to the pre-confirmation in ms, on the direct path with proof `none`, on 32 vCPUs with nothing else running. The host's speed
+varied by a factor of 1.7 between minutes, so compare only within a row.
+
+| Change | Load | Before | After |
+|---|---|---|---|
+| The addon (not alternated) | Burst, no threads | 4,999 | 902-990 |
+| Hashes from `crypto.hash` (0.7 µs against 2.3), pooled buffers, no object spread | Burst, no threads | 902-990 | 665-738 |
+| Slices of up to 256 from a long queue | Burst, no threads, two series | 665-738; 1,111-1,184 | 825-1,178; 753-1,206 |
+| The same | Burst, 2 threads | 639-776 | 488-543 |
+| No WeakMap of envelopes, and one buffer per message to a thread | Burst, 4 threads, nine each | 460-758 | 360-638 |
+| All but the last, three alternating runs | Burst, 4 threads | 1,049-1,391 | 473-740 |
+| The same | One order | 5.3-6.0 | 2.5-4.8 |
+
+Larger slices show no gain without threads. One order's p99 is the fourth worst of 300, and in a noisier series ranged from 3.1 to 11.2.
+
+With threads the event loop is the limit, at 36 to 64 µs an order. Its profile is flat: garbage collection, hashes, the stand-in proof's BigInts,
+AES-GCM and socket writes take 6 to 9 µs each. Node's AES-GCM was no faster than noble's. The next step is to commit and seal on the threads
+too, which needs a sealer for each and a way to seal again after an epoch change. It was not built.
