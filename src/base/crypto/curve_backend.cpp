@@ -7,9 +7,6 @@
 namespace tuvalo::crypto {
 namespace {
 
-// One group of lanes takes about as long as one or two calls of the library.
-constexpr size_t min_vector_input_count = 2;
-
 class LibraryBackend final : public CurveBackend {
  public:
   std::vector<std::optional<secp256k1_pubkey>> parse_points(std::span<const PublicKey> keys) const override {
@@ -72,8 +69,9 @@ const CurveBackend* find_vector_backend() {
 }
 
 const CurveBackend& choose_backend(size_t input_count) {
-  const CurveBackend* vector_backend = input_count >= min_vector_input_count ? find_vector_backend() : nullptr;
-  return vector_backend != nullptr ? *vector_backend : get_library_backend();
+  const CurveBackend* vector_backend = find_vector_backend();
+  return vector_backend != nullptr && input_count >= vector_backend->get_min_input_count() ? *vector_backend
+                                                                                           : get_library_backend();
 }
 
 }  // namespace tuvalo::crypto

@@ -11,6 +11,8 @@ class CurveBackend {
  public:
   virtual ~CurveBackend() = default;
 
+  // With fewer inputs, get_library_backend() is faster.
+  virtual size_t get_min_input_count() const { return 0; }
   // As parse_point() and compute_shared_point(). `secret` must be a valid secret key.
   virtual std::vector<std::optional<secp256k1_pubkey>> parse_points(std::span<const PublicKey> keys) const = 0;
   virtual std::vector<std::optional<SecretKey>> compute_shared_points(const SecretKey& secret,

@@ -20,7 +20,7 @@ bool verify_signature(const PublicKey& public_key, const Hash& digest, const Sig
   return verify_signatures(std::array{SignedDigest{public_key, digest, signature}}).front();
 }
 
-// With the table of a frequent key, the vector backend is the faster one even for a single input.
+// With the table of a frequent key, a vector backend can be the faster one even for a single input.
 std::vector<bool> verify_signatures(std::span<const SignedDigest> inputs) {
   const CurveBackend* vector_backend = inputs.empty() ? nullptr : find_vector_backend();
   return (vector_backend != nullptr ? *vector_backend : get_library_backend()).verify_signatures(inputs);

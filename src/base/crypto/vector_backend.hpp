@@ -169,6 +169,8 @@ TUVALO_VECTOR inline KeyProduct multiply_negated_keys(std::span<const PlannedInp
 
 class VectorBackend final : public CurveBackend {
  public:
+  size_t get_min_input_count() const override { return min_used_lane_count; }
+
   TUVALO_VECTOR std::vector<std::optional<secp256k1_pubkey>> parse_points(
       std::span<const PublicKey> keys) const override {
     const std::vector<LiftedPoint> lifted = lift_elements(load_elements(keys, std::identity()));
@@ -237,12 +239,26 @@ class VectorBackend final : public CurveBackend {
     return x_coordinates;
   }
 
-  // BIP-340: R = sG - eP must not be infinity, and must have an even y and the signature's x coordinate.
-  TUVALO_VECTOR std::vector<bool> verify_signatures(std::span<const SignedDigest> inputs) const override {
+  std::vector<bool> verify_signatures(std::span<const SignedDigest> inputs) const override {
     const std::vector<PlannedInput> plan = plan_verification(inputs);
-    if (plan.size() == 1 && !plan.front().key_table) return get_library_backend().verify_signatures(inputs);
+    size_t library_count = std::ranges::count(plan, BaseTablePtr(), &PlannedInput::key_table) % lane_count;
+    if (library_count >= min_used_lane_count) library_count = 0;
+    if (plan.size() - library_count < min_table_lane_count) library_count = plan.size();
+    std::vector<bool> verdicts(inputs.size());
+    for (const PlannedInput& entry : std::span(plan).first(library_count)) {
+      verdicts[entry.input - inputs.data()] = get_library_backend().verify_signatures({entry.input, 1}).front();
+    }
+    if (library_count < plan.size()) verify_in_lanes(std::span(plan).subspan(library_count), inputs, verdicts);
+    return verdicts;
+  }
+
+ private:
+  // BIP-340: R = sG - eP must not be infinity, and must have an even y and the signature's x coordinate.
+  // Sets the verdicts of those `inputs` that `plan` names.
+  TUVALO_VECTOR void verify_in_lanes(std::span<const PlannedInput> plan, std::span<const SignedDigest> inputs,
+                                     std::vector<bool>& verdicts) const {
     const auto load_planned = [&](const auto& get_bytes) {
-      return load_elements(std::span(plan), [&](const PlannedInput& entry) { return get_bytes(*entry.input); });
+      return load_elements(plan, [&](const PlannedInput& entry) { return get_bytes(*entry.input); });
     };
     const std::vector<Element> nonces = load_planned(get_nonce);
     const std::vector<Scalar> responses = load_planned(get_response);
@@ -251,7 +267,7 @@ class VectorBackend final : public CurveBackend {
     std::vector<Point> sums(nonces.size());
     std::vector<LaneMask> valid_keys(nonces.size());
     for (size_t group = 0; group < sums.size(); ++group) {
-      const auto rest = std::span(plan).subspan(group * lane_count);
+      const auto rest = plan.subspan(group * lane_count);
       const KeyProduct product =
           multiply_negated_keys(rest.first(std::min(rest.size(), lane_count)), challenges[group]);
       valid_keys[group] = product.is_key_valid;
@@ -259,8 +275,7 @@ class VectorBackend final : public CurveBackend {
     }
 
     const std::vector<NormalizedPoint> normalized = normalize_points(sums);
-    std::vector<bool> verdicts(inputs.size());
-    for (size_t i = 0; i < inputs.size(); ++i) {
+    for (size_t i = 0; i < plan.size(); ++i) {
       const size_t group = i / lane_count;
       const auto& [point, is_infinity] = normalized[group];
       // `point.x` is below p, so a nonce that is not cannot equal it.
@@ -270,10 +285,8 @@ class VectorBackend final : public CurveBackend {
       verdicts[&input - inputs.data()] =
           has_lane(is_valid, i) && std::ranges::lexicographical_compare(get_response(input), group_order);
     }
-    return verdicts;
   }
 
- private:
   TUVALO_VECTOR static std::vector<LiftedPoint> lift_elements(const std::vector<Element>& x_groups) {
     std::vector<LiftedPoint> lifted(x_groups.size());
     for (size_t group = 0; group < x_groups.size(); ++group) lifted[group] = lift_x(x_groups[group]);
