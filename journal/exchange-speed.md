@@ -156,3 +156,18 @@ In the generated cascade with 20,000 liquidations, the first block also carries 
 end took 9.8-16.4 ms. Giving review only what discovery leaves, and erasing crossed levels as one range, gave 9.7-13.9, and 14-20 ms for
 the whole block. A third less discovery per block gave 9.4-11.6, but only 7,248 of 11,000 accounts were then liquidated within ten blocks,
 so it was not kept.
+
+## Fourth pass: the large book again
+
+`perf annotate` showed that GCC cleared each order's entry and then copied a temporary into it, with four failed store forwards. A constructor removed
+both. Compacting a shard without branches before it doubles halved the rehash (519 to 270 samples). Five alternating rounds of `tuvalo replay` on an
+idle machine, in millions of events/s, with equal state hashes:
+
+| | Large book | Corpus | Ratio |
+|---|---|---|---|
+| Before | 3.29 (3.05-3.36) | 8.6 (7.4-9.8) | 0.38 |
+| After | 3.65 (3.61-3.73) | 9.9 (9.7-10.0) | 0.37 |
+
+**Half is still missed**, because what helps one trace helps the other. Half would be 203 ns per event, against 274. By the profile, placing takes 80, the 160,000
+fills 64, prefetching 55 and page faults 52. The faults are at this machine's floor of 0.55 ms per MiB: `MADV_POPULATE_WRITE` saves a fifth of that, and fresh huge
+pages cost 2 to 5 times as much (`thp:always` gave 1.5M against 2.4M). The goal would just be met if prefetching, which waits on about six TLB misses per placement, were free.

@@ -101,3 +101,34 @@ to 0.40, and `measure_large_book` shows no gain from this pass. With `thp:always
 What remains of apply is flat, and much of it waits on prefetch instructions, so more prefetching does not help. The next gains need fewer bytes
 per opened order and event, or two states instead of three ([speculative-execution.md](speculative-execution.md) has that trade-off).
 Encoding and archiving updates was not changed.
+
+## The crash second
+
+The goal is a finality p99 under 150 ms in every second at 150,000 orders/s. **No change below showed a gain in that figure.**
+
+The exchange's budgets spread the crash over 30 blocks of 6,000 to 9,000 outputs. Such a block costs about 95 ms of processor time on a busy
+machine (three applies of 14 ms, and 48 to settle), against 27 before the crash. An output needs 1.2 µs of curve arithmetic, about 11 SHA-256 blocks
+(0.4 µs) and 0.3 µs of encryption. That floor of 1.9 µs compares with about 2.9 now, so settlement has at most a third left to gain.
+
+`execution_bench`, the builds side by side on one core, mean ms of the 40 blocks around the crash, with equal result roots:
+
+| Change | Measure | Before | After | Kept |
+|---|---|---|---|---|
+| A note's key stream in one call, then Poly1305 (0.59 to 0.30 µs alone); bucket sorts; leaves hashed where they are made; parallel subtrees | Settle | 20.4-21.2 | 18.3-19.4 | yes |
+| Linear search in the nodes of the review index and the liquidation queue | Apply | 8.0 | 7.6 | yes, though near the noise |
+| Batched affine additions | Settle | | | Not built: at 64 outputs per task, six inversions cost what the additions save |
+
+One validator on 6 vCPUs, proof `none`, beside the other build on the same machine. The crash's worst second was at 221 and 188 ms before, and at 253, 212
+and 165 after. Seconds long after the crash reached 184-255 in both builds. In the crash, opening, three applies and settlement took 1.6 vCPUs,
+and ingress and verification 2.4, so this set-up does not isolate execution. On 4 vCPUs the runs ranged from 161 to over 1,000 ms whatever the build.
+
+Nice 17 for the replica, archive and snapshot threads gave 213 against 165 on 6 vCPUs, and nothing consistent on 4, so it was not kept. Background
+priority would also let verification starve account reads. What remains is a smaller liquidation budget, or two states instead of three.
+
+**400,000 accounts** showed three other costs:
+
+| Change | Its own gain |
+|---|---|
+| jemalloc returns pages on a background thread | `madvise` was 5-7% of each state's thread while memory grew. Not timed end to end |
+| A snapshot passes the exchange's encoding on in parts | 4% of the time, and one buffer of the snapshot's size |
+| It walks 32 price levels in lockstep | 945-1,043 to 611-704 ms with 1.1M orders, two processes per core |

@@ -41,4 +41,4 @@ became frequent in one certificate. A lookup never waits for a lock, because its
 ## What is left
 
 A pass reads the whole table, so the gain depends on the cache: with everything flushed, a single signature costs 52-62 µs against
-libsecp256k1's 66-75. A processor without IFMA gains nothing.
+libsecp256k1's 66-75. A processor without IFMA or AVX2 gains nothing.

@@ -95,7 +95,44 @@ The normal block is slower there, probably because a task now holds 64 outputs, 
 validators have IFMA, and the estimate that rejected deriving ahead assumed that they all do. Other processors need that
 option, or portable batched arithmetic.
 
+## Four lanes with AVX2
+
+Without IFMA, four validators on one machine refused orders in a crash at 35,000 orders/s. Settlement outranks verification, whose backlog
+then presumably reached its bound.
+
+| Option | Estimate per address | Outcome |
+|---|---|---|
+| Scalar arithmetic with batched affine additions | 4.7 µs | Not built: a second field, incomplete formulas, and no gain for signatures |
+| The same source with each IFMA pair replaced by two FMAs on doubles, rounding toward zero | 3 µs | Not built: every caller would depend on the thread's rounding mode |
+| **The same, rounding to nearest** | 3.5 µs | 4.7 µs. A low part can be negative, so a product starts from a multiple of p whose columns are large |
+
+A field multiplication is about 260 vector operations for four lanes, against 86 for eight. Inlined, as for IFMA, an address took 6.3 µs.
+`-fno-tree-reassoc`, `-fschedule-insns` and Clang changed nothing beyond the noise.
+
+All figures are from a Zen 5 EPYC, with the faster backends removed at link time. **No processor that really lacks IFMA was measured**,
+and one with fewer vector units will gain less. Minimum of 100 repetitions of `crypto_bench` on a busy machine, µs each:
+
+| | libsecp256k1 | AVX2 | IFMA |
+|---|---|---|---|
+| An output, of 64 | 21.0 | 7.4 | 2.5 |
+| A channel, of 32 | 42 | 31 | 7.1 |
+| Sign, of 64 | 19.3 | 5.6 | 1.8 |
+| Verify for a frequent key, of 128 | 37 | 10.5 | 2.5 |
+| The same, alone | 35 | 47 | 27 |
+
+The last row was a regression, so signatures that would fill too few lanes now go to the library. In GCC 12's output, the AVX2 functions
+that see a secret have no gather and no vector test.
+
+`tuvalo bench`, 4 validators, `cascade` at 35,000 orders/s for 7 s, 40,000 traders, `standard` proof, idle 32 vCPUs, alternating:
+
+| Backend | Refused of 245,000 | Finality p50, ms | p99 in the worst second |
+|---|---|---|---|
+| libsecp256k1 | 5,837; 6,272; 8,673 | 75; 100; 129 | ∞ |
+| AVX2, with the [settlement changes](execution-steps.md#the-crash-second) | 0; 0 | 49; 52 | 199; 216 |
+
+The third AVX2 run was cut short by a time limit. Without the settlement changes, one pair of 6 s runs refused 9,332 and 0.
+
 ## What is left
 
-A processor without IFMA still needs 4 core-seconds for this crash. The endomorphism would save about a quarter of a
+A processor without AVX2 still needs 4 core-seconds for this crash. The endomorphism would save about a quarter of a
 channel or a signature, 2 µs, and was not tried. A dummy output still takes 10 µs, and up to 3% of a large block are dummies.
