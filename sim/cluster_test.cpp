@@ -313,6 +313,7 @@ TEST_F(BlockAge, IsNotUnderstatedWhenTheOnlyReachablePeerLies) {
     heartbeat->probe->max_certified_height = height;
     return std::make_shared<const Bytes>(encode(*message));
   };
+  cluster->fabric.edit_conditions(3).filter = nullptr;  // Host 0 needs the reader's probes to echo them.
   cluster->fabric.heal_links();
   for (const HostId peer : {1, 2}) cluster->fabric.cut_link(peer, 3);
   run_for(2s);
