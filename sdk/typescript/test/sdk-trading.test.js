@@ -21,7 +21,7 @@ import {
 } from "@tuvalo/sdk";
 
 import { Devnet, runTuvalo, waitUntil } from "../../../tests/harness/devnet.js";
-import { LookupReply } from "../dist/schema/statement.js";
+import { IndexSummary, LookupReply } from "../dist/schema/statement.js";
 import {
   allocateClientOrderId,
   connectTrader,
@@ -238,10 +238,16 @@ test("an observer that alters or omits notes is detected", async (context) => {
   );
 
   let alterOutputs;
+  let countFactor = 1n;
   const proxy = createServer(async (request, response) => {
     const body = request.method === "POST" ? Buffer.concat(await request.toArray()) : undefined;
     const upstream = await fetch(nodes.observers[0].http_url + request.url, { method: request.method, body });
     const bytes = new Uint8Array(await upstream.arrayBuffer());
+    if (request.url.startsWith("/v1/raw/index")) {
+      const summary = decode(IndexSummary, bytes);
+      const outputCounts = summary.outputCounts.map(({ epoch, count }) => ({ epoch, count: count * countFactor }));
+      return response.end(encode(IndexSummary, { ...summary, outputCounts }));
+    }
     const alterHeight = (proven) => ({ ...proven, outputs: alterOutputs(proven.outputs) });
     response.end(body === undefined ? bytes : encode(LookupReply, decode(LookupReply, bytes).map(alterHeight)));
   });
@@ -262,6 +268,15 @@ test("an observer that alters or omits notes is detected", async (context) => {
   assert.deepEqual((await readAltered()).entries, entries.slice(0, 2));
   await assert.rejects(readAltered({ provesCompleteness: true }), /was omitted, at height/);
   await assert.rejects(readAltered({ chainId: "00".repeat(32) }), /the genesis is of chain/);
+
+  let matchedCount = 0;
+  countFactor = 1n << 30n;
+  alterOutputs = (outputs) => {
+    matchedCount += outputs.length;
+    return outputs;
+  };
+  await assert.rejects(readAltered(), /overstated/);
+  assert.equal(matchedCount, 0, "no prefix of the account is sent");
 });
 
 test("bad options and orders get an error that names the cause", async (context) => {
