@@ -53,7 +53,7 @@ These were the failures among 100,440 seeds from 7,000,000 on, with protocol ver
 | Blocks never resume | 7000620, 7013832, 7064532, 7080191 | The validator that joined never voted, which fits [a missed first epoch](restart-rule.md) |
 | Blocks never resume | 7035297 | The validator that joined had voted, so the cause may be another. Not traced |
 | An honest member never votes | 7029567, 7032656, 7043197 | It is the validator that joined. The chain runs without it |
-| A block's age is understated by 2.4 s | 7022769 | At the end of a halt in which clocks were stepped. Not traced |
+| A block's age is understated by 2.4 s | 7022769 | At the end of a halt in which clocks were stepped. Not traced; the age is now [a bound](block-age.md) |
 
 The 100,800 seeds before the last change to the witness pool had ten failures of the same three kinds.
 

@@ -189,7 +189,10 @@ TEST_F(FormatSamplesTest, GatewayJournalOpens) {
   for (const char* name : {"gateway-journal", "gateway-journal-2", "gateway-journal-encrypted"}) {
     SCOPED_TRACE(name);
     gateway::OrderStore store;
-    open_gateway_journal(copy_sample(name, write_encrypted_gateway_journal), store);
+    open_gateway_journal(
+        copy_sample(name, std::string_view(name).ends_with("encrypted") ? write_encrypted_gateway_journal
+                                                                        : write_gateway_journal),
+        store);
     ASSERT_EQ(store.get_orders().size(), 2);
     EXPECT_EQ(store.find_order_by_name("order-1")->filled_size, protocol::Size(4));
     EXPECT_EQ(store.get_trades().at(0).stealth_address, crypto::StealthAddress{7});

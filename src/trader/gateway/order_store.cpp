@@ -320,6 +320,7 @@ void OrderStore::apply_record(const AccountLoaded& record) {
     const auto unseen_size = static_cast<uint64_t>(filled_size.value) - static_cast<uint64_t>(order.filled_size.value);
     order.filled_notional +=
         Money(static_cast<int64_t>(unseen_size * terms.price.value * record.tick_lot_values.at(index)));
+    order.is_notional_estimated |= unseen_size != 0;
     order.filled_size = filled_size;
     order.snapshot_height = height;
   }

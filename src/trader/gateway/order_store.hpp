@@ -50,8 +50,10 @@ struct Order {
   LocalOrderId id = 0;
   std::optional<protocol::FillType> forced_fill_type;  // Present if the exchange placed it to close a position.
   bool closes_position = false;
+  bool is_notional_estimated = false;  // `filled_notional` includes fills whose prices the gateway never saw.
   TUVALO_FIELDS(terms, name, status, reason, is_triggered, filled_size, filled_notional, create_time_ms, update_time_ms,
-                snapshot_height, timeline, since_format<2>, id, forced_fill_type, closes_position)
+                snapshot_height, timeline, since_format<2>, id, forced_fill_type, closes_position,
+                is_notional_estimated)
 
   bool had_no_effect() const { return status == OrderStatus::rejected || status == OrderStatus::dropped; }
   bool has_ended() const { return status > OrderStatus::open; }

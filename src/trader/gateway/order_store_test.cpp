@@ -192,6 +192,8 @@ TEST_F(OrderStoreTest, ASnapshotReplacesMissedUpdatesWithoutCountingAFillTwice) 
   save({make_fill(2, 1000, 6, 0)});
   EXPECT_EQ(get_field(2, "executedQty"), "0.010");
   EXPECT_EQ(get_field(2, "avgPrice"), "100.00000");
+  EXPECT_TRUE(store.find_order(2)->is_notional_estimated);
+  EXPECT_FALSE(store.find_order(1)->is_notional_estimated);
 }
 
 TEST_F(OrderStoreTest, ACheckpointRestoresNamesAndPendingActionsInOrder) {

@@ -67,6 +67,7 @@ void add_timeline(json::object& object, const Order& order, const Market& market
   object["stage"] = format_stage(order);
   object["reason"] = order.reason.empty() ? json::value() : json::value(order.reason);
   if (!order.reason.empty()) object["reasonText"] = explain_refusal(order.reason, market);
+  if (order.is_notional_estimated) object["isAvgPriceEstimated"] = true;
   if (!order.forced_fill_type) object["chainOrderId"] = std::to_string(order.terms.client_order_id);
   set_if_reached("submitTimeUs", timeline.submit_time_us);
   set_if_reached("preconfirmedTimeUs", timeline.preconfirmed_time_us);
