@@ -114,10 +114,6 @@ export class AccountClient implements SessionHandler {
     return this.tracker.unresolvedCount > 0;
   }
 
-  awaitsNextBlock(): boolean {
-    return this.sender.awaitsNextBlock;
-  }
-
   probeLeaders(): void {
     this.sender.probeLeaders();
   }

@@ -32,7 +32,7 @@ export class OrderSender {
   private readonly unsentOrders = new Set<SignedOrder>();
   /** Of the orders sent to leaders, oldest first. Answered ones are removed lazily. */
   private readonly requestTimesMs = new Map<SignedOrder, number>();
-  /** Leaders carry pre-confirmed orders, so after a move those are sent again only if the next block lacks them too. */
+  /** Leaders carry pre-confirmed orders, so in a stall those are sent again only if the next block lacks them. */
   private promised: { readonly orders: SignedOrder[]; readonly height: bigint } | undefined;
   private sealer: EnvelopeSealer | undefined;
   private timer: NodeJS.Timeout | undefined;
@@ -61,16 +61,14 @@ export class OrderSender {
     return this.isDirectEnabled && performance.now() >= this.lightEndTimeMs && this.router.hasReachableLeaders();
   }
 
-  get awaitsNextBlock(): boolean {
-    return this.promised !== undefined;
-  }
-
   /** Call it on a new connection. */
   resendOrders(): void {
-    const { height } = this.session.head;
-    const orders = this.tracker.listUnexpiredOrders(height).filter(({ isPromised }) => isPromised);
-    this.promised = orders.length > 0 ? { orders, height } : undefined;
-    this.sendOrders(this.tracker.restartOrders(height, this.session.activeTimeMs));
+    const { head, stallHeight, activeTimeMs } = this.session;
+    const promised = this.tracker.listUnexpiredOrders(head.height).filter(({ isPromised }) => isPromised);
+    const unanswered = this.tracker.restartOrders(head.height, activeTimeMs);
+    this.promised = head.height === stallHeight ? { orders: promised, height: head.height } : undefined;
+    const orders = this.promised === undefined ? [...promised, ...unanswered] : unanswered;
+    this.sendOrders(orders.sort((left, right) => left.sequence - right.sequence));
   }
 
   sendOrders(orders: readonly SignedOrder[]): void {

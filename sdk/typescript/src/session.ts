@@ -38,8 +38,6 @@ export interface SessionHandler {
   onFailure(cause: Error, validator: number | undefined): void;
   onTick(): void;
   hasUnresolvedOrders(): boolean;
-  /** Whether orders will be sent again once the head advances. */
-  awaitsNextBlock(): boolean;
   probeLeaders(): void;
   /** Whether orders go straight to the leaders, which works without a link too. */
   usesDirectPath(): boolean;
@@ -56,6 +54,8 @@ export class Session {
   /** Advances only while the event loop runs. */
   activeTimeMs = 0;
   lastReplyTimeMs = 0;
+  /** The head when a validator was last left because no result came. */
+  stallHeight: bigint | undefined;
 
   private isStopped = false;
   private ticker: NodeJS.Timeout | undefined;
@@ -198,6 +198,7 @@ export class Session {
       const isExcused = this.answers.hasPreconfirmationSince(this.activeTimeMs - stallAgeMs);
       const timeoutMs = progressTimeoutMs + (isExcused ? maxExcusedStallMs : 0);
       if (nowMs - Math.max(this.head.verifiedAtMs, this.connectedAtMs) > timeoutMs) {
+        this.stallHeight = this.head.height;
         this.link?.close(new Error(`no result above height ${this.head.height} for ${timeoutMs} ms`));
       }
     }
@@ -251,8 +252,7 @@ export class Session {
     if (this.probeTimeMs !== undefined) return;
 
     let delayMs = this.handler.hasUnresolvedOrders() ? unresolvedProbeDelayMs : idleProbeDelayMs;
-    const awaitsBlock = this.handler.awaitsNextBlock() && !this.head.isStalled;
-    if (unconfirmedTimeMs !== undefined || awaitsBlock) delayMs = unconfirmedProbeDelayMs;
+    if (unconfirmedTimeMs !== undefined) delayMs = unconfirmedProbeDelayMs;
     const quietMs = this.activeTimeMs - Math.max(this.lastReplyTimeMs, unconfirmedTimeMs ?? 0);
     const isHeadOld = performance.now() - this.head.shownAtMs > idleProbeDelayMs;
     if (quietMs < delayMs && !isHeadOld) return;

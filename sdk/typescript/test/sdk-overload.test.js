@@ -180,33 +180,40 @@ test("an action that awaits another lives at least 4 blocks", async (context) =>
   );
 });
 
-test("after a move, a pre-confirmed order is sent again only once a block has come without its outcome", async (context) => {
-  let hiddenKinds = [];
-  let isForging = false;
-  let submitCount = 0;
-  const alterMessage = (message) => {
-    if (message.kind !== "status") return hiddenKinds.includes(message.kind) ? undefined : message;
-    if (!isForging) return hiddenKinds.includes("certificate") ? { ...message, certificate: undefined } : message;
-    isForging = false;
-    return { kind: "genesisReply", genesis: { ...trader.genesis, blockIntervalMs: 1 } };
-  };
-  const countFrame = (frame) => (submitCount += Number(isSubmitFrame(frame))) >= 0;
-  const options = { openTransport: interceptMessages(alterMessage, countFrame), promisePath: "light" };
-  const trader = await connectTrader(context, devnet, await readKeys(devnet, 0), options);
-  hiddenKinds = ["provenUpdates", "updatesReply", "certificate"];
-  const handle = trader.submitOperation(cancelAll, expiryBlocks);
-  assert.equal((await handle.waitForPreconfirmation(timeoutMs)).state, "preconfirmed");
-  const { validator, height } = trader.getStatus();
-  [isForging, submitCount] = [true, 0];
-  await waitUntil("the trader has moved", () => ![validator, undefined].includes(trader.getStatus().validator));
-  assert.equal(submitCount, 0);
-  hiddenKinds.pop();
-  const newHeight = await waitUntil(
-    "the head advances",
-    () => trader.getStatus().height > height && trader.getStatus().height,
-  );
-  if (newHeight < height + BigInt(expiryBlocks / 2)) await waitUntil("the order is sent again", () => submitCount > 0);
-});
+for (const cause of ["forgery", "stall"]) {
+  test(`a pre-confirmed order is sent again after a move for a ${cause}`, async (context) => {
+    let hiddenKinds = [];
+    let isForging = false;
+    let submitCount = 0;
+    let nextStatus;
+    const alterMessage = (message) => {
+      if (message.kind !== "status") return hiddenKinds.includes(message.kind) ? undefined : message;
+      if (hiddenKinds.length === 0) return message;
+      if (isForging) {
+        isForging = false;
+        return { kind: "genesisReply", genesis: { ...trader.genesis, blockIntervalMs: 1 } };
+      }
+      if (message.certificate && message.height > trader.getStatus().height) nextStatus ??= message;
+      return hiddenKinds.includes("certificate") ? { ...message, certificate: undefined } : nextStatus;
+    };
+    const countFrame = (frame) => (submitCount += Number(isSubmitFrame(frame))) >= 0;
+    const options = { openTransport: interceptMessages(alterMessage, countFrame), promisePath: "light" };
+    const trader = await connectTrader(context, devnet, await readKeys(devnet, 0), options);
+    hiddenKinds = ["provenUpdates", "updatesReply", "certificate"];
+    const handle = trader.submitOperation(cancelAll, expiryBlocks);
+    assert.equal((await handle.waitForPreconfirmation(timeoutMs)).state, "preconfirmed");
+    const { validator } = trader.getStatus();
+    [isForging, submitCount] = [cause === "forgery", 0];
+    if (cause === "stall") {
+      while (!/no result above/.test((await once(trader, "validatorFailure"))[0].message));
+      submitCount = 0;
+      await waitUntil("the trader has moved", () => ![validator, undefined].includes(trader.getStatus().validator));
+      assert.equal(submitCount, 0, "the order was sent before the next block");
+      hiddenKinds.pop();
+    }
+    await waitUntil("the order is sent again", () => submitCount > 0);
+  });
+}
 
 test("a direct trader probes the others before it leaves a silent validator", async (context) => {
   let isSilent = false;
