@@ -77,3 +77,37 @@ The loop fell from 90% to 66% busy, but the p99 to the pre-confirmation rose fro
 from 0.75-0.89 to 0.85-0.90. An interval of 300 µs was no better.
 
 The cause of the rest is not established. Not tried: the SDK on a thread of its own, which would halve the loop's work and add two wake-ups.
+
+## Bursts, on a host with AVX-512 IFMA
+
+The same benchmark on 32 vCPUs with nothing else running. The host's speed varied by a factor of 1.7 between minutes.
+
+**Roofline.** One thread of the C++ SDK signs, seals and sends 10,000 orders in 117-138 ms, and the account's loop does all of that. `perf` showed
+it at 35 µs an order, and both server threads saturated at 58 µs an order together. Nearly a third of that is the kernel waking the benchmark's threads.
+
+Each row adds to the one above. The cells are the burst's p99 in ms, over three alternating runs.
+
+| Change | 256 HTTP connections | One WebSocket |
+|---|---|---|
+| None | 301-408 | 206-245 |
+| Six server threads | 249-298 | 202-229 |
+| Replies built on the server threads | 217-261 | 222-240 |
+
+One WebSocket has one server thread, which is then the limit, so its replies are built on the loop again. The rest of the loop's profile is flat:
+the order store 14%, signing 7%, sending 7%, parsing 6%, waking server threads 5% and the journal's write 3%. Flat hash tables for pending actions
+and chain ids gave 221-231 against 182-218 without, and were removed.
+
+With the encrypted journal, three more alternating runs over HTTP gave 226-249 against 302-385.
+
+**The added time at 5,000 orders/s did not improve.** This is the difference of the two p99s in `compare_gateway_with_sdk`, in ms, for every run.
+
+| Gateway | HTTP | WebSocket |
+|---|---|---|
+| Before | 0.60, 0.49, 0.92, 0.70, 0.61, 0.81 | Not run |
+| After | 0.54, 1.09, 0.66 | 0.96 |
+| After, with the encrypted journal | 0.84, 0.81, 0.79 | 3.62, 0.78, 1.35 |
+| After, with IFMA turned off in every process | 1.70, 0.66, 0.76 | 1.28 |
+
+So the same code that missed the target on the earlier host meets it over HTTP on this one. Each result over 1 ms came in a run where the SDK's own
+p99 was 2.2 to 4.1 ms, against 0.9 at best, which points to the host but does not prove it. The loop is 77% busy at this rate, and under `perf` a
+quarter of the gateway's time is in sending on sockets, so a slow minute leaves it no slack.
