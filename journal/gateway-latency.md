@@ -105,9 +105,10 @@ With the encrypted journal, three more alternating runs over HTTP gave 226-249 a
 |---|---|---|
 | Before | 0.60, 0.49, 0.92, 0.70, 0.61, 0.81 | Not run |
 | After | 0.54, 1.09, 0.66 | 0.96 |
-| After, with the encrypted journal | 0.84, 0.81, 0.79 | 3.62, 0.78, 1.35 |
+| After, with the encrypted journal | 0.84, 0.81, 0.79 | 3.62, 0.78, 1.35, and 0.60 under `perf` |
 | After, with IFMA turned off in every process | 1.70, 0.66, 0.76 | 1.28 |
 
 So the same code that missed the target on the earlier host meets it over HTTP on this one. Each result over 1 ms came in a run where the SDK's own
 p99 was 2.2 to 4.1 ms, against 0.9 at best, which points to the host but does not prove it. The loop is 77% busy at this rate, and under `perf` a
 quarter of the gateway's time is in sending on sockets, so a slow minute leaves it no slack.
+In the run under `perf` the loop was 86% busy, waited 9 ms in all for a core, and the hypervisor took 1.7 s from the guest's 45 s of work.
