@@ -2,6 +2,8 @@
 // executes once and is accepted.
 #pragma once
 
+#include <ranges>
+
 #include "ingress/ingress.hpp"
 #include "ingress/virtual_loop_testing.hpp"
 #include "protocol/chain_testing.hpp"
@@ -38,7 +40,7 @@ class ScriptedChain : public protocol::TestChain {
     }
     // The scripted leaders carry nothing.
     void track_promises(promises::PromisedOrders promised) override {
-      for (const promises::PromisedOrder& order : promised.orders) {
+      for (const promises::PromisedOrder& order : promised.requests | std::views::join) {
         promised_orders.push_back(order.order.fingerprint.commitment);
         if (returns_credits) ingress->return_credits(std::array{promises::CreditReturn{order.payer, 1}});
       }

@@ -433,6 +433,14 @@ TEST_F(IngressTest, PromisesNoOrderThatIsExpiredOrOfAnotherAccount) {
   EXPECT_THAT(trader.collect<Preconfirmation>(), IsEmpty());
 }
 
+TEST_F(IngressTest, PromisesNoOrderThatExpiresBelowItsBlock) {
+  trader.log_in();
+  validator.ingress->set_grant({.promise_limit = 100}, chain.get_height());
+  validator.ingress->set_leader_view({chain.committee, 0, chain.validator_keys[0], {{2}, {3}, {0}}});
+  trader.send(PromiseRequest{{{trader.sign(PlaceOrder{}, 3), {}}, {trader.sign(PlaceOrder{}, 4), {}}}});
+  EXPECT_THAT(trader.collect<Preconfirmation>().at(0).orders, SizeIs(1));
+}
+
 TEST_F(IngressTest, ATraderWhoSkipsItsIngressUsesUpOnlyItsOwnCredit) {
   RawTrader other(chain, 1);
   validator.returns_credits = false;

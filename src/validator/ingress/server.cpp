@@ -79,12 +79,8 @@ void Server::enter_epoch(const protocol::EpochProof& proof) {
 void Server::set_keys(const execution::KeyRing& keys) {
   keys_ = keys;
   const protocol::Epoch epoch = get_epoch();
-  std::erase_if(openers_, [&](const auto& entry) { return entry.first + 1 < epoch; });
-  for (const protocol::Epoch key_epoch : {epoch - 1, epoch}) {
-    const execution::EpochKeyPtr key = keys_.find_key(key_epoch);
-    if (key && !openers_.contains(key_epoch)) openers_.emplace(key_epoch, key->create_opener());
-    if (key) batch_key_ = key;
-  }
+  has_epoch_key_ = keys_.find_key(epoch) != nullptr;
+  if (const execution::EpochKeyPtr key = keys_.find_key(has_epoch_key_ ? epoch : epoch - 1)) batch_key_ = key;
 }
 
 void Server::set_grant(const flow::Grant& grant, protocol::Height ordered_height) {
@@ -110,14 +106,16 @@ void Server::accept(net::ConnectionPtr connection) {
 
 void Server::on_frame(SessionId id, ByteView frame) {
   Result<protocol::TraderMessage> message;
-  std::vector<crypto::PlainOrder> requested_orders;
+  PreparedOrders prepared;
+  EnvelopeOpeners& openers = update_shard_openers();
   const auto prepare_message = [&, may_promise = is_promising()] {
     message = decode<protocol::TraderMessage>(frame);
-    const auto* request = message && may_promise ? std::get_if<protocol::PromiseRequest>(&*message) : nullptr;
-    if (request == nullptr) return;
-    requested_orders.reserve(request->orders.size());
-    for (const auto& [signed_action, proof] : request->orders)
-      requested_orders.push_back(crypto::make_plain_order(chain_id_, signed_action, proof));
+    if (!message) return;
+    const auto* request = std::get_if<protocol::PromiseRequest>(&*message);
+    if (request != nullptr && may_promise) prepared = hash_orders(chain_id_, *request);
+    const auto* submit = std::get_if<protocol::Submit>(&*message);
+    if (submit != nullptr && submit->envelopes.size() <= protocol::max_submit_envelope_count)
+      prepared = open_envelopes(openers, *submit);
   };
   environment_.loop.run_unlocked(std::ref(prepare_message));
   if (sessions_.find(id) == nullptr) return;
@@ -130,7 +128,8 @@ void Server::on_frame(SessionId id, ByteView frame) {
     return disconnect(session, {DisconnectReason::malformed_message, "Hello must be the first message, and only that"});
   }
   Handled handled = std::visit(
-      Overloaded{[&](protocol::PromiseRequest& request) { return handle(session, request, requested_orders); },
+      Overloaded{[&](protocol::PromiseRequest& request) { return handle(session, request, std::move(prepared)); },
+                 [&](protocol::Submit& submit) { return handle(session, submit, prepared); },
                  [&](auto& other) { return handle(session, other); }},
       *message);
   if (!handled) return disconnect(session, std::move(handled.error()));

@@ -9,6 +9,7 @@
 
 #include "flow/credit_ledger.hpp"
 #include "ingress/ingress.hpp"
+#include "ingress/prepared_orders.hpp"
 #include "ingress/promise_forwarder.hpp"
 #include "ingress/sessions.hpp"
 
@@ -88,17 +89,16 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   static void pause(Session& session);
   static void resume(Session& session);
 
-  Handled handle(Session& session, const protocol::Submit& submit);
+  // Only the calling thread uses the result, so it stays valid outside the lock.
+  EnvelopeOpeners& update_shard_openers();
+  Handled handle(Session& session, const protocol::Submit& submit, const PreparedOrders& prepared);
   static Handled charge_orders(Session& session, size_t order_count, Instant now);
-  Result<crypto::PlainOrder, protocol::Disconnect> open_envelope(Session& session, const crypto::Envelope& envelope,
-                                                                 Instant now);
-  // Null unless `signer` is logged in to the action's account.
-  static const std::pair<const protocol::AccountId, ActiveLogin>* find_login(const Session& session,
-                                                                             const protocol::Action& action,
-                                                                             const protocol::PublicKey& signer);
+  static bool is_logged_in(const Session& session, const protocol::AccountId& account,
+                           const protocol::PublicKey& signer);
   // False in an epoch of protocol version 1, which only finishes the blocks of an earlier release.
   bool takes_orders() const { return epoch_proofs_.back().info.get_version() > protocol::first_protocol_version; }
-  std::optional<protocol::AdmissionRefusal> admit(Session& session, const crypto::PlainOrder& order, bool needs_promise,
+  std::optional<protocol::AdmissionRefusal> admit(Session& session, const crypto::PlainOrder& order,
+                                                  const std::optional<ActionSummary>& action, bool needs_promise,
                                                   Instant now);
   void seal_batch();
   void seal_batch_when_due();
@@ -107,17 +107,19 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void push_updates(Session& session);
 
   Handled handle(Session& session, const protocol::Subscribe& request);
-  // `orders` are those of `request`, or empty if this validator was not promising when it arrived.
-  Handled handle(Session& session, const protocol::PromiseRequest& request, std::span<const crypto::PlainOrder> orders);
-  Handled promise_forwarded_orders(Session& session, std::span<const crypto::PlainOrder> orders, Instant now);
+  // `prepared` is empty if this validator was not promising when `request` arrived.
+  Handled handle(Session& session, const protocol::PromiseRequest& request, PreparedOrders prepared);
+  Handled promise_forwarded_orders(Session& session, std::vector<promises::PromisedOrder> orders, Instant now);
   Handled decline(Session& session, protocol::DeclineReason reason);
   bool is_promising() const;
   bool is_consensus_key(const protocol::PublicKey& key) const;
-  // Both require is_promising(). The first requires a credit that `payer` holds; the second returns false without one.
-  void promise_order(promises::RequesterId requester, const promises::PayerId& payer, const crypto::PlainOrder& order,
-                     Instant now);
-  bool promise_admitted_order(promises::RequesterId requester, const promises::PayerId& payer,
-                              const crypto::PlainOrder& order, Instant now);
+  // Requires is_promising(). An order that expires below this validator's block would be carried in vain.
+  ExpiryWindow compute_promise_window() const;
+  // Both require is_promising(). The first requires a credit that each payer holds; the second returns false if `payer`
+  // runs out of them.
+  void promise_orders(promises::RequesterId requester, std::vector<promises::PromisedOrder> orders, Instant now);
+  bool promise_admitted_orders(promises::RequesterId requester, const promises::PayerId& payer,
+                               std::vector<promises::PromisedOrder> orders, Instant now);
   void sign_promise(promises::PromiseDraft draft);
   void hand_over_promised_orders();
   protocol::LeaderSchedule make_schedule() const;
@@ -152,8 +154,9 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   std::vector<protocol::EpochProof> epoch_proofs_;  // Element i proves epoch i + 1.
   protocol::Height epoch_start_height_;
   execution::KeyRing keys_;
-  std::map<protocol::Epoch, crypto::EnvelopeOpener> openers_;
-  // The newest with an opener, so no order is published under an older key than its trader chose.
+  std::deque<EnvelopeOpeners> shard_openers_;
+  bool has_epoch_key_ = false;
+  // The newest of this epoch and the previous one, so no order is published under an older key than its trader chose.
   execution::EpochKeyPtr batch_key_;
   ChainStatus status_;
   Instant status_time_;

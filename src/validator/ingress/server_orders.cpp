@@ -36,72 +36,61 @@ Server::Handled Server::charge_orders(Session& session, size_t order_count, Inst
   return {};
 }
 
-Server::Handled Server::handle(Session& session, const protocol::Submit& submit) {
+EnvelopeOpeners& Server::update_shard_openers() {
+  const size_t shard_index = environment_.loop.get_shard_index();
+  if (shard_index >= shard_openers_.size()) shard_openers_.resize(shard_index + 1);
+  EnvelopeOpeners& openers = shard_openers_[shard_index];
+  const bool is_previous_key_usable =
+      get_epoch() > protocol::Epoch() &&
+      get_height() + previous_key_margin_blocks < epoch_start_height_ + protocol::previous_key_blocks;
+  const protocol::Epoch first_epoch = is_previous_key_usable ? get_epoch() - 1 : get_epoch();
+  openers.erase(openers.begin(), openers.lower_bound(first_epoch));
+  for (const protocol::Epoch epoch : {first_epoch, get_epoch()}) {
+    if (openers.contains(epoch)) continue;
+    if (const execution::EpochKeyPtr key = keys_.find_key(epoch)) openers.emplace(epoch, key->create_opener());
+  }
+  return openers;
+}
+
+Server::Handled Server::handle(Session& session, const protocol::Submit& submit, const PreparedOrders& prepared) {
   const Instant now = get_now();
   TUVALO_TRY(charge_orders(session, submit.envelopes.size(), now));
+  session.work.take(work_quota, now, key_exchange_work * static_cast<int64_t>(prepared.key_exchange_count));
   protocol::Refusals refusals;
-  Handled handled;
-  for (const crypto::Envelope& envelope : submit.envelopes) {
-    const auto order = open_envelope(session, envelope, now);
-    if (!order) {
-      handled = tl::unexpected(order.error());
-      break;
-    }
-    if (const auto refusal = admit(session, *order, submit.needs_promises, now)) {
+  for (size_t index = 0; index < prepared.orders.size(); ++index) {
+    const crypto::PlainOrder& order = prepared.orders[index].order;
+    if (const auto refusal = admit(session, order, prepared.actions[index], submit.needs_promises, now)) {
       ++statistics_.refusal_counts.at(static_cast<size_t>(*refusal));
-      refusals.orders.push_back({order->fingerprint.commitment, *refusal});
+      refusals.orders.push_back({order.fingerprint.commitment, *refusal});
     }
   }
   if (!refusals.orders.empty()) send(session, std::move(refusals));
   forward_orders();
   seal_batch_when_due();
-  return handled;
+  return prepared.failure ? tl::unexpected(*prepared.failure) : Handled();
 }
 
-Result<crypto::PlainOrder, protocol::Disconnect> Server::open_envelope(Session& session,
-                                                                       const crypto::Envelope& envelope, Instant now) {
-  const protocol::Epoch key_epoch(crypto::get_key_epoch(envelope));
-  const auto found = openers_.find(key_epoch);
-  const bool is_previous_key_usable =
-      get_height() + previous_key_margin_blocks < epoch_start_height_ + protocol::previous_key_blocks;
-  if (found == openers_.end() || (key_epoch != get_epoch() && !is_previous_key_usable)) {
-    return make_disconnect(DisconnectReason::unknown_epoch_key,
-                           fmt::format("the key of epoch {} is not usable here in epoch {}", key_epoch, get_epoch()));
-  }
-  crypto::EnvelopeOpener& opener = found->second;
-  const uint64_t key_exchange_count = opener.get_key_exchange_count();
-  auto opened = opener.open(envelope);
-  if (opener.get_key_exchange_count() != key_exchange_count) session.work.take(work_quota, now, key_exchange_work);
-  if (!opened) return make_disconnect(DisconnectReason::invalid_envelope, std::string(get_name(opened.error())));
-  return *opened;
+bool Server::is_logged_in(const Session& session, const protocol::AccountId& account,
+                          const protocol::PublicKey& signer) {
+  const auto login = session.logins.find(account);
+  return login != session.logins.end() && login->second.key == signer;
 }
 
-const std::pair<const protocol::AccountId, ActiveLogin>* Server::find_login(const Session& session,
-                                                                            const protocol::Action& action,
-                                                                            const protocol::PublicKey& signer) {
-  const auto* account_action = std::get_if<protocol::AccountAction>(&action.body);
-  const auto login =
-      session.logins.find(account_action != nullptr ? account_action->account : crypto::derive_account_id(signer));
-  return login != session.logins.end() && login->second.key == signer ? &*login : nullptr;
-}
-
-std::optional<AdmissionRefusal> Server::admit(Session& session, const crypto::PlainOrder& order, bool needs_promise,
+std::optional<AdmissionRefusal> Server::admit(Session& session, const crypto::PlainOrder& order,
+                                              const std::optional<ActionSummary>& action, bool needs_promise,
                                               Instant now) {
   if (!takes_orders()) return AdmissionRefusal::stalled;
-  const std::optional<protocol::Action> action = protocol::decode_action(order.signed_action.action);
   if (!action) return AdmissionRefusal::malformed_action;
-  const auto* login = find_login(session, *action, order.signed_action.signer);
-  if (login == nullptr) return AdmissionRefusal::not_logged_in;
+  if (!is_logged_in(session, action->account, order.signed_action.signer)) return AdmissionRefusal::not_logged_in;
   if (const auto refusal = expiry_window_.check_expiry(action->expiry)) return refusal;
-  const std::optional<flow::Denial> denial =
-      credits_.admit_action(now, login->first, flow::classify_action(*action), !needs_promise);
+  const std::optional<flow::Denial> denial = credits_.admit_action(now, action->account, action->kind, !needs_promise);
   if (denial == flow::Denial::quota) return AdmissionRefusal::account_quota;
-  if (denial || credits_.is_rationed(now, login->first)) close_direct_path(session, now);
+  if (denial || credits_.is_rationed(now, action->account)) close_direct_path(session, now);
   if (denial) return expiry_window_.is_stalled ? AdmissionRefusal::stalled : AdmissionRefusal::overloaded;
 
   ++statistics_.admitted_count;
   batcher_.add(order, session.id);
-  if (needs_promise || now < session.rationed_end_time || !credits_.is_within_quota(now, login->first))
+  if (needs_promise || now < session.rationed_end_time || !credits_.is_within_quota(now, action->account))
     forwarder_.add_order(order, session.id, batcher_.get_open_token());
   if (batcher_.is_full()) seal_batch();
   return std::nullopt;

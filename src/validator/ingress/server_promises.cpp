@@ -81,13 +81,23 @@ Server::Handled Server::handle(Session& session, const protocol::Subscribe& requ
 }
 
 bool Server::is_promising() const {
-  return signer_ && signer_->get_slot().epoch == get_epoch() && openers_.contains(get_epoch()) && takes_orders();
+  return signer_ && signer_->get_slot().epoch == get_epoch() && has_epoch_key_ && takes_orders();
 }
 
-void Server::promise_order(promises::RequesterId requester, const promises::PayerId& payer,
-                           const crypto::PlainOrder& order, Instant now) {
-  auto new_draft = signer_->add_order(environment_.loop.get_shard_index(), requester, {order, payer, now});
-  ++statistics_.promised_count;
+ExpiryWindow Server::compute_promise_window() const {
+  ExpiryWindow window = expiry_window_;
+  if (!leader_view_) return window;
+  const auto& slots = leader_view_->slots;
+  const auto own_slot = std::ranges::find(slots, leader_view_->own_index, &LeaderView::Slot::leader);
+  window.ordered_height = window.ordered_height + static_cast<uint64_t>(own_slot - slots.begin());
+  return window;
+}
+
+void Server::promise_orders(promises::RequesterId requester, std::vector<promises::PromisedOrder> orders, Instant now) {
+  if (orders.empty()) return;
+  for (promises::PromisedOrder& order : orders) order.arrival_time = now;
+  statistics_.promised_count += orders.size();
+  auto new_draft = signer_->add_orders(environment_.loop.get_shard_index(), requester, std::move(orders));
   // The task runs once the loop has read every socket that is ready, so one signature covers them all.
   if (new_draft) {
     environment_.loop.post_after(Duration::zero(),
@@ -100,12 +110,17 @@ void Server::promise_order(promises::RequesterId requester, const promises::Paye
 }
 
 // An order that the ingress would refuse by name gets no promise and no reply.
-bool Server::promise_admitted_order(promises::RequesterId requester, const promises::PayerId& payer,
-                                    const crypto::PlainOrder& order, Instant now) {
-  if (expiry_window_.check_expiry(protocol::decode_expiry(order.signed_action.action))) return true;
-  if (credits_.hold_forwarded_promise(now, payer)) return false;
-  promise_order(requester, payer, order, now);
-  return true;
+bool Server::promise_admitted_orders(promises::RequesterId requester, const promises::PayerId& payer,
+                                     std::vector<promises::PromisedOrder> orders, Instant now) {
+  std::erase_if(orders, [window = compute_promise_window()](const promises::PromisedOrder& promised) {
+    return window.check_expiry(protocol::decode_expiry(promised.order.signed_action.action)).has_value();
+  });
+  auto end = orders.begin();
+  for (; end != orders.end() && !credits_.hold_forwarded_promise(now, payer); ++end) end->payer = payer;
+  const bool has_credit = end == orders.end();
+  orders.erase(end, orders.end());
+  promise_orders(requester, std::move(orders), now);
+  return has_credit;
 }
 
 Server::Handled Server::decline(Session& session, DeclineReason reason) {
@@ -114,25 +129,32 @@ Server::Handled Server::decline(Session& session, DeclineReason reason) {
   return {};
 }
 
-Server::Handled Server::handle(Session& session, const protocol::PromiseRequest& request,
-                               std::span<const crypto::PlainOrder> orders) {
+Server::Handled Server::handle(Session& session, const protocol::PromiseRequest& request, PreparedOrders prepared) {
   const Instant now = get_now();
+  std::vector<promises::PromisedOrder>& orders = prepared.orders;
   TUVALO_TRY(charge_orders(session, request.orders.size(), now));
   if (!is_promising() || orders.size() != request.orders.size()) return decline(session, DeclineReason::not_leading);
   requesters_.insert(session.id);
-  if (session.validator_key) return promise_forwarded_orders(session, orders, now);
-  bool has_promise = false;
+  if (session.validator_key) return promise_forwarded_orders(session, std::move(orders), now);
+  const ExpiryWindow window = compute_promise_window();
+  size_t promised_count = 0;
   bool has_denial = false;
-  for (const crypto::PlainOrder& order : orders) {
-    const std::optional<protocol::Action> action = protocol::decode_action(order.signed_action.action);
-    const auto* login = action ? find_login(session, *action, order.signed_action.signer) : nullptr;
-    if (login == nullptr || expiry_window_.check_expiry(action->expiry)) continue;
-    const bool is_denied = credits_.hold_promise(now, login->first, flow::classify_action(*action)).has_value();
-    (is_denied ? has_denial : has_promise) = true;
-    if (!is_denied) promise_order(session.id, login->first, order, now);
+  for (size_t index = 0; index < orders.size(); ++index) {
+    const std::optional<ActionSummary>& action = prepared.actions[index];
+    if (!action || !is_logged_in(session, action->account, orders[index].order.signed_action.signer) ||
+        window.check_expiry(action->expiry))
+      continue;
+    if (credits_.hold_promise(now, action->account, action->kind)) {
+      has_denial = true;
+      continue;
+    }
+    if (promised_count < index) orders[promised_count] = orders[index];
+    orders[promised_count++].payer = action->account;
   }
+  orders.resize(promised_count);
+  promise_orders(session.id, std::move(orders), now);
   // A decline turns the whole connection away, which one account of a broker must not cause.
-  return has_denial && !has_promise ? decline(session, DeclineReason::no_credit) : Handled();
+  return has_denial && promised_count == 0 ? decline(session, DeclineReason::no_credit) : Handled();
 }
 
 bool Server::is_consensus_key(const protocol::PublicKey& key) const {
@@ -140,16 +162,15 @@ bool Server::is_consensus_key(const protocol::PublicKey& key) const {
          std::ranges::count(epoch_proofs_.back().info.validators, key, &protocol::ValidatorInfo::consensus_key) > 0;
 }
 
-Server::Handled Server::promise_forwarded_orders(Session& session, std::span<const crypto::PlainOrder> orders,
+Server::Handled Server::promise_forwarded_orders(Session& session, std::vector<promises::PromisedOrder> orders,
                                                  Instant now) {
   if (!is_consensus_key(*session.validator_key)) {
     return make_disconnect(DisconnectReason::invalid_login, "the login's consensus key is not in this epoch");
   }
   const promises::PayerId payer = crypto::derive_account_id(*session.validator_key);
-  for (const crypto::PlainOrder& order : orders) {
-    if (!promise_admitted_order(session.id, payer, order, now)) return decline(session, DeclineReason::no_credit);
-  }
-  return {};
+  return promise_admitted_orders(session.id, payer, std::move(orders), now)
+             ? Handled()
+             : decline(session, DeclineReason::no_credit);
 }
 
 void Server::sign_promise(promises::PromiseDraft draft) {
@@ -168,12 +189,12 @@ void Server::hand_over_promised_orders() {
   is_handover_timer_set_ = false;
   if (!signer_) return;
   promises::PromisedOrders promised = signer_->take_orders();
-  if (!promised.orders.empty()) environment_.backend.track_promises(std::move(promised));
+  if (!promised.requests.empty()) environment_.backend.track_promises(std::move(promised));
 }
 
 PromiseForwarder::Handlers Server::make_forwarder_handlers() {
   const auto promise_locally = [this](const crypto::PlainOrder& order) {
-    return is_promising() && promise_admitted_order(own_forwarder_id, {}, order, get_now());
+    return is_promising() && promise_admitted_orders(own_forwarder_id, {}, {{order}}, get_now());
   };
   const auto on_preconfirmed = [this](SessionId id, protocol::Preconfirmation preconfirmation) {
     statistics_.preconfirmed_count += preconfirmation.orders.size();

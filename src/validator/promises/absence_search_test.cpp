@@ -55,8 +55,8 @@ class AbsenceSearchTest : public testing::Test {
 
   PromisedLeaves sign_promise(uint64_t round, const std::vector<crypto::PlainOrder>& orders) const {
     PromiseSigner signer({{get_epoch(round / 2), Round(round)}, make_key(committee->get_leader(Round(round)))});
-    const auto draft = signer.add_order(0, 1, {make_order(99)});
-    for (const crypto::PlainOrder& order : orders) signer.add_order(0, 2, {order});
+    const auto draft = signer.add_orders(0, 1, {{make_order(99)}});
+    for (const crypto::PlainOrder& order : orders) signer.add_orders(0, 2, {{order}});
     return std::move(*draft).sign_promise(chain_id).back().preconfirmation.compute_leaves();
   }
 

@@ -2,11 +2,16 @@
 
 namespace tuvalo::promises {
 
-void PromiseDraft::add_order(RequesterId requester, const crypto::OrderFingerprint& order) {
+void PromiseDraft::add_orders(RequesterId requester, std::span<const PromisedOrder> orders) {
   if (replies_.empty() || replies_.back().requester != requester) replies_.push_back({requester});
   protocol::Preconfirmation& group = replies_.back().preconfirmation;
-  group.indexes.push_back(group.proof.leaf_count++);
-  group.orders.push_back(order);
+  group.indexes.resize(group.indexes.size() + orders.size());
+  group.orders.resize(group.indexes.size());
+  for (const PromisedOrder& promised : orders) {
+    const auto index = static_cast<uint32_t>(group.proof.leaf_count++);
+    group.indexes[index] = index;
+    group.orders[index] = promised.order.fingerprint;
+  }
 }
 
 std::vector<PromiseReply> PromiseDraft::sign_promise(const protocol::ChainId& chain_id) && {
@@ -25,21 +30,17 @@ std::vector<PromiseReply> PromiseDraft::sign_promise(const protocol::ChainId& ch
   return std::move(replies_);
 }
 
-std::shared_ptr<PromiseDraft> PromiseSigner::add_order(size_t shard_index, RequesterId requester,
-                                                       const PromisedOrder& order) {
-  orders_.push_back(order);
+std::shared_ptr<PromiseDraft> PromiseSigner::add_orders(size_t shard_index, RequesterId requester,
+                                                        std::vector<PromisedOrder> orders) {
   if (shard_index >= drafts_.size()) drafts_.resize(shard_index + 1);
   std::shared_ptr<PromiseDraft> draft = drafts_[shard_index].lock();
   const bool is_new = !draft;
   if (is_new) drafts_[shard_index] = draft = std::make_shared<PromiseDraft>(reservation_, promise_count_++);
-  draft->add_order(requester, order.order.fingerprint);
+  draft->add_orders(requester, orders);
+  requests_.push_back(std::move(orders));
   return is_new ? draft : nullptr;
 }
 
-PromisedOrders PromiseSigner::take_orders() {
-  PromisedOrders promised{reservation_->slot, std::exchange(orders_, {})};
-  orders_.reserve(2 * promised.orders.size());
-  return promised;
-}
+PromisedOrders PromiseSigner::take_orders() { return {reservation_->slot, std::exchange(requests_, {})}; }
 
 }  // namespace tuvalo::promises

@@ -26,7 +26,7 @@ class PromiseDraft {
       : reservation_(std::move(reservation)), number_(number) {}
 
   // Consecutive orders of one requester form a group.
-  void add_order(RequesterId requester, const crypto::OrderFingerprint& order);
+  void add_orders(RequesterId requester, std::span<const PromisedOrder> orders);
   // Returns one reply per group.
   std::vector<PromiseReply> sign_promise(const protocol::ChainId& chain_id) &&;
 
@@ -42,9 +42,10 @@ class PromiseSigner {
       : reservation_(std::make_shared<const Reservation>(std::move(reservation))) {}
 
   const Slot& get_slot() const { return reservation_->slot; }
-  // Adds the order to the draft of `shard_index`, and returns that draft if it is new. A draft takes further orders
-  // until its pointer is dropped.
-  std::shared_ptr<PromiseDraft> add_order(size_t shard_index, RequesterId requester, const PromisedOrder& order);
+  // Adds `orders`, at least one, to the draft of `shard_index`, and returns that draft if it is new. A draft takes
+  // further orders until its pointer is dropped.
+  std::shared_ptr<PromiseDraft> add_orders(size_t shard_index, RequesterId requester,
+                                           std::vector<PromisedOrder> orders);
   // Every order added since the last call. The block of the slot must not be built before its builder has them all.
   PromisedOrders take_orders();
 
@@ -52,7 +53,7 @@ class PromiseSigner {
   std::shared_ptr<const Reservation> reservation_;
   uint32_t promise_count_ = 0;
   std::vector<std::weak_ptr<PromiseDraft>> drafts_;
-  std::vector<PromisedOrder> orders_;
+  std::vector<std::vector<PromisedOrder>> requests_;
 };
 
 }  // namespace tuvalo::promises

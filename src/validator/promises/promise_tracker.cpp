@@ -59,10 +59,10 @@ void PromiseTracker::on_finalized(Instant now, Height height, std::span<const Ba
 }
 
 void PromiseTracker::on_promised(PromisedOrders promised) {
-  if (promised.orders.empty()) return;
-  const Instant lookback_time = promised.orders.front().arrival_time - match_lookback;
+  if (promised.requests.empty()) return;
+  const Instant lookback_time = promised.requests.front().front().arrival_time - match_lookback;
   const auto [entry, is_new] = slots_.try_emplace(promised.slot, credit_returns_);
-  entry->second.add_promised_orders(std::move(promised.orders));
+  for (std::vector<PromisedOrder>& orders : promised.requests) entry->second.add_promised_orders(std::move(orders));
   if (!is_new) return;
   for (const Hash& digest : std::views::reverse(arrival_order_)) {
     const SeenBatch& seen = batches_.at(digest);

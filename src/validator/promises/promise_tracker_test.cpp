@@ -17,7 +17,7 @@ class PromiseTrackerTest : public testing::Test {
   static PlainOrder make_order(uint8_t id, const crypto::Proof& proof = {}) {
     return crypto::make_plain_order({1}, {.salt = {id}}, proof);
   }
-  void promise(const PlainOrder& order) { tracker.on_promised({slot, {{order, {7}, now += 1ms}}}); }
+  void promise(const PlainOrder& order) { tracker.on_promised({slot, {{{order, {7}, now += 1ms}}}}); }
   BatchPtr receive_body(BatchBody body) {
     const Hashed header(BatchHeader{slot.epoch, 0, ++batch_count, {}, body.compute_digest()});
     auto batch = std::make_shared<const Batch>(Batch{header, {}, std::move(body)});

@@ -26,7 +26,8 @@ struct PromisedOrder {
 
 struct PromisedOrders {
   Slot slot;
-  std::vector<PromisedOrder> orders;
+  // One non-empty element per request, oldest first, so that no order is copied under the ingress's lock.
+  std::vector<std::vector<PromisedOrder>> requests;
 };
 
 // Promised orders that are now in a lane.
