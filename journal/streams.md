@@ -51,3 +51,23 @@ order against one cancel-all. It fails, 3 of 3, with 15 orders in separate batch
 
 Drawing the stream id changed the validator ranking in a seeded client test, which then failed: three silent validators in a row
 held all three connection attempts until the order expired. The client now starts a fourth and a fifth, after three times the delay.
+
+## A later action passed a pre-confirmed one
+
+The link tests dropped pre-confirmed orders in 4 of 96 runs on new seeds. I listed every way in which a stream skips a gap, and each could
+skip an order whose promise was kept.
+
+| Way | Fix |
+|---|---|
+| After a refusal, the client gave up all earlier actions, unless it had already seen a direct promise. A light promise, or one still on its way, did not count | It gives up only the refused action, and only once those before it are resolved |
+| An account had more waiting actions than its limit, 64 for a small one. Arrival ranks can cause that within one block | Only the table's total is bounded, at the end of a block. The limits became weights |
+| `awaited_count` saturated, which gave up everything earlier | 65,535 means all |
+| A short expiry ended a successor's wait | An action that awaits another gets at least 4 blocks |
+| The promise came late, after a failover, when the successor was about to stop waiting | The client does not report it |
+
+The simulator now fails a seed in which an order is dropped although its promise was kept. That check found the last row, in about one of
+1,300 seeds with many faults. It also showed that the third leader promised orders that expire before its block.
+
+The price is that under lasting refusals, an account's actions wait three blocks, named cancels aside. Two designs were rejected by argument.
+Waiting until the expiry needs no reasoning about time, but a cancel-all just behind a refused order would wait 0.4 to 2 s. Naming each refused
+range in a later action would remove the wait, but needs more bytes in every action.

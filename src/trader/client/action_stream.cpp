@@ -26,6 +26,11 @@ void ActionStream::stop_waiting_for(uint64_t sequence) {
   }
 }
 
+bool ActionStream::record_promise(uint64_t sequence) {
+  promised_sequence_ = std::max(promised_sequence_, sequence);
+  return sequence < promised_sequence_;
+}
+
 void ActionStream::record_outcome(uint64_t sequence, bool has_taken_effect, bool is_ordered) {
   if (has_taken_effect) effective_sequence_ = std::max(effective_sequence_, sequence);
   if (is_ordered) passed_sequence_ = std::max(passed_sequence_, sequence);

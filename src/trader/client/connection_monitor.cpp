@@ -73,9 +73,7 @@ Instant ConnectionMonitor::get_probe_time(const Demand& demand) const {
       time = std::min(time, frame_time_ + *demand.schedule_interval + timeouts_.unconfirmed_probe_delay);
     }
   }
-  if (demand.is_stalled) return time;
-  if (demand.awaits_next_block) time = std::min(time, news_time + timeouts_.unconfirmed_probe_delay);
-  if (!demand.oldest_unanswered_send_time) return time;
+  if (!demand.oldest_unanswered_send_time || demand.is_stalled) return time;
   return std::min(time, std::max(frame_time_, *demand.oldest_unanswered_send_time) + timeouts_.unconfirmed_probe_delay);
 }
 

@@ -14,7 +14,6 @@ struct Demand {
   Instant stall_time;                         // When `is_stalled` last became true. A brief stall is no reason to move.
   std::optional<Duration> schedule_interval;  // Set while the validator should push a leader schedule this often.
   std::optional<Instant> leader_frame_time;   // The latest on a link to another validator. Set if one is open.
-  bool awaits_next_block = false;
 };
 
 TUVALO_NAMED_ENUM(MonitorAction, none, send_probe, probe_all_validators, leave_silent, leave_unconfirmed, leave_stalled,

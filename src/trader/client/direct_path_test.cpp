@@ -121,6 +121,16 @@ TEST_F(DirectPathTest, APauseOfAllValidatorsCausesNoMove) {
   EXPECT_THAT(trader.errors, IsEmpty());
 }
 
+TEST_F(DirectPathTest, PreconfirmedOrdersOfADeadValidatorAreRepeatedAtOnce) {
+  become_direct();
+  chain.is_halted = true;
+  trader.measure_preconfirmation(account);
+  chain.validators[0].ingress.reset();
+  chain.loop.run_for(20ms);
+  EXPECT_EQ(chain.validators[trader.client->get_status().validator.value()].ingress->get_statistics().admitted_count,
+            1);
+}
+
 TEST_F(DirectPathTest, AMoveDuringAHaltRepeatsNoPreconfirmedOrder) {
   become_direct();
   chain.is_halted = true;

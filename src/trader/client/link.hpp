@@ -39,6 +39,7 @@ class Link : public std::enable_shared_from_this<Link> {
   protocol::Epoch get_epoch() const { return epoch_; }
   size_t get_queued_bytes() const { return connection_->get_queued_bytes(); }
   void send(const protocol::TraderMessage& message);
+  void send_frame(net::SharedFrame frame) { connection_->send(std::move(frame)); }
 
   // Logs in those of `accounts` that are not logged in yet. They may be used in the very next message.
   void log_in(std::span<const AccountIndex> accounts);

@@ -76,18 +76,11 @@ void OrderQueue::record_move() {
   for (Order& order : orders_) order.is_on_old_connection = order.is_sent;
 }
 
-size_t OrderQueue::resend_old_orders(bool includes_preconfirmed) {
+void OrderQueue::resend_old_orders(bool includes_preconfirmed) {
   first_unsent_ = begin_;
-  size_t omitted_count = 0;
   for (Order& order : orders_) {
-    if (!order.is_on_old_connection || order.is_resolved) continue;
-    if (order.is_preconfirmed && !includes_preconfirmed) {
-      ++omitted_count;
-    } else {
-      order.is_sent = false;
-    }
+    if (order.is_on_old_connection && (includes_preconfirmed || !order.is_preconfirmed)) order.is_sent = false;
   }
-  return omitted_count;
 }
 
 Order* OrderQueue::find_unanswered(uint64_t send_number, protocol::Height height) {

@@ -37,6 +37,8 @@ struct Order {
   bool is_resolved = false;
   protocol::Epoch key_epoch;
   Instant send_time;
+  Instant first_send_time;
+  protocol::Height first_send_height;
   crypto::WitnessDigest witness_digest{};  // Set once it has left.
   crypto::SignedAction action;
   crypto::Proof proof{};  // Set once it has left.
@@ -69,8 +71,8 @@ class OrderQueue {
   // Sends every unresolved order from `number` on again.
   void rewind(OrderNumber number);
   void record_move();
-  // Sends the orders again that were last sent before record_move(). Returns how many pre-confirmed ones it left out.
-  size_t resend_old_orders(bool includes_preconfirmed);
+  // Sends the orders again that were last sent before record_move().
+  void resend_old_orders(bool includes_preconfirmed);
   // Makes the orders sendable whose barriers are resolved, or have expired by `height`.
   void release_held_orders(protocol::Height height);
 

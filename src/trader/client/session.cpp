@@ -84,8 +84,7 @@ Demand Session::get_demand() {
           status_time_,
           stall_time_,
           leader_links_.is_enabled() ? std::optional(block_interval_) : std::nullopt,
-          leader_links_.get_frame_time(),
-          resend_height_.has_value()};
+          leader_links_.get_frame_time()};
 }
 
 void Session::poll() {
@@ -130,6 +129,7 @@ void Session::watch_primary() {
     primary->send(protocol::StatusRequest{context_.head.get_height()});
   } else if (action != MonitorAction::none) {
     on_close(*primary, {fmt::format("leaving validator {}: {}", *primary->get_validator(), describe_cause(action))});
+    if (action == MonitorAction::leave_stalled) resend_height_ = context_.head.get_height() + 1;
   }
 }
 
@@ -163,13 +163,13 @@ void Session::adopt_primary(Link& link) {
   block_interval_ = std::chrono::milliseconds(context_.get_verifier().get_genesis()->block_interval_ms);
   orders_.record_move();
   is_primary_new_ = true;
-  resend_height_.reset();
   reader_.on_new_link();
   login_retries_.clear();
 }
 
 void Session::on_close(Link& link, const Error& error) {
   const LinkPtr closed = link.shared_from_this();
+  if (&link == connector_.get_primary()) resend_height_.reset();
   recovery_.on_close(link);
   is_review_due_ = is_review_due_ || context_.has_unsupported_epoch;
   leader_links_.release(link);

@@ -11,6 +11,7 @@ namespace tuvalo::client {
 struct OrderPacket {
   std::vector<std::pair<crypto::SignedAction, crypto::Proof>> orders;
   std::vector<AccountIndex> accounts;  // With repeats.
+  net::SharedFrame request_frame;      // It replaces `orders` at the first request, and all leaders share it.
 };
 
 class Session final : public Client,
@@ -74,7 +75,7 @@ class Session final : public Client,
   Link* find_leader_link(protocol::ValidatorIndex validator) const;
   void send_orders();
   void seal_new_orders(OrderPacket& packet, std::vector<crypto::Envelope>& envelopes);
-  void request_promises(const OrderPacket& new_orders, uint64_t first_new_number);
+  void request_promises(OrderPacket& new_orders, uint64_t first_new_number);
   void repeat_request(Link& link, const protocol::PromiseRouter::Request& request);
   [[nodiscard]] Result<> prepare_sealer(protocol::Epoch epoch);
   void send_remaining_logins(Link& link);
@@ -85,6 +86,8 @@ class Session final : public Client,
   Result<> handle(Link& link, const protocol::LoginReply& reply);
   void schedule_login_retry(AccountIndex account);
   Result<> handle(Link& link, protocol::Preconfirmation& message);
+  // Returns false if a later action of its stream may stop waiting for `order` before the promised block.
+  bool record_promise(Order& order);
   Result<> handle(Link& link, const protocol::Refusals& refusals);
   Result<> handle(Link& link, const protocol::ProvenUpdates& updates);
   Result<> handle(Link& link, const protocol::UpdatesReply& reply);
@@ -114,7 +117,7 @@ class Session final : public Client,
   ClientState state_ = ClientState::connecting;
   Instant status_time_;
   bool is_primary_new_ = false;  // It has sent no status since the move.
-  // Leaders carry pre-confirmed orders, so after a move those are sent again only if this block lacks them too.
+  // A validator that was left in a halt keeps its pre-confirmed orders, so those are not sent again before this height.
   std::optional<protocol::Height> resend_height_;
   Instant stall_time_;
   ClientStatus reported_status_;

@@ -9,6 +9,9 @@ constexpr Duration login_retry_delay = 250ms;
 // An order sealed to the previous epoch's key is sealed again this long after the client saw the new epoch, which
 // leaves time for it to execute before that key runs out.
 constexpr uint64_t reseal_after_blocks = protocol::previous_key_blocks - 12;
+// Leaders promise up to two blocks ahead, so a promise that is this late can lie beyond
+// protocol::max_stream_wait_blocks.
+constexpr int late_promise_blocks = 2;
 constexpr uint64_t max_age_ms = uint64_t{1} << 40;
 
 Result<> Session::on_message(Link& link, protocol::ValidatorMessage& message) {
@@ -52,8 +55,7 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
   context_.head.on_status(status.height, std::chrono::milliseconds(std::min(status.age_ms, max_age_ms)), status_time_);
   if (status.certificate && is_known_epoch(status.certificate->header.epoch))
     share_head(link, status.certificate->header);
-  if (std::exchange(is_primary_new_, false) && orders_.resend_old_orders(false) > 0)
-    resend_height_ = context_.head.get_height() + 1;
+  if (std::exchange(is_primary_new_, false)) orders_.resend_old_orders(!resend_height_);
   TUVALO_TRY(prepare_sealer(link.get_epoch()));
   if (state_ == ClientState::connecting && sealer_) state_ = ClientState::live;
   return {};
@@ -128,11 +130,23 @@ Result<> Session::handle(Link& link, protocol::Preconfirmation& message) {
   for (const crypto::OrderFingerprint& promised : preconfirmed->message.orders) {
     Order* order = find_awaited_order(promised);
     if (order == nullptr) continue;
-    order->is_preconfirmed = true;
     monitor_.on_preconfirmation(context_.get_now());
-    context_.get_listener().on_preconfirmed(make_ref(*order), preconfirmed);
+    if (record_promise(*order)) context_.get_listener().on_preconfirmed(make_ref(*order), preconfirmed);
   }
   return {};
+}
+
+bool Session::record_promise(Order& order) {
+  order.is_preconfirmed = true;
+  if (order.is_named_cancel) return true;
+  ActionStream& actions = context_.accounts[order.account].actions;
+  // After a move, nothing shows which orders the previous validator passed on.
+  const bool may_be_overtaken =
+      actions.record_promise(order.sequence) || order.is_on_old_connection || order.send_time > order.first_send_time;
+  // The height alone can jump, because an idle client's is old, and the time alone also passes in a halt.
+  const bool is_late = context_.head.get_height() >= order.first_send_height + late_promise_blocks &&
+                       context_.get_now() >= order.first_send_time + late_promise_blocks * block_interval_;
+  return !may_be_overtaken || !is_late || !actions.has_successor(order.sequence);
 }
 
 Result<> Session::handle(Link& link, const protocol::Refusals& refusals) {

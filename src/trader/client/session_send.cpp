@@ -16,10 +16,14 @@ constexpr size_t full_packet_order_count = 128;
 constexpr Duration light_duration = 500ms;
 constexpr Duration direct_timeout = 100ms;
 
-void send_promise_request(Link& link, const OrderPacket& packet) {
-  if (packet.orders.empty()) return;
+void send_promise_request(Link& link, OrderPacket& packet) {
+  if (!packet.orders.empty()) {
+    const protocol::TraderMessage request = protocol::PromiseRequest{std::exchange(packet.orders, {})};
+    packet.request_frame = std::make_shared<const Bytes>(encode(request));
+  }
+  if (!packet.request_frame) return;
   link.log_in(packet.accounts);
-  link.send(protocol::PromiseRequest{packet.orders});
+  link.send_frame(packet.request_frame);
 }
 
 }  // namespace
@@ -98,20 +102,25 @@ void Session::seal_new_orders(OrderPacket& packet, std::vector<crypto::Envelope>
   const protocol::Height height = context_.head.get_height();
   const Instant now = context_.get_now();
   envelopes.reserve(std::min(orders_.get_unsent_count(), protocol::max_submit_envelope_count));
+  packet.orders.reserve(envelopes.capacity());
   while (Order* order = orders_.find_next_to_send(height)) {
     if (envelopes.size() == protocol::max_submit_envelope_count) return request_poll();
     order->proof = crypto::get_proof(envelopes.emplace_back(sealer_->seal(order->action)));
     if (!order->is_preconfirmed) packet.orders.emplace_back(order->action, order->proof);
-    packet.accounts.push_back(order->account);
+    if (packet.accounts.empty() || packet.accounts.back() != order->account) packet.accounts.push_back(order->account);
     order->witness_digest = crypto::compute_witness_digest(order->id, order->action.signature, order->proof);
     const bool has_left = order->has_left;
+    if (!has_left) {
+      order->first_send_time = now;
+      order->first_send_height = height;
+    }
     orders_.mark_sent(protocol::Epoch(sealer_->get_key_epoch()), now);
     // The listener may submit, which moves the order.
     if (!has_left) context_.get_listener().on_signed(make_ref(*order), crypto::SignedAction(order->action));
   }
 }
 
-void Session::request_promises(const OrderPacket& new_orders, uint64_t first_new_number) {
+void Session::request_promises(OrderPacket& new_orders, uint64_t first_new_number) {
   const Instant now = context_.get_now();
   const auto oldest = orders_.find_oldest_unanswered(context_.head.get_height());
   for (const PromiseRouter::Request& request : router_.plan_requests(now, orders_.get_send_end(), oldest)) {
