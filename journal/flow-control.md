@@ -91,10 +91,29 @@ refused or dropped in any run. A new trader deposited, registered and traded dur
 | The same at about 270,000/s from five processes, of which 35,000 were admitted | 104, 115 | |
 | A funded account's 60,000 accepted orders/s, none refused | 92, 66 | |
 
+## Other seeds
+
+The link tests passed on their own seed, and failed 23 of 96 runs on twelve others. In the runs that I traced, a stall of 0.3 to 0.7 s set off
+traffic that prolonged it. Each row includes those above, and the rows used different seeds, so only the trend is reliable.
+
+| Change | What the trace showed | Failed runs of the five hardest tests |
+|---|---|---|
+| None | | 23 of 60 |
+| A client that moves sends no pre-confirmed order again until the next block | In a pause of all hosts, clients moved three times, and 1,600 orders were admitted as 4,500 | 18 of 40, so no gain alone |
+| Clients stay while all validators are silent, while theirs is refusing, and in a stall with pre-confirmations. Lanes keep their unrelayed rate. Checks fetch witnesses only for final blocks | A hot client filled each lane that it moved to. Quiet lanes were drained with an empty queue. Witness fetches took 1 MB per 100 ms | 3 of 60 |
+| A leader judges missing orders by their median age | 18 old orders made it carry 1,500 new ones | 6 of 32, of the two hardest |
+| Heartbeats share the network delay. A drain keeps the estimate of the capacity | Validators with idle lanes saw no queue, and fetched eagerly. The rate took 0.8 s to return | 2 of 32, on the same seeds |
+| A leader also waits for batches that it holds but cannot propose. The ledger's block fetch allows for the network delay. The least queue that counts as the link's is three times as long | Leaders carried 1,000 to 1,800 such orders. Block fetches took 6 MB | RESULT |
+
+| What failed | Result |
+|---|---|
+| Deferring pre-confirmed orders after every move | With 29% of stake dead, the ingress and the leaders among it, they were dropped. It now applies only to a move because of a stall |
+| Holding a check's fetch until its block is required, without a bound | One of 1,000 simulator seeds halted. The bound is 1 s |
+| Waiting up to 600 ms before any large carry, on idle links too | A trader who skips its ingress then got others refused, and 155 pre-confirmed orders dropped |
+| Draining for 100 ms after blocks resume | 0.91-0.96 of the capacity against 0.92-0.96 |
+
 ## Not solved
 
-- Of 30 runs of the five hardest link tests on six seeds, six fail: four refuse 2-41 orders on quiet lanes, one refuses 577 after every host
-  has paused, and one reaches 0.78 because clients left a validator that showed no block.
-- A client that moves sends every unresolved order again.
-- A leader whose own lane is idle sees no pressure from the links. It carries up to 16,000 orders for an account, and then 1,600 a second.
+- Blocks still stop for 0.5 to 0.8 s when the links first overload.
+- A leader sees no pressure from the links while less than a third of stake has a queue. It carries up to 16,000 orders for an account, and then 1,600 a second.
 - Any past deposit, however small, earns the floor.

@@ -17,7 +17,7 @@ constexpr StageOptions execution_options = verification_options;
 // Both of Backlog::direct_entries_per_second (journal/flow-control.md). Fewer orders than the second wait for a late
 // leader, and not for the link.
 constexpr double max_undelivered_seconds = 0.5;
-constexpr double min_link_queue_seconds = 0.05;
+constexpr double min_link_queue_seconds = 0.15;
 // Consensus recovers from failed rounds only once the links are empty.
 constexpr Duration link_drain_block_age = 150ms;
 constexpr size_t surge_period_count = 5;

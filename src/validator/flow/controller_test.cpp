@@ -85,6 +85,15 @@ TEST_F(ControllerTest, DrainingTheLinksLeavesALaneItsUnrelayedRate) {
   EXPECT_GE(offer_load(750, 200ms), 750);
 }
 
+TEST_F(ControllerTest, ADrainOfEmptyLinksKeepsTheEstimateOfTheirCapacity) {
+  network.orders_per_second = 10'000;
+  offer_load(20'000, 4s);
+  backlog.finalized_block_age = 200ms;
+  EXPECT_LT(offer_load(20'000, 500ms), 4'000);
+  backlog.finalized_block_age = 0ms;
+  EXPECT_GT(offer_load(20'000, 200ms), 9'000);
+}
+
 TEST_F(ControllerTest, EachOverloadedStageRunsAtItsCapacityWithAShortQueueAndIsNamed) {
   const std::array<Duration, stage_count> max_delays{90ms, 200ms, 220ms, 250ms};
   for (size_t stage = 0; stage < stage_count; ++stage) {

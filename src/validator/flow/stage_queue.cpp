@@ -39,7 +39,12 @@ void StageQueue::record_progress(Instant now, Duration elapsed, int64_t admitted
     for (Admission& admission : admissions_) admission.time += elapsed - max_update_interval;
   }
   if (admitted_count > std::exchange(admitted_count_, admitted_count)) admissions_.push_back({now, admitted_count});
-  completions_.update(elapsed, completed_count);
+  // An empty queue shows nothing of the capacity, and after a drain the rate would take a second to rise again.
+  if (is_drain_forced_ && is_under_pressure(now) && get_oldest_age(now) < base_delay_ + get_noise_delay()) {
+    completions_.set_count(completed_count);
+  } else {
+    completions_.update(elapsed, completed_count);
+  }
   for (; !admissions_.empty() && admissions_.front().admitted_count <= completed_count; admissions_.pop_front()) {
     if (!period_min_delay_) period_start_time_ = now;
     period_min_delay_ = std::min(period_min_delay_.value_or(Duration::max()), now - admissions_.front().time);

@@ -19,9 +19,26 @@ constexpr Duration non_member_lifetime = 5s;
 
 constexpr Duration distant_round_trip_margin = 40ms;
 constexpr Duration max_round_trip = 30s;
+constexpr Duration max_reported_network_delay = 500ms;
 constexpr uint64_t max_lag_blocks = 3;
 
 uint64_t to_microseconds(Instant instant) { return static_cast<uint64_t>(instant.time_since_epoch().count()); }
+
+// The highest value that more than a third of stake claims at least, or zero.
+template <class Peers, class GetClaim>
+auto find_honest_claim(const protocol::Committee& committee, const Peers& peers, const GetClaim& get_claim) {
+  using Claim = std::invoke_result_t<GetClaim, PeerHealth>;
+  std::vector<std::pair<Claim, Stake>> claims;
+  claims.reserve(peers.size());
+  for (const auto& [index, peer] : peers) claims.emplace_back(get_claim(peer.health), peer.stake);
+  std::ranges::sort(claims, std::greater());
+  Stake total;
+  for (const auto& [claim, stake] : claims) {
+    total += stake;
+    if (committee.is_reached(Threshold::one_honest, total)) return claim;
+  }
+  return Claim();
+}
 
 }  // namespace
 
@@ -117,7 +134,8 @@ void PeerHealthTable::update(Instant now, std::span<const ValidatorIndex> watche
   own_.report.impaired_peers.clear();
   next_silence_deadline_ = Instant::max();
   overdue_count_ = 0;
-  update_certified_height();
+  certified_height_ =
+      find_honest_claim(*committee_, peers_, [](const PeerHealth& health) { return health.report.executed_height; });
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     auto& [index, peer] = *entry;
     const bool is_member = committee_->find_validator(index) != nullptr;
@@ -135,19 +153,14 @@ void PeerHealthTable::update(Instant now, std::span<const ValidatorIndex> watche
   }
 }
 
-void PeerHealthTable::update_certified_height() {
-  std::vector<std::pair<Height, Stake>> claims;
-  claims.reserve(peers_.size());
-  for (const auto& [index, peer] : peers_) claims.emplace_back(peer.health.report.executed_height, peer.stake);
-  std::ranges::sort(claims, std::greater());
-  certified_height_ = {};
-  Stake total;
-  for (const auto& [height, stake] : claims) {
-    total += stake;
-    if (!committee_->is_reached(Threshold::one_honest, total)) continue;
-    certified_height_ = height;
-    return;
-  }
+void PeerHealthTable::set_own_network_delay(Duration delay) {
+  own_.report.network_delay_ms = static_cast<uint16_t>(std::min(delay, max_reported_network_delay) / 1ms);
+}
+
+Duration PeerHealthTable::compute_reported_network_delay() const {
+  return find_honest_claim(*committee_, peers_, [](const PeerHealth& health) {
+    return health.is_silent ? 0ms : health.report.network_delay_ms * 1ms;
+  });
 }
 
 void PeerHealthTable::update_quorum_round_trip() {

@@ -28,7 +28,8 @@ struct HealthReport {
   Height executed_height;
   std::optional<uint32_t> verification_backlog_ms;  // absent while it takes no verification duties
   std::vector<ValidatorIndex> impaired_peers;
-  TUVALO_FIELDS(executed_height, verification_backlog_ms, impaired_peers)
+  uint16_t network_delay_ms = 0;  // for which its lane's batches queue on its link
+  TUVALO_FIELDS(executed_height, verification_backlog_ms, impaired_peers, network_delay_ms)
 
   bool lists_as_impaired(ValidatorIndex peer) const { return std::ranges::binary_search(impaired_peers, peer); }
 };
@@ -61,6 +62,7 @@ class PeerHealthTable {
   // Time in which this process did not run is not a peer's silence.
   void discount_stall(Duration stall);
   void set_own_executed_height(Height height) { own_.report.executed_height = height; }
+  void set_own_network_delay(Duration delay);
   void set_own_verification_backlog_ms(std::optional<uint32_t> backlog_ms) {
     own_.report.verification_backlog_ms = backlog_ms;
   }
@@ -92,6 +94,8 @@ class PeerHealthTable {
   Duration get_round_trip(ValidatorIndex peer) const;
   // The round trip within which a quorum answers.
   Duration get_quorum_round_trip() const { return quorum_round_trip_; }
+  // The longest network delay that peers with more than a third of stake report. An idle lane cannot measure one.
+  Duration compute_reported_network_delay() const;
   // As of the last update(), the highest height that more than a third of stake claims to have executed.
   Height get_certified_height() const { return certified_height_; }
   // As of the last update(), how many watched peers have just fallen quiet.
@@ -113,7 +117,6 @@ class PeerHealthTable {
   };
 
   void update_silence(Instant now, Peer& peer, bool is_watched);
-  void update_certified_height();
 
   Instant started_at_;
   AdaptiveTimeout watched_silence_timeout_;

@@ -42,6 +42,13 @@ TEST_F(PeerHealthTest, KeepsEachCauseApart) {
   EXPECT_THAT(table.get_own_report().impaired_peers, testing::ElementsAre(3, 4, 5, 6));
 }
 
+TEST_F(PeerHealthTest, AThirdOfStakeCannotRaiseTheReportedNetworkDelay) {
+  for (const ValidatorIndex peer : {1, 2}) table.on_report(peer, {.network_delay_ms = 60'000}, {}, {});
+  EXPECT_EQ(table.compute_reported_network_delay(), 0ms);
+  table.on_report(3, {.network_delay_ms = 80}, {}, {});
+  EXPECT_EQ(table.compute_reported_network_delay(), 80ms);
+}
+
 TEST_F(PeerHealthTest, ConnectivityFollowsTheStakeHeardInTheLastSecond) {
   EXPECT_EQ(table.get_connectivity(now), Connectivity::cut_off);
   for (const ValidatorIndex peer : {1, 2}) hear(peer);

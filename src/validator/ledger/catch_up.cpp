@@ -132,7 +132,8 @@ void LedgerService::acquire_blocks() {
     const Height target_height = get_target_height();
     // After a gap between blocks the next is large, and the gap is no sign that this validator is missing any of it.
     if (executed_block_->height >= std::max(target_height, queue_.get_tip()->height)) level_at_ = now;
-    const bool is_overdue = std::min(wait_duration, now - level_at_) >= fetch_delay || wait_duration >= snapshot_delay;
+    const bool is_overdue =
+        std::min(wait_duration, now - level_at_) >= fetch_delay + 2 * network_delay_ || wait_duration >= snapshot_delay;
     if (is_overdue || height + (is_known ? fetch_lag_blocks : 0) <= target_height) {
       fetched_heights.push_back(value);
     }

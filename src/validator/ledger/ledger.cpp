@@ -114,7 +114,7 @@ Result<RecoveredLedger> Ledger::open(const Genesis& genesis, LedgerOptions optio
 Ledger::Ledger(std::unique_ptr<LedgerService> service) : service_(std::move(service)) {}
 Ledger::~Ledger() = default;
 
-void Ledger::on_tick() { service_->on_tick(); }
+void Ledger::on_tick(Duration network_delay) { service_->on_tick(network_delay); }
 void Ledger::on_message(ValidatorIndex sender, Message message) { service_->on_message(sender, std::move(message)); }
 void Ledger::on_block_proposed(BlockPtr block, const std::vector<BatchPtr>& batches) {
   service_->on_block_proposed(std::move(block), batches);

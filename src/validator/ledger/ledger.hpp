@@ -87,7 +87,8 @@ class Ledger {
   ~Ledger();
 
   // The first call starts loading the state. Call it every few milliseconds.
-  void on_tick();
+  // A block is fetched later if `network_delay`, the time that messages queue on the links, may explain its absence.
+  void on_tick(Duration network_delay = {});
   void on_message(protocol::ValidatorIndex sender, catch_up::Message message);
   // A valid proposal with all its batches, in any order. Work on it starts early, but nothing of it is ever shown.
   void on_block_proposed(protocol::BlockPtr block, const std::vector<protocol::BatchPtr>& batches);

@@ -31,7 +31,8 @@ LedgerService::LedgerService(Context context, storage::SafetyFile signed_results
   for (const BlockPtr& block : recovered.blocks) queue_.add_candidate(block);
 }
 
-void LedgerService::on_tick() {
+void LedgerService::on_tick(Duration network_delay) {
+  network_delay_ = network_delay;
   if (context_.has_failed) return;
   const Instant now = context_.clock.get_now();
   if (!std::exchange(is_started_, true)) load_local_state();

@@ -19,7 +19,7 @@ class LedgerService {
  public:
   LedgerService(Context context, storage::SafetyFile signed_results_file, const RecoveredLedger& recovered);
 
-  void on_tick();
+  void on_tick(Duration network_delay);
   void on_message(protocol::ValidatorIndex sender, catch_up::Message message);
   void on_block_finalized(const protocol::BlockPtr& block);
   void on_block_proposed(protocol::BlockPtr block, const std::vector<protocol::BatchPtr>& batches);
@@ -111,6 +111,7 @@ class LedgerService {
   std::optional<protocol::Height> required_height_;  // to count as caught up
   // Blocks up to it are taken only with a certificate, because a wrong verdict may have caused the mismatch.
   protocol::Height mismatch_height_;
+  Duration network_delay_{};
   Instant level_at_;  // when no later block than the executed one was last known
   Instant progress_at_{};
   Instant advanced_at_{};

@@ -24,9 +24,14 @@ void FlowService::on_tick(Instant now, const protocol::Committee& committee) {
       .lane_count = committee.get_validators().size(),
       .suspected_lane_count = static_cast<size_t>(std::ranges::count_if(committee.get_validators(), is_suspected))};
   const flow::Grant grant = controller_.compute_grant(now, lanes_.update_progress(), backlog);
+  context_.peers.set_own_network_delay(controller_.estimate_network_delay(now));
   bottleneck_ = grant.bottleneck;
   lanes_.edit_lanes().set_paced(bottleneck_ == flow::Stage::network);
   ingress_.post([grant, height](ingress::Ingress& ingress) { ingress.set_grant(grant, height); });
+}
+
+Duration FlowService::estimate_network_delay(Instant now) const {
+  return std::max(controller_.estimate_network_delay(now), context_.peers.compute_reported_network_delay());
 }
 
 void FlowService::export_metrics() const {

@@ -13,7 +13,7 @@ class FlowService {
       : context_(context), ingress_(ingress), lanes_(lanes), verification_(verification) {}
 
   void on_tick(Instant now, const protocol::Committee& committee);
-  Duration estimate_network_delay(Instant now) const { return controller_.estimate_network_delay(now); }
+  Duration estimate_network_delay(Instant now) const;
   void export_metrics() const;
 
  private:

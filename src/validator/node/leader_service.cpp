@@ -28,6 +28,7 @@ constexpr double small_carry_seconds = 0.02;
 // A burst shows on this lane within the first. Without them, a trader who skips its ingress could fail every round.
 constexpr Duration max_carry_wait = 40ms;
 constexpr Duration max_busy_carry_wait = 600ms;
+constexpr Duration build_retry_interval = 4ms;
 // No block waits for the orders of a round that has passed.
 constexpr double void_wait_factor = 4;
 
@@ -150,25 +151,24 @@ void LeaderService::on_witness_progress() {
   if (pending_) build_task_.request();
 }
 
-size_t LeaderService::fetch_lacking_witnesses(const Slot& slot) {
+bool LeaderService::fetch_lacking_witnesses(const Slot& slot) {
   const verification::WitnessPool& witnesses = verification_.get_witnesses();
-  size_t order_count = 0;
+  bool has_promised_order = false;
   for (const protocol::BatchPtr& batch : lanes_.get_lanes().find_candidate_batches()) {
     if (witnesses.is_proposable(*batch)) continue;
     const protocol::Hash& digest = batch->header.hash;
     const bool is_promised = tracker_.has_promised_order(slot, digest);
     if (is_network_busy_ && !is_promised) continue;
-    if (is_promised) order_count += batch->body.get_order_count();
+    has_promised_order |= is_promised;
     // edit_witnesses() leads to on_witness_progress(), and so back here.
     if (witnesses.can_start_fetch(digest)) verification_.edit_witnesses().fetch_witnesses(digest);
   }
-  return order_count;
+  return has_promised_order;
 }
 
 // It lasts as long as a batch takes to come, and then as long as carrying the missing orders would delay the voters.
 Duration LeaderService::compute_cutoff_wait(const Slot& slot) {
-  if (const size_t order_count = fetch_lacking_witnesses(slot); order_count > 0)
-    return std::max(max_cutoff_wait, compute_carry_wait(slot, order_count));
+  if (fetch_lacking_witnesses(slot)) return max_cutoff_wait;
   const size_t missing_count = tracker_.get_missing_count(slot);
   if (missing_count == 0) return {};
   const Duration batch_delay = lanes_.get_arrival_skew() + context_.peers.get_quorum_round_trip() + batch_sealing_time;
@@ -189,44 +189,47 @@ void LeaderService::request_build_at(Instant time) {
 
 void LeaderService::try_build_payload() {
   if (!pending_ || !cutoff_ || cutoff_->slot != pending_->slot || !cutoff_->time) return;
-  const Instant wait_end_time = *cutoff_->time + compute_cutoff_wait(pending_->slot);
+  const Instant wait_end_time = std::max(*cutoff_->time + compute_cutoff_wait(pending_->slot), cutoff_->retry_time);
   if (context_.clock.get_now() < wait_end_time) return request_build_at(wait_end_time);
   if (!is_carrying_due(pending_->slot)) return;
-  const PendingPayload pending = *std::exchange(pending_, std::nullopt);
   // The tracker counts every final batch as carried by an ancestor.
-  if (pending.request.parent->height < finalized_height_) return;
-  std::optional<protocol::Payload> payload = build_payload(pending);
-  if (!payload) {
-    return spdlog::warn("not proposing in round {}: this lane cannot carry the promised orders", pending.slot.round);
-  }
-  context_.metrics.observe(Stage::cutoff, context_.clock.get_now() - *cutoff_->time);
-  on_payload_(pending.request, std::move(*payload));
-}
-
-std::optional<protocol::Payload> LeaderService::build_payload(const PendingPayload& pending) {
-  const protocol::Block& parent = *pending.request.parent;
-  const protocol::ValidatorIndex own_lane = lanes_.get_own_lane();
-  const auto is_timely = [&](const protocol::Batch& batch) {
-    return batch.header.lane == own_lane || tracker_.is_timely(pending.slot, batch, *cutoff_->time);
-  };
+  if (pending_->request.parent->height < finalized_height_) return pending_.reset();
+  const PendingPayload pending = *std::exchange(pending_, std::nullopt);
   // This charges them to their payers. A miss found below is a lane's fault.
   carry_missing_orders(*cutoff_->time);
   for (const bool may_carry : {true, false}) {
-    protocol::Payload payload{lanes_.edit_lanes().build_tips(
-        context_.clock.get_now(), parent.payload.lane_tips,
-        std::bind_front(&verification::Scheduler::is_decided, &verification_.get_scheduler()),
-        std::bind_front(&verification::WitnessPool::is_proposable, &verification_.get_witnesses()), is_timely)};
+    protocol::Payload payload{select_tips(pending)};
     const lanes::Lanes& lanes = lanes_.get_lanes();
-    const auto uncarried_orders = tracker_.find_uncarried_orders(
-        pending.slot, parent.height + 1, lanes.find_batches(lanes.get_finalized_tips(), payload.lane_tips));
+    const auto uncarried_orders =
+        tracker_.find_uncarried_orders(pending.slot, pending.request.parent->height + 1,
+                                       lanes.find_batches(lanes.get_finalized_tips(), payload.lane_tips));
+    const Instant now = context_.clock.get_now();
     if (uncarried_orders.empty()) {
       if (pending.version > protocol::first_protocol_version)
         payload.arrival_ranks = rank_orders(pending, payload.lane_tips);
-      return payload;
+      context_.metrics.observe(Stage::cutoff, context_.clock.get_now() - *cutoff_->time);
+      return on_payload_(pending.request, std::move(payload));
+    }
+    // Their batches are here, and wait only for a predecessor, witnesses or a verdict.
+    const Instant carry_time = *cutoff_->time + compute_carry_wait(pending.slot, uncarried_orders.size());
+    if (may_carry && now < carry_time) {
+      pending_ = pending;
+      cutoff_->retry_time = std::min(carry_time, now + build_retry_interval);
+      return request_build_at(cutoff_->retry_time);
     }
     if (may_carry) carry_orders(uncarried_orders);
   }
-  return std::nullopt;
+  spdlog::warn("not proposing in round {}: this lane cannot carry the promised orders", pending.slot.round);
+}
+
+protocol::LaneTips LeaderService::select_tips(const PendingPayload& pending) {
+  const auto is_timely = [&](const protocol::Batch& batch) {
+    return batch.header.lane == lanes_.get_own_lane() || tracker_.is_timely(pending.slot, batch, *cutoff_->time);
+  };
+  return lanes_.edit_lanes().build_tips(
+      context_.clock.get_now(), pending.request.parent->payload.lane_tips,
+      std::bind_front(&verification::Scheduler::is_decided, &verification_.get_scheduler()),
+      std::bind_front(&verification::WitnessPool::is_proposable, &verification_.get_witnesses()), is_timely);
 }
 
 protocol::ArrivalRanks LeaderService::rank_orders(const PendingPayload& pending, const protocol::LaneTips& tips) const {

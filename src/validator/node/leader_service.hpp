@@ -36,6 +36,7 @@ class LeaderService {
     promises::Slot slot;
     uint64_t number = 0;
     std::optional<Instant> time;  // empty until the ingress has handed over its last promise
+    Instant retry_time = Instant::min();
   };
   struct PendingPayload {
     promises::Slot slot;
@@ -47,13 +48,12 @@ class LeaderService {
   void update_schedule(const protocol::CommitteePtr& committee, std::span<const consensus::LeaderSlot> slots);
   void start_cutoff(const promises::Slot& slot);
   void on_cutoff(uint64_t number, Instant time);
-  // Fetches the witnesses of the batches that are not proposable without. Returns the order count of those that have a
-  // promised order.
-  size_t fetch_lacking_witnesses(const promises::Slot& slot);
+  // Fetches the witnesses of the batches that are not proposable without. Returns whether one has a promised order.
+  bool fetch_lacking_witnesses(const promises::Slot& slot);
   Duration compute_cutoff_wait(const promises::Slot& slot);
   void request_build_at(Instant time);
   void try_build_payload();
-  std::optional<protocol::Payload> build_payload(const PendingPayload& pending);
+  protocol::LaneTips select_tips(const PendingPayload& pending);
   protocol::ArrivalRanks rank_orders(const PendingPayload& pending, const protocol::LaneTips& tips) const;
   // How long `order_count` promised orders are awaited before this validator carries them.
   Duration compute_carry_wait(const promises::Slot& slot, size_t order_count) const;

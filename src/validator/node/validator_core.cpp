@@ -32,9 +32,9 @@ void ValidatorCore::on_peer_message(protocol::ValidatorIndex sender, transport::
 void ValidatorCore::on_tick(Instant due_time) {
   const Instant now = clock_.get_now();
   metrics_.observe(Stage::core_delay, now - due_time);
-  ledger_->on_tick();
-  consensus_->on_tick();
   const Duration network_delay = flow_->estimate_network_delay(now);
+  ledger_->on_tick(network_delay);
+  consensus_->on_tick();
   verification_->on_tick(now, consensus_->get_consensus(), network_delay);
   lanes_->on_tick(now);
   leader_->on_tick(now, network_delay > 0us);
