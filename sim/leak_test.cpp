@@ -36,7 +36,6 @@ constexpr uint64_t action_count = 12;
 constexpr std::array<uint64_t, 3> deposits_usd{1'000'000, 1'000'000, 1};
 
 struct CapturingResponder final : net::HttpResponder {
-  void post(Task task) override { task(); }
   void reply(net::HttpResponse value) override { response = std::move(value); }
   void post(Task task) override { task(); }
   bool is_websocket_upgrade() const override { return false; }
