@@ -12,6 +12,8 @@ struct Trigger {
   Weakening weakening = Weakening::none;
   std::set<Misbehavior> ingress_misbehaviors;
   std::set<PathMisuse> path_misuses;
+  // Of the misbehavior. A lane that starts before it can do harm is distrusted by then.
+  protocol::Height start_height{};
 };
 
 void PrintTo(const Trigger& trigger, std::ostream* stream) { *stream << get_name(trigger.weakening); }  // NOLINT
@@ -19,12 +21,13 @@ void PrintTo(const Trigger& trigger, std::ostream* stream) { *stream << get_name
 std::string run_trigger(const Trigger& trigger, uint64_t seed) {
   Cluster cluster({.seed = seed, .epoch_blocks = 70});
   cluster.start_all();
-  set_misbehavior(cluster, cluster.hosts[0], trigger.ingress_misbehaviors);
   std::deque<Trader> traders;
   for (HostId host = 32; host < 44; ++host) {
     traders.emplace_back(cluster, host, TraderOptions{client::PromisePath::direct, false, 0});
   }
   for (HostId host = 32; host < 36; ++host) set_path_misuse(cluster, host, trigger.path_misuses);
+  cluster.scheduler.run_until([&] { return cluster.checker.get_finalized_height() >= trigger.start_height; }, 9s);
+  set_misbehavior(cluster, cluster.hosts[0], trigger.ingress_misbehaviors);
   cluster.scheduler.run_until([&] { return !cluster.checker.get_violation().empty(); }, 9s);
   EXPECT_TRUE(cluster.promises.get_kept_count() > 100 || !cluster.checker.get_violation().empty());
   return cluster.checker.get_violation();
@@ -44,16 +47,16 @@ TEST_P(WeakenedLeader, BreaksAPromise) {
   EXPECT_EQ(run_trigger(GetParam(), seed), "");
 }
 
-INSTANTIATE_TEST_SUITE_P(Seven, WeakenedLeader,
-                         testing::Values(Trigger{Weakening::promise_after_cutoff, {}, {PathMisuse::skip_ingress}},
-                                         Trigger{Weakening::reservation_not_drained, {}, {}},
-                                         Trigger{Weakening::orders_not_carried, {}, {PathMisuse::skip_ingress}},
-                                         Trigger{Weakening::rival_batch_counts, {Misbehavior::sign_rival_batches}, {}},
-                                         Trigger{
-                                             Weakening::other_witness_counts, {}, {PathMisuse::submit_bad_witnesses}},
-                                         Trigger{Weakening::altered_witness_counts, {Misbehavior::alter_witnesses}, {}},
-                                         Trigger{Weakening::old_key_counts, {Misbehavior::seal_with_old_key}, {}}),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(
+    Seven, WeakenedLeader,
+    testing::Values(Trigger{Weakening::promise_after_cutoff, {}, {PathMisuse::skip_ingress}},
+                    Trigger{Weakening::reservation_not_drained, {}, {}},
+                    Trigger{Weakening::orders_not_carried, {}, {PathMisuse::skip_ingress}},
+                    Trigger{Weakening::rival_batch_counts, {Misbehavior::sign_rival_batches}, {}},
+                    Trigger{Weakening::other_witness_counts, {}, {PathMisuse::submit_bad_witnesses}},
+                    Trigger{Weakening::altered_witness_counts, {Misbehavior::alter_witnesses}, {}},
+                    Trigger{Weakening::old_key_counts, {Misbehavior::seal_with_old_key}, {}, protocol::Height(115)}),
+    testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace tuvalo::sim
