@@ -103,7 +103,7 @@ traffic that prolonged it. Each row includes those above, and the rows used diff
 | Clients stay while all validators are silent, while theirs is refusing, and in a stall with pre-confirmations. Lanes keep their unrelayed rate. Checks fetch witnesses only for final blocks | A hot client filled each lane that it moved to. Quiet lanes were drained with an empty queue. Witness fetches took 1 MB per 100 ms | 3 of 60 |
 | A leader judges missing orders by their median age | 18 old orders made it carry 1,500 new ones | 6 of 32, of the two hardest |
 | Heartbeats share the network delay. A drain keeps the estimate of the capacity | Validators with idle lanes saw no queue, and fetched eagerly. The rate took 0.8 s to return | 2 of 32, on the same seeds |
-| A leader also waits for batches that it holds but cannot propose. The ledger's block fetch allows for the network delay. The least queue that counts as the link's is three times as long | Leaders carried 1,000 to 1,800 such orders. Block fetches took 6 MB | RESULT |
+| A leader also waits for batches that it holds but cannot propose. The ledger's block fetch allows for the network delay. The least queue that counts as the link's is three times as long | Leaders carried 1,000 to 1,800 such orders. Block fetches took 6 MB | 0 of 60 |
 
 | What failed | Result |
 |---|---|
