@@ -105,6 +105,9 @@ traffic that prolonged it. Each row includes those above, and the rows used diff
 | Heartbeats share the network delay. A drain keeps the estimate of the capacity | Validators with idle lanes saw no queue, and fetched eagerly. The rate took 0.8 s to return | 2 of 32, on the same seeds |
 | A leader also waits for batches that it holds but cannot propose. The ledger's block fetch allows for the network delay. The least queue that counts as the link's is three times as long | Leaders carried 1,000 to 1,800 such orders. Block fetches took 6 MB | 0 of 60 |
 
+On the first twelve seeds, 2 of 240 runs of all link tests now fail, with and without witnesses for guards. Both are the test with stalling hosts.
+With 29% of stake dead, one run in six still dropped two orders, and none of 16 once a client moved only to a validator that had just answered.
+
 | What failed | Result |
 |---|---|
 | Deferring pre-confirmed orders after every move | With 29% of stake dead, the ingress and the leaders among it, they were dropped. It now applies only to a move because of a stall |
@@ -114,6 +117,7 @@ traffic that prolonged it. Each row includes those above, and the rows used diff
 
 ## Not solved
 
+- With stalling hosts and witnesses for checkers only, the hot lane refuses orders on about one seed in six.
 - Blocks still stop for 0.5 to 0.8 s when the links first overload.
 - A leader sees no pressure from the links while less than a third of stake has a queue. It carries up to 16,000 orders for an account, and then 1,600 a second.
 - Any past deposit, however small, earns the floor.

@@ -131,6 +131,14 @@ TEST_F(DirectPathTest, PreconfirmedOrdersOfADeadValidatorAreRepeatedAtOnce) {
             1);
 }
 
+TEST_F(DirectPathTest, ASilentValidatorIsReplacedByOneThatHasJustAnswered) {
+  become_direct();
+  for (const size_t index : {0, 2, 3, 4, 5, 6}) chain.loop.silent_ports.insert(ScriptedChain::get_port(index));
+  send_orders_for(400ms);
+  EXPECT_THAT(trader.errors, SizeIs(1));
+  EXPECT_EQ(trader.client->get_status().validator, 1);
+}
+
 TEST_F(DirectPathTest, AMoveDuringAHaltRepeatsNoPreconfirmedOrder) {
   become_direct();
   chain.is_halted = true;

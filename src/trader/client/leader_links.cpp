@@ -61,7 +61,9 @@ void LeaderLinks::probe_link(Entry& entry) {
 
 void LeaderLinks::probe_links() {
   for (auto& [validator, entry] : links_) {
-    if (entry.link && entry.link->is_ready()) probe_link(entry);
+    if (!entry.link || !entry.link->is_ready()) continue;
+    entry.is_live = false;
+    probe_link(entry);
   }
 }
 

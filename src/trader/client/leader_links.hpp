@@ -23,6 +23,7 @@ class LeaderLinks {
   Link* find_link(protocol::ValidatorIndex validator) const;
   // Whether each link has failed, or has all accounts logged in.
   bool is_settled() const;
+  // Until a link has answered, take_link() passes over it.
   void probe_links();
   void on_frame() { frame_time_ = context_.get_now(); }
   // Of the latest frame on any link. Empty without links.

@@ -124,8 +124,12 @@ void Session::watch_primary() {
   if (primary == nullptr) return;
   if (primary_activity_ != nullptr && can_skip_probe(context_.get_now())) use_shared_activity(*primary);
   const MonitorAction action = monitor_.poll(get_demand(), context_.get_now());
-  if (action == MonitorAction::probe_all_validators) leader_links_.probe_links();
   if (action == MonitorAction::send_probe || action == MonitorAction::probe_all_validators) {
+    // A move to another dead validator would delay the resent orders until their successors have passed them.
+    const bool is_overdue = context_.get_now() > monitor_.get_frame_time() + block_interval_;
+    if (action == MonitorAction::probe_all_validators ||
+        (is_overdue && orders_.get_unresolved_count() > 0 && state_ == ClientState::live))
+      leader_links_.probe_links();
     primary->send(protocol::StatusRequest{context_.head.get_height()});
   } else if (action != MonitorAction::none) {
     on_close(*primary, {fmt::format("leaving validator {}: {}", *primary->get_validator(), describe_cause(action))});
