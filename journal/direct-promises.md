@@ -77,7 +77,7 @@ An order that just misses the cutoff waits a whole block, so each millisecond of
 | 7 ms against 10, with witnesses for checkers only | 9,900 against 6,400 | 121 / 277 against 113 / 243 |
 | 12 ms against 10 | 6,300 against 6,900 | 87 / 168 against 84 / 166 |
 
-The lead is 10 ms, or less where the batch interval and two round trips are shorter.
+The lead was 10 ms, until [finality.md](finality.md) removed it.
 
 ## Priority
 
@@ -123,7 +123,7 @@ In what remains, voters wait 80-100 ms for the batches of each of the next two b
 the usual delay. I did not verify that.
 
 **That is not the whole cause.** With the `standard` proof, straight after the 70 s cascade, two runs with the fix still had gaps of 1.2 and 1.4 s, and refused
-80,000 and 115,000 orders. Release 0.3.0 had 345 ms and 10,533. In the second run three rounds timed out and the mean wait for verdicts was 78 ms. Not traced.
+80,000 and 115,000 orders. Release 0.3.0 had 345 ms and 10,533. In the second run three rounds timed out and the mean wait for verdicts was 78 ms. [finality.md](finality.md) traces it.
 
 ## Next
 

@@ -34,8 +34,15 @@ target_link_libraries(sim_test PRIVATE simulator swarm GTest::gmock GTest::gtest
 set(verify_items _ZN6tuvalo6crypto12verify_itemsESt4spanIKNS0_16VerificationItemELm18446744073709551615EEj)
 set(apply_block _ZN6tuvalo9execution5State5applyERKSt10shared_ptrIKNS0_11OpenedBlockEE)
 set(follow_block _ZN6tuvalo9execution5State12follow_blockERKSt10shared_ptrIKNS0_11OpenedBlockEE)
-target_sources(sim_test PRIVATE processor_time.cpp)
-target_link_options(sim_test PRIVATE -Wl,--wrap=${verify_items},--wrap=${apply_block},--wrap=${follow_block})
+add_executable(peak_model peak_model.cpp load_generator.cpp)
+target_link_libraries(peak_model PRIVATE simulator swarm CLI11::CLI11)
+foreach(target sim_test peak_model)
+  target_sources(${target} PRIVATE processor_time.cpp)
+  target_link_options(${target} PRIVATE -Wl,--wrap=${verify_items},--wrap=${apply_block},--wrap=${follow_block})
+endforeach()
+add_test(NAME sim.power_loss_of_six_validators_at_the_peak_loses_no_order COMMAND peak_model --fault power-loss)
+set_tests_properties(sim.power_loss_of_six_validators_at_the_peak_loses_no_order
+                     PROPERTIES PASS_REGULAR_EXPRESSION "; 0 of [0-9]+ orders not saved")
 set_property(SOURCE processor_time.cpp PROPERTY COMPILE_DEFINITIONS TUVALO_VERIFY_ITEMS_SYMBOL="${verify_items}"
                                                 TUVALO_APPLY_BLOCK_SYMBOL="${apply_block}"
                                                 TUVALO_FOLLOW_BLOCK_SYMBOL="${follow_block}")
