@@ -279,12 +279,18 @@ export class Trader extends EventEmitter<TraderEvents> {
     subject: string,
     request: (link: ValidatorLink, timeoutMs: number) => Promise<{ result: { snapshot: T } | { reason: string } }>,
   ): Promise<T> {
-    const result = await this.useLink(`reading the ${subject}`, async (link) => {
-      const reply = await request(link, this.client.session.scaleTimeout(1000));
-      if ("reason" in reply.result && reply.result.reason === "unavailable")
-        throw new Error("the state is unavailable");
-      return reply.result;
-    });
+    const deadlineMs = performance.now() + (this.options.timeoutMs ?? defaultTimeoutMs);
+    const readOnce = () =>
+      this.useLink(`reading the ${subject}`, async (link) => {
+        const reply = await request(link, this.client.session.scaleTimeout(1000));
+        if ("reason" in reply.result && reply.result.reason === "unavailable")
+          throw new Error("the state is unavailable");
+        return reply.result;
+      });
+    let result = await readOnce();
+    // The validator holds each of these reads for a while before it refuses it.
+    while ("reason" in result && result.reason === "over_quota" && performance.now() < deadlineMs)
+      result = await readOnce();
     if ("reason" in result) throw new Error(`cannot read the ${subject}: ${result.reason}`);
     return result.snapshot;
   }

@@ -202,7 +202,7 @@ struct ProvenUpdates {
   TUVALO_FIELDS(certificate, indexes, updates, proof)
 };
 
-TUVALO_NAMED_ENUM(ReadFailure, not_authorized, unavailable, unknown_account)
+TUVALO_NAMED_ENUM(ReadFailure, not_authorized, unavailable, unknown_account, over_quota)
 
 // The account's first updates above the requested height, ascending, one per block. A trader asks again for more.
 struct UpdatesReply {

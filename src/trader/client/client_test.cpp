@@ -457,6 +457,20 @@ TEST_F(ClientTest, ReadsMoveWithTheClientAndFailWithoutAValidator) {
   EXPECT_THAT(markets->error().message, HasSubstr("no validator answered"));
 }
 
+TEST_F(ClientTest, ReadPastTheQuotaIsRepeatedAndThenFailsWithThatReason) {
+  std::optional<Result<protocol::AccountSnapshot>> snapshot;
+  for (const bool does_refusal_end : {true, false}) {
+    snapshot.reset();
+    chain.account_read_failure = protocol::ReadFailure::over_quota;
+    trader.client->read_account(account, [&](const auto& result) { snapshot = result; });
+    chain.loop.run_for(1s);
+    if (does_refusal_end) chain.account_read_failure.reset();
+    ASSERT_TRUE(chain.loop.run_until([&] { return snapshot.has_value(); }));
+    ASSERT_EQ(snapshot->has_value(), does_refusal_end);
+  }
+  EXPECT_THAT(snapshot->error().message, HasSubstr("over_quota"));
+}
+
 TEST(ManyClients, SpreadOverTheValidators) {
   ScriptedChain chain;
   crypto::SeededRandom random(1);

@@ -26,12 +26,21 @@ void Reader::on_new_link() {
   for (auto& [request_id, read] : reads_) read.next_request_time = {};
 }
 
+Error Reader::make_timeout_error(const Read& read) const {
+  if (quota_refusal_time_ >= read.deadline - read_timeout) {
+    return {
+        fmt::format("over_quota: this client's reads exceeded the validator's quota for {} s; read less often, or "
+                    "without the open orders",
+                    read_timeout / 1s)};
+  }
+  return {fmt::format("no validator answered the read within {} s; the last verified height is {}, with age {} ms",
+                      read_timeout / 1s, context_.head.get_height(), context_.head.get_age(poll_time_) / 1ms)};
+}
+
 void Reader::poll(Link* link) {
   const Instant now = poll_time_ = context_.get_now();
   while (is_busy() && now >= reads_.begin()->second.deadline) {
-    fail(reads_.begin()->first,
-         {fmt::format("no validator answered the read within {} s; the last verified height is {}, with age {} ms",
-                      read_timeout / 1s, context_.head.get_height(), context_.head.get_age(now) / 1ms)});
+    fail(reads_.begin()->first, make_timeout_error(reads_.begin()->second));
   }
   if (link == nullptr) return;
   size_t count = 0;
@@ -70,6 +79,7 @@ void Reader::complete(uint64_t request_id, std::variant<Snapshot, protocol::Read
   if (failure != nullptr && *failure == protocol::ReadFailure::not_authorized) {
     return fail(request_id, {"not_authorized: the key is revoked, expired or was never authorized"});
   }
+  if (failure != nullptr && *failure == protocol::ReadFailure::over_quota) quota_refusal_time_ = context_.get_now();
   if (failure != nullptr || std::get<Snapshot>(result).height < found->second.min_height) {
     found->second.next_request_time = context_.get_now() + retry_delay;
     return;

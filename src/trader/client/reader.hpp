@@ -36,6 +36,7 @@ class Reader {
   };
 
   void add(Read read);
+  Error make_timeout_error(const Read& read) const;
   void fail(uint64_t request_id, const Error& error);
   template <class Snapshot>
   void complete(uint64_t request_id, std::variant<Snapshot, protocol::ReadFailure>& result);
@@ -44,6 +45,7 @@ class Reader {
   std::map<uint64_t, Read> reads_;
   uint64_t last_request_id_ = 0;
   Instant poll_time_;
+  Instant quota_refusal_time_ = Instant::min();
 };
 
 }  // namespace tuvalo::client

@@ -82,6 +82,7 @@ class ScriptedChain : public protocol::TestChain {
     void read_account(const protocol::AccountId& /*account*/, protocol::AccountDetail detail,
                       ReadHandler<ReadResult<protocol::AccountSnapshot>> on_read) override {
       chain.last_account_detail = detail;
+      if (chain.account_read_failure) return on_read(tl::unexpected(*chain.account_read_failure));
       on_read(protocol::AccountSnapshot{chain.get_height(), {.balance = protocol::Money(7)}});
     }
     void read_markets(ReadHandler<ReadResult<protocol::MarketsSnapshot>> on_read) override {
@@ -130,6 +131,7 @@ class ScriptedChain : public protocol::TestChain {
 
   bool is_halted = false;
   std::optional<protocol::AccountDetail> last_account_detail;
+  std::optional<protocol::ReadFailure> account_read_failure;
   bool is_losing_batches = false;  // After pre-confirming them.
   std::map<std::pair<protocol::AccountId, protocol::PublicKey>, uint64_t> trade_keys;
   // These three act on the next block.

@@ -76,8 +76,8 @@ using UpdatesPage = Result<std::vector<CertifiedUpdate>, UpdatesFailure>;
 class Ledger {
  public:
   using BatchesHandler = std::function<void(std::vector<protocol::BatchPtr>)>;
-  // Returns the number of orders and positions that it read.
-  using AccountRead = std::function<uint64_t(const execution::State*)>;
+  // Returns the number of orders and positions that it read. `state` is null without one, or if `is_over_quota`.
+  using AccountRead = std::function<uint64_t(const execution::State* state, bool is_over_quota)>;
   using UpdatesHandler = std::function<void(UpdatesPage)>;
   using UpdateHeightsHandler = std::function<void(std::vector<std::optional<protocol::Height>>)>;
 

@@ -259,7 +259,7 @@ TEST_F(LedgerTest, AccountReadsSeeOnlyCertifiedBlocksAndAvoidTheExecutionRunner)
   cluster.is_halted = true;
   const size_t task_count = validator.execution_runner.task_count;
   std::optional<Height> height;
-  validator.ledger->read_account_state(chain.get_account_id(0), [&](const execution::State* state) {
+  validator.ledger->read_account_state(chain.get_account_id(0), [&](const execution::State* state, bool) {
     height = state->get_height();
     return 1;
   });
@@ -280,14 +280,15 @@ TEST_F(LedgerTest, LargeAccountsShareOneReadQuotaAndDelayNoSmallAccount) {
     for (size_t burst = 0; burst < 2 * second_count; ++burst) {
       for (size_t index = 0; index < size_t{120} * maker_count; ++index, ++pending_count) {
         const auto maker = static_cast<uint8_t>(index / 120);
-        validator.ledger->read_account_state({maker}, [&, maker](const execution::State* state) {
+        validator.ledger->read_account_state({maker}, [&, maker](const execution::State* state, bool is_over_quota) {
+          EXPECT_EQ(is_over_quota, state == nullptr);
           --pending_count;
           answered_counts[maker] += state != nullptr;
           return state != nullptr ? order_count : 0;
         });
       }
       bool is_answered = false;
-      validator.ledger->read_account_state({255}, [&](const execution::State* state) {
+      validator.ledger->read_account_state({255}, [&](const execution::State* state, bool) {
         is_answered = state != nullptr;
         return 100;
       });

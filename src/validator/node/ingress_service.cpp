@@ -80,9 +80,10 @@ void IngressService::read_updates(const protocol::AccountId& account, protocol::
 
 void IngressService::read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
                                   ingress::ReadHandler<ingress::ReadResult<protocol::AccountSnapshot>> on_read) {
-  auto read = [account, detail, on_read = std::move(on_read)](const execution::State* state) -> uint64_t {
+  auto read = [account, detail, on_read = std::move(on_read)](const execution::State* state,
+                                                              bool is_over_quota) -> uint64_t {
     if (state == nullptr) {
-      on_read(tl::unexpected(ReadFailure::unavailable));
+      on_read(tl::unexpected(is_over_quota ? ReadFailure::over_quota : ReadFailure::unavailable));
       return 0;
     }
     auto view = detail == protocol::AccountDetail::summary ? state->get_account_summary(account)

@@ -95,7 +95,7 @@ const DisconnectReason = enumeration(
   "idle_timeout",
 );
 const ChainState = enumeration("live", "stalled", "catching_up");
-const ReadFailure = enumeration("not_authorized", "unavailable", "unknown_account");
+const ReadFailure = enumeration("not_authorized", "unavailable", "unknown_account", "over_quota");
 
 function defineReadReply<T>(snapshot: Codec<T>) {
   return struct({
