@@ -58,7 +58,7 @@ export class AccountClient implements SessionHandler {
     this.dropProver = new DropProver(context, (cause, validator) => listener.onFailure(cause, validator));
     this.sender = new OrderSender(context, this.session, this.tracker, promisePath, {
       onMessage: (message, leader) => {
-        this.session.onLeaderReply();
+        this.session.onLeaderReply(leader);
         if (message.kind === "preconfirmation" || message.kind === "promiseDeclined") this.onMessage(message, leader);
       },
       onClose: (cause, leader) => {

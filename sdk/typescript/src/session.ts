@@ -63,7 +63,9 @@ export class Session {
   private statusEpoch = 0;
   private connectedAtMs = 0;
   private linkLossTimeMs = Infinity;
-  private hasLeaderReplied = false;
+  /** The other validators that have sent a message since the last probe. */
+  private readonly responsiveValidators = new Set<number>();
+  private lastFrameTimeMs = 0;
   private probeTimeMs: number | undefined;
   private roundTripMs = 0;
   // Doubles with each timeout and decays, so an overloaded or distant client does not move for ever.
@@ -102,7 +104,10 @@ export class Session {
         const { validators } = verifier.getCommittee();
         if (failureCount === validators.length) break;
         const after = previousIndex ?? (validators[randomInt(validators.length)] as ValidatorInfo).index;
-        const validator = (validators.find(({ index }) => index > after) ?? validators[0]) as ValidatorInfo;
+        const responsive = validators.filter(({ index }) => this.responsiveValidators.has(index) && index !== after);
+        // Only the first attempt prefers them, so validators that answer but do not serve cannot hold the client.
+        const candidates = failureCount === 1 && responsive.length > 0 ? responsive : validators;
+        const validator = (candidates.find(({ index }) => index > after) ?? candidates[0]) as ValidatorInfo;
         previousIndex = validator.index;
         failureCount = (await this.useValidator(validator)) > progressTimeoutMs ? 1 : failureCount + 1;
       }
@@ -118,8 +123,8 @@ export class Session {
   }
 
   /** Another validator has sent a message. */
-  onLeaderReply(): void {
-    this.hasLeaderReplied = true;
+  onLeaderReply(validator: number): void {
+    this.responsiveValidators.add(validator);
   }
 
   scaleTimeout(baseMs: number): number {
@@ -175,6 +180,7 @@ export class Session {
   }
 
   private handleMessage(message: ValidatorMessage): void {
+    this.lastFrameTimeMs = this.activeTimeMs;
     // Schedules come with every block, and would suppress the status requests that advance the head.
     if (message.kind !== "leaderSchedule") this.lastReplyTimeMs = this.activeTimeMs;
     try {
@@ -234,7 +240,7 @@ export class Session {
       // No validator is better while all are silent.
       const isSilenceShared =
         this.handler.usesDirectPath() &&
-        !this.hasLeaderReplied &&
+        this.responsiveValidators.size === 0 &&
         this.probeTimeMs < this.lastReplyTimeMs + connectTimeoutMs;
       if (isSilenceShared && this.activeTimeMs - this.probeTimeMs > this.scaleTimeout(baseMs)) {
         this.probeTimeMs = this.activeTimeMs;
@@ -257,7 +263,10 @@ export class Session {
     const isHeadOld = performance.now() - this.head.shownAtMs > idleProbeDelayMs;
     if (quietMs < delayMs && !isHeadOld) return;
     this.probeTimeMs = this.activeTimeMs;
-    this.hasLeaderReplied = false;
+    this.responsiveValidators.clear();
+    // Several validators can fail together, so a move should know which still answer.
+    const isSilent = this.activeTimeMs - this.lastFrameTimeMs >= this.context.verifier.genesis.blockIntervalMs;
+    if (isSilent && this.handler.hasUnresolvedOrders() && !this.head.isStalled) this.handler.probeLeaders();
     link.sendMessage({ kind: "statusRequest", knownHeight: this.head.height });
   }
 }

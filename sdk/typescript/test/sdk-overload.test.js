@@ -234,3 +234,38 @@ test("a direct trader probes the others before it leaves a silent validator", as
   await once(trader, "validatorFailure");
   assert.ok(leaderProbeCount > 0);
 });
+
+test("a direct trader moves past a validator that is silent too", async (context) => {
+  const addresses = (await devnet.readNodes()).validators.map((validator) => validator.client_address);
+  const loggedInAddresses = new Set();
+  const triedAddresses = [];
+  let silentAddresses = [];
+  const alterMessage = (message, address) => {
+    if (message.kind === "loginReply") loggedInAddresses.add(address);
+    return silentAddresses.includes(address) ? undefined : message;
+  };
+  const openTransport = (options) =>
+    interceptMessages(alterMessage, (frame) => {
+      if (decode(TraderMessage, frame).isSubscribed) triedAddresses.push(options.address);
+      return true;
+    })(options);
+  const trader = await connectTrader(context, devnet, await readKeys(devnet, 0), {
+    openTransport,
+    promisePath: "direct",
+  });
+  await waitUntil("every link is open, and the validator has served for a second", async () => {
+    const attemptCount = triedAddresses.length;
+    const wasLive = trader.getStatus().state === "live";
+    await sleep(1100);
+    await trader.submitOperation(cancelAll, expiryBlocks).waitUntilFinal(timeoutMs);
+    return wasLive && triedAddresses.length === attemptCount && loggedInAddresses.size === addresses.length;
+  });
+  const { validator } = trader.getStatus();
+  silentAddresses = [0, 1].map((offset) => addresses[(validator + offset) % addresses.length]);
+  triedAddresses.length = 0;
+  await waitUntil("the trader moves", () => {
+    trader.submitOperation(cancelAll, expiryBlocks);
+    return triedAddresses.length > 0;
+  });
+  assert.ok(!silentAddresses.includes(triedAddresses[0]));
+});
