@@ -95,6 +95,7 @@ TEST(PublicApi, RefusesRequestsPastItsBacklog) {
     std::vector<Task> tasks;
   } pool;
   struct CountingResponder final : net::HttpResponder {
+    void post(Task task) override { task(); }
     void reply(net::HttpResponse response) override { ++counts[response.status]; }
     bool is_websocket_upgrade() const override { return false; }
     void accept_websocket(net::WebSocketHandlers) override { ADD_FAILURE(); }
