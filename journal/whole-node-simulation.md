@@ -74,5 +74,9 @@ longer served the witnesses, and the others ignored its statuses and replies, be
 applied to both directions. Execution stopped for good. It now applies to requests only. Seed 7035297 had the same symptoms, but I cannot
 show that it had this cause.
 
+**One faulty validator held the chain to a block a second** in one of about 22,000 later seeds. It reported that it had synced honest lanes' witnesses, and never served them.
+A reporter is the preferred source, and once it had 64 unanswered requests, the remaining witnesses waited for it instead of going to their lane's validator. My first guess was that
+witnesses that nobody has took every request; ordering the requests by their attempts did not end it. Counting the requests by peer showed the cause. A peer without room is no longer a source.
+
 **Cost of a seed.** It is about 0.6 s on an EPYC core, and the profile is flat. The largest item, at 10%, was the in-memory file system's writes, which
 kept a map of unsynced sectors; that is now a vector, and I did not time the change by itself. Huge pages in jemalloc made 8 seeds slower, 3.8 s against 3.3.

@@ -37,6 +37,19 @@ std::vector<ValidatorIndex> DigestRequests::Item::choose_sources(const SourceTie
   return sources;
 }
 
+// A preferred peer that never answers has no room for another request, and must not keep the item from the others.
+std::vector<ValidatorIndex> DigestRequests::find_sources(const Item& item, const SourceLister& list_sources,
+                                                         std::vector<ValidatorIndex>& peers) const {
+  SourceTiers tiers = list_sources(item.digest);
+  while (true) {
+    for (auto& tier : tiers)
+      std::erase_if(tier, [&](ValidatorIndex source) { return std::ranges::count(peers, source) == 0; });
+    std::vector<ValidatorIndex> sources = item.choose_sources(tiers);
+    if (sources.empty() || scheduler_.has_room(sources.front())) return sources;
+    std::erase(peers, sources.front());
+  }
+}
+
 DigestRequests::DigestsByPeer DigestRequests::schedule_requests(std::span<const ValidatorIndex> all_peers,
                                                                 const SourceLister& list_sources, Instant now) {
   std::vector<ValidatorIndex> peers(all_peers.begin(), all_peers.end());
@@ -47,13 +60,7 @@ DigestRequests::DigestsByPeer DigestRequests::schedule_requests(std::span<const 
   std::optional<uint64_t> listed_number;
   std::vector<ValidatorIndex> sources;
   const auto is_source = [&](ValidatorIndex peer, uint64_t number) {
-    if (std::exchange(listed_number, number) != number) {
-      const Item& item = items_.at(number);
-      SourceTiers tiers = list_sources(item.digest);
-      for (auto& tier : tiers)
-        std::erase_if(tier, [&](ValidatorIndex source) { return std::ranges::count(peers, source) == 0; });
-      sources = item.choose_sources(tiers);
-    }
+    if (std::exchange(listed_number, number) != number) sources = find_sources(items_.at(number), list_sources, peers);
     return std::ranges::count(sources, peer) > 0;
   };
   DigestsByPeer requests;

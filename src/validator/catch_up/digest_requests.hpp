@@ -40,6 +40,10 @@ class DigestRequests {
     std::vector<protocol::ValidatorIndex> choose_sources(const SourceTiers& tiers) const;
   };
 
+  // Removes from `peers` those that it finds to have no room.
+  std::vector<protocol::ValidatorIndex> find_sources(const Item& item, const SourceLister& list_sources,
+                                                     std::vector<protocol::ValidatorIndex>& peers) const;
+
   RequestScheduler scheduler_;
   std::map<uint64_t, Item> items_;  // by number, so the oldest is first
   boost::unordered_flat_map<protocol::Hash, uint64_t, FixedBytesHash> item_numbers_;

@@ -33,6 +33,14 @@ TEST_F(DigestRequestsTest, AsksEverySourceOnceBeforeAnyAgainAndStopsOnRemoval) {
   EXPECT_THAT(collect_recipients(1), ElementsAre());
 }
 
+TEST_F(DigestRequestsTest, APreferredPeerWithoutRoomDelaysNoItem) {
+  const size_t item_count = RequestLimits().max_requests_per_peer + 1;
+  for (size_t index = 0; index < item_count; ++index) requests.add_item({static_cast<uint8_t>(index)});
+  auto digests = requests.schedule_requests(peers, [](const protocol::Hash&) { return SourceTiers{{3}, {1}}; }, now);
+  EXPECT_EQ(digests[3].size(), item_count - 1);
+  EXPECT_EQ(digests[1].size(), 1);
+}
+
 TEST_F(DigestRequestsTest, APeerThatSentBadDataDelaysNoOtherItem) {
   requests.add_item({1});
   ASSERT_THAT(collect_recipients(1), ElementsAre(3));

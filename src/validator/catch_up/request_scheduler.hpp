@@ -48,6 +48,7 @@ class RequestScheduler {
   bool is_pending(ScheduledRequest request) const;
   // False while the peer is skipped after a refusal or bad data.
   bool is_usable(protocol::ValidatorIndex peer, Instant now) const;
+  bool has_room(protocol::ValidatorIndex peer) const { return count_requests(peer) < limits_.max_requests_per_peer; }
   // Restarts the timeout of a request whose reply comes in parts.
   void record_progress(ScheduledRequest request, Instant now);
   // Does nothing unless the request is pending.
