@@ -80,3 +80,7 @@ witnesses that nobody has took every request; ordering the requests by their att
 
 **Cost of a seed.** It is about 0.6 s on an EPYC core, and the profile is flat. The largest item, at 10%, was the in-memory file system's writes, which
 kept a map of unsynced sectors; that is now a vector, and I did not time the change by itself. Huge pages in jemalloc made 8 seeds slower, 3.8 s against 3.3.
+
+## Seeds that still fail
+
+On `d1f8ca5`, seeds 8300775, 8300809 and 8301135 fail, of 5,000 from 8,300,000 on. Each drops an order whose promise was kept, which the simulator has only recently begun to check.
