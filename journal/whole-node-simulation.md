@@ -84,3 +84,4 @@ kept a map of unsynced sectors; that is now a vector, and I did not time the cha
 ## Seeds that still fail
 
 On `d1f8ca5`, seeds 8300775, 8300809 and 8301135 fail, of 5,000 from 8,300,000 on. Each drops an order whose promise was kept, which the simulator has only recently begun to check.
+In the first two, the drop is reported one and two blocks before the promised block, so a later action has probably passed the order. In the third it follows that block.
