@@ -27,8 +27,8 @@ add_test(NAME sim.seed_is_reproducible
          COMMAND bash -c "for seed in 1 2 5; do diff <($0 --seed $seed) <($0 --seed $seed) || exit 1; done"
                  $<TARGET_FILE:simulate>)
 
-add_executable(sim_test cluster_test.cpp leak_test.cpp load_generator.cpp overload_test.cpp peer_mesh_test.cpp
-                        traffic_test.cpp)
+add_executable(sim_test clocks_test.cpp cluster_test.cpp epochs_test.cpp leak_test.cpp load_generator.cpp
+                        overload_test.cpp peer_mesh_test.cpp traffic_test.cpp)
 target_compile_definitions(sim_test PRIVATE TUVALO_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 target_link_libraries(sim_test PRIVATE simulator swarm GTest::gmock GTest::gtest_main)
 set(verify_items _ZN6tuvalo6crypto12verify_itemsESt4spanIKNS0_16VerificationItemELm18446744073709551615EEj)

@@ -72,18 +72,20 @@ void LaneWriter::disseminate(Outstanding& entry, bool is_relayed) {
       is_relayed ? relay_planner_.assign_relay(byte_count) : relay_planner_.choose_relay(byte_count);
   std::vector<ValidatorIndex> recipients =
       relay ? context_.view.upcoming_leaders : context_.list_peers(context_.own_index);
+  const auto witnesses = strip_commitments(entry.witnesses);
   if (relay) {
     entry.direct_recipients = recipients;
-    send_to_relay(entry, *relay);
+    send_to_relay(entry, *relay, witnesses);
     std::erase(recipients, context_.own_index);
   }
-  context_.push_batch(std::move(recipients), entry.batch, strip_commitments(entry.witnesses));
+  context_.push_batch(std::move(recipients), entry.batch, witnesses);
 }
 
-void LaneWriter::send_to_relay(Outstanding& entry, ValidatorIndex relay) {
+void LaneWriter::send_to_relay(Outstanding& entry, ValidatorIndex relay,
+                               const std::optional<protocol::WitnessesPtr>& witnesses) {
   entry.awaited_relay = relay;
   entry.relay_send_time = context_.now;
-  context_.send(relay, BatchMessage{entry.batch, entry.direct_recipients, strip_commitments(entry.witnesses)});
+  context_.send(relay, BatchMessage{entry.batch, entry.direct_recipients, witnesses});
 }
 
 void LaneWriter::on_relayed(ValidatorIndex relay, const LaneTip& tip) {
@@ -102,13 +104,13 @@ void LaneWriter::replace_failed_relays() {
   if (relay_planner_.is_paced()) return;
   const Instant late_send_time = std::min(relayed_send_time_, context_.now - 2 * relay_round_trip_ - relay_margin);
   for (Outstanding& entry : outstanding_) {
-    if (!entry.awaited_relay || (entry.relay_send_time > late_send_time && !context_.is_silent(*entry.awaited_relay)))
-      continue;
-    relay_planner_.on_relay_failed(*entry.awaited_relay);
+    if (!entry.awaited_relay) continue;
+    const bool is_silent = context_.is_silent(*entry.awaited_relay);
+    if (is_silent || entry.relay_send_time <= late_send_time) relay_planner_.on_relay_failed(*entry.awaited_relay);
     // A relay that is only late has probably stalled, and will still forward the batch.
-    if (!context_.is_silent(*entry.awaited_relay)) continue;
+    if (!is_silent) continue;
     const std::optional<ValidatorIndex> relay = relay_planner_.assign_relay(entry.batch->body.get_byte_count());
-    if (relay && !relay_planner_.has_failed(*relay)) send_to_relay(entry, *relay);
+    if (relay && !relay_planner_.has_failed(*relay)) send_to_relay(entry, *relay, strip_commitments(entry.witnesses));
   }
 }
 

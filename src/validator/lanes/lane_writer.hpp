@@ -73,7 +73,7 @@ class LaneWriter {
   void add_round_trip(Duration round_trip);
   void store_batch(const Outstanding& entry);
   void disseminate(Outstanding& entry, bool is_relayed);
-  void send_to_relay(Outstanding& entry, ValidatorIndex relay);
+  void send_to_relay(Outstanding& entry, ValidatorIndex relay, const std::optional<protocol::WitnessesPtr>& witnesses);
   void send_relayed_batches(ValidatorIndex leader);
   std::optional<size_t> find_outstanding(const LaneTip& tip) const;
 

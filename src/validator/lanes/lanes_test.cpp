@@ -96,6 +96,15 @@ class LanesTest : public testing::Test {
     run_until_idle();
   }
 
+  // Lane 0 sends one batch, after which all its batches are relayed.
+  void start_hot_lane() {
+    options.max_direct_bytes_per_second = 1000;
+    restart(0);
+    advance(25ms);
+    submit(0, 1, 100);
+    advance(25ms);
+  }
+
   static BlockPtr make_block(ValidatorIndex leader, const BlockPtr& parent, LaneTips tips) {
     protocol::Block block{protocol::Epoch(1), Round(leader), parent->height + 1, false, leader};
     block.payload.lane_tips = std::move(tips);
@@ -504,11 +513,7 @@ TEST_F(LanesTest, BlockStopsBeforeTheFirstBatchThatIsNotProposable) {
 }
 
 TEST_F(LanesTest, HotLaneIsRelayed) {
-  options.max_direct_bytes_per_second = 1000;
-  restart(0);
-  advance(25ms);
-  submit(0, 1, 100);
-  advance(25ms);
+  start_hot_lane();
   nodes[0].sent_batch_count = 0;
   submit(0, 2, 100);
   EXPECT_EQ(nodes[0].sent_batch_count, 3);
@@ -517,11 +522,7 @@ TEST_F(LanesTest, HotLaneIsRelayed) {
 }
 
 TEST_F(LanesTest, LateRelayIsAvoidedAndItsBatchIsSentAgainOnceItIsSilent) {
-  options.max_direct_bytes_per_second = 1000;
-  restart(0);
-  advance(25ms);
-  submit(0, 1, 100);
-  advance(25ms);
+  start_hot_lane();
   is_lost = [](auto, auto recipient) { return recipient == 3; };
   submit(0, 2, 100);
   advance(10ms);
@@ -536,11 +537,7 @@ TEST_F(LanesTest, LateRelayIsAvoidedAndItsBatchIsSentAgainOnceItIsSilent) {
 }
 
 TEST_F(LanesTest, HotLaneIsStillRelayedAfterAPause) {
-  options.max_direct_bytes_per_second = 1000;
-  restart(0);
-  advance(25ms);
-  submit(0, 1, 100);
-  advance(25ms);
+  start_hot_lane();
   is_lost = [](auto, auto recipient) { return recipient == 0; };
   submit(0, 2, 100);
   for (int count = 0; count < 40; ++count) advance(25ms);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "flow/credit_ledger.hpp"
+#include "promises/carry_wait.hpp"
 
 namespace tuvalo::node {
 namespace {
@@ -20,17 +21,7 @@ constexpr Duration max_cutoff_wait = 10ms;
 constexpr Duration batch_sealing_time = 700us;
 // The next leader carries a promised order that has been in no lane for this long, ahead of its cutoff.
 constexpr Duration carry_age = 25ms;
-// It carries at about this multiple of LaneOptions::max_direct_bytes_per_second (journal/flow-control.md).
-constexpr double carry_rate_factor = 2;
-constexpr double busy_carry_rate_factor = 0.25;
-// Of that rate. So few orders are not worth a lost round, even on a busy link.
-constexpr double small_carry_seconds = 0.02;
-// A burst shows on this lane within the first. Without them, a trader who skips its ingress could fail every round.
-constexpr Duration max_carry_wait = 40ms;
-constexpr Duration max_busy_carry_wait = 600ms;
 constexpr Duration build_retry_interval = 4ms;
-// No block waits for the orders of a round that has passed.
-constexpr double void_wait_factor = 4;
 
 // Lanes fill during a halt. If leaders went on promising what they cannot carry, none would ever propose again.
 bool can_carry_orders(const lanes::LaneRoom& room) {
@@ -244,13 +235,9 @@ protocol::ArrivalRanks LeaderService::rank_orders(const PendingPayload& pending,
       sort_batches(lanes_.get_lanes().find_batches(parent->payload.lane_tips, tips), parent->height + 1));
 }
 
-// Sooner, one link would repeat a burst that all lanes are still delivering. The wait at most doubles the delay.
 Duration LeaderService::compute_carry_wait(const Slot& slot, size_t order_count) const {
-  const double direct_seconds = static_cast<double>(order_count) / context_.config.lanes.get_direct_order_rate();
-  const bool is_busy = is_network_busy_ && direct_seconds > small_carry_seconds;
-  const double seconds = direct_seconds / (is_busy ? busy_carry_rate_factor : carry_rate_factor) *
-                         (slot < current_slot_ ? void_wait_factor : 1);
-  return std::min(std::chrono::round<Duration>(seconds * 1s), is_busy ? max_busy_carry_wait : max_carry_wait);
+  return promises::compute_carry_wait(
+      order_count, {context_.config.lanes.get_direct_order_rate(), is_network_busy_, slot < current_slot_});
 }
 
 bool LeaderService::is_carrying_due(const Slot& slot) {

@@ -1,0 +1,158 @@
+// Directed scenarios on whole validators: changes of the validator set, its keys and the epoch.
+#include "sim/byzantine.hpp"
+#include "sim/cluster_testing.hpp"
+#include "sim/operators.hpp"
+
+namespace tuvalo::sim {
+namespace {
+
+using Epochs = ClusterTest;
+
+TEST_F(Epochs, ChainSurvivesALostDiskWhileANewcomerIsDown) {
+  start();
+  Operators operators(*cluster);
+  Host& newcomer = operators.join(10'000);
+  ASSERT_TRUE(wait_until([&] { return cluster->is_member(newcomer); }));
+  for (const HostId host : {3, 2}) {
+    run_for(500ms);
+    empty_disk(host);
+    cluster->start(get_host(host));
+    ASSERT_TRUE(wait_until_all_vote());
+    ASSERT_TRUE(wait_for_epochs(1));
+  }
+  empty_disk(1);
+  cluster->start_all();
+  expect_clean_history();
+}
+
+// The parameters are the time since the join, and whether the peer stays down or returns with an empty disk.
+class Join : public ClusterTest, public testing::WithParamInterface<std::tuple<int, bool>> {};
+
+TEST_P(Join, SurvivesAPowerLossAndAFailedPeer) {
+  const auto [delay_ms, is_peer_down] = GetParam();
+  start({.epoch_blocks = 100});
+  Operators operators(*cluster);
+  Host& newcomer = operators.join(10'000);
+  cluster->start(newcomer);
+  ASSERT_TRUE(wait_until([&] { return cluster->is_member(newcomer); }));
+  run_for(delay_ms * 1ms);
+  for (Host& host : cluster->hosts) cluster->cut_power(host);
+  empty_disk(3);
+  cluster->start_all();
+  if (is_peer_down) cluster->kill(get_host(3));
+  EXPECT_TRUE(wait_until([&] { return cluster->checker.get_epoch_info().validators.back().stake.value > 0; }));
+  expect_clean_history();
+}
+
+INSTANTIATE_TEST_SUITE_P(Epochs, Join, testing::Combine(testing::Values(0, 100, 2'100, 2'500), testing::Bool()));
+
+TEST_F(Epochs, NewcomerGetsNoStakeBeforeItHasASafetyRecord) {
+  start();
+  Operators operators(*cluster);
+  Host& newcomer = operators.join(10'000);
+  // With another nonce, the responses let the newcomer follow the chain but do not count for the restart rule.
+  cluster->fabric.edit_conditions(newcomer.id).filter = [](HostId, uint16_t server_port, net::SharedFrame frame) {
+    auto message = decode_peer_message(*frame, server_port);
+    auto* request =
+        message ? std::get_if<consensus::StatusRequest>(std::get_if<consensus::Message>(&*message)) : nullptr;
+    if (request == nullptr) return frame;
+    ++request->nonce;
+    return std::make_shared<const Bytes>(encode(*message));
+  };
+  cluster->start(newcomer);
+  ASSERT_TRUE(wait_until([&] { return newcomer.validator->get_status().state == protocol::ChainState::live; }));
+  ASSERT_TRUE(wait_for_epochs(2));
+  EXPECT_EQ(cluster->checker.get_epoch_info().validators.back().stake, protocol::Stake());
+  empty_disk(3);
+  cluster->start_all();
+  run_for(500ms);
+  cluster->fabric.edit_conditions(newcomer.id).filter = nullptr;
+  expect_clean_history();
+}
+
+TEST_F(Epochs, ValidatorsJoinLeaveAndChangeStake) {
+  start({.stakes_usd = {10'000, 10'000, 10'000, 10'000, 10'000}});
+  Operators operators(*cluster);
+  operators.add_stake(1, 2'000);
+  operators.enqueue(3, protocol::Leave{});
+  Host& newcomer = operators.join(8'000);
+  cluster->start(newcomer);
+  ASSERT_TRUE(wait_for_epochs(4));
+  EXPECT_TRUE(cluster->is_member(newcomer));
+  EXPECT_FALSE(cluster->is_member(get_host(3)));
+  EXPECT_EQ(cluster->checker.get_epoch_info().validators[1].stake, protocol::Stake(12'000'000'000));
+  expect_clean_history();
+}
+
+// After a power loss, that validator may be the only one that has stored them with their verdicts.
+TEST_F(Epochs, LastBlocksOfAnEpochAreFetchedFromAValidatorThatHasLeft) {
+  start({.stakes_usd = {10'000, 10'000, 10'000, 10'000, 10'000}, .snapshot_blocks = 1000});
+  Operators operators(*cluster);
+  operators.enqueue(4, protocol::Leave{});
+  cluster->kill(get_host(0));
+  ASSERT_TRUE(wait_until([&] { return !cluster->is_member(get_host(4)); }));
+  run_for(1500ms);
+  const auto filter_catch_up = [&](HostId host) {
+    cluster->fabric.edit_conditions(host).filter = [](HostId receiver, uint16_t port, const net::SharedFrame& frame) {
+      const auto message = decode_peer_message(*frame, port);
+      const bool is_delivered = receiver != 0 || !message || std::holds_alternative<consensus::Message>(*message) ||
+                                holds_message<catch_up::Message, catch_up::EpochProofReply>(*frame, port);
+      return is_delivered ? frame : nullptr;
+    };
+  };
+  for (const HostId host : {1, 2, 3, 4}) filter_catch_up(host);
+  cluster->start(get_host(0));
+  ASSERT_TRUE(wait_until([&] { return get_host(0).validator->get_status().epoch == get_epoch(); }));
+  cluster->fabric.edit_conditions(4).filter = nullptr;
+  const auto get_height = [&](HostId host) { return get_host(host).validator->get_status().finalized_height; };
+  EXPECT_TRUE(wait_until([&] { return get_height(0) + 1 >= get_height(4); }));
+  for (const HostId host : {1, 2, 3}) cluster->fabric.edit_conditions(host).filter = nullptr;
+  expect_clean_history();
+}
+
+TEST_F(Epochs, RotatingTheConsensusKeyKeepsTheDepositQueue) {
+  start();
+  Operators operators(*cluster);
+  operators.rotate_consensus_key(1);
+  cluster->kill(get_host(1));
+  cluster->start_all();
+  ASSERT_TRUE(wait_until_all_vote());
+  const protocol::PublicKey first_key = cluster->checker.get_epoch_info().validators[1].consensus_key;
+  const protocol::Deposit deposit{1000, protocol::DepositTarget::insurance_fund, {}, protocol::Money(5)};
+  get_host(1).validator->apply_deposit_request({{deposit}}, [](const auto&) {});
+  ASSERT_TRUE(wait_until([&] { return cluster->checker.get_epoch_info().validators[1].consensus_key != first_key; }));
+  run_for(3s);
+  size_t queued_count = 0;
+  get_host(1).validator->apply_deposit_request({}, [&](const auto& status) { queued_count = status->queued_count; });
+  EXPECT_TRUE(wait_until([&] { return queued_count == 1; }));
+  expect_clean_history();
+}
+
+TEST_F(Epochs, DealerThatCrashesMidDealIsReplaced) {
+  start();
+  for (int repetition = 0; repetition < 4; ++repetition) {
+    bool has_crashed = false;
+    for (Host& host : cluster->hosts) {
+      run_after_first<epochs::Message, epochs::Deal>(host.id, [&] {
+        if (!std::exchange(has_crashed, true)) cluster->cut_power(host);
+      });
+    }
+    ASSERT_TRUE(wait_for_epochs(1));
+    EXPECT_TRUE(has_crashed);
+    for (Host& host : cluster->hosts) set_misbehavior(*cluster, host, {});
+    cluster->start_all();
+    ASSERT_TRUE(wait_until_all_vote());
+  }
+  expect_clean_history();
+}
+
+TEST_F(Epochs, ValidatorDownForSeveralEpochsCatchesUp) {
+  start();
+  cluster->cut_power(get_host(2));
+  ASSERT_TRUE(wait_for_epochs(5));
+  cluster->start(get_host(2));
+  expect_clean_history();
+}
+
+}  // namespace
+}  // namespace tuvalo::sim
