@@ -5,7 +5,7 @@ import { decode, encode } from "./codec.js";
 import type { Signer } from "./crypto/keys.js";
 import { TimeoutError, toError } from "./errors.js";
 import type { LoginSigner } from "./login-signer.js";
-import { protocolVersion, TraderMessage, ValidatorMessage } from "./schema/messages.js";
+import { oldestWireVersion, protocolVersion, TraderMessage, ValidatorMessage } from "./schema/messages.js";
 import type { MessageOf } from "./schema/messages.js";
 import type { OpenTransport, Transport } from "./transport.js";
 
@@ -68,7 +68,7 @@ export class ValidatorLink {
     const knownEpoch = verifier.latestEpoch < 0 ? undefined : verifier.latestEpoch;
     const hello = {
       kind: "hello",
-      minVersion: protocolVersion,
+      minVersion: oldestWireVersion,
       maxVersion: protocolVersion,
       chainId: verifier.chainId,
       knownEpoch,

@@ -19,7 +19,7 @@ class ExecutedChain : public TestChain {
   // Runs until epoch 1 has begun, in protocol `version`.
   explicit ExecutedChain(const Genesis& chain_genesis = make_test_genesis(),
                          ProtocolVersion version = latest_protocol_version)
-      : TestChain(chain_genesis),
+      : TestChain(with_protocol_version(chain_genesis, version)),
         state(State::create(genesis).value()),
         settler(chain_id),
         keys(chain_id),

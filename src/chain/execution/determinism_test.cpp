@@ -36,7 +36,7 @@ std::string compute_last_root(ProtocolVersion version) {
       }
     }
   }
-  State follower = State::create(make_test_genesis()).value();
+  State follower = State::create(chain.genesis).value();
   for (const FullBlock& block : chain.blocks) {
     follower.follow_block(open_block(block, follower.get_cursor(), chain.keys, chain.pool).value());
   }

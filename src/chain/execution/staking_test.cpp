@@ -314,7 +314,17 @@ TEST_F(StakingTest, AWithdrawalToTheZeroAddressIsRefused) {
   EXPECT_EQ(get_operator(0).balance, to_stake(100));
 }
 
-TEST_F(StakingTest, AVersionStartsOnceItIsVotedInAndAQuorumReportsSupport) {
+TEST_F(StakingTest, ANewChainStartsOnTheVersionOfItsGenesis) {
+  EXPECT_EQ(chain.get_epoch(), Epoch(1));
+  EXPECT_EQ(chain.state.get_committee()->get_version(), 3);
+}
+
+class Version2StakingTest : public StakingTest {
+ protected:
+  Version2StakingTest() : StakingTest(2) {}
+};
+
+TEST_F(Version2StakingTest, AVersionStartsOnceItIsVotedInAndAQuorumReportsSupport) {
   const auto report = [&](ValidatorIndex validator, ProtocolVersion version, uint64_t age_blocks = 0) {
     run_record(VersionReport{chain.state.get_height() - age_blocks, version}, make_consensus_key(validator));
   };

@@ -58,6 +58,7 @@ Result<State> State::create(const Genesis& genesis) {
   data.snapshot_blocks = genesis.snapshot_blocks;
   data.parameters = genesis.parameters;
   data.operators.staking = Staking(genesis);
+  data.operators.upgrades = Upgrades(genesis);
   data.pending_epoch = PendingEpoch{Epoch(1), Height(0), data.committee->get_validators()};
   // The first block publishes it like any later deposit to the fund.
   data.insurance_deposits = genesis.insurance_fund;

@@ -4,6 +4,14 @@ namespace tuvalo::execution {
 
 using namespace protocol;
 
+Upgrades::Upgrades(const Genesis& genesis) {
+  if (genesis.protocol_version <= first_approved_version) return;
+  approved_version_ = genesis.protocol_version;
+  for (size_t index = 0; index < genesis.validators.size(); ++index) {
+    reports_.emplace(index, VersionReport{Height(0), approved_version_});
+  }
+}
+
 void Upgrades::add_report(ValidatorIndex validator, const VersionReport& report, Height height) {
   if (report.height >= height) return;
   VersionReport& latest = reports_.try_emplace(validator, report).first->second;

@@ -13,6 +13,10 @@ class Upgrades {
   // Version 1 cannot vote on a version, so this one needs no vote and no reports.
   static constexpr protocol::ProtocolVersion first_approved_version = 2;
 
+  Upgrades() = default;
+  // The version of `genesis` is approved, and counts as reported by its validators, which cannot start without it.
+  explicit Upgrades(const protocol::Genesis& genesis);
+
   void approve_version(protocol::ProtocolVersion version) { approved_version_ = std::max(approved_version_, version); }
   protocol::ProtocolVersion get_approved_version() const { return approved_version_; }
 

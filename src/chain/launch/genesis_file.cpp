@@ -4,6 +4,7 @@
 
 #include "exchange/exchange.hpp"
 #include "launch/key_files.hpp"
+#include "protocol/supported_version.hpp"
 
 namespace tuvalo::launch {
 namespace {
@@ -36,6 +37,8 @@ void bind_descriptor(TomlSchema& schema, SignedDescriptor& descriptor) {
 void bind_chain(TomlSchema& schema, Genesis& genesis) {
   schema.require_version(format_version);
   schema.require("name", genesis.name);
+  schema.bind("protocol_version", genesis.protocol_version, protocol::unstated_genesis_version,
+              protocol::get_supported_version());
   schema.bind_text(
       "proof_profile", genesis.proof_profile, [](crypto::ProofProfile profile) { return get_name(profile); },
       crypto::parse_proof_profile);
@@ -168,7 +171,7 @@ std::string format_genesis(Genesis genesis) {
 }
 
 Result<Genesis> read_genesis_file(const Path& path, const std::optional<protocol::ChainId>& expected_chain_id) {
-  Genesis genesis;
+  Genesis genesis{.protocol_version = protocol::unstated_genesis_version};
   protocol::ChainId chain_id{};
   TUVALO_TRY(read_toml_file(path, [&](TomlSchema& schema) { bind_genesis(schema, genesis, chain_id); }));
   if (genesis.compute_chain_id() != chain_id) {

@@ -41,6 +41,12 @@ inline Genesis make_test_genesis(const std::vector<uint64_t>& stakes_usd = {10'0
   return genesis;
 }
 
+// A chain of version 1 has the genesis of one of version 2.
+inline Genesis with_protocol_version(Genesis genesis, ProtocolVersion version) {
+  genesis.protocol_version = std::max(version, unstated_genesis_version);
+  return genesis;
+}
+
 class TestChain {
  public:
   explicit TestChain(Genesis chain_genesis)

@@ -2,12 +2,15 @@
 
 #include <set>
 
+#include "protocol/supported_version.hpp"
+
 namespace tuvalo::protocol {
 namespace {
 
 constexpr uint64_t max_period_blocks = uint64_t{1} << 32;
 constexpr size_t max_name_bytes = 64;
 constexpr size_t max_address_bytes = 262;
+constexpr unsigned proof_profile_bit_count = 2;
 
 template <class T>
 Result<> check_range(std::string_view field, T value, std::type_identity_t<T> min, std::type_identity_t<T> max) {
@@ -31,6 +34,8 @@ Result<> validate_validator(const GenesisValidator& validator) {
 
 Result<> validate_fields(const Genesis& genesis) {
   TUVALO_TRY(check_text("name", genesis.name, 1, max_name_bytes));
+  TUVALO_TRY(
+      check_range("protocol_version", genesis.protocol_version, unstated_genesis_version, get_supported_version()));
   const uint32_t iteration_count = crypto::get_iteration_count(genesis.proof_profile);
   if (genesis.proof_iteration_count != iteration_count) {
     return make_error("proof_iteration_count is {}, expected {} for profile {}", genesis.proof_iteration_count,
@@ -54,6 +59,25 @@ Result<> validate_fields(const Genesis& genesis) {
 }
 
 }  // namespace
+
+void Genesis::encode_to(Encoder& encoder) const {
+  const unsigned version_offset = protocol_version - unstated_genesis_version;
+  const auto flags =
+      static_cast<uint8_t>(version_offset << proof_profile_bit_count | static_cast<unsigned>(proof_profile));
+  encoder.write(name, flags, proof_iteration_count, block_interval_ms, snapshot_blocks, parameters, insurance_fund,
+                markets, validators);
+}
+
+void Genesis::decode_from(Decoder& decoder) {
+  uint8_t flags = 0;
+  decoder.read(name, flags, proof_iteration_count, block_interval_ms, snapshot_blocks, parameters, insurance_fund,
+               markets, validators);
+  protocol_version = static_cast<ProtocolVersion>((flags >> proof_profile_bit_count) + unstated_genesis_version);
+  const auto profile =
+      decode<crypto::ProofProfile>(encode(static_cast<uint8_t>(flags % (1U << proof_profile_bit_count))));
+  if (!profile) return decoder.fail("the proof profile is unknown");
+  proof_profile = *profile;
+}
 
 ChainId Genesis::compute_chain_id() const { return compute_hash(*this); }
 

@@ -14,6 +14,8 @@ inline constexpr Stake max_bond{uint64_t{1} << 52};
 // Longer than previous_key_blocks, so that at most two epoch keys are in use.
 inline constexpr uint64_t min_epoch_blocks = 50;
 inline constexpr size_t max_market_count = 1024;
+// The protocol_version of a genesis that states none, as those of releases up to 0.4.0.
+inline constexpr ProtocolVersion unstated_genesis_version = 2;
 
 // What a delayed vote of a quorum can change. docs/staking.md explains each.
 struct ChainParameters {
@@ -59,12 +61,16 @@ struct Genesis {
   uint64_t snapshot_blocks = 200;
   ChainParameters parameters;
   Money insurance_fund;
-  std::vector<MarketParameters> markets;     // a market's id is its index
-  std::vector<GenesisValidator> validators;  // a validator's index is its index here
+  std::vector<MarketParameters> markets;                       // a market's id is its index
+  std::vector<GenesisValidator> validators;                    // a validator's index is its index here
+  ProtocolVersion protocol_version = latest_protocol_version;  // the version that the chain reaches without a vote
   TUVALO_FIELDS(name, proof_profile, proof_iteration_count, block_interval_ms, snapshot_blocks, parameters,
-                insurance_fund, markets, validators)
+                insurance_fund, markets, validators, protocol_version)
   bool operator==(const Genesis&) const = default;
 
+  // protocol_version shares the byte of proof_profile, so a genesis that states none keeps its chain id.
+  void encode_to(Encoder& encoder) const;
+  void decode_from(Decoder& decoder);
   ChainId compute_chain_id() const;
 };
 

@@ -10,6 +10,6 @@ using ProtocolVersion = uint8_t;
 // The version of epoch 0 of every chain. Later releases replay and finalize its blocks with identical hashes.
 inline constexpr ProtocolVersion first_protocol_version = 1;
 // The highest version that this release executes.
-inline constexpr ProtocolVersion latest_protocol_version = 2;
+inline constexpr ProtocolVersion latest_protocol_version = 3;
 
 }  // namespace tuvalo::protocol

@@ -132,9 +132,14 @@ TEST(Generator, CascadeLiquidatesAndDeleveragesAtEverySize) {
 
 // Pins the generator and the rules across compilers and hosts. A change of either changes the hash on purpose.
 TEST(Generator, CascadeHasTheSameStateHashEverywhere) {
-  const ReplayReport report = replay({Profile::cascade, 2'000, 20, 1, 10'000'000, {{0, 10'000}}});
-  EXPECT_GE(report.refusal_counts.size(), 3);
-  EXPECT_EQ(to_hex(report.state_hash), "04252bf3fe9dd940091be0309b8f34801402ad9226eea010feb5861eb2cc1710");
+  const auto compute_state_hash = [](protocol::ProtocolVersion version) {
+    const auto source = make_workload({Profile::cascade, 2'000, 20, 1, 10'000'000, {{0, 10'000}}}).value();
+    const ReplayReport report = replay_source(*source, {}, version).value();
+    EXPECT_GE(report.refusal_counts.size(), 3);
+    return to_hex(report.state_hash);
+  };
+  EXPECT_EQ(compute_state_hash(2), "04252bf3fe9dd940091be0309b8f34801402ad9226eea010feb5861eb2cc1710");
+  EXPECT_EQ(compute_state_hash(3), "662a0ed3ac69b1db8b4858bd55700137534cbccc9eb10b8f4cf1674cabddd595");
 }
 
 TEST(Generator, InvalidOptionsAreNamed) {

@@ -37,7 +37,8 @@ std::string format_fill(const AccountEvent& maker, const AccountEvent& taker) {
 
 class Replayer {
  public:
-  Replayer(TraceSource& source, std::optional<LineWriter> fills) : source_(source), fills_(std::move(fills)) {}
+  Replayer(TraceSource& source, std::optional<LineWriter> fills, protocol::ProtocolVersion version)
+      : source_(source), fills_(std::move(fills)), version_(version) {}
 
   Result<ReplayReport> run() {
     TUVALO_TRY(create_exchange(source_.get_header()));
@@ -92,7 +93,7 @@ class Replayer {
 
   void run_block(uint64_t time_us, std::span<const TraceEvent> events) {
     const auto start = std::chrono::steady_clock::now();
-    exchange_.begin_block(++height_, time_us / 1'000);
+    exchange_.begin_block(++height_, time_us / 1'000, version_);
     if (time_us - refresh_time_us_ >= oracle_refresh_interval_us) {
       refresh_time_us_ = time_us;
       for (protocol::MarketId market = 0; market < static_cast<protocol::MarketId>(exchange_.get_market_count());
@@ -157,6 +158,7 @@ class Replayer {
 
   TraceSource& source_;
   std::optional<LineWriter> fills_;
+  protocol::ProtocolVersion version_;
   exchange::Exchange exchange_;
   std::vector<TraceEvent> pending_;
   size_t next_index_ = 0;
@@ -178,10 +180,11 @@ Result<ReplayReport> run_replay(const ReplayOptions& options) {
   return replay_source(*source, options.fills_path);
 }
 
-Result<ReplayReport> replay_source(TraceSource& source, const std::optional<std::filesystem::path>& fills_path) {
+Result<ReplayReport> replay_source(TraceSource& source, const std::optional<std::filesystem::path>& fills_path,
+                                   protocol::ProtocolVersion version) {
   std::optional<LineWriter> fills;
   if (fills_path) fills = TUVALO_TRY(LineWriter::create(*fills_path));
-  return Replayer(source, std::move(fills)).run();
+  return Replayer(source, std::move(fills), version).run();
 }
 
 std::string format_report(const ReplayReport& report) {

@@ -19,7 +19,7 @@ std::string format_hex_list(const std::vector<protocol::OrderId>& ids) {
 }
 
 TEST(ProtocolVectors, MatchThePublishedFile) {
-  ScriptedChain chain;
+  ScriptedChain chain(4, {}, protocol::oldest_wire_version);
   std::vector<std::string> frames;
   chain.loop.filter_server_frame = [&](uint16_t port, Bytes& frame) {
     frames.push_back(

@@ -138,12 +138,14 @@ class ScriptedChain : public protocol::TestChain {
   std::vector<execution::RevokedKey> revoked_keys;
   std::vector<protocol::AccountId> deposits;
   bool is_epoch_ending = true;
-  protocol::ProtocolVersion next_version = protocol::latest_protocol_version;
+  protocol::ProtocolVersion next_version;
   std::vector<protocol::OrderId> executed_orders;
 
   static uint16_t get_port(size_t validator_index) { return 1000 + validator_index; }
 
-  explicit ScriptedChain(size_t validator_count = 4, Options options = {}) : TestChain(make_genesis(validator_count)) {
+  explicit ScriptedChain(size_t validator_count = 4, Options options = {},
+                         protocol::ProtocolVersion version = protocol::latest_protocol_version)
+      : TestChain(with_protocol_version(make_genesis(validator_count), version)), next_version(version) {
     const auto shared_genesis = std::make_shared<protocol::Genesis>(genesis);
     key_ring_ = execution::KeyRing(chain_id);
     for (size_t index = 0; index < validator_count; ++index) {

@@ -2,7 +2,7 @@
 import {
   bytes32,
   bytes64,
-  enumeration,
+  CodecError,
   hashed,
   i64,
   list,
@@ -36,20 +36,36 @@ const ChainParameters = struct({
   maxUnfundedAccountCount: u32,
 });
 
-export const Genesis = hashed(
-  "tuvalo/genesis",
-  struct({
-    name: string,
-    proofProfile: enumeration("none", "standard", "groth16"),
-    proofIterationCount: u32,
-    blockIntervalMs: u32,
-    snapshotBlocks: u64,
-    parameters: ChainParameters,
-    insuranceFund: i64,
-    markets: list(MarketParameters),
-    validators: list(struct({ name: string, ...validatorIdentity, operatorKey: bytes32, stake: u64 })),
-  }),
-);
+const GenesisFields = struct({
+  name: string,
+  flags: u8,
+  proofIterationCount: u32,
+  blockIntervalMs: u32,
+  snapshotBlocks: u64,
+  parameters: ChainParameters,
+  insuranceFund: i64,
+  markets: list(MarketParameters),
+  validators: list(struct({ name: string, ...validatorIdentity, operatorKey: bytes32, stake: u64 })),
+});
+
+const proofProfiles = ["none", "standard", "groth16"] as const;
+
+export interface GenesisFlags {
+  /** The low two bits of `flags`. */
+  readonly proofProfile: (typeof proofProfiles)[number];
+  /** 2 plus the other bits of `flags`. */
+  readonly protocolVersion: number;
+}
+
+export const Genesis = hashed<Infer<typeof GenesisFields> & GenesisFlags>("tuvalo/genesis", {
+  read(reader) {
+    const fields = GenesisFields.read(reader);
+    const proofProfile = proofProfiles[fields.flags & 3];
+    if (proofProfile === undefined) throw new CodecError(`the flags ${fields.flags} name no proof profile`);
+    return { ...fields, proofProfile, protocolVersion: 2 + (fields.flags >> 2) };
+  },
+  write: (writer, genesis) => GenesisFields.write(writer, genesis),
+});
 export type Genesis = Infer<typeof Genesis>;
 
 export const ValidatorInfo = struct({ index: u16, name: string, stake: u64, ...validatorIdentity });
