@@ -64,7 +64,7 @@ class FormatSamplesTest : public testing::Test {
 // Two accounts with a position each, and one resting order.
 Bytes make_snapshot() {
   using namespace protocol;
-  execution::ExecutedChain chain;
+  execution::ExecutedChain chain(execution::make_test_genesis(), 2);
   const std::array traders{chain.add_trader(0), chain.add_trader(1)};
   chain.run_blocks(20);
   chain.submit(traders[0], TradingAction(PlaceOrder{1, 0, Side::sell, execution::test_price, Size(5)}));
@@ -85,7 +85,7 @@ TEST_F(FormatSamplesTest, SnapshotOpens) {
 
 TEST_F(FormatSamplesTest, SnapshotOfFormat2KeepsAWaitingActionAndDepositContents) {
   using namespace protocol;
-  execution::ExecutedChain chain;
+  execution::ExecutedChain chain(execution::make_test_genesis(), 2);
   const crypto::TraderKeys trader = chain.add_trader(0, to_usd(500));
   const AccountId account = trader.get_account_id();
   chain.run_blocks(20);
@@ -314,7 +314,8 @@ TEST_F(FormatSamplesTest, HistoryOfVersionThreeOpens) {
 TEST_F(FormatSamplesTest, SavedStatementOpens) {
   const crypto::ViewerKey key = execution::make_trader(0).viewer_key;
   const statement::Entry entry{Epoch(1), 0, Height(5), 6, 7, {8}, {.price = protocol::Price(9)}};
-  const statement::Statement expected{execution::make_test_genesis(), Epoch(1), {Epoch(2)}, Height(70), true, {entry}};
+  const statement::Statement expected{
+      with_protocol_version(execution::make_test_genesis(), 2), Epoch(1), {Epoch(2)}, Height(70), true, {entry}};
   const Path path = copy_sample(
       "statement", [&](const Path& path) { require_value(statement::save_statement(files, path, key, expected)); });
   EXPECT_EQ(encode(require_value(statement::load_statement(files, path, key)).value()), encode(expected));
