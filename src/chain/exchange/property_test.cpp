@@ -214,7 +214,8 @@ TEST(Property, EngineAgreesWithModel) {
     ASSERT_TRUE(result) << "seed " << seed << ", " << result.error().message;
   }
   // The limits on counts and work are beyond these small states and have tests of their own.
-  coverage.insert({"too_many_orders", "work_limit", "cancel match_limit", "cancel insufficient_collateral"});
+  coverage.insert({"too_many_orders", "work_limit", "client_order_id_too_old", "liquidation_pending",
+                   "cancel match_limit", "cancel insufficient_collateral"});
   const auto expect_all = [&]<class Enum>(std::string_view prefix, Enum last) {
     for (int value = 0; value <= static_cast<int>(last); ++value) {
       const std::string name = fmt::format("{}{}", prefix, get_name(static_cast<Enum>(value)));

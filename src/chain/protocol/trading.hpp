@@ -103,7 +103,7 @@ TUVALO_NAMED_ENUM(TradingRefusal, unknown_account, unknown_market, unknown_order
                   insufficient_margin, reduce_only_would_increase, post_only_would_cross, fill_or_kill_unfilled,
                   would_trigger_immediately, too_many_orders, position_or_orders_open, no_isolated_position,
                   withdrawals_gated, market_paused, market_delisted, market_settled, insufficient_collateral,
-                  dead_man_switch_fired, work_limit)
+                  dead_man_switch_fired, work_limit, client_order_id_too_old, liquidation_pending)
 
 // Why an accepted order ended before it was filled.
 TUVALO_NAMED_ENUM(CancelReason, requested, cancel_all, dead_man_switch, immediate_or_cancel, self_trade, reduce_only,

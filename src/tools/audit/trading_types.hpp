@@ -70,7 +70,9 @@ enum class TradingRefusal : uint8_t {
   market_settled,
   insufficient_collateral,
   dead_man_switch_fired,
-  work_limit
+  work_limit,
+  client_order_id_too_old,
+  liquidation_pending
 };
 
 struct PlaceOrder {

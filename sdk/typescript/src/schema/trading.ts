@@ -123,6 +123,8 @@ const TradingRefusal = enumeration(
   "insufficient_collateral",
   "dead_man_switch_fired",
   "work_limit",
+  "client_order_id_too_old",
+  "liquidation_pending",
 );
 const ActionRefusal = enumeration(
   "expired",
