@@ -14,6 +14,10 @@ inline crypto::SigningKey make_test_key(size_t index) {
   return crypto::SigningKey::from_seed(crypto::hash_encoded("test/trader-key", index));
 }
 
+inline crypto::SigningKey make_next_consensus_key(size_t index) {
+  return protocol::make_role_key("test/next-consensus-key", index);
+}
+
 inline protocol::AccountId get_account_id(const crypto::SigningKey& key) {
   return crypto::derive_account_id(key.get_public_key());
 }
@@ -152,8 +156,12 @@ class ScriptedChain : public protocol::TestChain {
       options.address = {"127.0.0.1", get_port(index)};
       options.identity.public_key = genesis.validators[index].descriptor.tls_key;
       Validator& validator = validators.emplace_back(*this, index);
-      validator.ingress = start_ingress(options, {loop.validator_loop, loop, login_pool, validator, shared_genesis,
-                                                  validator_keys[index]})
+      validator.ingress = start_ingress(options, {loop.validator_loop,
+                                                  loop,
+                                                  login_pool,
+                                                  validator,
+                                                  shared_genesis,
+                                                  {validator_keys[index], make_next_consensus_key(index)}})
                               .value();
       validator.ingress->load_collateral({}, get_funded_test_accounts());
     }

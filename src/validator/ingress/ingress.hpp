@@ -23,7 +23,8 @@ struct Environment {
   WorkerPool& login_pool;  // Checks large login requests. Failover waits for it, so not a background pool.
   Backend& backend;
   std::shared_ptr<const protocol::Genesis> genesis;
-  crypto::SigningKey consensus_key;  // Signs drop statements.
+  // A drop statement is signed with the one that its epoch names.
+  std::vector<crypto::SigningKey> consensus_keys;
 };
 
 struct Statistics {

@@ -228,6 +228,26 @@ TEST_F(IngressTest, SignsNoDropStatementForAHeightItHasNotReached) {
   EXPECT_THAT(trader.collect<DropReply>().at(0).statement.accounts, IsEmpty());
 }
 
+TEST_F(IngressTest, SignsADropStatementWithTheKeyOfItsEpoch) {
+  trader.log_in();
+  trader.collect<DropReply>();
+  EpochProof proof{{}, chain.committee->get_info()};
+  proof.info.epoch = chain.get_epoch() + 1;
+  proof.info.validators[0].consensus_key = make_next_consensus_key(0).get_public_key();
+  chain.validators[0].ingress->enter_epoch(proof);
+  const auto request_drop = [&](Epoch epoch) {
+    trader.send(DropRequest{1, epoch, chain.get_height(), {trader.account}});
+    trader.received.clear();
+    return trader.collect<DropReply>().at(0);
+  };
+  for (const EpochInfo& info : std::vector<EpochInfo>{chain.committee->get_info(), proof.info}) {
+    const DropReply reply = request_drop(info.epoch);
+    EXPECT_TRUE(crypto::verify_signature(info.validators[0].consensus_key,
+                                         compute_signing_hash(chain.chain_id, reply.statement), reply.signature));
+  }
+  EXPECT_THAT(request_drop(proof.info.epoch + 1).statement.accounts, IsEmpty());
+}
+
 TEST_F(IngressTest, StopsServingATradeKeyAtItsExpiry) {
   trader.account = get_account_id(make_test_key(1));
   chain.trade_keys[{trader.account, trader.key.get_public_key()}] = chain.loop.get_wall_time_ms() + 200;

@@ -52,6 +52,16 @@ protocol::ProvenUpdates to_proven_updates(CertifiedUpdate certified) {
           {static_cast<uint32_t>(path.leaf_count), std::move(path.siblings)}};
 }
 
+// Returns null if `epoch` is not in `epoch_proofs` or names none of `keys`. A trader takes any other key for a forgery.
+const crypto::SigningKey* find_signing_key(std::span<const crypto::SigningKey> keys,
+                                           std::span<const protocol::EpochProof> epoch_proofs, protocol::Epoch epoch) {
+  if (epoch.value == 0 || epoch.value > epoch_proofs.size()) return nullptr;
+  const auto& validators = epoch_proofs[epoch.value - 1].info.validators;
+  const auto found = std::ranges::find_first_of(keys, validators, {}, &crypto::SigningKey::get_public_key,
+                                                &protocol::ValidatorInfo::consensus_key);
+  return found != keys.end() ? &*found : nullptr;
+}
+
 }  // namespace
 
 // Returns the handler for one call to the backend, and counts the read until then.
@@ -219,9 +229,11 @@ Server::Handled Server::handle(Session& session, const protocol::DropRequest& re
 }
 
 void Server::send_drop_reply(Session& session, uint64_t request_id, protocol::DropStatement statement) {
-  protocol::DropReply reply{request_id, std::move(statement)};
-  if (!reply.statement.accounts.empty()) {
-    reply.signature = environment_.consensus_key.sign(compute_signing_hash(chain_id_, reply.statement));
+  protocol::DropReply reply{request_id, {statement.epoch, statement.height}};
+  const crypto::SigningKey* key = find_signing_key(environment_.consensus_keys, epoch_proofs_, statement.epoch);
+  if (key != nullptr && !statement.accounts.empty()) {
+    reply.statement = std::move(statement);
+    reply.signature = key->sign(compute_signing_hash(chain_id_, reply.statement));
     ++statistics_.drop_statement_count;
   }
   send(session, std::move(reply));

@@ -16,11 +16,12 @@ Duration choose_batch_interval(const ValidatorConfig& config, size_t validator_c
 
 }  // namespace
 
-Result<> IngressService::start(WorkerPool& login_pool, const crypto::SigningKey& key, size_t validator_count) {
+Result<> IngressService::start(WorkerPool& login_pool, size_t validator_count) {
   const ValidatorConfig& config = context_.config;
   ingress_ = TUVALO_TRY(ingress::start_ingress(
       {config.listen.client, config.tls_identity, choose_batch_interval(config, validator_count)},
-      {loop_, context_.clock, login_pool, *this, std::make_shared<protocol::Genesis>(config.genesis), key}));
+      {loop_, context_.clock, login_pool, *this, std::make_shared<protocol::Genesis>(config.genesis),
+       config.consensus_keys}));
   return {};
 }
 

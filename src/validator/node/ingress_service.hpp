@@ -17,7 +17,7 @@ class IngressService final : private ingress::Backend {
   IngressService(ValidatorContext& context, net::Loop& loop, Handlers handlers)
       : context_(context), loop_(loop), handlers_(std::move(handlers)) {}
 
-  [[nodiscard]] Result<> start(WorkerPool& login_pool, const crypto::SigningKey& key, size_t validator_count);
+  [[nodiscard]] Result<> start(WorkerPool& login_pool, size_t validator_count);
   // Gives the ingress every account's collateral. Call it whenever the state has been replaced.
   void load_collateral();
 

@@ -120,7 +120,7 @@ Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered
   TUVALO_TRY(keys_->load_secrets());
   TUVALO_TRY(feeds_->load_deposits());
   TUVALO_TRY(consensus_->open(committee_, recovered, checker_));
-  TUVALO_TRY(ingress_->start(compute_, key, committee_->get_validators().size()));
+  TUVALO_TRY(ingress_->start(compute_, committee_->get_validators().size()));
   TUVALO_TRY(live_transport_->start());
   return bulk_transport_->start();
 }
