@@ -25,7 +25,11 @@ void Operators::fund(ValidatorIndex validator, uint64_t amount_usd) {
 Host& Operators::join(uint64_t stake_usd) {
   const auto index = static_cast<ValidatorIndex>(cluster_.genesis.validators.size());
   fund(index, stake_usd);
-  enqueue(index, Join{make_descriptor(index), Stake(stake_usd * micro_usd_per_usd)});
+  const Join join{make_descriptor(index), Stake(stake_usd * micro_usd_per_usd)};
+  const std::string& chain_name = cluster_.genesis.name;
+  const Hash digest =
+      compute_possession_hash(chain_name, {join.descriptor, make_operator_key(index).get_public_key(), join.amount});
+  enqueue(index, ProvenJoin{join, {chain_name, make_consensus_key(index).sign(digest)}});
   for (ValidatorIndex voter = 0; voter < index; ++voter) {
     enqueue(voter, CastVote{AdmitValidator{make_operator_key(index).get_public_key()}});
   }
@@ -40,7 +44,9 @@ void Operators::add_stake(ValidatorIndex validator, uint64_t amount_usd) {
 void Operators::rotate_consensus_key(ValidatorIndex validator) {
   ValidatorDescriptor descriptor = make_descriptor(validator);
   descriptor.consensus_key = make_next_consensus_key(validator).get_public_key();
-  enqueue(validator, UpdateDescriptor{std::move(descriptor)});
+  enqueue(validator,
+          make_proven_descriptor(cluster_.genesis.name, descriptor, make_operator_key(validator).get_public_key(),
+                                 make_next_consensus_key(validator)));
 }
 
 void Operators::tick() {

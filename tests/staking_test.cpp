@@ -125,7 +125,7 @@ TEST(StakingTest, AValidatorRotatesItsConsensusKey) {
   wait_until_voting(cluster.get_url(3));
 
   const std::string next_key = get_public_key(next_keys, launch::KeyKind::consensus);
-  run_request(cluster, 3, {"stake", "update", "--consensus-key", next_key});
+  run_request(cluster, 3, {"stake", "update", "--consensus-key-file", next_keys / "consensus.key"});
   wait_for_staking(
       cluster, [&](const StakingView& view) { return to_hex(view.epoch.validators.at(3).consensus_key) == next_key; });
   // From here on no block is final, and no key dealt, without the new key's signature.

@@ -1,5 +1,6 @@
 // Execution of correctly signed but arbitrary actions and records, and the decoder of snapshots.
 #include "execution/chain_testing.hpp"
+#include "execution/parameter_changes.hpp"
 #include "fuzz/decoder_target.hpp"
 
 namespace tuvalo::fuzz {
@@ -97,13 +98,14 @@ class ChainDriver {
   void submit_operation() {
     const uint64_t index = choices_.draw(operator_count);
     const Genesis genesis = make_genesis();
-    const std::array<Operation, 7> operations{Join{make_descriptor(index), to_stake(10'000)},
-                                              AddStake{to_stake(100)},
-                                              Unbond{to_stake(100)},
-                                              UpdateDescriptor{make_descriptor(index)},
-                                              CastVote{AdmitValidator{make_operator_key(4).get_public_key()}},
-                                              CastVote{SetMarket{genesis.markets[0]}},
-                                              CastVote{genesis.parameters}};
+    const std::array<Operation, 7> operations{
+        make_proven_join(index, index, to_stake(10'000)),
+        AddStake{to_stake(100)},
+        Unbond{to_stake(100)},
+        UpdateDescriptor{make_descriptor(index)},
+        CastVote{AdmitValidator{make_operator_key(4).get_public_key()}},
+        CastVote{ChangeMarket{genesis.markets[0].name, list_values(mutate(genesis.markets[0]))}},
+        CastVote{ChangeParameters{list_values(mutate(genesis.parameters))}}};
     const Operation operation = mutate(operations.at(choices_.draw(operations.size())));
     if (!std::holds_alternative<CastVote>(operation)) return submit_request(index, operation);
     for (uint64_t voter = 0; voter < operator_count; ++voter) submit_request(voter, operation);

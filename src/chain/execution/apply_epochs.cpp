@@ -58,12 +58,13 @@ void set_market_state(exchange::Exchange& exchange, SetMarketState change, Publi
 }
 
 void enact_proposals(StateData& state, PublicResult& result) {
-  Governance& governance = state.operators.governance;
-  governance.remove_void_votes(*state.committee, state.cursor.height);
-  const std::vector<Proposal> proposals = governance.take_due_proposals(state.cursor.height);
+  state.operators.governance.remove_void_votes(*state.committee, state.cursor.height);
+  const std::vector<Proposal> proposals =
+      state.operators.schedule.take_due_proposals(state.cursor.height, state.exchange, state.committee->get_version());
   for (const Proposal& proposal : proposals) {
-    if (const auto* market = std::get_if<SetMarket>(&proposal)) set_market(state.exchange, market->parameters, result);
-    if (const auto* parameters = std::get_if<ChainParameters>(&proposal))
+    if (const auto market = compute_market_parameters(state.exchange, proposal).value_or(std::nullopt))
+      set_market(state.exchange, *market, result);
+    if (const auto parameters = compute_chain_parameters(state.parameters, proposal).value_or(std::nullopt))
       result.parameters = state.parameters = *parameters;
     if (const auto* upgrade = std::get_if<UpgradeProtocol>(&proposal))
       state.operators.upgrades.approve_version(upgrade->version);

@@ -14,6 +14,13 @@ namespace tuvalo::execution {
 
 using namespace protocol;
 
+// Operator `index` joins with the descriptor of `key_index`.
+inline ProvenJoin make_proven_join(uint64_t index, uint64_t key_index, Stake amount) {
+  const GenesisValidator validator{make_descriptor(key_index), make_operator_key(index).get_public_key(), amount};
+  return {{validator.descriptor, amount},
+          {"test", make_consensus_key(key_index).sign(compute_possession_hash("test", validator))}};
+}
+
 class ExecutedChain : public TestChain {
  public:
   // Runs until epoch 1 has begun, in protocol `version`.

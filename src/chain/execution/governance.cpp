@@ -1,5 +1,7 @@
 #include "execution/governance.hpp"
 
+#include "execution/parameter_changes.hpp"
+
 namespace tuvalo::execution {
 
 using namespace protocol;
@@ -8,8 +10,15 @@ Result<bool> Governance::add_vote(const Committee& committee, ValidatorIndex vot
                                   Height expiry_height) {
   auto entry = std::ranges::find(open_, proposal, &OpenProposal::proposal);
   if (entry == open_.end()) {
-    const auto has_voted = [&](const OpenProposal& other) { return other.vote_expiries.contains(voter); };
-    if (static_cast<size_t>(std::ranges::count_if(open_, has_voted)) >= max_open_vote_count) {
+    const auto is_limited = [&](const Proposal& other) {
+      const auto* change = std::get_if<SetMarketState>(&other);
+      return committee.get_version() < keyed_proposal_version || change == nullptr ||
+             change->state == MarketState::settled;
+    };
+    const auto has_voted = [&](const OpenProposal& other) {
+      return is_limited(other.proposal) && other.vote_expiries.contains(voter);
+    };
+    if (is_limited(proposal) && static_cast<size_t>(std::ranges::count_if(open_, has_voted)) >= max_open_vote_count) {
       return make_error("validator {} has {} open votes and cannot open another proposal", voter, max_open_vote_count);
     }
     entry = open_.insert(open_.end(), {proposal});
@@ -31,14 +40,20 @@ void Governance::remove_void_votes(const Committee& committee, Height height) {
   std::erase_if(open_, [](const OpenProposal& entry) { return entry.vote_expiries.empty(); });
 }
 
-std::vector<Proposal> Governance::take_due_proposals(Height height) {
-  const auto is_due = [&](const ScheduledProposal& entry) { return entry.effective_height <= height; };
-  std::vector<Proposal> due;
-  for (const ScheduledProposal& entry : scheduled_) {
-    if (is_due(entry)) due.push_back(entry.proposal);
+void Governance::transfer_votes(const Proposal& source, const Proposal& target) {
+  const auto source_entry = std::ranges::find(open_, source, &OpenProposal::proposal);
+  if (source_entry == open_.end()) return;
+  const auto target_entry = std::ranges::find(open_, target, &OpenProposal::proposal);
+  if (target_entry == open_.end()) {
+    source_entry->proposal = target;
+    return;
   }
-  std::erase_if(scheduled_, is_due);
-  return due;
+  target_entry->vote_expiries.merge(source_entry->vote_expiries);
+  open_.erase(source_entry);
+}
+
+void Governance::close_proposal(const Proposal& proposal) {
+  std::erase_if(open_, [&](const OpenProposal& entry) { return entry.proposal == proposal; });
 }
 
 }  // namespace tuvalo::execution

@@ -1,5 +1,6 @@
 #include "execution/operations.hpp"
 
+#include "execution/parameter_changes.hpp"
 #include "util/overloaded.hpp"
 
 namespace tuvalo::execution {
@@ -14,15 +15,32 @@ Result<> check_upgrade(const UpgradeProtocol& upgrade, ProtocolVersion current_v
 }
 
 uint64_t get_delay_blocks(const Proposal& proposal, const ChainParameters& parameters) {
+  if (std::holds_alternative<AdmitValidator>(proposal)) return 0;
   const auto* change = std::get_if<SetMarketState>(&proposal);
   const bool is_immediate =
       change != nullptr && (change->state == MarketState::paused || change->state == MarketState::trading);
   return is_immediate ? 1 : parameters.governance_delay_blocks;
 }
 
+bool has_proposal_kind(ProtocolVersion version, const Proposal& proposal) {
+  if (std::holds_alternative<SetMarket>(proposal) || std::holds_alternative<ChainParameters>(proposal)) {
+    return version < keyed_proposal_version;
+  }
+  if (std::holds_alternative<ChangeMarket>(proposal) || std::holds_alternative<ChangeParameters>(proposal)) {
+    return version >= keyed_proposal_version;
+  }
+  return version > first_protocol_version || proposal.index() < version_1_proposal_kind_count;
+}
+
+Result<> check_market_capacity(const exchange::Exchange& exchange) {
+  if (exchange.get_market_count() < max_market_count) return {};
+  return make_error("the limit of {} markets is reached", max_market_count);
+}
+
+// ProposalSchedule::check_effect() checks the values of a ChangeMarket or ChangeParameters.
 Result<> check_proposal(const Staking& staking, const exchange::Exchange& exchange, const Proposal& proposal,
                         ProtocolVersion version) {
-  if (version == first_protocol_version && proposal.index() >= version_1_proposal_kind_count) {
+  if (!has_proposal_kind(version, proposal)) {
     return make_error("protocol version {} has no such proposal", version);
   }
   return std::visit(
@@ -32,6 +50,10 @@ Result<> check_proposal(const Staking& staking, const exchange::Exchange& exchan
                  [&](const SetMarketState& change) {
                    return exchange.check_market_state(change.market, change.state, change.settlement_price);
                  },
+                 [](const ChangeParameters&) { return Result<>(); },
+                 [&](const ChangeMarket& change) {
+                   return find_listed_market(exchange, change.name) ? Result<>() : check_market_capacity(exchange);
+                 },
                  [&](const SetMarket& market) -> Result<> {
                    TUVALO_TRY(resolve_market(exchange, market.parameters));
                    return {};
@@ -40,21 +62,34 @@ Result<> check_proposal(const Staking& staking, const exchange::Exchange& exchan
 }
 
 Result<> cast_vote(OperatorState& state, const Operator& voter, const Proposal& proposal, Height expiry_height,
-                   StakingContext& context) {
+                   const exchange::Exchange& exchange, StakingContext& context) {
   if (!voter.index || context.committee.find_validator(*voter.index) == nullptr ||
       voter.status == ValidatorStatus::slashed) {
     return make_error("the operator has no vote in epoch {}", context.committee.get_epoch());
   }
+  const ProtocolVersion version = context.committee.get_version();
+  ScheduledProposal passed{context.height + get_delay_blocks(proposal, context.parameters), proposal};
+  // A vote that arrives after its proposal has passed succeeds, and opens nothing.
+  bool is_late = false;
+  if (version >= keyed_proposal_version) {
+    is_late = !TUVALO_TRY(state.schedule.check_effect(passed, context.parameters, exchange)) ||
+              proposal == Proposal(UpgradeProtocol{state.upgrades.get_approved_version()});
+    const auto version_2_proposal = state.schedule.find_version_2_proposal(proposal, context.parameters, exchange);
+    if (version_2_proposal && !is_late) state.governance.transfer_votes(*version_2_proposal, proposal);
+  }
   const bool has_passed =
-      TUVALO_TRY(state.governance.add_vote(context.committee, *voter.index, proposal, expiry_height));
+      !is_late && TUVALO_TRY(state.governance.add_vote(context.committee, *voter.index, proposal, expiry_height));
   context.result.staking_events.push_back({StakingEventKind::voted, crypto::derive_account_id(voter.key), voter.index});
   if (!has_passed) return {};
-  ScheduledProposal passed{context.height, proposal};
   if (const auto* admission = std::get_if<AdmitValidator>(&proposal)) {
     state.staking.admit(admission->operator_key, context);
   } else {
-    passed.effective_height = context.height + get_delay_blocks(proposal, context.parameters);
-    state.governance.schedule_proposal(passed);
+    state.schedule.add_proposal(passed, exchange, version);
+  }
+  // A vote to resume that precedes a pause does not count against it.
+  const auto* change = std::get_if<SetMarketState>(&proposal);
+  if (version >= keyed_proposal_version && change != nullptr && change->state == MarketState::paused) {
+    state.governance.close_proposal(SetMarketState{change->market, MarketState::trading});
   }
   context.result.passed_proposals.push_back(std::move(passed));
   return {};
@@ -79,7 +114,7 @@ Result<> apply_request(OperatorState& state, const PublicKey& operator_key, cons
   const auto visitor = Overloaded{
       [&](const CastVote& vote) -> Result<> {
         TUVALO_TRY(check_proposal(state.staking, exchange, vote.proposal, version));
-        return cast_vote(state, *entry, vote.proposal, request.expiry_height, context);
+        return cast_vote(state, *entry, vote.proposal, request.expiry_height, exchange, context);
       },
       [&](const Withdraw& withdraw) -> Result<> {
         if (version > first_protocol_version && withdraw.destination == ExternalAddress{}) {
@@ -114,7 +149,7 @@ Result<MarketId> resolve_market(const exchange::Exchange& exchange, const Market
     }
     return market;
   }
-  if (market_count >= max_market_count) return make_error("the limit of {} markets is reached", max_market_count);
+  TUVALO_TRY(check_market_capacity(exchange));
   return market_count;
 }
 

@@ -4,6 +4,7 @@
 
 #include "exchange/exchange.hpp"
 #include "execution/governance.hpp"
+#include "execution/proposal_schedule.hpp"
 #include "execution/staking.hpp"
 
 namespace tuvalo::execution {
@@ -27,9 +28,10 @@ class WithdrawalQueue {
 struct OperatorState {
   Staking staking;
   Governance governance;
+  ProposalSchedule schedule;
   WithdrawalQueue withdrawals;
   Upgrades upgrades;
-  TUVALO_FIELDS(staking, governance, withdrawals, since_format<2>, upgrades)
+  TUVALO_FIELDS(staking, governance, schedule, withdrawals, since_format<2>, upgrades)
 };
 
 // A request that fails changes nothing.

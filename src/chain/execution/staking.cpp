@@ -47,6 +47,19 @@ bool is_present(const Operator& entry, Height height) {
   return entry.last_seen_height + Staking::presence_blocks >= height;
 }
 
+Result<> check_key_proof(const ConsensusKeyProof& proof, const GenesisValidator& validator, ProtocolVersion version) {
+  if (version < key_proof_version) return make_error("protocol version {} has no such operation", version);
+  const Hash digest = compute_possession_hash(proof.chain_name, validator);
+  if (crypto::verify_signature(validator.descriptor.consensus_key, digest, proof.signature)) return {};
+  return make_error("the proof of possession of consensus_key is invalid");
+}
+
+// Whether the node must switch keys or addresses, after which its earlier signs of life say nothing.
+bool has_new_identity(const ValidatorInfo& previous, const ValidatorInfo& current) {
+  return previous.consensus_key != current.consensus_key || previous.tls_key != current.tls_key ||
+         previous.addresses != current.addresses;
+}
+
 }  // namespace
 
 Staking::Staking(const Genesis& genesis) {
@@ -95,10 +108,42 @@ Result<> Staking::check_descriptor(const Operator& owner, const ValidatorDescrip
   return {};
 }
 
+// A key of either kind that another operator uses or has asked for would block that operator's change or admission.
+Result<> Staking::check_new_descriptor(const Operator& owner, const ValidatorDescriptor& descriptor,
+                                       const Committee& committee) const {
+  TUVALO_TRY(check_descriptor(owner, descriptor));
+  if (committee.get_version() < key_proof_version) return {};
+  const auto shares_key = [&](const auto& other) {
+    return std::ranges::any_of(std::array{other.consensus_key, other.tls_key}, [&](const FixedBytes<32>& key) {
+      return key == descriptor.consensus_key || key == descriptor.tls_key;
+    });
+  };
+  for (const auto& [id, other] : operators_) {
+    if (&other == &owner || other.status == ValidatorStatus::none) continue;
+    const ValidatorInfo* member = other.index ? committee.find_validator(*other.index) : nullptr;
+    if (shares_key(other.descriptor) || (member != nullptr && shares_key(*member))) {
+      return make_error("the consensus key or TLS key belongs to operator {}", to_hex(id));
+    }
+  }
+  return {};
+}
+
 Result<> Staking::apply(const PublicKey& key, const Join& join, StakingContext& context) {
+  if (context.committee.get_version() >= key_proof_version)
+    return make_error("consensus_key needs a proof of possession");
+  return add_candidate(key, join, context);
+}
+
+Result<> Staking::apply(const PublicKey& key, const ProvenJoin& proven, StakingContext& context) {
+  TUVALO_TRY(check_key_proof(proven.proof, {proven.join.descriptor, key, proven.join.amount},
+                             context.committee.get_version()));
+  return add_candidate(key, proven.join, context);
+}
+
+Result<> Staking::add_candidate(const PublicKey& key, const Join& join, StakingContext& context) {
   Operator& entry = get_operator(key);
   TUVALO_TRY(check_status(entry, {ValidatorStatus::none}));
-  TUVALO_TRY(check_descriptor(entry, join.descriptor));
+  TUVALO_TRY(check_new_descriptor(entry, join.descriptor, context.committee));
   if (join.amount < context.parameters.min_bond) {
     return make_error("the bond of {} micro-USD is below min_bond {}", join.amount, context.parameters.min_bond);
   }
@@ -140,10 +185,23 @@ Result<> Staking::apply(const PublicKey& key, const Leave& /*leave*/, StakingCon
 }
 
 Result<> Staking::apply(const PublicKey& key, const UpdateDescriptor& update, StakingContext& context) {
+  if (context.committee.get_version() >= key_proof_version &&
+      update.descriptor.consensus_key != get_operator(key).descriptor.consensus_key) {
+    return make_error("a new consensus_key needs a proof of possession");
+  }
+  return set_descriptor(key, update.descriptor, context);
+}
+
+Result<> Staking::apply(const PublicKey& key, const ProvenDescriptor& proven, StakingContext& context) {
+  TUVALO_TRY(check_key_proof(proven.proof, {proven.update.descriptor, key}, context.committee.get_version()));
+  return set_descriptor(key, proven.update.descriptor, context);
+}
+
+Result<> Staking::set_descriptor(const PublicKey& key, const ValidatorDescriptor& descriptor, StakingContext& context) {
   Operator& entry = get_operator(key);
   TUVALO_TRY(check_bonded(entry));
-  TUVALO_TRY(check_descriptor(entry, update.descriptor));
-  entry.descriptor = update.descriptor;
+  TUVALO_TRY(check_new_descriptor(entry, descriptor, context.committee));
+  entry.descriptor = descriptor;
   report(context, StakingEventKind::descriptor_updated, key, entry);
   return {};
 }
@@ -282,10 +340,15 @@ void Staking::start_epoch(const Committee& previous, StakingContext& context) {
   for (auto& [id, entry] : operators_) {
     entry.present_block_count = 0;
     const Stake voting_stake = entry.index ? context.committee.get_stake(*entry.index) : Stake();
-    if (entry.index && context.committee.find_validator(*entry.index) != nullptr &&
-        previous.find_validator(*entry.index) == nullptr) {
-      // A newcomer's absence is counted from here, but it is not present until it is seen.
-      entry.last_seen_height = context.height - std::min(context.height.value, presence_blocks + 1);
+    if (const ValidatorInfo* member = entry.index ? context.committee.find_validator(*entry.index) : nullptr) {
+      const ValidatorInfo* previous_member = previous.find_validator(member->index);
+      const Height last_absent_height = context.height - std::min(context.height.value, presence_blocks + 1);
+      if (previous_member == nullptr) {
+        // A newcomer's absence is counted from here, but it is not present until it is seen.
+        entry.last_seen_height = last_absent_height;
+      } else if (context.committee.get_version() >= 3 && has_new_identity(*previous_member, *member)) {
+        entry.last_seen_height = std::min(entry.last_seen_height, last_absent_height);
+      }
     }
     Stake released;
     std::erase_if(entry.unbonding, [&](const UnbondingEntry& unbonding) {

@@ -41,6 +41,10 @@ class Staking {
   [[nodiscard]] Result<> apply(const protocol::PublicKey& key, const protocol::Unjail& unjail, StakingContext& context);
   [[nodiscard]] Result<> apply(const protocol::PublicKey& key, const protocol::Withdraw& withdraw,
                                StakingContext& context);
+  [[nodiscard]] Result<> apply(const protocol::PublicKey& key, const protocol::ProvenJoin& proven,
+                               StakingContext& context);
+  [[nodiscard]] Result<> apply(const protocol::PublicKey& key, const protocol::ProvenDescriptor& proven,
+                               StakingContext& context);
   void count_request(const protocol::PublicKey& key, const protocol::OperatorRequest& request);
 
   [[nodiscard]] Result<> check_admission(const protocol::PublicKey& key) const;
@@ -68,6 +72,11 @@ class Staking {
   Operator& get_validator(protocol::ValidatorIndex index) { return operators_.at(operator_ids_.at(index)); }
   const Operator& get_validator(protocol::ValidatorIndex index) const { return operators_.at(operator_ids_.at(index)); }
   Result<> check_descriptor(const Operator& owner, const protocol::ValidatorDescriptor& descriptor) const;
+  Result<> check_new_descriptor(const Operator& owner, const protocol::ValidatorDescriptor& descriptor,
+                                const protocol::Committee& committee) const;
+  Result<> add_candidate(const protocol::PublicKey& key, const protocol::Join& join, StakingContext& context);
+  Result<> set_descriptor(const protocol::PublicKey& key, const protocol::ValidatorDescriptor& descriptor,
+                          StakingContext& context);
 
   std::map<protocol::AccountId, Operator> operators_;
   std::vector<protocol::AccountId> operator_ids_;  // by validator index

@@ -2,101 +2,21 @@
 
 #include <random>
 
-#include "execution/chain_testing.hpp"
+#include "execution/parameter_changes.hpp"
+#include "execution/staking_testing.hpp"
 
 namespace tuvalo::execution {
 namespace {
 
 using testing::HasSubstr;
 
-Genesis make_staking_genesis() {
-  Genesis genesis = make_test_genesis({10'000, 10'000, 10'000, 10'000, 10'000});
-  genesis.parameters = {.epoch_blocks = 100,
-                        .evidence_window_blocks = 120,
-                        .unbonding_blocks = 150,
-                        .governance_delay_blocks = 30,
-                        .jail_after_blocks = 200,
-                        .fee_payout_unit = to_usd(1)};
-  return genesis;
-}
-
-class StakingTest : public testing::Test {
- protected:
-  explicit StakingTest(ProtocolVersion version = latest_protocol_version) : chain(make_staking_genesis(), version) {}
-
-  static AccountId get_id(uint64_t index) {
-    return crypto::derive_account_id(make_operator_key(index).get_public_key());
-  }
-  Operator get_operator(uint64_t index) const { return chain.state.get_staking_view().operators[get_id(index)]; }
-  Stake get_voting_stake(ValidatorIndex index) const { return chain.state.get_committee()->get_stake(index); }
-
-  // Executes the record whatever the check says, and returns "ok" or the check's error.
-  std::string run_record(const Record& record, const crypto::SigningKey& key) {
-    const Bytes bytes = sign_record(chain.chain_id, record, key);
-    const auto checked = chain.state.check_public_record(open_record(chain.chain_id, bytes).value());
-    chain.submit_record(bytes);
-    chain.run_block();
-    return checked ? "ok" : checked.error().message;
-  }
-  std::string run_request(uint64_t index, const Operation& operation, uint64_t lifetime_blocks = 50) {
-    const uint64_t nonce = get_operator(index).nonce;
-    const OperatorRequest request{nonce, chain.state.get_height() + lifetime_blocks, operation};
-    std::string outcome = run_record(request, make_operator_key(index));
-    EXPECT_EQ(get_operator(index).nonce, nonce + (outcome == "ok" ? 1 : 0));
-    return outcome;
-  }
-  void fund(uint64_t index, int64_t usd) {
-    chain.deposit(get_id(index), to_usd(usd), DepositTarget::operator_balance);
-    chain.run_block();
-  }
-  void pass_proposal(const Proposal& proposal) {
-    for (int voter = 0; voter < 4; ++voter) ASSERT_EQ(run_request(voter, CastVote{proposal}), "ok");
-  }
-  void join(uint64_t index, uint64_t usd) {
-    fund(index, static_cast<int64_t>(usd));
-    ASSERT_EQ(run_request(index, Join{make_descriptor(index), to_stake(usd)}), "ok");
-    pass_proposal(AdmitValidator{make_operator_key(index).get_public_key()});
-  }
-
-  template <class Statement>
-  Signature sign(const Statement& statement, ValidatorIndex signer) const {
-    return make_consensus_key(signer).sign(compute_signing_hash(chain.chain_id, statement));
-  }
-  template <class Statement>
-  Equivocation<Statement> make_equivocation(ValidatorIndex signer, const Statement& first,
-                                            const Statement& second) const {
-    return {signer, first, sign(first, signer), second, sign(second, signer)};
-  }
-  template <class Statement = VoteStatement>
-  Equivocation<Statement> make_double_signature(ValidatorIndex signer) const {
-    return make_equivocation(signer, Statement{{chain.get_epoch(), Round(5), {1}}},
-                             Statement{{chain.get_epoch(), Round(5), {2}}});
-  }
-  std::string run_evidence(const Evidence& evidence) { return run_record(evidence, make_role_key("test/anyone", 0)); }
-
-  void expect_conservation() const {
-    const StakingView view = chain.state.get_staking_view();
-    const exchange::Totals totals = chain.state.get_exchange().compute_totals();
-    Stake held;
-    for (const auto& [id, entry] : view.operators) {
-      held += entry.balance + entry.bond;
-      for (const UnbondingEntry& unbonding : entry.unbonding) held += unbonding.amount;
-    }
-    EXPECT_EQ(held + view.totals.withdrawn + Stake(static_cast<uint64_t>(totals.insurance_fund)),
-              to_stake(50'000) + view.totals.deposited + view.totals.fees_paid);
-  }
-  void TearDown() override { expect_conservation(); }
-
-  ExecutedChain chain;
-};
-
 TEST_F(StakingTest, JoiningNeedsABondAndAQuorum) {
-  EXPECT_THAT(run_request(5, Join{make_descriptor(5), to_stake(1'000)}), HasSubstr("deposit to its balance first"));
+  EXPECT_THAT(run_request(5, make_join(5, 5, to_stake(1'000))), HasSubstr("deposit to its balance first"));
   fund(5, 20'000);
-  EXPECT_THAT(run_request(5, Join{make_descriptor(5), to_stake(999)}), HasSubstr("below min_bond"));
-  EXPECT_THAT(run_request(5, Join{make_descriptor(5), to_stake(20'001)}), HasSubstr("balance"));
-  EXPECT_THAT(run_request(5, Join{make_descriptor(1), to_stake(20'000)}), HasSubstr("belongs to validator 1"));
-  EXPECT_EQ(run_request(5, Join{make_descriptor(5), to_stake(20'000)}), "ok");
+  EXPECT_THAT(run_request(5, make_join(5, 5, to_stake(999))), HasSubstr("below min_bond"));
+  EXPECT_THAT(run_request(5, make_join(5, 5, to_stake(20'001))), HasSubstr("balance"));
+  EXPECT_THAT(run_request(5, make_join(5, 1, to_stake(20'000))), HasSubstr("belongs to validator 1"));
+  EXPECT_EQ(run_request(5, make_join(5, 5, to_stake(20'000))), "ok");
   const CastVote vote{AdmitValidator{make_operator_key(5).get_public_key()}};
   EXPECT_THAT(run_request(5, vote), HasSubstr("no vote"));
   for (const int voter : {0, 1, 2, 2}) EXPECT_EQ(run_request(voter, vote, 200), "ok");
@@ -200,7 +120,9 @@ TEST_F(StakingTest, LeavingWaitsWhileItWouldCostTheQuorum) {
 TEST_F(StakingTest, KeysAndAddressesChangeAtBoundariesWithoutCostingTheQuorum) {
   ValidatorDescriptor moved = make_descriptor(2);
   moved.addresses.peer = "127.0.0.1:7000";
-  EXPECT_EQ(run_request(1, UpdateDescriptor{make_descriptor(11)}), "ok");
+  EXPECT_EQ(run_request(1, make_proven_descriptor("test", make_descriptor(11), make_operator_key(1).get_public_key(),
+                                                  make_consensus_key(11))),
+            "ok");
   EXPECT_EQ(run_request(2, UpdateDescriptor{moved}), "ok");
   const auto old_key_evidence = make_double_signature(1);
   chain.run_to_next_epoch();
@@ -260,13 +182,13 @@ TEST_F(StakingTest, LongDowntimeJailsAndTheValidatorCanReturn) {
 
 TEST_F(StakingTest, DriftAnExpiredVoteDoesNotCountAndAPassedChangeWaitsOutItsDelay) {
   ChainParameters parameters = make_staking_genesis().parameters;
-  parameters.unbonding_blocks = 1;
-  EXPECT_THAT(run_request(0, CastVote{parameters}), HasSubstr("unbonding_blocks"));
+  EXPECT_THAT(run_request(0, CastVote{ChangeParameters{{{"unbonding_blocks", 1}}}}), HasSubstr("unbonding_blocks"));
   parameters.unbonding_blocks = 500;
-  EXPECT_EQ(run_request(0, CastVote{parameters}, 2), "ok");
-  for (const int voter : {1, 2, 3}) EXPECT_EQ(run_request(voter, CastVote{parameters}), "ok");
+  const CastVote vote{ChangeParameters{{{"unbonding_blocks", 500}}}};
+  EXPECT_EQ(run_request(0, vote, 2), "ok");
+  for (const int voter : {1, 2, 3}) EXPECT_EQ(run_request(voter, vote), "ok");
   EXPECT_TRUE(chain.state.get_staking_view().scheduled_proposals.empty());
-  EXPECT_EQ(run_request(4, CastVote{parameters}), "ok");
+  EXPECT_EQ(run_request(4, vote), "ok");
   chain.run_blocks(29);
   EXPECT_EQ(chain.state.get_staking_view().parameters.unbonding_blocks, 150);
   EXPECT_EQ(chain.run_block().public_result.parameters, parameters);
@@ -274,10 +196,11 @@ TEST_F(StakingTest, DriftAnExpiredVoteDoesNotCountAndAPassedChangeWaitsOutItsDel
 }
 
 TEST_F(StakingTest, AVoteListsOrChangesAMarket) {
-  EXPECT_THAT(run_request(0, CastVote{SetMarket{{.name = "BTCUSDC", .tick = {1, 0}, .tick_lot_value = 1'000}}}),
-              HasSubstr("cannot change"));
-  pass_proposal(SetMarket{{.name = "ETHUSDC"}});
-  pass_proposal(SetMarket{{.name = "BTCUSDC", .taker_fee_ppm = 900}});
+  EXPECT_THAT(
+      run_request(0, CastVote{ChangeMarket{"BTCUSDC", {{"tick_decimals", 0}, {"tick_lot_value_micro_usd", 1'000}}}}),
+      HasSubstr("cannot change"));
+  pass_proposal(ChangeMarket{"ETHUSDC", list_values(MarketParameters())});
+  pass_proposal(ChangeMarket{"BTCUSDC", {{"taker_fee_ppm", 900}}});
   EXPECT_EQ(chain.state.get_markets().size(), 1);
   chain.run_blocks(30);
   EXPECT_EQ(chain.state.get_markets().at(1).parameters.name, "ETHUSDC");
@@ -530,7 +453,7 @@ TEST_F(StakingTest, RandomOperationsConserveStakeAndSurviveSnapshots) {
     const uint64_t index = random() % 8;
     const uint64_t usd = 1 + random() % 5'000;
     const uint64_t candidate = 5 + get_operator(5).index.has_value() + get_operator(6).index.has_value();
-    const std::vector<Operation> operations{Join{make_descriptor(index), to_stake(usd)},
+    const std::vector<Operation> operations{make_join(index, index, to_stake(usd)),
                                             AddStake{to_stake(usd)},
                                             Unbond{to_stake(usd)},
                                             Unjail{},

@@ -8,7 +8,10 @@ using namespace protocol;
 
 namespace {
 
-constexpr uint32_t state_format_version = 2;
+constexpr uint32_t state_format_version = 3;
+
+// They follow the StateData in format 3. A state of protocol version 1 or 2 has format 2, which release 0.4.0 reads.
+auto get_format_3_fields(auto& data) { return std::tie(data.operators.schedule.suspended_settlements); }
 
 std::vector<uint64_t> get_funding_times_ms(const exchange::Exchange& exchange) {
   std::vector<uint64_t> times_ms(exchange.get_market_count());
@@ -149,7 +152,7 @@ StakingView State::get_staking_view() const {
           data_->parameters,
           operators.staking.get_operators(),
           operators.governance.get_open_proposals(),
-          operators.governance.get_scheduled_proposals(),
+          operators.schedule.get_entries(),
           operators.staking.get_totals(),
           operators.upgrades};
 }
@@ -169,7 +172,9 @@ Result<> State::check_public_record(const SignedRecord& record) const {
 }
 
 void State::encode_to(Encoder& encoder) const {
-  encoder.write(state_format_version, data_->committee->get_info(), *data_);
+  const uint32_t version = std::clamp<uint32_t>(data_->committee->get_version(), 2, state_format_version);
+  encoder.write(version, data_->committee->get_info(), *data_);
+  if (version >= 3) encoder.write(get_format_3_fields(*data_));
 }
 
 void State::decode_from(Decoder& decoder) {
@@ -180,6 +185,7 @@ void State::decode_from(Decoder& decoder) {
   auto info = decoder.read<EpochInfo>();
   data_ = std::make_unique<StateData>();
   decoder.read(*data_);
+  if (auto fields = get_format_3_fields(*data_); version >= 3) decoder.read(fields);
   decoder.set_format_version(outer_version);
   auto committee = Committee::create(data_->chain_id, std::move(info));
   if (!committee) return decoder.fail("the validator set is invalid");

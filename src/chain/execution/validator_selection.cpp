@@ -70,6 +70,17 @@ void update_stake(Members& members, const ValidatorInfo& requested) {
   if (std::exchange(member.info.stake, stake) != stake) try_change(members, requested.index, member);
 }
 
+// Applies every decrease before any increase, so that an increase is capped against the final stakes of the others.
+void update_stakes(Members& members, std::span<const ValidatorInfo> requests) {
+  for (const bool is_increase : {false, true}) {
+    for (const ValidatorInfo& requested : requests) {
+      const auto member = members.find(requested.index);
+      if (member != members.end() && (requested.stake > member->second.info.stake) == is_increase)
+        update_stake(members, requested);
+    }
+  }
+}
+
 void update_descriptor(Members& members, ValidatorInfo requested) {
   Member& member = members.at(requested.index);
   member.info.name = requested.name;
@@ -98,13 +109,15 @@ std::vector<ValidatorInfo> select_validators(const SelectionInput& input) {
                                     concentrates_stake(members, member.index);
     if (!awaits_replacement) try_change(members, member.index, std::nullopt);
   }
+  const bool are_decreases_first = input.version >= 3;
+  if (are_decreases_first) update_stakes(members, input.requested);
   std::vector<ValidatorInfo> newcomers;
   for (const ValidatorInfo& requested : input.requested) {
     if (!members.contains(requested.index)) {
       newcomers.push_back(requested);
       continue;
     }
-    update_stake(members, requested);
+    if (!are_decreases_first) update_stake(members, requested);
     update_descriptor(members, requested);
   }
   Stake allowance(is_version_1 ? static_cast<uint64_t>(count_stake(members).total / 4) : 0);

@@ -67,6 +67,12 @@ Result<> validate_genesis_and_markets(const Genesis& genesis) {
 
 }  // namespace
 
+void bind_margin_tier(TomlSchema& schema, protocol::MarginTier& tier) {
+  schema.bind("notional_floor_micro_usd", tier.notional_floor);
+  schema.require("initial_margin_bps", tier.initial_margin_bps);
+  schema.require("maintenance_margin_bps", tier.maintenance_margin_bps);
+}
+
 void bind_market(TomlSchema& schema, protocol::MarketParameters& market) {
   schema.require("name", market.name);
   schema.require("tick_mantissa", market.tick.mantissa);
@@ -83,11 +89,7 @@ void bind_market(TomlSchema& schema, protocol::MarketParameters& market) {
   schema.bind("max_funding_rate_ppm", market.max_funding_rate_ppm);
   schema.bind("liquidation_slice_notional_micro_usd", market.liquidation_slice_notional);
   schema.bind("insurance_budget_micro_usd", market.insurance_budget);
-  schema.bind_tables("tiers", market.tiers, [](TomlSchema& table, protocol::MarginTier& tier) {
-    table.bind("notional_floor_micro_usd", tier.notional_floor);
-    table.require("initial_margin_bps", tier.initial_margin_bps);
-    table.require("maintenance_margin_bps", tier.maintenance_margin_bps);
-  });
+  schema.bind_tables("tiers", market.tiers, bind_margin_tier);
 }
 
 void bind_chain_parameters(TomlSchema& schema, protocol::ChainParameters& parameters) {

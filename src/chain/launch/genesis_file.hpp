@@ -50,6 +50,7 @@ std::string format_genesis(protocol::Genesis genesis);
     const Path& path, const std::optional<protocol::ChainId>& expected_chain_id = {});
 
 // For files of governance proposals, which use the same keys.
+void bind_margin_tier(TomlSchema& schema, protocol::MarginTier& tier);
 void bind_market(TomlSchema& schema, protocol::MarketParameters& market);
 void bind_chain_parameters(TomlSchema& schema, protocol::ChainParameters& parameters);
 

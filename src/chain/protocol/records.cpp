@@ -75,6 +75,16 @@ bool has_pending_quorum(const PendingEpoch& pending, const SignatureSet& signatu
   });
 }
 
+Hash compute_possession_hash(const std::string& chain_name, const GenesisValidator& validator) {
+  return crypto::hash_encoded("tuvalo/launch", chain_name, validator);
+}
+
+ProvenDescriptor make_proven_descriptor(const std::string& chain_name, const ValidatorDescriptor& descriptor,
+                                        const PublicKey& operator_key, const crypto::SigningKey& consensus_key) {
+  return {{descriptor},
+          {chain_name, consensus_key.sign(compute_possession_hash(chain_name, {descriptor, operator_key}))}};
+}
+
 Bytes sign_record(const ChainId& chain_id, const Record& record, const crypto::SigningKey& key) {
   return encode(record, key.get_public_key(), key.sign(compute_record_hash(chain_id, record)));
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "protocol/action.hpp"
 #include "protocol/evidence.hpp"
@@ -86,7 +87,7 @@ struct AdmitValidator {
   bool operator==(const AdmitValidator&) const = default;
 };
 
-// Adds the market, or changes the one with this name.
+// Adds the market, or replaces the parameters of the one with this name.
 struct SetMarket {
   MarketParameters parameters;
   TUVALO_FIELDS(parameters)
@@ -109,7 +110,28 @@ struct SetMarketState {
   bool operator==(const SetMarketState&) const = default;
 };
 
-using Proposal = std::variant<AdmitValidator, SetMarket, ChainParameters, UpgradeProtocol, SetMarketState>;
+// By their keys in a genesis file.
+using ParameterValues = std::map<std::string, int64_t>;
+
+// Sets the named keys of the market with this name, or adds the market.
+struct ChangeMarket {
+  std::string name;
+  ParameterValues values;
+  std::optional<std::vector<MarginTier>> tiers;
+  TUVALO_FIELDS(name, values, tiers)
+  bool operator==(const ChangeMarket&) const = default;
+};
+
+// Sets the named keys of the ChainParameters.
+struct ChangeParameters {
+  ParameterValues values;
+  TUVALO_FIELDS(values)
+  bool operator==(const ChangeParameters&) const = default;
+};
+
+// From version 3, votes name ChangeMarket and ChangeParameters instead of SetMarket and ChainParameters.
+using Proposal = std::variant<AdmitValidator, SetMarket, ChainParameters, UpgradeProtocol, SetMarketState, ChangeMarket,
+                              ChangeParameters>;
 // Version 1 has only this many of the alternatives.
 inline constexpr size_t version_1_proposal_kind_count = 3;
 
@@ -147,8 +169,32 @@ struct CastVote {
   TUVALO_FIELDS(proposal)
 };
 
+// A descriptor's consensus key consents to its operator: its signature of compute_possession_hash().
+struct ConsensusKeyProof {
+  std::string chain_name;
+  Signature signature{};
+  TUVALO_FIELDS(chain_name, signature)
+};
+// The hash that a descriptor file signs.
+Hash compute_possession_hash(const std::string& chain_name, const GenesisValidator& validator);
+
+// From version 3, only these two may name a consensus key that the operator's descriptor does not have yet.
+struct ProvenJoin {
+  Join join;
+  ConsensusKeyProof proof;  // with `join.amount` as the stake
+  TUVALO_FIELDS(join, proof)
+};
+struct ProvenDescriptor {
+  UpdateDescriptor update;
+  ConsensusKeyProof proof;  // with a stake of zero
+  TUVALO_FIELDS(update, proof)
+};
+ProvenDescriptor make_proven_descriptor(const std::string& chain_name, const ValidatorDescriptor& descriptor,
+                                        const PublicKey& operator_key, const crypto::SigningKey& consensus_key);
+
 // Withdraw pays out of the operator's balance: deposits, fees and stake that has finished unbonding.
-using Operation = std::variant<Join, AddStake, Unbond, Leave, UpdateDescriptor, Unjail, CastVote, Withdraw>;
+using Operation = std::variant<Join, AddStake, Unbond, Leave, UpdateDescriptor, Unjail, CastVote, Withdraw, ProvenJoin,
+                               ProvenDescriptor>;
 
 struct OperatorRequest {
   static constexpr std::string_view tag = "tuvalo/operator-request";

@@ -187,9 +187,22 @@ struct SetMarketState {
   int64_t settlement_price;
 };
 
+struct ParameterValue {
+  std::string key;
+  int64_t value;
+};
+
+struct ChangeMarket {
+  std::string name;
+  std::vector<ParameterValue> values;
+  std::optional<std::vector<MarginTier>> tiers;
+};
+
 struct ScheduledProposal {
   Height effective_height;
-  std::variant<Hash, MarketParameters, ChainParameters, uint8_t, SetMarketState> proposal;
+  std::variant<Hash, MarketParameters, ChainParameters, uint8_t, SetMarketState, ChangeMarket,
+               std::vector<ParameterValue>>
+      proposal;
 };
 
 struct PendingEpoch {

@@ -7,6 +7,7 @@
 #include "launch/genesis_file.hpp"
 #include "launch/key_files.hpp"
 #include "operator_tools/proofs.hpp"
+#include "operator_tools/proposal_files.hpp"
 #include "operator_tools/proposals.hpp"
 
 namespace tuvalo::cli {
@@ -19,6 +20,9 @@ using operator_tools::ChainSession;
 // Short, so that a request whose command was interrupted cannot take effect much later.
 constexpr uint64_t request_lifetime_blocks = 1'200;
 constexpr uint32_t default_vote_lifetime_blocks = 1'728'000;
+constexpr int possible_effect_exit_code = 3;
+constexpr std::string_view exit_code_help =
+    "Exits with 1 if the request has no effect, and with 3 if it may have one: run `tuvalo stake show` before a retry.";
 
 struct RequestOptions {
   Path key_directory;
@@ -35,18 +39,31 @@ RequestOptions& add_request_options(Command& command) {
   return options;
 }
 
+Result<ProtocolVersion> fetch_protocol_version(ChainSession& session) {
+  return TUVALO_TRY(session.fetch_staking_view()).epoch.get_version();
+}
+
+// A failure of `command` from here on exits with 1 only if the request has no effect.
+Result<Height> submit_request(Command& command, ChainSession& session, const crypto::SigningKey& key,
+                              const OperatorRequest& request) {
+  Result<Height> height = session.submit_request(key, request);
+  if (session.may_have_effect()) command.failure_exit_code = possible_effect_exit_code;
+  return height;
+}
+
 using OperationMaker = std::function<Result<Operation>(ChainSession&, const PublicKey& operator_key)>;
 
 // Makes `command` sign and submit the operation that `make_operation` returns.
 RequestOptions& set_request(Command& command, OperationMaker make_operation) {
   const SessionOptions& session_options = add_session_options(command);
   RequestOptions& options = add_request_options(command);
+  command.footer = exit_code_help;
   command.run = [&, make_operation = std::move(make_operation)]() -> Result<> {
     const crypto::SigningKey key = TUVALO_TRY(options.read_key());
     ChainSession session = TUVALO_TRY(session_options.open_session());
     const Operation operation = TUVALO_TRY(make_operation(session, key.get_public_key()));
     const auto request = TUVALO_TRY(session.make_request(key.get_public_key(), operation, options.lifetime_blocks));
-    const Height height = TUVALO_TRY(session.submit_request(key, request));
+    const Height height = TUVALO_TRY(submit_request(command, session, key, request));
     std::cout << fmt::format("executed by height {}\n", height);
     return {};
   };
@@ -95,13 +112,16 @@ void add_join_command(Command& group) {
   auto& path = command.create_state<Path>();
   command.add_option("--descriptor", path, "The file that `tuvalo descriptor` wrote; its stake is the bond").require();
   set_request(command, [&](ChainSession& session, const PublicKey& operator_key) -> Result<Operation> {
-    const auto [chain_name, validator] = TUVALO_TRY(launch::read_descriptor_file(path)).statement;
+    const launch::SignedDescriptor descriptor = TUVALO_TRY(launch::read_descriptor_file(path));
+    const auto& [chain_name, validator] = descriptor.statement;
     if (chain_name != session.get_genesis().name) {
       return make_error("{} is for chain \"{}\", expected \"{}\"", path.string(), chain_name,
                         session.get_genesis().name);
     }
     if (validator.operator_key != operator_key) return make_error("{} names another operator key", path.string());
-    return Join{validator.descriptor, validator.stake};
+    Join join{validator.descriptor, validator.stake};
+    if (TUVALO_TRY(fetch_protocol_version(session)) < execution::key_proof_version) return join;
+    return ProvenJoin{join, {chain_name, descriptor.consensus_signature}};
   });
 }
 
@@ -117,31 +137,62 @@ Result<std::string> check_address(const std::string& text) {
   return net::to_string(TUVALO_TRY(net::parse_address(text)));
 }
 
+// Looks in `key_directory`, and in the next-keys directory beside it or in the working directory.
+Result<crypto::SigningKey> find_consensus_key(const Path& key_directory, const PublicKey& public_key) {
+  for (const Path& directory : {key_directory, key_directory / ".." / "next-keys", Path("next-keys")}) {
+    const auto key =
+        launch::read_signing_key(get_key_path(directory, launch::KeyKind::consensus), launch::KeyKind::consensus);
+    if (key && key->get_public_key() == public_key) return *key;
+  }
+  return make_error(
+      "the new consensus key must sign the request, and no readable consensus.key in {} or next-keys holds it; name "
+      "its file with --consensus-key-file",
+      key_directory.string());
+}
+
 void add_update_command(Command& group) {
   struct Changes {
     std::optional<std::string> name, peer, sync, client, http;
     std::optional<FixedBytes<32>> consensus_key, tls_key;
+    std::optional<Path> consensus_key_file;
+    const RequestOptions* request_options = nullptr;
   };
   Command& command = group.add_command("update", "Rotate a key, or change an address or the name");
   auto& changes = command.create_state<Changes>();
   command.add_option("--name", changes.name, "The new public name");
-  command.add_option("--consensus-key", "HEX", changes.consensus_key, parse_fixed_hex<32>, "The new public key");
+  command.add_option("--consensus-key", "HEX", changes.consensus_key, parse_fixed_hex<32>,
+                     "The new public key, of next-keys/consensus.key");
+  command.add_option("--consensus-key-file", changes.consensus_key_file, "The new key's file, if it is elsewhere");
   command.add_option("--tls-key", "HEX", changes.tls_key, parse_fixed_hex<32>, "The new public key");
   command.add_option("--peer-address", "HOST:PORT", changes.peer, check_address, "For consensus");
   command.add_option("--sync-address", "HOST:PORT", changes.sync, check_address, "For catch-up");
   command.add_option("--client-address", "HOST:PORT", changes.client, check_address, "For traders");
   command.add_option("--http-address", "HOST:PORT", changes.http, check_address, "For public reads");
-  set_request(command, [&](ChainSession& session, const PublicKey& operator_key) -> Result<Operation> {
-    const ValidatorDescriptor old = TUVALO_TRY(session.fetch_operator(operator_key)).descriptor;
-    const ValidatorDescriptor updated{
-        changes.name.value_or(old.name),
-        changes.consensus_key.value_or(old.consensus_key),
-        changes.tls_key.value_or(old.tls_key),
-        {changes.peer.value_or(old.addresses.peer), changes.sync.value_or(old.addresses.sync),
-         changes.client.value_or(old.addresses.client), changes.http.value_or(old.addresses.http)}};
-    if (updated == old) return make_error("the options change nothing");
-    return UpdateDescriptor{updated};
-  });
+  changes.request_options =
+      &set_request(command, [&](ChainSession& session, const PublicKey& operator_key) -> Result<Operation> {
+        std::optional<crypto::SigningKey> key;
+        if (changes.consensus_key_file) {
+          key = TUVALO_TRY(launch::read_signing_key(*changes.consensus_key_file, launch::KeyKind::consensus));
+          if (changes.consensus_key && changes.consensus_key != key->get_public_key()) {
+            return make_error("--consensus-key is not the public key of {}", changes.consensus_key_file->string());
+          }
+          changes.consensus_key = key->get_public_key();
+        }
+        const ValidatorDescriptor old = TUVALO_TRY(session.fetch_operator(operator_key)).descriptor;
+        const ValidatorDescriptor updated{
+            changes.name.value_or(old.name),
+            changes.consensus_key.value_or(old.consensus_key),
+            changes.tls_key.value_or(old.tls_key),
+            {changes.peer.value_or(old.addresses.peer), changes.sync.value_or(old.addresses.sync),
+             changes.client.value_or(old.addresses.client), changes.http.value_or(old.addresses.http)}};
+        if (updated == old) return make_error("the options change nothing");
+        if (updated.consensus_key == old.consensus_key ||
+            TUVALO_TRY(fetch_protocol_version(session)) < execution::key_proof_version) {
+          return UpdateDescriptor{updated};
+        }
+        if (!key) key = TUVALO_TRY(find_consensus_key(changes.request_options->key_directory, updated.consensus_key));
+        return make_proven_descriptor(session.get_genesis().name, updated, operator_key, *key);
+      });
 }
 
 void add_withdraw_command(Command& group) {
@@ -156,6 +207,7 @@ void add_withdraw_command(Command& group) {
   const SessionOptions& session_options = add_session_options(command);
   const RequestOptions& options = add_request_options(command);
   const Epoch& trusted_epoch = add_trusted_epoch_option(command);
+  command.footer = exit_code_help;
   command.run = [&]() -> Result<> {
     if (std::error_code error; exists(output_path, error)) return make_error("{} exists", output_path.string());
     const crypto::SigningKey key = TUVALO_TRY(options.read_key());
@@ -168,9 +220,14 @@ void add_withdraw_command(Command& group) {
                      "# If this is interrupted: tuvalo withdrawal prove --id {} --height {} --last-height {} ...\n",
                      to_hex(authorization.id), first_height, request.expiry_height)
               << std::flush;
-    const Height last_height = TUVALO_TRY(session.submit_request(key, request));
-    return save_withdrawal_proof(output_path, TUVALO_TRY(operator_tools::build_withdrawal_proof(
-                                                  session, authorization, first_height, last_height, trusted_epoch)));
+    const Height last_height = TUVALO_TRY(submit_request(command, session, key, request));
+    const auto proof =
+        operator_tools::build_withdrawal_proof(session, authorization, first_height, last_height, trusted_epoch);
+    const Result<> saved = proof ? save_withdrawal_proof(output_path, *proof) : tl::unexpected(proof.error());
+    if (saved) return {};
+    return make_error(
+        "the withdrawal executed by height {}, so do not repeat it; `tuvalo withdrawal prove` gets its proof: {}",
+        last_height, saved.error().message);
   };
 }
 
@@ -210,15 +267,9 @@ void add_vote_commands(Command& group) {
   auto& market_path = market.create_state<Path>();
   market.add_option("--file", market_path, "TOML with the keys of one [[markets]] table of a genesis").require();
   set_vote(market, [&](ChainSession& session) -> Result<Proposal> {
-    MarketParameters parameters;
-    const auto bind = [&](launch::TomlSchema& schema) { launch::bind_market(schema, parameters); };
-    TUVALO_TRY(launch::read_toml_file(market_path, bind));
-    // Keys that the file leaves out keep a listed market's values.
-    for (const MarketView& listed : TUVALO_TRY(operator_tools::fetch_markets(session.get_client()))) {
-      if (listed.parameters.name == parameters.name) parameters = listed.parameters;
-    }
-    TUVALO_TRY(launch::read_toml_file(market_path, bind));
-    return SetMarket{parameters};
+    const ProtocolVersion version = TUVALO_TRY(fetch_protocol_version(session));
+    return operator_tools::read_market_proposal(market_path, version,
+                                                TUVALO_TRY(operator_tools::fetch_markets(session.get_client())));
   });
 
   add_market_state_command(group, "pause", MarketState::paused, "Vote to let a market take only cancels, at once");
@@ -236,15 +287,7 @@ void add_vote_commands(Command& group) {
   auto& chain_path = chain.create_state<Path>();
   chain.add_option("--file", chain_path, "TOML with the keys to change, as in [parameters] of a genesis").require();
   set_vote(chain, [&](ChainSession& session) -> Result<Proposal> {
-    const execution::StakingView view = TUVALO_TRY(session.fetch_staking_view());
-    // A proposal holds every parameter, so it must not undo one that has passed and waits.
-    ChainParameters parameters = view.parameters;
-    for (const ScheduledProposal& scheduled : view.scheduled_proposals) {
-      if (const auto* passed = std::get_if<ChainParameters>(&scheduled.proposal)) parameters = *passed;
-    }
-    TUVALO_TRY(
-        launch::read_toml_file(chain_path, [&](auto& schema) { launch::bind_chain_parameters(schema, parameters); }));
-    return parameters;
+    return operator_tools::read_parameters_proposal(chain_path, TUVALO_TRY(session.fetch_staking_view()));
   });
 }
 

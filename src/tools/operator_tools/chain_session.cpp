@@ -14,6 +14,7 @@ using execution::StakingView;
 namespace {
 
 constexpr Duration poll_interval = 50ms;
+constexpr Duration submit_timeout = 10s;
 // A validator that restarts forgets the records in its lane.
 constexpr uint64_t resubmit_blocks = 40;
 
@@ -85,24 +86,46 @@ Result<> ChainSession::wait_until(std::string_view subject, const std::function<
   return {};
 }
 
+// A record executes at most once, so it is sent again after any failure but a refusal.
 Result<Height> ChainSession::submit_record(const Bytes& record, const Condition& is_applied) {
-  TUVALO_TRY(client_.fetch_body("/v1/records", false, record));
-  Height submit_height = client_.get_tip().finalized_height;
-  Height height;
+  net::HttpClient http(client_.get_url(), net::HttpClientOptions{submit_timeout});
+  may_have_effect_ = false;
+  std::optional<Height> submit_height;
+  Height height = client_.get_tip().finalized_height;
+  std::string last_failure;
   const auto waited = wait_until("the record to take effect", [&]() -> Result<bool> {
-    const StakingView view = TUVALO_TRY(fetch_staking_view());
-    height = view.height;
-    if (is_applied(view)) return true;
-    if (height < submit_height + resubmit_blocks) return false;
-    submit_height = height;
-    const auto resubmitted = client_.fetch_body("/v1/records", false, record);
-    // A refusal may mean that the first copy has just executed.
-    if (!resubmitted && !is_applied(TUVALO_TRY(fetch_staking_view()))) return tl::unexpected(resubmitted.error());
+    bool is_refused = false;
+    if (!submit_height || height >= *submit_height + resubmit_blocks) {
+      const auto response =
+          http.send_request("POST", "/v1/records", to_text(record), {{"Content-Type", "application/octet-stream"}});
+      // A proxy's error reply lacks the header, and does not tell whether the validator took the record.
+      const bool is_validator_reply = response && net::find_header(response->headers, "X-Age-Ms");
+      const bool is_accepted = response && response->status == 200;
+      may_have_effect_ |= is_accepted || !is_validator_reply;
+      is_refused = is_validator_reply && !is_accepted && response->status != 429 && response->status != 503;
+      if (is_accepted) {
+        submit_height = height;
+        last_failure.clear();
+      } else {
+        last_failure = response ? fmt::format("/v1/records returned status {}: {}", response->status,
+                                              api::get_error_cause(*response))
+                                : response.error().message;
+      }
+    }
+    // A refusal may mean that an earlier copy has just executed.
+    const Result<StakingView> view = fetch_staking_view();
+    if (view) height = view->height;
+    if (view && is_applied(*view)) return true;
+    if (is_refused && (view || !may_have_effect_)) return make_error("{}", std::exchange(last_failure, {}));
+    if (!view) last_failure = view.error().message;
     return false;
   });
+  may_have_effect_ |= waited.has_value();
   if (waited) return height;
+  const std::string cause = waited.error().message + (last_failure.empty() ? "" : "; " + last_failure);
+  if (!may_have_effect_) return make_error("{}", cause);
   return make_error("{}. The record was submitted and may still take effect: check `tuvalo stake show` before retrying",
-                    waited.error().message);
+                    cause);
 }
 
 Result<OperatorRequest> ChainSession::make_request(const PublicKey& operator_key, const Operation& operation,

@@ -31,6 +31,8 @@ class ChainSession {
                                                         const protocol::OperatorRequest& request);
   // Returns the slashed validator.
   [[nodiscard]] Result<protocol::ValidatorIndex> submit_evidence(const protocol::Evidence& evidence);
+  // False if the last submission certainly has no effect, now or later.
+  bool may_have_effect() const { return may_have_effect_; }
 
   // Calls `is_done` every block or so. After the timeout, fails with a message that names `subject`.
   [[nodiscard]] Result<> wait_until(std::string_view subject, const std::function<Result<bool>()>& is_done);
@@ -46,6 +48,7 @@ class ChainSession {
   protocol::Genesis genesis_;
   protocol::ChainId chain_id_;
   Duration timeout_;
+  bool may_have_effect_ = false;
 };
 
 [[nodiscard]] Result<std::vector<protocol::MarketView>> fetch_markets(api::ApiClient& client);

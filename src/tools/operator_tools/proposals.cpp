@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "exchange/decimal.hpp"
+#include "execution/parameter_changes.hpp"
 #include "launch/genesis_file.hpp"
 #include "util/overloaded.hpp"
 
@@ -29,14 +30,15 @@ Settings list_settings(T value, void (*bind)(launch::TomlSchema&, T&)) {
   return settings;
 }
 
-std::string format_changes(Settings current, Settings proposed) {
+std::string format_changes(Settings current, Settings proposed,
+                           const std::string& unchanged_text = "no value changes") {
   for (const auto& [key, value] : current) proposed.try_emplace(key, "none");
   std::string text;
   for (const auto& [key, value] : proposed) {
     const std::string& old_value = current.try_emplace(key, "none").first->second;
     if (old_value != value) text += fmt::format("\n  {}: {} -> {}", key, old_value, value);
   }
-  return text.empty() ? "\n  no value changes" : text;
+  return text.empty() ? "\n  " + unchanged_text : text;
 }
 
 std::string describe_market(const MarketParameters& proposed, std::span<const MarketView> markets) {
@@ -45,6 +47,34 @@ std::string describe_market(const MarketParameters& proposed, std::span<const Ma
   return fmt::format("{} market {}{}", is_new ? "list" : "set", proposed.name,
                      format_changes(is_new ? Settings() : list_settings(listed->parameters, launch::bind_market),
                                     list_settings(proposed, launch::bind_market)));
+}
+
+// Lists every named key, because a rival proposal may differ only in one that keeps its current value.
+std::string format_values(Settings current, const ParameterValues& values) {
+  std::string text;
+  for (const auto& [key, value] : values) {
+    const std::string& old_value = current.try_emplace(key, "none").first->second;
+    text += old_value == std::to_string(value) ? fmt::format("\n  {}: {}", key, value)
+                                               : fmt::format("\n  {}: {} -> {}", key, old_value, value);
+  }
+  return text;
+}
+
+std::string describe_market_change(const ChangeMarket& change, std::span<const MarketView> markets) {
+  const auto listed = std::ranges::find(markets, change.name, [](const auto& view) { return view.parameters.name; });
+  if (listed == markets.end()) {
+    const auto proposed = execution::apply_change(std::nullopt, change);
+    if (proposed) return describe_market(*proposed, markets);
+  }
+  // A market whose listing has passed and waits is compared with the defaults.
+  MarketParameters market = listed != markets.end() ? listed->parameters : MarketParameters();
+  const Settings current = list_settings(market, launch::bind_market);
+  std::string text = "set market " + change.name;
+  if (change.tiers) {
+    market.tiers = *change.tiers;
+    text += format_changes(current, list_settings(market, launch::bind_market), "tiers: as listed");
+  }
+  return text + format_values(listed != markets.end() ? current : Settings(), change.values);
 }
 
 std::string describe_market_state(const SetMarketState& change, std::span<const MarketView> markets) {
@@ -67,6 +97,11 @@ std::string describe_proposal(const Proposal& proposal, const ChainParameters& c
         return "set the chain's parameters" + format_changes(list_settings(current, launch::bind_chain_parameters),
                                                              list_settings(proposed, launch::bind_chain_parameters));
       },
+      [&](const ChangeMarket& change) { return describe_market_change(change, markets); },
+      [&](const ChangeParameters& change) {
+        return "set the chain's parameters" +
+               format_values(list_settings(current, launch::bind_chain_parameters), change.values);
+      },
       [](const UpgradeProtocol& upgrade) { return fmt::format("upgrade to protocol version {}", upgrade.version); },
       [&](const SetMarketState& change) { return describe_market_state(change, markets); }};
   return std::visit(describe, proposal);
@@ -83,8 +118,9 @@ std::string format_proposals(const execution::StakingView& view, std::span<const
                         describe_proposal(proposal, view.parameters, markets));
   }
   for (const auto& [effective_height, proposal] : view.scheduled_proposals) {
-    text += fmt::format("passed, effective at height {}: {}\n", effective_height,
-                        describe_proposal(proposal, view.parameters, markets));
+    const std::string time =
+        effective_height > view.height ? fmt::format("at height {}", effective_height) : "when the pause ends";
+    text += fmt::format("passed, effective {}: {}\n", time, describe_proposal(proposal, view.parameters, markets));
   }
   if (const ProtocolVersion approved = view.upgrades.get_approved_version(); approved > view.epoch.get_version()) {
     text += fmt::format("protocol version {} starts once a quorum of validators supports it\n", approved);

@@ -3,6 +3,7 @@
 #include <boost/json.hpp>
 
 #include "exchange/decimal.hpp"
+#include "execution/parameter_changes.hpp"
 #include "util/overloaded.hpp"
 
 namespace tuvalo::node {
@@ -17,26 +18,23 @@ constexpr std::array<std::string_view, 4> read_paths{"/v1/staking", "/v1/markets
 constexpr size_t max_waiting_reader_count = 256;
 constexpr size_t max_records_per_height = 8;
 
+json::object describe_values(const ParameterValues& values) { return {values.begin(), values.end()}; }
+
 json::object describe_parameters(const ChainParameters& parameters) {
-  return {{"epoch_blocks", parameters.epoch_blocks},
-          {"min_bond_micro_usd", parameters.min_bond.value},
-          {"evidence_window_blocks", parameters.evidence_window_blocks},
-          {"unbonding_blocks", parameters.unbonding_blocks},
-          {"governance_delay_blocks", parameters.governance_delay_blocks},
-          {"jail_after_blocks", parameters.jail_after_blocks},
-          {"slash_bps", parameters.slash_bps},
-          {"fee_payout_unit_micro_usd", parameters.fee_payout_unit.value},
-          {"oracle_report_max_age_ms", parameters.oracle_report_max_age_ms},
-          {"max_unfunded_account_count", parameters.max_unfunded_account_count}};
+  return describe_values(execution::list_values(parameters));
 }
 
-json::object describe_market(const MarketParameters& market) {
+json::array describe_tiers(std::span<const MarginTier> margin_tiers) {
   json::array tiers;
-  for (const MarginTier& tier : market.tiers) {
+  for (const MarginTier& tier : margin_tiers) {
     tiers.push_back(json::object{{"notional_floor_micro_usd", tier.notional_floor.value},
                                  {"initial_margin_bps", tier.initial_margin_bps},
                                  {"maintenance_margin_bps", tier.maintenance_margin_bps}});
   }
+  return tiers;
+}
+
+json::object describe_market(const MarketParameters& market) {
   return {{"name", market.name},
           {"tick", exchange::format_multiple(1, market.tick)},
           {"lot", exchange::format_multiple(1, market.lot)},
@@ -50,7 +48,7 @@ json::object describe_market(const MarketParameters& market) {
           {"max_funding_rate_ppm", market.max_funding_rate_ppm},
           {"liquidation_slice_notional_micro_usd", market.liquidation_slice_notional.value},
           {"insurance_budget_micro_usd", market.insurance_budget.value},
-          {"tiers", std::move(tiers)}};
+          {"tiers", describe_tiers(market.tiers)}};
 }
 
 json::object describe_markets(std::span<const MarketView> markets) {
@@ -81,6 +79,13 @@ json::object describe_proposal(const Proposal& proposal) {
                                               {"state", get_name(change.state)},
                                               {"settlement_price_ticks", change.settlement_price.value}}}};
           },
+          [](const ChangeMarket& change) {
+            json::object market = describe_values(change.values);
+            market["name"] = change.name;
+            if (change.tiers) market["tiers"] = describe_tiers(*change.tiers);
+            return json::object{{"market", std::move(market)}};
+          },
+          [](const ChangeParameters& change) { return json::object{{"parameters", describe_values(change.values)}}; },
           [](const ChainParameters& parameters) {
             return json::object{{"parameters", describe_parameters(parameters)}};
           }},

@@ -1,0 +1,155 @@
+// Late votes, and proposals whose votes or delays overlap. Version 2 keeps the results that its stored blocks have.
+#include "execution/parameter_changes.hpp"
+#include "execution/staking_testing.hpp"
+
+namespace tuvalo::execution {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+ChangeParameters make_change(const std::string& key, int64_t value) { return {{{key, value}}}; }
+
+class GovernanceTest : public StakingTest {
+ protected:
+  explicit GovernanceTest(ProtocolVersion version = latest_protocol_version) : StakingTest(version) {}
+
+  StakingView get_view() const { return chain.state.get_staking_view(); }
+  MarketParameters get_market() const { return chain.state.get_markets().at(0).parameters; }
+  void pass_state(MarketState state) { pass_proposal(SetMarketState{0, state}); }
+  MarketState get_state_after(uint64_t block_count) {
+    chain.state = decode<State>(encode(chain.state)).value();
+    chain.run_blocks(block_count);
+    return chain.state.get_markets().at(0).status.state;
+  }
+};
+
+class Version2GovernanceTest : public GovernanceTest {
+ protected:
+  Version2GovernanceTest() : GovernanceTest(2) {}
+};
+
+TEST_F(GovernanceTest, ALateVoteOpensNothing) {
+  for (const Proposal& proposal : std::vector<Proposal>{
+           SetMarketState{0, MarketState::paused}, SetMarketState{0, MarketState::trading},
+           SetMarketState{0, MarketState::delisted}, make_change("slash_bps", 600),
+           ChangeMarket{"ETHUSDC", list_values(MarketParameters())}, UpgradeProtocol{latest_protocol_version + 1}}) {
+    pass_proposal(proposal);
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      EXPECT_EQ(run_request(4, CastVote{proposal}), "ok");
+      EXPECT_THAT(get_view().open_proposals, IsEmpty()) << "proposal kind " << proposal.index();
+      chain.run_blocks(30);
+    }
+  }
+}
+
+TEST_F(Version2GovernanceTest, ALateVoteReopensItsProposal) {
+  pass_state(MarketState::paused);
+  EXPECT_EQ(run_request(4, CastVote{SetMarketState{0, MarketState::paused}}), "ok");
+  EXPECT_EQ(get_view().open_proposals.size(), 1);
+}
+
+TEST_F(GovernanceTest, TheLimitOfOpenVotesBlocksNoPause) {
+  for (int64_t value = 1; value <= 32; ++value)
+    EXPECT_EQ(run_request(0, CastVote{make_change("slash_bps", value)}), "ok");
+  EXPECT_THAT(run_request(0, CastVote{make_change("slash_bps", 33)}), HasSubstr("32 open votes"));
+  pass_state(MarketState::paused);
+  EXPECT_EQ(get_state_after(1), MarketState::paused);
+}
+
+TEST_F(GovernanceTest, AMarketProposalChangesOnlyItsKeys) {
+  const std::vector<MarginTier> tiers{{Money(0), 200, 100}};
+  pass_proposal(ChangeMarket{"BTCUSDC", {}, tiers});
+  pass_proposal(ChangeMarket{"BTCUSDC", {{"taker_fee_ppm", 400}}});
+  chain.run_blocks(30);
+  EXPECT_EQ(get_market(), (MarketParameters{.name = "BTCUSDC", .tiers = tiers, .taker_fee_ppm = 400}));
+}
+
+TEST_F(GovernanceTest, OverlappingVotesBothPass) {
+  for (int voter = 0; voter < 5; ++voter) {
+    EXPECT_EQ(run_request(voter, CastVote{make_change("slash_bps", 1'000)}), "ok");
+    EXPECT_EQ(run_request(voter, CastVote{make_change("jail_after_blocks", 6'000)}), "ok");
+  }
+  chain.run_blocks(30);
+  EXPECT_EQ(get_view().parameters.slash_bps, 1'000);
+  EXPECT_EQ(get_view().parameters.jail_after_blocks, 6'000);
+}
+
+TEST_F(GovernanceTest, AnOlderProposalWithALongerDelayUndoesNoNewerOne) {
+  pass_proposal(make_change("governance_delay_blocks", 1));
+  chain.run_blocks(24);
+  pass_proposal(ChangeParameters{{{"slash_bps", 600}, {"jail_after_blocks", 6'000}}});
+  chain.run_blocks(2);
+  pass_proposal(make_change("slash_bps", 700));
+  chain.run_block();
+  EXPECT_EQ(get_view().parameters.slash_bps, 700);
+  EXPECT_EQ(get_view().parameters.jail_after_blocks, 200);
+  chain.run_blocks(30);
+  EXPECT_EQ(get_view().parameters.slash_bps, 700);
+  EXPECT_EQ(get_view().parameters.jail_after_blocks, 6'000);
+}
+
+TEST_F(GovernanceTest, AnInvalidChangeIsRefusedWithItsCause) {
+  EXPECT_THAT(run_request(0, CastVote{make_change("slash", 1)}), HasSubstr("unknown key"));
+  EXPECT_THAT(run_request(0, CastVote{make_change("slash_bps", (int64_t{1} << 32) + 1)}), HasSubstr("slash_bps is"));
+  EXPECT_THAT(run_request(0, CastVote{ChangeMarket{"ETHUSDC", {{"taker_fee_ppm", 1}}}}), HasSubstr("tick_mantissa"));
+  EXPECT_THAT(run_request(0, CastVote{get_view().parameters}), HasSubstr("no such proposal"));
+  pass_proposal(make_change("unbonding_blocks", 125));
+  EXPECT_THAT(run_request(0, CastVote{make_change("evidence_window_blocks", 140)}), HasSubstr("must outlast"));
+}
+
+TEST_F(GovernanceTest, ADelistingWaitsForTheEndOfAPause) {
+  pass_state(MarketState::delisted);
+  for (int pause = 0; pause < 2; ++pause) {
+    pass_state(MarketState::paused);
+    EXPECT_EQ(get_state_after(40), MarketState::paused);
+    pass_state(MarketState::trading);
+    EXPECT_EQ(get_state_after(1), MarketState::delisted);
+  }
+  pass_state(MarketState::trading);
+  EXPECT_EQ(get_state_after(40), MarketState::trading);
+}
+
+TEST_F(Version2GovernanceTest, ADelistingEndsAPause) {
+  pass_state(MarketState::delisted);
+  pass_state(MarketState::paused);
+  EXPECT_EQ(get_state_after(40), MarketState::delisted);
+}
+
+TEST_F(GovernanceTest, AResumptionOutsideAPauseCancelsScheduledClosures) {
+  pass_state(MarketState::delisted);
+  pass_state(MarketState::settled);
+  pass_state(MarketState::trading);
+  EXPECT_EQ(get_state_after(40), MarketState::trading);
+}
+
+TEST_F(GovernanceTest, OnlyASettlementThatPassesInAPauseEndsIt) {
+  pass_state(MarketState::settled);
+  pass_state(MarketState::paused);
+  EXPECT_EQ(get_state_after(40), MarketState::paused);
+  pass_state(MarketState::settled);
+  EXPECT_EQ(get_state_after(29), MarketState::paused);
+  EXPECT_EQ(get_state_after(1), MarketState::settled);
+}
+
+TEST_F(Version2GovernanceTest, OpenAndScheduledProposalsSurviveTheUpgrade) {
+  EXPECT_THAT(run_request(0, CastVote{make_change("slash_bps", 600)}), HasSubstr("no such proposal"));
+  pass_proposal(UpgradeProtocol{3});
+  chain.run_blocks(50);
+  ChainParameters parameters = get_view().parameters;
+  parameters.slash_bps = 600;
+  for (const int voter : {0, 1, 2}) EXPECT_EQ(run_request(voter, CastVote{parameters}), "ok");
+  pass_proposal(SetMarket{{.name = "BTCUSDC", .taker_fee_ppm = 400}});
+  for (const int validator : {0, 1, 2, 3})
+    run_record(VersionReport{chain.state.get_height(), 3}, make_consensus_key(validator));
+  chain.run_to_next_epoch();
+  ASSERT_EQ(get_view().epoch.get_version(), 3);
+  ASSERT_EQ(get_view().scheduled_proposals.size(), 1);
+  EXPECT_EQ(run_request(3, CastVote{make_change("slash_bps", 600)}), "ok");
+  EXPECT_EQ(get_state_after(30), MarketState::trading);
+  EXPECT_EQ(get_view().parameters, parameters);
+  EXPECT_EQ(get_market().taker_fee_ppm, 400);
+}
+
+}  // namespace
+}  // namespace tuvalo::execution
