@@ -10,7 +10,7 @@ using namespace protocol;
 
 namespace {
 
-// How far to look past a height for the batches that it omitted, or for a certificate that covers it.
+// How far to look past a height for the batches that it omitted.
 constexpr uint64_t max_searched_block_count = 200;
 
 // Makes `proofs` those of the epochs after `trusted_epoch` up to `last_epoch`.
@@ -43,31 +43,61 @@ Result<api::PublishedResult> wait_for_result(ChainSession& session, Height heigh
   return std::move(results.front());
 }
 
-// A node may hold a height with the signatures of only a third of stake, but later blocks record quorums' certificates.
+// Reads results from a first height on, until a quorum has signed one of them. A node may hold a height with the
+// signatures of only a third of stake, for any number of heights, but later blocks record quorums' certificates.
+class QuorumSearch {
+ public:
+  QuorumSearch(ChainSession& session, Height first_height) : session_(session), first_height_(first_height) {}
+
+  // Sets the headers and the certificate of `proof`, or returns false at the first height that the server lacks.
+  Result<bool> extend_proof(WithdrawalProof& proof) {
+    while (true) {
+      const uint64_t count = std::min<uint64_t>(headers_.size() + 1, api::max_range_count);
+      const auto results = TUVALO_TRY(session_.get_client().get_results(first_height_ + headers_.size(), count, false));
+      if (results.empty()) return false;
+      for (const api::PublishedResult& result : results) {
+        for (const auto& certificate : {std::optional(result.certificate), result.block->payload.result_certificate}) {
+          if (!certificate || !TUVALO_TRY(is_sufficient(*certificate))) continue;
+          proof.certificate = *certificate;
+          proof.headers = std::move(headers_);
+          proof.headers.resize((certificate->header.height - first_height_).value);
+          return true;
+        }
+        headers_.push_back(result.certificate.header);
+      }
+    }
+  }
+
+ private:
+  Result<bool> is_sufficient(const ResultCertificate& certificate) {
+    const ResultHeader& header = certificate.header;
+    if (header.height < first_height_ || header.height > first_height_ + headers_.size()) return false;
+    if (!committee_ || committee_->get_epoch() != header.epoch)
+      committee_ = TUVALO_TRY(fetch_committee(session_, header.epoch));
+    Stake stake;
+    for (const ValidatorSignature& signature : certificate.signatures) stake += committee_->get_stake(signature.signer);
+    return committee_->is_reached(Threshold::quorum, stake);
+  }
+
+  ChainSession& session_;
+  Height first_height_;
+  std::vector<ResultHeader> headers_;
+  CommitteePtr committee_;  // the last one used
+};
+
 Result<WithdrawalProof> certify_withdrawal(ChainSession& session, WithdrawalProof proof, Height publication_height,
                                            Epoch trusted_epoch) {
-  const Epoch publication_epoch = TUVALO_TRY(wait_for_result(session, publication_height)).block->epoch;
-  const CommitteePtr trusted = TUVALO_TRY(fetch_committee(session, std::min(trusted_epoch, publication_epoch)));
-  std::vector<ResultHeader> headers;
-  Error failure;
-  for (Height height = publication_height; headers.size() < max_searched_block_count; ++height) {
-    const api::PublishedResult result = TUVALO_TRY(wait_for_result(session, height));
-    for (const auto& certificate : {std::optional(result.certificate), result.block->payload.result_certificate}) {
-      if (!certificate || certificate->header.height < publication_height || certificate->header.height > height)
-        continue;
-      proof.certificate = *certificate;
-      proof.headers = headers;
-      proof.headers.resize((certificate->header.height - publication_height).value);
-      TUVALO_TRY(resize_epoch_proofs(session.get_client(), proof.epoch_proofs, trusted->get_epoch(),
-                                     certificate->header.epoch));
-      const Result<> verified = verify_withdrawal_proof(trusted, proof);
-      if (verified) return proof;
-      failure = verified.error();
-    }
-    headers.push_back(result.certificate.header);
-  }
+  QuorumSearch search(session, publication_height);
+  TUVALO_TRY(session.wait_until(fmt::format("a quorum's signatures on height {} or a later one", publication_height),
+                                [&] { return search.extend_proof(proof); }));
+  const CommitteePtr trusted =
+      TUVALO_TRY(fetch_committee(session, std::min(trusted_epoch, proof.get_publication_header().epoch)));
+  TUVALO_TRY(resize_epoch_proofs(session.get_client(), proof.epoch_proofs, trusted->get_epoch(),
+                                 proof.certificate.header.epoch));
+  const Result<> verified = verify_withdrawal_proof(trusted, proof);
+  if (verified) return proof;
   return make_error("{} has no valid proof of height {}: {}", session.get_client().get_url(), publication_height,
-                    failure.message);
+                    verified.error().message);
 }
 
 Result<BlockPtr> find_block(api::ApiClient& client, Epoch epoch, Round round) {
