@@ -28,7 +28,7 @@ add_test(NAME sim.seed_is_reproducible
                  $<TARGET_FILE:simulate>)
 
 add_executable(sim_test clocks_test.cpp cluster_test.cpp epochs_test.cpp leak_test.cpp load_generator.cpp
-                        overload_test.cpp peer_mesh_test.cpp traffic_test.cpp)
+                        overload_test.cpp peer_mesh_test.cpp stored_data_test.cpp traffic_test.cpp)
 target_compile_definitions(sim_test PRIVATE TUVALO_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 target_link_libraries(sim_test PRIVATE simulator swarm GTest::gmock GTest::gtest_main)
 set(verify_items _ZN6tuvalo6crypto12verify_itemsESt4spanIKNS0_16VerificationItemELm18446744073709551615EEj)

@@ -75,6 +75,7 @@ PublishedResult make_genesis_result(const protocol::ChainId& chain_id) {
 }
 
 Result<json::object, HttpError> describe_chain(const PublicApiSources& sources, const protocol::ChainId& chain_id) {
+  const Height tip_height = sources.get_tip().finalized_height;
   protocol::EpochInfo info;
   if (const auto epoch = sources.results.get_heights(storage::ResultPart::epoch_proof).get_last()) {
     info = TUVALO_TRY(sources.results.get_epoch_proof(protocol::Epoch(*epoch))).info;
@@ -83,6 +84,11 @@ Result<json::object, HttpError> describe_chain(const PublicApiSources& sources, 
       info.validators.push_back(
           protocol::make_validator_info(info.validators.size(), validator.descriptor, validator.stake));
     }
+  }
+  const auto tip = sources.results.get_certificate(tip_height);
+  if (tip && tip->header.epoch > info.epoch) {
+    return tl::unexpected(
+        HttpError(503, fmt::format("the proof of epoch {} is damaged; ask another node", tip->header.epoch)));
   }
   const auto describe_validator = [](const protocol::ValidatorInfo& validator) {
     return json::object{{"index", validator.index},

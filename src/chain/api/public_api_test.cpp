@@ -138,5 +138,17 @@ TEST(CompleteBucket, ProvesEveryPrefixAndRefusesAShortenedRange) {
   }
 }
 
+TEST(PublicApi, ServesNoOtherBlocksBodiesAfterTheLogIsReplaced) {
+  ServedChain chain;
+  chain.add_block({.bodies = {chain.make_body(3)}});
+  const auto next = chain.produce_block({.bodies = {chain.make_body(3)}});
+  const auto log = require_value(storage::BatchLog::open(chain.disk, {"/new-log"}, {})).log;
+  ASSERT_EQ(require_value(storage::log_batches(*log, next.result.block, next.batches)).locations,
+            require_value(chain.results->get_block(Height(2))).locations);
+  const PublicApi api({chain.genesis, *chain.results, *log, [] { return ChainTip{Height(2)}; }, chain.pool});
+  EXPECT_EQ(api.answer_request(make_request("GET", "/v1/raw/blocks?from=2")).status, 503);
+  EXPECT_EQ(require_value(connect_directly(api).get_witnesses(std::array{BatchRange{Height(2), 0, 1}})).size(), 0);
+}
+
 }  // namespace
 }  // namespace tuvalo::api

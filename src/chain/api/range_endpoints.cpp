@@ -48,16 +48,25 @@ StorageResult<> encode_full_block(const PublicApiSources& sources, Height height
   if (verdicts.compute_verdict_hash() != certificate.header.verdict_hash) {
     return storage::make_storage_error(ErrorKind::missing, "the bodies of height {} were never stored", height);
   }
+  const std::vector<Bytes> batches = TUVALO_TRY(storage::read_encoded_batches(stored, sources.log));
   size_t size = body.size();
   for (const storage::LogLocation& location : stored.locations) size += location.size;
   if (size > body.capacity()) body.reserve(std::max(size + (64 << 10), 2 * body.capacity()));
   Encoder encoder(body);
   encoder.write(stored.block, static_cast<uint32_t>(stored.locations.size()));
   for (size_t index = 0; index < stored.locations.size(); ++index) {
-    encoder.write_bytes(TUVALO_TRY(sources.log.read_encoded_batch(stored.locations[index])));
+    encoder.write_bytes(batches[index]);
     encoder.write(stored.verdicts[index]);
   }
   return {};
+}
+
+// A location may hold another block's witnesses after the log's disk was replaced. `parent` is null if it is not
+// stored.
+bool is_in_block(const protocol::LaneTip& batch, const protocol::Block& block, const protocol::BlockPtr& parent) {
+  const protocol::LaneTip tip = protocol::get_lane_tip(block.payload.lane_tips, batch.lane);
+  if (batch.sequence >= tip.sequence && batch != tip) return false;
+  return !parent || batch.sequence > protocol::get_lane_tip(parent->payload.lane_tips, batch.lane).sequence;
 }
 
 // Removes a number and the `separator` after it from `text`. The separator may be absent at the end.
@@ -132,15 +141,19 @@ HttpResult serve_witnesses(const PublicApiSources& sources, const net::HttpReque
   std::vector<std::vector<crypto::SealedWitness>> found;
   size_t byte_count = 0;
   storage::StoredBlock stored;
+  protocol::BlockPtr parent;
   for (const auto& [height, first_index, mask] : ranges) {
-    if (!stored.block || stored.block->height != height)
+    if (!stored.block || stored.block->height != height) {
       stored = sources.results.get_block(height).value_or(storage::StoredBlock());
+      parent = sources.results.get_block(height - 1).value_or(storage::StoredBlock()).block;
+    }
     for (const auto& [index, location] : stored.witness_locations) {
       const bool is_requested =
           index >= first_index && index - first_index < 64 && (mask >> (index - first_index) & 1U) != 0;
       if (!is_requested || byte_count >= max_range_bytes) continue;
-      if (const auto witnesses = sources.log.read_witnesses(location))
-        byte_count += std::span(found.emplace_back((*witnesses)->items)).size_bytes();
+      const auto record = sources.log.read_witness_record(location);
+      if (record && is_in_block(record->batch, *stored.block, parent))
+        byte_count += std::span(found.emplace_back(record->witnesses->items)).size_bytes();
     }
   }
   return make_raw_response(encode(found));

@@ -33,6 +33,7 @@ Result<std::map<uint64_t, Deposit>> merge_request(const DepositRequest& request)
 }  // namespace
 
 Result<DepositQueueStatus> DepositAttester::apply_request(const DepositRequest& request, const State* state) {
+  if (state != nullptr) discard_credited(*state);
   const std::set<uint64_t> retracted_ids(request.retracted_ids.begin(), request.retracted_ids.end());
   const std::map<uint64_t, Deposit> merged = TUVALO_TRY(merge_request(request));
   std::vector<Deposit> changes;
@@ -58,24 +59,59 @@ Result<DepositQueueStatus> DepositAttester::apply_request(const DepositRequest& 
       changes.push_back(deposit);
     }
   }
-  if (queued_count > max_queued_deposit_count) {
+  if (queued_count > std::max(max_queued_deposit_count, entries_.size())) {
     return make_error("the limit of {} queued deposits is reached", max_queued_deposit_count);
   }
-  for (const Deposit& deposit : changes) {
-    Entry& entry = entries_[deposit.id];
-    schedule_.erase({entry.due_height, deposit.id});
-    entry = {deposit, min_retry_blocks};
-    schedule_.emplace(entry.due_height, deposit.id);
-  }
-  return DepositQueueStatus{queued_count, conflicting_ids_, std::move(unverified_ids)};
+  // While version 1 runs, an unverified id is the normal case for a watcher that is slower than a quorum.
+  const bool is_refused =
+      state != nullptr && !unverified_ids.empty() && state->get_committee()->get_version() > first_protocol_version;
+  if (!is_refused) std::ranges::for_each(changes, std::bind_front(&DepositAttester::add_entry, this));
+  DepositQueueStatus status = get_status();
+  status.unverified_ids = std::move(unverified_ids);
+  status.is_refused = is_refused;
+  return status;
+}
+
+void DepositAttester::add_entry(const Deposit& deposit) {
+  Entry& entry = entries_[deposit.id];
+  schedule_.erase({entry.due_height, deposit.id});
+  entry = {deposit, min_retry_blocks};
+  schedule_.emplace(entry.due_height, deposit.id);
+}
+
+void DepositAttester::discard_credited(const State& state) {
+  if (!std::exchange(has_unchecked_entries_, false)) return;
+  std::erase_if(entries_, [&](const auto& item) {
+    const auto& [id, entry] = item;
+    if (!state.get_deposits().is_credited(id) || !check_finished(entry, state)) return false;
+    schedule_.erase({entry.due_height, id});
+    return true;
+  });
+}
+
+DepositQueueStatus DepositAttester::get_status() const {
+  DepositQueueStatus status{entries_.size()};
+  std::ranges::transform(conflicting_deposits_, std::back_inserter(status.conflicting_ids), &Deposit::id);
+  return status;
 }
 
 DepositRequest DepositAttester::list_queue() const {
   DepositRequest queue;
-  for (const auto& [id, entry] : entries_) {
-    entry.deposit.is_retraction() ? queue.retracted_ids.push_back(id) : queue.deposits.push_back(entry.deposit);
+  const auto add_deposit = [&](const Deposit& deposit) {
+    deposit.is_retraction() ? queue.retracted_ids.push_back(deposit.id) : queue.deposits.push_back(deposit);
+  };
+  for (const auto& [id, entry] : entries_) add_deposit(entry.deposit);
+  for (const Deposit& deposit : conflicting_deposits_) {
+    if (!entries_.contains(deposit.id)) add_deposit(deposit);
   }
   return queue;
+}
+
+Result<> DepositAttester::restore_queue(const DepositRequest& queue) {
+  const std::map<uint64_t, Deposit> merged = TUVALO_TRY(merge_request(queue));
+  for (const auto& [id, deposit] : merged) add_entry(deposit);
+  has_unchecked_entries_ = true;
+  return {};
 }
 
 void DepositAttester::set_key(const crypto::SigningKey& consensus_key) {
@@ -93,8 +129,9 @@ bool DepositAttester::check_finished(const Entry& entry, const State& state) {
   if (tracker.is_credited(deposit.id)) {
     if (tracker.matches_credited(deposit).value_or(!deposit.is_retraction())) return true;
     spdlog::error("a quorum credited deposit {} with other contents than this validator was given", deposit.id);
-    conflicting_ids_.push_back(deposit.id);
-    if (conflicting_ids_.size() > max_conflicting_id_count) conflicting_ids_.pop_front();
+    std::erase_if(conflicting_deposits_, [&](const Deposit& other) { return other.id == deposit.id; });
+    conflicting_deposits_.push_back(deposit);
+    if (conflicting_deposits_.size() > max_conflicting_id_count) conflicting_deposits_.pop_front();
     return true;
   }
   // A retraction is sent at least once, because the attestation may still be in the lane.

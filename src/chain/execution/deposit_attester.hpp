@@ -21,6 +21,7 @@ struct DepositQueueStatus {
   std::deque<uint64_t> conflicting_ids{};
   // The request's ids that were credited in version 1, so that their contents cannot be compared.
   std::vector<uint64_t> unverified_ids{};
+  bool is_refused = false;  // because of `unverified_ids`, so that nothing was queued
 };
 
 // Not thread-safe. It reads the State, so it runs between blocks on the thread that applies them.
@@ -37,8 +38,9 @@ class DepositAttester {
   [[nodiscard]] Result<DepositQueueStatus> apply_request(const DepositRequest& request, const State* state);
   // Returns a record for this validator's lane if deposits are due. Call it after each block.
   std::optional<Bytes> poll_attestation(const State& state, const KeyRing& keys);
-  // The request that restores the queue.
+  // The argument of restore_queue(). It includes the conflicting deposits, so that their conflicts are found again.
   DepositRequest list_queue() const;
+  [[nodiscard]] Result<> restore_queue(const DepositRequest& queue);
   // Every queued deposit becomes due, because the chain ignores records under the previous key.
   void set_key(const crypto::SigningKey& consensus_key);
 
@@ -49,6 +51,9 @@ class DepositAttester {
     protocol::Height due_height{};  // zero until it is first sent
   };
 
+  void add_entry(const protocol::Deposit& deposit);
+  void discard_credited(const State& state);
+  DepositQueueStatus get_status() const;
   // Whether the chain needs no further record of `entry`. Reports a conflict.
   bool check_finished(const Entry& entry, const State& state);
 
@@ -56,7 +61,8 @@ class DepositAttester {
   crypto::RandomSource& random_;
   std::map<uint64_t, Entry> entries_;
   std::set<std::pair<protocol::Height, uint64_t>> schedule_;  // due height and deposit id
-  std::deque<uint64_t> conflicting_ids_;
+  std::deque<protocol::Deposit> conflicting_deposits_;
+  bool has_unchecked_entries_ = false;  // restored, and not yet compared with a state
 };
 
 }  // namespace tuvalo::execution

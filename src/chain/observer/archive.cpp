@@ -35,6 +35,15 @@ StorageResult<std::vector<T>> collect_parallel(WorkerPool& pool, size_t count, s
   return all;
 }
 
+// Epoch 0 has no outputs.
+bool has_every_epoch(const OutputCounts& counts, const Progress& progress) {
+  for (protocol::Epoch epoch = std::max(progress.first_epoch, protocol::Epoch(1)); epoch <= progress.last_block->epoch;
+       ++epoch) {
+    if (!counts.contains(epoch)) return false;
+  }
+  return true;
+}
+
 // `positions` are sorted.
 std::vector<std::span<const OutputPosition>> group_by_height(std::span<const OutputPosition> positions) {
   std::vector<std::span<const OutputPosition>> groups;
@@ -76,7 +85,8 @@ Result<std::unique_ptr<Archive>> Archive::open(const ObserverConfig& config, con
 
 Result<> Archive::load_progress(const protocol::ChainId& chain_id, const storage::Path& directory) {
   const Bytes frame = TUVALO_TRY(index_->read_progress());
-  progress_ = {.chain_id = chain_id, .last_block = protocol::make_genesis_block(chain_id)};
+  const Progress initial_progress{.chain_id = chain_id, .last_block = protocol::make_genesis_block(chain_id)};
+  progress_ = initial_progress;
   if (frame.empty()) return {};
   const ByteView payload =
       TUVALO_TRY(storage::open_frame(storage::FrameType::observer_progress, frame, directory / "index"));
@@ -86,6 +96,15 @@ Result<> Archive::load_progress(const protocol::ChainId& chain_id, const storage
                       to_hex(progress_.chain_id), to_hex(chain_id));
   }
   output_counts_ = TUVALO_TRY(index_->read_output_counts());
+  const std::optional<crypto::MerkleAccumulator> history =
+      history_file_->read_accumulator(progress_.last_block->height.value);
+  if (history && history->get_root() == progress_.history.get_root() && has_every_epoch(output_counts_, progress_) &&
+      TUVALO_TRY(index_->has_all_outputs(progress_.last_block->height, output_counts_))) {
+    return {};
+  }
+  TUVALO_TRY(index_->erase_all());
+  output_counts_.clear();
+  progress_ = initial_progress;
   return {};
 }
 
@@ -137,7 +156,15 @@ StorageResult<> Archive::append_result(const VerifiedResult& verified, std::span
   return {};
 }
 
+StorageResult<> Archive::put_bodies(const protocol::FullBlock& block) {
+  const std::lock_guard lock(sync_mutex_);
+  // A pending record would be named again, although it may be the damaged one.
+  log_->release(*block.block);
+  return results_->put_block(TUVALO_TRY(storage::log_batches(*log_, block.block, block.batches)));
+}
+
 StorageResult<> Archive::sync() {
+  const std::lock_guard lock(sync_mutex_);
   TUVALO_TRY(log_->sync());
   TUVALO_TRY(results_->sync());
   TUVALO_TRY(history_file_->sync());
@@ -176,14 +203,16 @@ Progress Archive::get_progress() const {
   return progress_;
 }
 
-std::optional<Height> Archive::find_damaged_height() const {
+std::optional<Height> Archive::find_damaged_height(Height first_height) const {
   const Progress progress = get_progress();
+  uint64_t absent = UINT64_MAX;
   for (const ResultPart part :
        {ResultPart::block, ResultPart::certificate, ResultPart::outputs, ResultPart::output_paths}) {
-    const Height absent(results_->get_heights(part).find_next_absent(progress.first_height.value));
-    if (absent <= progress.last_block->height) return absent;
+    absent = std::min(
+        absent, results_->get_heights(part).find_next_absent(std::max(first_height, progress.first_height).value));
   }
-  return std::nullopt;
+  if (absent > progress.last_block->height.value) return std::nullopt;
+  return Height(absent);
 }
 
 Result<protocol::Hashed<protocol::ResultHeader>, HttpError> Archive::get_header(Height height) const {
@@ -287,8 +316,8 @@ Result<std::vector<api::ProvenPublicResult>, HttpError> Archive::prove_market_re
 }
 
 Result<OutputPosition, HttpError> Archive::find_address(const crypto::StealthAddress& address) const {
-  const Height indexed_height = TUVALO_TRY(address_index_->read_last_height());
   const Progress progress = get_progress();
+  const Height indexed_height = std::min(TUVALO_TRY(address_index_->read_last_height()), progress.last_block->height);
   for (protocol::Epoch epoch = progress.last_block->epoch; epoch.value > 0; --epoch.value) {
     for (const Height height : TUVALO_TRY(address_index_->find_heights(epoch, address))) {
       if (height > progress.last_block->height) break;

@@ -51,6 +51,8 @@ class Archive {
   // Stores the parts of a height that are absent.
   [[nodiscard]] StorageResult<> put_absent_parts(const VerifiedResult& verified,
                                                  std::span<const protocol::VerifiedBatch> batches = {});
+  // Replaces the bodies of a stored height with checked ones. Any thread may call it.
+  [[nodiscard]] StorageResult<> put_bodies(const protocol::FullBlock& block);
   // Makes every appended height durable, and prunes bodies.
   [[nodiscard]] StorageResult<> sync();
   // Indexes the addresses of some stored heights, and the market changes of some that an earlier release stored.
@@ -58,8 +60,8 @@ class Archive {
   [[nodiscard]] StorageResult<bool> extend_indexes();
 
   Progress get_progress() const;
-  // The first height that damage removed.
-  std::optional<protocol::Height> find_damaged_height() const;
+  // The first height from `first_height` on that damage removed.
+  std::optional<protocol::Height> find_damaged_height(protocol::Height first_height = {}) const;
   storage::ResultStore& get_results() const { return *results_; }
   const storage::BatchLog& get_log() const { return *log_; }
 
@@ -90,6 +92,7 @@ class Archive {
   OutputCounts changed_counts_;                // since the last sync
   std::atomic<uint64_t> backfill_height_ = 0;  // the highest whose market changes are not indexed
 
+  std::mutex sync_mutex_;
   mutable std::mutex mutex_;  // held to change the two below, and by other threads to read them
   Progress progress_;
   OutputCounts output_counts_;

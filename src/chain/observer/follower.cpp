@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "api/range_endpoints.hpp"
 #include "protocol/supported_version.hpp"
 
 namespace tuvalo::observer {
@@ -13,6 +14,8 @@ using storage::ErrorKind;
 
 constexpr Duration poll_interval = 20ms;
 constexpr Duration retry_interval = 100ms;
+// After every upstream has failed, their links may be too slow for the short timeout.
+constexpr Duration long_timeout_duration = 10s;
 constexpr Duration sync_interval = 1s;
 constexpr Duration max_upstream_idle_time = 400ms;
 // How long a height waits for witnesses whose holders may trail the upstream.
@@ -27,6 +30,14 @@ constexpr size_t max_heights_without_quorum = 16;
 
 }  // namespace
 
+Result<> check_bodies(const protocol::FullBlock& body, const protocol::ResultHeader& header,
+                      const protocol::Block& parent) {
+  if (body.block->hash != header.block_hash || body.compute_verdict_hash() != header.verdict_hash) {
+    return make_error("the bodies of height {} do not match their result", header.height);
+  }
+  return protocol::check_batches(body, parent.payload.lane_tips);
+}
+
 Follower::Follower(const ObserverConfig& config, protocol::CommitteePtr genesis_committee,
                    std::vector<api::ApiClient> upstreams, Archive& archive, WorkerPool& pool,
                    ClientFactory create_client)
@@ -38,6 +49,16 @@ Follower::Follower(const ObserverConfig& config, protocol::CommitteePtr genesis_
       create_client_(std::move(create_client)),
       committee_(genesis_committee_),
       last_errors_(upstreams_.size()) {}
+
+api::ApiClient& Follower::get_upstream() {
+  api::ApiClient& upstream = upstreams_[upstream_index_];
+  return uses_short_timeout_ ? get_short_timeout_client(upstream.get_url()) : upstream;
+}
+
+api::ApiClient& Follower::get_short_timeout_client(const std::string& url) {
+  if (!witness_clients_.contains(url)) witness_clients_.emplace(url, create_client_(url));
+  return witness_clients_.at(url);
+}
 
 Follower::Attempt<> Follower::fetch_epoch_proofs() {
   const Epoch first(archive_.get_results().get_heights(storage::ResultPart::epoch_proof).find_next_absent(1));
@@ -71,12 +92,20 @@ Follower::Attempt<protocol::CommitteePtr> Follower::get_committee(Epoch epoch) {
 Follower::Attempt<std::vector<VerifiedResult>> Follower::fetch_results(Height first, uint64_t count) {
   Result<std::vector<api::PublishedResult>> fetched = get_upstream().get_results(first, count);
   // The results of a later protocol version may not decode, but its epoch proof does.
-  if (!fetched && get_upstream().get_tip().finalized_height >= first) {
+  if (!fetched && !uses_short_timeout_ && get_upstream().get_tip().finalized_height >= first) {
     const auto next = get_committee(committee_->get_epoch() + 1);
     if (!next && next.error().is_fatal) return tl::unexpected(next.error());
   }
   std::vector<api::PublishedResult> results = TUVALO_TRY(std::move(fetched));
   ages_.add_report(get_upstream().get_tip(), poll_time_, archive_.get_progress().last_block->height);
+  upstream_height_ = get_upstream().get_tip().finalized_height;
+  // While the index is rebuilt, this archive may hold the only copy.
+  for (const bool is_lacking = results.empty() && first > archive_.get_progress().last_block->height;
+       is_lacking && results.size() < count;) {
+    auto stored = api::read_published_result(archive_.get_results(), first + results.size());
+    if (!stored) break;
+    results.push_back(std::move(*stored));
+  }
   std::vector<VerifiedResult> verified;
   uint64_t order_count = 0;
   for (api::PublishedResult& result : results) {
@@ -100,10 +129,18 @@ Follower::Attempt<std::vector<VerifiedResult>> Follower::fetch_results(Height fi
 // Returns no blocks if they are pruned. An upstream that has them becomes the current one.
 Follower::Attempt<std::deque<protocol::FullBlock>> Follower::fetch_bodies(Height first, uint64_t count,
                                                                           bool may_ask_others) {
-  std::vector<protocol::FullBlock> bodies = TUVALO_TRY(get_upstream().get_full_blocks(first, count));
+  auto reply = get_upstream().get_full_blocks(first, count);
+  // Bodies that are damaged on every upstream that answers must not stop the observer.
+  if (!reply && (failure_count_ < 2 * upstreams_.size() || config_.verifies_proofs))
+    return tl::unexpected(reply.error());
+  if (!reply) failure_count_ = 0;
+  std::vector<protocol::FullBlock> bodies = std::move(reply).value_or(std::vector<protocol::FullBlock>());
   for (size_t offset = 1; may_ask_others && bodies.empty() && offset < upstreams_.size(); ++offset) {
     const size_t index = (upstream_index_ + offset) % upstreams_.size();
-    bodies = upstreams_[index].get_full_blocks(first, count).value_or(std::vector<protocol::FullBlock>{});
+    auto fetched = (uses_short_timeout_ ? get_short_timeout_client(upstreams_[index].get_url()) : upstreams_[index])
+                       .get_full_blocks(first, count);
+    if (!fetched) record_failure(index, fetched.error().message);
+    if (fetched) bodies = std::move(*fetched);
     if (!bodies.empty()) upstream_index_ = index;
   }
   return std::deque(std::make_move_iterator(bodies.begin()), std::make_move_iterator(bodies.end()));
@@ -111,25 +148,21 @@ Follower::Attempt<std::deque<protocol::FullBlock>> Follower::fetch_bodies(Height
 
 void Follower::fetch_witnesses(std::deque<protocol::FullBlock>& bodies) {
   std::vector<api::ApiClient*> sources{&get_upstream()};
-  const auto get_client = [this](const std::string& url) {
-    if (!witness_clients_.contains(url)) witness_clients_.emplace(url, create_client_(url));
-    return &witness_clients_.at(url);
-  };
   for (api::ApiClient& upstream : upstreams_) {
-    if (&upstream != sources.front()) sources.push_back(create_client_ ? get_client(upstream.get_url()) : &upstream);
+    if (&upstream != &upstreams_[upstream_index_])
+      sources.push_back(create_client_ ? &get_short_timeout_client(upstream.get_url()) : &upstream);
   }
   for (const protocol::ValidatorInfo& validator : committee_->get_validators()) {
     const std::string url = "http://" + validator.addresses.http;
     if (create_client_ && config_.verifies_proofs && std::ranges::count(upstreams_, url, &api::ApiClient::get_url) == 0)
-      sources.push_back(get_client(url));
+      sources.push_back(&get_short_timeout_client(url));
   }
-  witness_collector_.complete_blocks(poll_time_, bodies, sources);
+  counters_.upstream_error_count += witness_collector_.complete_blocks(poll_time_, bodies, sources);
 }
 
 bool Follower::should_await_witnesses(const BodyQueue& queue) {
   const protocol::FullBlock& body = queue.bodies.front();
-  const auto is_incomplete = [](const protocol::VerifiedBatch& verified) { return lacks_witnesses(*verified.batch); };
-  if (std::ranges::none_of(body.batches, is_incomplete)) return false;
+  if (count_missing_witnesses(body) == 0) return false;
   if (body.block->height > awaited_height_) {
     awaited_height_ = std::max(queue.end_height - 1, get_upstream().get_tip().finalized_height);
     witness_deadline_ = poll_time_ + (config_.verifies_proofs ? verifying_witness_timeout : witness_timeout);
@@ -137,16 +170,21 @@ bool Follower::should_await_witnesses(const BodyQueue& queue) {
   return poll_time_ < witness_deadline_;
 }
 
+bool Follower::needs_bodies(const protocol::Block& block, const protocol::Block& parent) const {
+  return config_.max_body_bytes > 0 && block.payload.lane_tips != parent.payload.lane_tips;
+}
+
 Result<> Follower::check_body(const protocol::FullBlock& body, const protocol::ResultHeader& header,
                               const protocol::Block& parent) {
-  if (body.block->hash != header.block_hash || body.compute_verdict_hash() != header.verdict_hash) {
-    return make_error("the bodies of height {} do not match their result", header.height);
-  }
-  TUVALO_TRY(protocol::check_batches(body, parent.payload.lane_tips));
+  TUVALO_TRY(check_bodies(body, header, parent));
   if (!config_.verifies_proofs) return {};
+  if (const uint64_t order_count = count_missing_witnesses(body); order_count > 0) {
+    witness_collector_.forget_failures();
+    return make_error("verify_proofs needs the witnesses of {} orders at height {}, which no node has supplied",
+                      order_count, header.height);
+  }
   std::vector<std::pair<crypto::ProofStatement, crypto::Proof>> accepted;
   for (const auto& [batch, verdict] : body.batches) {
-    if (lacks_witnesses(*batch)) continue;
     for (size_t index = 0; index < batch->body.get_order_count(); ++index) {
       if (!std::ranges::binary_search(verdict.invalid_indexes, index))
         accepted.push_back(batch->body.get_public_proof(index));
@@ -188,11 +226,14 @@ Follower::Attempt<std::optional<protocol::FullBlock>> Follower::load_body(BodyQu
                                                                           const api::PublishedResult& result,
                                                                           const protocol::Block& parent) {
   const Height height = result.block->height;
-  if (queue.bodies.empty() && config_.max_body_bytes > 0 &&
-      result.block->payload.lane_tips != parent.payload.lane_tips) {
+  if (queue.bodies.empty() && needs_bodies(*result.block, parent)) {
+    // The index is being rebuilt, or a crash came before its commit.
+    if (archive_.get_results().get_heights(storage::ResultPart::block).contains(height.value))
+      return protocol::FullBlock{};
     queue.bodies = TUVALO_TRY(fetch_bodies(height, (queue.end_height - height).value, queue.may_ask_others));
     queue.may_ask_others &= !queue.bodies.empty();
-    counters_.missing_body_count += queue.bodies.empty();
+    if (queue.bodies.empty() && config_.verifies_proofs)
+      return make_error("verify_proofs needs the bodies of height {}, which no upstream has supplied", height);
     fetch_witnesses(queue.bodies);
   }
   if (queue.bodies.empty()) return protocol::FullBlock{};
@@ -200,8 +241,6 @@ Follower::Attempt<std::optional<protocol::FullBlock>> Follower::load_body(BodyQu
   protocol::FullBlock body = std::move(queue.bodies.front());
   queue.bodies.pop_front();
   TUVALO_TRY(check_body(body, result.certificate.header, parent));
-  for (const auto& [batch, verdict] : body.batches)
-    counters_.missing_witness_count += lacks_witnesses(*batch) ? batch->body.get_order_count() : 0;
   return body;
 }
 
@@ -236,6 +275,10 @@ Follower::Attempt<size_t> Follower::fetch_next_heights() {
           if (index + 1 < results.size()) next_body = load_body(queue, results[index + 1].result, *result.block);
         });
     TUVALO_TRY(appended);
+    if (needs_bodies(*result.block, index == 0 ? *parent : *results[index - 1].result.block) &&
+        (body->batches.empty() || count_missing_witnesses(*body) > 0)) {
+      on_incomplete_height(result.block->height);
+    }
     TUVALO_TRY(record_stored_result(result));
   }
   return results.size();
@@ -244,11 +287,18 @@ Follower::Attempt<size_t> Follower::fetch_next_heights() {
 Follower::Attempt<> Follower::repair_archive() {
   const RangeSet epochs = archive_.get_results().get_heights(storage::ResultPart::epoch_proof);
   if (epochs.find_next_absent(1) <= archive_.get_progress().last_block->epoch.value) TUVALO_TRY(fetch_epoch_proofs());
-  if (const std::optional<Height> height = archive_.find_damaged_height()) {
+  std::optional<Height> height = archive_.find_damaged_height(repair_height_);
+  if (!height) height = archive_.find_damaged_height();
+  if (height) {
+    // A height that no upstream has must not hold up the later ones.
+    repair_height_ = *height + 1;
     const uint64_t stored_count = (archive_.get_progress().last_block->height + 1 - *height).value;
     const auto results = TUVALO_TRY(fetch_results(*height, std::min(stored_count, max_heights_per_poll)));
     if (results.empty()) return make_error("it lacks height {}, which is damaged here", *height);
-    for (const VerifiedResult& verified : results) TUVALO_TRY(archive_.put_absent_parts(verified));
+    for (const VerifiedResult& verified : results) {
+      TUVALO_TRY(archive_.get_results().verify_height(verified.result.block->height));
+      TUVALO_TRY(archive_.put_absent_parts(verified));
+    }
     spdlog::warn("repaired the damaged result of height {} from {}", *height, get_upstream().get_url());
     ++counters_.repaired_height_count;
   }
@@ -270,8 +320,29 @@ void Follower::select_next_upstream(Instant now) {
   last_progress_time_ = now;
 }
 
+void Follower::record_failure(size_t upstream_index, const std::string& message) {
+  ++counters_.upstream_error_count;
+  if (std::exchange(last_errors_[upstream_index], message) != message)
+    spdlog::warn("upstream {} failed: {}", upstreams_[upstream_index].get_url(), message);
+}
+
+Duration Follower::replace_failed_upstream(const std::string& message) {
+  record_failure(upstream_index_, message);
+  // Otherwise the next poll would wait for a paused node again.
+  if (uses_short_timeout_) witness_collector_.record_failure(poll_time_, get_upstream().get_url());
+  select_next_upstream(poll_time_);
+  if (++failure_count_ < upstreams_.size()) return uses_short_timeout_ ? 0ms : retry_interval;
+  long_timeout_end_time_ = poll_time_ + long_timeout_duration;
+  // With no upstream known to be ahead, an old block means a halt.
+  const Height height = archive_.get_progress().last_block->height;
+  counters_.is_caught_up = height > Height(0) && upstream_height_ <= height + max_live_lag_blocks;
+  return retry_interval;
+}
+
 Result<Duration> Follower::poll_upstream(Instant now) {
   poll_time_ = now;
+  uses_short_timeout_ =
+      create_client_ && upstreams_.size() > 1 && counters_.is_caught_up && now >= long_timeout_end_time_;
   Attempt<size_t> height_count = fetch_next_heights();
   const Height upstream_height = get_upstream().get_tip().finalized_height;
   if (now - last_sync_time_ >= sync_interval && (height_count || !height_count.error().is_fatal)) {
@@ -282,13 +353,9 @@ Result<Duration> Follower::poll_upstream(Instant now) {
   if (!height_count) {
     const Failure& failure = height_count.error();
     if (failure.is_fatal) return make_error("{}", failure.message);
-    ++counters_.upstream_error_count;
-    if (std::exchange(last_errors_[upstream_index_], failure.message) != failure.message) {
-      spdlog::warn("upstream {} failed: {}", get_upstream().get_url(), failure.message);
-    }
-    select_next_upstream(now);
-    return retry_interval;
+    return replace_failed_upstream(failure.message);
   }
+  failure_count_ = 0;
   const Height height = archive_.get_progress().last_block->height;
   counters_.is_caught_up = height > Height(0) && upstream_height <= height + max_live_lag_blocks;
   if (*height_count > 0) last_errors_[upstream_index_].clear();

@@ -25,19 +25,27 @@ struct FollowerCounters {
   std::atomic<uint64_t> upstream_error_count = 0;
 };
 
+// Checks that `body` is the block of `header`, with exactly its batches and verdicts.
+[[nodiscard]] Result<> check_bodies(const protocol::FullBlock& body, const protocol::ResultHeader& header,
+                                    const protocol::Block& parent);
+
 class Follower {
  public:
   using ClientFactory = std::function<api::ApiClient(const std::string& url)>;
 
-  // `upstreams` is not empty. The referenced arguments outlive the Follower. `create_client` makes the clients that ask
-  // other nodes than the current upstream for witnesses. Without it, only `upstreams` are asked.
+  // `upstreams` is not empty. The referenced arguments outlive the Follower. `create_client` makes clients with a
+  // short timeout, for the newest blocks and for other nodes' witnesses. Without it, only `upstreams` are used.
   Follower(const ObserverConfig& config, protocol::CommitteePtr genesis_committee,
            std::vector<api::ApiClient> upstreams, Archive& archive, WorkerPool& pool, ClientFactory create_client = {});
 
   // Fetches one range of heights, and returns the time until the next call. An error stops the observer.
   [[nodiscard]] Result<Duration> poll_upstream(Instant now);
 
+  // Called for each height that is stored without its bodies or some witnesses. Set it before the first poll.
+  std::function<void(protocol::Height)> on_incomplete_height = [](protocol::Height) {};
+
   const FollowerCounters& get_counters() const { return counters_; }
+  FollowerCounters& get_counters() { return counters_; }
   const UpstreamAges& get_ages() const { return ages_; }
   // A node whose newest block is older is stalled.
   uint64_t get_stall_age_ms() const;
@@ -60,7 +68,10 @@ class Follower {
     bool may_ask_others = true;
   };
 
-  api::ApiClient& get_upstream() { return upstreams_[upstream_index_]; }
+  api::ApiClient& get_upstream();
+  api::ApiClient& get_short_timeout_client(const std::string& url);
+  void record_failure(size_t upstream_index, const std::string& message);
+  Duration replace_failed_upstream(const std::string& message);
   void select_next_upstream(Instant now);
 
   Attempt<protocol::CommitteePtr> get_committee(protocol::Epoch epoch);
@@ -70,6 +81,7 @@ class Follower {
   void fetch_witnesses(std::deque<protocol::FullBlock>& bodies);
   // Whether to ask again for the witnesses that the first body lacks, whose holders may not have stored it yet.
   bool should_await_witnesses(const BodyQueue& queue);
+  bool needs_bodies(const protocol::Block& block, const protocol::Block& parent) const;
   Result<> check_body(const protocol::FullBlock& body, const protocol::ResultHeader& header,
                       const protocol::Block& parent);
   // Returns nothing if the height is to be fetched again later.
@@ -88,7 +100,7 @@ class Follower {
   WorkerPool& pool_;
   ClientFactory create_client_;
 
-  std::map<std::string, api::ApiClient> witness_clients_;  // by URL
+  std::map<std::string, api::ApiClient> witness_clients_;  // by URL, with the short timeout
   WitnessCollector witness_collector_;
   Instant poll_time_;
   // Heights up to this one were final when the current wait for witnesses began.
@@ -99,6 +111,11 @@ class Follower {
   protocol::CommitteePtr committee_;  // the last one used
   size_t upstream_index_ = 0;
   std::vector<std::string> last_errors_;  // by upstream, so that a repeated error is logged once
+  size_t failure_count_ = 0;              // since the last successful poll
+  bool uses_short_timeout_ = false;       // in this poll
+  Instant long_timeout_end_time_{};
+  protocol::Height upstream_height_;  // the last one reported
+  protocol::Height repair_height_;    // where the search for damage continues
   Instant last_progress_time_{};
   Instant last_sync_time_{};
   // A withdrawal proof needs a quorum's signatures, which an upstream may gather after it first serves the result.

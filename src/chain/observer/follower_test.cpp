@@ -141,8 +141,13 @@ TEST_F(FollowerTest, CollectsWitnessesFromOtherNodesAndCountsThoseThatNoneHas) {
   require_value(alone.follower->poll_upstream(Instant(1h)));
   EXPECT_EQ(alone.follower->get_counters().order_count, 0);
   require_value(alone.follower->poll_upstream(Instant(1h + 1s)));
-  EXPECT_EQ(alone.get_height(), chain.get_height());
-  EXPECT_EQ(alone.follower->get_counters().missing_witness_count, order_count);
+  EXPECT_EQ(alone.follower->get_counters().order_count, 0);
+  EXPECT_THAT(log.str(), HasSubstr("verify_proofs needs the witnesses of 2 orders at height 3"));
+
+  TestObserver trusting(chain.genesis, {altering});
+  trusting.poll_upstream();
+  EXPECT_EQ(trusting.get_height(), chain.get_height());
+  EXPECT_EQ(trusting.follower->get_counters().missing_witness_count, order_count);
 }
 
 TEST_F(FollowerTest, StartsFromACheckpointOfAnObserver) {

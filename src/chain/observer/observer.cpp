@@ -5,8 +5,10 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/json/object.hpp>
+#include <csignal>
 
 #include "api/block_age.hpp"
+#include "api/connection_limits.hpp"
 #include "net/system_runtime.hpp"
 #include "observer/explorer_api.hpp"
 #include "pages/pages.hpp"
@@ -25,6 +27,13 @@ prometheus::MetricFamily make_metric(std::string_view name, std::string help, do
   metric.counter.value = metric.gauge.value = value;
   const auto type = name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
   return {fmt::format("tuvalo_{}", name), std::move(help), type, {metric}};
+}
+
+std::vector<api::ApiClient> create_upstream_clients(const ObserverConfig& config) {
+  std::vector<api::ApiClient> upstreams;
+  upstreams.reserve(config.upstream_urls.size());
+  for (const std::string& url : config.upstream_urls) upstreams.emplace_back(url, config.upstream_timeout);
+  return upstreams;
 }
 
 }  // namespace
@@ -61,13 +70,11 @@ Observer::Observer(ObserverConfig config, net::Runtime& runtime, std::function<v
 Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, net::Runtime& runtime,
                                                   std::function<void(Error)> on_failure) {
   const protocol::CommitteePtr committee = TUVALO_TRY(protocol::create_genesis_committee(config.genesis));
+  const api::ConnectionLimits limits = TUVALO_TRY(api::get_connection_limits());
   std::unique_ptr<Observer> observer(new Observer(std::move(config), runtime, std::move(on_failure)));
   Observer& self = *observer;
   self.archive_ = TUVALO_TRY(Archive::open(self.config_, committee->get_chain_id()));
 
-  std::vector<api::ApiClient> upstreams;
-  upstreams.reserve(self.config_.upstream_urls.size());
-  for (const std::string& url : self.config_.upstream_urls) upstreams.emplace_back(url, self.config_.upstream_timeout);
   const size_t thread_count = self.config_.thread_count;
   WorkerPool& request_pool = runtime.create_pool("requests", thread_count, net::Priority::normal);
   WorkerPool& follower_pool = runtime.create_pool("following", thread_count, net::Priority::normal);
@@ -75,7 +82,11 @@ Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, net::Ru
   const auto create_client = [&self](const std::string& url) {
     return api::ApiClient(url, self.config_.upstream_timeout / 6);
   };
-  self.follower_.emplace(self.config_, committee, std::move(upstreams), *self.archive_, follower_pool, create_client);
+  self.follower_.emplace(self.config_, committee, create_upstream_clients(self.config_), *self.archive_, follower_pool,
+                         create_client);
+  self.repairer_.emplace(self.config_, create_upstream_clients(self.config_), *self.archive_,
+                         self.follower_->get_counters());
+  self.follower_->on_incomplete_height = std::bind_front(&Repairer::add_incomplete_height, &*self.repairer_);
   const api::PublicApiSources sources{self.config_.genesis, self.archive_->get_results(), self.archive_->get_log(),
                                       [&self] { return self.get_tip(); }, request_pool};
   self.public_api_.emplace(sources);
@@ -85,18 +96,30 @@ Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, net::Ru
   add_index_routes(*self.public_api_, *self.archive_, request_pool);
 
   net::HttpServerOptions options{self.config_.listen};
+  options.max_connection_count = limits.http_count;
   options.max_body_bytes = 64 << 10;
   options.make_error_response = std::bind_front(&api::PublicApi::make_error_response, &*self.public_api_);
   self.server_ = TUVALO_TRY(net::start_http_server(options, std::bind_front(&Observer::handle_request, &self)));
   self.loop_.post([&self] { self.poll_upstream(); });
   net::Loop& index_loop = runtime.create_loop("indexing", net::Priority::normal);
   index_loop.post([&] { self.extend_indexes(index_loop); });
+  net::Loop& repair_loop = runtime.create_loop("repairing", net::Priority::normal);
+  repair_loop.post([&] { self.repair_archive(repair_loop); });
   return observer;
 }
 
-// The follower repairs a damaged result, and stops the observer if storage has failed, so an error is only retried.
+void Observer::report_failure(const Error& error) { std::call_once(failure_flag_, on_failure_, error); }
+
+void Observer::repair_archive(net::Loop& loop) {
+  const StorageResult<Duration> delay = repairer_->repair_next(clock_.get_now());
+  if (!delay) return report_failure(delay.error());
+  loop.post_after(*delay, [this, &loop] { repair_archive(loop); });
+}
+
+// The follower repairs a damaged result, so reading one is only retried.
 void Observer::extend_indexes(net::Loop& loop) {
   const StorageResult<bool> has_more = archive_->extend_indexes();
+  if (has_error(has_more, storage::ErrorKind::fatal)) return report_failure(has_more.error());
   if (!has_more) spdlog::warn("cannot extend the indexes yet: {}", has_more.error().message);
   const Duration delay = !has_more ? 5000ms : *has_more ? 0ms : 100ms;
   loop.post_after(delay, [this, &loop] { extend_indexes(loop); });
@@ -104,20 +127,20 @@ void Observer::extend_indexes(net::Loop& loop) {
 
 void Observer::poll_upstream() {
   const Result<Duration> delay = follower_->poll_upstream(clock_.get_now());
-  if (!delay) return on_failure_(delay.error());
+  if (!delay) return report_failure(delay.error());
   loop_.post_after(*delay, [this] { poll_upstream(); });
 }
 
 // Health checks do not wait behind other requests.
 void Observer::handle_request(net::HttpRequest request, std::shared_ptr<net::HttpResponder> responder) {
-  if (request.method == "GET" && (request.path == "/v1/status" || request.path == "/v1/health")) {
-    return responder->reply(get_status(request.path == "/v1/health"));
-  }
-  if (request.method == "GET" && request.path == "/metrics") return responder->reply(get_metrics());
-  if (auto file = pages::find_explorer_file(request.path); file && request.method == "GET") {
-    return responder->reply(public_api_->add_tip_headers(std::move(*file)));
-  }
-  public_api_->handle_request(std::move(request), std::move(responder));
+  const bool is_status = request.path == "/v1/status" || request.path == "/v1/health";
+  auto file = pages::find_explorer_file(request.path);
+  if (!is_status && !file && request.path != "/metrics")
+    return public_api_->handle_request(std::move(request), std::move(responder));
+  if (request.method != "GET")
+    return responder->reply(public_api_->make_error_response(405, "this endpoint takes GET"));
+  if (file) return responder->reply(public_api_->add_tip_headers(std::move(*file)));
+  responder->reply(is_status ? get_status(request.path == "/v1/health") : get_metrics());
 }
 
 api::ChainTip Observer::get_tip() const {
@@ -135,6 +158,7 @@ net::HttpResponse Observer::get_status(bool is_health_check) const {
                                  : is_stalled                            ? "stalled"
                                                                          : "live";
   const uint64_t first_height = archive_->get_progress().first_height.value;
+  const bool has_damaged_results = archive_->find_damaged_height().has_value();
   return public_api_->make_json_response({{"state", state},
                                           {"epoch", block->epoch.value},
                                           {"leader", block->proposer},
@@ -143,8 +167,9 @@ net::HttpResponse Observer::get_status(bool is_health_check) const {
                                           {"protocol_version", block->version},
                                           {"supported_protocol_version", protocol::get_supported_version()},
                                           {"history_start_height", first_height},
-                                          {"first_height", first_height}},
-                                         is_health_check && state != "live" ? 503 : 200);
+                                          {"first_height", first_height},
+                                          {"has_damaged_results", has_damaged_results}},
+                                         is_health_check && (state != "live" || has_damaged_results) ? 503 : 200);
 }
 
 net::HttpResponse Observer::get_metrics() const {
@@ -162,6 +187,9 @@ net::HttpResponse Observer::get_metrics() const {
                   counters.missing_body_count),
       make_metric("observer_missing_witnesses_total", "Orders whose witnesses no node had.",
                   counters.missing_witness_count),
+      make_metric("observer_incomplete_heights",
+                  "Heights whose missing bodies or witnesses an upstream may still supply.",
+                  repairer_->get_incomplete_height_count()),
       make_metric("observer_repairs_total", "Repairs of damaged results.", counters.repaired_height_count),
       make_metric("observer_upstream_errors_total", "Failed or invalid upstream replies.",
                   counters.upstream_error_count)};
@@ -170,6 +198,8 @@ net::HttpResponse Observer::get_metrics() const {
 }
 
 Result<> run_observer(const ObserverConfig& config) {
+  // A write past the file size limit then fails like one to a full disk, with a message.
+  std::signal(SIGXFSZ, SIG_IGN);
   net::ShutdownSignal shutdown;
   net::SystemRuntime runtime;
   Result<> result;

@@ -5,6 +5,7 @@
 
 #include "net/runtime.hpp"
 #include "observer/follower.hpp"
+#include "observer/repairer.hpp"
 #include "observer/upstream_probe.hpp"
 
 namespace tuvalo::observer {
@@ -24,6 +25,8 @@ class Observer {
   Observer(ObserverConfig config, net::Runtime& runtime, std::function<void(Error)> on_failure);
 
   void poll_upstream();
+  void report_failure(const Error& error);
+  void repair_archive(net::Loop& loop);
   void extend_indexes(net::Loop& loop);
   void handle_request(net::HttpRequest request, std::shared_ptr<net::HttpResponder> responder);
   api::ChainTip get_tip() const;
@@ -35,8 +38,10 @@ class Observer {
   const Instant started_at_;
   net::Loop& loop_;
   std::function<void(Error)> on_failure_;
+  std::once_flag failure_flag_;
   std::unique_ptr<Archive> archive_;
   std::optional<Follower> follower_;
+  std::optional<Repairer> repairer_;
   std::optional<UpstreamProbe> probe_;
   std::optional<api::PublicApi> public_api_;
   std::unique_ptr<net::HttpServer> server_;

@@ -4,13 +4,11 @@
 
 #include "api/messages.hpp"
 
-namespace rocksdb {
-class DB;
-}
-
 namespace tuvalo::observer {
 
 using storage::StorageResult;
+
+class IndexDatabase;
 
 struct OutputPosition {
   protocol::Height height;
@@ -46,11 +44,15 @@ class TagIndex {
   // Empty before the first commit.
   [[nodiscard]] StorageResult<Bytes> read_progress() const;
   [[nodiscard]] StorageResult<OutputCounts> read_output_counts() const;
+  // The arguments are those of the last commit. It counts every output of an index whose writes are not numbered.
+  [[nodiscard]] StorageResult<bool> has_all_outputs(protocol::Height last_height, const OutputCounts& counts) const;
+  // For a damaged index, before any other thread uses it.
+  [[nodiscard]] StorageResult<> erase_all();
 
  private:
-  explicit TagIndex(std::unique_ptr<rocksdb::DB> database);
+  explicit TagIndex(std::unique_ptr<IndexDatabase> database);
 
-  std::unique_ptr<rocksdb::DB> database_;
+  std::unique_ptr<IndexDatabase> database_;
 };
 
 // Finds outputs by address. It is a database of its own, so that its writes never delay the follower's.
@@ -69,9 +71,9 @@ class AddressIndex {
                                                                           const crypto::StealthAddress& address) const;
 
  private:
-  explicit AddressIndex(std::unique_ptr<rocksdb::DB> database);
+  explicit AddressIndex(std::unique_ptr<IndexDatabase> database);
 
-  std::unique_ptr<rocksdb::DB> database_;
+  std::unique_ptr<IndexDatabase> database_;
 };
 
 }  // namespace tuvalo::observer

@@ -41,7 +41,16 @@ size_t attach_witnesses(std::deque<protocol::FullBlock>& blocks, const std::vect
   return byte_count;
 }
 
-Result<> fetch_witnesses(std::deque<protocol::FullBlock>& blocks, api::ApiClient& source) {
+}  // namespace
+
+uint64_t count_missing_witnesses(const protocol::FullBlock& block) {
+  uint64_t order_count = 0;
+  for (const auto& [batch, verdict] : block.batches)
+    order_count += lacks_witnesses(*batch) ? batch->body.get_order_count() : 0;
+  return order_count;
+}
+
+Result<> fetch_lacking_witnesses(std::deque<protocol::FullBlock>& blocks, api::ApiClient& source) {
   std::vector<api::BatchRange> ranges = list_lacking_batches(blocks);
   for (size_t offset = 0; offset < ranges.size();) {
     const auto requested =
@@ -55,19 +64,28 @@ Result<> fetch_witnesses(std::deque<protocol::FullBlock>& blocks, api::ApiClient
   return {};
 }
 
-}  // namespace
+void WitnessCollector::record_failure(Instant now, const std::string& url) {
+  Backoff& backoff = backoffs_[url];
+  if (now < backoff.end_time) return;
+  backoff.duration = std::clamp(2 * backoff.duration, min_backoff, max_backoff);
+  backoff.end_time = now + backoff.duration;
+}
 
-void WitnessCollector::complete_blocks(Instant now, std::deque<protocol::FullBlock>& blocks,
-                                       std::span<api::ApiClient* const> sources) {
+size_t WitnessCollector::complete_blocks(Instant now, std::deque<protocol::FullBlock>& blocks,
+                                         std::span<api::ApiClient* const> sources) {
+  size_t failure_count = 0;
   for (api::ApiClient* source : sources) {
-    Backoff& backoff = backoffs_[source->get_url()];
-    if (now < backoff.end_time && source != sources.front()) continue;
-    if (list_lacking_batches(blocks).empty()) return;
-    const Result<> fetched = fetch_witnesses(blocks, *source);
-    if (!fetched) spdlog::warn("cannot fetch witnesses from {}: {}", source->get_url(), fetched.error().message);
-    backoff.duration = fetched ? Duration() : std::clamp(2 * backoff.duration, min_backoff, max_backoff);
-    backoff.end_time = now + backoff.duration;
+    if (now < backoffs_[source->get_url()].end_time && source != sources.front()) continue;
+    if (list_lacking_batches(blocks).empty()) break;
+    if (const Result<> fetched = fetch_lacking_witnesses(blocks, *source); fetched) {
+      backoffs_.erase(source->get_url());
+    } else {
+      spdlog::warn("cannot fetch witnesses from {}: {}", source->get_url(), fetched.error().message);
+      record_failure(now, source->get_url());
+      ++failure_count;
+    }
   }
+  return failure_count;
 }
 
 }  // namespace tuvalo::observer

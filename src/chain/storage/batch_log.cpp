@@ -21,6 +21,7 @@ using protocol::Height;
 constexpr uint64_t writeback_bytes = 256 << 10;
 constexpr uint64_t page_size = 4096;
 constexpr uint32_t max_segment_bytes = 1 << 30;
+constexpr std::string_view unsynced_suffix = ".unsynced";
 
 struct Checkpoint {
   std::vector<LogLocation> pending;
@@ -93,7 +94,7 @@ struct BatchLog::State {
   uint64_t writeback_offset = 0;
   Bytes buffer;  // empty between appends
   PendingRecords buffered_records;
-  std::vector<FilePtr> dirty_files;
+  std::map<uint64_t, FilePtr> dirty_files;  // by segment
   bool is_directory_dirty = false;
 
   std::mutex index_mutex;
@@ -125,7 +126,7 @@ struct BatchLog::State {
     const PendingRecords records = std::exchange(buffered_records, {});
     TUVALO_TRY(written);
     write_offset += size;
-    if (dirty_files.empty() || dirty_files.back() != file) dirty_files.push_back(file);
+    dirty_files.try_emplace(segment, file);
     if (write_offset - writeback_offset >= writeback_bytes) {
       const uint64_t end = write_offset - write_offset % page_size;
       file->start_writeback(writeback_offset, end - writeback_offset);
@@ -198,12 +199,24 @@ struct BatchLog::State {
     return locations;
   }
 
+  // After a failure the kernel still serves the unwritten pages but never writes them, so a marker tells the next start
+  // to copy the segment. The marker needs no sync, because it matters only for as long as the page cache lasts.
+  StorageResult<> sync_segment(uint64_t number, File& segment_file) const {
+    StorageResult<> synced = segment_file.sync();
+    if (!synced) std::ignore = file_system.open_file(get_marker_path(number), OpenMode::create);
+    return synced;
+  }
+
+  Path get_marker_path(uint64_t number) const {
+    return options.directory / format_numbered_name(number, unsynced_suffix);
+  }
+
   StorageResult<> sync() {
     std::unique_lock lock(append_mutex);
-    const std::vector<FilePtr> files = std::exchange(dirty_files, {});
+    const auto files = std::exchange(dirty_files, {});
     const bool must_sync_directory = std::exchange(is_directory_dirty, false);
     lock.unlock();
-    for (const FilePtr& dirty_file : files) TUVALO_TRY(dirty_file->sync());
+    for (const auto& [number, dirty_file] : files) TUVALO_TRY(sync_segment(number, *dirty_file));
     if (must_sync_directory) TUVALO_TRY(file_system.sync_directory(options.directory));
     return {};
   }
@@ -235,6 +248,7 @@ class BatchLog::State::Recovery {
   Recovery(State& state, const protocol::Block& finalized) : state_(state), finalized_(finalized) {}
 
   StorageResult<RecoveredLog> recover_records() {
+    TUVALO_TRY(rewrite_unsynced_segments());
     const std::vector<uint64_t> segments =
         TUVALO_TRY(list_numbered_files(state_.file_system, state_.options.directory, segment_suffix));
     for (const uint64_t segment : segments) {
@@ -251,7 +265,8 @@ class BatchLog::State::Recovery {
       break;
     }
     // A killed process may have left records in the page cache only.
-    for (const uint64_t segment : used_segments_) TUVALO_TRY(TUVALO_TRY(open_segment(segment))->sync());
+    for (const uint64_t segment : used_segments_)
+      TUVALO_TRY(state_.sync_segment(segment, *TUVALO_TRY(open_segment(segment))));
     std::ranges::sort(recovered_.blocks, {}, [](const protocol::BlockPtr& block) {
       return std::tie(block->epoch, block->round, block->hash);
     });
@@ -259,6 +274,20 @@ class BatchLog::State::Recovery {
   }
 
  private:
+  StorageResult<> rewrite_unsynced_segments() const {
+    FileSystem& files = state_.file_system;
+    const std::vector<uint64_t> segments =
+        TUVALO_TRY(list_numbered_files(files, state_.options.directory, unsynced_suffix));
+    for (const uint64_t segment : segments) {
+      const Path path = get_segment_path(state_.options.directory, segment);
+      const StorageResult<Bytes> contents = files.read_file(path);
+      if (has_error(contents, ErrorKind::fatal)) return tl::unexpected(contents.error());
+      if (contents) TUVALO_TRY(files.replace_file(path, *contents));
+      TUVALO_TRY(files.remove_file(state_.get_marker_path(segment)));
+    }
+    return {};
+  }
+
   StorageResult<FilePtr> open_segment(uint64_t segment) const {
     return state_.file_system.open_file(get_segment_path(state_.options.directory, segment), OpenMode::existing);
   }
@@ -373,10 +402,12 @@ std::optional<LogLocation> BatchLog::find_pending_witnesses(const Hash& digest) 
 }
 
 StorageResult<protocol::WitnessesPtr> BatchLog::read_witnesses(const LogLocation& location) const {
+  return TUVALO_TRY(read_witness_record(location)).witnesses;
+}
+
+StorageResult<WitnessRecord> BatchLog::read_witness_record(const LogLocation& location) const {
   const Bytes encoded = TUVALO_TRY(state_->read_payload(RecordType::witnesses, location));
-  return TUVALO_TRY(
-             decode_stored<WitnessRecord>(encoded, get_segment_path(state_->options.directory, location.segment)))
-      .witnesses;
+  return decode_stored<WitnessRecord>(encoded, get_segment_path(state_->options.directory, location.segment));
 }
 
 StorageResult<protocol::BatchPtr> BatchLog::read_batch(const LogLocation& location) const {

@@ -55,6 +55,7 @@ class BatchLog {
   // `digest` is the batch's.
   std::optional<LogLocation> find_pending_witnesses(const protocol::Hash& digest) const;
   [[nodiscard]] StorageResult<protocol::WitnessesPtr> read_witnesses(const LogLocation& location) const;
+  [[nodiscard]] StorageResult<WitnessRecord> read_witness_record(const LogLocation& location) const;
 
   // Ends the pending state of all records up to `finalized`, rivals included. Call it only after that block and its
   // batches' locations are durable in the ResultStore. Heights may be skipped.

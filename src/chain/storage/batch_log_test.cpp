@@ -232,5 +232,18 @@ TEST(BatchLog, TwoThreadsAgreeOnLocations) {
   EXPECT_EQ(locations[0], locations[1]);
 }
 
+TEST(BatchLog, RecordWhoseSyncFailedIsDurableOnceItIsRecovered) {
+  MemoryFileSystem disk;
+  auto log = open_log(disk, 0).log;
+  append_height(*log, 1);
+  disk.fail_syncs_after(0);
+  ASSERT_FALSE(log->sync());
+  disk.mark_unsynced_sectors_clean();
+  disk.fail_syncs_after(std::nullopt);
+  ASSERT_THAT(get_pending_sequences(open_log(disk, 0), 1), ElementsAre(1));
+  disk.lose_power(1);
+  EXPECT_THAT(get_pending_sequences(open_log(disk, 0), 1), ElementsAre(1));
+}
+
 }  // namespace
 }  // namespace tuvalo::storage

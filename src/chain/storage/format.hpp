@@ -23,6 +23,8 @@ enum class FrameType : uint16_t {
   journal_record = 10,
   journal_checkpoint = 11,
   deposit_queue = 12,
+  lost_history = 13,
+  snapshot_hashes = 14,
 };
 inline constexpr uint16_t format_version = 1;
 inline constexpr size_t frame_overhead_size = 16;

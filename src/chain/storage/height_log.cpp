@@ -10,6 +10,7 @@ constexpr size_t entry_size = 32;
 // The header has the size of an entry, so that no entry crosses a sector boundary.
 constexpr size_t header_size = entry_size;
 constexpr size_t min_writeback_bytes = 64 << 10;
+constexpr size_t probed_file_count = 16;
 
 struct FileHeader {
   uint64_t first_height = 0;
@@ -155,7 +156,32 @@ StorageResult<HeightLog::Extent> HeightLog::read_extent(uint64_t height) {
 }
 
 StorageResult<HeightLog::Extent> HeightLog::find_extent(uint64_t height) {
-  return forget_if_damaged(height, read_extent(height));
+  StorageResult<Extent> extent = forget_if_damaged(height, read_extent(height));
+  if (!has_error(extent, ErrorKind::damaged)) return extent;
+  const uint64_t first_height = height - height % heights_per_file_;
+  for (uint64_t other = first_height; other < first_height + heights_per_file_; ++other) {
+    // Otherwise a repair between the lookup and its outcome would be forgotten.
+    const std::lock_guard write_lock(write_mutex_);
+    std::ignore = forget_if_damaged(other, read_extent(other));
+  }
+  return extent;
+}
+
+StorageResult<> HeightLog::probe_files() {
+  const RangeSet heights = get_heights();
+  const std::map<uint64_t, uint64_t>& ranges = heights.get_ranges();
+  if (probe_height_ > heights.get_last()) probe_height_ = 0;
+  for (size_t count = 0; count < probed_file_count && probe_height_ <= heights.get_last(); ++count) {
+    const auto range = std::prev(ranges.upper_bound(probe_height_), heights.contains(probe_height_) ? 1 : 0);
+    const uint64_t first = std::max(probe_height_, range->first);
+    const uint64_t last = std::min(range->second, first - first % heights_per_file_ + heights_per_file_ - 1);
+    for (const uint64_t height : {first, last}) {
+      if (const auto extent = find_extent(height); has_error(extent, ErrorKind::fatal))
+        return tl::unexpected(extent.error());
+    }
+    probe_height_ = last + 1;
+  }
+  return {};
 }
 
 StorageResult<Bytes> HeightLog::get_record(uint64_t height) {
@@ -166,6 +192,13 @@ StorageResult<Bytes> HeightLog::get_record(uint64_t height) {
   forget_heights(height, height);
   return make_storage_error(ErrorKind::damaged, "{} is damaged: checksum mismatch at height {}",
                             get_path(height).string(), height);
+}
+
+std::optional<Bytes> HeightLog::find_unlisted_record(uint64_t height) {
+  RangeSet heights;
+  heights.insert(height);
+  StorageResult<Bytes> record = HeightLog(file_system_, directory_, heights_per_file_, heights).get_record(height);
+  return record ? std::optional(std::move(*record)) : std::nullopt;
 }
 
 RangeSet HeightLog::get_heights() const {

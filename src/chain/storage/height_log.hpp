@@ -29,6 +29,8 @@ class HeightLog {
 
   [[nodiscard]] StorageResult<> put_record(uint64_t height, ByteView record);
   [[nodiscard]] StorageResult<Bytes> get_record(uint64_t height);
+  // A whole record that a killed process wrote after its last sync, so that get_heights() lacks it.
+  std::optional<Bytes> find_unlisted_record(uint64_t height);
 
   // A record's position, for reading parts of it that carry their own authentication.
   struct Extent {
@@ -37,7 +39,12 @@ class HeightLog {
     uint32_t size = 0;
     uint64_t checksum = 0;
   };
+  // After damage, every height of the same file that cannot be located is forgotten too.
   [[nodiscard]] StorageResult<Extent> find_extent(uint64_t height);
+
+  // Looks up the first and last record of the next few files, so that a missing or truncated one is noticed long before
+  // all records have been read. It fails only with ErrorKind::fatal. At most one call may be in progress.
+  [[nodiscard]] StorageResult<> probe_files();
 
   RangeSet get_heights() const;
   void forget_heights(uint64_t first, uint64_t last);
@@ -79,6 +86,7 @@ class HeightLog {
   FileSystem& file_system_;
   const Path directory_;
   const uint32_t heights_per_file_;
+  uint64_t probe_height_ = 0;
 
   std::mutex write_mutex_;
   std::map<uint64_t, WritableFile> dirty_files_;  // by file number

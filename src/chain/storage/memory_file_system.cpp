@@ -16,11 +16,13 @@ struct Inode {
   size_t synced_size = 0;
   // For each write of a sector since the last sync: its offset and its contents before. Empty stands for zeros.
   std::vector<std::pair<size_t, Bytes>> earlier_sectors;
+  std::map<size_t, Bytes> stale_sectors;  // by offset: what the disk holds of sectors that no sync will write
 
   void write(uint64_t offset, ByteView bytes) {
     const size_t old_size = contents.size();
     if (old_size < offset + bytes.size()) contents.resize(offset + bytes.size());
     for (size_t start = offset - offset % sector_size; start < offset + bytes.size(); start += sector_size) {
+      if (auto stale = stale_sectors.extract(start)) earlier_sectors.emplace_back(start, std::move(stale.mapped()));
       earlier_sectors.emplace_back(start, Bytes(contents.begin() + std::min(start, old_size),
                                                 contents.begin() + std::min(start + sector_size, old_size)));
     }
@@ -39,6 +41,10 @@ struct Inode {
     for (auto& [start, versions] : sector_versions) {
       if (random() % 100 >= loss_percent) continue;
       Bytes& version = versions[loss_percent == 100 ? 0 : random() % versions.size()];
+      version.resize(std::min(sector_size, contents.size() - start));
+      std::ranges::copy(version, contents.begin() + start);
+    }
+    for (auto& [start, version] : std::exchange(stale_sectors, {})) {
       version.resize(std::min(sector_size, contents.size() - start));
       std::ranges::copy(version, contents.begin() + start);
     }
@@ -291,6 +297,14 @@ void MemoryFileSystem::set_capacity_bytes(uint64_t capacity_bytes) {
 void MemoryFileSystem::fail_syncs_after(std::optional<uint64_t> sync_count) {
   const std::lock_guard lock(disk_->mutex);
   disk_->remaining_sync_count = sync_count;
+}
+
+void MemoryFileSystem::mark_unsynced_sectors_clean() {
+  const std::lock_guard lock(disk_->mutex);
+  for (const auto& [path, inode] : disk_->list_files()) {
+    for (auto& [start, version] : std::exchange(inode->earlier_sectors, {}))
+      inode->stale_sectors.emplace(start, std::move(version));
+  }
 }
 
 std::unique_ptr<MemoryFileSystem> MemoryFileSystem::copy_disk() const {

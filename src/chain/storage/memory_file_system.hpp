@@ -27,6 +27,9 @@ class MemoryFileSystem final : public FileSystem {
   void set_capacity_bytes(uint64_t capacity_bytes);
   // After `sync_count` more successful syncs, all syncs fail. An empty value ends the fault.
   void fail_syncs_after(std::optional<uint64_t> sync_count);
+  // What Linux does after a failed sync: the unsynced sectors stay readable, but no later sync writes them unless they
+  // are written again.
+  void mark_unsynced_sectors_clean();
   // An independent copy of the current contents, all synced and with no faults: a backup to restore as an old disk.
   std::unique_ptr<MemoryFileSystem> copy_disk() const;
 

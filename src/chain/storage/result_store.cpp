@@ -79,6 +79,27 @@ StorageResult<StoredBlock> log_batches(BatchLog& log, const protocol::BlockPtr& 
   return stored;
 }
 
+bool try_rewind_lane(protocol::LaneTips& tips, const protocol::Hashed<protocol::BatchHeader>& header) {
+  const protocol::Batch batch{header};
+  if (batch.get_tip() != protocol::get_lane_tip(tips, header.lane)) return false;
+  protocol::set_lane_tip(tips, batch.get_previous_tip());
+  return true;
+}
+
+StorageResult<std::vector<Bytes>> read_encoded_batches(const StoredBlock& stored, const BatchLog& log) {
+  std::vector<Bytes> batches(stored.locations.size());
+  protocol::LaneTips tips = stored.block->payload.lane_tips;
+  for (size_t index = batches.size(); index-- > 0;) {
+    const LogLocation& location = stored.locations[index];
+    batches[index] = TUVALO_TRY(log.read_encoded_batch(location));
+    if (!try_rewind_lane(tips, protocol::Hashed(Decoder(batches[index]).read<protocol::BatchHeader>()))) {
+      return make_storage_error(ErrorKind::damaged, "batch log segment {} has no batch of height {} at offset {}",
+                                location.segment, stored.block->height, location.offset);
+    }
+  }
+  return batches;
+}
+
 struct ResultStore::State {
   FileSystem& file_system;
   const ResultStoreOptions options;
@@ -128,6 +149,9 @@ StorageResult<std::unique_ptr<ResultStore>> ResultStore::open(FileSystem& file_s
   for (size_t part = 0; part < part_names.size(); ++part) {
     state->logs.push_back(std::make_unique<HeightLog>(file_system, options.directory / part_names[part],
                                                       state->manifest.heights_per_file, state->manifest.heights[part]));
+    // The next record would hide a truncation of the last file.
+    HeightLog& log = *state->logs.back();
+    if (const std::optional<uint64_t> height = log.get_heights().get_last()) std::ignore = log.find_extent(*height);
   }
   return std::unique_ptr<ResultStore>(new ResultStore(std::move(state)));
 }
@@ -157,6 +181,16 @@ StorageResult<> ResultStore::put_certificate(const protocol::ResultCertificate& 
 
 StorageResult<protocol::ResultCertificate> ResultStore::get_certificate(Height height) const {
   return state_->get_value<protocol::ResultCertificate>(ResultPart::certificate, height.value);
+}
+
+std::vector<protocol::ResultCertificate> ResultStore::find_unsynced_certificates() const {
+  HeightLog& log = state_->get_log(ResultPart::certificate);
+  std::vector<protocol::ResultCertificate> certificates;
+  for (uint64_t height = log.get_heights().get_last().value_or(0) + 1;; ++height) {
+    auto certificate = decode<protocol::ResultCertificate>(log.find_unlisted_record(height).value_or(Bytes()));
+    if (!certificate) return certificates;
+    certificates.push_back(std::move(*certificate));
+  }
 }
 
 StorageResult<> ResultStore::put_outputs(Height height, ByteView public_result,
@@ -217,6 +251,20 @@ StorageResult<> ResultStore::put_epoch_proof(const protocol::EpochProof& proof) 
 
 StorageResult<protocol::EpochProof> ResultStore::get_epoch_proof(protocol::Epoch epoch) const {
   return state_->get_value<protocol::EpochProof>(ResultPart::epoch_proof, epoch.value);
+}
+
+StorageResult<> ResultStore::verify_height(Height height) const {
+  for (const ResultPart part :
+       {ResultPart::block, ResultPart::certificate, ResultPart::outputs, ResultPart::output_paths}) {
+    const StorageResult<Bytes> record = state_->get_log(part).get_record(height.value);
+    if (has_error(record, ErrorKind::fatal)) return tl::unexpected(record.error());
+  }
+  return {};
+}
+
+StorageResult<> ResultStore::probe_files() const {
+  for (const std::unique_ptr<HeightLog>& log : state_->logs) TUVALO_TRY(log->probe_files());
+  return {};
 }
 
 RangeSet ResultStore::get_heights(ResultPart part) const { return state_->get_log(part).get_heights(); }

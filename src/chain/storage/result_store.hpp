@@ -33,6 +33,12 @@ struct StoredBlock {
 [[nodiscard]] StorageResult<StoredBlock> log_batches(BatchLog& log, const protocol::BlockPtr& block,
                                                      std::span<const protocol::VerifiedBatch> batches);
 
+// Segment numbers are used again after the log's disk is replaced, so a location may hold another block's batch. Given
+// a block's lane tips and its batches in reverse execution order, this returns false for such a batch.
+bool try_rewind_lane(protocol::LaneTips& tips, const protocol::Hashed<protocol::BatchHeader>& header);
+// The encodings of the block's batches, in execution order. Another block's batch is ErrorKind::damaged.
+[[nodiscard]] StorageResult<std::vector<Bytes>> read_encoded_batches(const StoredBlock& stored, const BatchLog& log);
+
 struct StoredOutputs {
   Bytes public_result;                         // encoded; its hash is the result header's public_hash
   std::vector<crypto::StealthOutput> outputs;  // sorted by tag
@@ -82,6 +88,8 @@ class ResultStore {
   // The store does not check the signatures, so they may be any number.
   [[nodiscard]] StorageResult<> put_certificate(const protocol::ResultCertificate& certificate);
   [[nodiscard]] StorageResult<protocol::ResultCertificate> get_certificate(protocol::Height height) const;
+  // The intact certificates that follow the last durable one, which a killed process leaves behind.
+  std::vector<protocol::ResultCertificate> find_unsynced_certificates() const;
 
   [[nodiscard]] StorageResult<> put_outputs(protocol::Height height, ByteView public_result,
                                             std::span<const crypto::StealthOutput> outputs);
@@ -104,6 +112,11 @@ class ResultStore {
   [[nodiscard]] StorageResult<> put_epoch_proof(const protocol::EpochProof& proof);
   // The proof whose `info` describes `epoch`.
   [[nodiscard]] StorageResult<protocol::EpochProof> get_epoch_proof(protocol::Epoch epoch) const;
+
+  // Checks the checksums of the height's permanent parts, so that damaged ones leave get_heights().
+  [[nodiscard]] StorageResult<> verify_height(protocol::Height height) const;
+  // Checks that the next few files of each part exist and are not truncated. One thread calls it.
+  [[nodiscard]] StorageResult<> probe_files() const;
 
   // The heights at which `part` is stored; for ResultPart::epoch_proof, the epochs.
   RangeSet get_heights(ResultPart part) const;

@@ -111,7 +111,9 @@ StorageResult<SafetyFile> SafetyFile::open(FileSystem& file_system, const Path& 
   if (even_id.sequence % 2 != 0 || older.sequence + 1 != newer.sequence) {
     return make_storage_error(ErrorKind::damaged, "{} is damaged: its slots are not consecutive", path.string());
   }
-  // A killed process may have left its last write, or its replacement of the file, in the page cache only.
+  // A killed process may have left its last write, or its replacement of the file, in the page cache only. After a
+  // failed sync those pages count as clean, so they are written again.
+  TUVALO_TRY(file->write(0, contents));
   TUVALO_TRY(file->sync());
   TUVALO_TRY(file_system.sync_directory(path.parent_path()));
   for (const WriteId& write_id : {newer, older}) {

@@ -83,5 +83,17 @@ TEST(SafetyFile, DamageNeverYieldsAnOlderRecord) {
   EXPECT_GE(damaged_count, 8);
 }
 
+TEST(SafetyFile, RecordWhoseSyncFailedIsDurableOnceItIsRecovered) {
+  MemoryFileSystem disk;
+  SafetyFile file = require_value(SafetyFile::create(disk, "/safety", Bytes{1}));
+  disk.fail_syncs_after(0);
+  ASSERT_FALSE(file.write(Bytes{2}));
+  disk.mark_unsynced_sectors_clean();
+  disk.fail_syncs_after(std::nullopt);
+  ASSERT_EQ(require_value(SafetyFile::open(disk, "/safety")).get_record(), Bytes{2});
+  disk.lose_power(1);
+  EXPECT_EQ(require_value(SafetyFile::open(disk, "/safety")).get_record(), Bytes{2});
+}
+
 }  // namespace
 }  // namespace tuvalo::storage

@@ -10,10 +10,16 @@ constexpr Duration range_timeout = 15s;
 void Backfill::start_pass(std::vector<HistoryGap> gaps, std::vector<ValidatorIndex> members) {
   gaps_ = std::move(gaps);
   members_ = std::move(members);
-  const auto previous_lost_gaps = std::exchange(lost_gaps_, {});
-  for (const HistoryGap& gap : gaps_) {
-    if (previous_lost_gaps.contains({gap.part, gap.last})) lost_gaps_.emplace(gap.part, gap.last);
-  }
+  std::erase_if(lost_gaps_, [&](const HistoryGap& lost) {
+    return std::ranges::none_of(gaps_,
+                                [&](const HistoryGap& gap) { return gap.part == lost.part && gap.last == lost.last; });
+  });
+}
+
+bool Backfill::is_lost(const HistoryGap& gap) const {
+  return std::ranges::any_of(lost_gaps_, [&](const HistoryGap& lost) {
+    return lost.part == gap.part && lost.first <= gap.first && lost.last == gap.last;
+  });
 }
 
 void Backfill::request_missing(Instant now, Outbox& outbox) {
@@ -44,7 +50,8 @@ std::optional<FetchedHistory> Backfill::on_reply(ValidatorIndex peer, const Hist
   const size_t byte_count = encoding.size() + reply.slice.size();
   const bool is_last = byte_count == reply.total_bytes;
   if (reply.total_bytes == 0) {
-    peers_without_range_.insert(peer);
+    const Height lower_height = decode<Height>(reply.slice).value_or(Height(0));
+    peers_without_range_[peer] = lower_height < reply.request.last_height ? lower_height : Height(0);
     scheduler_.finish(request, RequestOutcome::unavailable, now);
     return std::nullopt;
   }
@@ -61,7 +68,7 @@ std::optional<FetchedHistory> Backfill::on_reply(ValidatorIndex peer, const Hist
   }
   scheduler_.finish(request, RequestOutcome::succeeded, now);
   is_checking_ = true;
-  return FetchedHistory{make_request(0), std::move(encoding)};
+  return FetchedHistory{make_request(0), std::move(encoding), find_lost_gap_above(gaps_.back()) != lost_gaps_.end()};
 }
 
 void Backfill::on_history_checked(ValidatorIndex peer, size_t height_count, Instant now) {
@@ -71,11 +78,25 @@ void Backfill::on_history_checked(ValidatorIndex peer, size_t height_count, Inst
 }
 
 void Backfill::skip_gap() {
-  const HistoryGap gap = gaps_.back();
-  if (std::ranges::all_of(members_, [&](ValidatorIndex member) { return peers_without_range_.contains(member); })) {
-    lost_gaps_.emplace(gap.part, gap.last);
+  HistoryGap gap = gaps_.back();
+  const auto has_denied = [&](ValidatorIndex peer) { return peers_without_range_.contains(peer); };
+  if (std::ranges::all_of(members_, has_denied) && std::ranges::all_of(peers_.get_peers(), has_denied)) {
+    for (const auto& [peer, lower_height] : peers_without_range_) gap.first = std::max(gap.first, lower_height + 1);
+    add_lost_gap(gap);
   }
   advance((gap.last - gap.first).value + 1);
+}
+
+void Backfill::add_lost_gap(HistoryGap gap) {
+  if (const auto above = find_lost_gap_above(gap); above != lost_gaps_.end()) gap.last = above->last;
+  std::erase_if(lost_gaps_, [&](const HistoryGap& lost) { return lost.part == gap.part && lost.last == gap.last; });
+  lost_gaps_.push_back(gap);
+  std::ranges::sort(lost_gaps_, {}, &HistoryGap::last);
+}
+
+std::vector<HistoryGap>::iterator Backfill::find_lost_gap_above(const HistoryGap& gap) {
+  return std::ranges::find_if(
+      lost_gaps_, [&](const HistoryGap& lost) { return lost.part == gap.part && lost.first == gap.last + 1; });
 }
 
 HistoryRequest Backfill::make_request(size_t offset) const {
@@ -94,6 +115,7 @@ void Backfill::advance(uint64_t height_count) {
   scheduler_.forget_requests();
   partial_replies_.clear();
   tried_peers_.clear();
+  peers_without_range_.clear();
   give_up_at_ = Instant::max();
 }
 

@@ -2,7 +2,7 @@
 // task: one request is outstanding at a time. The owner checks and stores replies off the core runner and reports back.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "catch_up/peer_table.hpp"
 #include "catch_up/request_scheduler.hpp"
@@ -18,23 +18,29 @@ struct HeightRange {
 
 struct HistoryGap : HeightRange {
   HistoryPart part = HistoryPart::results;
+  TUVALO_FIELDS(first, last, part)
+  bool operator==(const HistoryGap&) const = default;
 };
 
 struct FetchedHistory {
   HistoryRequest request;
   Bytes encoding;
+  bool is_below_lost_gap = false;  // no validator holds the height above `request.last_height`
 };
 
 class Backfill {
  public:
-  explicit Backfill(const PeerTable& peers) : peers_(peers) {}
+  // `lost_gaps` is the last value of get_lost_gaps() before a restart.
+  Backfill(const PeerTable& peers, std::vector<HistoryGap> lost_gaps)
+      : peers_(peers), lost_gaps_(std::move(lost_gaps)) {}
 
   bool is_idle() const { return gaps_.empty(); }
   // Requires is_idle(). The last of `gaps` is filled first. A gap that no peer can fill is left to the next pass.
   // `members` are all other validators of the committee, whether they are reachable or not.
   void start_pass(std::vector<HistoryGap> gaps, std::vector<protocol::ValidatorIndex> members);
-  // Whether every member has answered without the gap's last height. A silent member may still hold it.
-  bool is_lost(const HistoryGap& gap) const { return lost_gaps_.contains({gap.part, gap.last}); }
+  // Whether every member and every other connected peer has denied all of the gap. A silent member may still hold it.
+  bool is_lost(const HistoryGap& gap) const;
+  const std::vector<HistoryGap>& get_lost_gaps() const { return lost_gaps_; }
 
   // Call it after each event and on each tick.
   void request_missing(Instant now, Outbox& outbox);
@@ -47,17 +53,19 @@ class Backfill {
  private:
   HistoryRequest make_request(size_t offset) const;
   void skip_gap();
+  void add_lost_gap(HistoryGap gap);
+  std::vector<HistoryGap>::iterator find_lost_gap_above(const HistoryGap& gap);
   void advance(uint64_t height_count);
 
   const PeerTable& peers_;
   RequestScheduler scheduler_{{.max_requests_per_peer = 1, .hedge_delay = 2s, .min_timeout = 3s}};
   std::vector<HistoryGap> gaps_;
   std::vector<protocol::ValidatorIndex> members_;
-  std::set<std::pair<HistoryPart, protocol::Height>> lost_gaps_;
+  std::vector<HistoryGap> lost_gaps_;
   std::map<protocol::ValidatorIndex, Bytes> partial_replies_;
   // Both concern the current range.
   std::vector<protocol::ValidatorIndex> tried_peers_;
-  std::set<protocol::ValidatorIndex> peers_without_range_;
+  std::map<protocol::ValidatorIndex, protocol::Height> peers_without_range_;  // with their next lower height
   Instant give_up_at_ = Instant::max();
   bool is_checking_ = false;
 };

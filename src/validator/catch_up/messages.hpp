@@ -147,6 +147,7 @@ struct HistoryRequest {
 struct HistoryReply {
   HistoryRequest request;
   uint32_t total_bytes = 0;  // zero if `last_height` is unavailable at the sender
+  // If `total_bytes` is zero, it is empty or encodes the highest lower Height that the sender holds.
   Bytes slice;
   TUVALO_FIELDS(request, total_bytes, slice)
 };
@@ -169,12 +170,13 @@ using Message =
                  AncestorRequest, AncestorReply, BlockRequest, BlockReply, ManifestRequest, ManifestReply, ChunkRequest,
                  ChunkReply, HistoryRequest, HistoryReply, ForkCheckRequest, ForkCheckReply>;
 
-// A validator that has left the set still signs the last results of its epoch, and may hold the only certified copy of
-// those blocks. So its statuses and replies count, but it is served nothing private.
+// A validator that has left the set still signs the last results of its epoch, and may hold the only copy of those
+// blocks and of older history. So its statuses and replies count, and it is served what the HTTP API also publishes.
 inline bool is_for_members_only(const Message& message) {
   const auto holds_any_of = [&]<class... Types>() { return (std::holds_alternative<Types>(message) || ...); };
-  return !holds_any_of.operator()<ResultVote, CertificateRequest, PeerStatus, CertificateReply, EpochProofReply,
-                                  AncestorReply, BlockReply, ManifestReply, ChunkReply, HistoryReply, ForkCheckReply>();
+  return !holds_any_of.operator()<ResultVote, CertificateRequest, PeerStatus, EpochProofRequest, BlockRequest,
+                                  CertificateReply, EpochProofReply, AncestorReply, BlockReply, ManifestReply,
+                                  ChunkReply, HistoryReply, ForkCheckReply>();
 }
 
 // A status goes to every peer, and often under a backlog, so it shares the live mesh's next packet.

@@ -69,6 +69,10 @@ std::vector<SnapshotOffer> PeerTable::get_trusted_snapshots(const Committee& com
   for (const auto& [offer, stake] : stakes) {
     if (committee.is_reached(Threshold::one_honest, stake)) offers.push_back(offer);
   }
+  if (!offers.empty()) return offers;
+  for (const auto& [offer, stake] : stakes) {
+    if (is_own_snapshot(offer)) offers.push_back(offer);
+  }
   return offers;
 }
 

@@ -29,10 +29,10 @@ constexpr ValidatorIndex no_validator = UINT16_MAX;
 
 void LedgerService::load_local_state() { load_state(get_snapshot_height()); }
 
-void LedgerService::load_state(Height height, Snapshotter::Origin origin) {
+void LedgerService::load_state(Height height) {
   discard_state();
   is_loading_ = true;
-  snapshotter_.load(height, origin, [this](const std::shared_ptr<Checkpoint>& checkpoint) {
+  snapshotter_.load(height, [this](const std::shared_ptr<Checkpoint>& checkpoint) {
     is_loading_ = false;
     if (checkpoint == nullptr) return load_local_state();
     on_state_loaded(*checkpoint);
@@ -92,14 +92,15 @@ void LedgerService::choose_state() {
 }
 
 void LedgerService::start_download(const SnapshotOffer& offer) {
-  is_confirming_snapshot_ = !fork_detector_.try_confirm_snapshot(offer);
+  is_confirming_snapshot_ = !context_.peers.is_own_snapshot(offer) && !fork_detector_.try_confirm_snapshot(offer);
   if (!is_confirming_snapshot_) snapshot_fetcher_.start(offer);
 }
 
 void LedgerService::on_snapshot_stored(const SnapshotOffer& offer) {
   snapshotter_.add_offer(offer);
+  snapshotter_.save_offers();
   has_downloaded_ = true;
-  if (offer.height > get_state_height()) load_state(offer.height, Snapshotter::Origin::peers);
+  if (offer.height > get_state_height()) load_state(offer.height);
 }
 
 std::optional<Height> LedgerService::get_state_height() const {

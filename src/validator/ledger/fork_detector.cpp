@@ -15,11 +15,41 @@ constexpr Duration query_lifetime = 60s;
 constexpr Duration not_stored_delay = 2s;
 // Per snapshot and peer. It is far below the length of a peer's queue of requests.
 constexpr size_t max_pending_query_count = 8;
+constexpr Duration contact_retry_interval = 40ms;
+constexpr Duration contact_timeout = 1s;
+// A validator whose chain has advanced lets a returning peer compare first, so that a fork stops only that peer.
+constexpr Duration contact_delay = 300ms;
 
 ForkDetector::ForkDetector(Context& context) : context_(context) {
   certified_height_ = Height(context.results->get_heights(storage::ResultPart::certificate).get_last().value_or(0));
   if (const auto stored = context.results->get_certificate(certified_height_)) {
     std::ignore = chain_.add_result(stored->get_statement());
+  }
+  initial_height_ = certified_height_;
+  for (const ResultCertificate& certificate : context.results->find_unsynced_certificates()) {
+    std::ignore = chain_.add_result(certificate.get_statement());
+    initial_height_ = certificate.header.height;
+  }
+}
+
+bool ForkDetector::is_peer_cleared(ValidatorIndex peer) {
+  const Instant now = context_.clock.get_now();
+  const Contact contact{certified_height_ > initial_height_ ? now + contact_delay : now,
+                        initial_height_ == Height(0) ? now : now + contact_timeout};
+  return now >= contacts_.try_emplace(peer, contact).first->second.cleared_at;
+}
+
+void ForkDetector::query_new_peers(Instant now) {
+  for (auto& [peer, contact] : contacts_) {
+    const PeerStatus* status = context_.peers.find_status(peer);
+    if (now >= contact.cleared_at || now < contact.query_at || status == nullptr) continue;
+    contact.query_at = now + contact_retry_interval;
+    const Height height = std::min(certified_height_, status->stored_height);
+    if (height > Height(0)) {
+      send_query(peer, height);
+    } else {
+      contact.cleared_at = now;
+    }
   }
 }
 
@@ -88,12 +118,14 @@ bool ForkDetector::try_confirm_height(ValidatorIndex peer, Height height) {
 void ForkDetector::on_tick() {
   const Instant now = context_.clock.get_now();
   const std::vector<ValidatorIndex>& peers = context_.peers.get_peers();
+  query_new_peers(now);
   if (now < poll_at_ || peers.empty()) return;
   poll_at_ = now + poll_interval;
   std::erase_if(queries_, [&](const auto& entry) { return now - entry.second.sent_at > query_lifetime; });
   const ValidatorIndex peer = peers[poll_count_++ % peers.size()];
   const Height height = std::min(certified_height_, context_.peers.find_status(peer)->stored_height);
-  if (height > Height(0)) send_query(peer, height);
+  const auto contact = contacts_.find(peer);
+  if (height > Height(0) && (contact == contacts_.end() || now >= contact->second.query_at)) send_query(peer, height);
 }
 
 void ForkDetector::send_query(ValidatorIndex peer, Height height) {
@@ -119,6 +151,8 @@ void ForkDetector::on_reply(ValidatorIndex peer, const ForkCheckReply& reply) {
 void ForkDetector::set_answer(ValidatorIndex peer, Height height, Answer answer) {
   Query& query = queries_[{peer, height}];
   query.answer = answer;
+  if (const auto contact = contacts_.find(peer); contact != contacts_.end())
+    contact->second.cleared_at = answer == Answer::different ? Instant::max() : Instant();
   if (!query.first_answered_at) query.first_answered_at = context_.clock.get_now();
 }
 

@@ -25,6 +25,8 @@ class ForkDetector {
 
   // Whether more than a third of stake offers the snapshot and has answered without a contradiction. Asks if not.
   bool try_confirm_snapshot(const catch_up::SnapshotOffer& offer);
+  // False from the first call for `peer` until its chain has been compared with this one, or until a timeout.
+  bool is_peer_cleared(protocol::ValidatorIndex peer);
   void on_tick();
   void on_reply(protocol::ValidatorIndex peer, const catch_up::ForkCheckReply& reply);
 
@@ -37,6 +39,12 @@ class ForkDetector {
     std::optional<Instant> first_answered_at;
   };
 
+  struct Contact {
+    Instant query_at;
+    Instant cleared_at;
+  };
+
+  void query_new_peers(Instant now);
   void send_query(protocol::ValidatorIndex peer, protocol::Height height);
   bool try_confirm_height(protocol::ValidatorIndex peer, protocol::Height height);
   void set_answer(protocol::ValidatorIndex peer, protocol::Height height, Answer answer);
@@ -48,6 +56,8 @@ class ForkDetector {
   FinalChain chain_;
   protocol::Height certified_height_;  // the highest whose certificate this validator has ever held
   std::map<std::pair<protocol::ValidatorIndex, protocol::Height>, Query> queries_;
+  protocol::Height initial_height_;  // the highest certified one at the start
+  std::map<protocol::ValidatorIndex, Contact> contacts_;
   Instant poll_at_{};
   size_t poll_count_ = 0;
 };

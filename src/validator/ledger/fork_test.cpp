@@ -172,5 +172,21 @@ TEST_F(ForkTest, OnePeerCannotStopAValidatorWithoutACertificateOfCurrentStake) {
   EXPECT_FALSE(cluster.validators[2].fatal_error);
 }
 
+TEST_F(ForkTest, UnsyncedResultsOfAKilledValidatorAreCompared) {
+  cluster.is_halted = true;
+  cluster.run_for(2s);
+  const Bytes manifest = validator.disk->read_file("/data/results/manifest").value();
+  finalize_branch(true);
+  // Consensus then repeats only this block after the restart.
+  validator.receive_block(branch.get_block(fork_height - 1));
+  cluster.run_to_height(35);
+  validator.kill();
+  ASSERT_TRUE(validator.disk->replace_file("/data/results/manifest", manifest));
+  validator.start();
+  reconnect_without<>();
+  ASSERT_TRUE(cluster.run_until([&] { return validator.fatal_error.has_value(); }, 5s));
+  EXPECT_THAT(validator.fatal_error->message, HasSubstr("FORK at height"));
+}
+
 }  // namespace
 }  // namespace tuvalo::ledger

@@ -137,9 +137,11 @@ size_t count_valid_heights(Context& context, Height last_height, size_t count,
 
 size_t store_fetched_results(Context& context, const FetchedHistory& fetched, const TrustedRoot& newest,
                              const CommitteeChain& committees) {
-  const std::optional<TrustedRoot> last = find_trusted_root(context, fetched.request.last_height, newest);
-  if (!last) return 0;
   auto histories = decode_parts<HeightHistory>(fetched);
+  std::optional<TrustedRoot> last = find_trusted_root(context, fetched.request.last_height, newest);
+  if (!last && fetched.is_below_lost_gap && !histories.empty())
+    last = TrustedRoot{fetched.request.last_height, histories.front().certificate.header.hash};
+  if (!last) return 0;
   histories.resize(count_valid_heights(context, last->height, histories.size(), [&](size_t index) -> Result<> {
     const Hash& root = index == 0 ? last->root : histories[index - 1].certificate.header.previous_root;
     TUVALO_TRY(check_history(histories[index], {last->height - index, root}));
@@ -183,6 +185,17 @@ std::vector<HeightRange> find_absent_ranges(const RangeSet& heights, HeightRange
   return absent;
 }
 
+// Up to `last_height`, the heights whose block, certificate and outputs are all stored.
+RangeSet get_result_heights(const storage::ResultStore& store, Height last_height) {
+  RangeSet heights = store.get_heights(ResultPart::block);
+  for (const ResultPart part : {ResultPart::certificate, ResultPart::outputs}) {
+    for (const auto [first, last] : find_absent_ranges(store.get_heights(part), {Height(1), last_height})) {
+      heights.erase(first.value, last.value);
+    }
+  }
+  return heights;
+}
+
 }  // namespace
 
 StorageResult<> store_executed_block(Context& context, const ExecutedBlock& executed,
@@ -224,6 +237,16 @@ Bytes read_history(Context& context, const HistoryRequest& request) {
   return encoding;
 }
 
+Height find_lower_height(const storage::ResultStore& store, const HistoryRequest& request) {
+  // A peer chooses the height, so it may be at either end of the range of integers.
+  const uint64_t end =
+      std::min(request.last_height.value, store.get_heights(ResultPart::block).get_last().value_or(0) + 1);
+  const RangeSet heights = request.part == HistoryPart::updates ? store.get_heights(ResultPart::updates)
+                                                                : get_result_heights(store, Height(end));
+  const auto above = heights.get_ranges().lower_bound(end);
+  return Height(above == heights.get_ranges().begin() ? 0 : std::min(std::prev(above)->second, end - 1));
+}
+
 Result<> check_history(const HeightHistory& history, const TrustedRoot& expected) {
   const Hashed<ResultHeader>& header = history.certificate.header;
   if (header.hash != expected.root || header.height != expected.height) return make_error("the result root is wrong");
@@ -244,18 +267,28 @@ size_t store_fetched_history(Context& context, const FetchedHistory& fetched, co
 }
 
 void scrub_history(Context& context, HeightRange heights) {
+  context.check_write(context.results->probe_files());
   for (Height height = heights.first; height <= heights.last; ++height) read_height(context, height);
+}
+
+size_t scrub_epoch_proofs(Context& context, std::span<const EpochProofPtr> proofs, size_t first_index) {
+  constexpr size_t scrub_epoch_count = 8;
+  const auto is_readable = [&](const EpochProofPtr& proof) {
+    return context.check_read(context.results->get_epoch_proof(proof->info.epoch)).has_value();
+  };
+  const size_t end_index = std::min(first_index + scrub_epoch_count, proofs.size());
+  for (size_t index = first_index; index < end_index; ++index) is_readable(proofs[index]);
+  if (context.results->get_heights(ResultPart::epoch_proof).find_next_absent(1) <= proofs.size()) {
+    for (const EpochProofPtr& proof : proofs) {
+      if (!is_readable(proof) && !context.check_write(context.results->put_epoch_proof(*proof))) break;
+    }
+  }
+  return end_index < proofs.size() ? end_index : 0;
 }
 
 std::vector<HistoryGap> find_history_gaps(const storage::ResultStore& store, Height last_height,
                                           Height first_update_height) {
-  const HeightRange all_heights{Height(1), last_height};
-  RangeSet result_heights = store.get_heights(ResultPart::block);
-  for (const ResultPart part : {ResultPart::certificate, ResultPart::outputs}) {
-    for (const auto [first, last] : find_absent_ranges(store.get_heights(part), all_heights)) {
-      result_heights.erase(first.value, last.value);
-    }
-  }
+  const RangeSet result_heights = get_result_heights(store, last_height);
   std::vector<HistoryGap> gaps;
   const RangeSet update_heights = store.get_heights(ResultPart::updates);
   for (const auto& [first, last] : result_heights.get_ranges()) {
@@ -263,7 +296,7 @@ std::vector<HistoryGap> find_history_gaps(const storage::ResultStore& store, Hei
     for (const HeightRange range : find_absent_ranges(update_heights, retained))
       gaps.push_back({range, HistoryPart::updates});
   }
-  for (const HeightRange range : find_absent_ranges(result_heights, all_heights))
+  for (const HeightRange range : find_absent_ranges(result_heights, {Height(1), last_height}))
     gaps.push_back({range, HistoryPart::results});
   return gaps;
 }

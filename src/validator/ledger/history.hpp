@@ -28,16 +28,25 @@ struct TrustedRoot {
 // first that is not stored.
 Bytes read_history(Context& context, const catch_up::HistoryRequest& request);
 
+// The highest height below the request's last height of which the part is stored, or zero.
+protocol::Height find_lower_height(const storage::ResultStore& store, const catch_up::HistoryRequest& request);
+
 // Checks everything but the signatures: `history` must be exactly what `expected` commits to.
 [[nodiscard]] Result<> check_history(const HeightHistory& history, const TrustedRoot& expected);
 
 // Stores a peer's history up to the first invalid height, and returns how many heights it stored. The history must
-// chain to a stored certificate or to `newest`, so the keys of former validators cannot forge it.
+// chain to a stored certificate or to `newest`, so the keys of former validators cannot forge it. Below a lost gap
+// there is no such link, and the highest certificate's signatures must do.
 size_t store_fetched_history(Context& context, const catch_up::FetchedHistory& fetched, const TrustedRoot& newest,
                              const catch_up::CommitteeChain& committees);
 
 // Reads the permanent parts of `heights`, so that the store notices damage and reports it as a gap.
 void scrub_history(Context& context, catch_up::HeightRange heights);
+
+// Reads the stored proofs of a few epochs from `first_index` on, and writes every absent or damaged one again.
+// proofs[i] describes epoch i + 1. Returns the next index.
+using EpochProofPtr = std::shared_ptr<const protocol::EpochProof>;
+size_t scrub_epoch_proofs(Context& context, std::span<const EpochProofPtr> proofs, size_t first_index);
 
 // The heights up to `last_height` of which a part is not stored: first those that lack only their updates, then those
 // that lack results, each ascending.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "storage/format.hpp"
+
 namespace tuvalo::ledger {
 
 using namespace catch_up;
@@ -10,6 +12,34 @@ using namespace protocol;
 constexpr Duration scan_interval = 1s;
 // Per scan. It is three times the rate at which history grows.
 constexpr uint64_t scrub_height_count = 64;
+
+namespace {
+
+storage::Path get_lost_gap_path(const Context& context) { return context.options.directory / "lost-history"; }
+
+// Without a readable file, every member is asked again.
+std::vector<HistoryGap> read_lost_gaps(const Context& context) {
+  const auto payload =
+      storage::read_framed_file(context.file_system, storage::FrameType::lost_history, get_lost_gap_path(context));
+  return decode<std::vector<HistoryGap>>(payload.value_or(Bytes())).value_or(std::vector<HistoryGap>());
+}
+
+}  // namespace
+
+HistoryRepairer::HistoryRepairer(Context& context)
+    : context_(context), backfill_(context.peers, read_lost_gaps(context)) {}
+
+void HistoryRepairer::add_epoch_proof(const EpochProof& proof) {
+  epoch_proofs_.push_back(std::make_shared<const EpochProof>(proof));
+}
+
+void HistoryRepairer::save_lost_gaps() {
+  if (saved_lost_gaps_ == backfill_.get_lost_gaps()) return;
+  saved_lost_gaps_ = backfill_.get_lost_gaps();
+  context_.runners.archive.post([this, frame = make_frame(storage::FrameType::lost_history, encode(saved_lost_gaps_))] {
+    context_.check_write(context_.file_system.replace_file(get_lost_gap_path(context_), frame));
+  });
+}
 
 void HistoryRepairer::on_tick(const TrustedRoot& newest) {
   const bool is_due = context_.clock.get_now() >= scan_at_ || (backfill_.is_idle() && has_pass_stored_heights_);
@@ -32,10 +62,12 @@ void HistoryRepairer::scan_store(const TrustedRoot& newest) {
   if (scrub_height_ == Height(0)) scrub_height_ = newest.height;
   const HeightRange scrubbed{scrub_height_ - std::min(scrub_height_.value, scrub_height_count) + 1, scrub_height_};
   scrub_height_ = scrubbed.first - 1;
+  save_lost_gaps();
   // On the archive runner, so that every block up to `newest` has been stored first.
   context_.run_task(
       context_.runners.archive,
-      [=, this] {
+      [=, this, epoch_proofs = epoch_proofs_] {
+        scrub_epoch_index_ = scrub_epoch_proofs(context_, epoch_proofs, scrub_epoch_index_);
         if (needs_sync) context_.check_write(context_.results->sync());
         scrub_history(context_, scrubbed);
         return find_history_gaps(*context_.results, newest.height, context_.get_first_update_height(newest.height));
@@ -75,16 +107,19 @@ void HistoryRepairer::on_reply(ValidatorIndex peer, const HistoryReply& reply) {
   Outbox outbox;
   std::optional<FetchedHistory> fetched = backfill_.on_reply(peer, reply, context_.clock.get_now(), outbox);
   context_.send_messages(std::move(outbox));
-  if (!fetched) return;
+  if (fetched) store_history(peer, std::move(*fetched));
+}
+
+void HistoryRepairer::store_history(std::optional<ValidatorIndex> peer, FetchedHistory fetched) {
   context_.run_task(
       context_.runners.archive,
-      [this, fetched = std::move(*fetched), root = pass_root_, committees = context_.committees] {
+      [this, fetched = std::move(fetched), root = pass_root_, committees = context_.committees] {
         return store_fetched_history(context_, fetched, root, committees);
       },
       [this, peer](size_t height_count) {
         context_.counters.backfilled_height_count += height_count;
         has_pass_stored_heights_ |= height_count > 0;
-        backfill_.on_history_checked(peer, height_count, context_.clock.get_now());
+        if (peer) backfill_.on_history_checked(*peer, height_count, context_.clock.get_now());
         request_missing();
       });
 }

@@ -7,11 +7,17 @@ namespace tuvalo::ledger {
 
 class HistoryRepairer {
  public:
-  explicit HistoryRepairer(Context& context) : context_(context) {}
+  // Reads the lost gaps on the calling thread.
+  explicit HistoryRepairer(Context& context);
+
+  // Call it for consecutive epochs from 1. The copy in memory repairs the stored one.
+  void add_epoch_proof(const protocol::EpochProof& proof);
 
   // Call it while the validator is caught up. `newest` is the certified height.
   void on_tick(const TrustedRoot& newest);
   void on_reply(protocol::ValidatorIndex peer, const catch_up::HistoryReply& reply);
+  // Checks and stores it. There is no `peer` if it does not answer a request of the backfill.
+  void store_history(std::optional<protocol::ValidatorIndex> peer, catch_up::FetchedHistory fetched);
   // A state was loaded, which may have skipped heights.
   void invalidate_status();
   const HistoryStatus& get_status() const { return status_; }
@@ -20,9 +26,13 @@ class HistoryRepairer {
   void scan_store(const TrustedRoot& newest);
   void on_scanned(const TrustedRoot& newest, std::vector<catch_up::HistoryGap> gaps, bool starts_pass);
   void request_missing();
+  void save_lost_gaps();
 
   Context& context_;
-  catch_up::Backfill backfill_{context_.peers};
+  catch_up::Backfill backfill_;
+  std::vector<catch_up::HistoryGap> saved_lost_gaps_ = backfill_.get_lost_gaps();
+  std::vector<EpochProofPtr> epoch_proofs_;
+  size_t scrub_epoch_index_ = 0;  // belongs to the archive runner
   TrustedRoot pass_root_;
   HistoryStatus status_;
   Instant scan_at_{};

@@ -2,6 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "ledger/cluster_testing.hpp"
+#include "storage/format.hpp"
+#include "storage/storage_testing.hpp"
 
 namespace tuvalo::ledger {
 namespace {
@@ -29,6 +31,16 @@ class HistoryTest : public testing::Test {
       if (reply != nullptr && reply->request.part == part && sender < peer_count) *reply = {reply->request};
       return sender < peer_count ? 1ms : 3ms;
     };
+  }
+
+  // Damages the index entry of the height's outputs on the first validators, and runs until all have noticed.
+  void damage_height(Height height, size_t validator_count) {
+    const std::string name = storage::format_numbered_name(height.value / 32 * 32, ".heights");
+    for (size_t index = 0; index < validator_count; ++index) {
+      storage::flip_bit(*cluster.validators[index].disk, "/data/results/outputs/" + name, 32 * (1 + height.value % 32));
+      EXPECT_FALSE(cluster.validators[index].ledger->get_result_store().get_outputs(height));
+    }
+    cluster.run_for(5s);
   }
 
   TestCluster cluster;
@@ -112,6 +124,60 @@ TEST_F(HistoryTest, HeightsThatEveryPeerLacksAreReportedAndEndTheBackfill) {
   replace_disk(validator);
   ASSERT_TRUE(wait_until_healthy(validator));
   EXPECT_EQ(validator.ledger->get_status().history.missing_block_count, 120);
+}
+
+TEST_F(HistoryTest, DenialOfOneGapDoesNotCountForAnother) {
+  cluster.run_to_height(130);
+  damage_height(Height(10), 4);
+  ASSERT_TRUE(wait_until_healthy(cluster.validators[0]));
+  validator.kill();
+  damage_height(Height(60), 3);
+  EXPECT_FALSE(wait_until_healthy(cluster.validators[0]));
+  validator.start();
+  ASSERT_TRUE(wait_until_healthy(cluster.validators[0]));
+  EXPECT_EQ(cluster.validators[0].ledger->get_status().history.missing_block_count, 1);
+}
+
+TEST_F(HistoryTest, LostGapStaysLostAcrossARestartWhileAMemberIsDown) {
+  cluster.run_to_height(130);
+  damage_height(Height(10), 4);
+  cluster.validators[0].kill();
+  validator.kill();
+  validator.start();
+  ASSERT_TRUE(wait_until_healthy(validator));
+  EXPECT_EQ(validator.ledger->get_status().history.missing_block_count, 1);
+}
+
+TEST_F(HistoryTest, BackfillContinuesBelowALostHeight) {
+  cluster.run_to_height(130);
+  damage_height(Height(60), 4);
+  replace_disk(validator);
+  ASSERT_TRUE(wait_until_healthy(validator));
+  EXPECT_EQ(validator.ledger->get_status().history.missing_block_count, 1);
+  EXPECT_TRUE(validator.ledger->get_result_store().get_outputs(Height(1)));
+}
+
+TEST_F(HistoryTest, LostEpochProofsAreWrittenAgain) {
+  cluster.run_to_height(330);
+  ASSERT_TRUE(validator.disk->remove_file("/data/results/epochs/000000000000.heights"));
+  cluster.run_for(3s);
+  for (Epoch epoch(1); epoch <= Epoch(3); ++epoch)
+    EXPECT_TRUE(validator.ledger->get_result_store().get_epoch_proof(epoch));
+}
+
+TEST_F(HistoryTest, LowServingRateStillCarriesMoreBlocksThanTheChainMakes) {
+  for (TestValidator& each : cluster.validators) {
+    each.kill();
+    each.options.max_served_bytes_per_second = 100'000;
+    each.start();
+  }
+  cluster.run_to_height(10);
+  // From here on it gets blocks only by fetching them, from peers that have just served a large reply.
+  validator.has_consensus = false;
+  for (const size_t server : {0, 1, 2})
+    cluster.validators[server].ledger->on_message(3, HistoryRequest{HistoryPart::updates, Height(5), 5});
+  cluster.run_to_height(55);
+  EXPECT_GE(validator.ledger->get_status().executed_height, Height(35));
 }
 
 }  // namespace

@@ -124,6 +124,12 @@ void Ledger::stop_at_fork(Height height, const Hash& own_hash, const Hashed<Bloc
   const Hash other_hash = other_block.height == height ? other_block.hash : other_block.get_parent_hash();
   service_->get_context().stop_at_fork({{height, own_hash, other_hash}, "final block", encode(other_block)});
 }
+void Ledger::remember_final_block(const Hashed<Block>& block) { service_->get_fork_detector().add_block(block); }
+bool Ledger::is_peer_cleared(ValidatorIndex peer) { return service_->get_fork_detector().is_peer_cleared(peer); }
+void Ledger::add_history(Height last_height, Bytes encoding) {
+  service_->get_history_repairer().store_history(
+      std::nullopt, {{HistoryPart::results, last_height, max_history_height_count}, std::move(encoding)});
+}
 void Ledger::retry_collection() { service_->schedule_advance(); }
 void Ledger::set_key_ring(execution::KeyRing keys) { service_->set_key_ring(std::move(keys)); }
 void Ledger::request_epoch_proofs(ValidatorIndex peer) { service_->request_epoch_proofs(peer); }

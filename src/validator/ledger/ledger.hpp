@@ -94,6 +94,12 @@ class Ledger {
   void on_block_proposed(protocol::BlockPtr block, const std::vector<protocol::BatchPtr>& batches);
   // Heights may skip and repeat. A block that contradicts a final one stops the validator, also after a restart.
   void on_block_finalized(const protocol::BlockPtr& block);
+  // For a final block that consensus has recovered and may never report, because it lacks an ancestor.
+  void remember_final_block(const protocol::Hashed<protocol::Block>& block);
+  // Call it for each message. While it is false the peer may be on another branch, so no proof may pass to or from it.
+  bool is_peer_cleared(protocol::ValidatorIndex peer);
+  // Takes untrusted, encoded HeightHistory values from `last_height` downwards, for a gap that ends there.
+  void add_history(protocol::Height last_height, Bytes encoding);
   // For a contradiction that consensus found. `other_block` is of `height` or of the next.
   void stop_at_fork(protocol::Height height, const protocol::Hash& own_hash,
                     const protocol::Hashed<protocol::Block>& other_block);

@@ -29,6 +29,7 @@ LedgerService::LedgerService(Context context, storage::SafetyFile signed_results
   fork_detector_.add_block(*recovered.finalized_block);
   queue_.add_finalized(recovered.finalized_block);
   for (const BlockPtr& block : recovered.blocks) queue_.add_candidate(block);
+  for (const EpochProof& proof : recovered.epoch_proofs) history_repairer_.add_epoch_proof(proof);
 }
 
 void LedgerService::on_tick(Duration network_delay) {
@@ -287,6 +288,7 @@ bool LedgerService::add_epoch_proof(const EpochProof& proof) {
   if (context_.has_found_fork || !context_.committees.extend(proof, context_.checker)) return false;
   if (!fork_detector_.check_result(proof.certificate.get_statement(), proof.certificate.signatures)) return false;
   archive_.store_epoch_proof(proof);
+  history_repairer_.add_epoch_proof(proof);
   context_.host.on_committee(context_.committees.find_committee(proof.info.epoch), proof);
   return true;
 }

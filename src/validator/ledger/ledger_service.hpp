@@ -32,6 +32,8 @@ class LedgerService {
 
   Context& get_context() { return context_; }
   LogWriter& get_log_writer() { return log_writer_; }
+  ForkDetector& get_fork_detector() { return fork_detector_; }
+  HistoryRepairer& get_history_repairer() { return history_repairer_; }
   Executor& get_executor() { return executor_; }
   AccountReader& get_account_reader() { return account_reader_; }
 
@@ -50,7 +52,7 @@ class LedgerService {
   protocol::Height get_snapshot_height() const;
 
   // In catch_up.cpp.
-  void load_state(protocol::Height height, Snapshotter::Origin origin = Snapshotter::Origin::local);
+  void load_state(protocol::Height height);
   void load_local_state();
   void on_state_loaded(Checkpoint& checkpoint);
   void discard_state();

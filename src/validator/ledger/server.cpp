@@ -14,7 +14,8 @@ constexpr size_t max_queued_request_count = 48;
 // Idle time that may be used for a burst. It also covers the wait for the next tick.
 constexpr Duration burst_duration = 20ms;
 // What a reply costs at least, for its reads and its packet.
-constexpr size_t min_reply_bytes = 16 << 10;
+constexpr Duration min_reply_duration = 122us;
+constexpr size_t min_reply_bytes = 1 << 10;
 
 struct Answer {
   std::optional<Message> reply;
@@ -64,11 +65,12 @@ Answer answer_request(Context& context, const BlockRequest& request) {
     // A backfilled block has no verdicts and no bodies.
     if (!reply.head->has_certified_verdicts()) return unavailable;
   }
-  size_t byte_count = 0;
+  size_t byte_count = reply.head ? encode(*reply.head).size() : 0;
+  LaneTips tips = stored->block->payload.lane_tips;
   for (size_t end = stored->locations.size() - request.received_batch_count; end > 0 && byte_count < reply_bytes;
        --end) {
     auto batch = context.check_read(context.log->read_batch(stored->locations[end - 1]));
-    if (!batch) return unavailable;
+    if (!batch || (reply.head && !storage::try_rewind_lane(tips, (*batch)->header))) return unavailable;
     byte_count += stored->locations[end - 1].size;
     reply.batches.push_back(std::move(*batch));
   }
@@ -96,6 +98,7 @@ Answer answer_request(Context& context, const HistoryRequest& request) {
   const bool is_private = request.part == HistoryPart::updates && !encoding.empty();
   // The count of served bytes is a public metric.
   const size_t byte_count = is_private ? storage::get_padded_size(encoding.size(), reply_bytes) : encoding.size();
+  if (encoding.empty()) return {HistoryReply{request, 0, encode(find_lower_height(*context.results, request))}};
   if (request.offset >= encoding.size() || encoding.size() > max_history_bytes) {
     return {HistoryReply{request}, byte_count};
   }
@@ -107,31 +110,42 @@ Answer answer_request(Context& context, const HistoryRequest& request) {
 }  // namespace
 
 void Server::on_request(ValidatorIndex peer, const Request& request) {
-  std::deque<Request>& queue = queues_[peer];
-  if (queue.size() < max_queued_request_count) queue.push_back(request);
+  if (std::holds_alternative<HistoryRequest>(request)) {
+    history_queues_[peer] = {request};
+  } else if (std::deque<Request>& queue = queues_[peer]; queue.size() < max_queued_request_count) {
+    queue.push_back(request);
+  }
   serve_next();
 }
 
 void Server::serve_next() {
   const Instant now = context_.clock.get_now();
-  if (is_serving_ || queues_.empty() || now < serve_at_) return;
-  auto position = queues_.upper_bound(last_peer_);
-  if (position == queues_.end()) position = queues_.begin();
-  last_peer_ = position->first;
+  const bool is_due = !queues_.empty() && now >= serve_at_;
+  const bool is_history_due = !history_queues_.empty() && now >= serve_history_at_;
+  if (is_serving_ || (!is_due && !is_history_due)) return;
+  was_history_served_ = is_history_due && (!is_due || !was_history_served_);
+  auto& queues = was_history_served_ ? history_queues_ : queues_;
+  ValidatorIndex& peer = was_history_served_ ? last_history_peer_ : last_peer_;
+  auto position = queues.upper_bound(peer);
+  if (position == queues.end()) position = queues.begin();
+  peer = position->first;
   const Request request = position->second.front();
   position->second.pop_front();
-  if (position->second.empty()) queues_.erase(position);
+  if (position->second.empty()) queues.erase(position);
 
   is_serving_ = true;
   const auto answer = [this, request] {
     return std::visit([&](const auto& alternative) { return answer_request(context_, alternative); }, request);
   };
-  context_.run_task(context_.runners.archive, answer, [this, peer = last_peer_, now](Answer answer) {
+  context_.run_task(context_.runners.archive, answer, [this, peer, now](Answer answer) {
     is_serving_ = false;
     context_.counters.served_bytes += answer.byte_count;
-    const Duration cost(std::max(answer.byte_count, min_reply_bytes) * 1'000'000 /
-                        context_.options.max_served_bytes_per_second);
-    serve_at_ = std::max(serve_at_, now - burst_duration) + cost;
+    const size_t charged_bytes = std::max(answer.byte_count, min_reply_bytes);
+    const Duration cost = std::max(min_reply_duration,
+                                   Duration(charged_bytes * 1'000'000 / context_.options.max_served_bytes_per_second));
+    serve_history_at_ = std::max(serve_history_at_, now - burst_duration) + cost;
+    if (!was_history_served_)
+      serve_at_ = std::min(std::max(serve_at_, now - burst_duration) + 2 * cost, serve_history_at_);
     if (answer.damaged_snapshot) snapshotter_.withdraw_offer(*answer.damaged_snapshot);
     if (answer.reply) context_.host.send_message(peer, std::move(*answer.reply));
     serve_next();

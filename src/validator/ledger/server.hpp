@@ -1,6 +1,6 @@
 // Answers peers' requests from the stores. One request is read at a time, so the validator's own work on the archive
 // runner waits for at most one; peers take turns, each has a bounded queue, and replies are limited in bytes per
-// second.
+// second. History can wait, so the bytes of a large history reply take only half of the rate from other requests.
 #pragma once
 
 #include <deque>
@@ -27,7 +27,12 @@ class Server {
   Snapshotter& snapshotter_;
   std::map<protocol::ValidatorIndex, std::deque<Request>> queues_;  // none is empty
   protocol::ValidatorIndex last_peer_ = 0;
+  // A peer awaits only its newest request for history.
+  std::map<protocol::ValidatorIndex, std::deque<Request>> history_queues_;
+  protocol::ValidatorIndex last_history_peer_ = 0;
+  bool was_history_served_ = false;  // by the last reply
   Instant serve_at_{};
+  Instant serve_history_at_{};  // when the rate has covered every reply
   bool is_serving_ = false;
 };
 

@@ -76,6 +76,13 @@ void SnapshotFetcher::advance() {
   }
   is_committing_ = true;
   const auto commit = [this, manifest = download_->get_manifest()] {
+    const Bytes encoding = read_chunks(context_, *manifest);
+    if (encoding.empty()) return false;
+    // It must not supersede a snapshot that loads, and downloading it again would change nothing.
+    if (const auto decoded = decode_checkpoint(encoding, manifest->height); !decoded) {
+      context_.report_fatal_error(decoded.error());
+      return false;
+    }
     const auto committed =
         context_.snapshots->commit(manifest->height, manifest->chunk_hashes.size(), encode(manifest));
     return !storage::has_error(committed, storage::ErrorKind::missing) && context_.check_write(committed);

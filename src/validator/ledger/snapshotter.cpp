@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "storage/format.hpp"
 #include "storage/padding.hpp"
 
 namespace tuvalo::ledger {
@@ -19,6 +20,7 @@ constexpr size_t max_snapshot_backlog_block_count = 128;
 constexpr size_t max_unwritten_snapshot_count = 2;
 // About 6,700 resting orders.
 constexpr size_t snapshot_padding_bytes = 256 << 10;
+constexpr std::string_view hash_file_name = "snapshot-hashes";
 
 Hash compute_chunk_hash(ByteView chunk) { return crypto::compute_tagged_hash("tuvalo/snapshot-chunk", chunk); }
 
@@ -29,16 +31,51 @@ ManifestPtr read_manifest(Context& context, Height height) {
   return manifest != nullptr && manifest->version == SnapshotManifest::current_version ? manifest : nullptr;
 }
 
+Bytes read_chunks(Context& context, const SnapshotManifest& manifest) {
+  const size_t chunk_bytes = manifest.chunk_bytes;
+  const size_t chunk_count = manifest.chunk_hashes.size();
+  Bytes encoding(chunk_count * chunk_bytes);
+  std::atomic<size_t> byte_count = 0;
+  std::atomic<size_t> valid_count = 0;
+  context.runners.compute.run_parallel(chunk_count, 1, [&](size_t begin, size_t end) {
+    for (size_t index = begin; index < end; ++index) {
+      const std::optional<Bytes> chunk = context.check_read(context.snapshots->get_chunk(manifest.height, index));
+      if (!chunk || chunk->size() > chunk_bytes || compute_chunk_hash(*chunk) != manifest.chunk_hashes[index]) return;
+      std::ranges::copy(*chunk, &encoding[index * chunk_bytes]);
+      byte_count += chunk->size();
+      ++valid_count;
+    }
+  });
+  if (valid_count != chunk_count) {
+    spdlog::warn("the snapshot of height {} has missing or damaged chunks", manifest.height);
+    return {};
+  }
+  encoding.resize(byte_count);
+  return encoding;
+}
+
+Result<std::shared_ptr<Checkpoint>> decode_checkpoint(ByteView encoding, Height height) {
+  Decoder decoder(encoding);
+  auto checkpoint = decoder.read<std::shared_ptr<Checkpoint>>();
+  if (std::ranges::any_of(decoder.get_remaining(), std::identity())) decoder.fail("the padding is not zero");
+  if (decoder.is_valid()) return checkpoint;
+  return make_error("the snapshot of height {} is invalid or was written by an incompatible version: {}", height,
+                    decoder.get_failure());
+}
+
 Snapshotter::Snapshotter(Context& context) : context_(context) {
   for (const Height height : context_.snapshots->get_complete_heights()) {
     if (const ManifestPtr manifest = read_manifest(context_, height)) add_offer({height, manifest->hash});
   }
+  const auto saved = storage::read_framed_file(context_.file_system, storage::FrameType::snapshot_hashes,
+                                               context_.options.directory / hash_file_name);
+  context_.peers.set_own_snapshots(decode<std::vector<SnapshotOffer>>(saved.value_or(Bytes())).value_or(offers_));
 }
 
-void Snapshotter::load(Height height, Origin origin, LoadHandler on_loaded) {
-  const auto load_both_copies = [this, height, origin] {
+void Snapshotter::load(Height height, LoadHandler on_loaded) {
+  const auto load_both_copies = [this, height] {
     state_.reset();
-    std::shared_ptr<Checkpoint> checkpoint = read_checkpoint(height, origin);
+    std::shared_ptr<Checkpoint> checkpoint = read_checkpoint(height);
     if (checkpoint != nullptr) state_ = checkpoint->state;
     return checkpoint;
   };
@@ -69,6 +106,11 @@ void Snapshotter::apply(const ExecutedBlock& block, bool is_outdated) {
 
 void Snapshotter::store_snapshot(BlockPtr block, std::shared_ptr<const Bytes> encoding, uint64_t removal_count) {
   auto write = [this, block = std::move(block), encoding = std::move(encoding)]() -> std::optional<SnapshotOffer> {
+    // It would supersede a snapshot that loads, and allow the bodies after that one to be pruned.
+    if (const auto decoded = decode_checkpoint(*encoding, block->height); !decoded) {
+      spdlog::critical("keeping the older snapshots, because {}", decoded.error().message);
+      return std::nullopt;
+    }
     const auto written = write_snapshot(*block, *encoding);
     // The store refuses a snapshot below two others, which happens while damaged ones are being replaced.
     if (storage::has_error(written, storage::ErrorKind::missing) || !context_.check_write(written)) return std::nullopt;
@@ -78,6 +120,7 @@ void Snapshotter::store_snapshot(BlockPtr block, std::shared_ptr<const Bytes> en
     --unwritten_snapshot_count_;
     if (!offer) return;
     add_offer(*offer);
+    save_offers();
     ++context_.counters.taken_snapshot_count;
   };
   // The block is stored by the time that the archive runner reaches this empty task.
@@ -101,22 +144,33 @@ void Snapshotter::add_offer(const SnapshotOffer& offer) {
   if (offers_.size() > offered_snapshot_count) offers_.pop_back();
 }
 
+void Snapshotter::save_offers() {
+  context_.peers.set_own_snapshots(offers_);
+  context_.runners.snapshot.post([this, frame = make_frame(storage::FrameType::snapshot_hashes, encode(offers_))] {
+    context_.check_write(context_.file_system.replace_file(context_.options.directory / hash_file_name, frame));
+  });
+}
+
 void Snapshotter::withdraw_offer(Height height) {
   std::erase_if(offers_, [&](const SnapshotOffer& offer) { return offer.height == height; });
 }
 
 void Snapshotter::remove_snapshots() {
   offers_.clear();
+  save_offers();
   const auto remove_all = [this] {
     return std::ranges::all_of(context_.snapshots->get_complete_heights(), [&](Height height) {
       return context_.check_write(context_.snapshots->remove_snapshot(height));
     });
   };
   // One that was being written is offered before this handler runs.
-  context_.run_task(context_.runners.snapshot, remove_all, [this](bool /*is_removed*/) { offers_.clear(); });
+  context_.run_task(context_.runners.snapshot, remove_all, [this](bool /*is_removed*/) {
+    offers_.clear();
+    save_offers();
+  });
 }
 
-std::shared_ptr<Checkpoint> Snapshotter::read_checkpoint(Height height, Origin origin) {
+std::shared_ptr<Checkpoint> Snapshotter::read_checkpoint(Height height) {
   if (height == Height(0)) {
     const ChainId chain_id = context_.genesis.compute_chain_id();
     return std::make_shared<Checkpoint>(Checkpoint{make_genesis_block(chain_id), execution::Settler(chain_id),
@@ -124,38 +178,12 @@ std::shared_ptr<Checkpoint> Snapshotter::read_checkpoint(Height height, Origin o
   }
   const ManifestPtr manifest = read_manifest(context_, height);
   if (manifest == nullptr) return nullptr;
-
-  const size_t chunk_bytes = manifest->chunk_bytes;
-  const size_t chunk_count = manifest->chunk_hashes.size();
-  const auto encoding = std::make_unique_for_overwrite<uint8_t[]>(chunk_count * chunk_bytes);
-  std::atomic<size_t> byte_count = 0;
-  std::atomic<size_t> valid_count = 0;
-  context_.runners.compute.run_parallel(chunk_count, 1, [&](size_t begin, size_t end) {
-    for (size_t index = begin; index < end; ++index) {
-      const std::optional<Bytes> chunk = context_.check_read(context_.snapshots->get_chunk(height, index));
-      if (!chunk || chunk->size() > chunk_bytes || compute_chunk_hash(*chunk) != manifest->chunk_hashes[index]) return;
-      std::ranges::copy(*chunk, &encoding[index * chunk_bytes]);
-      byte_count += chunk->size();
-      ++valid_count;
-    }
-  });
-  if (valid_count != chunk_count) {
-    spdlog::warn("the snapshot of height {} has missing or damaged chunks", height);
-    return nullptr;
-  }
-  Decoder decoder({encoding.get(), byte_count.load()});
-  auto checkpoint = decoder.read<std::shared_ptr<Checkpoint>>();
-  if (std::ranges::any_of(decoder.get_remaining(), std::identity())) decoder.fail("the padding is not zero");
-  if (!decoder.is_valid()) {
-    const Error error{fmt::format("the snapshot of height {} was written by an incompatible version: {}", height,
-                                  decoder.get_failure())};
-    // Downloading it again would change nothing.
-    if (origin == Origin::peers) context_.report_fatal_error(error);
-    spdlog::error("{}", error.message);
-    return nullptr;
-  }
-  snapshot_bytes_ = byte_count;
-  return checkpoint;
+  const Bytes encoding = read_chunks(context_, *manifest);
+  if (encoding.empty()) return nullptr;
+  const auto checkpoint = decode_checkpoint(encoding, height);
+  if (!checkpoint) spdlog::error("{}", checkpoint.error().message);
+  snapshot_bytes_ = encoding.size();
+  return checkpoint.value_or(nullptr);
 }
 
 Bytes Snapshotter::encode_checkpoint(const Hashed<Block>& block, ByteView settler_encoding) {

@@ -16,11 +16,9 @@ class Snapshotter {
   // Reads the stored manifests on the calling thread.
   explicit Snapshotter(Context& context);
 
-  enum class Origin : uint8_t { local, peers };
-
   // Replaces the second copy, and hands the first to `on_loaded`. Height 0 is the genesis. If the snapshot is damaged,
-  // it is no longer offered and `on_loaded` gets null. One from peers that does not decode stops the node.
-  void load(protocol::Height height, Origin origin, LoadHandler on_loaded);
+  // it is no longer offered and `on_loaded` gets null.
+  void load(protocol::Height height, LoadHandler on_loaded);
   // `block` follows the last one loaded or applied, and is queued on the archive runner. With `is_outdated`, no
   // snapshot is taken of it.
   void apply(const ExecutedBlock& block, bool is_outdated);
@@ -33,13 +31,15 @@ class Snapshotter {
   // Newest first.
   const std::vector<catch_up::SnapshotOffer>& get_offers() const { return offers_; }
   void add_offer(const catch_up::SnapshotOffer& offer);
+  // Keeps the offers apart from the snapshots, so that a single peer can replace those after their loss.
+  void save_offers();
   void withdraw_offer(protocol::Height height);
   void remove_snapshots();
 
  private:
   void store_snapshot(protocol::BlockPtr block, std::shared_ptr<const Bytes> encoding, uint64_t removal_count);
   // These two run on the replica runner.
-  std::shared_ptr<Checkpoint> read_checkpoint(protocol::Height height, Origin origin);
+  std::shared_ptr<Checkpoint> read_checkpoint(protocol::Height height);
   Bytes encode_checkpoint(const protocol::Hashed<protocol::Block>& block, ByteView settler_encoding);
   storage::StorageResult<catch_up::SnapshotOffer> write_snapshot(const protocol::Hashed<protocol::Block>& block,
                                                                  ByteView encoding) const;
@@ -53,6 +53,10 @@ class Snapshotter {
   std::optional<execution::State> state_;
   size_t snapshot_bytes_ = 0;
 };
+
+// The stored chunks of `manifest`, concatenated. Empty if one is missing or damaged. Thread-safe.
+Bytes read_chunks(Context& context, const catch_up::SnapshotManifest& manifest);
+[[nodiscard]] Result<std::shared_ptr<Checkpoint>> decode_checkpoint(ByteView encoding, protocol::Height height);
 
 // Null if the manifest is missing or damaged. Thread-safe.
 catch_up::ManifestPtr read_manifest(Context& context, protocol::Height height);

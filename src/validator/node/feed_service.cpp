@@ -18,8 +18,15 @@ FeedService::FeedService(ValidatorContext& context, const crypto::SigningKey& ke
 }
 
 Result<> FeedService::load_deposits() {
-  TUVALO_TRY(attester_.apply_request(TUVALO_TRY(deposit_file_.read_queue()), nullptr));
+  TUVALO_TRY(attester_.restore_queue(TUVALO_TRY(deposit_file_.read_queue())));
+  poll_lost_queue();
+  if (is_deposit_queue_lost_) spdlog::error("{}", lost_deposit_queue_message);
   return {};
+}
+
+void FeedService::poll_lost_queue() {
+  is_deposit_queue_lost_ = deposit_file_.is_lost();
+  if (is_deposit_queue_lost_) disk_.post_after(1s, [this] { poll_lost_queue(); });
 }
 
 void FeedService::set_key(const crypto::SigningKey& key) {
@@ -48,7 +55,8 @@ void FeedService::apply_deposit_request(execution::DepositRequest request, Valid
           spdlog::warn("ignored {} deposits, from id {}, that protocol version 1 credited with unknown contents",
                        status->unverified_ids.size(), status->unverified_ids.front());
         }
-        if (!status || (request.deposits.empty() && request.retracted_ids.empty())) return on_done(status);
+        if (!status || status->is_refused || (request.deposits.empty() && request.retracted_ids.empty()))
+          return on_done(status);
         // The file keeps credited deposits until the next request. After a restart, the first poll discards them.
         disk_.post([this, status, on_done, queue = attester_.list_queue()] {
           const storage::StorageResult<> written = deposit_file_.write_queue(queue);

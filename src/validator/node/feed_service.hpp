@@ -1,6 +1,8 @@
 // Turns the operator's oracle prices and deposits, and the supported protocol version, into records in the lane.
 #pragma once
 
+#include <atomic>
+
 #include "execution/deposit_attester.hpp"
 #include "execution/oracle_reporter.hpp"
 #include "node/deposit_file.hpp"
@@ -16,6 +18,7 @@ class FeedService {
 
   // Call it before the core loop runs any task.
   [[nodiscard]] Result<> load_deposits();
+  bool is_deposit_queue_lost() const { return is_deposit_queue_lost_; }
 
   // A held price is reported until it is set again. Any other goes stale unless the feed repeats it.
   [[nodiscard]] Result<> set_prices(const std::vector<protocol::OraclePrice>& prices, bool is_held);
@@ -31,6 +34,8 @@ class FeedService {
   void export_metrics() const;
 
  private:
+  void poll_lost_queue();
+
   ValidatorContext& context_;
   std::function<void(Bytes record)> submit_record_;
   std::optional<crypto::SigningKey> key_;
@@ -39,6 +44,7 @@ class FeedService {
   execution::DepositAttester attester_;  // used on the execution runner
   DepositFile deposit_file_;             // written on `disk_`
   TaskRunner& disk_;
+  std::atomic<bool> is_deposit_queue_lost_ = false;
   std::map<protocol::MarketId, protocol::OraclePrice> held_prices_;
   Instant next_repeat_time_;
 };

@@ -2,6 +2,7 @@
 
 #include <boost/json.hpp>
 
+#include "node/deposit_file.hpp"
 #include "node/feed_requests.hpp"
 
 namespace tuvalo::node {
@@ -12,9 +13,22 @@ namespace json = boost::json;
 net::HttpResponse make_deposit_response(const api::PublicApi& api,
                                         const Result<execution::DepositQueueStatus>& status) {
   if (!status) return api.make_error_response(400, status.error().message);
-  return api.make_json_response({{"queued_count", status->queued_count},
-                                 {"conflicting_ids", json::value_from(status->conflicting_ids)},
-                                 {"unverified_ids", json::value_from(status->unverified_ids)}});
+  json::object body{{"queued_count", status->queued_count},
+                    {"conflicting_ids", json::value_from(status->conflicting_ids)},
+                    {"unverified_ids", json::value_from(status->unverified_ids)}};
+  if (!status->is_refused) return api.make_json_response(std::move(body));
+  body["error"] =
+      "protocol version 1 credited the ids in unverified_ids and kept no contents to compare; nothing was queued, so "
+      "send the request again without them";
+  return api.make_json_response(std::move(body), 409);
+}
+
+// Why the validator cannot give a true answer to a request for /v1/deposits.
+std::optional<std::string> find_deposit_obstacle(const ValidatorStatus& status, std::string_view method) {
+  if (status.is_deposit_queue_lost && method == "GET") return std::string(lost_deposit_queue_message);
+  if (!status.is_state_current)
+    return "the validator is catching up, and cannot tell which deposits are credited; retry";
+  return std::nullopt;
 }
 
 net::HttpResponse make_solvency_response(const api::PublicApi& api, const execution::State* state) {
@@ -39,12 +53,16 @@ void route_operator_request(Validator& validator, const api::PublicApi& api, con
   } else if (route == "POST /v1/deposits" || route == "GET /v1/deposits") {
     auto parsed = request.method == "GET" ? execution::DepositRequest() : parse_deposit_request(request.body);
     if (!parsed) return complete(tl::unexpected(parsed.error()));
+    if (const auto obstacle = find_deposit_obstacle(validator.get_status(), request.method))
+      return responder->reply(api.make_error_response(503, *obstacle));
     validator.apply_deposit_request(std::move(*parsed), [&api, responder](const auto& status) {
       responder->reply(make_deposit_response(api, status));
     });
   } else if (route == "GET /v1/solvency") {
     validator.read_state(
         [&api, responder](const auto* state) { responder->reply(make_solvency_response(api, state)); });
+  } else if (request.path == "/v1/oracle" || request.path == "/v1/deposits" || request.path == "/v1/solvency") {
+    responder->reply(api.make_error_response(405, "this endpoint does not take this method"));
   } else {
     responder->reply(api.make_error_response(404, "the operator's listener has no such endpoint"));
   }

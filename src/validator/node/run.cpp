@@ -3,9 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <ranges>
 
 #include "api/api_client.hpp"
-#include "catch_up/messages.hpp"
+#include "api/connection_limits.hpp"
+#include "ledger/history.hpp"
 #include "net/system_runtime.hpp"
 #include "node/consensus_service.hpp"
 #include "node/validator_http.hpp"
@@ -19,13 +21,36 @@ namespace {
 constexpr Duration bootstrap_interval = 250ms;
 constexpr Duration bootstrap_timeout = 2s;
 
+// An observer may hold the results that no validator does. Fetches a range that ends at `last_height`.
+Result<> restore_history(Validator& validator, api::ApiClient& client, protocol::Height last_height) {
+  if (TUVALO_TRY(client.get_results(last_height, 1, false)).empty()) return {};
+  for (uint64_t count = std::min<uint64_t>(last_height.value, catch_up::max_history_height_count); count > 0;
+       count /= 2) {
+    const auto results = TUVALO_TRY(client.get_results(last_height - count + 1, count));
+    if (results.size() < count) continue;
+    Bytes encoding;
+    for (const api::PublishedResult& result : std::views::reverse(results))
+      Encoder(encoding).write(
+          ledger::HeightHistory{result.block, result.certificate, {encode(result.public_result), result.outputs}});
+    validator.add_history(last_height, std::move(encoding));
+    break;
+  }
+  return {};
+}
+
 // Peers admit only the keys that they know, so a validator cannot ask them for the epoch proofs that name those keys.
 void bootstrap_until_shutdown(Validator& validator, const std::string& url, net::ShutdownSignal& shutdown) {
   api::ApiClient client(url, bootstrap_timeout);
   bool has_failed = false;
   while (!shutdown.wait_for(bootstrap_interval)) {
     const ValidatorStatus status = validator.get_status();
-    if (status.state == protocol::ChainState::live) continue;
+    if (status.state == protocol::ChainState::live) {
+      if (status.history.is_backfilling || status.history.start_height <= protocol::Height(1)) continue;
+      const Result<> restored = restore_history(validator, client, status.history.start_height - 1);
+      if (!restored && !has_failed) spdlog::warn("cannot read bootstrap_url {}: {}", url, restored.error().message);
+      has_failed = !restored;
+      continue;
+    }
     auto proofs = client.get_epoch_proofs(status.newest_known_epoch + 1, catch_up::max_epoch_proof_count);
     if (!proofs && !has_failed) spdlog::warn("cannot read bootstrap_url {}: {}", url, proofs.error().message);
     has_failed = !proofs;
@@ -56,8 +81,10 @@ Result<> run_validator(const ValidatorConfig& config) {
   };
 
   net::SystemRuntime runtime;
-  const auto validator =
-      create_validator(config, {runtime, storage::get_posix_file_system(), crypto::get_system_random(), fail});
+  ValidatorConfig limited_config = config;
+  limited_config.max_trader_file_count = TUVALO_TRY(api::get_connection_limits()).trader_count;
+  const auto validator = create_validator(
+      std::move(limited_config), {runtime, storage::get_posix_file_system(), crypto::get_system_random(), fail});
   std::optional<ValidatorHttp> http;
   validator->start()
       .and_then([&] {

@@ -29,6 +29,8 @@ struct ValidatorStatus {
 
   bool is_clock_synchronized() const { return abs(clock_offset) <= 1s; }
   protocol::ProtocolVersion protocol_version = protocol::first_protocol_version;  // of `epoch`
+  bool is_state_current = false;       // false while a later state is to be expected from peers
+  bool is_deposit_queue_lost = false;  // see DepositFile::is_lost()
 };
 
 // The references must outlive the validator.
@@ -75,6 +77,8 @@ class Validator {
   virtual protocol::AbsenceReply poll_absence(const std::string& host, protocol::PromisedLeaves request) = 0;
   // Takes untrusted proofs of consecutive epochs, at most catch_up::max_epoch_proof_count.
   virtual void add_epoch_proofs(std::vector<protocol::EpochProof> proofs) = 0;
+  // See Ledger::add_history().
+  virtual void add_history(protocol::Height last_height, Bytes encoding) = 0;
 };
 
 std::unique_ptr<Validator> create_validator(ValidatorConfig config, ValidatorEnvironment environment);

@@ -53,6 +53,7 @@ struct ValidatorConfig {
   std::optional<std::string> bootstrap_url;
 
   ListenAddresses listen;
+  size_t max_trader_file_count = SIZE_MAX;  // not a setting: it follows from the limit on open files
   ThreadCounts threads;
   std::vector<VerifierEndpoint> verifiers;
 

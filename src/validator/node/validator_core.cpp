@@ -11,7 +11,32 @@ using protocol::ChainState;
 constexpr Duration tick_interval = 4ms;
 static_assert(tick_interval <= consensus::max_tick_interval);
 
+// After a start, peers have this long to report a later height.
+constexpr Duration peer_report_timeout = 2s;
+constexpr uint64_t max_current_lag_blocks = 64;
+
+namespace {
+
+// Whether the message carries or requests a proof that its receiver would keep for good.
+bool concerns_finality(const transport::PeerMessage& message) {
+  if (const auto* inner = std::get_if<consensus::Message>(&message))
+    return !std::holds_alternative<consensus::Heartbeat>(*inner);
+  const auto* inner = std::get_if<catch_up::Message>(&message);
+  return std::get_if<catch_up::EpochProofRequest>(inner) != nullptr ||
+         std::get_if<catch_up::EpochProofReply>(inner) != nullptr;
+}
+
+// A former member may not download snapshots.
+catch_up::Message remove_offers(catch_up::Message message) {
+  if (auto* status = std::get_if<catch_up::PeerStatus>(&message)) status->snapshots.clear();
+  return message;
+}
+
+}  // namespace
+
 void ValidatorCore::on_peer_message(protocol::ValidatorIndex sender, transport::PeerMessage message) {
+  if (former_members_.contains(sender) && !std::holds_alternative<catch_up::Message>(message)) return;
+  if (!ledger_->is_peer_cleared(sender) && concerns_finality(message)) return;
   const Overloaded route{
       [&](consensus::Message& inner) { consensus_->on_message(sender, inner); },
       [&](lanes::Message& inner) { lanes_->on_message(sender, std::move(inner)); },
@@ -42,6 +67,10 @@ void ValidatorCore::on_tick(Instant due_time) {
   keys_->on_tick(now);
   const ingress::ChainStatus previous = get_chain_status();
   update_status();
+  if (const bool lacks_history = status_.history.missing_block_count > 0;
+      std::exchange(lacks_history_, lacks_history) != lacks_history) {
+    update_peers();
+  }
   if (status_.state != previous.state || status_.finalized_height != previous.finalized_height)
     ingress_->post([status = get_chain_status()](ingress::Ingress& ingress) { ingress.set_status(status); });
   // A report makes this validator present, which gives a newcomer its voting stake.
@@ -74,6 +103,12 @@ void ValidatorCore::update_status() {
   status.history = ledger.history;
   status.is_age_estimated = age.is_estimated;
   status.is_quorum_reachable = connectivity == health::Connectivity::quorum;
+  // Without a quorum, its own newest state is the best that a validator can have.
+  status.is_state_current =
+      ledger.is_caught_up || (!status.is_quorum_reachable && clock_.get_now() - started_at_ >= peer_report_timeout &&
+                              ledger.executed_height > protocol::Height(0) &&
+                              ledger.executed_height + max_current_lag_blocks >= ledger.finalized_height);
+  status.is_deposit_queue_lost = feeds_->is_deposit_queue_lost();
   status.clock_offset = consensus.get_host_clock_offset();
   status.protocol_version = committee_->get_version();
   status.state = ingress::get_state_at_age(status.state, status.age);
@@ -106,6 +141,9 @@ void ValidatorCore::update_peers() {
   peers.reserve(validators.size());
   for (auto& [index, validator] : validators) peers.push_back(std::move(validator));
   live_transport_->set_peers(peers);
+  is_former_member_ = !find_identity(*committees_.back(), config_.consensus_keys).is_member();
+  former_members_.update(committees_, peers);
+  former_members_.append_to(peers, lacks_history_);
   bulk_transport_->set_peers(peers);
 }
 
@@ -160,11 +198,18 @@ void ValidatorCore::submit_evidence(const protocol::Evidence& evidence) {
 }
 
 void ValidatorCore::send_message(protocol::ValidatorIndex peer, catch_up::Message message) {
+  if (former_members_.contains(peer)) return bulk_transport_->send({peer}, remove_offers(std::move(message)));
+  if (is_former_member_) return bulk_transport_->send({peer}, std::move(message));
   const bool is_deferrable = catch_up::is_deferrable(message);
   get_transport(message).send({peer}, std::move(message), is_deferrable);
 }
 
 void ValidatorCore::broadcast_message(catch_up::Message message) {
+  if (is_former_member_ && !catch_up::is_bulk(message)) {
+    bulk_transport_->broadcast(message);
+  } else if (std::holds_alternative<catch_up::PeerStatus>(message) && !former_members_.get_indexes().empty()) {
+    bulk_transport_->send(former_members_.get_indexes(), remove_offers(message));
+  }
   const bool is_deferrable = catch_up::is_deferrable(message);
   get_transport(message).broadcast(std::move(message), is_deferrable);
 }

@@ -10,6 +10,7 @@
 #include "node/consensus_service.hpp"
 #include "node/feed_service.hpp"
 #include "node/flow_service.hpp"
+#include "node/former_members.hpp"
 #include "node/key_service.hpp"
 #include "node/payload_service.hpp"
 #include "node/validator.hpp"
@@ -39,6 +40,9 @@ class ValidatorCore final : public Validator, private ledger::Host {
     return absences_->poll_reply(host, std::move(request));
   }
   void add_epoch_proofs(std::vector<protocol::EpochProof> proofs) override;
+  void add_history(protocol::Height last_height, Bytes encoding) override {
+    core_.post([this, last_height, encoding = std::move(encoding)] { ledger_->add_history(last_height, encoding); });
+  }
 
  private:
   Result<ledger::RecoveredLedger> open_ledger();
@@ -114,6 +118,9 @@ class ValidatorCore final : public Validator, private ledger::Host {
   protocol::CommitteePtr committee_;                // the one that consensus runs in
   size_t announced_epoch_count_ = 0;                // to the ingress
   protocol::Epoch certified_epoch_;
+  FormerMembers former_members_;
+  bool is_former_member_ = false;  // or not yet a member
+  bool lacks_history_ = false;
 
   mutable std::mutex status_mutex_;
   ValidatorStatus status_;  // written on the core loop

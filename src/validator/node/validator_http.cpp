@@ -2,6 +2,7 @@
 
 #include <boost/json.hpp>
 
+#include "api/connection_limits.hpp"
 #include "node/operator_endpoints.hpp"
 #include "protocol/supported_version.hpp"
 
@@ -26,6 +27,7 @@ ValidatorHttp::ValidatorHttp(const ValidatorConfig& config, Validator& validator
 
 Result<> ValidatorHttp::start() {
   net::HttpServerOptions options{.address = config_.listen.http,
+                                 .max_connection_count = TUVALO_TRY(api::get_connection_limits()).http_count,
                                  .max_body_bytes = protocol::max_record_bytes,
                                  .make_error_response = std::bind_front(&api::PublicApi::make_error_response, &api_)};
   public_server_ =
@@ -40,7 +42,8 @@ Result<> ValidatorHttp::start() {
 net::HttpResponse ValidatorHttp::make_status_response(bool is_health_check) const {
   const ValidatorStatus status = validator_.get_status();
   const bool is_healthy = status.state == protocol::ChainState::live && status.is_voting &&
-                          status.is_clock_synchronized() && !status.history.is_backfilling;
+                          status.is_clock_synchronized() && !status.history.is_backfilling &&
+                          !status.is_deposit_queue_lost;
   return api_.make_json_response({{"state", get_name(status.state)},
                                   {"epoch", status.epoch.value},
                                   {"release", protocol::get_release()},
@@ -51,6 +54,7 @@ net::HttpResponse ValidatorHttp::make_status_response(bool is_health_check) cons
                                   {"is_quorum_reachable", status.is_quorum_reachable},
                                   {"clock_offset_ms", status.clock_offset / 1ms},
                                   {"is_clock_synchronized", status.is_clock_synchronized()},
+                                  {"is_deposit_queue_lost", status.is_deposit_queue_lost},
                                   {"is_backfilling", status.history.is_backfilling},
                                   {"history_start_height", status.history.start_height.value},
                                   {"update_start_height", status.history.update_start_height.value},
@@ -60,12 +64,15 @@ net::HttpResponse ValidatorHttp::make_status_response(bool is_health_check) cons
 
 bool ValidatorHttp::handle_monitoring_request(const net::HttpRequest& request, const Responder& responder,
                                               MetricsCache& metrics) {
-  if (request.method != "GET") return false;
-  if (request.path == "/v1/status" || request.path == "/v1/health") {
+  if (request.path != "/v1/status" && request.path != "/v1/health" && request.path != "/metrics") return false;
+  if (request.method != "GET") {
+    responder->reply(api_.make_error_response(405, "this endpoint takes GET"));
+    return true;
+  }
+  if (request.path != "/metrics") {
     responder->reply(make_status_response(request.path == "/v1/health"));
     return true;
   }
-  if (request.path != "/metrics") return false;
   const auto reply = [this, responder](const std::string& text) {
     responder->reply(api_.add_tip_headers({200, "text/plain; version=0.0.4", text}));
   };

@@ -139,6 +139,7 @@ Result<> ValidatorCore::start() {
 
   // No peer is admitted and no trader is served before this task.
   core_.post([this] {
+    ledger_->remember_final_block(*consensus_->get_consensus().get_finalized_block());
     for (const protocol::CommitteePtr& committee : committees_) keys_->on_committee(committee);
     for (const protocol::CommitteePtr& committee : committees_) consensus_->add_committee(committee);
     announce_epochs();

@@ -1,0 +1,160 @@
+// Directed scenarios on whole validators: what was stored survives damage, changes of the set and forks.
+#include "sim/cluster_testing.hpp"
+#include "sim/operators.hpp"
+#include "storage/damage_testing.hpp"
+
+namespace tuvalo::sim {
+namespace {
+
+using protocol::Height;
+
+class StoredData : public ClusterTest {
+ protected:
+  node::ValidatorStatus get_status(HostId host) { return get_host(host).validator->get_status(); }
+
+  bool has_all_history(HostId host, Height last_height) {
+    const ledger::HistoryStatus history = get_status(host).history;
+    if (history.is_backfilling || history.missing_block_count > 0) return false;
+    const storage::ResultStore& store = get_host(host).validator->get_result_store();
+    for (Height height(1); height <= last_height; ++height) {
+      if (!store.get_block(height) || !store.get_certificate(height) || !store.get_outputs(height) ||
+          !store.get_updates(height))
+        return false;
+    }
+    return store.get_epoch_proof(protocol::Epoch(1)).has_value();
+  }
+
+  execution::DepositQueueStatus send_deposits(HostId host, std::vector<protocol::Deposit> deposits) {
+    std::optional<execution::DepositQueueStatus> reply;
+    get_host(host).validator->apply_deposit_request({std::move(deposits)},
+                                                    [&](const auto& status) { reply = status.value(); });
+    EXPECT_TRUE(wait_until([&] { return reply.has_value(); }));
+    return reply.value_or(execution::DepositQueueStatus());
+  }
+
+  static protocol::Deposit make_deposit(uint64_t id, int64_t amount) {
+    return {id, protocol::DepositTarget::insurance_fund, {}, protocol::Money(amount)};
+  }
+};
+
+TEST_F(StoredData, HistoryComesFromAValidatorThatLeftEpochsAgo) {
+  start({.stakes_usd = {10'000, 10'000, 10'000, 10'000, 10'000}});
+  Operators operators(*cluster);
+  operators.enqueue(4, protocol::Leave{});
+  ASSERT_TRUE(wait_until([&] { return !cluster->is_member(get_host(4)); }));
+  ASSERT_TRUE(wait_for_epochs(2));
+  for (const HostId host : {0, 1, 2, 3}) {
+    storage::flip_bit(*get_host(host).disk, "/data/results/outputs/000000000000.heights", 64);
+    ASSERT_FALSE(get_host(host).validator->get_result_store().get_outputs(Height(1)));
+  }
+  EXPECT_TRUE(wait_until([&] { return has_all_history(0, Height(1)); }));
+  expect_clean_history();
+}
+
+TEST_F(StoredData, ValidatorThatWasDownWhenItLeftFetchesItsLastEpoch) {
+  start({.stakes_usd = {10'000, 10'000, 10'000, 10'000, 10'000}, .max_body_bytes = 64 << 20});
+  Operators operators(*cluster);
+  operators.enqueue(4, protocol::Leave{});
+  bool is_departure_pending = false;
+  ASSERT_TRUE(wait_until([&] {
+    get_host(4).validator->read_state([&](const execution::State* state) {
+      const auto pending = state->get_pending_epoch();
+      if (pending && pending->validators.size() == 4) is_departure_pending = true;
+    });
+    run_for(20ms);
+    return is_departure_pending;
+  }));
+  cluster->kill(get_host(4));
+  ASSERT_TRUE(wait_until([&] { return !cluster->is_member(get_host(4)); }));
+  const Height last_height = cluster->checker.get_finalized_height();
+  run_for(2s);
+  cluster->start(get_host(4));
+  EXPECT_TRUE(wait_until([&] { return get_status(4).finalized_height >= last_height; }));
+  expect_clean_history();
+  EXPECT_EQ(get_status(4).finalized_height, last_height);
+}
+
+TEST_F(StoredData, DepositConflictSurvivesARestart) {
+  start();
+  for (const HostId host : {3, 0, 1, 2}) send_deposits(host, {make_deposit(1000, host == 3 ? 9 : 1)});
+  run_for(5s);
+  ASSERT_THAT(send_deposits(3, {make_deposit(1001, 1)}).conflicting_ids, testing::ElementsAre(1000));
+  cluster->cut_power(get_host(3));
+  cluster->start_all();
+  ASSERT_TRUE(wait_until_all_vote());
+  run_for(1s);
+  EXPECT_THAT(send_deposits(3, {}).conflicting_ids, testing::ElementsAre(1000));
+}
+
+// The parameter is a file, or a directory whose files are all damaged.
+class DamagedFile : public StoredData, public testing::WithParamInterface<std::string> {};
+
+TEST_P(DamagedFile, IsRepaired) {
+  start();
+  Host& host = get_host(3);
+  size_t queued_count = 0;
+  for (const storage::Damage damage : storage::all_damage_kinds) {
+    SCOPED_TRACE(get_name(damage));
+    const auto older_disk = host.disk->copy_disk();
+    send_deposits(3, {make_deposit(1000 + ++queued_count, 1)});
+    run_for(2s);
+    const Height last_height = get_status(3).finalized_height;
+    cluster->kill(host);
+    size_t damaged_count = 0;
+    for (const storage::Path& path : host.disk->get_paths()) {
+      if (path != "/data/" + GetParam() && path.parent_path() != "/data/" + GetParam()) continue;
+      storage::damage_file(*host.disk, path, damage, older_disk->read_file(path).value_or(Bytes()));
+      ++damaged_count;
+    }
+    ASSERT_GT(damaged_count, 0);
+    cluster->start(host);
+    ASSERT_TRUE(wait_until_all_vote());
+    run_for(3s);
+    ASSERT_TRUE(wait_until([&] {
+      run_for(100ms);
+      return has_all_history(3, last_height);
+    }));
+    EXPECT_EQ(send_deposits(3, {}).queued_count, queued_count);
+  }
+  expect_clean_history();
+}
+
+INSTANTIATE_TEST_SUITE_P(StoredData, DamagedFile,
+                         testing::Values("safety", "signed-results", "deposits", "deposits-copy", "snapshot-hashes",
+                                         "bodies", "results/manifest", "results/blocks", "results/certificates",
+                                         "results/outputs", "results/updates", "results/epochs", "secrets",
+                                         "snapshots"));
+
+// The parameters are the length of the branch that validator 0 holds, and the length of an epoch.
+class Fork : public StoredData, public testing::WithParamInterface<std::pair<uint64_t, uint64_t>> {};
+
+TEST_P(Fork, StopsOnlyTheReturningValidator) {
+  const auto [branch_blocks, epoch_blocks] = GetParam();
+  cluster.emplace(ClusterOptions{.epoch_blocks = epoch_blocks, .snapshot_blocks = 200}).start_all();
+  const auto wait_for_height = [&](HostId host, Height height) {
+    return wait_until([&] { return get_host(host).validator && get_status(host).finalized_height >= height; });
+  };
+  const Height copy_height(65);
+  ASSERT_TRUE(wait_for_height(0, copy_height));
+  std::map<HostId, std::unique_ptr<storage::MemoryFileSystem>> old_disks;
+  for (const HostId peer : {1, 2, 3}) old_disks[peer] = get_host(peer).disk->copy_disk();
+  ASSERT_TRUE(wait_for_height(0, copy_height + branch_blocks));
+  cluster->kill(get_host(0));
+  for (auto& [peer, disk] : old_disks) cluster->replace_disk(get_host(peer), std::move(disk));
+  for (const HostId peer : {1, 2, 3}) cluster->start(get_host(peer));
+  ASSERT_TRUE(wait_for_height(1, copy_height + 30));
+
+  cluster->start(get_host(0));
+  ASSERT_TRUE(wait_until([&] { return get_host(0).disk->read_file("/data/fork-evidence").has_value(); }));
+  run_for(2s);
+  empty_disk(0);
+  for (Host& host : cluster->hosts) cluster->kill(host);
+  cluster->start_all();
+  for (const Host& host : cluster->hosts) EXPECT_TRUE(wait_for_height(host.id, copy_height + 250));
+}
+
+INSTANTIATE_TEST_SUITE_P(StoredData, Fork,
+                         testing::Values(std::pair(6, 10'000), std::pair(120, 10'000), std::pair(200, 50)));
+
+}  // namespace
+}  // namespace tuvalo::sim

@@ -1,0 +1,74 @@
+// A snapshot that cannot be loaded replaces no other, and lost ones come back from a single peer.
+#include <gmock/gmock.h>
+
+#include "ledger/cluster_testing.hpp"
+#include "ledger/snapshotter.hpp"
+
+namespace tuvalo::ledger {
+namespace {
+
+using namespace catch_up;
+using namespace protocol;
+
+class SnapshotTest : public testing::Test {
+ protected:
+  std::vector<storage::Path> list_manifests() const {
+    std::vector<storage::Path> paths = validator.disk->get_paths();
+    std::erase_if(paths, [](const storage::Path& path) { return !path.string().ends_with("-manifest"); });
+    return paths;
+  }
+
+  TestCluster cluster{10'000};
+  TestValidator& validator = cluster.validators[3];
+};
+
+TEST_F(SnapshotTest, StateThatDoesNotDecodeSupersedesNoSnapshot) {
+  cluster.run_to_height(130);
+  const std::vector<storage::Path> expected = list_manifests();
+  // The invalid validator set stands in for any state that execution reaches and decoding refuses.
+  validator.ledger->read_certified_state([](const execution::State* state) {
+    auto committee = std::make_shared<Committee>(*state->get_committee());
+    auto& validators = const_cast<Hashed<EpochInfo>&>(committee->get_info()).validators;
+    validators[1].consensus_key = validators[0].consensus_key;
+    const_cast<CommitteePtr&>(state->get_committee()) = committee;
+    EXPECT_FALSE(decode<execution::State>(encode(*state)));
+  });
+  cluster.run_to_height(250);
+  EXPECT_EQ(list_manifests(), expected);
+}
+
+TEST_F(SnapshotTest, DownloadThatDoesNotDecodeSupersedesNoSnapshot) {
+  cluster.run_to_height(130);
+  const std::vector<storage::Path> expected = list_manifests();
+  const Bytes chunk(256, 1);
+  const auto manifest = std::make_shared<const Hashed<SnapshotManifest>>(
+      SnapshotManifest{.height = Height(600), .chunk_bytes = 256, .chunk_hashes = {compute_chunk_hash(chunk)}});
+  cluster.is_halted = true;
+  cluster.filter_message = [&](ValidatorIndex, ValidatorIndex recipient, Message& message) {
+    if (auto* status = std::get_if<PeerStatus>(&message); status != nullptr && recipient == 3)
+      status->snapshots = {{manifest->height, manifest->hash}};
+    if (auto* reply = std::get_if<ManifestReply>(&message)) reply->manifest = manifest;
+    if (auto* reply = std::get_if<ChunkReply>(&message)) reply->chunk = chunk;
+    return 1ms;
+  };
+  ASSERT_TRUE(cluster.run_until([&] { return validator.fatal_error.has_value(); }));
+  EXPECT_THAT(validator.fatal_error->message, testing::HasSubstr("snapshot of height 600"));
+  EXPECT_EQ(list_manifests(), expected);
+}
+
+TEST_F(SnapshotTest, OwnLostSnapshotIsDownloadedFromOnePeer) {
+  cluster.run_to_height(130);
+  cluster.is_halted = true;
+  for (const size_t index : {1, 2, 3}) cluster.validators[index].kill();
+  for (const storage::Path& path : validator.disk->get_paths()) {
+    if (path.parent_path() == "/data/snapshots") {
+      ASSERT_TRUE(validator.disk->remove_file(path));
+    }
+  }
+  validator.first_key_epoch = Epoch(2);
+  validator.start();
+  EXPECT_TRUE(cluster.run_until([&] { return validator.ledger->get_status().executed_height == Height(120); }));
+}
+
+}  // namespace
+}  // namespace tuvalo::ledger
