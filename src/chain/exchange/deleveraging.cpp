@@ -36,40 +36,33 @@ Wide compute_score(State& state, AccountIndex index, const Market& market) {
   const Position& position = *state.accounts[index].positions.find(market.id);
   const Wide equity = get_ranking_equity(state, index, position);
   if (equity <= 0) return -multiply(max_money, max_money) - 1;
-  const Wide profit_ratio =
-      divide_down(compute_unrealized_pnl(market, position) * ratio_scale, std::abs(position.cost));
+  const Wide profit_ratio = divide_down(compute_unrealized_pnl(market, position) * ratio_scale,
+                                        std::max<int64_t>(std::abs(position.cost), 1));
   const Wide leverage = divide_down(multiply(position.get_lots(), market.lot_value) * ratio_scale, equity);
   return multiply(clamp_to(profit_ratio, -max_money, max_money), clamp_to(leverage, 0, max_money));
 }
 
 class Deleverager {
  public:
-  Deleverager(State& state, AccountIndex account, Position& position)
+  Deleverager(State& state, AccountIndex account, Position& position, int64_t bankruptcy_price)
       : state_(state),
         market_(state.markets[position.market]),
         account_(account),
         position_(position),
         side_(position.get_side()),
-        ranking_(market_.rankings[get_opposite(side_)]) {}
+        ranking_(market_.rankings[get_opposite(side_)]),
+        bankruptcy_price_(bankruptcy_price),
+        covered_ticks_(std::max<int64_t>(get_sign(side_) * (bankruptcy_price - market_.get_mark()), 0)) {}
 
-  void close_position(int64_t bankruptcy_price) {
-    const int64_t sign = get_sign(side_);
-    const int64_t tick_lot_value = market_.parameters.tick_lot_value;
-    const int64_t shortfall_ticks = std::max<int64_t>(sign * (bankruptcy_price - market_.get_mark()), 0);
-    const int64_t covered_ticks =
-        std::min(shortfall_ticks, get_available_insurance(state_, market_) / tick_lot_value / position_.get_lots());
-    const int64_t price = bankruptcy_price - sign * covered_ticks;
-
+  void close_position() {
+    limit_cover();
     if (state_.is_version_1() && has_expired(state_, ranking_)) ranking_.heap.clear();
     if (state_.is_version_1() || ranking_.requester != account_) ranking_.rebuild_count = 0;
     ranking_.requester = account_;
     while (score_holders()) {
       // If a new ranking runs out too, nobody can absorb more loss. The rest closes at the mark, which costs the other
       // side nothing, and the deficit stays with this account to be written off.
-      const bool has_holders = ranking_.rebuild_count < last_rebuild
-                                   ? close_against_ranking(price, covered_ticks * tick_lot_value)
-                                   : close_against_ranking(market_.get_mark(), 0);
-      if (has_holders) break;
+      if (close_against_ranking(/*is_at_mark=*/ranking_.rebuild_count >= last_rebuild)) break;
       ranking_.next_holder = 0;
       if (ranking_.rebuild_count < last_rebuild) ++ranking_.rebuild_count;
     }
@@ -77,6 +70,12 @@ class Deleverager {
   }
 
  private:
+  // Lowers `covered_ticks_` to what the fund can pay on every lot of the open position.
+  void limit_cover() {
+    const int64_t available = get_available_insurance(state_, market_);
+    covered_ticks_ = std::min(covered_ticks_, available / market_.parameters.tick_lot_value / position_.get_lots());
+  }
+
   // Continues an incomplete ranking. Returns false if the block's budget ran out first.
   bool score_holders() {
     const AccountSet& holders = market_.holders[get_opposite(side_)];
@@ -109,9 +108,13 @@ class Deleverager {
   }
 
   // Returns false if the ranking ran out first.
-  bool close_against_ranking(int64_t price, int64_t cover_per_lot) {
+  bool close_against_ranking(bool is_at_mark) {
     while (position_.size != 0 && state_.can_continue_liquidation()) {
       if (ranking_.heap.empty()) return false;
+      // The write-off of the previous holder's deficit may have drawn on the fund.
+      if (!state_.is_before_version_3()) limit_cover();
+      const int64_t price = is_at_mark ? market_.get_mark() : bankruptcy_price_ - get_sign(side_) * covered_ticks_;
+      const int64_t cover_per_lot = is_at_mark ? 0 : covered_ticks_ * market_.parameters.tick_lot_value;
       --state_.budget.liquidation_work;
       const AccountIndex holder = ranking_.heap.front().account;
       charge_valuation(state_, state_.accounts[holder]);
@@ -152,12 +155,14 @@ class Deleverager {
   Position& position_;
   Side side_;
   DeleverageRanking& ranking_;
+  int64_t bankruptcy_price_;
+  int64_t covered_ticks_;  // How far the fund moves the price from `bankruptcy_price_` toward the mark.
 };
 
 }  // namespace
 
 void deleverage_position(State& state, AccountIndex account, Position& position, int64_t bankruptcy_price) {
-  Deleverager(state, account, position).close_position(bankruptcy_price);
+  Deleverager(state, account, position, bankruptcy_price).close_position();
 }
 
 void expire_rankings(State& state) {

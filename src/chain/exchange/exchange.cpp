@@ -10,6 +10,7 @@
 #include "exchange/order_entry.hpp"
 #include "exchange/prefetch.hpp"
 #include "exchange/settings.hpp"
+#include "exchange/settlement.hpp"
 #include "exchange/snapshot.hpp"
 #include "exchange/triggers.hpp"
 #include "exchange/views.hpp"
@@ -104,6 +105,7 @@ Result<> Exchange::check_market_state(MarketId market, protocol::MarketState mar
 void Exchange::begin_block(uint64_t height, uint64_t time_ms, protocol::ProtocolVersion version) {
   TUVALO_ASSERT(height >= state_->height && time_ms >= state_->time_ms && version >= state_->version);
   if (state_->is_version_1() && version > state_->version) leave_version_1(*state_);
+  if (state_->is_before_version_3() && version >= 3) repair_insurance(*state_);
   state_->version = version;
   set_height(*state_, height);
   state_->time_ms = time_ms;

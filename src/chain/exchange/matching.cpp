@@ -64,6 +64,8 @@ Result<Trade, Obstacle> plan_trade(const State& state, const Market& market, con
   if (order.account == taker.account) return end_maker(CancelReason::self_trade);
   if (order.reduce_only) size = std::min(size, maker_ledger.position.get_closable_lots(order.side));
   if (size == 0) return end_maker(CancelReason::reduce_only);
+  // Before version 3 an overdrawn budget makes `size` negative. Such a fill is undefined for a flat maker.
+  if (size < 0 && maker_ledger.position.size == 0) return end_taker(CancelReason::reduce_only);
 
   const auto maker_fee =
       static_cast<int64_t>(compute_fee(market.get_notional(order.price, size), market.parameters.maker_fee_ppm));

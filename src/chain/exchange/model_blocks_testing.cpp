@@ -183,13 +183,16 @@ void Model::rank(MarketId market, int sign) {
   for (const auto& key : keys) accounts.push_back(std::get<2>(key));
 }
 
-void Model::close_down_ranking(AccountIndex account, MarketId market, int64_t price, int64_t covered_ticks) {
+void Model::close_down_ranking(AccountIndex account, MarketId market, int64_t base_price, int64_t& covered_ticks) {
   const Integer& size = get_holding(account, market).size;
   const int sign = size.sign();
   if (sign == 0) return;
   std::vector<AccountIndex>& ranking = listings_[market].rankings[-sign].second;
-  const Integer loss_per_lot = get_value(market, sign * (price - listings_[market].mark), 1);
   while (size != 0 && !ranking.empty()) {
+    if (version_ > 2 && get_value(market, covered_ticks, abs(size)) > get_available_fund(market))
+      covered_ticks = static_cast<int64_t>(get_available_fund(market) / get_value(market, 1, abs(size)));
+    const int64_t price = base_price - sign * covered_ticks;
+    const Integer loss_per_lot = get_value(market, sign * (price - listings_[market].mark), 1);
     const AccountIndex other = ranking.front();
     Integer lots = std::min(abs(size), -sign * get_holding(other, market).size);
     if (loss_per_lot > 0 && bug_ != Bug::deleverage_below_zero)
@@ -212,16 +215,16 @@ void Model::deleverage(AccountIndex account, MarketId market) {
   const int sign = size.sign();
   const int64_t mark = listings_[market].mark;
   const int64_t bankruptcy_price = get_bankruptcy_price(account, market);
-  const auto covered_ticks =
+  auto covered_ticks =
       static_cast<int64_t>(std::min<Integer>(std::max<int64_t>(sign * (bankruptcy_price - mark), 0),
                                              get_available_fund(market) / get_value(market, 1, abs(size))));
-  const int64_t price = bankruptcy_price - sign * covered_ticks;
   if (time_ms_ < listings_[market].rankings[-sign].first + 1'000)
-    close_down_ranking(account, market, price, covered_ticks);
+    close_down_ranking(account, market, bankruptcy_price, covered_ticks);
   if (size != 0) rank(market, -sign);
-  close_down_ranking(account, market, price, covered_ticks);
+  close_down_ranking(account, market, bankruptcy_price, covered_ticks);
   if (size != 0) rank(market, -sign);
-  close_down_ranking(account, market, mark, 0);
+  covered_ticks = 0;
+  close_down_ranking(account, market, mark, covered_ticks);
 }
 
 void Model::liquidate(AccountIndex account, Group group) {

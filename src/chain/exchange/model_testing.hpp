@@ -177,7 +177,7 @@ class Model {
   bool needs_backstop(AccountIndex account, Group group) const;
   void sell_slices(AccountIndex account, MarketId market);
   void rank(MarketId market, int sign);
-  void close_down_ranking(AccountIndex account, MarketId market, int64_t price, int64_t covered_ticks);
+  void close_down_ranking(AccountIndex account, MarketId market, int64_t base_price, int64_t& covered_ticks);
   void deleverage(AccountIndex account, MarketId market);
   void liquidate(AccountIndex account, Group group);
   void run_liquidations();

@@ -75,7 +75,7 @@ void write_off_deficit(State& state, Market& market, AccountIndex index) {
   const Wide deficit = -(position.is_isolated() ? position.isolated_margin : account.cash);
   if (!is_group_flat || deficit <= 0) return;
 
-  const int64_t covered = clamp_to(deficit, 0, get_available_insurance(state, market));
+  const auto covered = static_cast<int64_t>(std::min<Wide>(deficit, get_available_insurance(state, market)));
   transfer_to_insurance(state, market, -covered);
   state.treasury.bad_debt += deficit - covered;
   if (position.is_isolated()) {
@@ -103,7 +103,16 @@ void settle_trade(State& state, Market& market, const TradeParty& maker, const T
 }
 
 int64_t get_available_insurance(const State& state, const Market& market) {
-  return clamp_to(state.treasury.insurance_fund, 0, market.parameters.insurance_budget.value - market.insurance_drawn);
+  return std::min(clamp_to(state.treasury.insurance_fund, 0, INT64_MAX),
+                  market.parameters.insurance_budget.value - market.insurance_drawn);
+}
+
+void repair_insurance(State& state) {
+  Treasury& treasury = state.treasury;
+  if (treasury.insurance_fund < 0) treasury.bad_debt -= std::exchange(treasury.insurance_fund, 0);
+  for (Market& market : state.markets) {
+    market.insurance_drawn = std::min(market.insurance_drawn, market.parameters.insurance_budget.value);
+  }
 }
 
 }  // namespace tuvalo::exchange

@@ -17,7 +17,10 @@ struct TradeParty {
 // or reversed loses its reduce-only orders, and one left flat with a negative balance has it written off.
 void settle_trade(State& state, Market& market, const TradeParty& maker, const TradeParty& taker);
 
-// What the insurance fund can still pay for `market`.
+// What the insurance fund can still pay for `market`. Before version 3 it is negative if the budget is overdrawn.
 int64_t get_available_insurance(const State& state, const Market& market);
+
+// Versions 1 and 2 can overdraw the fund and a market's budget. The fund's overdraft becomes bad debt.
+void repair_insurance(State& state);
 
 }  // namespace tuvalo::exchange

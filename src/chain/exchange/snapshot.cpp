@@ -168,11 +168,15 @@ class StateDecoder {
   bool has_account(AccountIndex account) const { return account < state_.accounts.get_count(); }
   bool has_market(MarketId market) const { return market < state_.markets.size(); }
 
+  // Of the insurance fund and of a market's budget. See repair_insurance().
+  int64_t get_max_overdraft() const { return state_.is_before_version_3() ? max_money : 0; }
+
   bool is_treasury_valid() const {
     const Treasury& treasury = state_.treasury;
     return is_within(treasury.net_deposits, max_stored_money) &&
-           is_within(treasury.insurance_fund, 0, max_stored_money) && is_within(treasury.fees, 0, max_stored_money) &&
-           is_within(treasury.bad_debt, 0, max_stored_money) && is_within(treasury.funding_remainder, 0, ppb_scale - 1);
+           is_within(treasury.insurance_fund, -get_max_overdraft(), max_stored_money) &&
+           is_within(treasury.fees, 0, max_stored_money) && is_within(treasury.bad_debt, 0, max_stored_money) &&
+           is_within(treasury.funding_remainder, 0, ppb_scale - 1);
   }
 
   void decode_ranking(DeleverageRanking& ranking) {
@@ -201,7 +205,7 @@ class StateDecoder {
         market.status.oracle_time_ms <= state_.time_ms && is_within(market.funding_index, max_funding_index) &&
         is_within(market.funding_drift, 0, max_money) && is_within(market.premium_sum_ppb, max_stored_money) &&
         is_within(market.premium_sample_count, 0, funding_samples_per_interval) &&
-        is_within(market.insurance_drawn, 0, market.parameters.insurance_budget.value);
+        is_within(market.insurance_drawn, 0, market.parameters.insurance_budget.value + get_max_overdraft());
     if (check(is_valid, "a market is invalid")) state_.add_market(std::move(market));
     net_sizes_.push_back(0);
   }
@@ -240,7 +244,8 @@ class StateDecoder {
              position.review_level == no_level && !position.is_liquidating;
     }
     const Market& market = state_.markets[position.market];
-    return is_within(multiply(position.cost, get_sign(position.get_side())), position.get_lots(), max_notional) &&
+    // A fill of negative size before version 3 can leave `cost` with either sign.
+    return is_within(position.cost, max_notional) &&
            is_within(multiply(position.get_lots(), market.lot_value), 1, max_open_notional) &&
            is_within(position.funding_index, max_funding_index) &&
            is_within(market.funding_index - position.funding_index, max_exact_funding / position.get_lots()) &&

@@ -113,6 +113,8 @@ struct State {
 
   // Every rule that differs in blocks of protocol version 1 is selected by a call to this function.
   bool is_version_1() const { return version == 1; }
+  // The same for the rules that differ in versions 1 and 2.
+  bool is_before_version_3() const { return version < 3; }
 
   // Version 1 checks the liquidation work only between accounts.
   bool can_continue_liquidation() const { return is_version_1() ? budget.match_steps > 0 : budget.can_liquidate(); }
