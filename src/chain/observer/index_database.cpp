@@ -11,6 +11,13 @@ using storage::StorageResult;
 constexpr const char* first_write_key = "v";
 constexpr const char* write_key_prefix = "s";
 
+// RocksDB's own text log aborts the process at the line after one that it failed to write.
+class SilentLogger final : public rocksdb::Logger {
+ public:
+  using Logger::Logv;
+  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+};
+
 std::string make_write_key(uint64_t number) {
   std::string key = write_key_prefix;
   append_big_endian(key, number, sizeof number);
@@ -48,7 +55,7 @@ StorageResult<std::unique_ptr<IndexDatabase>> IndexDatabase::open(const storage:
 }
 
 IndexDatabase::~IndexDatabase() {
-  // Closing flushes the log, which aborts the process after a failed write.
+  // Closing flushes the write-ahead log, and RocksDB asserts that a file is not written after a failure.
   if (!write_result_) std::ignore = database_.release();
 }
 
@@ -58,8 +65,7 @@ StorageResult<> IndexDatabase::open_database() {
   options.compression = rocksdb::kNoCompression;  // tags are random
   options.write_buffer_size = 32 << 20;
   options.max_open_files = 512;
-  options.max_log_file_size = 1 << 20;  // By default the text log grows for as long as the process runs.
-  options.keep_log_file_num = 2;
+  options.info_log = std::make_shared<SilentLogger>();
   options.level_compaction_dynamic_level_bytes = true;
   rocksdb::DB* database = nullptr;
   TUVALO_TRY(check_status(rocksdb::DB::Open(options, directory_.string(), &database)));

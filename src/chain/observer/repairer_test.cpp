@@ -189,7 +189,7 @@ TEST_F(RepairTest, EachKindOfDamageToEachFileIsRepairedOrNamed) {
 void fail_index_write(const storage::Path& directory) {
   auto index = require_value(TagIndex::open(directory));
   std::signal(SIGXFSZ, SIG_IGN);
-  const rlimit limit{1 << 20, 1 << 20};
+  const rlimit limit{1, 1};
   setrlimit(RLIMIT_FSIZE, &limit);
   const bool is_added = index->add_outputs({}, std::vector<crypto::StealthOutput>(100'000)).has_value();
   const bool is_committed = index->commit({}, {}).has_value();

@@ -17,7 +17,6 @@ namespace tuvalo::observer {
 namespace {
 
 using protocol::Epoch;
-using storage::ErrorKind;
 
 constexpr size_t prefix_size = api::TagPrefix::max_bit_count / 8;
 constexpr size_t height_size = 6;
