@@ -15,6 +15,7 @@ import { Session } from "./session.js";
 import type { SessionHandler } from "./session.js";
 import type { SigningPool } from "./signing-pool.js";
 import { SigningQueue } from "./signing-queue.js";
+import { notAuthorizedReason } from "./validator-link.js";
 import type { LinkContext, ValidatorLink } from "./validator-link.js";
 
 const requestTimeoutMs = 1000;
@@ -135,11 +136,12 @@ export class AccountClient implements SessionHandler {
     const { validator, head } = this.session;
     if (validator === undefined || head.height === 0n) throw new Error("no result was certified before the login");
     if (result?.isAuthorized !== true) {
-      this.refusingValidators.add(validator.index);
-      const reason = "the key is not authorized for the account";
+      // A validator also ends the login of a key whose lifetime has changed, so only a new login shows a refusal.
+      if (this.session.link !== undefined) throw new Error("the validator ended the login");
+      if (this.session.isValidatorCurrent) this.refusingValidators.add(validator.index);
       if (this.context.verifier.getCommittee().exceedsThirds(this.refusingValidators, 1))
-        this.listener.onFatalError(reason);
-      throw new Error(reason);
+        this.listener.onFatalError(notAuthorizedReason);
+      throw new Error(notAuthorizedReason);
     }
     this.refusingValidators.clear();
     // An order that executed at or below the delivered height would be taken for dropped.

@@ -9,26 +9,39 @@ const expiryTimeMarginMs = 2000;
 export const stallAgeMs = 500;
 const maxResultLagMs = 1000;
 const maxClockDrift = 0.01;
+// While validators correct their clocks, block time runs up to 5% faster than real time.
+const minRealTimeRatio = 0.95;
+// An overloaded chain's updates are old but keep coming, so a recent one raises the age that counts as a stall.
+const recentPushMs = 250;
+const pushedStallAgeMs = 1500;
 
 export class ChainHead {
   height = 0n;
   /** The monotonic times at which the result was first verified, and last shown as a validator's newest. */
   verifiedAtMs = -Infinity;
   shownAtMs = -Infinity;
+  /** As of the last status or result. */
+  isStalled = false;
   private timeMs = 0n;
   private shownAgeMs = 0;
   private lowestDelayMs = Infinity;
   private resultLagMs = 0;
+  private isPushed = false;
+  /** The block with `blockTimeMs` became final no earlier than the monotonic time `finalAtMs`. */
+  private ageSample = { blockTimeMs: 0n, finalAtMs: -Infinity };
 
-  get isStalled(): boolean {
-    return this.shownAgeMs > stallAgeMs;
+  /** The block time from the last age sample to the head. */
+  get extrapolationMs(): number {
+    return Math.max(Number(this.timeMs - this.ageSample.blockTimeMs), 0);
   }
 
+  /** An upper bound. A result's arrival does not date it, so this extrapolates the last age sample by block time. */
   getAgeMs(nowMs: number): number {
-    return Math.round(this.shownAgeMs + nowMs - this.shownAtMs);
+    const finalAtMs = this.ageSample.finalAtMs + minRealTimeRatio * this.extrapolationMs;
+    return Math.max(this.getShownAgeMs(nowMs), Math.ceil(nowMs - finalAtMs));
   }
 
-  addVerifiedHeader(header: ResultHeader, nowMs: number): void {
+  addVerifiedHeader(header: ResultHeader, nowMs: number, isPushed: boolean): void {
     if (header.height <= this.height) return;
     // A result that comes later after its block's time than usual shows that newer blocks exist. The usual delay
     // includes the offset between the clocks, and rises slowly to follow their drift.
@@ -39,20 +52,37 @@ export class ChainHead {
     this.timeMs = header.timeMs;
     this.verifiedAtMs = this.shownAtMs = nowMs;
     this.shownAgeMs = 0;
+    this.isStalled = false;
+    this.isPushed = isPushed;
+  }
+
+  /** In reply to a request that left at `requestTimeMs`, a validator gave `ageMs` for the block of `header`. */
+  addAgeSample(header: ResultHeader, ageMs: bigint, requestTimeMs: number): void {
+    this.ageSample = { blockTimeMs: header.timeMs, finalAtMs: requestTimeMs - Number(ageMs) };
   }
 
   /** A validator says, without proof, that `height` is its newest result and `ageMs` the age of its newest block. */
   addStatus(height: bigint, ageMs: bigint, nowMs: number): void {
-    if (height !== this.height) return;
-    this.shownAtMs = nowMs;
-    this.shownAgeMs = Math.max(Number(BigInt.asUintN(32, ageMs)), nowMs - this.verifiedAtMs);
+    // A pushed status precedes the result of its height, so it shows nothing about the verified one.
+    if (height > this.height) return;
+    if (height === this.height) {
+      this.shownAtMs = nowMs;
+      this.shownAgeMs = Math.max(Number(BigInt.asUintN(32, ageMs)), nowMs - this.verifiedAtMs);
+    }
+    const hasRecentPush = this.isPushed && nowMs - this.verifiedAtMs <= recentPushMs;
+    this.isStalled = this.getShownAgeMs(nowMs) > (hasRecentPush ? pushedStallAgeMs : stallAgeMs);
   }
 
   computeExpiry(expiryBlocks: number, blockIntervalMs: number, nowMs: number): Expiry {
     const unseenCount = Math.floor((nowMs - this.shownAtMs + this.resultLagMs) / blockIntervalMs) + unseenBlockMargin;
     return {
       height: this.height + BigInt(Math.min(unseenCount + expiryBlocks, maxExpiryBlocks)),
-      timeMs: this.timeMs + BigInt(this.getAgeMs(nowMs) + expiryBlocks * blockIntervalMs + expiryTimeMarginMs),
+      timeMs: this.timeMs + BigInt(this.getShownAgeMs(nowMs) + expiryBlocks * blockIntervalMs + expiryTimeMarginMs),
     };
+  }
+
+  /** Excludes the time that the result or status spent in transit. */
+  private getShownAgeMs(nowMs: number): number {
+    return Math.round(this.shownAgeMs + nowMs - this.shownAtMs);
   }
 }

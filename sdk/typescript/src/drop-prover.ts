@@ -3,11 +3,11 @@ import { equalBytes } from "@noble/curves/utils.js";
 
 import { toError, VerificationError } from "./errors.js";
 import type { ValidatorInfo } from "./schema/chain.js";
-import { ValidatorLink } from "./validator-link.js";
+import { checkLogin, ValidatorLink } from "./validator-link.js";
 import type { LinkContext } from "./validator-link.js";
 
 export class DropProver {
-  // Kept for the next drop, until the validator closes an idle one.
+  // Kept for the next drop, until the validator closes an idle one or ends its login.
   private readonly links = new Map<number, { link: ValidatorLink; ready: Promise<void> }>();
 
   constructor(
@@ -64,7 +64,7 @@ export class DropProver {
   private getLink(validator: ValidatorInfo, timeoutMs: number) {
     let entry = this.links.get(validator.index);
     if (entry === undefined || entry.link.isClosed) {
-      const link = new ValidatorLink(this.context);
+      const link = new ValidatorLink(this.context, checkLogin);
       const ready = link
         .open(validator.addresses.client, validator.tlsKey, timeoutMs)
         .then(() => link.logIn(timeoutMs));

@@ -2,7 +2,7 @@
 import { toError } from "./errors.js";
 import type { ValidatorInfo } from "./schema/chain.js";
 import type { ValidatorMessage } from "./schema/messages.js";
-import { ValidatorLink } from "./validator-link.js";
+import { checkLogin, ValidatorLink } from "./validator-link.js";
 import type { LinkContext } from "./validator-link.js";
 
 const keepaliveIntervalMs = 15_000;
@@ -73,9 +73,7 @@ export class LeaderLinks {
 
   private async runLink({ index, addresses, tlsKey }: ValidatorInfo, failureCount: number, timeoutMs: number) {
     const link = new ValidatorLink(this.context, (message) => {
-      if (message.kind === "loginReply" && message.results[0]?.isAuthorized !== true) {
-        throw new Error("the key is not authorized for the account");
-      }
+      checkLogin(message);
       this.listener.onMessage(message, index);
     });
     const entry: Entry = { link, isLoggedIn: false, failureCount, deadlineMs: Infinity };

@@ -8,6 +8,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { AnswerMonitor, confirmationTimeoutMs } from "./answer-monitor.js";
 import { ChainHead, stallAgeMs } from "./chain-head.js";
 import { TimeoutError, toError, UnknownEpochError } from "./errors.js";
+import { raceLinks } from "./link-race.js";
+import type { LinkTarget } from "./link-race.js";
 import type { ResultCertificate, ValidatorInfo } from "./schema/chain.js";
 import type { MessageOf, ValidatorMessage } from "./schema/messages.js";
 import { ValidatorLink } from "./validator-link.js";
@@ -29,6 +31,8 @@ const maxExcusedStallMs = 2000;
 const maxTimeoutFactor = 32;
 const timeoutFactorHalfLifeMs = 30_000;
 const retryDelayMs = 100;
+// After this many validators in a row were silent, the rest are tried concurrently.
+const maxSequentialTimeoutCount = 2;
 
 export interface SessionHandler {
   /** The link is logged in, and the head is verified. */
@@ -57,7 +61,8 @@ export class Session {
   /** The head when a validator was last left because no result came. */
   stallHeight: bigint | undefined;
 
-  private isStopped = false;
+  private readonly abortController = new AbortController();
+  private connectTimeoutCount = 0;
   private ticker: NodeJS.Timeout | undefined;
   private attemptedLink: ValidatorLink | undefined;
   private statusEpoch = 0;
@@ -82,9 +87,16 @@ export class Session {
     return Math.min(Math.max(this.statusEpoch, latestEpoch - 1, 1), latestEpoch);
   }
 
+  /** Whether the validator in use, logged in or not, is live and has every result that this client has verified. */
+  get isValidatorCurrent(): boolean {
+    const link = this.attemptedLink;
+    return link !== undefined && !link.isStalled && link.height >= this.head.height;
+  }
+
   /** No new block is known, because the chain has halted or no validator can be reached. */
   get isStalled(): boolean {
-    return this.head.isStalled || (this.link === undefined && this.activeTimeMs - this.linkLossTimeMs > stallAgeMs);
+    if (this.head.isStalled || this.stallHeight === this.head.height) return true;
+    return this.link === undefined && this.activeTimeMs - this.linkLossTimeMs > stallAgeMs;
   }
 
   /** False when the head is too old to derive an expiry from, as after a blocked event loop. */
@@ -99,7 +111,7 @@ export class Session {
     const { verifier } = this.context;
     let previousIndex = preferredValidator === undefined ? undefined : preferredValidator - 1;
     while (!this.isStopped) {
-      for (const address of seeds) if (await this.followEpochs(address)) break;
+      await this.findResponsiveTarget(seeds.map((address) => ({ address })));
       for (let failureCount = 0; verifier.latestEpoch >= 1;) {
         const { validators } = verifier.getCommittee();
         if (failureCount === validators.length) break;
@@ -107,7 +119,7 @@ export class Session {
         const responsive = validators.filter(({ index }) => this.responsiveValidators.has(index) && index !== after);
         // Only the first attempt prefers them, so validators that answer but do not serve cannot hold the client.
         const candidates = failureCount === 1 && responsive.length > 0 ? responsive : validators;
-        const validator = (candidates.find(({ index }) => index > after) ?? candidates[0]) as ValidatorInfo;
+        const validator = await this.chooseValidator(candidates, after);
         previousIndex = validator.index;
         failureCount = (await this.useValidator(validator)) > progressTimeoutMs ? 1 : failureCount + 1;
       }
@@ -116,7 +128,7 @@ export class Session {
   }
 
   stop(): void {
-    this.isStopped = true;
+    this.abortController.abort();
     clearInterval(this.ticker);
     this.attemptedLink?.close();
     this.link = undefined;
@@ -131,25 +143,37 @@ export class Session {
     return Math.round(baseMs * this.timeoutFactor + 2 * this.roundTripMs);
   }
 
-  private async followEpochs(address: string): Promise<boolean> {
-    if (this.isStopped) return false;
-    const link = (this.attemptedLink = new ValidatorLink(this.context));
-    try {
-      const { epoch } = await link.open(address, undefined, this.scaleTimeout(connectTimeoutMs));
-      if (epoch === 0) throw new Error("the chain has no epoch key yet");
-      return true;
-    } catch (error) {
-      this.reportFailure(toError(error), address, undefined);
-      return false;
-    } finally {
-      link.close();
-    }
+  private get isStopped(): boolean {
+    return this.abortController.signal.aborted;
+  }
+
+  /** Follows the epochs of the first of `targets` that answers, and returns its index. */
+  private async findResponsiveTarget(targets: readonly LinkTarget[]): Promise<number | undefined> {
+    const timeoutMs = this.scaleTimeout(connectTimeoutMs);
+    const { winnerIndex, failures } = await raceLinks(this.context, targets, timeoutMs, this.abortController.signal);
+    const hasTimeout = [...failures.values()].some((cause) => cause instanceof TimeoutError);
+    if (winnerIndex === undefined && hasTimeout) this.increaseTimeouts();
+    for (const [address, cause] of failures) this.reportFailure(cause, address, undefined);
+    return winnerIndex;
+  }
+
+  /** Returns the next of `candidates` above the index `after`, or after several timeouts the next that answers. */
+  private async chooseValidator(candidates: readonly ValidatorInfo[], after: number): Promise<ValidatorInfo> {
+    const ordered = [
+      ...candidates.filter(({ index }) => index > after),
+      ...candidates.filter(({ index }) => index <= after),
+    ];
+    if (this.connectTimeoutCount < maxSequentialTimeoutCount) return ordered[0] as ValidatorInfo;
+    this.connectTimeoutCount = 0;
+    const targets = ordered.map(({ addresses, tlsKey }) => ({ address: addresses.client, tlsKey }));
+    return ordered[(await this.findResponsiveTarget(targets)) ?? 0] as ValidatorInfo;
   }
 
   /** Returns for how many milliseconds the validator served. */
   private async useValidator(validator: ValidatorInfo): Promise<number> {
     if (this.isStopped) return 0;
-    const link = (this.attemptedLink = new ValidatorLink(this.context, (message) => this.handleMessage(message), true));
+    const link: ValidatorLink = new ValidatorLink(this.context, (message) => this.handleMessage(link, message), true);
+    this.attemptedLink = link;
     this.validator = validator;
     try {
       await link.open(validator.addresses.client, validator.tlsKey, this.scaleTimeout(connectTimeoutMs));
@@ -160,6 +184,7 @@ export class Session {
       this.connectedAtMs = performance.now();
       this.probeTimeMs = undefined;
       this.answers = new AnswerMonitor();
+      this.connectTimeoutCount = 0;
       this.link = link;
       this.handler.onReady();
     } catch (error) {
@@ -168,35 +193,48 @@ export class Session {
     const cause = await link.closed;
     const servedMs = this.link === undefined ? 0 : performance.now() - this.connectedAtMs;
     if (this.link !== undefined) this.linkLossTimeMs = this.activeTimeMs;
+    else if (cause instanceof TimeoutError) ++this.connectTimeoutCount;
     this.link = undefined;
+    if (cause instanceof TimeoutError) this.increaseTimeouts();
     this.reportFailure(cause, validator.addresses.client, validator.index);
     return servedMs;
   }
 
+  private increaseTimeouts(): void {
+    this.timeoutFactor = Math.min(2 * this.timeoutFactor, maxTimeoutFactor);
+  }
+
   private reportFailure(cause: Error, address: string, validator: number | undefined): void {
     if (this.isStopped) return;
-    if (cause instanceof TimeoutError) this.timeoutFactor = Math.min(2 * this.timeoutFactor, maxTimeoutFactor);
     this.handler.onFailure(new Error(`${address}: ${cause.message}`, { cause }), validator);
   }
 
-  private handleMessage(message: ValidatorMessage): void {
+  private handleMessage(link: ValidatorLink, message: ValidatorMessage): void {
     this.lastFrameTimeMs = this.activeTimeMs;
     // Schedules come with every block, and would suppress the status requests that advance the head.
     if (message.kind !== "leaderSchedule") this.lastReplyTimeMs = this.activeTimeMs;
     try {
-      if (message.kind === "status") this.handleStatus(message);
-      if (message.kind === "provenUpdates") this.addCertificate(message.certificate);
+      if (message.kind === "status") this.handleStatus(link, message);
+      if (message.kind === "provenUpdates") {
+        this.addCertificate(message.certificate, true);
+        if (this.head.extrapolationMs >= idleProbeDelayMs && !link.awaitsStatus)
+          link.sendMessage({ kind: "statusRequest", knownHeight: 0n });
+      }
     } catch (error) {
       if (!(error instanceof UnknownEpochError)) throw error;
     }
     this.handler.onMessage(message);
   }
 
-  private handleStatus(status: MessageOf<"status">): void {
+  private handleStatus(link: ValidatorLink, status: MessageOf<"status">): void {
     this.probeTimeMs = undefined;
     this.statusEpoch = status.epoch;
     try {
-      if (status.certificate !== undefined) this.addCertificate(status.certificate);
+      if (status.certificate !== undefined) {
+        this.addCertificate(status.certificate, false);
+        if (link.statusRequestTimeMs !== undefined)
+          this.head.addAgeSample(status.certificate.header, status.ageMs, link.statusRequestTimeMs);
+      }
     } finally {
       const nowMs = performance.now();
       this.head.addStatus(status.height, status.ageMs, nowMs);
@@ -210,11 +248,11 @@ export class Session {
     }
   }
 
-  private addCertificate(certificate: ResultCertificate): void {
+  private addCertificate(certificate: ResultCertificate, isPushed: boolean): void {
     const receivedAtMs = performance.now();
     if (certificate.header.height <= this.head.height) return;
     this.context.verifier.verifyCertificate(certificate);
-    this.head.addVerifiedHeader(certificate.header, receivedAtMs);
+    this.head.addVerifiedHeader(certificate.header, receivedAtMs, isPushed);
   }
 
   private handleTick(): void {

@@ -206,6 +206,7 @@ async function scanEpochs(observer: ObserverClient, options: StatementOptions): 
   if (summary.firstEpoch > fromEpoch) throw new Error(`it holds no epoch before ${summary.firstEpoch}: set fromEpoch`);
   await observer.verifyCertificate(summary.tip);
   const entries: StatementEntry[] = [];
+  const positionSizes = new Map<number, bigint>();
   let unprovenHeight = (observer.verifier.getAnnouncementHeight(fromEpoch) ?? 0n) + 1n;
   for (let epoch = fromEpoch; epoch <= summary.tip.header.epoch; ++epoch) {
     const scan = new EpochScan(observer, summary, epoch, options);
@@ -215,6 +216,15 @@ async function scanEpochs(observer: ObserverClient, options: StatementOptions): 
       const previousBalance = entries.at(-1)?.balance ?? (fromEpoch === 1 ? 0n : undefined);
       if (previousBalance !== undefined && previousBalance + entry.amount !== entry.balance) {
         throw new VerificationError(`a note before height ${entry.height} was omitted: the balance does not add up`);
+      }
+      // A fill can leave the balance as it was, but never the position.
+      if (entry.kind === "fill") {
+        const previousSize = positionSizes.get(entry.market) ?? (fromEpoch === 1 ? 0n : undefined);
+        const change = entry.side === "buy" ? entry.size : -entry.size;
+        if (previousSize !== undefined && previousSize + change !== entry.positionSize) {
+          throw new VerificationError(`a note before height ${entry.height} was omitted: the position does not add up`);
+        }
+        positionSizes.set(entry.market, entry.positionSize);
       }
       entries.push(entry);
     }

@@ -58,14 +58,14 @@ export interface TraderOptions {
 
 export interface TraderStatus {
   readonly state: "connecting" | "live" | "stalled" | "closed";
-  /** The highest verified result, and the time since its block. */
+  /** The highest verified result, and an upper bound on the time since its block became final. */
   readonly height: bigint;
   readonly ageMs: number;
   readonly epoch: number;
   readonly validator: number | undefined;
   /** The path that an order would take now. */
   readonly promisePath: "direct" | "light";
-  /** Store it and pass it as `resumeAfter` to miss no update across a restart. */
+  /** Every update up to it has been emitted. Store it and pass it as `resumeAfter` to miss no update across a restart. */
   readonly deliveredHeight: bigint;
 }
 
@@ -94,6 +94,7 @@ export interface SubmitOptions {
 const defaultTimeoutMs = 10_000;
 const maxPendingOrderCount = 200_000;
 const pollIntervalMs = 5;
+const staleReadDelayMs = 20;
 const orderDefaults = {
   price: 0n,
   timeInForce: "gtc",
@@ -104,6 +105,10 @@ const orderDefaults = {
   triggerPrice: 0n,
 } as const;
 const marketOrderDefaults = { timeInForce: "ioc", maxSlippageBps: 500 } as const;
+
+function getMaxHeight(...heights: bigint[]): bigint {
+  return heights.reduce((max, height) => (height > max ? height : max));
+}
 
 function getActionKind(body: ActionBody): QueuedOrder["kind"] {
   if (body.kind === "register") return "register";
@@ -118,6 +123,9 @@ export class Trader extends EventEmitter<TraderEvents> {
   private closeReason: string | undefined;
   private lastFailure = "no validator has answered";
   private reportedState: TraderStatus["state"] = "connecting";
+  /** Verified and not yet emitted, in height order. */
+  private readonly pendingUpdates: AccountUpdate[] = [];
+  private lastReadHeight = 0n;
 
   /** Creates a trader that is not connected, so that listeners can be added first. */
   constructor(private readonly options: TraderOptions) {
@@ -133,7 +141,10 @@ export class Trader extends EventEmitter<TraderEvents> {
     this.pool = new SigningPool(signer.key, options.signingThreadCount ?? 0);
     // Listeners run in microtasks, where an exception of theirs cannot pass for a validator's fault.
     this.client = new AccountClient(this.context, this.pool, options.resumeAfter, promisePath, {
-      onUpdate: (update) => queueMicrotask(() => this.emit("update", update)),
+      onUpdate: (update) => {
+        this.pendingUpdates.push(update);
+        queueMicrotask(() => this.emit("update", this.pendingUpdates.shift() as AccountUpdate));
+      },
       onFailure: (cause, validator) => {
         this.lastFailure = cause.message;
         queueMicrotask(() => this.emit("validatorFailure", cause, validator));
@@ -173,6 +184,7 @@ export class Trader extends EventEmitter<TraderEvents> {
     let state: TraderStatus["state"] = link === undefined ? "connecting" : "live";
     if (isStalled) state = "stalled";
     if (this.closeReason !== undefined) state = "closed";
+    const [pendingUpdate] = this.pendingUpdates;
     return {
       state,
       height: head.height,
@@ -180,7 +192,7 @@ export class Trader extends EventEmitter<TraderEvents> {
       epoch: this.context.verifier.latestEpoch,
       validator: link && validator?.index,
       promisePath: this.client.usesDirectPath() ? "direct" : "light",
-      deliveredHeight: this.client.tracker.deliveredHeight,
+      deliveredHeight: pendingUpdate === undefined ? this.client.tracker.deliveredHeight : pendingUpdate.height - 1n,
     };
   }
 
@@ -275,23 +287,34 @@ export class Trader extends EventEmitter<TraderEvents> {
     return order;
   }
 
-  private async readSnapshot<T>(
+  /** Never returns state from below a height that this trader has reported or was resumed from. */
+  private async readSnapshot<T extends { height: bigint }>(
     subject: string,
     request: (link: ValidatorLink, timeoutMs: number) => Promise<{ result: { snapshot: T } | { reason: string } }>,
   ): Promise<T> {
     const deadlineMs = performance.now() + (this.options.timeoutMs ?? defaultTimeoutMs);
+    const { session, tracker } = this.client;
+    const minHeight = getMaxHeight(session.head.height, tracker.deliveredHeight, this.lastReadHeight);
     const readOnce = () =>
       this.useLink(`reading the ${subject}`, async (link) => {
-        const reply = await request(link, this.client.session.scaleTimeout(1000));
-        if ("reason" in reply.result && reply.result.reason === "unavailable")
-          throw new Error("the state is unavailable");
-        return reply.result;
+        const validatorHeight = link.height;
+        const { result } = await request(link, session.scaleTimeout(1000));
+        if ("reason" in result && result.reason === "unavailable") throw new Error("the state is unavailable");
+        if ("reason" in result && result.reason === "over_quota") return result;
+        const height = "reason" in result ? validatorHeight : result.snapshot.height;
+        if (height >= minHeight) return result;
+        if (!link.awaitsStatus) link.sendMessage({ kind: "statusRequest", knownHeight: session.head.height });
+        await sleep(staleReadDelayMs);
+        throw new Error(`the validator is at height ${height}, below the known height ${minHeight}`);
       });
     let result = await readOnce();
     // The validator holds each of these reads for a while before it refuses it.
     while ("reason" in result && result.reason === "over_quota" && performance.now() < deadlineMs)
       result = await readOnce();
     if ("reason" in result) throw new Error(`cannot read the ${subject}: ${result.reason}`);
+    // The snapshot's height is unproven, so an implausible one must not block later reads.
+    if (result.snapshot.height <= session.head.height + BigInt(maxExpiryBlocks))
+      this.lastReadHeight = getMaxHeight(this.lastReadHeight, result.snapshot.height);
     return result.snapshot;
   }
 

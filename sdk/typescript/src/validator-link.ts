@@ -22,12 +22,26 @@ interface Waiter {
   reject(cause: Error): void;
 }
 
+export const notAuthorizedReason = "the key is not authorized for the account";
+
+/** Throws if `message` refuses or ends the login. */
+export function checkLogin(message: ValidatorMessage): void {
+  if (message.kind === "loginReply" && message.results[0]?.isAuthorized !== true) throw new Error(notAuthorizedReason);
+}
+
 export class ValidatorLink {
   private readonly abortController = new AbortController();
   private readonly waiters = new Set<Waiter>();
   private transport: Transport | undefined;
   private nextRequestId = 1n;
   private hasLeaderSchedule = false;
+  /** The unanswered `hello` and status requests, oldest first. */
+  private readonly statusRequests: { knownHeight: bigint; timeMs: number }[] = [];
+  /** When the request left that the latest status answers. Undefined if that status was pushed. */
+  statusRequestTimeMs: number | undefined;
+  /** The validator's own word for its newest result, and for whether that is too old. */
+  height = 0n;
+  isStalled = false;
   /** Resolves with the cause. */
   readonly closed: Promise<Error>;
 
@@ -43,6 +57,10 @@ export class ValidatorLink {
 
   get isClosed(): boolean {
     return this.abortController.signal.aborted;
+  }
+
+  get awaitsStatus(): boolean {
+    return this.statusRequests.length > 0;
   }
 
   /** Connects, and follows the validator's epochs. `timeoutMs` applies to each round trip. */
@@ -99,7 +117,12 @@ export class ValidatorLink {
   }
 
   sendMessage(message: TraderMessage): void {
-    if (!this.isClosed) this.transport?.sendFrame(encode(TraderMessage, message));
+    if (this.isClosed) return;
+    if (message.kind === "hello" || message.kind === "statusRequest") {
+      const knownHeight = message.kind === "hello" ? 0n : message.knownHeight;
+      this.statusRequests.push({ knownHeight, timeMs: performance.now() });
+    }
+    this.transport?.sendFrame(encode(TraderMessage, message));
   }
 
   allocateRequestId(): bigint {
@@ -142,6 +165,15 @@ export class ValidatorLink {
     return setTimeout(() => this.close(new TimeoutError(`no ${expected} within ${timeoutMs} ms`)), timeoutMs);
   }
 
+  private recordStatus({ state, height, certificate }: MessageOf<"status">): void {
+    const [request] = this.statusRequests;
+    // A reply has a certificate unless the request knew its height. A pushed status never has one.
+    const isReply = request !== undefined && (certificate !== undefined || height <= request.knownHeight);
+    this.statusRequestTimeMs = isReply ? this.statusRequests.shift()?.timeMs : undefined;
+    this.height = height;
+    this.isStalled = state !== "live";
+  }
+
   private receiveFrame(frame: Uint8Array): void {
     if (this.isClosed) return;
     try {
@@ -150,6 +182,8 @@ export class ValidatorLink {
       if (message.kind === "genesisReply") this.context.verifier.addGenesis(message.genesis);
       if (message.kind === "epochProofs")
         for (const proof of message.proofs) this.context.verifier.addEpochProof(proof);
+      if (message.kind === "status") this.recordStatus(message);
+      if (message.kind === "provenUpdates") this.height = message.certificate.header.height;
       this.onMessage?.(message);
       for (const waiter of this.waiters) if (waiter.accept(message)) this.waiters.delete(waiter);
     } catch (error) {

@@ -1,0 +1,62 @@
+// readStatement in a market without fees, where a fill need not change the balance.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { mkdtemp, rm, writeFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+
+import { decode, encode, readStatement } from "@tuvalo/sdk";
+
+import { Devnet, waitUntil } from "../../../tests/harness/devnet.js";
+import { LookupReply } from "../dist/schema/statement.js";
+import { connectTrader, expiryBlocks, readKeys, submitUntilSaved } from "./support.js";
+
+test("C12: an epoch's last fill that an observer omits shows in the next position", async (context) => {
+  const directory = await mkdtemp(join(tmpdir(), "tuvalo-test-"));
+  context.after(() => rm(directory, { recursive: true }));
+  const market = {
+    market: 0,
+    initial_price: 100,
+    tick_lot_value: 1e6,
+    initial_margin_bps: 1000,
+    maintenance_margin_bps: 500,
+  };
+  const header = { type: "header", version: 1, traders: 2, initial_balance: 1e9, markets: [market] };
+  const traceFile = join(directory, "trace.jsonl");
+  await writeFile(traceFile, `${JSON.stringify(header)}\n`);
+  const devnet = await Devnet.start("--trace", traceFile, "--epoch-blocks", 200, "--proof-profile", "none");
+  context.after(() => devnet.stop());
+  const { chain_id: chainId, observers } = await devnet.readNodes();
+  const keys = await readKeys(devnet, 0);
+  const buyer = await connectTrader(context, devnet, keys);
+  const seller = await connectTrader(context, devnet, await readKeys(devnet, 1));
+  const readFrom = (observerUrl) =>
+    readStatement({ chainId, observerUrl, viewerKey: keys.viewerKey, provesCompleteness: false });
+  let clientOrderId = 0n;
+  const fills = await waitUntil("fills lie in two epochs", async () => {
+    const order = { clientOrderId: ++clientOrderId, market: 0, price: 100n, size: 1n };
+    const { epoch } = buyer.getStatus();
+    if (clientOrderId > 1n) await waitUntil("the epoch has ended", () => buyer.getStatus().epoch > epoch);
+    await submitUntilSaved(() => seller.placeOrder({ ...order, side: "sell" }, expiryBlocks));
+    const { height } = await submitUntilSaved(() => buyer.placeOrder({ ...order, side: "buy" }, expiryBlocks));
+    const { entries } = await waitUntil("the observer has the fill", async () => {
+      const statement = await readFrom(observers[0].http_url);
+      return statement.height >= height && statement;
+    });
+    const found = entries.filter(({ kind }) => kind === "fill");
+    return found[0].epoch < found.at(-1).epoch && found;
+  });
+
+  const proxy = createServer(async (request, response) => {
+    const body = request.method === "POST" ? Buffer.concat(await request.toArray()) : undefined;
+    const upstream = await fetch(observers[0].http_url + request.url, { method: request.method, body });
+    const bytes = new Uint8Array(await upstream.arrayBuffer());
+    const isKept = (proven) => proven.header.height !== fills.at(-2).height;
+    response.end(body === undefined ? bytes : encode(LookupReply, decode(LookupReply, bytes).filter(isKept)));
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  context.after(() => proxy.close().closeAllConnections());
+  await assert.rejects(readFrom(`http://127.0.0.1:${proxy.address().port}`), /the position does not add up/);
+});
