@@ -51,8 +51,12 @@ class Client {
   virtual std::optional<protocol::Expiry> get_expiry(
       uint64_t expiry_blocks = protocol::default_expiry_blocks) const = 0;
 
-  // These are one validator's word, at a height no lower than the client's when the call was made. A read moves along
-  // with the client, and fails after 5 s.
+  // Calls `on_synchronized` once the client and its validator have every block that was final at this call, or once the
+  // validators have shown that the chain is halted. The state is then `stalled`. It has no timeout.
+  virtual void synchronize(std::function<void()> on_synchronized) = 0;
+
+  // These are one validator's word, at a height no lower than the client's when the call was made, than an earlier
+  // read's, or than any AccountOptions::resume_after. A read moves along with the client, and fails after 5 s.
   virtual void read_account(const protocol::AccountId& account,
                             std::function<void(Result<protocol::AccountSnapshot>)> on_read) = 0;
   // The same without AccountView::open_orders: use it for balances and positions.
@@ -64,7 +68,7 @@ class Client {
   // Whether orders go straight to the leaders, with every account logged in at each validator that can be reached.
   virtual bool is_direct_path_ready() const = 0;
   virtual size_t get_unresolved_count() const = 0;
-  // True from a login or a gap until the updates that the account missed have been delivered.
+  // True from a new connection, a logout or a gap until the updates that the account missed have been delivered.
   virtual bool is_fetching_updates(const protocol::AccountId& account) const = 0;
   // Every update of the account up to this height has been delivered: the value for AccountOptions::resume_after.
   virtual std::optional<protocol::Height> get_delivered_height(const protocol::AccountId& account) const = 0;

@@ -11,6 +11,8 @@ constexpr Duration idle_hedge_delay = 250ms;
 // When thousands of clients start at once, a short timeout discards their handshakes just before they finish.
 constexpr Duration startup_hedge_delay = 3s;
 constexpr Duration startup_connect_timeout = 10s;
+// Any other starting client gives its first choice this long, and then adds an attempt every `idle_hedge_delay`.
+constexpr Duration first_choice_hedge_delay = 1s;
 // A connection that lasted this long was no failed attempt.
 constexpr Duration stable_connection_age = 1s;
 constexpr size_t immediate_retry_count = 8;
@@ -34,13 +36,26 @@ std::vector<protocol::ValidatorInfo> Connector::get_ranked_validators() {
 }
 
 Instant Connector::get_next_deadline(bool is_urgent) const {
-  if (primary_ || attempts_.size() >= max_attempt_count) return Instant::max();
+  if (primary_) return Instant::max();
+  // Up to a third of the targets may be silent, and may come first.
+  if (!has_connected_ && !is_urgent && !context_.options.shared_activity && !attempts_.empty()) {
+    const protocol::CommitteePtr committee = context_.get_verifier().get_latest_committee();
+    const size_t target_count = context_.options.seeds.size() + (committee ? committee->get_validators().size() : 0);
+    if (attempts_.size() >= target_count) return Instant::max();
+    return attempt_time_ + (next_target_index_ == 1 ? first_choice_hedge_delay : idle_hedge_delay);
+  }
+  if (attempts_.size() >= max_attempt_count) return Instant::max();
   const auto delayed_count = static_cast<int64_t>(failure_count_ - std::min(failure_count_, immediate_retry_count));
   const Duration retry_delay = std::min(retry_delay_step * delayed_count, max_retry_delay);
   if (attempts_.empty()) return attempt_time_ + retry_delay;
   const Duration normal_delay = context_.head.has_head() ? idle_hedge_delay : startup_hedge_delay;
   const int64_t factor = attempts_.size() < prompt_attempt_count ? 1 : late_attempt_delay_factor;
   return attempt_time_ + std::max(retry_delay, factor * (is_urgent ? urgent_hedge_delay : normal_delay));
+}
+
+void Connector::set_next_target(protocol::ValidatorIndex validator) {
+  const std::vector<protocol::ValidatorInfo> validators = get_ranked_validators();
+  next_target_index_ = std::ranges::find(validators, validator, &protocol::ValidatorInfo::index) - validators.begin();
 }
 
 void Connector::poll(bool is_urgent, Duration connect_timeout) {
@@ -78,6 +93,7 @@ bool Connector::on_status(Link& link) {
   attempts_.clear();
   if (link.get_validator()) {
     primary_ = ready;
+    has_connected_ = true;
   } else {
     next_target_index_ = 0;
   }

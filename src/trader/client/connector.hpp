@@ -19,6 +19,7 @@ class Connector {
   // time.
   void poll(bool is_urgent, Duration connect_timeout);
   Instant get_next_deadline(bool is_urgent) const;
+  void set_next_target(protocol::ValidatorIndex validator);
 
   // Call it with each Status. Returns true if `link` has just become the primary.
   bool on_status(Link& link);
@@ -34,6 +35,7 @@ class Connector {
   LinkListener& listener_;
   std::optional<uint64_t> rank_seed_;
   LinkPtr primary_;
+  bool has_connected_ = false;
   std::vector<LinkPtr> attempts_;
   size_t next_target_index_ = 0;
   size_t failure_count_ = 0;

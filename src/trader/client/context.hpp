@@ -18,6 +18,8 @@ struct Account {
   std::optional<bool> is_authorized;   // The last answer of the client's validator.
   ActionStream actions;
   std::optional<protocol::Signature> login_signature;  // Of its delegation to Context::connection_key.
+  bool is_renewing_login = false;    // Its validator has ended its login, and has not accepted a new one.
+  uint64_t login_primary_count = 0;  // Session::primary_count_ when the primary answered its login; 0 after a logout.
 };
 
 struct Context {
@@ -31,7 +33,10 @@ struct Context {
   std::deque<Account> accounts;
   boost::unordered_flat_map<protocol::AccountId, AccountIndex, FixedBytesHash> account_indexes;
   bool has_unsupported_epoch = false;  // From then on every connection fails with a message that names both versions.
+  protocol::Height resumed_height;     // The highest AccountOptions::resume_after.
 
+  // The chain is known to have reached it.
+  protocol::Height get_known_height() const { return std::max(head.get_height(), resumed_height); }
   Instant get_now() const { return environment.clock.get_now(); }
   ChainVerifier& get_verifier() const { return *options.verifier; }
   Listener& get_listener() const { return environment.listener; }

@@ -31,6 +31,7 @@ class DropTally {
   DropTally(protocol::CommitteePtr committee, protocol::Height height, const std::vector<DropQuery>& queries);
 
   const protocol::Committee& get_committee() const { return *committee_; }
+  protocol::Height get_height() const { return height_; }
   bool is_finished() const { return undecided_.empty(); }
   std::vector<protocol::AccountId> get_undecided_accounts() const;
   // Covers the undecided accounts that `validator` has not answered for.

@@ -36,8 +36,8 @@ TUVALO_NAMED_ENUM(ClientState, connecting, live, stalled)
 
 struct ClientStatus {
   ClientState state = ClientState::connecting;
-  protocol::Height height;  // The highest verified.
-  Duration age{};
+  protocol::Height height;                            // The highest verified.
+  Duration age{};                                     // An upper bound on the time since that block became final.
   std::optional<protocol::ValidatorIndex> validator;  // Empty between connections.
 };
 
@@ -67,7 +67,8 @@ class Listener {
   virtual void on_update(const protocol::ResultHeader& /*header*/, const protocol::AccountUpdate& /*update*/) {}
   // Validators no longer hold some of the account's updates up to `height`. Read the account afresh.
   virtual void on_updates_missed(const protocol::AccountId& /*account*/, protocol::Height /*height*/) {}
-  // After the first login, and whenever a validator's answer changes. A refused login is retried.
+  // After the first login, and whenever the answer changes. A refusal is reported only from a validator that is neither
+  // behind nor stalled. A refused login is retried.
   virtual void on_login(const protocol::AccountId& /*account*/, bool /*is_authorized*/) {}
 
   // Each new highest result. An idle client skips heights.

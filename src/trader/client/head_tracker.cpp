@@ -10,6 +10,13 @@ constexpr uint64_t result_lag_blocks = 2;
 constexpr Duration time_expiry_slack = 2s;
 constexpr Duration max_result_lag = 1400ms;
 constexpr int64_t drift_divisor = 100;
+// While validators correct their clocks, block time runs up to 5% faster than real time.
+constexpr int64_t block_time_drift_divisor = 20;
+constexpr uint64_t max_age_ms = uint64_t{1} << 40;
+
+Duration get_age(const protocol::Status& status) {
+  return std::chrono::milliseconds(std::min(status.age_ms, max_age_ms));
+}
 
 bool HeadTracker::on_result(const protocol::ResultHeader& header, Instant now) {
   if (header.height <= height_) return false;
@@ -21,6 +28,7 @@ bool HeadTracker::on_result(const protocol::ResultHeader& header, Instant now) {
   height_ = header.height;
   time_ms_ = header.time_ms;
   finalized_at_ = advanced_at_ = confirmed_at_ = now;
+  is_halted_ = false;
   return true;
 }
 
@@ -30,12 +38,24 @@ void HeadTracker::on_status(protocol::Height height, Duration age, Instant now) 
   confirmed_at_ = now;
 }
 
+void HeadTracker::on_age_sample(const protocol::ResultHeader& header, Instant final_time) {
+  sample_time_ms_ = header.time_ms;
+  sample_final_time_ = final_time - 1ms;  // Status::age_ms is rounded down.
+}
+
+Duration HeadTracker::get_age(Instant now) const {
+  if (!sample_final_time_) return get_shown_age(now);
+  const Duration extrapolation = get_extrapolation();
+  const Instant final_time = *sample_final_time_ + extrapolation - extrapolation / block_time_drift_divisor;
+  return std::max(get_shown_age(now), now - final_time);
+}
+
 protocol::Expiry HeadTracker::estimate_expiry(uint64_t expiry_blocks, Duration block_interval, Instant now) const {
   const auto unseen_blocks =
       static_cast<uint64_t>((now - confirmed_at_ + result_lag_) / block_interval) + result_lag_blocks;
   const Duration lifetime = block_interval * static_cast<int64_t>(expiry_blocks) + time_expiry_slack;
   return {height_ + std::min(unseen_blocks + expiry_blocks, protocol::max_expiry_blocks),
-          time_ms_ + static_cast<uint64_t>((get_age(now) + lifetime) / 1ms)};
+          time_ms_ + static_cast<uint64_t>((get_shown_age(now) + lifetime) / 1ms)};
 }
 
 }  // namespace tuvalo::client

@@ -3,10 +3,13 @@
 #pragma once
 
 #include "protocol/action.hpp"
-#include "protocol/result.hpp"
+#include "protocol/client_messages.hpp"
 #include "util/time.hpp"
 
 namespace tuvalo::client {
+
+// Status::age_ms, capped so that no arithmetic overflows.
+Duration get_age(const protocol::Status& status);
 
 class HeadTracker {
  public:
@@ -14,13 +17,26 @@ class HeadTracker {
   bool on_result(const protocol::ResultHeader& header, Instant now);
   // A validator says that its newest block is at `height`.
   void on_status(protocol::Height height, Duration age, Instant now);
+  // A validator's status shows that the block of `header` became final no earlier than `final_time`.
+  void on_age_sample(const protocol::ResultHeader& header, Instant final_time);
+  // The validators have shown that no higher result exists or can be reached.
+  void on_halt() { is_halted_ = true; }
 
+  bool is_halted() const { return is_halted_; }
   bool has_head() const { return height_.value > 0; }
   protocol::Height get_height() const { return height_; }
-  Duration get_age(Instant now) const { return has_head() ? now - finalized_at_ : Duration::zero(); }
+  // An upper bound. A result's arrival does not date it, so this extrapolates the last age sample by block time.
+  Duration get_age(Instant now) const;
+  // Excludes the time that the result or status spent in transit.
+  Duration get_shown_age(Instant now) const { return has_head() ? now - finalized_at_ : Duration::zero(); }
+  // The block time from the last age sample to the head.
+  Duration get_extrapolation() const {
+    return std::chrono::milliseconds(time_ms_ - std::min(time_ms_, sample_time_ms_));
+  }
   // An overloaded chain's results are old but keep coming. Leaving a validator for that would add to the overload.
   bool is_stalled(Instant now, Duration timeout) const {
-    return get_age(now) > timeout && (now - advanced_at_ > timeout / 2 || get_age(now) > 4 * timeout);
+    const Duration age = get_shown_age(now);
+    return is_halted_ || (age > timeout && (now - advanced_at_ > timeout / 2 || age > 4 * timeout));
   }
   // Never more than max_expiry_blocks above the verified height, so no block can skip the order as too early.
   protocol::Expiry estimate_expiry(uint64_t expiry_blocks, Duration block_interval, Instant now) const;
@@ -33,6 +49,9 @@ class HeadTracker {
   Instant confirmed_at_;
   Duration lowest_delay_{};
   Duration result_lag_{};
+  uint64_t sample_time_ms_ = 0;
+  std::optional<Instant> sample_final_time_;
+  bool is_halted_ = false;
 };
 
 }  // namespace tuvalo::client

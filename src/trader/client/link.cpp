@@ -89,11 +89,13 @@ void Link::start(net::ConnectionPtr connection, bool is_subscribed) {
   if (const protocol::CommitteePtr committee = verifier.get_latest_committee())
     hello.known_epoch = committee->get_epoch();
   hello_time_ = context_.get_now();
+  status_requests_.push_back({{}, hello_time_});
   send(hello);
 }
 
 Result<> Link::handle_frame(ByteView frame) {
   auto message = TUVALO_TRY(decode<protocol::ValidatorMessage>(frame));
+  record_progress(message);
   ChainVerifier& verifier = context_.get_verifier();
   if (const auto* disconnect = std::get_if<protocol::Disconnect>(&message)) {
     return make_error("{}: {}", get_name(disconnect->reason), sanitize_text(disconnect->detail));
@@ -123,13 +125,42 @@ Result<> Link::handle_frame(ByteView frame) {
   return listener_.on_message(*this, message);
 }
 
+void Link::record_progress(const protocol::ValidatorMessage& message) {
+  const auto advance_height = [this](protocol::Height height) {
+    is_stalled_ = is_stalled_ && height <= height_;
+    height_ = std::max(height_, height);
+  };
+  if (const auto* updates = std::get_if<protocol::ProvenUpdates>(&message)) {
+    advance_height(updates->certificate.header.height);
+  } else if (const auto* reply = std::get_if<protocol::LoginReply>(&message)) {
+    for (const protocol::LoginResult& result : reply->results) advance_height(result.update_height_bound);
+  } else if (const auto* status = std::get_if<protocol::Status>(&message)) {
+    height_ = status->height;
+    is_stalled_ = status->state != protocol::ChainState::live;
+    status_request_time_.reset();
+    // A reply has a certificate unless the request knew its height. A pushed status never has one.
+    if (status_requests_.empty() || (!status->certificate && status->height > status_requests_.front().known_height))
+      return;
+    status_request_time_ = status_requests_.front().time;
+    status_requests_.erase(status_requests_.begin());
+  }
+}
+
 void Link::fail(const std::string& cause) {
   has_failed_ = true;
   if (connection_) connection_->close();
   listener_.on_close(*this, Error{fmt::format("{}: {}", name_, cause)});
 }
 
-void Link::send(const protocol::TraderMessage& message) { connection_->send(encode(message)); }
+void Link::send(const protocol::TraderMessage& message) {
+  if (const auto* request = std::get_if<protocol::StatusRequest>(&message))
+    status_requests_.push_back({request->known_height, context_.get_now()});
+  connection_->send(encode(message));
+}
+
+void Link::request_certified_status() {
+  if (status_requests_.empty()) send(protocol::StatusRequest{});
+}
 
 void Link::log_in(std::span<const AccountIndex> accounts) {
   logins_.resize(context_.accounts.size());

@@ -37,6 +37,20 @@ class Link : public std::enable_shared_from_this<Link> {
   Duration get_round_trip() const { return *ready_time_ - hello_time_; }
   // The epoch whose key this validator takes.
   protocol::Epoch get_epoch() const { return epoch_; }
+  // The validator's own word for its newest result.
+  protocol::Height get_height() const { return height_; }
+  // Whether it has reached `height`, and is not stalled while the chain may go on. Only then do its refusals count.
+  bool is_current(protocol::Height height) const {
+    return height_ >= height && (!is_stalled_ || context_.head.is_halted());
+  }
+  // When the request left that the latest Status answers. Empty if that Status was pushed.
+  const std::optional<Instant>& get_status_request_time() const { return status_request_time_; }
+  // Whether a request that left before `time` is unanswered.
+  bool has_status_request_before(Instant time) const {
+    return !status_requests_.empty() && status_requests_.front().time < time;
+  }
+  // Does nothing while a request is unanswered.
+  void request_certified_status();
   size_t get_queued_bytes() const { return connection_->get_queued_bytes(); }
   void send(const protocol::TraderMessage& message);
   void send_frame(net::SharedFrame frame) { connection_->send(std::move(frame)); }
@@ -54,10 +68,16 @@ class Link : public std::enable_shared_from_this<Link> {
   void set_schedule_subscription(bool is_subscribed);
 
  private:
+  struct PendingStatusRequest {
+    protocol::Height known_height;
+    Instant time;
+  };
+
   void connect(const Result<net::Address>& address, const std::optional<net::TlsPublicKey>& key, bool is_subscribed,
                Duration timeout);
   void start(net::ConnectionPtr connection, bool is_subscribed);
   Result<> handle_frame(ByteView frame);
+  void record_progress(const protocol::ValidatorMessage& message);
   void fail(const std::string& cause);
   // Wraps `callback(Link&, values...)` so that it runs only while the link and its client exist.
   template <class Callback>
@@ -73,6 +93,10 @@ class Link : public std::enable_shared_from_this<Link> {
   bool has_failed_ = false;
   bool has_timed_out_ = false;
   protocol::Epoch epoch_;
+  protocol::Height height_;
+  bool is_stalled_ = false;
+  std::vector<PendingStatusRequest> status_requests_;  // Oldest first. Hello is one.
+  std::optional<Instant> status_request_time_;
   std::vector<bool> logins_;  // By AccountIndex.
   AccountIndex next_login_index_ = 0;
   std::optional<protocol::AccountId> awaited_login_;

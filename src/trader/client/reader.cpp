@@ -15,7 +15,7 @@ void Reader::read_account(const protocol::AccountId& account, protocol::AccountD
 void Reader::read_markets(Handler<protocol::MarketsSnapshot> on_read) { add({std::nullopt, std::move(on_read)}); }
 
 void Reader::add(Read read) {
-  read.min_height = context_.head.get_height();
+  read.min_height = std::max(context_.get_known_height(), last_read_height_);
   read.deadline = context_.get_now() + read_timeout;
   reads_.emplace(++last_request_id_, std::move(read));
 }
@@ -33,8 +33,10 @@ Error Reader::make_timeout_error(const Read& read) const {
                     "without the open orders",
                     read_timeout / 1s)};
   }
-  return {fmt::format("no validator answered the read within {} s; the last verified height is {}, with age {} ms",
-                      read_timeout / 1s, context_.head.get_height(), context_.head.get_age(poll_time_) / 1ms)};
+  return {fmt::format(
+      "no validator answered the read within {} s at height {} or above; the last verified height is {}, with age {} "
+      "ms",
+      read_timeout / 1s, read.min_height, context_.head.get_height(), context_.head.get_age(poll_time_) / 1ms)};
 }
 
 void Reader::poll(Link* link) {
@@ -68,28 +70,43 @@ void Reader::fail(uint64_t request_id, const Error& error) {
   std::visit([&](const auto& on_read) { on_read(tl::unexpected(error)); }, node.mapped().on_read);
 }
 
+std::optional<Error> Reader::find_final_error(const Link& link, const Read& read, protocol::ReadFailure failure) const {
+  if (!read.account || !link.is_current(read.min_height)) return std::nullopt;
+  if (failure == protocol::ReadFailure::unknown_account) return Error{"unknown_account: the account is not registered"};
+  // A read also fails between the end of a login and its renewal.
+  const std::optional<AccountIndex> account = context_.find_account_index(*read.account);
+  if (failure == protocol::ReadFailure::not_authorized && account && context_.accounts[*account].is_authorized == false)
+    return Error{"not_authorized: the key is revoked, expired or was never authorized"};
+  return std::nullopt;
+}
+
 template <class Snapshot>
-void Reader::complete(uint64_t request_id, std::variant<Snapshot, protocol::ReadFailure>& result) {
+void Reader::complete(const Link& link, uint64_t request_id, std::variant<Snapshot, protocol::ReadFailure>& result) {
   const auto found = reads_.find(request_id);
   if (found == reads_.end() || !std::holds_alternative<Handler<Snapshot>>(found->second.on_read)) return;
   const auto* failure = std::get_if<protocol::ReadFailure>(&result);
-  if (failure != nullptr && *failure == protocol::ReadFailure::unknown_account) {
-    return fail(request_id, {"unknown_account: the account is not registered"});
+  if (failure != nullptr) {
+    if (const auto error = find_final_error(link, found->second, *failure)) return fail(request_id, *error);
+    if (*failure == protocol::ReadFailure::over_quota) quota_refusal_time_ = context_.get_now();
   }
-  if (failure != nullptr && *failure == protocol::ReadFailure::not_authorized) {
-    return fail(request_id, {"not_authorized: the key is revoked, expired or was never authorized"});
-  }
-  if (failure != nullptr && *failure == protocol::ReadFailure::over_quota) quota_refusal_time_ = context_.get_now();
   if (failure != nullptr || std::get<Snapshot>(result).height < found->second.min_height) {
     found->second.next_request_time = context_.get_now() + retry_delay;
     return;
   }
+  // The snapshot's height is unproven, so an implausible one must not block later reads.
+  const protocol::Height height = std::get<Snapshot>(result).height;
+  if (height <= context_.head.get_height() + protocol::max_expiry_blocks)
+    last_read_height_ = std::max(last_read_height_, height);
   const auto node = reads_.extract(found);
   std::get<Handler<Snapshot>>(node.mapped().on_read)(std::move(std::get<Snapshot>(result)));
 }
 
-void Reader::on_reply(protocol::AccountReply& reply) { complete(reply.request_id, reply.result); }
+void Reader::on_reply(const Link& link, protocol::AccountReply& reply) {
+  complete(link, reply.request_id, reply.result);
+}
 
-void Reader::on_reply(protocol::MarketsReply& reply) { complete(reply.request_id, reply.result); }
+void Reader::on_reply(const Link& link, protocol::MarketsReply& reply) {
+  complete(link, reply.request_id, reply.result);
+}
 
 }  // namespace tuvalo::client

@@ -1,5 +1,5 @@
 // A client's reads of an account or of the markets. Each is repeated, on whichever validator the client has, until it
-// gets an answer that is not older than what the client has already seen.
+// gets an answer that is not older than what the client has already seen, read or been resumed from.
 #pragma once
 
 #include "client/link.hpp"
@@ -19,8 +19,8 @@ class Reader {
   void poll(Link* link);
   Instant get_next_deadline() const;
   void on_new_link();
-  void on_reply(protocol::AccountReply& reply);
-  void on_reply(protocol::MarketsReply& reply);
+  void on_reply(const Link& link, protocol::AccountReply& reply);
+  void on_reply(const Link& link, protocol::MarketsReply& reply);
 
  private:
   template <class Snapshot>
@@ -38,12 +38,15 @@ class Reader {
   void add(Read read);
   Error make_timeout_error(const Read& read) const;
   void fail(uint64_t request_id, const Error& error);
+  // Nothing if the read must be repeated.
+  std::optional<Error> find_final_error(const Link& link, const Read& read, protocol::ReadFailure failure) const;
   template <class Snapshot>
-  void complete(uint64_t request_id, std::variant<Snapshot, protocol::ReadFailure>& result);
+  void complete(const Link& link, uint64_t request_id, std::variant<Snapshot, protocol::ReadFailure>& result);
 
   Context& context_;
   std::map<uint64_t, Read> reads_;
   uint64_t last_request_id_ = 0;
+  protocol::Height last_read_height_;
   Instant poll_time_;
   Instant quota_refusal_time_ = Instant::min();
 };

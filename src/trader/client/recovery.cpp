@@ -268,6 +268,7 @@ Result<> Recovery::on_drop_reply(const Link& link, const protocol::DropReply& re
 
 void Recovery::on_login_refused(const Link& link, AccountIndex account) {
   for (auto& [request_id, round] : drop_rounds_) {
+    if (link.get_height() < round.tally.get_height()) continue;
     if (const auto decision = round.tally.add_login_refusal(*link.get_validator(), context_.accounts[account].id)) {
       apply_decision(*decision);
     }

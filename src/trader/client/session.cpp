@@ -89,6 +89,7 @@ Demand Session::get_demand() {
 
 void Session::poll() {
   watch_primary();
+  if (synchronizer_.is_busy()) poll_synchronizer();
   if (Link* promoted = connector_.promote_link(leader_links_)) {
     adopt_primary(*promoted);
     // Its last status may name an earlier epoch.
@@ -108,8 +109,9 @@ void Session::poll() {
   connector_.poll(is_urgent, monitor_.get_connect_timeout());
   report_status();
 
-  Instant deadline = std::min({connector_.get_next_deadline(is_urgent), recovery_.get_next_deadline(),
-                               reader_.get_next_deadline(), leader_links_.get_next_deadline()});
+  Instant deadline =
+      std::min({connector_.get_next_deadline(is_urgent), recovery_.get_next_deadline(), reader_.get_next_deadline(),
+                leader_links_.get_next_deadline(), synchronizer_.get_next_deadline()});
   if (connector_.get_primary() != nullptr) {
     deadline = std::min(deadline, monitor_.get_next_deadline(get_demand()));
     if (!login_retries_.empty()) deadline = std::min(deadline, login_retries_.front().first);
@@ -156,7 +158,8 @@ void Session::use_shared_activity(const Link& primary) {
 
 void Session::share_head(const Link& primary, const protocol::Hashed<protocol::ResultHeader>& header) {
   if (primary_activity_ == nullptr || header.height != context_.head.get_height()) return;
-  primary_activity_->record_head({header, primary.get_epoch(), context_.head.get_age(status_time_), status_time_});
+  primary_activity_->record_head(
+      {header, primary.get_epoch(), context_.head.get_shown_age(status_time_), status_time_});
 }
 
 void Session::adopt_primary(Link& link) {
@@ -166,6 +169,7 @@ void Session::adopt_primary(Link& link) {
   monitor_.on_connected(link.get_round_trip(), context_.get_now());
   block_interval_ = std::chrono::milliseconds(context_.get_verifier().get_genesis()->block_interval_ms);
   orders_.record_move();
+  ++primary_count_;
   is_primary_new_ = true;
   reader_.on_new_link();
   login_retries_.clear();
@@ -221,7 +225,32 @@ std::optional<protocol::Height> Session::get_delivered_height(const protocol::Ac
 
 bool Session::is_fetching_updates(const protocol::AccountId& account) const {
   const std::optional<AccountIndex> index = context_.find_account_index(account);
-  return index && context_.accounts[*index].stream && context_.accounts[*index].stream->has_gap();
+  if (!index) return false;
+  const Account& state = context_.accounts[*index];
+  return state.login_primary_count != primary_count_ || (state.stream && state.stream->has_gap());
+}
+
+void Session::synchronize(std::function<void()> on_synchronized) {
+  synchronizer_.start(std::move(on_synchronized));
+  request_poll();
+}
+
+void Session::poll_synchronizer() {
+  Link* primary = connector_.get_primary();
+  synchronizer_.poll(primary);
+  if (primary == nullptr) return;
+  const std::optional<Synchronizer::Target> target = synchronizer_.find_target();
+  if (!target) return;
+  const protocol::ValidatorIndex validator = *primary->get_validator();
+  if (std::min(primary->get_height(), context_.head.get_height()) >= target->height) {
+    if (target->is_halted) context_.head.on_halt();
+    report_status();
+    synchronizer_.finish();
+  } else if (synchronizer_.is_lagging(validator)) {
+    on_close(*primary, {fmt::format("leaving validator {}: it is below height {}", validator, target->height)});
+    connector_.set_next_target(target->validator);
+    synchronizer_.clear_observations();
+  }
 }
 
 void Session::read_account(const protocol::AccountId& account,

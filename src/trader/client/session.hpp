@@ -5,6 +5,7 @@
 #include "client/connection_monitor.hpp"
 #include "client/reader.hpp"
 #include "client/recovery.hpp"
+#include "client/synchronizer.hpp"
 
 namespace tuvalo::client {
 
@@ -31,6 +32,7 @@ class Session final : public Client,
   std::optional<protocol::StreamPosition> take_stream_position(const protocol::AccountId& account,
                                                                bool requires_predecessor) override;
   std::optional<protocol::Expiry> get_expiry(uint64_t expiry_blocks) const override;
+  void synchronize(std::function<void()> on_synchronized) override;
   void read_account(const protocol::AccountId& account,
                     std::function<void(Result<protocol::AccountSnapshot>)> on_read) override;
   void read_account_summary(const protocol::AccountId& account,
@@ -59,6 +61,7 @@ class Session final : public Client,
   void share_head(const Link& primary, const protocol::Hashed<protocol::ResultHeader>& header);
   void adopt_primary(Link& link);
   void report_status();
+  void poll_synchronizer();
 
   SubmitResult submit_body(const protocol::AccountId& account, protocol::ActionBody body, const SubmitOptions& options);
   // `decoded` is the content of `action`; without it the action is malformed.
@@ -84,6 +87,8 @@ class Session final : public Client,
   Result<> handle(Link& link, const protocol::LeaderSchedule& schedule);
   Result<> handle(Link& link, const protocol::PromiseDeclined& declined);
   Result<> handle(Link& link, const protocol::LoginReply& reply);
+  void handle_login_refusal(Link& link, AccountIndex index, const protocol::LoginResult& result);
+  void report_login(Account& account, bool is_authorized);
   void schedule_login_retry(AccountIndex account);
   Result<> handle(Link& link, protocol::Preconfirmation& message);
   // Returns false if a later action of its stream may stop waiting for `order` before the promised block.
@@ -106,6 +111,7 @@ class Session final : public Client,
   LeaderLinks leader_links_{context_, *this};
   Recovery recovery_;
   Reader reader_;
+  Synchronizer synchronizer_{context_};
   OrderQueue orders_;
   protocol::PromiseRouter router_{
       [this](protocol::ValidatorIndex leader) { return find_leader_link(leader) != nullptr; }};
@@ -116,6 +122,7 @@ class Session final : public Client,
   Instant timer_deadline_ = Instant::max();
   ClientState state_ = ClientState::connecting;
   Instant status_time_;
+  uint64_t primary_count_ = 0;   // How many links have been the primary.
   bool is_primary_new_ = false;  // It has sent no status since the move.
   // A validator that was left in a halt keeps its pre-confirmed orders, so those are not sent again before this height.
   std::optional<protocol::Height> resend_height_;

@@ -12,7 +12,9 @@ constexpr uint64_t reseal_after_blocks = protocol::previous_key_blocks - 12;
 // Leaders promise up to two blocks ahead, so a promise that is this late can lie beyond
 // protocol::max_stream_wait_blocks.
 constexpr int late_promise_blocks = 2;
-constexpr uint64_t max_age_ms = uint64_t{1} << 40;
+// How often a client that is kept current by updates measures their age. With shared activity, probes are scarce.
+constexpr Duration age_sample_interval = 1s;
+constexpr Duration shared_age_sample_interval = 15s;
 
 Result<> Session::on_message(Link& link, protocol::ValidatorMessage& message) {
   request_poll();
@@ -24,7 +26,7 @@ Result<> Session::on_message(Link& link, protocol::ValidatorMessage& message) {
     leader_links_.on_frame();
   }
   const auto read = [&](auto& reply) -> Result<> {
-    if (&link == connector_.get_primary()) reader_.on_reply(reply);
+    if (&link == connector_.get_primary()) reader_.on_reply(link, reply);
     return {};
   };
   return std::visit(Overloaded{[&](protocol::DropReply& reply) { return recovery_.on_drop_reply(link, reply); },
@@ -42,8 +44,12 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
   if (status.certificate && is_known_epoch(status.certificate->header.epoch)) {
     TUVALO_TRY(context_.get_verifier().verify_certificate(*status.certificate));
     // Another validator can be ahead of updates that are still on their way from this client's own.
-    if (connector_.get_primary() == nullptr || &link == connector_.get_primary())
+    if (connector_.get_primary() == nullptr || &link == connector_.get_primary()) {
+      if (const std::optional<Instant>& request_time = link.get_status_request_time())
+        context_.head.on_age_sample(status.certificate->header, *request_time - get_age(status));
       advance_head(status.certificate->header, context_.get_now());
+    }
+    synchronizer_.add_status(link, status);
   }
   if (!context_.head.has_head()) return make_error("its status holds no result");
   if (connector_.on_status(link)) adopt_primary(link);
@@ -52,7 +58,7 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
 
   // A pushed status has no certificate, so its higher height must not make the verified head look stale.
   if (status.height <= context_.head.get_height()) status_time_ = context_.get_now();
-  context_.head.on_status(status.height, std::chrono::milliseconds(std::min(status.age_ms, max_age_ms)), status_time_);
+  context_.head.on_status(status.height, get_age(status), status_time_);
   if (status.certificate && is_known_epoch(status.certificate->header.epoch))
     share_head(link, status.certificate->header);
   if (std::exchange(is_primary_new_, false)) orders_.resend_old_orders(!resend_height_);
@@ -80,24 +86,36 @@ Result<> Session::handle(Link& link, const protocol::LoginReply& reply) {
     const std::optional<AccountIndex> index = context_.find_account_index(result.account);
     if (!index || !link.is_logged_in(*index)) continue;
     if (!result.is_authorized) {
-      link.forget_login(*index);
-      recovery_.on_login_refused(link, *index);
-    }
-    if (!is_primary) continue;
-
-    Account& account = context_.accounts[*index];
-    if (result.is_authorized) {
+      handle_login_refusal(link, *index, result);
+    } else if (is_primary) {
+      Account& account = context_.accounts[*index];
+      account.is_renewing_login = false;
       account.stream->set_suspected_gap(result.update_height_bound);
       if (account.stream->has_gap()) recovery_.fill_gap(*index);
-    } else {
-      schedule_login_retry(*index);
-    }
-    if (std::exchange(account.is_authorized, result.is_authorized) != result.is_authorized) {
-      context_.get_listener().on_login(account.id, result.is_authorized);
+      report_login(account, true);
     }
   }
   leader_links_.on_login_reply(link, orders_.get_unresolved_count() > 0);
   return {};
+}
+
+void Session::handle_login_refusal(Link& link, AccountIndex index, const protocol::LoginResult& result) {
+  link.forget_login(index);
+  // A validator ends a login unasked, with no height, also when the key's lifetime has only changed.
+  const bool is_logout = result.update_height_bound == Height(0);
+  if (!is_logout) recovery_.on_login_refused(link, index);
+  if (&link != connector_.get_primary()) return;
+  Account& account = context_.accounts[index];
+  if (is_logout) account.login_primary_count = 0;
+  if (is_logout && !std::exchange(account.is_renewing_login, true)) return link.log_in({&index, 1});
+  schedule_login_retry(index);
+  if (link.is_current(context_.get_known_height())) report_login(account, false);
+}
+
+void Session::report_login(Account& account, bool is_authorized) {
+  account.login_primary_count = primary_count_;
+  if (std::exchange(account.is_authorized, is_authorized) != is_authorized)
+    context_.get_listener().on_login(account.id, is_authorized);
 }
 
 void Session::schedule_login_retry(AccountIndex account) {
@@ -166,7 +184,11 @@ Result<> Session::handle(Link& link, const protocol::ProvenUpdates& updates) {
   if (!is_known_epoch(header.epoch)) return {};
   TUVALO_TRY(context_.get_verifier().verify_updates(updates));
   advance_head(header, context_.get_now());
-  if (&link == connector_.get_primary()) share_head(link, header);
+  if (&link == connector_.get_primary()) {
+    share_head(link, header);
+    const Duration interval = primary_activity_ != nullptr ? shared_age_sample_interval : age_sample_interval;
+    if (context_.head.get_extrapolation() >= interval) link.request_certified_status();
+  }
   for (const protocol::AccountUpdate& update : updates.updates) {
     const std::optional<AccountIndex> account = context_.find_account_index(update.account);
     if (!account) continue;

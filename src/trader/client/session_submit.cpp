@@ -61,6 +61,7 @@ Result<AccountId> Session::add_account(AccountOptions options) {
   Account& account = context_.accounts.emplace_back(Account{id, options.key});
   context_.account_indexes.emplace(id, index);
   account.actions = ActionStream(std::bit_cast<uint64_t>(context_.environment.random.generate_bytes<8>()));
+  if (options.resume_after) context_.resumed_height = std::max(context_.resumed_height, *options.resume_after);
   if (!options.resume_after) options.resume_after = find_resume_height(options.unresolved_actions);
   if (options.resume_after || context_.head.has_head()) {
     account.stream.emplace(options.resume_after.value_or(context_.head.get_height()));

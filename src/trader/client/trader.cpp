@@ -14,6 +14,7 @@ struct SharedStatus {
   std::mutex mutex;
   std::condition_variable changed;
   ClientStatus status;
+  bool is_synchronized = false;
   std::optional<bool> is_authorized;
   std::string connection_error;
 };
@@ -91,13 +92,20 @@ class ThreadedTrader final : public Trader, public Listener {
     }
     client_ =
         TUVALO_TRY(start_client(options.client, {loop_, runtime_.get_clock(), crypto::get_system_random(), *this}));
-    account_id_ = TUVALO_TRY(
-        call<Result<protocol::AccountId>>([&](const auto& done) { done(client_->add_account(options.account)); }));
-
-    std::unique_lock lock(shared_->mutex);
-    const bool is_connected = shared_->changed.wait_for(lock, options.connect_timeout, [&] {
-      return shared_->is_authorized && shared_->status.state != ClientState::connecting;
+    loop_.post([this] {
+      client_->synchronize([this] { update_shared([](SharedStatus& shared) { shared.is_synchronized = true; }); });
     });
+    const auto deadline = std::chrono::steady_clock::now() + options.connect_timeout;
+    std::unique_lock lock(shared_->mutex);
+    // The login comes second, so that its validator has the block that authorized the key.
+    if (shared_->changed.wait_until(lock, deadline, [&] { return shared_->is_synchronized; })) {
+      lock.unlock();
+      account_id_ = TUVALO_TRY(
+          call<Result<protocol::AccountId>>([&](const auto& done) { done(client_->add_account(options.account)); }));
+      lock.lock();
+    }
+    const bool is_connected = shared_->changed.wait_until(
+        lock, deadline, [&] { return shared_->is_authorized && shared_->status.state != ClientState::connecting; });
     if (!is_connected) {
       const std::string& cause = shared_->connection_error;
       return make_error("no validator took the login within {} ms{}{}", options.connect_timeout / 1ms,

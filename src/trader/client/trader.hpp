@@ -60,7 +60,7 @@ struct TraderOptions {
 
 class Trader {
  public:
-  // Returns once the account is logged in and the chain takes orders.
+  // Returns once Client::synchronize() has finished, the account is logged in and the chain takes orders.
   [[nodiscard]] static Result<std::unique_ptr<Trader>> connect(TraderOptions options);
   virtual ~Trader() = default;
 
