@@ -5,9 +5,9 @@
 
 namespace tuvalo::execution {
 
-// Every block with an order shows `min_padded_count` as long as it has at most half as many. Busier blocks add secret
-// noise that grows with the count. An idle block shows none, apart from a secret one in `idle_cover_blocks`, which
-// makes a lone liquidation or trigger deniable.
+// Every block shows `min_padded_count` as long as it has at most half as many. Busier blocks add secret noise that
+// grows with the count. In protocol versions 1 and 2, an idle block shows none, apart from a secret one in
+// `idle_cover_blocks`.
 inline constexpr size_t min_padded_count = 32;
 inline constexpr uint64_t idle_cover_blocks = 128;
 

@@ -117,6 +117,8 @@ class BlockSettlement {
     const Hash noise = secret_.compute_prf(purpose, height_.value);
     if (effects_.block->block->version == first_protocol_version)
       return compute_padded_count(real_count, effects_.may_have_outcomes, noise);
+    // An empty block would show by contrast when a stop, a liquidation or a dead-man switch fires.
+    if (effects_.block->block->version >= 3) return compute_padded_count(real_count, true, noise);
     // Both roots are public. If only one tree were empty, the other would be known to be cover, or a cancellation.
     const bool is_active = effects_.may_have_outcomes || !updates_.empty();
     const bool is_empty = compute_padded_count(0, is_active, secret_.compute_prf("cover", height_.value)) == 0;

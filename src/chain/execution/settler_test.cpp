@@ -151,7 +151,7 @@ TEST(SettlerTest, CountsDoNotShowWhetherAnOrderFilled) {
 }
 
 TEST(SettlerTest, AnIdleChainWritesFewOutputs) {
-  ExecutedChain chain;
+  ExecutedChain chain(make_test_genesis(), 2);
   chain.run_blocks(1'000);
   const auto padded_count =
       std::ranges::count_if(chain.results, [](const auto& result) { return !result->outputs.empty(); });
