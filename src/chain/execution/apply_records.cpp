@@ -21,15 +21,16 @@ class RecordApplier {
   // A refused record has no effect: its sender learns the cause from State::check_public_record().
   void apply_record(const OpenedRecord& opened) {
     const PublicKey& signer = opened.record.signer;
-    std::visit(Overloaded{[&](const OracleReport& report) { apply_report(signer, report); },
-                          [&](const DepositAttestation&) { apply_attestation(signer, opened.deposits); },
-                          [&](const KeyAnnouncement& announcement) { apply_announcement(announcement); },
-                          [&](const Evidence& evidence) { apply_evidence(evidence); },
-                          [&](const VersionReport& report) { apply_version_report(signer, report); },
-                          [&](const OperatorRequest& request) {
-                            std::ignore = apply_request(state_.operators, signer, request, state_.exchange, context_);
-                          }},
-               opened.record.record);
+    std::visit(
+        Overloaded{[&](const OracleReport& report) { apply_report(signer, report); },
+                   [&](const DepositAttestation&) { apply_attestation(signer, opened.deposits, opened.sequence); },
+                   [&](const KeyAnnouncement& announcement) { apply_announcement(announcement); },
+                   [&](const Evidence& evidence) { apply_evidence(evidence); },
+                   [&](const VersionReport& report) { apply_version_report(signer, report); },
+                   [&](const OperatorRequest& request) {
+                     std::ignore = apply_request(state_.operators, signer, request, state_.exchange, context_);
+                   }},
+        opened.record.record);
   }
 
   std::vector<Deposit> finish() {
@@ -50,9 +51,12 @@ class RecordApplier {
     has_new_report_ = true;
   }
 
-  void apply_attestation(const PublicKey& signer, const std::vector<Deposit>& deposits) {
+  void apply_attestation(const PublicKey& signer, const std::vector<Deposit>& deposits, uint64_t sequence) {
     const auto member = find_member(context_.committee, signer);
     if (!member || (is_version_1() && std::ranges::any_of(deposits, &Deposit::is_retraction))) return;
+    if (context_.committee.get_version() >= DepositTracker::sequence_version &&
+        !state_.deposits.advance_sequence(signer, sequence))
+      return;
     for (const Deposit& deposit : deposits) {
       if (!state_.deposits.add_attestation(context_.committee, *member, deposit)) continue;
       switch (deposit.target) {

@@ -94,8 +94,8 @@ TEST_F(RecordsTest, AFalseDepositCreditsNothingAndDoesNotBlockTheTrueOne) {
 
 TEST_F(RecordsTest, ACopiedAttestationDoesNotCount) {
   const Deposit deposit{7, DepositTarget::account, alice.get_account_id(), to_usd(10)};
-  const auto sealed =
-      seal_deposits(*chain.keys.find_key(Epoch(1)), make_consensus_key(0).get_public_key(), {deposit}, chain.random);
+  const auto sealed = seal_deposits(*chain.keys.find_key(Epoch(1)), make_consensus_key(0).get_public_key(), {deposit},
+                                    chain.random, UINT64_MAX);
   for (ValidatorIndex validator = 0; validator < 4; ++validator)
     chain.submit_record(sealed, make_consensus_key(validator));
   chain.run_block();

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "execution/deposit_seal.hpp"
+#include "execution/deposit_tracker.hpp"
 #include "execution/settler.hpp"
 #include "execution/state.hpp"
 #include "protocol/chain_testing.hpp"
@@ -63,9 +64,13 @@ class ExecutedChain : public TestChain {
   }
   void submit_record(Bytes record) { records_.push_back(std::move(record)); }
 
-  void attest(ValidatorIndex validator, const std::vector<Deposit>& deposits) {
+  // Returns the record.
+  Bytes attest(ValidatorIndex validator, const std::vector<Deposit>& deposits) {
     const crypto::SigningKey key = make_consensus_key(validator);
-    submit_record(seal_deposits(*keys.find_key(get_epoch()), key.get_public_key(), deposits, random), key);
+    const uint64_t sequence =
+        state.get_committee()->get_version() < DepositTracker::sequence_version ? 0 : ++attestation_count_;
+    submit_record(seal_deposits(*keys.find_key(get_epoch()), key.get_public_key(), deposits, random, sequence), key);
+    return records_.back();
   }
   void attest_by_all(const std::vector<Deposit>& deposits) {
     for (const ValidatorInfo& member : state.get_committee()->get_validators()) attest(member.index, deposits);
@@ -191,6 +196,7 @@ class ExecutedChain : public TestChain {
   }
 
   std::vector<Bytes> records_;
+  uint64_t attestation_count_ = 0;
   std::set<Epoch> submitted_epochs_;
 };
 

@@ -14,6 +14,7 @@ namespace {
 
 constexpr uint64_t min_retry_blocks = 40;
 constexpr uint64_t max_retry_blocks = 1'280;
+constexpr uint64_t sequences_per_height = 1'024;
 // Bounds the time that one poll takes from execution.
 constexpr size_t max_examined_count = 4 * max_attestation_deposit_count;
 
@@ -159,7 +160,12 @@ std::optional<Bytes> DepositAttester::poll_attestation(const State& state, const
     entry.retry_blocks = std::min(2 * entry.retry_blocks, max_retry_blocks);
   }
   if (deposits.empty()) return std::nullopt;
-  return sign_record(state.get_chain_id(), seal_deposits(*key, key_.get_public_key(), deposits, random_), key_);
+  // The height keeps the sequence ascending across restarts.
+  if (state.get_committee()->get_version() >= DepositTracker::sequence_version) {
+    sequence_ = std::max(sequence_ + 1, height.value * sequences_per_height);
+  }
+  return sign_record(state.get_chain_id(), seal_deposits(*key, key_.get_public_key(), deposits, random_, sequence_),
+                     key_);
 }
 
 }  // namespace tuvalo::execution

@@ -59,6 +59,7 @@ class DepositAttester {
 
   crypto::SigningKey key_;
   crypto::RandomSource& random_;
+  uint64_t sequence_ = 0;  // of the last record
   std::map<uint64_t, Entry> entries_;
   std::set<std::pair<protocol::Height, uint64_t>> schedule_;  // due height and deposit id
   std::deque<protocol::Deposit> conflicting_deposits_;

@@ -28,15 +28,15 @@ Result<> validate_deposit(const Deposit& deposit) {
 }
 
 DepositAttestation seal_deposits(const EpochKey& key, const PublicKey& attester, const std::vector<Deposit>& deposits,
-                                 crypto::RandomSource& random) {
+                                 crypto::RandomSource& random, uint64_t sequence) {
   const size_t padded_count = std::bit_ceil(std::max(deposits.size(), min_padded_deposit_count));
-  Bytes plaintext = encode(deposits);
+  Bytes plaintext = sequence == 0 ? encode(deposits) : encode(deposits, sequence);
   plaintext.resize(plaintext.size() + (padded_count - deposits.size()) * encode(Deposit{}).size());
   return {key.get_epoch(), crypto::seal_bytes(derive_seal_key(key), attester, plaintext, random)};
 }
 
-Result<std::vector<Deposit>> open_deposits(const EpochKey& key, const PublicKey& attester,
-                                           const DepositAttestation& attestation) {
+Result<OpenedDeposits> open_deposits(const EpochKey& key, const PublicKey& attester,
+                                     const DepositAttestation& attestation) {
   const Bytes plaintext = TUVALO_TRY(crypto::open_bytes(derive_seal_key(key), attester, attestation.sealed_deposits));
   Decoder decoder(plaintext);
   auto deposits = decoder.read<std::vector<Deposit>>();
@@ -45,7 +45,8 @@ Result<std::vector<Deposit>> open_deposits(const EpochKey& key, const PublicKey&
   for (const Deposit& deposit : deposits) {
     if (!deposit.is_retraction()) TUVALO_TRY(validate_deposit(deposit));
   }
-  return deposits;
+  // The padding, like the end of the input, reads as zero.
+  return OpenedDeposits{std::move(deposits), decoder.read<uint64_t>()};
 }
 
 }  // namespace tuvalo::execution

@@ -1,5 +1,7 @@
 #include "execution/deposit_tracker.hpp"
 
+#include "execution/members.hpp"
+
 namespace tuvalo::execution {
 
 using namespace protocol;
@@ -14,6 +16,13 @@ uint32_t compute_checksum(const Deposit& deposit) {
 }
 
 }  // namespace
+
+bool DepositTracker::advance_sequence(const PublicKey& attester, uint64_t sequence) {
+  uint64_t& last_sequence = last_sequences[attester];
+  if (sequence <= last_sequence) return false;
+  last_sequence = sequence;
+  return true;
+}
 
 bool DepositTracker::add_attestation(const Committee& committee, ValidatorIndex validator, const Deposit& deposit) {
   if (is_credited(deposit.id)) return false;
@@ -74,6 +83,8 @@ void DepositTracker::remove_non_members(const Committee& committee) {
     std::erase_if(attesters_, [](const auto& entry) { return entry.second.empty(); });
   }
   std::erase_if(open_counts_, is_non_member);
+  // By the time that a key can return, the epoch keys of its records are out of use.
+  std::erase_if(last_sequences, [&](const auto& entry) { return !find_member(committee, entry.first); });
 }
 
 }  // namespace tuvalo::execution

@@ -83,7 +83,8 @@ class BlockOpener {
       if (!is_in_use(attestation->key_epoch)) return std::nullopt;
       auto deposits = open_deposits(*keys_.find_key(attestation->key_epoch), opened.record.signer, *attestation);
       if (!deposits) return std::nullopt;
-      opened.deposits = std::move(*deposits);
+      opened.deposits = std::move(deposits->deposits);
+      opened.sequence = deposits->sequence;
     }
     return opened;
   }

@@ -40,6 +40,7 @@ struct OpenedRecord {
   protocol::ValidatorIndex lane = 0;
   protocol::SignedRecord record;
   std::vector<protocol::Deposit> deposits;  // of a DepositAttestation
+  uint64_t sequence = 0;                    // of a DepositAttestation
 };
 
 struct OpenedBlock {
