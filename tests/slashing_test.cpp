@@ -41,7 +41,8 @@ Arguments make_submission(const Cluster& cluster, const std::string& command, co
   return {"evidence", command, cluster.get_path("evidence"), "--url", cluster.get_url(0), "--timeout", "180"};
 }
 
-TEST(SlashingTest, AProcessThatVotesTwiceIsDetectedAndSlashed) {
+template <class VoteMessage>
+void expect_double_voter_slashed() {
   const Cluster cluster({"--validators", "5"});
   cluster.run_command("down", {"--validator", "4"});
 
@@ -56,10 +57,10 @@ TEST(SlashingTest, AProcessThatVotesTwiceIsDetectedAndSlashed) {
     const auto* inner = std::get_if<consensus::Message>(&message);
     const auto* vote = inner != nullptr ? std::get_if<consensus::Vote>(inner) : nullptr;
     if (vote == nullptr || sender != 0) return;
-    for (VoteStatement statement = vote->statement; const uint8_t flip : {0, 1}) {
+    for (decltype(VoteMessage::statement) statement{vote->statement}; const uint8_t flip : {0, 1}) {
       statement.block_hash[0] ^= flip;
       const Signature signature = keys.consensus_key.sign(compute_signing_hash(chain_id, statement));
-      transport->broadcast(consensus::Message(consensus::Vote{statement, signature}));
+      transport->broadcast(consensus::Message(VoteMessage{statement, signature}));
     }
   };
   const net::Address address = require_value(net::parse_address(view.epoch.validators.at(4).addresses.peer));
@@ -70,6 +71,12 @@ TEST(SlashingTest, AProcessThatVotesTwiceIsDetectedAndSlashed) {
 
   EXPECT_NO_THROW(expect_only_slashed(cluster, 4));
   runtime.stop();
+}
+
+TEST(SlashingTest, AProcessThatVotesTwiceIsDetectedAndSlashed) { expect_double_voter_slashed<consensus::Vote>(); }
+
+TEST(SlashingTest, AProcessThatSendsTwoCommitVotesIsDetectedAndSlashed) {
+  expect_double_voter_slashed<consensus::CommitVote>();
 }
 
 TEST(SlashingTest, ATraderHasALeaderSlashedForABrokenPreconfirmation) {

@@ -52,7 +52,7 @@ struct EpochStarted {
 
 // Two valid signatures of one validator on different blocks of one round.
 struct EquivocationFound {
-  enum class Type : uint8_t { proposal, vote };
+  enum class Type : uint8_t { proposal, vote, commit_vote };
   Type type = Type::proposal;
   ValidatorIndex signer = 0;
   BlockRef first;

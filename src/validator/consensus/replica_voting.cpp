@@ -84,6 +84,7 @@ Result<> Replica::handle(ValidatorIndex sender, const CommitVote& vote) {
   if (round <= std::max(committed_round, get_finalized_round())) return {};
   if (get_committee().find_validator(sender) == nullptr || !is_in_window(round)) return {};
   auto outcome = epoch_->commit_votes.add(sender, vote.statement, vote.signature, true);
+  if (outcome.equivocation) commands_.emplace_back(*outcome.equivocation);
   if (outcome.quorum) epoch_->highest_commit = CommitCertificate{vote.statement, std::move(*outcome.quorum)};
   return report_invalid_votes("commit vote", outcome.invalid_signers);
 }

@@ -23,8 +23,10 @@ auto VoteCollector<Statement>::add_rival(ValidatorIndex signer, Entry& first, co
   };
   if (!is_valid(first) || !is_valid(rival)) return {.invalid_signers = {signer}};
   first.has_equivocated = true;
-  return {.equivocation = EquivocationFound{EquivocationFound::Type::vote, signer, first.statement, first.signature,
-                                            rival.statement, rival.signature}};
+  const auto type = std::is_same_v<Statement, protocol::VoteStatement> ? EquivocationFound::Type::vote
+                                                                       : EquivocationFound::Type::commit_vote;
+  return {.equivocation =
+              EquivocationFound{type, signer, first.statement, first.signature, rival.statement, rival.signature}};
 }
 
 template <class Statement>

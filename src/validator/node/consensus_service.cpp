@@ -95,9 +95,14 @@ void ConsensusService::run_command(consensus::Command& command) {
       [&](BlockFinalized& finalized) { handlers_.on_finalized(finalized.block); },
       [&](EpochStarted& started) { handlers_.on_epoch_started(started.committee); },
       [&](EquivocationFound& found) {
-        handlers_.on_evidence(found.type == EquivocationFound::Type::proposal
-                                  ? make_evidence<protocol::ProposalStatement>(found)
-                                  : make_evidence<protocol::VoteStatement>(found));
+        switch (found.type) {
+          case EquivocationFound::Type::proposal:
+            return handlers_.on_evidence(make_evidence<protocol::ProposalStatement>(found));
+          case EquivocationFound::Type::vote:
+            return handlers_.on_evidence(make_evidence<protocol::VoteStatement>(found));
+          case EquivocationFound::Type::commit_vote:
+            return handlers_.on_evidence(make_evidence<protocol::CommitStatement>(found));
+        }
       },
       [&](LaterEpochSeen& seen) { context_.ledger.request_epoch_proofs(seen.peer); },
       [&](ForkDetected& fork) { context_.ledger.stop_at_fork(fork.height, fork.own_hash, *fork.other_block); },

@@ -1,5 +1,6 @@
 #include "promises/absence_search.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "promises/absence_queue.hpp"
@@ -105,6 +106,15 @@ TEST_F(AbsenceSearchTest, AMissingBatchOrKeyIsNoAbsence) {
   keys = all_keys;
   blocks[4].batches.clear();
   EXPECT_EQ(get_finding(9, make_order(1)), AbsenceFinding::unavailable);
+}
+
+TEST_F(AbsenceSearchTest, KnownIssueK26ABrokenPromiseIsUnprovableOnceABatchIsPruned) {
+  add_blocks(5, {make_order(2)});
+  add_blocks(9);
+  ASSERT_EQ(get_finding(9, make_order(1)), AbsenceFinding::broken);
+  blocks[4].batches.clear();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_finding(9, make_order(1)), AbsenceFinding::broken) << "K26: no evidence",
+                          "K26: ");
 }
 
 TEST_F(AbsenceSearchTest, NothingIsSearchedWithoutTheLeadersPromise) {
