@@ -154,5 +154,36 @@ TEST_F(Epochs, ValidatorDownForSeveralEpochsCatchesUp) {
   expect_clean_history();
 }
 
+TEST_F(Epochs, ATlsKeyAloneGetsNoSecretOrSnapshot) {
+  start();
+  bool has_consensus_key = false;
+  cluster->fabric.edit_conditions(3).filter = [&](HostId, uint16_t server_port, net::SharedFrame frame) {
+    const auto message = decode_peer_message(*frame, server_port);
+    if (has_consensus_key || !message || !std::holds_alternative<transport::KeyProof>(*message)) return frame;
+    // Valid on another connection.
+    const std::array keys{make_consensus_key(3)};
+    return std::make_shared<const Bytes>(transport::make_key_proof_frame(keys, {1, 2, 3}));
+  };
+  size_t private_count = 0;
+  for (const HostId host : {0, 1, 2}) {
+    cluster->fabric.edit_conditions(host).filter = [&](HostId receiver, uint16_t server_port, net::SharedFrame frame) {
+      private_count += receiver == 3 && (holds_message<epochs::Message, epochs::Deal>(*frame, server_port) ||
+                                         holds_message<epochs::Message, epochs::SecretReply>(*frame, server_port) ||
+                                         holds_message<catch_up::Message, catch_up::ChunkReply>(*frame, server_port));
+      return frame;
+    };
+  }
+  for (const bool is_owner : {false, true}) {
+    has_consensus_key = is_owner;
+    empty_disk(3);
+    run_for(2s);
+    private_count = 0;
+    cluster->start_all();
+    ASSERT_TRUE(wait_for_epochs(2));
+    EXPECT_EQ(private_count > 0, is_owner);
+  }
+  expect_clean_history();
+}
+
 }  // namespace
 }  // namespace tuvalo::sim

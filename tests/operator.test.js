@@ -128,16 +128,15 @@ test("status is degraded by a voting validator with a wrong clock or incomplete 
   const chain = await fetchJson(`${validators[0].http_url}/v1/chain`);
   const healthy = await waitUntil("the validator is healthy", () => fetchJson(`${validators[0].http_url}/v1/health`));
   let status = healthy;
-  const server = createServer((request, response) =>
-    response.end(JSON.stringify(request.url === "/v1/chain" ? chain : status)),
-  );
+  const replies = { "/v1/chain": chain, "/v1/staking": await fetchJson(`${validators[0].http_url}/v1/staking`) };
+  const server = createServer((request, response) => response.end(JSON.stringify(replies[request.url] ?? status)));
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close());
   const address = `127.0.0.1:${server.address().port}`;
   chain.validators = [{ ...chain.validators[0], http_address: address }];
 
   const cases = [
-    [{}, 0, new RegExp(`${healthy.release} +2 +from 1\\n`)],
+    [{}, 0, new RegExp(`${healthy.release} +3 +from 1\\n`)],
     [{ is_clock_synchronized: false, clock_offset_ms: -3_000 }, 3, /clock offset -3000 ms/],
     [{ is_backfilling: true }, 3, /fetching history/],
     [{ missing_history_blocks: 40, history_start_height: 41 }, 3, /from 41 +lacks 40 blocks of history/],

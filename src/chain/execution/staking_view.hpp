@@ -66,12 +66,22 @@ struct StakingView {
   Upgrades upgrades;
   TUVALO_FIELDS(height, epoch, parameters, operators, open_proposals, scheduled_proposals, totals, upgrades)
 
+  // In this epoch; null for a non-member.
+  const protocol::ValidatorInfo* find_member(const Operator& entry) const {
+    const auto member =
+        std::ranges::find_if(epoch.validators, [&](const auto& other) { return other.index == entry.index; });
+    return member != epoch.validators.end() ? &*member : nullptr;
+  }
   // In this epoch; zero for a non-member.
   protocol::Stake get_voting_stake(const Operator& entry) const {
-    for (const protocol::ValidatorInfo& member : epoch.validators) {
-      if (member.index == entry.index) return member.stake;
-    }
-    return {};
+    const protocol::ValidatorInfo* member = find_member(entry);
+    return member != nullptr ? member->stake : protocol::Stake();
+  }
+  // It differs from `entry.descriptor` while a member's change waits for an epoch boundary.
+  protocol::ValidatorDescriptor get_descriptor_in_force(const Operator& entry) const {
+    const protocol::ValidatorInfo* member = find_member(entry);
+    if (member == nullptr) return entry.descriptor;
+    return {entry.descriptor.name, member->consensus_key, member->tls_key, member->addresses};
   }
 };
 

@@ -20,6 +20,7 @@ using operator_tools::ChainSession;
 // Short, so that a request whose command was interrupted cannot take effect much later.
 constexpr uint64_t request_lifetime_blocks = 1'200;
 constexpr uint32_t default_vote_lifetime_blocks = 1'728'000;
+constexpr uint64_t max_current_age_ms = 3'000;
 constexpr int possible_effect_exit_code = 3;
 constexpr std::string_view exit_code_help =
     "Exits with 1 if the request has no effect, and with 3 if it may have one: run `tuvalo stake show` before a retry.";
@@ -88,6 +89,10 @@ void print_staking_view(const execution::StakingView& view) {
                              format_stake(entry.bond), format_stake(unbonding), format_stake(entry.balance),
                              to_hex(id));
   }
+  for (const auto& [id, entry] : operators) {
+    if (view.get_descriptor_in_force(entry) == entry.descriptor) continue;
+    std::cout << fmt::format("the new keys or addresses of {} are not in force yet\n", entry.descriptor.name);
+  }
 }
 
 void add_read_commands(Command& group) {
@@ -96,6 +101,10 @@ void add_read_commands(Command& group) {
     ChainSession session = TUVALO_TRY(options.open_session());
     const execution::StakingView view = TUVALO_TRY(session.fetch_staking_view());
     const std::vector<MarketView> markets = TUVALO_TRY(operator_tools::fetch_markets(session.get_client()));
+    if (const uint64_t age_ms = session.get_client().get_tip().age_ms; age_ms > max_current_age_ms) {
+      std::cerr << fmt::format("warning: this state is {} s old: the chain has halted, or this validator is cut off\n",
+                               age_ms / 1000);
+    }
     print_staking_view(view);
     std::cout << operator_tools::format_proposals(view, markets);
     return {};

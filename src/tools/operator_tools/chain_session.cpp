@@ -112,11 +112,12 @@ Result<Height> ChainSession::submit_record(const Bytes& record, const Condition&
                                 : response.error().message;
       }
     }
+    if (is_refused && !may_have_effect_) return make_error("{}", std::exchange(last_failure, {}));
     // A refusal may mean that an earlier copy has just executed.
     const Result<StakingView> view = fetch_staking_view();
     if (view) height = view->height;
     if (view && is_applied(*view)) return true;
-    if (is_refused && (view || !may_have_effect_)) return make_error("{}", std::exchange(last_failure, {}));
+    if (is_refused && view) return make_error("{}", std::exchange(last_failure, {}));
     if (!view) last_failure = view.error().message;
     return false;
   });

@@ -40,6 +40,7 @@ void visit_optional_fields(auto& status, const auto& visit) {
   visit("clock_offset_ms", status.clock_offset_ms);
   visit("is_clock_synchronized", status.is_clock_synchronized);
   visit("is_quorum_reachable", status.is_quorum_reachable);
+  visit("is_deposit_queue_lost", status.is_deposit_queue_lost);
 }
 
 NodeStatus read_node_status(const json::value& reply) {
@@ -60,6 +61,51 @@ ClusterStatus read_chain(const json::value& reply) {
                                   read_field<std::string>(entry, "http_address")});
   }
   return cluster;
+}
+
+std::vector<ValidatorProbe> read_jailed_validators(const json::value& reply) {
+  std::vector<ValidatorProbe> validators;
+  for (const json::value& entry : reply.at("operators").as_array()) {
+    if (entry.at("status") != "jailed" || validators.size() == protocol::max_validator_count) continue;
+    validators.push_back({.index = read_field<uint64_t>(entry, "index"),
+                          .name = read_field<std::string>(entry, "name"),
+                          .http_address = read_field<std::string>(entry.at("addresses"), "http"),
+                          .is_jailed = true});
+  }
+  return validators;
+}
+
+Result<NodeStatus> fetch_node_status(const std::string& url, Duration timeout) {
+  return fetch_json(url, "/v1/status", timeout, read_node_status);
+}
+
+void probe_validators(std::span<ValidatorProbe> validators, Duration timeout) {
+  std::vector<std::future<Result<NodeStatus>>> replies;
+  for (const ValidatorProbe& validator : validators) {
+    replies.push_back(std::async(std::launch::async, fetch_node_status, "http://" + validator.http_address, timeout));
+  }
+  for (size_t index = 0; index < replies.size(); ++index) validators[index].status = replies[index].get();
+}
+
+// The validator set omits them, and observers do not know them, so it asks the validators, the newest state first.
+Result<> add_jailed_validators(ClusterStatus& cluster, Duration timeout) {
+  std::vector<ValidatorProbe> servers = cluster.validators;
+  std::erase_if(servers, [](const ValidatorProbe& server) { return !server.status; });
+  std::ranges::sort(servers, std::greater(),
+                    [](const ValidatorProbe& server) { return server.status->finalized_height; });
+  for (const ValidatorProbe& server : servers) {
+    const auto jailed = fetch_json("http://" + server.http_address, "/v1/staking", timeout, read_jailed_validators);
+    if (!jailed) continue;
+    const size_t member_count = cluster.validators.size();
+    for (const ValidatorProbe& validator : *jailed) {
+      const auto member = std::ranges::find(cluster.validators, validator.index, &ValidatorProbe::index);
+      (member != cluster.validators.end() ? *member : cluster.validators.emplace_back(validator)).is_jailed = true;
+    }
+    probe_validators(std::span(cluster.validators).subspan(member_count), timeout);
+    return {};
+  }
+  if (cluster.get_health() != ClusterHealth::healthy) return {};
+  return make_error("no validator answers /v1/staking, so it is unknown whether one is jailed");
 }
 
 // The share of all stake that the validators for which `is_counted` holds have, from 0 to 1.
@@ -90,11 +136,11 @@ TableRow make_row(const ClusterStatus& cluster, const ValidatorProbe& validator)
     row.insert(row.end(), {status->state, status->is_voting ? "yes" : "no", fmt::to_string(status->finalized_height),
                            format_age(status->age_ms), status->release,
                            fmt::to_string(status->supported_protocol_version), format_history(*status)});
-    if (const auto problems = status->list_problems(); !problems.empty())
-      row.push_back(fmt::format("{}", fmt::join(problems, "; ")));
   } else {
-    row.insert(row.end(), {"unreachable", "-", "-", "-", "-", "-", "-", status.error().message});
+    row.insert(row.end(), {"unreachable", "-", "-", "-", "-", "-", "-"});
   }
+  if (const auto problems = validator.list_problems(); !problems.empty())
+    row.push_back(fmt::format("{}", fmt::join(problems, "; ")));
   return row;
 }
 
@@ -102,13 +148,13 @@ json::object describe_validator(const ValidatorProbe& validator) {
   json::object object{{"index", validator.index},
                       {"name", validator.name},
                       {"stake", validator.stake},
-                      {"http_address", validator.http_address}};
+                      {"http_address", validator.http_address},
+                      {"problems", json::value_from(validator.list_problems())}};
   if (const Result<NodeStatus>& status = validator.status) {
     object.insert({{"state", status->state},
                    {"is_voting", status->is_voting},
                    {"finalized_height", status->finalized_height},
-                   {"age_ms", status->age_ms},
-                   {"problems", json::value_from(status->list_problems())}});
+                   {"age_ms", status->age_ms}});
     visit_optional_fields(*status, [&](std::string_view name, const auto& field) { object[name] = field; });
   } else {
     object.insert({{"state", "unreachable"}, {"error", status.error().message}});
@@ -123,7 +169,14 @@ std::vector<std::string> NodeStatus::list_problems() const {
   if (!is_quorum_reachable) problems.emplace_back("cannot reach a quorum");
   if (!is_clock_synchronized) problems.push_back(fmt::format("clock offset {:+} ms", clock_offset_ms));
   if (missing_history_blocks > 0) problems.push_back(fmt::format("lacks {} blocks of history", missing_history_blocks));
+  if (is_deposit_queue_lost) problems.emplace_back("lost its deposit queue");
   if (is_backfilling) problems.emplace_back("fetching history");
+  return problems;
+}
+
+std::vector<std::string> ValidatorProbe::list_problems() const {
+  std::vector<std::string> problems = status ? status->list_problems() : std::vector{status.error().message};
+  if (is_jailed) problems.insert(problems.begin(), "jailed until `tuvalo stake unjail`");
   return problems;
 }
 
@@ -149,15 +202,9 @@ Result<ClusterStatus> fetch_cluster_status(const std::string& url, Duration time
     return make_error("{} lists {} validators, expected 1 to {}", url, cluster->validators.size(),
                       protocol::max_validator_count);
   }
-  const auto fetch_status = [timeout](const std::string& node_url) {
-    return fetch_json(node_url, "/v1/status", timeout, read_node_status);
-  };
-  std::vector<std::future<Result<NodeStatus>>> replies;
-  for (const ValidatorProbe& validator : cluster->validators) {
-    replies.push_back(std::async(std::launch::async, fetch_status, "http://" + validator.http_address));
-  }
-  cluster->entry_status = TUVALO_TRY(fetch_status(url));
-  for (size_t index = 0; index < replies.size(); ++index) cluster->validators[index].status = replies[index].get();
+  cluster->entry_status = TUVALO_TRY(fetch_node_status(url, timeout));
+  probe_validators(cluster->validators, timeout);
+  TUVALO_TRY(add_jailed_validators(*cluster, timeout));
   return cluster;
 }
 

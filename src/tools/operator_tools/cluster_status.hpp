@@ -27,6 +27,7 @@ struct NodeStatus {
   int64_t clock_offset_ms = 0;
   bool is_clock_synchronized = true;
   bool is_quorum_reachable = true;
+  bool is_deposit_queue_lost = false;
 
   // What is wrong besides `state` and `is_voting`.
   std::vector<std::string> list_problems() const;
@@ -38,9 +39,11 @@ struct ValidatorProbe {
   uint64_t stake = 0;
   std::string http_address;
   Result<NodeStatus> status;
+  bool is_jailed = false;
 
+  std::vector<std::string> list_problems() const;
   bool is_voting() const { return status && status->is_voting; }
-  bool is_healthy() const { return is_voting() && status->state == "live" && status->list_problems().empty(); }
+  bool is_healthy() const { return is_voting() && status->state == "live" && list_problems().empty(); }
 };
 
 // `halted`: no node that answered has a recent block. `degraded`: one has, but some validator is not healthy.
@@ -57,7 +60,7 @@ struct ClusterStatus {
   const NodeStatus& get_newest_status() const;
 };
 
-// Reads the validator set from the validator or observer at `url`, then asks all validators at once.
+// Reads the validator set from the validator or observer at `url`, then asks all validators, jailed ones included.
 [[nodiscard]] Result<ClusterStatus> fetch_cluster_status(const std::string& url, Duration timeout);
 
 std::string format_status_table(const ClusterStatus& cluster);

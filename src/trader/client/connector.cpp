@@ -16,6 +16,8 @@ constexpr Duration first_choice_hedge_delay = 1s;
 // A connection that lasted this long was no failed attempt.
 constexpr Duration stable_connection_age = 1s;
 constexpr size_t immediate_retry_count = 8;
+// After this many failures in a row, a client that was connected doubts its pinned TLS keys.
+constexpr size_t stale_key_failure_count = 64;
 constexpr Duration retry_delay_step = 5ms;
 constexpr Duration max_retry_delay = 100ms;
 
@@ -64,10 +66,17 @@ void Connector::poll(bool is_urgent, Duration connect_timeout) {
                                                           : std::max(connect_timeout, startup_connect_timeout));
 }
 
-// Seeds follow the validators, for a client whose validator set is too old to reach anyone.
+// Seeds follow the validators, for a client whose validator set is too old to reach anyone. A validator whose
+// handshake failed serves as a seed too, because its TLS key may have changed.
 void Connector::open_next_attempt(Duration connect_timeout) {
   const std::vector<protocol::ValidatorInfo> validators = get_ranked_validators();
-  const std::vector<net::Address>& seeds = context_.options.seeds;
+  // A seed's status ends every attempt, so it must not overtake one that is past its handshake.
+  const bool has_open_attempt = std::ranges::any_of(attempts_, &Link::has_connected);
+  std::vector<net::Address> seeds = context_.options.seeds;
+  for (const protocol::ValidatorInfo& validator : validators) {
+    const auto address = net::parse_address(validator.addresses.client);
+    if (address && rejecting_validators_.contains(validator.index) && !has_open_attempt) seeds.push_back(*address);
+  }
   const size_t index = next_target_index_++ % (validators.size() + seeds.size());
   attempt_time_ = context_.get_now();
   attempts_.push_back(index < validators.size()
@@ -91,6 +100,7 @@ bool Connector::on_status(Link& link) {
   const LinkPtr ready = link.shared_from_this();
   if (std::ranges::find(attempts_, ready) == attempts_.end()) return false;
   attempts_.clear();
+  rejecting_validators_.clear();
   if (link.get_validator()) {
     primary_ = ready;
     has_connected_ = true;
@@ -101,6 +111,7 @@ bool Connector::on_status(Link& link) {
 }
 
 bool Connector::release(Link& link) {
+  const auto rejecting = link.has_connected() || link.has_timed_out() ? std::nullopt : link.get_validator();
   if (&link == primary_.get()) {
     if (context_.get_now() - link.get_ready_time() >= stable_connection_age) failure_count_ = 0;
     primary_.reset();
@@ -108,6 +119,8 @@ bool Connector::release(Link& link) {
     return false;
   }
   ++failure_count_;
+  if (rejecting && (!has_connected_ || failure_count_ >= stale_key_failure_count))
+    rejecting_validators_.insert(*rejecting);
   return true;
 }
 

@@ -2,6 +2,8 @@
 // the clients of a failed validator spread over the rest.
 #pragma once
 
+#include <set>
+
 #include "client/leader_links.hpp"
 
 namespace tuvalo::client {
@@ -37,6 +39,7 @@ class Connector {
   LinkPtr primary_;
   bool has_connected_ = false;
   std::vector<LinkPtr> attempts_;
+  std::set<protocol::ValidatorIndex> rejecting_validators_;  // whose handshake failed since the last status
   size_t next_target_index_ = 0;
   size_t failure_count_ = 0;
   Instant attempt_time_ = Instant::min();

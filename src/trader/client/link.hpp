@@ -30,6 +30,8 @@ class Link : public std::enable_shared_from_this<Link> {
   // Empty for a seed.
   const std::optional<protocol::ValidatorIndex>& get_validator() const { return validator_; }
   bool is_ready() const { return ready_time_.has_value(); }
+  // Whether the handshake succeeded.
+  bool has_connected() const { return connection_ != nullptr; }
   bool has_timed_out() const { return has_timed_out_; }
 
   // The rest require is_ready().

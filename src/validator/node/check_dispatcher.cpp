@@ -165,12 +165,18 @@ void CheckDispatcher::on_reply(Worker& worker, const VerifyReply& reply) {
   dispatch();
 }
 
+void CheckDispatcher::log_connect_failure(Worker& worker, std::string_view cause) const {
+  if (std::exchange(worker.is_failure_logged, true)) return;
+  spdlog::warn("cannot use verifier {}: {}. It must run, and list this validator's TLS key {} in [[validators]]",
+               to_string(worker.endpoint->address), cause, to_hex(identity_.public_key));
+}
+
 void CheckDispatcher::connect(Worker& worker) {
   worker.is_connecting = true;
   const net::ConnectOptions options{worker.endpoint->address, worker.endpoint->tls_key, identity_, {}, 1s};
   loop_.get_network().connect(options, [this, &worker](Result<net::ConnectionPtr> connection) {
     worker.is_connecting = false;
-    if (!connection) return spdlog::debug("cannot reach a verifier: {}", connection.error().message);
+    if (!connection) return log_connect_failure(worker, connection.error().message);
     worker.connection = *connection;
     worker.connection->start({[this, &worker](ByteView frame) { on_frame(worker, frame); },
                               [this, &worker](const net::CloseCause& cause) { disconnect(worker, cause.message); }});
@@ -188,11 +194,16 @@ void CheckDispatcher::on_frame(Worker& worker, ByteView frame) {
     return spdlog::warn("ignoring verifier {}: {}", to_string(worker.endpoint->address), greeting.error().message);
   }
   worker.thread_count = greeting->thread_count;
+  worker.is_failure_logged = false;
   spdlog::info("verifier {} joined with {} threads", to_string(worker.endpoint->address), worker.thread_count);
 }
 
 void CheckDispatcher::disconnect(Worker& worker, std::string_view cause) {
-  if (worker.thread_count > 0) spdlog::warn("dropped verifier {}: {}", to_string(worker.endpoint->address), cause);
+  if (worker.thread_count > 0) {
+    spdlog::warn("dropped verifier {}: {}", to_string(worker.endpoint->address), cause);
+  } else {
+    log_connect_failure(worker, cause);
+  }
   for (const auto& [request_id, request] : std::exchange(worker.requests, {})) {
     queue_.insert(queue_.begin(), request.slices.begin(), request.slices.end());
   }

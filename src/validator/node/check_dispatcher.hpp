@@ -51,7 +51,8 @@ class CheckDispatcher {
     std::optional<VerifierEndpoint> endpoint;
     net::ConnectionPtr connection;
     bool is_connecting = false;
-    size_t thread_count = 0;  // zero while disconnected
+    bool is_failure_logged = false;  // since it last joined
+    size_t thread_count = 0;         // zero while disconnected
     double item_time_us = 0;
     std::map<uint64_t, Request> requests;
     size_t pending_item_count = 0;
@@ -67,6 +68,7 @@ class CheckDispatcher {
   void dispatch_locally(size_t item_count);
   void send_request(Worker& worker, size_t item_count);
   void on_reply(Worker& worker, const VerifyReply& reply);
+  void log_connect_failure(Worker& worker, std::string_view cause) const;
   void connect(Worker& worker);
   void on_frame(Worker& worker, ByteView frame);
   void disconnect(Worker& worker, std::string_view cause);

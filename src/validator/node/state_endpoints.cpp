@@ -92,6 +92,16 @@ json::object describe_proposal(const Proposal& proposal) {
       proposal);
 }
 
+json::object describe_identity(const ValidatorDescriptor& descriptor) {
+  const ValidatorAddresses& addresses = descriptor.addresses;
+  return {{"consensus_key", to_hex(descriptor.consensus_key)},
+          {"tls_key", to_hex(descriptor.tls_key)},
+          {"addresses", json::object{{"peer", addresses.peer},
+                                     {"sync", addresses.sync},
+                                     {"client", addresses.client},
+                                     {"http", addresses.http}}}};
+}
+
 json::object describe_operator(const AccountId& id, const execution::Operator& entry,
                                const execution::StakingView& view) {
   json::array unbonding;
@@ -100,25 +110,22 @@ json::object describe_operator(const AccountId& id, const execution::Operator& e
         json::object{{"amount_micro_usd", amount.value},
                      {"release_height", release_height ? json::value(release_height->value) : nullptr}});
   }
-  const ValidatorAddresses& addresses = entry.descriptor.addresses;
-  return {{"operator_id", to_hex(id)},
-          {"operator_key", to_hex(entry.key)},
-          {"index", entry.index ? json::value(*entry.index) : nullptr},
-          {"name", entry.descriptor.name},
-          {"status", get_name(entry.status)},
-          {"voting_stake_micro_usd", view.get_voting_stake(entry).value},
-          {"bond_micro_usd", entry.bond.value},
-          {"balance_micro_usd", entry.balance.value},
-          {"unbonding", std::move(unbonding)},
-          {"supported_protocol_version",
-           entry.index ? json::value(view.upgrades.get_reported_version(*entry.index)) : nullptr},
-          {"last_seen_height", entry.last_seen_height.value},
-          {"consensus_key", to_hex(entry.descriptor.consensus_key)},
-          {"tls_key", to_hex(entry.descriptor.tls_key)},
-          {"addresses", json::object{{"peer", addresses.peer},
-                                     {"sync", addresses.sync},
-                                     {"client", addresses.client},
-                                     {"http", addresses.http}}}};
+  json::object object{{"operator_id", to_hex(id)},
+                      {"operator_key", to_hex(entry.key)},
+                      {"index", entry.index ? json::value(*entry.index) : nullptr},
+                      {"name", entry.descriptor.name},
+                      {"status", get_name(entry.status)},
+                      {"voting_stake_micro_usd", view.get_voting_stake(entry).value},
+                      {"bond_micro_usd", entry.bond.value},
+                      {"balance_micro_usd", entry.balance.value},
+                      {"unbonding", std::move(unbonding)},
+                      {"supported_protocol_version",
+                       entry.index ? json::value(view.upgrades.get_reported_version(*entry.index)) : nullptr},
+                      {"last_seen_height", entry.last_seen_height.value}};
+  const ValidatorDescriptor in_force = view.get_descriptor_in_force(entry);
+  for (const auto& [key, value] : describe_identity(in_force)) object[key] = value;
+  object["requested"] = in_force == entry.descriptor ? json::value() : describe_identity(entry.descriptor);
+  return object;
 }
 
 json::object describe_staking(const execution::StakingView& view) {
@@ -148,6 +155,19 @@ json::object describe_staking(const execution::StakingView& view) {
                                             {"slashed", totals.slashed.value}}}};
 }
 
+// Fails if the chain may be far ahead of this node's state. In a halt it is not, and the age in the reply says so.
+Result<> check_state_current(const ValidatorStatus& status) {
+  if (status.state == ChainState::live) return {};
+  if (!status.is_member) {
+    return make_error(
+        "this node is not in the validator set of epoch {}: it is jailed, has left or is not admitted yet; use another "
+        "validator's URL",
+        status.newest_known_epoch);
+  }
+  if (!status.is_state_current) return make_error("the validator is catching up");
+  return {};
+}
+
 }  // namespace
 
 bool StateEndpoints::handle_request(const net::HttpRequest& request, const Responder& responder) {
@@ -164,7 +184,11 @@ bool StateEndpoints::handle_request(const net::HttpRequest& request, const Respo
 }
 
 void StateEndpoints::read(Reader reader) {
-  const Height height = validator_.get_status().finalized_height;
+  const ValidatorStatus status = validator_.get_status();
+  if (const Result<> checked = check_state_current(status); !checked) {
+    return reader.responder->reply(api_.make_error_response(503, checked.error().message));
+  }
+  const Height height = status.finalized_height;
   std::unique_lock lock(mutex_);
   if (const PublicStatePtr state = cached_state_; state && state->staking.height >= height) {
     lock.unlock();
@@ -208,7 +232,11 @@ net::HttpResponse StateEndpoints::poll_absence(const net::HttpRequest& request) 
 }
 
 void StateEndpoints::submit_record(const std::string& body, const Responder& responder) {
-  const Height height = validator_.get_status().finalized_height;
+  const ValidatorStatus status = validator_.get_status();
+  if (const Result<> checked = check_state_current(status); !checked) {
+    return responder->reply(api_.make_error_response(503, checked.error().message));
+  }
+  const Height height = status.finalized_height;
   {
     const std::lock_guard lock(mutex_);
     if (std::exchange(record_height_, height) != height) record_count_ = 0;
@@ -217,8 +245,11 @@ void StateEndpoints::submit_record(const std::string& body, const Responder& res
           429, fmt::format("the limit of {} records per block is reached; retry", max_records_per_height)));
     }
   }
-  validator_.submit_record({body.begin(), body.end()}, [this, responder](const Result<>& result) {
-    responder->reply(result ? api_.make_json_response({}) : api_.make_error_response(400, result.error().message));
+  validator_.submit_record({body.begin(), body.end()}, [this, responder, status](const Result<>& result) {
+    if (result) return responder->reply(api_.make_json_response({}));
+    const std::string prefix =
+        status.state == ChainState::live ? "" : fmt::format("in this node's state of {} ms ago, ", status.age / 1ms);
+    responder->reply(api_.make_error_response(400, prefix + result.error().message));
   });
 }
 

@@ -50,6 +50,7 @@ void ValidatorCore::on_peer_message(protocol::ValidatorIndex sender, transport::
         if (is_member || !catch_up::is_for_members_only(inner)) ledger_->on_message(sender, std::move(inner));
       },
       [&](epochs::Message& inner) { keys_->on_message(sender, inner); },
+      [](transport::KeyProof& /*proof*/) {},  // the mesh has taken it
   };
   std::visit(route, message);
 }
@@ -101,6 +102,7 @@ void ValidatorCore::update_status() {
                          consensus.is_voting() && connectivity != health::Connectivity::cut_off,
                          committees_.back()->get_epoch()};
   status.history = ledger.history;
+  status.is_member = find_identity(*committees_.back(), config_.consensus_keys).is_member();
   status.is_age_estimated = age.is_estimated;
   status.is_quorum_reachable = connectivity == health::Connectivity::quorum;
   // Without a quorum, its own newest state is the best that a validator can have.
@@ -121,6 +123,10 @@ void ValidatorCore::update_status() {
     spdlog::log(status.is_clock_synchronized() ? spdlog::level::info : spdlog::level::warn,
                 "this host's clock is {:+} ms from the median of the validators' clocks", status.clock_offset / 1ms);
   }
+  if (!status.is_member && status_.is_member) {
+    spdlog::warn("this node is not in the validator set of epoch {}: it is jailed, has left or is not admitted yet",
+                 status.newest_known_epoch);
+  }
   if (status.state != status_.state || status.is_voting != status_.is_voting) {
     spdlog::info("{} at height {}, {}", get_name(status.state), status.finalized_height,
                  status.is_voting ? "voting" : "not voting");
@@ -140,11 +146,27 @@ void ValidatorCore::update_peers() {
   std::vector<protocol::ValidatorInfo> peers;
   peers.reserve(validators.size());
   for (auto& [index, validator] : validators) peers.push_back(std::move(validator));
-  live_transport_->set_peers(peers);
+  peer_policy_.requires_key_proof = std::max(config_.genesis.protocol_version, committees_.back()->get_version()) >=
+                                    transport::KeyProof::required_version;
+  live_transport_->set_peers(peers, peer_policy_);
   is_former_member_ = !find_identity(*committees_.back(), config_.consensus_keys).is_member();
   former_members_.update(committees_, peers);
   former_members_.append_to(peers, lacks_history_);
-  bulk_transport_->set_peers(peers);
+  bulk_transport_->set_peers(peers, peer_policy_);
+}
+
+void ValidatorCore::load_requested_tls_keys() {
+  ledger_->read_state([this](const execution::State* state) {
+    if (state == nullptr) return;
+    core_.post([this, view = state->get_staking_view()] {
+      std::map<net::TlsPublicKey, net::TlsPublicKey> keys;
+      for (const auto& [id, entry] : view.operators) {
+        const net::TlsPublicKey key_in_force = view.get_descriptor_in_force(entry).tls_key;
+        if (key_in_force != entry.descriptor.tls_key) keys.emplace(key_in_force, entry.descriptor.tls_key);
+      }
+      if (std::exchange(peer_policy_.requested_tls_keys, keys) != keys) update_peers();
+    });
+  });
 }
 
 void ValidatorCore::on_finalized(const protocol::BlockPtr& block) {
@@ -239,6 +261,7 @@ void ValidatorCore::on_state_loaded(const ledger::LoadedState& state) {
   spdlog::info("loaded the state of height {}", state.block->height);
   advance_execution(state);
   ingress_->load_collateral();
+  load_requested_tls_keys();
 }
 
 void ValidatorCore::on_executed(const protocol::BlockPtr& block, const execution::BlockResultPtr& result) {
@@ -247,6 +270,11 @@ void ValidatorCore::on_executed(const protocol::BlockPtr& block, const execution
   ingress_->post(
       [result](ingress::Ingress& ingress) { ingress.charge_block(result->header.height, result->activities); });
   if (status_.state == ChainState::live) feeds_->on_block_executed();
+  if (result->public_result.is_epoch_start ||
+      std::ranges::count(result->public_result.staking_events, protocol::StakingEventKind::descriptor_updated,
+                         &protocol::StakingEvent::kind) > 0) {
+    load_requested_tls_keys();
+  }
   if (environment_.on_block_executed) environment_.on_block_executed(result);
 }
 

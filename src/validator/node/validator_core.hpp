@@ -78,6 +78,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   void submit_evidence(const protocol::Evidence& evidence);
   transport::PeerTransport& get_transport(const catch_up::Message& message);
   void update_peers();
+  void load_requested_tls_keys();
   void update_status();
   ingress::ChainStatus get_chain_status() const { return {status_.state, status_.finalized_height, status_.age}; }
   api::BlockAge compute_certified_block_age(const ledger::LedgerStatus& ledger);
@@ -118,6 +119,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   protocol::CommitteePtr committee_;                // the one that consensus runs in
   size_t announced_epoch_count_ = 0;                // to the ingress
   protocol::Epoch certified_epoch_;
+  transport::PeerPolicy peer_policy_;
   FormerMembers former_members_;
   bool is_former_member_ = false;  // or not yet a member
   bool lacks_history_ = false;

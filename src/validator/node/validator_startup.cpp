@@ -88,6 +88,7 @@ Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered
   const std::vector<net::Loop*> peer_loops = create_network_loops("peer", config_.threads.peer);
   transport::MeshOptions live_options{config_.listen.peer, config_.tls_identity, &protocol::ValidatorAddresses::peer,
                                       config_.deferral_interval};
+  live_options.consensus_keys = config_.consensus_keys;
   live_options.on_connection_lost = [this](protocol::ValidatorIndex peer) { consensus_->on_connection_lost(peer); };
   live_transport_.emplace(core_, peer_loops, clock_, std::move(live_options),
                           [this](protocol::ValidatorIndex sender, transport::PeerMessage message) {
@@ -98,7 +99,8 @@ Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered
                           transport::MeshOptions{.listen_address = config_.listen.sync,
                                                  .identity = config_.tls_identity,
                                                  .address_field = &protocol::ValidatorAddresses::sync,
-                                                 .silence_timeout = bulk_silence_timeout},
+                                                 .silence_timeout = bulk_silence_timeout,
+                                                 .consensus_keys = config_.consensus_keys},
                           on_message);
   context_.emplace(config_, runtime, clock_, environment_.file_system, environment_.random, core_, compute_,
                    *live_transport_, peers_, *ledger_, metrics_, environment_.on_fatal_error);

@@ -22,6 +22,16 @@ constexpr Duration second_dialler_delay = 1s;
 
 }  // namespace
 
+net::TlsPublicKey PeerPolicy::get_requested_key(const protocol::ValidatorInfo& validator,
+                                                std::span<const protocol::ValidatorInfo> validators) const {
+  const auto found = requested_tls_keys.find(validator.tls_key);
+  if (found == requested_tls_keys.end() ||
+      std::ranges::count(validators, found->second, &protocol::ValidatorInfo::tls_key) > 0) {
+    return validator.tls_key;
+  }
+  return found->second;
+}
+
 PeerMesh::PeerMesh(net::Loop& loop, const Clock& clock, MeshOptions options, FrameHandler on_frame)
     : loop_(loop),
       clock_(clock),
@@ -38,29 +48,44 @@ void PeerMesh::accept(const net::ConnectionPtr& connection) {
   peer->candidate = connection;
 }
 
-void PeerMesh::set_peers(const std::vector<protocol::ValidatorInfo>& validators) {
+void PeerMesh::set_peers(const std::vector<protocol::ValidatorInfo>& validators, const PeerPolicy& policy) {
+  requires_key_proof_ = policy.requires_key_proof;
   for (auto& [index, peer] : peers_) peer.is_member = false;
   for (const protocol::ValidatorInfo& validator : validators) {
-    if (validator.tls_key == options_.identity.public_key) continue;
+    const net::TlsPublicKey requested_key = policy.get_requested_key(validator, validators);
+    if (validator.tls_key == options_.identity.public_key || requested_key == options_.identity.public_key) continue;
     const auto [entry, is_new] = peers_.try_emplace(validator.index);
     Peer& peer = entry->second;
     peer.index = validator.index;
     peer.is_member = true;
     peer.key = validator.tls_key;
+    peer.requested_key = requested_key;
+    peer.consensus_key = validator.consensus_key;
     peer.address = net::parse_address(validator.addresses.*options_.address_field);
     // Whichever end starts later finds the other listening.
     if (is_new) dial(peer);
   }
   for (auto& [index, peer] : peers_) {
-    if (peer.candidate && (!peer.is_member || peer.candidate->get_peer_key() != peer.key)) peer.candidate = nullptr;
-    if (peer.connection && (!peer.is_member || peer.connection->get_peer_key() != peer.key))
-      set_connection(peer, nullptr);
+    if (peer.candidate && !peer.accepts_key(peer.candidate->get_peer_key())) peer.candidate = nullptr;
+    if (peer.connection && !peer.accepts_key(peer.connection->get_peer_key())) set_connection(peer, nullptr);
   }
+}
+
+bool PeerMesh::is_authorized(protocol::ValidatorIndex recipient) {
+  if (!requires_key_proof_) return true;
+  const auto found = peers_.find(recipient);
+  if (found == peers_.end() || !found->second.connection) return false;
+  Peer& peer = found->second;
+  if (peer.proven_key != peer.consensus_key &&
+      verify_key_proof(peer.key_proof, peer.consensus_key, peer.connection->get_channel_binding())) {
+    peer.proven_key = peer.consensus_key;
+  }
+  return peer.proven_key == peer.consensus_key;
 }
 
 PeerMesh::Peer* PeerMesh::find_peer(const net::TlsPublicKey& key) {
   for (auto& [index, peer] : peers_) {
-    if (peer.is_member && peer.key == key) return &peer;
+    if (peer.accepts_key(key)) return &peer;
   }
   return nullptr;
 }
@@ -68,16 +93,20 @@ PeerMesh::Peer* PeerMesh::find_peer(const net::TlsPublicKey& key) {
 // Attempts overlap, so that a healed link is found within one maintenance interval.
 void PeerMesh::dial(Peer& peer) {
   if (!peer.address) return;
-  loop_.get_network().connect({*peer.address, peer.key, options_.identity, peer_connection_limits},
+  dial_key(peer, peer.key);
+  if (peer.requested_key != peer.key) dial_key(peer, peer.requested_key);
+}
+
+void PeerMesh::dial_key(Peer& peer, const net::TlsPublicKey& key) {
+  loop_.get_network().connect({*peer.address, key, options_.identity, peer_connection_limits},
                               [this, &peer](Result<net::ConnectionPtr> dialled) {
                                 if (!dialled)
                                   return spdlog::debug("cannot reach validator {}: {}", peer.index,
                                                        dialled.error().message);
-                                if (peer.connection || !peer.is_member || (*dialled)->get_peer_key() != peer.key)
-                                  return;
+                                if (peer.connection || !peer.accepts_key((*dialled)->get_peer_key())) return;
                                 start_reading(peer, *dialled);
                                 set_connection(peer, *dialled);
-                                peer.connection->send(protocol::make_version_greeting());
+                                send_greeting(peer);
                               });
 }
 
@@ -91,6 +120,12 @@ void PeerMesh::start_reading(Peer& peer, const net::ConnectionPtr& connection) {
                        set_connection(peer, nullptr);
                        if (!peer.candidate) options_.on_connection_lost(peer.index);
                      }});
+}
+
+void PeerMesh::send_greeting(Peer& peer) const {
+  peer.connection->send(protocol::make_version_greeting());
+  if (options_.consensus_keys.empty()) return;
+  peer.connection->send(make_key_proof_frame(options_.consensus_keys, peer.connection->get_channel_binding()));
 }
 
 // The connection to an incompatible peer stays unconfirmed and unread until it times out, which paces the redialling.
@@ -108,15 +143,18 @@ void PeerMesh::on_frame(Peer& peer, const net::Connection* connection, ByteView 
   if (peer.candidate.get() == connection) {
     net::ConnectionPtr candidate = std::move(peer.candidate);
     // When both ends have just dialled, both keep the connection that the lower key made.
-    const bool has_priority = peer.is_unconfirmed && options_.identity.public_key < peer.key;
+    const bool has_priority = peer.is_unconfirmed && options_.identity.public_key < *candidate->get_peer_key();
     if (peer.connection && has_priority) return;
     set_connection(peer, std::move(candidate));
-    peer.connection->send(protocol::make_version_greeting());
+    send_greeting(peer);
   }
   if (peer.connection.get() != connection) return;
   if (peer.is_unconfirmed) return on_greeting(peer, frame);
   peer.silence = {};
   if (frame.empty()) return;
+  if (frame.front() == KeyProof::message_index && peer.key_proof.signatures.empty()) {
+    peer.key_proof = decode<KeyProof>(frame.subspan(1)).value_or(KeyProof());
+  }
   on_frame_(peer.index, frame, FrameCharge(peer.charged_byte_count, frame.size() + frame_overhead_bytes));
   if (peer.connection && *peer.charged_byte_count > max_charged_bytes) {
     peer.is_paused = true;
@@ -138,6 +176,8 @@ void PeerMesh::set_connection(Peer& peer, net::ConnectionPtr connection) {
   connected_count_ += static_cast<size_t>(connection != nullptr) - static_cast<size_t>(peer.connection != nullptr);
   peer.connection = std::move(connection);
   peer.backlog = {};
+  peer.key_proof = {};
+  peer.proven_key.reset();
   peer.is_unconfirmed = true;
   peer.is_paused = false;
   peer.silence = {};

@@ -11,6 +11,7 @@
 #include "net/runtime.hpp"
 #include "protocol/committee.hpp"
 #include "protocol/limits.hpp"
+#include "transport/key_proof.hpp"
 
 namespace tuvalo::transport {
 
@@ -26,6 +27,19 @@ struct MeshOptions {
   Duration silence_timeout = 1500ms;
   // Called on the mesh's loop when the connection to `peer` is closed or reset, after its last frame.
   std::function<void(protocol::ValidatorIndex peer)> on_connection_lost = [](protocol::ValidatorIndex) {};
+  std::vector<crypto::SigningKey> consensus_keys{};
+};
+
+struct PeerPolicy {
+  // From a TLS key in force to the one that its operator has asked for. A peer may use either, so the time at which it
+  // switches cannot cost the quorum.
+  std::map<net::TlsPublicKey, net::TlsPublicKey> requested_tls_keys;
+  // Whether private frames go only to a peer with a valid KeyProof.
+  bool requires_key_proof = false;
+
+  // The key in force if no other is requested, or if one of `validators` has that one.
+  net::TlsPublicKey get_requested_key(const protocol::ValidatorInfo& validator,
+                                      std::span<const protocol::ValidatorInfo> validators) const;
 };
 
 // Counts a received frame against its sender's quota until it is destroyed. It may be destroyed on any thread.
@@ -57,7 +71,9 @@ class PeerMesh {
   // Takes a connection that a peer has dialled.
   void accept(const net::ConnectionPtr& connection);
   // This validator may be among them.
-  void set_peers(const std::vector<protocol::ValidatorInfo>& validators);
+  void set_peers(const std::vector<protocol::ValidatorInfo>& validators, const PeerPolicy& policy = {});
+  // Whether the connection to `recipient` may carry epoch secrets and accounts.
+  bool is_authorized(protocol::ValidatorIndex recipient);
 
   void send(std::span<const protocol::ValidatorIndex> recipients, const net::SharedFrame& frame, bool is_deferrable);
   void broadcast(const net::SharedFrame& frame, bool is_deferrable);
@@ -79,6 +95,10 @@ class PeerMesh {
     protocol::ValidatorIndex index = 0;
     bool is_member = false;
     net::TlsPublicKey key{};
+    net::TlsPublicKey requested_key{};
+    protocol::PublicKey consensus_key{};
+    KeyProof key_proof;                             // of `connection`
+    std::optional<protocol::PublicKey> proven_key;  // that `key_proof` was verified with
     Result<net::Address> address;
     net::ConnectionPtr connection;
     net::ConnectionPtr candidate;  // accepted, but its dialler has not yet chosen it
@@ -89,11 +109,17 @@ class PeerMesh {
     bool is_paused = false;
     // Advanced by ticks rather than read from the clock, so that a pause of this process is not a peer's silence.
     Duration silence{};
+
+    bool accepts_key(const std::optional<net::TlsPublicKey>& other) const {
+      return is_member && (other == key || other == requested_key);
+    }
   };
 
   Peer* find_peer(const net::TlsPublicKey& key);
   void dial(Peer& peer);
+  void dial_key(Peer& peer, const net::TlsPublicKey& key);
   void start_reading(Peer& peer, const net::ConnectionPtr& connection);
+  void send_greeting(Peer& peer) const;
   static void on_greeting(Peer& peer, ByteView frame);
   void on_frame(Peer& peer, const net::Connection* connection, ByteView frame);
   void set_connection(Peer& peer, net::ConnectionPtr connection);
@@ -112,6 +138,7 @@ class PeerMesh {
   FrameHandler on_frame_;
   // Entries are never erased, because handlers refer to them.
   std::map<protocol::ValidatorIndex, Peer> peers_;
+  bool requires_key_proof_ = false;
   net::CoalescedTask flush_check_;
   Instant timer_deadline_ = Instant::max();
   std::atomic<size_t> connected_count_ = 0;

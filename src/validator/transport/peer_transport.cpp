@@ -3,6 +3,20 @@
 #include <spdlog/spdlog.h>
 
 namespace tuvalo::transport {
+namespace {
+
+// Whether `message` can hold an epoch secret or accounts.
+bool is_private(const PeerMessage& message) {
+  if (const auto* inner = std::get_if<epochs::Message>(&message)) {
+    return std::holds_alternative<epochs::Deal>(*inner) || std::holds_alternative<epochs::SecretReply>(*inner);
+  }
+  const auto* inner = std::get_if<catch_up::Message>(&message);
+  if (const auto* history = std::get_if<catch_up::HistoryReply>(inner))
+    return history->request.part == catch_up::HistoryPart::updates;
+  return std::get_if<catch_up::ChunkReply>(inner) != nullptr;
+}
+
+}  // namespace
 
 PeerTransport::PeerTransport(net::Loop& core, const std::vector<net::Loop*>& mesh_loops, const Clock& clock,
                              MeshOptions options, MessageHandler on_message)
@@ -34,16 +48,18 @@ void PeerTransport::on_accept(net::ConnectionPtr connection) {
                                  [&shard](const net::ConnectionPtr& adopted) { shard.mesh->accept(adopted); });
 }
 
-void PeerTransport::set_peers(const std::vector<protocol::ValidatorInfo>& validators) {
+void PeerTransport::set_peers(const std::vector<protocol::ValidatorInfo>& validators, const PeerPolicy& policy) {
   for (Shard& shard : shards_) {
     std::vector<protocol::ValidatorInfo> members = validators;
     std::erase_if(members, [&](const protocol::ValidatorInfo& member) { return &get_shard(member.index) != &shard; });
-    shard.loop.post([&shard, members = std::move(members)] { shard.mesh->set_peers(members); });
+    shard.loop.post([&shard, members = std::move(members), policy] { shard.mesh->set_peers(members, policy); });
   }
-  shards_.front().loop.post([this, validators] {
+  shards_.front().loop.post([this, validators, policy] {
     peer_indexes_.clear();
-    for (const protocol::ValidatorInfo& validator : validators)
+    for (const protocol::ValidatorInfo& validator : validators) {
       peer_indexes_.emplace(validator.tls_key, validator.index);
+      peer_indexes_.emplace(policy.get_requested_key(validator, validators), validator.index);
+    }
   });
 }
 
@@ -96,7 +112,11 @@ PeerTransport::Outbox& PeerTransport::get_outbox(Shard& shard) {
 void PeerTransport::transmit(PeerMesh& mesh, const Outbox& outbox) {
   for (const auto& [recipients, message, is_deferrable] : outbox.messages) {
     const auto frame = std::make_shared<const Bytes>(encode(*message));
-    if (recipients) {
+    if (recipients && is_private(*message)) {
+      std::vector<protocol::ValidatorIndex> authorized = *recipients;
+      std::erase_if(authorized, [&](protocol::ValidatorIndex recipient) { return !mesh.is_authorized(recipient); });
+      mesh.send(authorized, frame, is_deferrable);
+    } else if (recipients) {
       mesh.send(*recipients, frame, is_deferrable);
     } else {
       mesh.broadcast(frame, is_deferrable);

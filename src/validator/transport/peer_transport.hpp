@@ -18,7 +18,8 @@
 namespace tuvalo::transport {
 
 using PeerMessage = std::variant<consensus::Message, lanes::Message, verification::Message, catch_up::Message,
-                                 epochs::Message, verification::WitnessMessage>;
+                                 epochs::Message, verification::WitnessMessage, KeyProof>;
+static_assert(std::is_same_v<std::variant_alternative_t<KeyProof::message_index, PeerMessage>, KeyProof>);
 
 // Apart from start() and the counters, it must be used on the core loop.
 class PeerTransport {
@@ -30,7 +31,7 @@ class PeerTransport {
                 MessageHandler on_message);
 
   [[nodiscard]] Result<> start();
-  void set_peers(const std::vector<protocol::ValidatorInfo>& validators);
+  void set_peers(const std::vector<protocol::ValidatorInfo>& validators, const PeerPolicy& policy = {});
 
   void send(const std::vector<protocol::ValidatorIndex>& recipients, PeerMessage message, bool is_deferrable = false);
   void broadcast(PeerMessage message, bool is_deferrable = false);
