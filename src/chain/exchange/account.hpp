@@ -54,13 +54,16 @@ struct Margins {
   Wide equity = 0;
   Wide initial = 0;
   Wide maintenance = 0;
+  Wide reserve = 0;  // The part of `equity` that auto-deleveraging may take for positions that are bankrupt.
 
   Margins operator+(const Margins& other) const {
-    return {equity + other.equity, initial + other.initial, maintenance + other.maintenance};
+    return {equity + other.equity, initial + other.initial, maintenance + other.maintenance, reserve + other.reserve};
   }
   Margins operator-(const Margins& other) const {
-    return {equity - other.equity, initial - other.initial, maintenance - other.maintenance};
+    return {equity - other.equity, initial - other.initial, maintenance - other.maintenance, reserve - other.reserve};
   }
+  Margins deduct_reserve() const { return {equity - reserve, initial, maintenance}; }
+  bool has_initial_margin() const { return equity - reserve >= initial; }
   bool is_under_water() const { return equity < maintenance; }
   // Below two-thirds of maintenance margin the insurance fund and auto-deleveraging step in.
   bool needs_backstop() const { return 3 * equity < 2 * maintenance; }

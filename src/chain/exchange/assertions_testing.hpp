@@ -53,4 +53,10 @@ class VenueTest : public testing::Test, public TestVenue {
   }
 };
 
+// A VenueTest whose parameter is the protocol version.
+class VersionedVenueTest : public VenueTest, public testing::WithParamInterface<int> {
+ protected:
+  VersionedVenueTest() { start_on_version(static_cast<protocol::ProtocolVersion>(GetParam())); }
+};
+
 }  // namespace tuvalo::exchange

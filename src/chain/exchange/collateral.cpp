@@ -46,12 +46,20 @@ void cancel_unbacked_orders(State& state, AccountIndex index) {
   }
 }
 
+void trim_used_ids(const State& state, Account& account) {
+  const size_t remembered_count = count_remembered_runs(state, account);
+  if (state.is_before_version_3()) return account.used_ids.trim_runs(remembered_count);
+  const size_t backed_count =
+      std::min(base_scattered_ids + get_collateral(state, account) / collateral_per_entry, max_scattered_ids);
+  account.used_ids.compact_runs({remembered_count, std::max(backed_count, remembered_count)});
+}
+
 void trim_unbacked_state(State& state) {
   if (state.is_version_1()) return;
   for (AccountIndex index = state.height % trim_interval_blocks; index < state.accounts.get_count();
        index += trim_interval_blocks) {
     Account& account = state.accounts[index];
-    account.used_ids.trim_runs(count_remembered_runs(state, account));
+    trim_used_ids(state, account);
     reset_idle_settings(state, index,
                         base_entries + unbacked_entry_factor * (get_collateral(state, account) / collateral_per_entry));
     if (account.resting_order_count == 0) account.positions.release_memory();
@@ -71,7 +79,8 @@ WithdrawalLimit compute_withdrawal_limit(const State& state, AccountIndex index)
   }
   const Margins cross = compute_cross_margins(state, account);
   const Wide free_equity = std::max<Wide>(compute_free_equity(cross, notional) - stale_notional, 0);
-  const auto refusal = stale_notional > 0 ? TradingRefusal::stale_oracle : TradingRefusal::insufficient_margin;
+  auto refusal = stale_notional > 0 ? TradingRefusal::stale_oracle : TradingRefusal::insufficient_margin;
+  if (cross.reserve > 0 && stale_notional == 0) refusal = TradingRefusal::liquidation_pending;
   if (state.is_version_1()) return {stale_notional > 0 ? 0 : free_equity, refusal};
 
   const int64_t entry_count = std::max<int64_t>(

@@ -190,8 +190,12 @@ TEST_F(Work, SettingsAndSwitchesNeedCollateral) {
   }
 }
 
-TEST_F(Work, WithdrawnCollateralLeavesLittleState) {
-  for (int index = 2; index < 120; ++index) add_market(make_test_market(fmt::format("M{}", index)), 100);
+// Version 3 keeps what it needs to refuse every used id.
+using RetainedState = VersionedVenueTest;
+INSTANTIATE_TEST_SUITE_P(Version, RetainedState, testing::Values(2, 3));
+
+TEST_P(RetainedState, WithdrawnCollateralLeavesLittleState) {
+  for (int index = 0; index < 120; ++index) add_market(make_test_market(fmt::format("M{}", index)), 100);
   const size_t old_size = encode(exchange).size();
   const AccountIndex account = add_account(to_usd(1'000'000));
   for (MarketId id = 0; id < 120; ++id) {
@@ -214,11 +218,13 @@ TEST_F(Work, WithdrawnCollateralLeavesLittleState) {
   ASSERT_EQ(describe(exchange.withdraw(account, to_usd(1'000'000))), "ok");
   EXPECT_EQ(count_resets(), 103);
   EXPECT_EQ(get_view(account).positions.back().market, 119);
-  EXPECT_EQ(exchange.list_used_id_runs(account).size(), base_id_runs);
-  EXPECT_LT(encode(exchange).size(), old_size + 1'500);
+  EXPECT_GE(exchange.list_used_id_runs(account).size(), base_id_runs);
+  EXPECT_LE(exchange.list_used_id_runs(account).size(), version == 2 ? base_id_runs : base_scattered_ids);
+  EXPECT_LT(encode(exchange).size(), old_size + (version == 2 ? 1'500 : 2'500));
 }
 
-TEST_F(Work, IdsWithGapsKeepLittleStateAndTheLatestStayUsed) {
+TEST_P(RetainedState, IdsWithGapsKeepLittleStateAndTheLatestStayUsed) {
+  add_market(make_test_market(), 100);
   const AccountIndex account = add_account(to_usd(10'000));
   const size_t old_size = encode(exchange).size();
   const auto use_ids = [&](int count, int expected_count, bool is_one_per_block) {
@@ -233,7 +239,7 @@ TEST_F(Work, IdsWithGapsKeepLittleStateAndTheLatestStayUsed) {
   };
   use_ids(3'000, 1'024, false);
   use_ids(2'000, 64, true);
-  EXPECT_LT(encode(exchange).size(), old_size + 1'500);
+  EXPECT_LT(encode(exchange).size(), old_size + (version == 2 ? 1'500 : 7'000));
 }
 
 TEST(Collateral, FullTableStillAdmitsEachAccountsShare) {

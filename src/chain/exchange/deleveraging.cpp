@@ -141,9 +141,9 @@ class Deleverager {
   void trade_with(AccountIndex index, int64_t price, int64_t size, int64_t cover_per_lot) {
     --state_.budget.match_steps;
     Account& holder = state_.accounts[index];
-    const FillOutcome holder_outcome =
-        compute_fill(market_, copy_ledger(state_, holder, *holder.positions.find(market_.id)), {side_, price, size});
-    const FillOutcome outcome = compute_fill(market_, copy_ledger(state_, state_.accounts[account_], position_),
+    const FillOutcome holder_outcome = compute_fill(
+        state_, market_, copy_ledger(state_, holder, *holder.positions.find(market_.id)), {side_, price, size});
+    const FillOutcome outcome = compute_fill(state_, market_, copy_ledger(state_, state_.accounts[account_], position_),
                                              {get_opposite(side_), price, size, -cover_per_lot * size});
     settle_trade(state_, market_, {index, std::nullopt, protocol::FillType::auto_deleverage, 0, holder_outcome},
                  {account_, std::nullopt, protocol::FillType::liquidation, position_.get_lots() - size, outcome});

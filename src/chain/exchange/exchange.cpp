@@ -11,6 +11,7 @@
 #include "exchange/prefetch.hpp"
 #include "exchange/settings.hpp"
 #include "exchange/settlement.hpp"
+#include "exchange/shortfall.hpp"
 #include "exchange/snapshot.hpp"
 #include "exchange/triggers.hpp"
 #include "exchange/views.hpp"
@@ -86,7 +87,7 @@ Result<> Exchange::update_market(MarketId market, const protocol::MarketParamete
   target.parameters = parameters;
   target.insurance_drawn = 0;
   target.derive_values();
-  ++state_->valuation_epoch;
+  state_->invalidate_valuations();
   return {};
 }
 
@@ -111,6 +112,7 @@ void Exchange::begin_block(uint64_t height, uint64_t time_ms, protocol::Protocol
   state_->time_ms = time_ms;
   ++state_->block_count;
   state_->budget = {};
+  state_->are_shortfalls_current = false;
   state_->events.clear();
   // Room for the largest sweep. Untouched pages cost nothing, while growing would copy megabytes inside a block.
   state_->events.reserve(2 * order_match_steps_per_block);
@@ -119,16 +121,28 @@ void Exchange::begin_block(uint64_t height, uint64_t time_ms, protocol::Protocol
 }
 
 void Exchange::end_block() {
+  update_shortfalls(*state_);
   update_funding(*state_);
+  update_shortfalls(*state_);
   // Triggers go first, so that a stop can close a position that the same mark would liquidate.
   fire_triggers(*state_);
   if (run_liquidations(*state_)) close_settled_markets(*state_);
+  if (!state_->bankrupt_accounts.empty()) {
+    // Matching resumes in the markets whose bankrupt positions have closed.
+    compute_shortfalls(*state_);
+    fire_triggers(*state_);
+  }
   remove_cancelled_orders(*state_);
   trim_unbacked_state(*state_);
 }
 
 TradingResult Exchange::set_oracle_price(MarketId market, Price price) {
   if (!has_market(*state_, market)) return refuse(TradingRefusal::unknown_market);
+  // A market is paused because its feed is not trusted, so a report can only confirm its mark.
+  const protocol::MarketStatus& status = state_->markets[market].status;
+  if (status.state == MarketState::paused && price != status.oracle_price && !state_->is_before_version_3()) {
+    return refuse(TradingRefusal::market_paused);
+  }
   return set_mark(*state_, state_->markets[market], price);
 }
 
@@ -144,6 +158,7 @@ TradingResult Exchange::withdraw(AccountIndex account, Money amount) {
   if (account >= get_account_count()) return refuse(TradingRefusal::unknown_account);
   if (amount.value <= 0) return refuse(TradingRefusal::invalid_amount);
   if (state_->treasury.bad_debt > 0) return refuse(TradingRefusal::withdrawals_gated);
+  update_shortfalls(*state_);
   const WithdrawalLimit limit = compute_withdrawal_limit(*state_, account);
   if (amount.value > limit.amount) return refuse(limit.refusal);
   // Unrealized profit can exceed the deposits until the losing side has been liquidated.
@@ -163,6 +178,7 @@ TradingResult Exchange::deposit_to_insurance_fund(Money amount) {
 
 TradingResult Exchange::apply(AccountIndex account, const protocol::TradingAction& action) {
   if (account >= get_account_count()) return refuse(TradingRefusal::unknown_account);
+  update_shortfalls(*state_);
   Account& owner = state_->accounts[account];
   BlockWork& work = state_->get_block_work(owner);
   // The first action of a block values the account's positions.
@@ -265,6 +281,7 @@ void Exchange::decode_from(Decoder& decoder) {
   if (decoder.read<crypto::Hash>() != crypto::compute_sha256(body)) {
     return decoder.fail("the exchange state does not match its checksum");
   }
+  compute_shortfalls(*state);
   state_ = std::move(state);
 }
 

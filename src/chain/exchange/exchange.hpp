@@ -74,7 +74,8 @@ class Exchange {
   // Does a bounded amount of funding, liquidation and trigger work. The rest waits for the next block.
   void end_block();
 
-  // Sets the mark, fresh as of this block's time. Repeat an unchanged price to keep it fresh.
+  // Sets the mark, fresh as of this block's time. Repeat an unchanged price to keep it fresh. A paused market refuses
+  // any other price.
   [[nodiscard]] TradingResult set_oracle_price(protocol::MarketId market, protocol::Price price);
   [[nodiscard]] TradingResult deposit(AccountIndex account, protocol::Money amount);
   [[nodiscard]] TradingResult withdraw(AccountIndex account, protocol::Money amount);

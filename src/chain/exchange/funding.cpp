@@ -1,6 +1,7 @@
 #include "exchange/funding.hpp"
 
 #include "exchange/bulk_cancel.hpp"
+#include "exchange/matching.hpp"
 
 namespace tuvalo::exchange {
 namespace {
@@ -16,10 +17,15 @@ Wide compute_impact_excess(State& state, const Market& market, Side side, int64_
   int level_count = 0;
   int order_count = 0;
   int64_t price = 0;
-  visit_open_orders(state, market.id, side, market.get_worst_price(side), [&](const Order& order) {
+  // Versions 1 and 2 also count depth that no taker could fill.
+  const bool counts_all = state.is_before_version_3();
+  const int64_t limit_price = counts_all ? market.get_worst_price(side) : market.band_limit[get_opposite(side)];
+  MakerSimulator makers(state, market);
+  visit_open_orders(state, market.id, side, limit_price, [&](const Order& order) {
     if (std::exchange(price, order.price) != order.price && ++level_count > max_impact_levels) return false;
     if (++order_count > max_impact_orders && !state.is_version_1()) return false;
-    const int64_t taken = std::min(lots, order.size);
+    const int64_t taken = counts_all ? std::min(lots, order.size) : makers.fill_order(order, lots);
+    if (taken == 0) return true;
     excess += multiply(get_sign(side) * (price - market.get_mark()), taken);
     lots -= taken;
     // Later orders are no better, so a sum that is not positive stays so.
@@ -59,9 +65,11 @@ void update_funding(State& state) {
   state.funding_sample_time_ms = state.time_ms;
   const bool has_interval_ended =
       state.time_ms / protocol::funding_interval_ms != previous_ms / protocol::funding_interval_ms;
-  if (has_interval_ended) ++state.valuation_epoch;
   for (Market& market : state.markets) {
-    if (has_interval_ended && market.premium_sample_count > 0) settle_interval(market, state.time_ms);
+    if (has_interval_ended && market.premium_sample_count > 0) {
+      settle_interval(market, state.time_ms);
+      state.invalidate_valuations();
+    }
     if (market.is_active(state.time_ms)) sample_premium(state, market);
   }
 }

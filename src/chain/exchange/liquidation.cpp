@@ -15,26 +15,15 @@ constexpr int64_t max_slices_per_position = 5;
 // The fixed cost of one account's turn, in the units of `liquidation_work_per_block`.
 constexpr int64_t work_per_account = 4;
 
-// The price at which closing `position` uses up its share of the group's equity, rounded in the account's favor.
-int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group) {
-  const Wide equity =
-      scale_down(group.equity, market.compute_maintenance_margin(position.get_lots()), group.maintenance);
-  const Wide ticks = divide_down(equity, multiply(position.get_lots(), market.parameters.tick_lot_value));
-  // The cap keeps a fill's amounts within 64 bits. What it leaves unpaid is written off.
-  const int64_t highest = clamp_to(
-      divide_down(max_money, multiply(position.get_lots(), market.parameters.tick_lot_value)), 1, market.max_price);
-  return clamp_to(market.get_mark() - get_sign(position.get_side()) * ticks, 1, highest);
-}
-
 // Sends slices of `position` to the book until the group is healthy or a slice does not fill.
-void liquidate_on_book(State& state, AccountIndex account, Position& position) {
+void liquidate_on_book(State& state, AccountIndex account, Position& position, const auto& get_margins) {
   Market& market = state.markets[position.market];
   const Side side = get_opposite(position.get_side());
   const auto slice =
       static_cast<int64_t>(std::max(divide_up(market.parameters.liquidation_slice_notional.value, market.lot_value),
                                     divide_up(position.get_lots(), max_slices_per_position)));
   while (position.size != 0 && !market.is_settled() && state.can_continue_liquidation()) {
-    const Margins margins = get_group_margins(state, state.accounts[account], position);
+    const Margins margins = get_margins();
     if (!margins.is_under_water()) return;
     const int64_t bankruptcy_price = compute_bankruptcy_price(market, position, margins);
     const bool may_use_fund =
@@ -54,10 +43,14 @@ void liquidate_on_book(State& state, AccountIndex account, Position& position) {
 }
 
 // `group` holds the group's open positions that have a fresh mark.
-void liquidate_group(State& state, AccountIndex index, std::span<Position*> group) {
+void liquidate_group(State& state, AccountIndex index, std::span<Position*> group, bool is_resumed) {
   Account& account = state.accounts[index];
   Position& first = *group.front();
-  const auto get_margins = [&] { return get_group_margins(state, account, first); };
+  Wide settled_maintenance = 0;
+  for (const Position* position : group) settled_maintenance += compute_settled_maintenance(state, *position);
+  const auto get_margins = [&] {
+    return release_settled_maintenance(get_group_margins(state, account, first), settled_maintenance);
+  };
   const Margins margins = get_margins();
   if (!margins.is_under_water()) return;
 
@@ -74,13 +67,24 @@ void liquidate_group(State& state, AccountIndex index, std::span<Position*> grou
     return std::pair(-state.markets[position->market].compute_maintenance_margin(position->get_lots()),
                      position->market);
   });
-  for (Position* position : group) liquidate_on_book(state, index, *position);
+  // A resumed turn keeps half of the budget for deleveraging, or a supply of one-lot orders would make it last for
+  // ever.
+  const int64_t kept_steps = is_resumed ? state.budget.match_steps / 2 : 0;
+  const int64_t kept_work = is_resumed ? state.budget.liquidation_work / 2 : 0;
+  state.budget.match_steps -= kept_steps;
+  state.budget.liquidation_work -= kept_work;
+  for (Position* position : group) liquidate_on_book(state, index, *position, get_margins);
+  state.budget.match_steps += kept_steps;
+  state.budget.liquidation_work += kept_work;
   for (Position* position : group) {
     if (position->size == 0 || !state.can_continue_liquidation() || !get_margins().needs_backstop()) continue;
     const Market& market = state.markets[position->market];
     // Final settlement closes a solvent group's position at a better price.
     if (market.is_settled() && get_margins().equity >= 0) continue;
-    deleverage_position(state, index, *position, compute_bankruptcy_price(market, *position, get_margins()));
+    const int64_t bankruptcy_price = compute_bankruptcy_price(market, *position, get_margins());
+    settled_maintenance -= compute_settled_maintenance(state, *position);
+    deleverage_position(state, index, *position, bankruptcy_price);
+    settled_maintenance += compute_settled_maintenance(state, *position);
   }
   is_liquidating = get_margins().is_under_water();
   if (!state.budget.can_liquidate() && get_margins().needs_backstop() && !state.is_version_1()) {
@@ -88,7 +92,7 @@ void liquidate_group(State& state, AccountIndex index, std::span<Position*> grou
   }
 }
 
-void liquidate_account(State& state, AccountIndex index) {
+void liquidate_account(State& state, AccountIndex index, bool is_resumed) {
   if (state.accounts[index].trigger_count > 0 && !state.is_version_1()) fire_account_triggers(state, index);
   state.budget.liquidation_work -= work_per_account;
   boost::container::small_vector<Position*, 8> cross_group;
@@ -98,12 +102,12 @@ void liquidate_account(State& state, AccountIndex index) {
     if (!state.markets[position.market].is_fresh(state.time_ms)) continue;
     if (position.is_isolated()) {
       std::array isolated_group{&position};
-      liquidate_group(state, index, isolated_group);
+      liquidate_group(state, index, isolated_group, is_resumed);
     } else {
       cross_group.push_back(&position);
     }
   }
-  if (!cross_group.empty()) liquidate_group(state, index, {cross_group.data(), cross_group.size()});
+  if (!cross_group.empty()) liquidate_group(state, index, {cross_group.data(), cross_group.size()}, is_resumed);
   // The review gives it new levels, or another turn if it is still under water.
   state.queue_review(index);
 }
@@ -127,14 +131,16 @@ bool run_liquidations(State& state) {
   }
   state.budget.match_steps =
       state.is_version_1() ? version_1::liquidation_match_steps_per_block : liquidation_match_steps_per_block;
-  if (const auto index = std::exchange(state.interrupted_liquidation, std::nullopt)) liquidate_account(state, *index);
+  if (const auto index = std::exchange(state.interrupted_liquidation, std::nullopt)) {
+    liquidate_account(state, *index, /*is_resumed=*/!state.is_before_version_3());
+  }
   auto& queue = state.liquidation_queue;
   AccountPrefetcher prefetcher(state);
   while (state.budget.can_liquidate() && !queue.empty()) {
     prefetcher.advance(queue.begin(), queue.end(), &RankedAccount::second);
     const AccountIndex index = queue.extract(queue.begin()).value().second;
     state.accounts[index].liquidation_priority = no_level;
-    liquidate_account(state, index);
+    liquidate_account(state, index, /*is_resumed=*/false);
   }
   return is_discovery_complete && !has_backlog_below(state, 0);
 }

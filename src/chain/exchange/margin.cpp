@@ -24,18 +24,41 @@ int64_t trade_position(const Market& market, Position& position, const FillTerms
   return -sign * closed * lot_value - released_cost;
 }
 
-// What moves from cross cash to an isolated position after a fill: the shortfall if it grew, everything back if flat.
-Wide compute_isolated_transfer(const Market& market, const Position& before, const Position& after) {
-  if (after.size == 0) return -std::max<Wide>(after.isolated_margin, 0);
-  if (!has_grown(before, after)) return 0;
-  const Margins margins = compute_position_margins(market, after);
+bool has_same_side(const Position& before, const Position& after) { return multiply(before.size, after.size) > 0; }
+
+Wide compute_missing_margin(const Market& market, const Position& position) {
+  const Margins margins = compute_position_margins(market, position);
   return std::max<Wide>(margins.initial - margins.equity, 0);
 }
 
-bool is_margin_change_allowed(const Margins& before, const Margins& after) {
+// What moves from cross cash to an isolated position after a fill: the margin of the added lots, or everything back if
+// it is flat. Versions 1 and 2 also replace what the position had lost before.
+Wide compute_isolated_transfer(const State& state, const Market& market, const Position& before,
+                               const Position& after) {
+  if (after.size == 0) return -std::max<Wide>(after.isolated_margin, 0);
+  if (!has_grown(before, after)) return 0;
+  const bool keeps_loss = has_same_side(before, after) && !state.is_before_version_3();
+  return std::max<Wide>(
+      compute_missing_margin(market, after) - (keeps_loss ? compute_missing_margin(market, before) : 0), 0);
+}
+
+// Whether the fill enlarges an isolated position that is under water, or reverses one beyond its bankruptcy price.
+bool breaks_isolation(const Market& market, const Position& before, const FillOutcome& outcome) {
+  const Position& after = outcome.ledger.position;
+  if (before.size == 0 || !has_grown(before, after)) return false;
+  if (has_same_side(before, after)) return compute_position_margins(market, before).is_under_water();
+  const Wide closing_fee = divide_up(multiply(outcome.terms.fee, before.get_lots()), outcome.terms.size);
+  return before.isolated_margin + outcome.realized_pnl < closing_fee + compute_unsettled_funding(market, before);
+}
+
+bool is_risk_acceptable(const Margins& before, const Margins& after) {
   if (after.equity >= after.initial) return true;
   return after.maintenance <= before.maintenance &&
          is_product_at_least(after.equity, before.maintenance, before.equity, after.maintenance);
+}
+
+bool is_margin_change_allowed(const Margins& before, const Margins& after) {
+  return is_risk_acceptable(before, after) && is_risk_acceptable(before.deduct_reserve(), after.deduct_reserve());
 }
 
 }  // namespace
@@ -44,7 +67,7 @@ Margins compute_position_margins(const Market& market, const Position& position)
   return {
       position.isolated_margin + compute_unrealized_pnl(market, position) - compute_unsettled_funding(market, position),
       market.compute_initial_margin(position.get_lots(), position.leverage),
-      market.compute_maintenance_margin(position.get_lots())};
+      market.compute_maintenance_margin(position.get_lots()), compute_reserve(market, position)};
 }
 
 Margins compute_cross_share(const Market& market, const Position& position) {
@@ -54,7 +77,7 @@ Margins compute_cross_share(const Market& market, const Position& position) {
     return {0, initial - market.compute_initial_margin(position.get_lots(), position.leverage), 0};
   }
   return {compute_unrealized_pnl(market, position) - compute_unsettled_funding(market, position), initial,
-          market.compute_maintenance_margin(position.get_lots())};
+          market.compute_maintenance_margin(position.get_lots()), compute_reserve(market, position)};
 }
 
 Margins compute_cross_margins(const State& state, const Account& account) {
@@ -65,12 +88,22 @@ Margins compute_cross_margins(const State& state, const Account& account) {
   return margins;
 }
 
-Wide compute_free_equity(const Margins& margins, Wide notional) {
-  const Wide required = std::max(margins.initial, divide_up(notional, withdrawal_notional_divisor));
-  return std::max<Wide>(margins.equity - required, 0);
+int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group) {
+  const Wide equity =
+      scale_down(group.equity, market.compute_maintenance_margin(position.get_lots()), group.maintenance);
+  const Wide ticks = divide_down(equity, multiply(position.get_lots(), market.parameters.tick_lot_value));
+  // The cap keeps a fill's amounts within 64 bits. What it leaves unpaid is written off.
+  const int64_t highest = clamp_to(
+      divide_down(max_money, multiply(position.get_lots(), market.parameters.tick_lot_value)), 1, market.max_price);
+  return clamp_to(market.get_mark() - get_sign(position.get_side()) * ticks, 1, highest);
 }
 
-FillOutcome compute_fill(const Market& market, const Ledger& before, const FillTerms& terms) {
+Wide compute_free_equity(const Margins& margins, Wide notional) {
+  const Wide required = std::max(margins.initial, divide_up(notional, withdrawal_notional_divisor));
+  return std::max<Wide>(margins.equity - margins.reserve - required, 0);
+}
+
+FillOutcome compute_fill(const State& state, const Market& market, const Ledger& before, const FillTerms& terms) {
   FillOutcome outcome{terms, before, compute_exact_funding(market, before.position)};
   Ledger& after = outcome.ledger;
   outcome.realized_pnl = trade_position(market, after.position, terms);
@@ -79,9 +112,10 @@ FillOutcome compute_fill(const Market& market, const Ledger& before, const FillT
   const Wide amount = Wide{outcome.realized_pnl} - terms.fee - divide_up(outcome.exact_funding, ppb_scale);
   if (after.position.is_isolated()) {
     after.position.isolated_margin += amount;
-    const Wide transfer = compute_isolated_transfer(market, before.position, after.position);
+    const Wide transfer = compute_isolated_transfer(state, market, before.position, after.position);
     after.position.isolated_margin += transfer;
     after.cash -= transfer;
+    outcome.breaks_isolation = !state.is_before_version_3() && breaks_isolation(market, before.position, outcome);
   } else {
     after.cash += amount;
   }
@@ -91,14 +125,18 @@ FillOutcome compute_fill(const Market& market, const Ledger& before, const FillT
   return outcome;
 }
 
-bool is_fill_allowed(const Market& market, const Ledger& before, const Ledger& after) {
+bool is_fill_allowed(const Market& market, const Ledger& before, const FillOutcome& outcome) {
+  const Ledger& after = outcome.ledger;
   const Position& position = after.position;
   if (has_grown(before.position, position)) {
     if (position.get_lots() > max_size || std::abs(position.cost) > max_notional ||
         multiply(position.get_lots(), market.lot_value) > max_notional) {
       return false;
     }
-    if (position.is_isolated()) return after.cross.equity >= after.cross.initial;
+    if (position.is_isolated()) {
+      const Margins own = compute_position_margins(market, position);
+      return !outcome.breaks_isolation && own.equity >= own.reserve && after.cross.has_initial_margin();
+    }
   }
   if (!position.is_isolated()) return is_margin_change_allowed(before.cross, after.cross);
   return is_margin_change_allowed(compute_position_margins(market, before.position),

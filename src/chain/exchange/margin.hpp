@@ -19,6 +19,10 @@ inline Wide compute_unsettled_funding(const Market& market, const Position& posi
   return divide_up(compute_exact_funding(market, position), ppb_scale);
 }
 
+inline Wide compute_reserve(const Market& market, const Position& position) {
+  return position.size == 0 ? 0 : market.shortfalls[position.get_side()].compute_reserve(position.get_lots());
+}
+
 inline Wide compute_fee(Wide notional, uint32_t fee_ppm) { return divide_up(notional * fee_ppm, ppm_scale); }
 
 // The position as a margin group of its own, without its open orders.
@@ -39,6 +43,22 @@ inline Margins& get_cross_margins(const State& state, Account& account) {
 inline Margins get_group_margins(const State& state, Account& account, const Position& position) {
   return position.is_isolated() ? compute_position_margins(state.markets[position.market], position)
                                 : get_cross_margins(state, account);
+}
+
+// The price at which closing `position` uses up its share of the group's equity, rounded in the account's favor.
+int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group);
+
+// The maintenance margin of `position` that the final settlement of its market will release.
+inline Wide compute_settled_maintenance(const State& state, const Position& position) {
+  const Market& market = state.markets[position.market];
+  return market.is_settled() && !state.is_before_version_3() ? market.compute_maintenance_margin(position.get_lots())
+                                                             : 0;
+}
+
+// The margins that decide a group's liquidation. A solvent group's settled positions can lose no more.
+inline Margins release_settled_maintenance(Margins margins, Wide settled_maintenance) {
+  if (margins.equity >= 0) margins.maintenance -= settled_maintenance;
+  return margins;
 }
 
 inline void add_cash(Account& account, Wide amount) {
@@ -80,11 +100,12 @@ struct FillOutcome {
   Ledger ledger;
   Wide exact_funding = 0;  // Settled by the fill.
   int64_t realized_pnl = 0;
+  bool breaks_isolation = false;  // The fill would charge an isolated position's loss to the cross balance.
 };
 
-FillOutcome compute_fill(const Market& market, const Ledger& before, const FillTerms& terms);
+FillOutcome compute_fill(const State& state, const Market& market, const Ledger& before, const FillTerms& terms);
 
 // Whether the account stays above initial margin, or at least lowers its risk.
-bool is_fill_allowed(const Market& market, const Ledger& before, const Ledger& after);
+bool is_fill_allowed(const Market& market, const Ledger& before, const FillOutcome& outcome);
 
 }  // namespace tuvalo::exchange

@@ -55,6 +55,15 @@ struct MarkRange {
   TUVALO_FIELDS(low, high)
 };
 
+// What auto-deleveraging may take from the positions on one side, to close the bankrupt positions on the other.
+struct Shortfall {
+  Wide total = 0;
+  int64_t max_per_lot = 0;
+  bool operator==(const Shortfall&) const = default;
+
+  Wide compute_reserve(int64_t lots) const { return std::min(multiply(lots, max_per_lot), total); }
+};
+
 struct Market {
   // Derived from the encoded fields by derive_values(). They come first because every order reads them.
   int64_t lot_value = 0;  // Of one lot at the mark.
@@ -84,6 +93,7 @@ struct Market {
   Wide open_interest = 0;
   BySide<AccountSet> holders;
   BySide<RankedAccountSet<std::greater<>>> review_index;
+  BySide<Shortfall> shortfalls;  // See shortfall.hpp.
 
   void derive_values();
 
@@ -98,6 +108,10 @@ struct Market {
   bool is_settled() const { return status.state == protocol::MarketState::settled; }
   // Whether trigger orders fire and funding accrues.
   bool is_active(uint64_t time_ms) const { return is_fresh(time_ms) && !is_settled(); }
+  // Whether orders must wait for the liquidation of a bankrupt position before they match.
+  bool is_matching_suspended(uint64_t time_ms) const {
+    return shortfalls[Side::buy].total + shortfalls[Side::sell].total > 0 && is_active(time_ms);
+  }
   int64_t get_worst_price(Side side) const { return side == Side::buy ? 1 : max_price; }
   // Requires `price` <= `max_price`.
   Wide get_notional(int64_t price, int64_t size) const { return multiply(price * parameters.tick_lot_value, size); }

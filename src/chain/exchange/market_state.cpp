@@ -48,8 +48,8 @@ void close_next_pair(State& state, Market& market) {
     ledgers[side] = copy_ledger(state, account, *account.positions.find(market.id));
   }
   const int64_t size = std::min(ledgers[Side::buy].position.get_lots(), ledgers[Side::sell].position.get_lots());
-  const FillOutcome sale = compute_fill(market, ledgers[Side::buy], {Side::sell, market.get_mark(), size});
-  const FillOutcome purchase = compute_fill(market, ledgers[Side::sell], {Side::buy, market.get_mark(), size});
+  const FillOutcome sale = compute_fill(state, market, ledgers[Side::buy], {Side::sell, market.get_mark(), size});
+  const FillOutcome purchase = compute_fill(state, market, ledgers[Side::sell], {Side::buy, market.get_mark(), size});
   settle_trade(state, market, {holders[Side::buy], std::nullopt, protocol::FillType::settlement, 0, sale},
                {holders[Side::sell], std::nullopt, protocol::FillType::settlement, 0, purchase});
 }
@@ -66,7 +66,7 @@ TradingResult set_mark(State& state, Market& market, Price price) {
   }
   market.status.oracle_price = price;
   market.derive_values();
-  ++state.valuation_epoch;
+  state.invalidate_valuations();
   return {};
 }
 

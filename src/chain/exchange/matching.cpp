@@ -1,7 +1,5 @@
 #include "exchange/matching.hpp"
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "exchange/bulk_cancel.hpp"
 #include "exchange/collateral.hpp"
 #include "exchange/dead_man_switch.hpp"
@@ -53,6 +51,17 @@ int64_t compute_taker_fee(const Market& market, const Taker& taker, int64_t pric
       std::min(compute_fee(notional, liquidation_fee_ppm), multiply(compute_surplus(market, taker, price), size)));
 }
 
+FillOutcome compute_maker_fill(const State& state, const Market& market, const Ledger& ledger, const Order& order,
+                               int64_t size) {
+  const auto fee =
+      static_cast<int64_t>(compute_fee(market.get_notional(order.price, size), market.parameters.maker_fee_ppm));
+  return compute_fill(state, market, ledger, {order.side, order.price, size, fee, !order.reduce_only});
+}
+
+void simulate_cancel(const Market& market, const Order& order, Ledger& ledger) {
+  if (!order.reduce_only) add_open_size(market, ledger.position, order.side, -order.size, ledger.cross);
+}
+
 Result<Trade, Obstacle> plan_trade(const State& state, const Market& market, const Order& order,
                                    const Ledger& maker_ledger, const Taker& taker, const Ledger& taker_ledger) {
   const auto end_maker = [](CancelReason reason) { return tl::unexpected(Obstacle{false, reason}); };
@@ -67,13 +76,11 @@ Result<Trade, Obstacle> plan_trade(const State& state, const Market& market, con
   // Before version 3 an overdrawn budget makes `size` negative. Such a fill is undefined for a flat maker.
   if (size < 0 && maker_ledger.position.size == 0) return end_taker(CancelReason::reduce_only);
 
-  const auto maker_fee =
-      static_cast<int64_t>(compute_fee(market.get_notional(order.price, size), market.parameters.maker_fee_ppm));
   const int64_t taker_fee = compute_taker_fee(market, taker, order.price, size);
-  Trade trade{compute_fill(market, maker_ledger, {order.side, order.price, size, maker_fee, !order.reduce_only}),
-              compute_fill(market, taker_ledger, {taker.side, order.price, size, taker_fee})};
-  if (!is_fill_allowed(market, maker_ledger, trade.maker.ledger)) return end_maker(CancelReason::insufficient_margin);
-  if (!taker.bankruptcy_price && !is_fill_allowed(market, taker_ledger, trade.taker.ledger)) {
+  Trade trade{compute_maker_fill(state, market, maker_ledger, order, size),
+              compute_fill(state, market, taker_ledger, {taker.side, order.price, size, taker_fee})};
+  if (!is_fill_allowed(market, maker_ledger, trade.maker)) return end_maker(CancelReason::insufficient_margin);
+  if (!taker.bankruptcy_price && !is_fill_allowed(market, taker_ledger, trade.taker)) {
     return end_taker(CancelReason::insufficient_margin);
   }
   return trade;
@@ -118,20 +125,13 @@ bool has_enough_depth(State& state, const Market& market, Taker& taker) {
 // Takes the steps that match() would take, on copies of the accounts.
 bool simulate_match(State& state, const Market& market, Taker& taker) {
   Ledger taker_ledger = copy_ledger(state, taker.account, market.id);
-  boost::unordered_flat_map<AccountIndex, Ledger> maker_ledgers;
-  const auto get_ledger = [&](AccountIndex account) -> Ledger& {
-    if (account == taker.account) return taker_ledger;
-    const auto [entry, is_new] = maker_ledgers.try_emplace(account);
-    if (is_new) entry->second = copy_ledger(state, account, market.id);
-    return entry->second;
-  };
-
+  MakerSimulator makers(state, market);
   visit_open_orders(state, market.id, get_opposite(taker.side), taker.limit_price, [&](const Order& order) {
     if (!take_step(taker)) return false;
-    Ledger& maker_ledger = get_ledger(order.account);
+    Ledger& maker_ledger = order.account == taker.account ? taker_ledger : makers.get_ledger(order.account);
     const auto trade = plan_trade(state, market, order, maker_ledger, taker, taker_ledger);
     if (!trade) {
-      if (!order.reduce_only) add_open_size(market, maker_ledger.position, order.side, -order.size, maker_ledger.cross);
+      simulate_cancel(market, order, maker_ledger);
       return !trade.error().ends_taker;
     }
     maker_ledger = trade->maker.ledger;
@@ -143,6 +143,27 @@ bool simulate_match(State& state, const Market& market, Taker& taker) {
 }
 
 }  // namespace
+
+Ledger& MakerSimulator::get_ledger(AccountIndex account) {
+  const auto [entry, is_new] = ledgers_.try_emplace(account);
+  if (is_new) entry->second = copy_ledger(state_, account, market_.id);
+  return entry->second;
+}
+
+int64_t MakerSimulator::fill_order(const Order& order, int64_t max_lots) {
+  Ledger& ledger = get_ledger(order.account);
+  int64_t size = std::min(order.size, max_lots);
+  if (order.reduce_only) size = std::min(size, ledger.position.get_closable_lots(order.side));
+  if (size > 0 && !has_expired_switch(state_, order)) {
+    const FillOutcome outcome = compute_maker_fill(state_, market_, ledger, order, size);
+    if (is_fill_allowed(market_, ledger, outcome)) {
+      ledger = outcome.ledger;
+      return size;
+    }
+  }
+  simulate_cancel(market_, order, ledger);
+  return 0;
+}
 
 std::optional<CancelReason> match(State& state, Market& market, Taker& taker) {
   SweepPrefetcher prefetcher(state);

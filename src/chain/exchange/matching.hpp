@@ -1,7 +1,9 @@
 // Matches one taker against the book in price-time priority, at the makers' prices, checking both sides of every fill.
 #pragma once
 
-#include "exchange/state.hpp"
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "exchange/margin.hpp"
 
 namespace tuvalo::exchange {
 
@@ -16,6 +18,22 @@ struct Taker {
   std::optional<int64_t> bankruptcy_price;
   int64_t steps_left = 0;
   bool is_out_of_steps = false;
+};
+
+// Fills one market's resting orders on copies of their owners' ledgers.
+class MakerSimulator {
+ public:
+  MakerSimulator(State& state, const Market& market) : state_(state), market_(market) {}
+
+  // Invalidates references to other accounts' ledgers.
+  Ledger& get_ledger(AccountIndex account);
+  // Returns the lots that a taker of `max_lots` would get from `order`, after the earlier fills.
+  int64_t fill_order(const Order& order, int64_t max_lots);
+
+ private:
+  State& state_;
+  const Market& market_;
+  boost::unordered_flat_map<AccountIndex, Ledger> ledgers_;
 };
 
 // Trades until `taker` is filled or nothing within its limit is left, or returns why its remainder must not rest.

@@ -7,6 +7,8 @@ using namespace protocol;
 
 Refusal Model::set_oracle_price(MarketId market, int64_t price) {
   if (listings_[market].state == MarketState::settled) return TradingRefusal::market_settled;
+  if (listings_[market].state == MarketState::paused && price != listings_[market].mark && version_ > 2)
+    return TradingRefusal::market_paused;
   if (price <= 0) return TradingRefusal::invalid_price;
   Integer long_lots;
   for (const Trader& trader : traders_) long_lots += std::max<Integer>(trader.holdings[market].size, 0);
@@ -16,6 +18,7 @@ Refusal Model::set_oracle_price(MarketId market, int64_t price) {
   }
   if (version_ > 1 && listings_[market].mark != 0)
     listings_[market].replaced_marks.emplace(height_, listings_[market].mark);
+  if (price != listings_[market].mark) has_found_bankrupt_positions_ = false;
   listings_[market].mark = price;
   listings_[market].mark_time_ms = time_ms_;
   return std::nullopt;
@@ -23,8 +26,10 @@ Refusal Model::set_oracle_price(MarketId market, int64_t price) {
 
 bool Model::set_market_state(MarketId market, MarketState state, int64_t price) {
   if (version_ == 1 || listings_[market].state == MarketState::settled) return false;
-  if (price != 0 && (state != MarketState::settled || set_oracle_price(market, price))) return false;
-  listings_[market].state = state;
+  const MarketState old_state = std::exchange(listings_[market].state, MarketState::trading);
+  const bool is_valid = price == 0 || (state == MarketState::settled && !set_oracle_price(market, price));
+  listings_[market].state = is_valid ? state : old_state;
+  if (!is_valid) return false;
   if (state == MarketState::settled) listings_[market].premiums.clear();
   return true;
 }
@@ -32,6 +37,7 @@ bool Model::set_market_state(MarketId market, MarketState state, int64_t price) 
 void Model::update_market(MarketId market, const MarketParameters& parameters) {
   listings_[market].parameters = parameters;
   listings_[market].drawn = 0;
+  has_found_bankrupt_positions_ = false;
 }
 
 // Without `account`, the deposit goes to the insurance fund.
@@ -51,6 +57,7 @@ Refusal Model::deposit(std::optional<AccountIndex> account, int64_t amount) {
 Refusal Model::withdraw(AccountIndex account, int64_t amount) {
   if (amount <= 0) return TradingRefusal::invalid_amount;
   if (bad_debt_ > 0) return TradingRefusal::withdrawals_gated;
+  find_bankrupt_positions();
   if (const Refusal refusal = check_removal(account, Group(), amount)) return refusal;
   if (amount > net_deposits_) return TradingRefusal::withdrawals_gated;
   net_deposits_ -= amount;
@@ -61,6 +68,7 @@ Refusal Model::withdraw(AccountIndex account, int64_t amount) {
 
 Refusal Model::apply(AccountIndex account, const TradingAction& action) {
   if (account >= traders_.size()) return TradingRefusal::unknown_account;
+  find_bankrupt_positions();
   const auto market =
       std::visit([](const auto& alternative) { return std::optional<MarketId>(alternative.market); }, action);
   if (market && *market >= listings_.size()) return TradingRefusal::unknown_market;
@@ -127,6 +135,19 @@ Refusal Model::check_market(AccountIndex account, const PlaceOrder& order) const
   return is_fresh(order.market) ? Refusal() : TradingRefusal::stale_oracle;
 }
 
+int64_t Model::get_limit_price(const PlaceOrder& order) const {
+  if (order.type == OrderType::limit) return order.price.value;
+  const int sign = to_sign(order.side);
+  const int64_t mark = listings_[order.market].mark;
+  return sign *
+         std::min(sign * mark + mark * order.max_slippage_bps / 10'000, sign * get_band_limit(order.market, sign));
+}
+
+bool Model::must_wait(const PlaceOrder& order) const {
+  return is_suspended(order.market) && order.time_in_force != TimeInForce::post_only &&
+         find_best(order.market, to_sign(order.side), get_limit_price(order));
+}
+
 Refusal Model::check_margin(AccountIndex account, const PlaceOrder& order) const {
   const MarketId market = order.market;
   const Listing& listing = listings_[market];
@@ -144,7 +165,7 @@ Refusal Model::check_margin(AccountIndex account, const PlaceOrder& order) const
   Integer loss = std::max<Integer>(get_value(market, sign * (order.price.value - listing.mark), order.size.value), 0);
   if (bug_ == Bug::no_instant_loss) loss = 0;
   const Integer fee = round_up(notional * listing.parameters.taker_fee_ppm, 1'000'000);
-  if (get_equity(account, Group()) - loss - fee < after.get_initial(account, Group()))
+  if (get_usable_equity(account, Group()) - loss - fee < after.get_initial(account, Group()))
     return TradingRefusal::insufficient_margin;
   return std::nullopt;
 }
@@ -156,8 +177,7 @@ Refusal Model::enter(AccountIndex account, PlaceOrder order, int64_t filled, con
   if (const Refusal refusal = check_market(account, order)) return refusal;
   const int64_t band_limit = get_band_limit(market, sign);
   if (order.type == OrderType::market) {
-    const int64_t mark = listings_[market].mark;
-    order.price.value = sign * std::min(sign * mark + mark * order.max_slippage_bps / 10'000, sign * band_limit);
+    order.price.value = get_limit_price(order);
     if (order.time_in_force != TimeInForce::fok) order.time_in_force = TimeInForce::ioc;
   }
   order = {order.client_order_id, market, order.side, order.price, order.size, order.time_in_force, order.reduce_only};
@@ -215,6 +235,7 @@ Refusal Model::act(AccountIndex account, const PlaceOrder& action) {
     const auto& fired = traders_[account].switch_fired_at_height;
     if (can_rest(action) && (fired.contains(std::nullopt) || fired.contains(action.market)))
       return TradingRefusal::dead_man_switch_fired;
+    if (must_wait(action)) return TradingRefusal::liquidation_pending;
     if (const Refusal refusal = enter_new(account, action, OrderAcceptedEvent{action})) return refusal;
   } else if (const Refusal refusal = add_trigger(account, action)) {
     return refusal;
@@ -225,8 +246,10 @@ Refusal Model::act(AccountIndex account, const PlaceOrder& action) {
 
 Refusal Model::act(AccountIndex account, const CancelOrder& action) {
   const ClientOrderId id = action.client_order_id;
-  if (!traders_[account].used_ids.contains(id) && bug_ != Bug::no_id_blocking)
+  if (!traders_[account].used_ids.contains(id) && bug_ != Bug::no_id_blocking) {
+    if (version_ > 2) traders_[account].blocked_at_height.erase(id);
     traders_[account].blocked_at_height.emplace(id, height_);
+  }
   const OpenOrder* open = find_order(account, id);
   if (open == nullptr || open->order.market != action.market) return TradingRefusal::unknown_order;
   cancel_where(account, CancelReason::requested, [&](const PlaceOrder& order) { return order.client_order_id == id; });
@@ -248,6 +271,7 @@ Refusal Model::act(AccountIndex account, const ModifyOrder& action) {
     events.push_back({account, event});
     return std::nullopt;
   }
+  if (must_wait(changed.order)) return TradingRefusal::liquidation_pending;
   const Model before = *this;
   const ptrdiff_t old_index = open - orders_.data();
   erase_order(account, action.client_order_id);

@@ -10,6 +10,7 @@ void Model::begin_block(uint64_t height, uint64_t time_ms, ProtocolVersion versi
     std::erase_if(listing.replaced_marks, [&](const auto& entry) { return entry.first / 64 + 1 < height / 64; });
   }
   version_ = version;
+  has_found_bankrupt_positions_ = false;
   height_ = height;
   time_ms_ = time_ms;
   std::set<std::tuple<uint64_t, AccountIndex, std::optional<MarketId>>> expired;
@@ -31,27 +32,45 @@ void Model::begin_block(uint64_t height, uint64_t time_ms, ProtocolVersion versi
 }
 
 void Model::end_block() {
+  find_bankrupt_positions();
   run_funding();
+  find_bankrupt_positions();
   run_triggers();
   run_liquidations();
   for (size_t market = 0; market < listings_.size(); ++market) {
     if (listings_[market].state == MarketState::settled) close_settled_market(market);
+  }
+  if (std::ranges::any_of(listings_, [](const Listing& listing) { return !listing.bankrupt_positions.empty(); })) {
+    has_found_bankrupt_positions_ = false;
+    find_bankrupt_positions();
+    run_triggers();
   }
   previous_block_time_ms_ = time_ms_;
 }
 
 // max(impact price - mark, 0) x `lots` for the bids (`sign` 1), and the mirror image for the asks.
 Integer Model::get_impact_excess(MarketId market, int sign, Integer lots) const {
-  std::multimap<int64_t, int64_t, std::greater<>> sizes;
-  for (const auto& [owner, order, filled] : orders_) {
-    if (order.market == market && order.trigger == TriggerType::none && to_sign(order.side) == sign) {
-      sizes.emplace(sign * (order.price.value - listings_[market].mark), order.size.value);
-    }
-  }
+  Model book = *this;
+  const int64_t limit = version_ > 2 ? get_band_limit(market, -sign) : -sign * INT64_MAX;
   Integer excess;
-  for (const auto& [distance, size] : sizes) {
-    excess += std::min<Integer>(lots, size) * distance;
-    lots -= std::min<Integer>(lots, size);
+  for (std::optional<OpenOrder> best; lots > 0 && (best = book.find_best(market, -sign, limit));) {
+    const PlaceOrder& order = best->order;
+    auto size = static_cast<int64_t>(std::min<Integer>(lots, order.size.value));
+    if (version_ > 2) {
+      if (order.reduce_only)
+        size = static_cast<int64_t>(std::clamp<Integer>(-sign * book.get_holding(best->owner, market).size, 0, size));
+      const Integer fee =
+          round_up(get_value(market, order.price.value, size) * listings_[market].parameters.maker_fee_ppm, 1'000'000);
+      const Leg leg{best->owner, order.client_order_id, FillType::maker, sign, fee};
+      if (size > 0 && !book.would_allow_fill(leg, market, order.price.value, size, true)) size = 0;
+      if (size > 0) {
+        book.pay_funding(best->owner, market);
+        book.book_fill(leg, market, order.price.value, size);
+      }
+    }
+    book.erase_order(best->owner, order.client_order_id);
+    excess += Integer(size) * sign * (order.price.value - listings_[market].mark);
+    lots -= size;
   }
   return lots > 0 || excess < 0 ? 0 : excess;
 }
@@ -69,6 +88,7 @@ void Model::run_funding() {
       listing.funding_index +=
           rate * (bug_ == Bug::funding_charges_halts ? 720 : listing.premiums.size()) / 720 * lot_value;
       listing.premiums.clear();
+      has_found_bankrupt_positions_ = false;
     }
     if (time_ms_ / 5'000 > previous_block_time_ms_ / 5'000 && is_fresh(market) &&
         listing.state != MarketState::settled) {
@@ -79,33 +99,79 @@ void Model::run_funding() {
   }
 }
 
+void Model::find_bankrupt_positions() {
+  if (std::exchange(has_found_bankrupt_positions_, true) || version_ < 3) return;
+  for (size_t market = 0; market < listings_.size(); ++market) {
+    listings_[market].bankrupt_positions.clear();
+    for (AccountIndex account = 0; account < traders_.size(); ++account) {
+      const Integer& size = get_holding(account, market).size;
+      if (size == 0 || get_equity(account, get_group(account, market)) >= 0) continue;
+      const Integer deficit =
+          get_value(market, get_bankruptcy_price(account, market) - listings_[market].mark, size.sign());
+      listings_[market].bankrupt_positions.emplace(size.sign(), std::pair(abs(size), std::max<Integer>(deficit, 0)));
+    }
+  }
+}
+
+bool Model::is_suspended(MarketId market) const {
+  return is_fresh(market) && listings_[market].state != MarketState::settled &&
+         std::ranges::any_of(listings_[market].bankrupt_positions,
+                             [](const auto& entry) { return entry.second.second > 0; });
+}
+
+bool Model::is_due(const PlaceOrder& order) const {
+  return order.trigger != TriggerType::none && is_fresh(order.market) &&
+         listings_[order.market].state != MarketState::settled &&
+         get_direction(order) * (listings_[order.market].mark - order.trigger_price.value) >= 0;
+}
+
+void Model::fire_trigger(const OpenOrder& open) {
+  PlaceOrder order = open.order;
+  if (order.size.value == 0)
+    order.size.value =
+        static_cast<int64_t>(std::max<Integer>(-to_sign(order.side) * get_holding(open.owner, order.market).size, 0));
+  if (find_order(open.owner, order.client_order_id) == nullptr) return;
+  erase_order(open.owner, order.client_order_id);
+  events.push_back({open.owner, OrderTriggeredEvent{order.client_order_id, order.market}});
+  if (const Refusal refusal = enter_new(open.owner, order, std::nullopt)) {
+    events.push_back({open.owner, OrderCancelledEvent{order.client_order_id, order.market,
+                                                      CancelReason::trigger_refused, order.size, refusal}});
+  }
+}
+
 void Model::run_triggers() {
   // Markets take turns going first. Within one, upward triggers precede downward ones, the nearest and oldest first.
   std::multimap<std::tuple<size_t, int, int64_t>, OpenOrder> due;
   for (const OpenOrder& open : orders_) {
     const PlaceOrder& order = open.order;
     const int direction = get_direction(order);
-    if (order.trigger == TriggerType::none || !is_fresh(order.market) ||
-        listings_[order.market].state == MarketState::settled ||
-        direction * listings_[order.market].mark < direction * order.trigger_price.value) {
-      continue;
-    }
+    if (!is_due(order) || is_suspended(order.market)) continue;
     const size_t turn = (order.market + listings_.size() - height_ % listings_.size()) % listings_.size();
     due.emplace(std::tuple(turn, -direction, direction * order.trigger_price.value), open);
   }
-  for (const auto& [key, open] : due) {
-    PlaceOrder order = open.order;
-    if (order.size.value == 0)
-      order.size.value =
-          static_cast<int64_t>(std::max<Integer>(-to_sign(order.side) * get_holding(open.owner, order.market).size, 0));
-    if (find_order(open.owner, order.client_order_id) == nullptr) continue;
-    erase_order(open.owner, order.client_order_id);
-    events.push_back({open.owner, OrderTriggeredEvent{order.client_order_id, order.market}});
-    if (const Refusal refusal = enter_new(open.owner, order, std::nullopt)) {
-      events.push_back({open.owner, OrderCancelledEvent{order.client_order_id, order.market,
-                                                        CancelReason::trigger_refused, order.size, refusal}});
-    }
+  for (const auto& [key, open] : due) fire_trigger(open);
+}
+
+void Model::run_account_triggers(AccountIndex account) {
+  std::map<ClientOrderId, OpenOrder> due;
+  for (const OpenOrder& open : orders_) {
+    if (open.owner != account || !is_due(open.order)) continue;
+    const Group group = get_group(account, open.order.market);
+    if (get_reserve(account, open.order.market) == 0 || get_equity(account, group) < get_maintenance(account, group))
+      due.emplace(open.order.client_order_id, open);
   }
+  for (const auto& [id, open] : due) fire_trigger(open);
+}
+
+// The group is liquidated below it.
+Integer Model::get_required_equity(AccountIndex account, Group group) const {
+  const bool omits_settled = version_ > 2 && get_equity(account, group) >= 0;
+  Integer margin;
+  for (const MarketId market : list_markets(account, group)) {
+    if (!omits_settled || listings_[market].state != MarketState::settled)
+      margin += get_position_maintenance(account, market);
+  }
+  return margin;
 }
 
 std::vector<Group> Model::list_groups(AccountIndex account) const {
@@ -129,14 +195,14 @@ int64_t Model::get_bankruptcy_price(AccountIndex account, MarketId market) const
   const Integer& size = get_holding(account, market).size;
   const int64_t mark = listings_[market].mark;
   const Integer distance = round_down(mark * get_position_maintenance(account, market) * get_equity(account, group),
-                                      get_notional(account, market) * get_maintenance(account, group));
+                                      get_notional(account, market) * get_required_equity(account, group));
   const Integer highest =
       std::min(raise_two(46) / get_value(market, 1, 1), raise_two(62) / get_value(market, 1, abs(size)));
   return static_cast<int64_t>(std::clamp<Integer>(mark - size.sign() * distance, 1, highest));
 }
 
 bool Model::needs_backstop(AccountIndex account, Group group) const {
-  return get_equity(account, group) * 3 < get_maintenance(account, group) * 2;
+  return get_equity(account, group) * 3 < get_required_equity(account, group) * 2;
 }
 
 void Model::sell_slices(AccountIndex account, MarketId market) {
@@ -146,7 +212,7 @@ void Model::sell_slices(AccountIndex account, MarketId market) {
   const Integer slice =
       std::max(round_up(get_lots(), 5), round_up(listings_[market].parameters.liquidation_slice_notional.value,
                                                  get_value(market, listings_[market].mark, 1)));
-  while (get_lots() > 0 && get_equity(account, group) < get_maintenance(account, group)) {
+  while (get_lots() > 0 && get_equity(account, group) < get_required_equity(account, group)) {
     const int64_t bankruptcy_price = get_bankruptcy_price(account, market);
     const int64_t limit = needs_backstop(account, group)
                               ? sign * std::max(sign * bankruptcy_price, sign * get_band_limit(market, sign))
@@ -229,10 +295,10 @@ void Model::deleverage(AccountIndex account, MarketId market) {
 
 void Model::liquidate(AccountIndex account, Group group) {
   std::vector<MarketId> markets = list_fresh_markets(account, group);
-  if (markets.empty() || get_equity(account, group) >= get_maintenance(account, group)) return;
+  if (markets.empty() || get_equity(account, group) >= get_required_equity(account, group)) return;
   if (!traders_[account].groups_in_liquidation.contains(group)) {
     events.push_back({account, LiquidationEvent{group, to_money(get_equity(account, group)),
-                                                to_money(get_maintenance(account, group))}});
+                                                to_money(get_required_equity(account, group))}});
   }
   cancel_where(account, CancelReason::liquidation,
                [&](const PlaceOrder& order) { return !group || group == order.market; });
@@ -247,7 +313,7 @@ void Model::liquidate(AccountIndex account, Group group) {
     if (get_holding(account, market).size != 0 && needs_backstop(account, group)) deleverage(account, market);
   }
   traders_[account].groups_in_liquidation.erase(group);
-  if (get_equity(account, group) < get_maintenance(account, group))
+  if (get_equity(account, group) < get_required_equity(account, group))
     traders_[account].groups_in_liquidation.insert(group);
 }
 
@@ -257,10 +323,11 @@ void Model::run_liquidations() {
     std::set<Integer> priorities;
     for (const Group group : list_groups(account)) {
       std::set<Group>& in_liquidation = traders_[account].groups_in_liquidation;
-      if (get_equity(account, group) >= get_maintenance(account, group)) {
+      if (get_equity(account, group) >= get_required_equity(account, group)) {
         in_liquidation.erase(group);
       } else if (!list_fresh_markets(account, group).empty()) {
-        const Integer ratio = round_down(get_equity(account, group) * raise_two(20), get_maintenance(account, group));
+        const Integer ratio =
+            round_down(get_equity(account, group) * raise_two(20), get_required_equity(account, group));
         const bool is_waiting = in_liquidation.contains(group) && !needs_backstop(account, group);
         priorities.insert(std::max(ratio, -raise_two(62)) + (is_waiting ? raise_two(20) : 0));
       }
@@ -269,6 +336,7 @@ void Model::run_liquidations() {
       queue.emplace(*priorities.begin() * (bug_ == Bug::best_account_liquidated_first ? -1 : 1), account);
   }
   for (const auto& [priority, account] : queue) {
+    run_account_triggers(account);
     for (const Group group : list_groups(account)) liquidate(account, group);
   }
 }

@@ -113,6 +113,24 @@ Integer Model::get_maintenance(AccountIndex account, Group group) const {
   return margin;
 }
 
+Integer Model::get_reserve(AccountIndex account, MarketId market) const {
+  const Integer& size = get_holding(account, market).size;
+  Integer total;
+  Integer worst;
+  for (const auto& [sign, deficit] : listings_[market].bankrupt_positions) {
+    if (sign != -size.sign()) continue;
+    total += deficit.first * deficit.second;
+    worst = std::max(worst, abs(size) * deficit.second);
+  }
+  return std::min(total, worst);
+}
+
+Integer Model::get_usable_equity(AccountIndex account, Group group) const {
+  Integer equity = get_equity(account, group);
+  for (const MarketId market : list_markets(account, group)) equity -= get_reserve(account, market);
+  return equity;
+}
+
 std::pair<Integer, TradingRefusal> Model::get_free_equity(AccountIndex account, Group group) const {
   Integer notional;
   Integer reserve;
@@ -122,12 +140,14 @@ std::pair<Integer, TradingRefusal> Model::get_free_equity(AccountIndex account, 
     notional += get_notional(account, market);
   }
   const Integer amount = std::max<Integer>(
-      get_equity(account, group) - reserve - std::max(get_initial(account, group), round_up(notional, 10)), 0);
+      get_usable_equity(account, group) - reserve - std::max(get_initial(account, group), round_up(notional, 10)), 0);
   const int64_t backed_count = std::max({count_orders(account, false), count_orders(account, true),
                                          std::ssize(traders_[account].dead_man_deadlines_ms)}) -
                                16;
   const Integer spare = std::max<Integer>(get_collateral(account) - backed_count * 1'000'000, 0);
   if (!group && version_ > 1 && spare < amount) return {spare, TradingRefusal::insufficient_collateral};
+  if (!group && reserve == 0 && get_usable_equity(account, group) < get_equity(account, group))
+    return {amount, TradingRefusal::liquidation_pending};
   return {amount, reserve > 0 ? TradingRefusal::stale_oracle : TradingRefusal::insufficient_margin};
 }
 
@@ -190,6 +210,10 @@ void Model::book_fill(const Leg& leg, MarketId market, int64_t price, int64_t si
   Trader& trader = traders_[leg.account];
   Holding& holding = trader.holdings[market];
   const Integer closed = holding.size.sign() == -leg.sign ? std::min<Integer>(abs(holding.size), size) : 0;
+  const auto get_missing_margin = [&] {
+    return std::max<Integer>(get_initial(leg.account, Group(market)) - get_equity(leg.account, market), 0);
+  };
+  const Integer kept_loss = version_ > 2 && holding.is_isolated && closed == 0 ? get_missing_margin() : 0;
   Integer profit;
   if (closed > 0) {
     const Integer share = holding.size > 0 ? round_up(holding.entry_notional * closed, holding.size)
@@ -202,8 +226,7 @@ void Model::book_fill(const Leg& leg, MarketId market, int64_t price, int64_t si
   (holding.is_isolated ? holding.margin : trader.cash) += profit - leg.fee;
   if (holding.is_isolated) {
     Integer moved;
-    if (closed < size)
-      moved = std::max<Integer>(get_initial(leg.account, Group(market)) - get_equity(leg.account, market), 0);
+    if (closed < size) moved = std::max<Integer>(get_missing_margin() - kept_loss, 0);
     if (holding.size == 0 && holding.margin > 0) moved = -holding.margin;
     holding.margin += moved;
     trader.cash -= moved;
@@ -231,13 +254,25 @@ bool Model::would_allow_fill(const Leg& leg, MarketId market, int64_t price, int
     if (abs(holding.size) > raise_two(40) ||
         std::max(holding.entry_notional, after.get_notional(account, market)) > raise_two(56))
       return false;
-    if (group) return after.get_equity(account, Group()) >= after.get_initial(account, Group());
+    if (group) {
+      const Integer& old_size = get_holding(account, market).size;
+      const Integer needed_equity =
+          old_size.sign() == leg.sign
+              ? get_maintenance(account, group)
+              : get_value(market, listings_[market].mark - price, old_size) + round_up(leg.fee * abs(old_size), size);
+      return (version_ < 3 || get_equity(account, group) >= needed_equity) &&
+             after.get_usable_equity(account, group) >= 0 &&
+             after.get_usable_equity(account, Group()) >= after.get_initial(account, Group());
+    }
   }
-  const Integer equity = after.get_equity(account, group);
   const Integer maintenance = after.get_maintenance(account, group);
-  return equity >= after.get_initial(account, group) ||
-         (maintenance <= get_maintenance(account, group) &&
-          equity * get_maintenance(account, group) >= get_equity(account, group) * maintenance);
+  const auto allows_change = [&](const Integer& old_equity, const Integer& equity) {
+    return equity >= after.get_initial(account, group) ||
+           (maintenance <= get_maintenance(account, group) &&
+            equity * get_maintenance(account, group) >= old_equity * maintenance);
+  };
+  return allows_change(get_equity(account, group), after.get_equity(account, group)) &&
+         allows_change(get_usable_equity(account, group), after.get_usable_equity(account, group));
 }
 
 void Model::execute_trade(const Leg& maker, const Leg& taker, MarketId market, int64_t price, int64_t size) {

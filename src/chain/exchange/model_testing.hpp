@@ -59,6 +59,7 @@ struct Listing {
   std::multimap<uint64_t, int64_t> replaced_marks;  // By the height that replaced them.
   Integer funding_index, drawn;
   std::vector<Integer> premiums;
+  std::multimap<int, std::pair<Integer, Integer>> bankrupt_positions;      // Lots and deficit per lot, by their sign.
   std::map<int, std::pair<uint64_t, std::vector<AccountIndex>>> rankings;  // By the sign of the positions.
 };
 
@@ -123,6 +124,8 @@ class Model {
   Integer get_equity(AccountIndex account, Group group) const;
   Integer get_initial(AccountIndex account, Group group) const;
   Integer get_maintenance(AccountIndex account, Group group) const;
+  Integer get_reserve(AccountIndex account, MarketId market) const;
+  Integer get_usable_equity(AccountIndex account, Group group) const;
   // What may leave the group, and the refusal for more.
   std::pair<Integer, TradingRefusal> get_free_equity(AccountIndex account, Group group) const;
   Integer get_collateral(AccountIndex account) const;
@@ -152,6 +155,8 @@ class Model {
   Refusal check_market(AccountIndex account, const PlaceOrder& order) const;
   Refusal enter_new(AccountIndex account, const PlaceOrder& order, const std::optional<protocol::TradingEvent>& event);
   Refusal add_trigger(AccountIndex account, const PlaceOrder& order);
+  int64_t get_limit_price(const PlaceOrder& order) const;
+  bool must_wait(const PlaceOrder& order) const;
   Refusal check_margin(AccountIndex account, const PlaceOrder& order) const;
   Refusal enter(AccountIndex account, PlaceOrder order, int64_t filled,
                 const std::optional<protocol::TradingEvent>& event);
@@ -170,7 +175,13 @@ class Model {
   // The end of a block.
   Integer get_impact_excess(MarketId market, int sign, Integer lots) const;
   void run_funding();
+  void find_bankrupt_positions();
+  bool is_suspended(MarketId market) const;
+  bool is_due(const PlaceOrder& order) const;
+  void fire_trigger(const OpenOrder& open);
   void run_triggers();
+  void run_account_triggers(AccountIndex account);
+  Integer get_required_equity(AccountIndex account, Group group) const;
   std::vector<Group> list_groups(AccountIndex account) const;
   std::vector<MarketId> list_fresh_markets(AccountIndex account, Group group) const;
   int64_t get_bankruptcy_price(AccountIndex account, MarketId market) const;
@@ -185,6 +196,7 @@ class Model {
 
   Bug bug_;
   protocol::ProtocolVersion version_ = 1;
+  bool has_found_bankrupt_positions_ = false;  // At the current marks, in this block.
   uint64_t height_ = 0;
   uint64_t time_ms_ = 0;
   uint64_t previous_block_time_ms_ = 0;

@@ -90,7 +90,7 @@ TradingResult check_margin(const State& state, const Entry& entry, int64_t repla
   const Wide required = cross.initial +
                         market.compute_initial_margin_change(old_exposure, exposure, position.leverage) + loss +
                         compute_fee(notional, market.parameters.taker_fee_ppm);
-  return cross.equity >= required ? TradingResult() : refuse(TradingRefusal::insufficient_margin);
+  return cross.equity - cross.reserve >= required ? TradingResult() : refuse(TradingRefusal::insufficient_margin);
 }
 
 TradingResult check_entry(State& state, const Entry& entry, int64_t replaced_size) {
@@ -107,6 +107,13 @@ TradingResult check_entry(State& state, const Entry& entry, int64_t replaced_siz
     return refuse(TradingRefusal::post_only_would_cross);
   }
   return entry.time_in_force == TimeInForce::fok ? check_fill_or_kill(state, market, taker) : TradingResult();
+}
+
+// Trigger orders need no such check, because they wait until matching resumes.
+TradingResult check_matching(const State& state, const Entry& entry) {
+  const bool must_wait = entry.is_crossing && entry.time_in_force != TimeInForce::post_only &&
+                         entry.market.is_matching_suspended(state.time_ms);
+  return must_wait ? refuse(TradingRefusal::liquidation_pending) : TradingResult();
 }
 
 TradingResult check_new_entry(State& state, const Entry& entry) {
@@ -175,6 +182,7 @@ TradingResult place_plain_order(State& state, AccountIndex account, const PlaceO
       has_fired_switch(state, account, order.market)) {
     return refuse(TradingRefusal::dead_man_switch_fired);
   }
+  TUVALO_TRY(check_matching(state, entry));
   TUVALO_TRY(check_new_entry(state, entry));
   state.emit(account, protocol::OrderAcceptedEvent{order});
   execute_entry(state, entry, 0);
@@ -199,8 +207,13 @@ const TriggerOrder* find_trigger_order(const State& state, const OrderKey& key) 
 
 [[gnu::noinline]] void block_id(State& state, const OrderKey& key) {
   Account& account = state.accounts[key.account];
-  if (account.blocked_id_count >= max_blocked_ids_per_account || !state.blocked_ids.insert(key).second) return;
-  ++account.blocked_id_count;
+  if (const auto entry = state.blocked_ids.find(key); entry != state.blocked_ids.end()) {
+    if (state.is_before_version_3() || std::exchange(entry->second, state.height) == state.height) return;
+  } else {
+    if (account.blocked_id_count >= max_blocked_ids_per_account) return;
+    state.blocked_ids.emplace(key, state.height);
+    ++account.blocked_id_count;
+  }
   state.blocked_id_queue.push_back({key, state.height});
 }
 
@@ -231,18 +244,19 @@ TradingResult check_order_fields(const State& state, const PlaceOrder& order) {
   TUVALO_TRY(check_order_fields(state, action));
   Account& owner = state.accounts[account];
   const OrderKey key{account, action.client_order_id};
+  const IdStatus status = owner.used_ids.get_status(action.client_order_id);
   // An order can stay open after its id was forgotten.
-  if (owner.used_ids.contains(action.client_order_id) || state.books.find_order(key) != no_index ||
+  if (status == IdStatus::used || state.books.find_order(key) != no_index ||
       find_trigger_order(state, key) != nullptr) {
     return refuse(TradingRefusal::duplicate_client_order_id);
   }
+  if (status == IdStatus::uncertain) return refuse(TradingRefusal::client_order_id_too_old);
   if (owner.blocked_id_count > 0 && state.blocked_ids.contains(key)) {
     return refuse(TradingRefusal::cancelled_before_arrival);
   }
   TUVALO_TRY(action.trigger == TriggerType::none ? place_plain_order(state, account, action)
                                                  : place_trigger_order(state, account, action));
-  if (!state.is_version_1()) owner.used_ids.count_insert(state.height / recent_period_blocks);
-  owner.used_ids.insert(action.client_order_id, count_remembered_runs(state, owner));
+  add_used_id(state, owner, action.client_order_id);
   // Each order adds its own removal to the budget, so removal keeps up with any rate of placement.
   ++state.budget.bulk_cancels;
   return {};
@@ -264,6 +278,7 @@ TradingResult check_order_fields(const State& state, const PlaceOrder& order) {
     return {};
   }
   Entry entry(state, account, order);
+  TUVALO_TRY(check_matching(state, entry));
   TUVALO_TRY(check_entry(state, entry, old_order.size));
   remove_resting_order(state, index);
   state.emit(account, event);
@@ -318,7 +333,9 @@ TradingResult apply_action(State& state, AccountIndex account, const protocol::C
 void expire_blocked_ids(State& state) {
   auto& queue = state.blocked_id_queue;
   for (; !queue.empty() && state.height - queue.front().height > blocked_id_blocks; queue.pop_front()) {
-    state.blocked_ids.erase(queue.front().key);
+    const auto entry = state.blocked_ids.find(queue.front().key);
+    if (entry->second != queue.front().height) continue;
+    state.blocked_ids.erase(entry);
     --state.accounts[queue.front().key.account].blocked_id_count;
   }
 }

@@ -21,7 +21,8 @@ class Comparison {
   Comparison(uint64_t seed, Bug bug)
       : source_(seed),
         model_(add_markets(), account_count, bug),
-        upgrade_step_(seed % 4 == 0 ? steps_per_seed / 2 : 0) {
+        upgrade_step_(seed % 4 < 2 ? steps_per_seed / 2 : 0),
+        old_version_(seed % 4 == 0 ? 1 : 2) {
     for (AccountIndex account = 0; account < account_count; ++account) engine_.add_account();
   }
 
@@ -123,7 +124,7 @@ class Comparison {
 
     height_ += source_.pick({1, 1, 1, 1, 13, 40});
     time_ms_ += source_.draw_chance(5) ? 3'600'000 - time_ms_ % 3'600'000 : source_.pick({0, 50, 50, 50, 900, 5'000});
-    if (step >= upgrade_step_) version_ = latest_protocol_version;
+    version_ = step >= upgrade_step_ ? latest_protocol_version : old_version_;
     engine_.begin_block(height_, time_ms_, version_);
     model_.begin_block(height_, time_ms_, version_);
     event_count_ = 0;
@@ -194,6 +195,7 @@ class Comparison {
   Exchange engine_;
   model::Model model_;
   int upgrade_step_;
+  ProtocolVersion old_version_;
   ProtocolVersion version_ = first_protocol_version;
   std::array<model::Integer, account_count> settled_;
   size_t event_count_ = 0;
@@ -214,8 +216,8 @@ TEST(Property, EngineAgreesWithModel) {
     ASSERT_TRUE(result) << "seed " << seed << ", " << result.error().message;
   }
   // The limits on counts and work are beyond these small states and have tests of their own.
-  coverage.insert({"too_many_orders", "work_limit", "client_order_id_too_old", "liquidation_pending",
-                   "cancel match_limit", "cancel insufficient_collateral"});
+  coverage.insert({"too_many_orders", "work_limit", "client_order_id_too_old", "cancel match_limit",
+                   "cancel insufficient_collateral"});
   const auto expect_all = [&]<class Enum>(std::string_view prefix, Enum last) {
     for (int value = 0; value <= static_cast<int>(last); ++value) {
       const std::string name = fmt::format("{}{}", prefix, get_name(static_cast<Enum>(value)));

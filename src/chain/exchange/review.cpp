@@ -34,18 +34,23 @@ Assessment assess_account(const State& state, Account& account) {
   };
 
   bool is_cross_fresh = false;
+  Wide cross_settled_maintenance = 0;
   for (Position& position : account.positions) {
     if (position.size == 0) continue;
     const Market& market = state.markets[position.market];
     ++assessment.position_count;
+    const Wide settled_maintenance = compute_settled_maintenance(state, position);
     if (position.is_isolated()) {
-      assess_group(compute_position_margins(market, position), position.is_liquidating, market.is_fresh(state.time_ms));
+      assess_group(release_settled_maintenance(compute_position_margins(market, position), settled_maintenance),
+                   position.is_liquidating, market.is_fresh(state.time_ms));
     } else {
       assessment.cross_notional += multiply(position.get_lots(), market.lot_value);
+      cross_settled_maintenance += settled_maintenance;
       is_cross_fresh = is_cross_fresh || market.is_fresh(state.time_ms);
     }
   }
-  assess_group(get_cross_margins(state, account), account.is_liquidating, is_cross_fresh);
+  assess_group(release_settled_maintenance(get_cross_margins(state, account), cross_settled_maintenance),
+               account.is_liquidating, is_cross_fresh);
   return assessment;
 }
 
@@ -134,7 +139,28 @@ void drain_review_queue(State& state, int64_t work) {
 
 }  // namespace
 
+std::vector<AccountIndex> list_accounts_at_risk(const State& state) {
+  std::vector<AccountIndex> accounts(state.review_queue.begin(), state.review_queue.end());
+  for (const auto& [priority, account] : state.liquidation_queue) accounts.push_back(account);
+  for (const Market& market : state.markets) {
+    for (const Side side : both_sides) {
+      for (const auto& [level, account] : market.review_index[side]) {
+        if (level <= market.get_review_level(side)) break;
+        accounts.push_back(account);
+      }
+    }
+  }
+  std::ranges::sort(accounts);
+  accounts.erase(std::unique(accounts.begin(), accounts.end()), accounts.end());
+  return accounts;
+}
+
 bool review_accounts(State& state) {
+  // Matching waits for these, so neither a backlog of reviews nor the priority from an earlier mark may delay them.
+  for (const AccountIndex index : state.bankrupt_accounts) {
+    if (const auto priority = assess_account(state, state.accounts[index]).priority)
+      queue_liquidation(state, index, *priority);
+  }
   int64_t work = discovery_work_per_block;
   bool is_complete = true;
   // The first market rotates, so that one market's backlog cannot starve another.

@@ -10,6 +10,9 @@
 
 namespace tuvalo::exchange {
 
+// Every account that may be under water, ascending.
+std::vector<AccountIndex> list_accounts_at_risk(const State& state);
+
 // Moves accounts under water to the liquidation queue, within the block's work. Returns false if crossed levels remain.
 bool review_accounts(State& state);
 

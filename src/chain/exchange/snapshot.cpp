@@ -1,5 +1,7 @@
 #include "exchange/snapshot.hpp"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "exchange/bulk_cancel.hpp"
 #include "exchange/funding.hpp"
 #include "exchange/open_orders.hpp"
@@ -120,7 +122,7 @@ void encode_deferred_work(Encoder& encoder, const State& state, const auto& flus
 
 void encode_account(Encoder& encoder, const State& state, const Account& account) {
   encoder.write(account.cash, account.liquidation_priority, account.is_liquidating);
-  account.used_ids.encode_to(encoder, state.is_version_1());
+  account.used_ids.encode_to(encoder, state.version);
   encoder.write(static_cast<uint16_t>(
       std::count_if(account.positions.begin(), account.positions.end(), std::mem_fn(&Position::has_encoded_state))));
   for (const Position& position : account.positions) {
@@ -214,7 +216,7 @@ class StateDecoder {
     const AccountIndex index = state_.accounts.add({});
     Account& account = state_.accounts[index];
     decoder_.read(account.cash, account.liquidation_priority, account.is_liquidating);
-    account.used_ids.decode_from(decoder_, state_.is_version_1());
+    account.used_ids.decode_from(decoder_, state_.version);
     check(is_within(account.cash, max_stored_money), "an account's cash is out of range");
     if (account.liquidation_priority != no_level) state_.liquidation_queue.emplace(account.liquidation_priority, index);
     int previous_market = -1;
@@ -303,12 +305,14 @@ class StateDecoder {
   void decode_blocked_id() {
     const auto blocked = decoder_.read<BlockedId>();
     const uint64_t previous_height = state_.blocked_id_queue.empty() ? 0 : state_.blocked_id_queue.back().height;
+    const auto [entry, is_new] = state_.blocked_ids.try_emplace(blocked.key, blocked.height);
+    const bool is_renewal =
+        std::exchange(entry->second, blocked.height) < blocked.height && !state_.is_before_version_3();
     const bool is_valid = has_account(blocked.key.account) &&
-                          is_within(blocked.height, previous_height, state_.height) &&
-                          state_.blocked_ids.insert(blocked.key).second;
+                          is_within(blocked.height, previous_height, state_.height) && (is_new || is_renewal);
     if (!check(is_valid, "a blocked id is invalid")) return;
     state_.blocked_id_queue.push_back(blocked);
-    ++state_.accounts[blocked.key.account].blocked_id_count;
+    if (is_new) ++state_.accounts[blocked.key.account].blocked_id_count;
   }
 
   void decode_queued_review() {

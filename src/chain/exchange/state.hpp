@@ -2,7 +2,7 @@
 #pragma once
 
 #include <boost/container/devector.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
 #include "exchange/account.hpp"
@@ -102,11 +102,13 @@ struct State {
   // Derived from the above.
   std::vector<BySide<TriggerIndex>> trigger_indexes;
   absl::btree_set<std::pair<uint64_t, DeadManKey>> dead_man_queue;
-  boost::unordered_flat_set<OrderKey, OrderKeyHash> blocked_ids;
+  boost::unordered_flat_map<OrderKey, uint64_t, OrderKeyHash> blocked_ids;  // With the height of the last cancel.
   RankedAccountSet<std::less<>> liquidation_queue;
+  std::vector<AccountIndex> bankrupt_accounts;  // See shortfall.hpp.
 
   // Not encoded, and without effect across blocks.
-  uint64_t valuation_epoch = 1;  // Advances whenever a mark, a funding index or a parameter changes.
+  uint64_t valuation_epoch = 1;  // Advances whenever a mark, a funding index, a parameter or a shortfall changes.
+  bool are_shortfalls_current = false;
   uint32_t block_count = 1;
   BlockBudget budget;
   std::vector<AccountEvent> events;
@@ -118,6 +120,12 @@ struct State {
 
   // Version 1 checks the liquidation work only between accounts.
   bool can_continue_liquidation() const { return is_version_1() ? budget.match_steps > 0 : budget.can_liquidate(); }
+
+  // Call it when a mark, a funding index or a parameter has changed.
+  void invalidate_valuations() {
+    ++valuation_epoch;
+    are_shortfalls_current = false;
+  }
 
   BlockWork& get_block_work(Account& account) const {
     if (account.work.block != block_count) account.work = {block_count};

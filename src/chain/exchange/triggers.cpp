@@ -1,5 +1,6 @@
 #include "exchange/triggers.hpp"
 
+#include "exchange/margin.hpp"
 #include "exchange/open_orders.hpp"
 #include "exchange/order_entry.hpp"
 
@@ -12,7 +13,7 @@ bool has_steps_left(const State& state) {
 
 // Returns the number of orders fired, at most `max_count`.
 int64_t fire_market_triggers(State& state, const Market& market, int64_t max_count) {
-  if (!market.is_active(state.time_ms)) return 0;
+  if (!market.is_active(state.time_ms) || market.is_matching_suspended(state.time_ms)) return 0;
   int64_t count = 0;
   for (const Side direction : both_sides) {
     const TriggerIndex& index = state.trigger_indexes[market.id][direction];
@@ -22,6 +23,13 @@ int64_t fire_market_triggers(State& state, const Market& market, int64_t max_cou
     }
   }
   return count;
+}
+
+// Whether the account's position in `market` is safe from liquidation, but may have to pay for a bankrupt one.
+bool may_evade_deleveraging(const State& state, Account& account, const Market& market) {
+  const Position* position = account.positions.find(market.id);
+  return position != nullptr && compute_reserve(market, *position) > 0 &&
+         !get_group_margins(state, account, *position).is_under_water();
 }
 
 }  // namespace
@@ -51,7 +59,8 @@ void fire_account_triggers(State& state, AccountIndex account) {
   std::vector<OrderKey> keys;
   visit_trigger_orders(state, account, [&](const TriggerOrder& trigger) {
     const Market& market = state.markets[trigger.order.market];
-    if (!trigger.cancel_reason && market.is_active(state.time_ms) && is_trigger_due(trigger.order, market.get_mark())) {
+    if (!trigger.cancel_reason && market.is_active(state.time_ms) && is_trigger_due(trigger.order, market.get_mark()) &&
+        !may_evade_deleveraging(state, state.accounts[account], market)) {
       keys.push_back({account, trigger.order.client_order_id});
     }
   });

@@ -7,7 +7,11 @@ namespace {
 
 // Ids this near to the highest come from a counter, perhaps reordered in transit. They move few runs or none.
 constexpr uint64_t max_counter_distance = 256;
-constexpr size_t max_run_count = 2 * remembered_id_runs;
+
+// An account always has fewer runs.
+size_t get_max_run_count(protocol::ProtocolVersion version) {
+  return version < 3 ? 2 * remembered_id_runs : 3 * max_scattered_ids;
+}
 
 using RunBytes = boost::container::small_vector<uint8_t, 256>;
 
@@ -56,12 +60,17 @@ void UsedIds::insert(protocol::ClientOrderId id, size_t remembered_count) {
       return;
     merge_buffer();
   }
-  if (runs_.size() >= 2 * remembered_count) forget_older_runs(remembered_count);
+  if (runs_.size() >= 2 * remembered_count) forget_older_runs(runs_, remembered_count);
 }
 
 void UsedIds::trim_runs(size_t remembered_count) {
   if (buffer_) merge_buffer();
-  if (runs_.size() >= 2 * remembered_count) forget_older_runs(remembered_count);
+  if (runs_.size() >= 2 * remembered_count) forget_older_runs(runs_, remembered_count);
+}
+
+void UsedIds::compact_runs(IdRunLimits limits) {
+  if (buffer_) merge_buffer();
+  if (runs_.size() > limits.skipped_gap_count) compact_id_runs(runs_, limits);
 }
 
 void UsedIds::merge_buffer() {
@@ -75,13 +84,15 @@ void UsedIds::insert_into_runs(protocol::ClientOrderId id) {
   while (next != runs_.begin() && next[-1].first > id) --next;
   const bool extends_previous = next != runs_.begin() && next[-1].last + 1 == id;
   const bool extends_next = next != runs_.end() && next->first - 1 == id;
+  Run run{id, id, insert_count_};
+  if (extends_next) run.append_run(*next);
   if (extends_previous) {
-    next[-1] = {next[-1].first, extends_next ? next->last : id, insert_count_};
+    next[-1].append_run(run);
     if (extends_next) runs_.erase(next);
   } else if (extends_next) {
-    *next = {id, next->last, insert_count_};
+    *next = run;
   } else {
-    runs_.insert(next, {id, id, insert_count_});
+    runs_.insert(next, run);
   }
 }
 
@@ -96,7 +107,7 @@ UsedIds::Runs UsedIds::compute_merged_runs() const {
   merged.reserve(runs_.size() + added.size());
   const auto append_run = [&](const Run& run) {
     if (merged.empty() || merged.back().last + 1 != run.first) return merged.push_back(run);
-    merged.back() = {merged.back().first, run.last, std::max(merged.back().last_insert, run.last_insert)};
+    merged.back().append_run(run);
   };
   auto next = runs_.begin();
   for (const Run& run : added) {
@@ -107,20 +118,10 @@ UsedIds::Runs UsedIds::compute_merged_runs() const {
   return merged;
 }
 
-void UsedIds::forget_older_runs(size_t remembered_count) {
-  boost::container::static_vector<uint64_t, max_run_count> inserts;
-  for (const Run& run : runs_) inserts.push_back(run.last_insert);
-  const auto newest_forgotten = inserts.end() - static_cast<ptrdiff_t>(remembered_count) - 1;
-  std::nth_element(inserts.begin(), newest_forgotten, inserts.end());
-  const auto is_older = [&](const Run& run) { return run.last_insert <= *newest_forgotten; };
-  runs_.erase(std::remove_if(runs_.begin(), runs_.end(), is_older), runs_.end());
-  if (runs_.capacity() > 4 * remembered_count) runs_.shrink_to_fit();
-}
-
-void UsedIds::encode_to(Encoder& encoder, bool is_version_1) const {
+void UsedIds::encode_to(Encoder& encoder, protocol::ProtocolVersion version) const {
   const auto write_runs = [&](const Runs& runs) {
     encoder.write(insert_count_, static_cast<uint32_t>(runs.size()));
-    if (is_version_1) {
+    if (version == 1) {
       for (const Run& run : runs) encoder.write(run);
       return;
     }
@@ -130,6 +131,7 @@ void UsedIds::encode_to(Encoder& encoder, bool is_version_1) const {
       append_varint(bytes, run.first - std::exchange(previous_id, run.last));
       append_varint(bytes, run.last - run.first);
       append_varint(bytes, insert_count_ - run.last_insert);
+      if (version >= 3) append_varint(bytes, run.uncertain_count);
     }
     encoder.write_bytes({bytes.data(), bytes.size()});
     encoder.write(recent_period_, recent_counts_);
@@ -137,23 +139,25 @@ void UsedIds::encode_to(Encoder& encoder, bool is_version_1) const {
   buffer_ ? write_runs(compute_merged_runs()) : write_runs(runs_);
 }
 
-void UsedIds::decode_from(Decoder& decoder, bool is_version_1) {
+void UsedIds::decode_from(Decoder& decoder, protocol::ProtocolVersion version) {
   *this = {};
   decoder.read(insert_count_);
   for (auto count = decoder.read<uint32_t>(); count > 0 && decoder.is_valid(); --count) {
-    if (is_version_1) {
+    if (version == 1) {
       runs_.push_back(decoder.read<Run>());
       continue;
     }
     const uint64_t first = (runs_.empty() ? 0 : runs_.back().last) + read_varint(decoder);
     runs_.push_back({first, first + read_varint(decoder), insert_count_ - read_varint(decoder)});
+    if (version >= 3) runs_.back().uncertain_count = read_varint(decoder);
   }
-  if (!is_version_1) decoder.read(recent_period_, recent_counts_);
-  if (runs_.size() >= max_run_count) decoder.fail("an account has too many id runs");
+  if (version > 1) decoder.read(recent_period_, recent_counts_);
+  if (runs_.size() >= get_max_run_count(version)) decoder.fail("an account has too many id runs");
   for (size_t index = 0; index < runs_.size(); ++index) {
     const Run& run = runs_[index];
     const bool follows_previous = index == 0 || (run.first > 0 && run.first - 1 > runs_[index - 1].last);
-    if (run.first > run.last || run.last_insert > insert_count_ || !follows_previous) {
+    if (run.first > run.last || run.uncertain_count > run.last - run.first || run.last_insert > insert_count_ ||
+        !follows_previous) {
       decoder.fail("an account's id runs are not canonical");
     }
   }

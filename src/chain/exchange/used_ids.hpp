@@ -1,20 +1,25 @@
 // The client order ids that one account has used, in bounded memory, as runs of consecutive ids.
-// It remembers the most recently extended runs and never reports an unused id as used: every id of an account that
-// counts up, and the latest ids of an account that draws them at random.
+// It never reports an unused id as used. Versions 1 and 2 keep only the most recently extended runs, and later versions
+// follow id_runs.hpp.
 // Scattered ids are buffered and merged into the runs in batches. No answer and no encoding depends on when.
 #pragma once
 
-#include <boost/container/small_vector.hpp>
 #include <memory>
 
+#include "exchange/id_runs.hpp"
 #include "exchange/limits.hpp"
 #include "exchange/pool.hpp"
 #include "protocol/trading.hpp"
 
 namespace tuvalo::exchange {
 
+enum class IdStatus : uint8_t { unused, used, uncertain };
+
 class UsedIds {
  public:
+  // A `remembered_count` that no account reaches.
+  static constexpr size_t no_limit = UINT32_MAX;
+
   UsedIds() = default;
   UsedIds(const UsedIds& other);
   UsedIds(UsedIds&& other) noexcept = default;
@@ -22,16 +27,22 @@ class UsedIds {
   UsedIds& operator=(UsedIds&& other) noexcept = default;
   ~UsedIds() = default;
 
-  bool contains(protocol::ClientOrderId id) const {
-    if (runs_.empty()) return false;
+  IdStatus get_status(protocol::ClientOrderId id) const {
+    if (runs_.empty()) return IdStatus::unused;
     const Run& run = runs_[find_run(id)];
-    return id - run.first <= run.last - run.first || (buffer_ && is_buffered(id));
+    if (id - run.first <= run.last - run.first) {
+      return id - run.first < run.uncertain_count ? IdStatus::uncertain : IdStatus::used;
+    }
+    return buffer_ && is_buffered(id) ? IdStatus::used : IdStatus::unused;
   }
+  bool contains(protocol::ClientOrderId id) const { return get_status(id) != IdStatus::unused; }
   // Requires that `id` is unused. At twice `remembered_count` runs, all but the latest `remembered_count` are
   // forgotten.
   void insert(protocol::ClientOrderId id, size_t remembered_count = remembered_id_runs);
   // Applies the same limit without an insert.
   void trim_runs(size_t remembered_count);
+  bool is_compaction_due() const { return insert_count_ % inserts_per_compaction == 0; }
+  void compact_runs(IdRunLimits limits);
   void count_insert(uint64_t period) {
     const auto distance = static_cast<uint16_t>(period - std::exchange(recent_period_, static_cast<uint16_t>(period)));
     if (distance != 0) recent_counts_ = {0, distance == 1 ? recent_counts_[0] : uint16_t{0}};
@@ -43,10 +54,11 @@ class UsedIds {
     return (distance <= 1 ? size_t{recent_counts_[0]} : 0) + (distance == 0 ? recent_counts_[1] : 0);
   }
 
-  // The first and last id of each run, ascending.
+  // The first and last id of each run, without the uncertain ids, ascending.
   std::vector<std::pair<protocol::ClientOrderId, protocol::ClientOrderId>> list_runs() const {
     std::vector<std::pair<protocol::ClientOrderId, protocol::ClientOrderId>> bounds;
-    for (const Run& run : buffer_ ? compute_merged_runs() : runs_) bounds.emplace_back(run.first, run.last);
+    for (const Run& run : buffer_ ? compute_merged_runs() : runs_)
+      bounds.emplace_back(run.first + run.uncertain_count, run.last);
     return bounds;
   }
 
@@ -59,19 +71,14 @@ class UsedIds {
   }
 
   // Version 1 has 24 bytes per run. Later versions have variable-length differences, about 5 bytes for timestamps.
-  void encode_to(Encoder& encoder, bool is_version_1 = false) const;
-  void decode_from(Decoder& decoder, bool is_version_1 = false);
+  void encode_to(Encoder& encoder, protocol::ProtocolVersion version = protocol::latest_protocol_version) const;
+  void decode_from(Decoder& decoder, protocol::ProtocolVersion version = protocol::latest_protocol_version);
 
  private:
-  struct Run {
-    protocol::ClientOrderId first = 0;
-    protocol::ClientOrderId last = 0;
-    uint64_t last_insert = 0;
-    TUVALO_FIELDS(first, last, last_insert)
-  };
+  using Run = IdRun;
+  using Runs = IdRuns;
 
-  // An account that counts up has one run, which then needs no allocation and no cache miss of its own.
-  using Runs = boost::container::small_vector<Run, 1>;
+  static constexpr uint64_t inserts_per_compaction = 64;
 
   // With the filter it fills ten cache lines.
   static constexpr size_t buffer_capacity = 72;
@@ -112,9 +119,8 @@ class UsedIds {
   void insert_into_runs(protocol::ClientOrderId id);
   Runs compute_merged_runs() const;
   void merge_buffer();
-  void forget_older_runs(size_t remembered_count);
 
-  Runs runs_;                       // Ascending, neither overlapping nor adjacent. Not empty while ids are buffered.
+  Runs runs_;                       // Not empty while ids are buffered.
   std::unique_ptr<Buffer> buffer_;  // Null while no id is buffered.
   uint16_t buffered_count_ = 0;     // Below `buffer_capacity`.
   uint16_t recent_period_ = 0;

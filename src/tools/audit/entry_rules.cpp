@@ -39,7 +39,8 @@ Decision check_margin(const ExchangeModel& model, Account& account, const Restin
   const Int128 instant_loss =
       std::max<Int128>(get_sign(order.side) * market.compute_notional(order.price - market.mark, order.size), 0);
   const int64_t fee = market.compute_fee(order.price, order.size, market.parameters.taker_fee_ppm);
-  if (exposure.margin.equity - fee - instant_loss < exposure.margin.initial) return TradingRefusal::insufficient_margin;
+  if (exposure.margin.equity - exposure.margin.reserve - fee - instant_loss < exposure.margin.initial)
+    return TradingRefusal::insufficient_margin;
   return {};
 }
 
@@ -75,10 +76,7 @@ Decision check_entry(const ExchangeModel& model, Account& account, const Resting
   const Market& market = model.markets[order.market];
   const bool is_closing = is_closing_order(account.positions[order.market], order, replaced_size);
   if (const Decision refusal = check_market(model, market, is_closing)) return refusal;
-  if (Int128{get_sign(order.side)} * (order.price - market.mark) * bps_scale >
-      Int128{market.mark} * market.parameters.price_band_bps) {
-    return TradingRefusal::outside_price_band;
-  }
+  if (!market.is_within_band(order.side, order.price)) return TradingRefusal::outside_price_band;
   if (market.compute_notional(order.price, order.size) > max_notional) return TradingRefusal::overflow;
   if (const Decision refusal = check_margin(model, account, order, replaced_size)) return refusal;
   if (order.is_post_only && is_crossing(model, order)) return TradingRefusal::post_only_would_cross;
@@ -117,14 +115,16 @@ Decision check_withdrawal(const ExchangeModel& model, Account& account, int64_t 
     if (!market.is_fresh(model.time_ms)) stale_notional += position_notional;
   }
   if (stale_notional > 0 && model.version == 1) return TradingRefusal::stale_oracle;
-  const Int128 required_margin = std::max(margin.initial, divide_ceiling(notional, 10)) + stale_notional;
+  const Int128 required_margin =
+      std::max(margin.initial, divide_ceiling(notional, 10)) + stale_notional + margin.reserve;
   const Int128 required_collateral =
       (Int128{std::max({account.orders.size(), account.triggers.size(), account.switch_count})} - free_entry_count) *
       one_usd;
   if (model.version > 1 && std::min(required_collateral, margin.equity) > required_margin)
     return margin.equity - amount >= required_collateral ? Decision() : TradingRefusal::insufficient_collateral;
   if (margin.equity - amount >= required_margin) return {};
-  return stale_notional > 0 ? TradingRefusal::stale_oracle : TradingRefusal::insufficient_margin;
+  if (stale_notional > 0) return TradingRefusal::stale_oracle;
+  return margin.reserve > 0 ? TradingRefusal::liquidation_pending : TradingRefusal::insufficient_margin;
 }
 
 }  // namespace tuvalo::audit

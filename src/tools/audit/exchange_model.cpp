@@ -1,6 +1,9 @@
 #include "audit/exchange_model.hpp"
 
 #include <algorithm>
+#include <map>
+
+#include "audit/parallel.hpp"
 
 namespace tuvalo::audit {
 namespace {
@@ -13,6 +16,8 @@ constexpr int64_t max_undeferred_cancel_count = 4;
 constexpr int64_t unfunded_entry_count = 2;
 constexpr int64_t interest_ppb = 100'000;
 constexpr int64_t max_adjustment_ppb = 500'000;
+constexpr size_t max_scan_thread_count = 4;
+constexpr size_t accounts_per_scan_thread = 2'000;
 
 void add_open_size(const ExchangeModel& model, Account& account, const RestingOrder& order, int64_t size) {
   if (order.is_reduce_only) return;
@@ -28,12 +33,32 @@ void add_open_size(const ExchangeModel& model, Account& account, const RestingOr
   position = exposure.position;
 }
 
+// Fills up to `size` lots of `order` on `exposure`, a copy of its owner's. Returns the lots that can fill.
+int64_t simulate_fill(const ExchangeModel& model, Exposure& exposure, const RestingOrder& order, int64_t size) {
+  if (order.is_reduce_only) size = std::min(size, exposure.position.get_closable_size(order.side));
+  if (size == 0) return 0;
+  const Exposure after = model.plan_maker_fill(exposure, order, size).exposure;
+  if (exposure.margin.allows_change(after.margin)) {
+    exposure = after;
+    return size;
+  }
+  if (!order.is_reduce_only) exposure.add_open_size(model.markets[order.market], order.side, -order.size);
+  return 0;
+}
+
 // In ticks x lots, how much better than the mark `size` lots trade against `side`.
-Int128 compute_impact(const ExchangeModel& model, const Market& market, Side side, int64_t size) {
+Int128 compute_impact(ExchangeModel& model, const Market& market, Side side, int64_t size) {
   Int128 impact = 0;
+  std::map<TraderIndex, Exposure> exposures;
   for (const auto& [priority, key] : market.books[get_index(side)]) {
-    const RestingOrder& order = model.accounts[key.first].orders.at(key.second);
-    const int64_t taken_size = std::min(size, order.size);
+    Account& owner = model.accounts[key.first];
+    const RestingOrder& order = owner.orders.at(key.second);
+    int64_t taken_size = std::min(size, order.size);
+    if (model.version > 2) {
+      if (!market.is_within_band(get_opposite(side), order.price)) break;
+      Exposure& exposure = exposures.try_emplace(owner.trader, model.get_exposure(owner, order.market)).first->second;
+      taken_size = simulate_fill(model, exposure, order, taken_size);
+    }
     impact += Int128{get_sign(side)} * (order.price - market.mark) * taken_size;
     size -= taken_size;
     if (size == 0) return std::max<Int128>(impact, 0);
@@ -105,6 +130,56 @@ const Margin& ExchangeModel::get_margin(Account& account) const {
     }
   }
   return account.margin;
+}
+
+Margin ExchangeModel::compute_liquidation_margin(Account& account) const {
+  Margin margin = get_margin(account);
+  if (version < 3 || margin.equity < 0) return margin;
+  for (const auto& [id, position] : account.positions) {
+    if (markets[id].is_settled()) margin.maintenance -= markets[id].compute_maintenance_margin(position.size);
+  }
+  return margin;
+}
+
+void ExchangeModel::value_accounts() {
+  const size_t count = accounts.size();
+  const size_t thread_count = std::min(1 + count / accounts_per_scan_thread, max_scan_thread_count);
+  const auto value_part = [&](size_t part) {
+    for (size_t index = count * part / thread_count; index < count * (part + 1) / thread_count; ++index)
+      get_margin(accounts[index]);
+  };
+  thread_count == 1 ? value_part(0) : run_parallel(thread_count, thread_count, value_part);
+}
+
+void ExchangeModel::update_deficits() {
+  if (version < 3 || solvent_mark_version == mark_version) return;
+  clear_deficits();
+  value_accounts();
+  bool has_bankrupt_position = false;
+  for (const Account& account : accounts) {
+    if (account.margin.equity >= 0) continue;
+    for (const auto& [id, position] : account.positions) {
+      if (position.size == 0) continue;
+      has_bankrupt_position = true;
+      Market& market = markets[id];
+      const Side side = position.size > 0 ? Side::buy : Side::sell;
+      const Int128 per_lot = market.compute_notional(
+          market.compute_bankruptcy_price(position, account.margin) - market.mark, get_sign(side));
+      Deficit& deficit = market.deficits[get_index(side)];
+      deficit = {deficit.total + per_lot * std::abs(position.size), std::max(deficit.max_per_lot, per_lot)};
+    }
+  }
+  if (has_bankrupt_position) {
+    ++mark_version;
+  } else {
+    solvent_mark_version = mark_version;
+  }
+}
+
+void ExchangeModel::clear_deficits() {
+  for (Market& market : markets) {
+    if (std::exchange(market.deficits, {}) != std::array<Deficit, 2>{}) ++mark_version;
+  }
 }
 
 Exposure ExchangeModel::get_exposure(Account& account, MarketId market) const {

@@ -6,7 +6,6 @@
 
 #include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
 #include "audit/margin_model.hpp"
@@ -57,8 +56,8 @@ struct Account {
   size_t reduce_only_count = 0;
   size_t switch_count = 0;
   boost::container::flat_map<uint64_t, TriggerOrder> triggers;
-  absl::btree_map<uint64_t, uint64_t> used_id_runs;  // From the first id of a run to its last.
-  boost::unordered_flat_set<uint64_t> blocked_ids;
+  absl::btree_map<uint64_t, uint64_t> used_id_runs;         // From the first id of a run to its last.
+  boost::unordered_flat_map<uint64_t, Height> blocked_ids;  // With the height of the cancel that counts.
   boost::unordered_flat_map<uint64_t, DeferredCancel> deferred_cancels;
   Height update_height = 0;    // Of the last block that touched it.
   Height received_height = 0;  // Of the last update in a history.
@@ -96,7 +95,8 @@ struct ExchangeModel {
   int version = 1;
   Height height = 0;
   uint64_t time_ms = 0;
-  uint64_t mark_version = 1;  // Rises when a mark or a funding index changes.
+  uint64_t mark_version = 1;          // Rises when a mark or a funding index changes.
+  uint64_t solvent_mark_version = 0;  // The last `mark_version` at which no account was bankrupt.
   uint64_t next_sequence = 0;
   int64_t removal_budget = 0;  // Bulk cancels beyond this many orders are deferred.
 
@@ -113,6 +113,13 @@ struct ExchangeModel {
   void add_cash(Account& account, int64_t amount);
   // It may erase the account's empty positions.
   const Margin& get_margin(Account& account) const;
+  // Without the maintenance margin that final settlements will release.
+  Margin compute_liquidation_margin(Account& account) const;
+  // Brings every account's margin up to date.
+  void value_accounts();
+  // Recomputes each market's `deficits` from all accounts.
+  void update_deficits();
+  void clear_deficits();
   Exposure get_exposure(Account& account, MarketId market) const;
 
   void insert_order(Account& account, RestingOrder order);

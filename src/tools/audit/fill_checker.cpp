@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "audit/parallel.hpp"
-
 namespace tuvalo::audit {
 namespace {
 
@@ -16,7 +14,6 @@ constexpr Height max_insolvent_blocks = 200;
 constexpr Height max_deferred_cancel_blocks = 200;
 constexpr int64_t min_withdrawal = one_usd;
 
-constexpr size_t scan_thread_count = 4;
 constexpr size_t prefetch_distance = 4;
 
 void prefetch_bytes(const void* data, size_t size) {
@@ -146,6 +143,11 @@ std::optional<Refusal> FillChecker::apply_order(Account& account, const Executed
     return apply_withdrawal(account, *request, order.reported_refusal);
   const auto* action = std::get_if<TradingAction>(&*order.action);
   if (action == nullptr) throw std::runtime_error("a history holds a change of keys, which is not modelled");
+  // Which old gaps between its ids an account has closed is not modelled.
+  const auto* placement = std::get_if<PlaceOrder>(action);
+  if (order.reported_refusal == Refusal(TradingRefusal::client_order_id_too_old) && placement != nullptr &&
+      matcher_.may_be_too_old(account, placement->client_order_id))
+    return order.reported_refusal;
   return matcher_.apply_action(account, *action);
 }
 
@@ -192,11 +194,7 @@ FillChecker::Objection FillChecker::compare_update(Account& account, const Accou
 }
 
 FillChecker::Objection FillChecker::find_neglected_account() {
-  run_parallel(scan_thread_count, scan_thread_count, [&](size_t part) {
-    const size_t count = model_.accounts.size();
-    for (size_t index = count * part / scan_thread_count; index < count * (part + 1) / scan_thread_count; ++index)
-      model_.get_margin(model_.accounts[index]);
-  });
+  model_.value_accounts();
   std::map<TraderIndex, Height> insolvent_since;
   for (Account& account : model_.accounts) {
     for (const auto& [id, cancel] : account.deferred_cancels) {
@@ -204,7 +202,7 @@ FillChecker::Objection FillChecker::find_neglected_account() {
         return fmt::format("trader {} was never told that its order {} ended at height {}", account.trader, id,
                            cancel.height);
     }
-    const Margin& margin = model_.get_margin(account);
+    const Margin margin = model_.compute_liquidation_margin(account);
     const auto is_tradable = [&](const auto& entry) {
       return entry.second.size != 0 && model_.markets[entry.first].is_fresh(model_.time_ms);
     };
@@ -226,6 +224,7 @@ FillChecker::Objection FillChecker::recompute_block(const PublishedResult& resul
   matcher_.begin_block();
   apply_public_result(result);
   if (Objection objection = apply_deposits(updates)) return objection;
+  model_.update_deficits();
   apply_orders(orders);
 
   const std::vector<FundingRate> rates = model_.update_funding(previous_time_ms);
@@ -233,7 +232,10 @@ FillChecker::Objection FillChecker::recompute_block(const PublishedResult& resul
   if (Objection difference = find_difference("funding rate", rates, result.public_result.funding_rates))
     return difference;
 
+  if (!rates.empty()) model_.update_deficits();
   matcher_.fire_triggers();
+  // No update shows which deficits remain at a later fill of this block.
+  model_.clear_deficits();
   // No update shows in which order the liquidations use up this budget.
   model_.removal_budget = 0;
   LiquidationChecker liquidations(model_);
@@ -250,6 +252,7 @@ FillChecker::Objection FillChecker::recompute_block(const PublishedResult& resul
     return objection;
   }
   if (Objection objection = liquidations.check_priority()) return objection;
+  liquidations.sequence_fired_orders();
   const bool is_scan_due = model_.height % solvency_scan_blocks == 0 && is_every_account_covered();
   return is_scan_due ? find_neglected_account() : Objection();
 }

@@ -1,5 +1,5 @@
 // Runs the auditor's trading rules against the node's exchange, on what a devnet's load does not reach: margin tiers,
-// fill-or-kill and reduce-only orders, stale marks, market states and funding hours, in both protocol
+// fill-or-kill and reduce-only orders, stale marks, market states and funding hours, in all protocol
 // versions. Values cross over as encoded bytes only.
 #include <gmock/gmock.h>
 
@@ -57,7 +57,9 @@ class RandomChain {
     result_.public_result = {};
     updates_.clear();
     collected_count_ = 0;
-    result_.block.flags = result_.block.height < upgrade_height_ ? 0 : 2;
+    result_.block.flags = result_.block.height < upgrade_height_           ? 0
+                          : result_.block.height < upgrade_height_ * 3 / 2 ? 2
+                                                                           : 4;
     exchange_.begin_block(result_.block.height, result_.block.time_ms, result_.block.get_version());
     if (result_.block.get_version() > 1 && draw(0, 30) == 0) change_market_state();
     move_prices();
@@ -92,8 +94,9 @@ class RandomChain {
     for (MarketId market = 0; market < market_count; ++market) {
       if (draw(0, 3) == 0 || exchange_.get_market_status(market).state == protocol::MarketState::settled) continue;
       prices_[market] += prices_[market] * (draw(0, 40) == 0 ? draw(-900, 1000) : draw(-20, 20)) / 10'000;
-      EXPECT_TRUE(exchange_.set_oracle_price(market, protocol::Price(prices_[market])));
-      result_.public_result.oracle_prices.push_back({market, prices_[market]});
+      const auto result = exchange_.set_oracle_price(market, protocol::Price(prices_[market]));
+      EXPECT_TRUE(result || result.error() == protocol::TradingRefusal::market_paused);
+      if (result) result_.public_result.oracle_prices.push_back({market, prices_[market]});
     }
   }
 
@@ -167,7 +170,7 @@ class RandomChain {
   }
 
   std::mt19937_64 random_;
-  Height upgrade_height_;  // The first of protocol version 2.
+  Height upgrade_height_;  // The first of protocol version 2, which lasts half as long as version 1.
   protocol::Genesis genesis_;
   exchange::Exchange exchange_;
   PublishedResult result_{};

@@ -33,7 +33,7 @@ LiquidationChecker::Objection LiquidationChecker::apply_event(Account& account, 
     return fire_trigger(account, triggered->client_order_id);
   if (const auto* cancelled = std::get_if<OrderCancelledEvent>(&event)) return apply_cancel(account, *cancelled);
   if (std::holds_alternative<LiquidationEvent>(event)) {
-    const Margin& margin = model_.get_margin(account);
+    const Margin margin = model_.compute_liquidation_margin(account);
     if (margin.equity >= margin.maintenance) return "the account has its maintenance margin";
     model_.emit_event(account, LiquidationEvent{std::nullopt, static_cast<int64_t>(margin.equity),
                                                 static_cast<int64_t>(margin.maintenance)});
@@ -64,6 +64,7 @@ LiquidationChecker::Objection LiquidationChecker::fire_trigger(Account& account,
   if (entry == account.triggers.end() || model_.version == 1) return "no such trigger order can fire";
   const Market& market = model_.markets[entry->second.order.market];
   if (!market.is_active(model_.time_ms) || !entry->second.is_reached(market.mark)) return "that order is not due";
+  fired_orders_[{entry->second.get_direction(), entry->second.get_priority()}] = {account.trader, id};
   fired_order_ = model_.fire_trigger(account, id);
   return {};
 }
@@ -114,7 +115,7 @@ LiquidationChecker::Objection LiquidationChecker::cancel_unbacked_orders(Account
 
 LiquidationChecker::Objection LiquidationChecker::apply_cancel(Account& account, const OrderCancelledEvent& event) {
   if (event.reason == CancelReason::liquidation) {
-    const Margin& margin = model_.get_margin(account);
+    const Margin margin = model_.compute_liquidation_margin(account);
     if (margin.equity >= margin.maintenance) return "the account has its maintenance margin";
     if (account.orders.empty() && account.triggers.empty()) return "the account has no order";
     model_.cancel_orders(account, std::nullopt, event.reason);
@@ -168,10 +169,11 @@ LiquidationChecker::Objection LiquidationChecker::check_liquidation_terms(Accoun
       (has_fee_for(previous.bankruptcy_price) || is_unabsorbed)) {
     return {};
   }
-  if (exposure.margin.equity >= exposure.margin.maintenance) return "the account has its maintenance margin";
-  slice_.bankruptcy_price = market.compute_bankruptcy_price(exposure.position, exposure.margin);
-  if (fill.fee < 0 && !needs_backstop(exposure.margin)) return "the fund pays only below two-thirds of that margin";
-  if (has_fee_for(slice_.bankruptcy_price) || (is_unabsorbed && needs_backstop(exposure.margin))) return {};
+  const Margin margin = model_.compute_liquidation_margin(account);
+  if (margin.equity >= margin.maintenance) return "the account has its maintenance margin";
+  slice_.bankruptcy_price = market.compute_bankruptcy_price(exposure.position, margin);
+  if (fill.fee < 0 && !needs_backstop(margin)) return "the fund pays only below two-thirds of that margin";
+  if (has_fee_for(slice_.bankruptcy_price) || (is_unabsorbed && needs_backstop(margin))) return {};
   return fmt::format("its fee does not follow from the bankruptcy price {}", slice_.bankruptcy_price);
 }
 
@@ -204,11 +206,24 @@ LiquidationChecker::Objection LiquidationChecker::check_counterparties() const {
 LiquidationChecker::Objection LiquidationChecker::check_priority() const {
   for (const auto& [key, last_priority] : last_filled_priorities_) {
     const auto& book = model_.markets[key.first].books[get_index(key.second)];
-    if (book.empty() || book.begin()->first >= last_priority) continue;
-    return fmt::format("a liquidation in market {} passed over order {} of trader {}", key.first,
-                       book.begin()->second.second, book.begin()->second.first);
+    // An order that fired in this part of the block may have entered the book after that fill.
+    const auto best =
+        std::ranges::find_if(book, [&](const auto& entry) { return entry.first.second < first_sequence_; });
+    if (best == book.end() || best->first >= last_priority) continue;
+    return fmt::format("a liquidation in market {} passed over order {} of trader {}", key.first, best->second.second,
+                       best->second.first);
   }
   return {};
+}
+
+void LiquidationChecker::sequence_fired_orders() {
+  for (const auto& [priority, key] : fired_orders_) {
+    Account& account = model_.accounts[key.first];
+    if (!account.orders.contains(key.second)) continue;
+    const RestingOrder order = account.orders.at(key.second);
+    model_.reduce_order(account, order.id, order.size);
+    model_.insert_order(account, order);
+  }
 }
 
 }  // namespace tuvalo::audit

@@ -1,4 +1,4 @@
-// Checks the events that follow a block's last order: liquidations, the trigger orders that fire just before them,
+// Checks the events that follow a block's last order: liquidations, the trigger orders that fire before or after them,
 // auto-deleveraging and a market's final settlement.
 //
 // The rules leave the exchange some freedom in which account it liquidates in which block, and no update shows how the
@@ -18,7 +18,7 @@ class LiquidationChecker {
  public:
   using Objection = std::optional<std::string>;
 
-  explicit LiquidationChecker(ExchangeModel& model) : model_(model) {}
+  explicit LiquidationChecker(ExchangeModel& model) : model_(model), first_sequence_(model.next_sequence) {}
 
   // Applies those of `events` that follow the account's expected events, and appends their recomputed forms to them.
   Objection apply_events(Account& account, std::span<const TradingEvent> events);
@@ -26,6 +26,8 @@ class LiquidationChecker {
   Objection check_counterparties() const;
   // No resting order was passed over.
   Objection check_priority() const;
+  // Gives the fired orders that rest the time priority of their firing.
+  void sequence_fired_orders();
 
  private:
   // The part of a position that is sent to the book at one bankruptcy price.
@@ -48,6 +50,8 @@ class LiquidationChecker {
   Objection check_liquidation_terms(Account& account, const FillEvent& fill);
 
   ExchangeModel& model_;
+  uint64_t first_sequence_;
+  std::map<std::pair<Side, Priority>, std::pair<TraderIndex, uint64_t>> fired_orders_;  // In their order of firing.
   Slice slice_;
   std::optional<PlaceOrder> fired_order_;  // With its remaining size.
   // By market, side of the liquidated account, price and size: its fills minus those of its counterparties.

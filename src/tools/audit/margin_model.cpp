@@ -8,13 +8,17 @@ void Margin::add_share(const Margin& share, int sign) {
   equity += sign * share.equity;
   initial += sign * share.initial;
   maintenance += sign * share.maintenance;
+  reserve += sign * share.reserve;
 }
 
 bool Margin::allows_change(const Margin& after) const {
   using boost::multiprecision::int256_t;
-  return after.equity >= after.initial ||
-         (after.maintenance <= maintenance &&
-          int256_t(after.equity) * maintenance >= int256_t(equity) * after.maintenance);
+  const auto allows_equity = [&](Int128 old_equity, Int128 new_equity) {
+    return new_equity >= after.initial ||
+           (after.maintenance <= maintenance &&
+            int256_t(new_equity) * maintenance >= int256_t(old_equity) * after.maintenance);
+  };
+  return allows_equity(equity, after.equity) && allows_equity(equity - reserve, after.equity - after.reserve);
 }
 
 int64_t MarketRisk::compute_fee(int64_t price, int64_t size, uint32_t fee_ppm) const {
@@ -41,8 +45,10 @@ Margin MarketRisk::compute_share(const Position& position) const {
     if (notional >= tier.notional_floor) initial_bps = tier.initial_margin_bps;
   }
   const Int128 funding = divide_ceiling(position.size * (funding_index - position.funding_index), ppb_scale);
+  const Deficit& deficit = deficits[position.size > 0 ? 1 : 0];
   return {compute_notional(mark, position.size) - position.cost - funding,
-          divide_ceiling(notional * initial_bps, bps_scale), compute_maintenance_margin(position.size)};
+          divide_ceiling(notional * initial_bps, bps_scale), compute_maintenance_margin(position.size),
+          std::min(deficit.total, deficit.max_per_lot * std::abs(position.size))};
 }
 
 int64_t MarketRisk::compute_bankruptcy_price(const Position& position, const Margin& margin) const {

@@ -32,10 +32,18 @@ struct Margin {
   Int128 equity = 0;
   Int128 initial = 0;
   Int128 maintenance = 0;
+  Int128 reserve = 0;  // What the deleveraging of bankrupt positions may take.
 
   void add_share(const Margin& share, int sign);
   // Whether a fill may take an account from this margin to `after`.
   bool allows_change(const Margin& after) const;
+};
+
+// The deficits of the bankrupt positions on one side of a market.
+struct Deficit {
+  Int128 total = 0;
+  Int128 max_per_lot = 0;
+  bool operator==(const Deficit&) const = default;
 };
 
 struct MarketRisk {
@@ -44,6 +52,7 @@ struct MarketRisk {
   uint64_t mark_time_ms = 0;
   Int128 funding_index = 0;  // What one long lot has paid, in 10^-9 micro-USD.
   MarketState state = MarketState::trading;
+  std::array<Deficit, 2> deficits{};  // Of the longs, then the shorts.
 
   bool is_settled() const { return state == MarketState::settled; }
   // Whether the mark may value a position that is closed by force.
@@ -53,6 +62,10 @@ struct MarketRisk {
   }
   // Whether triggers fire and funding accrues.
   bool is_active(uint64_t time_ms) const { return is_fresh(time_ms) && !is_settled(); }
+  bool is_suspended(uint64_t time_ms) const { return deficits[0].total + deficits[1].total > 0 && is_active(time_ms); }
+  bool is_within_band(Side side, int64_t price) const {
+    return Int128{get_sign(side)} * (price - mark) * bps_scale <= Int128{mark} * parameters.price_band_bps;
+  }
   Int128 compute_notional(int64_t price, int64_t size) const {
     return Int128{price} * size * parameters.tick_lot_value;
   }

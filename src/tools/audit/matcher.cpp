@@ -11,6 +11,7 @@ constexpr size_t max_account_blocked_count = 65'536;
 constexpr int64_t max_block_trigger_count = 4'096;
 constexpr int64_t triggers_per_turn = 64;
 constexpr Height blocked_id_blocks = 40;
+constexpr size_t min_exact_run_count = 96;
 
 bool is_id_used(const Account& account, uint64_t id) {
   const auto next = account.used_id_runs.upper_bound(id);
@@ -26,14 +27,25 @@ void add_used_id(Account& account, uint64_t id) {
   }
 }
 
+bool must_wait_for_liquidation(const ExchangeModel& model, const RestingOrder& order) {
+  return model.markets[order.market].is_suspended(model.time_ms) && !order.is_post_only && is_crossing(model, order);
+}
+
 }  // namespace
+
+bool Matcher::may_be_too_old(const Account& account, uint64_t id) const {
+  const auto& runs = account.used_id_runs;
+  return model_.version > 2 && runs.size() > min_exact_run_count && id >= runs.begin()->first &&
+         id < runs.rbegin()->first;
+}
 
 void Matcher::begin_block() {
   steps_ = {};
   switches_.fire_due_switches();
   for (; !blocked_ids_.empty() && blocked_ids_.front().height + blocked_id_blocks < model_.height;
        blocked_ids_.pop_front()) {
-    model_.accounts[blocked_ids_.front().trader].blocked_ids.erase(blocked_ids_.front().id);
+    const auto& [height, trader, id] = blocked_ids_.front();
+    if (model_.accounts[trader].blocked_ids.at(id) == height) model_.accounts[trader].blocked_ids.erase(id);
   }
 }
 
@@ -138,9 +150,10 @@ Decision Matcher::check_fill_or_kill(Account& account, const RestingOrder& order
 Decision Matcher::enter_order(Account& account, const PlaceOrder& action) {
   const RestingOrder order = make_entering_order(model_, action);
   const bool is_new = action.trigger == TriggerType::none;
+  if (is_new && can_rest(action) && switches_.has_fired_lately(account.trader, action.market))
+    return TradingRefusal::dead_man_switch_fired;
+  if (is_new && must_wait_for_liquidation(model_, order)) return TradingRefusal::liquidation_pending;
   if (can_rest(action)) {
-    if (is_new && switches_.has_fired_lately(account.trader, action.market))
-      return TradingRefusal::dead_man_switch_fired;
     if (account.orders.size() >= max_account_order_count) return TradingRefusal::too_many_orders;
     if (!model_.can_back_entry(account, account.orders.size())) return TradingRefusal::insufficient_collateral;
   }
@@ -181,6 +194,7 @@ Decision Matcher::apply(Account& account, const ModifyOrder& action) {
   if (const Decision refusal = check_fields(model_, {order.id, order.market, order.side, order.price, order.size}))
     return refusal;
   const bool keeps_priority = order.price == old_order.price && order.size < old_order.size;
+  if (must_wait_for_liquidation(model_, order)) return TradingRefusal::liquidation_pending;
   if (const Decision refusal = keeps_priority ? Decision() : check_entry(model_, account, order, old_order.size))
     return refusal;
   model_.emit_event(account, OrderModifiedEvent{order.id, order.market, order.price, order.size});
@@ -201,8 +215,11 @@ Decision Matcher::apply(Account& account, const CancelOrder& action) {
     model_.cancel_trigger(account, id, CancelReason::requested);
     return {};
   }
-  if (!is_id_used(account, id) && account.blocked_ids.size() < max_account_blocked_count &&
-      account.blocked_ids.insert(id).second) {
+  const auto blocked = account.blocked_ids.find(id);
+  if (blocked != account.blocked_ids.end()
+          ? model_.version > 2 && blocked->second < model_.height
+          : !is_id_used(account, id) && account.blocked_ids.size() < max_account_blocked_count) {
+    account.blocked_ids[id] = model_.height;
     blocked_ids_.push_back({model_.height, account.trader, id});
   }
   return TradingRefusal::unknown_order;
@@ -218,7 +235,7 @@ Decision Matcher::apply(Account& account, const SetDeadManSwitch& action) {
 }
 
 int64_t Matcher::fire_market_triggers(const Market& market, int64_t max_count) {
-  if (!market.is_active(model_.time_ms)) return 0;
+  if (!market.is_active(model_.time_ms) || market.is_suspended(model_.time_ms)) return 0;
   int64_t fired_count = 0;
   for (const Side direction : {Side::buy, Side::sell}) {
     const Market::Queue& queue = market.triggers[get_index(direction)];

@@ -15,6 +15,8 @@ class Matcher {
   void begin_block();
   Decision apply_action(Account& account, const TradingAction& action);
   void fire_triggers();
+  // Whether `id` lies below the highest of many runs of used ids.
+  bool may_be_too_old(const Account& account, uint64_t id) const;
 
  private:
   struct BlockedId {

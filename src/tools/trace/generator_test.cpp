@@ -139,7 +139,7 @@ TEST(Generator, CascadeHasTheSameStateHashEverywhere) {
     return to_hex(report.state_hash);
   };
   EXPECT_EQ(compute_state_hash(2), "04252bf3fe9dd940091be0309b8f34801402ad9226eea010feb5861eb2cc1710");
-  EXPECT_EQ(compute_state_hash(3), "662a0ed3ac69b1db8b4858bd55700137534cbccc9eb10b8f4cf1674cabddd595");
+  EXPECT_EQ(compute_state_hash(3), "56d54ae6fbcdd5a9e051f1db77bfe5a1a57832d9d382ba139558141c4a032a38");
 }
 
 TEST(Generator, InvalidOptionsAreNamed) {

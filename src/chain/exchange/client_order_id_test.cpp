@@ -1,0 +1,131 @@
+// A resent order executes at most once, and the ids that clients will use next stay available.
+#include <gtest/gtest-spi.h>
+
+#include <random>
+
+#include "exchange/assertions_testing.hpp"
+#include "exchange/limits.hpp"
+
+namespace tuvalo::exchange {
+namespace {
+
+using namespace protocol;
+using testing::AnyOf;
+
+constexpr ClientOrderId first_hashed_id = ClientOrderId{1} << 62;
+
+class ClientOrderIds : public VenueTest {
+ protected:
+  ClientOrderIds() { start_trading(latest_protocol_version); }
+
+  void start_trading(ProtocolVersion first_version) {
+    start_on_version(first_version);
+    add_market(make_test_market(), 100);
+    add_account(to_usd(1'000));
+  }
+
+  std::string_view use_id(ClientOrderId id) {
+    return apply(0, PlaceOrder{id, 0, Side::buy, Price(90), Size(1), TimeInForce::ioc});
+  }
+
+  // One per block. Each must be accepted.
+  void use_ids(const std::vector<ClientOrderId>& ids) {
+    for (const ClientOrderId id : ids) {
+      ASSERT_EQ(use_id(id), "ok") << id;
+      advance_block(0);
+    }
+    exchange = decode<Exchange>(encode(exchange)).value();
+  }
+
+  void expect_refusals(const std::vector<ClientOrderId>& ids) {
+    for (const ClientOrderId id : ids) {
+      ASSERT_THAT(use_id(id), AnyOf("duplicate_client_order_id", "client_order_id_too_old")) << id;
+    }
+  }
+};
+
+std::vector<ClientOrderId> make_ids(uint64_t count, const auto& make_id) {
+  std::vector<ClientOrderId> ids(count);
+  for (uint64_t index = 0; index < count; ++index) ids[index] = make_id(index);
+  return ids;
+}
+
+std::vector<ClientOrderId> make_hashed_ids(uint64_t count) {
+  std::mt19937_64 random(1);
+  return make_ids(count, [&](uint64_t /*index*/) { return first_hashed_id | random() >> 2; });
+}
+
+TEST_F(ClientOrderIds, CounterWithRefusedIdsIsNeverForgotten) {
+  const auto ids = make_ids(5'000, [](uint64_t index) { return 2 * index + 1; });
+  use_ids(ids);
+  expect_refusals(ids);
+  EXPECT_EQ(use_id(ids.back()), "duplicate_client_order_id");
+  EXPECT_EQ(use_id(ids.back() - 1), "ok");
+  EXPECT_EQ(use_id(5'000), "client_order_id_too_old");
+  EXPECT_LT(exchange.list_used_id_runs(0).size(), 1'400);
+}
+
+TEST_F(ClientOrderIds, Version2ForgetsACounterWithRefusedIds) {
+  start_trading(2);
+  use_ids(make_ids(500, [](uint64_t index) { return 2 * index + 1; }));
+  EXPECT_EQ(use_id(1), "ok");
+}
+
+TEST_F(ClientOrderIds, IdleClientsKeepTheirNextIds) {
+  constexpr ClientOrderId time_us = 1'800'000'000'000'000;
+  use_ids({7, 1'000'000, 1'001'000, time_us - 5'000'000'000, time_us - 1'000, time_us - 999});
+  std::mt19937_64 random(1);
+  const auto timestamps = make_ids(5'000, [&](uint64_t index) { return time_us + 50'000 * index + random() % 50'000; });
+  use_ids(timestamps);
+  use_ids(make_hashed_ids(5'000));
+  expect_refusals(timestamps);
+  use_ids({1, 8, 1'000'001, 1'001'001, time_us - 4'999'999'999, time_us - 998, timestamps.back() + 1});
+}
+
+TEST_F(ClientOrderIds, ManyCountersShareAnAccount) {
+  for (uint64_t client = 0; client < 500; ++client) use_ids({(512 + client) << 20, ((512 + client) << 20) + 1});
+  use_ids(make_ids(2'000, [](uint64_t index) { return ((512 + index % 500) << 20) + 2 + index / 500; }));
+}
+
+TEST_F(ClientOrderIds, RandomIdsAreRefusedRatherThanForgotten) {
+  std::mt19937_64 random(1);
+  const auto ids = make_ids(20'000, [&](uint64_t /*index*/) { return random() >> 11; });
+  use_ids({ids.begin(), ids.begin() + base_scattered_ids + 1'000});
+  for (const ClientOrderId id : ids) use_id(id);
+  expect_refusals(ids);
+  EXPECT_LT(exchange.list_used_id_runs(0).size(), 1'400);
+  use_ids({1, 2, 3});
+}
+
+TEST_F(ClientOrderIds, HashedIdsAreAlwaysAcceptedAndOnlyTheyEvictEachOther) {
+  const auto ids = make_hashed_ids(5'000);
+  use_ids(ids);
+  use_ids(make_ids(5'000, [](uint64_t index) { return 2 * index; }));
+  for (const ClientOrderId id : std::span(ids).last(base_scattered_ids + 1'000)) {
+    ASSERT_EQ(use_id(id), "duplicate_client_order_id");
+  }
+}
+
+TEST_F(ClientOrderIds, KnownIssueK4OldestHashedIdIsForgotten) {
+  const auto ids = make_hashed_ids(2'000);
+  use_ids(ids);
+  const std::string_view result = use_id(ids.front());
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result, "ok") << "K4: a resent hashed id was accepted", "K4: ");
+}
+
+TEST_F(ClientOrderIds, EachCancelBlocksAnUnusedIdFor40Blocks) {
+  for (const ProtocolVersion first_version : {2, 3}) {
+    start_trading(first_version);
+    for (const int block_count : {30, 0, 40}) {
+      EXPECT_EQ(apply(0, CancelOrder{7}), "unknown_order");
+      exchange = decode<Exchange>(encode(exchange)).value();
+      for (int block = 0; block < block_count; ++block) advance_block();
+    }
+    EXPECT_EQ(use_id(7), first_version == 2 ? "ok" : "cancelled_before_arrival");
+  }
+  advance_block();
+  EXPECT_EQ(use_id(7), "ok");
+}
+
+}  // namespace
+}  // namespace tuvalo::exchange

@@ -1,0 +1,141 @@
+// A paused market, an isolated position, a settlement and unfillable depth move no other money. In version 2 they do.
+#include "exchange/assertions_testing.hpp"
+
+namespace tuvalo::exchange {
+namespace {
+
+using namespace protocol;
+
+class Containment : public VersionedVenueTest {
+ public:
+  // Pauses `market`, whose feed then reports `price`.
+  void report_in_pause(int64_t price) {
+    ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
+    EXPECT_EQ(describe(exchange.set_oracle_price(market, Price(price))), version == 2 ? "ok" : "market_paused");
+  }
+
+  // Leaves 500 USD of margin in the position and 500 in the cross balance.
+  void open_isolated_long() {
+    ASSERT_EQ(apply(trader, SetMarginMode{market, MarginMode::isolated}), "ok");
+    trade(trader, maker, 50, 100);
+  }
+
+  // The hour has one sample, of the current book.
+  int64_t settle_funding_rate_ppb() {
+    advance_block(5'000);
+    advance_block(funding_interval_ms);
+    advance_block();
+    return exchange.get_market_status(market).funding_rate_ppb;
+  }
+
+  const MarketId market = add_market(make_test_market(), 100);
+  const MarketId other_market = add_market(make_test_market("OTHER"), 100);
+  const AccountIndex trader = add_account(to_usd(1'000));
+  const AccountIndex maker = add_account(to_usd(1'000'000));
+};
+INSTANTIATE_TEST_SUITE_P(Version, Containment, testing::Values(2, 3));
+
+TEST_P(Containment, PausedPriceLiquidatesNobody) {
+  for (const MarketId id : {market, other_market}) trade(trader, maker, 30, 100, id);
+  report_in_pause(10);
+  EXPECT_EQ(finish_block<LiquidationEvent>().empty(), version > 2);
+}
+
+TEST_P(Containment, PausedPositionShieldsNoOtherPosition) {
+  for (const MarketId id : {market, other_market}) trade(trader, maker, 30, 100, id);
+  report_in_pause(1'000);
+  set_price(70, other_market);
+  advance_block();
+  EXPECT_EQ(get_position(trader, other_market), version == 2 ? 30 : 0);
+  EXPECT_EQ(get_position(trader, market), 30);
+}
+
+TEST_P(Containment, PausedPriceBacksNoWithdrawal) {
+  trade(maker, trader, 100, 100);
+  report_in_pause(10);
+  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(8'000))), version == 2 ? "ok" : "stale_oracle");
+}
+
+TEST_P(Containment, PausedPriceBacksNoOrderElsewhere) {
+  trade(trader, maker, 100, 100);
+  report_in_pause(1'000);
+  EXPECT_EQ(apply(trader, make_order(100, 110, other_market)), version == 2 ? "ok" : "insufficient_margin");
+}
+
+TEST_P(Containment, PausedPriceSetsNoFundingPayment) {
+  trade(trader, maker, 10, 100);
+  advance_block(5'000);
+  advance_block();
+  report_in_pause(10'000);
+  const int64_t rate_ppb = settle_funding_rate_ppb();
+  ASSERT_GT(rate_ppb, 0);
+  EXPECT_EQ(get_view(trader).positions.at(0).unsettled_funding, Money(rate_ppb * (version == 2 ? 100 : 1)));
+}
+
+TEST_P(Containment, SettlementWithoutAPriceUsesTheMarkFromBeforeThePause) {
+  trade(trader, maker, 10, 100);
+  advance_block();
+  report_in_pause(1'000);
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::settled));
+  EXPECT_EQ(finish_block<FillEvent>(trader).at(0).price, Price(version == 2 ? 1'000 : 100));
+}
+
+TEST_P(Containment, ReversalOfABankruptIsolatedPositionLeavesTheCrossBalance) {
+  open_isolated_long();
+  PlaceOrder stop = make_stop(-51, 98);
+  stop.reduce_only = false;
+  ASSERT_EQ(apply(trader, stop), "ok");
+  place(maker, 100, 82);
+  set_price(82);
+  advance_block();
+  EXPECT_EQ(get_view(trader).cross_equity == to_usd(500), version > 2);
+}
+
+TEST_P(Containment, IsolatedPositionUnderWaterCannotGrow) {
+  open_isolated_long();
+  place(trader, 1, 92);
+  set_price(92);
+  place(maker, -1, 92);
+  EXPECT_EQ(get_position(trader), version == 2 ? 51 : 50);
+  EXPECT_EQ(get_view(trader).cross_equity == to_usd(500), version > 2);
+}
+
+TEST_P(Containment, GrowingIsolatedPositionTakesOnlyTheMarginOfTheAddedLots) {
+  open_isolated_long();
+  set_price(96);
+  trade(trader, maker, 5, 96);
+  EXPECT_EQ(get_view(trader).cross_equity, to_usd(500 - 48 - (version == 2 ? 180 : 0)));
+}
+
+TEST_P(Containment, SettlementLeavesASolventAccountsOtherPosition) {
+  trade(trader, maker, 80, 100);
+  trade(trader, maker, 10, 100, other_market);
+  ASSERT_EQ(apply(trader, make_stop(-10, 90, other_market)), "ok");
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::settled, Price(90)));
+  advance_block();
+  EXPECT_EQ(get_position(trader, market), 0);
+  EXPECT_EQ(get_position(trader, other_market), version == 2 ? 0 : 10);
+  EXPECT_EQ(get_view(trader).open_orders.size(), version == 2 ? 0 : 1);
+}
+
+TEST_P(Containment, FundingCountsReduceOnlyOrdersUpToThePosition) {
+  trade(maker, trader, 60, 100);
+  for (int count = 0; count < 2; ++count) {
+    PlaceOrder bid = make_order(60, 102);
+    bid.reduce_only = true;
+    ASSERT_EQ(apply(trader, bid), "ok");
+  }
+  const int64_t rate_ppb = settle_funding_rate_ppb();
+  EXPECT_EQ(rate_ppb == exchange.get_market_status(other_market).funding_rate_ppb, version > 2);
+}
+
+TEST_P(Containment, FundingOmitsOrdersThatLackMargin) {
+  place(trader, 100, 100);
+  place(maker, 50, 95);
+  set_price(96);
+  const int64_t rate_ppb = settle_funding_rate_ppb();
+  EXPECT_EQ(rate_ppb == exchange.get_market_status(other_market).funding_rate_ppb, version > 2);
+}
+
+}  // namespace
+}  // namespace tuvalo::exchange

@@ -1,0 +1,114 @@
+#include "exchange/id_runs.hpp"
+
+#include <bit>
+#include <numeric>
+
+namespace tuvalo::exchange {
+namespace {
+
+constexpr size_t bit_length_count = 65;
+// The ids from 2^62 to 2^63 - 1.
+constexpr size_t hashed_bit_length = 63;
+// A gap was skipped by an ascending sequence if this many runs on each side of it were used in ascending order.
+// Random ids do that once in 16! gaps.
+constexpr size_t min_ascending_run_count = 8;
+constexpr uint64_t max_counter_step = 256;
+
+// Each gap is the index of the run above it.
+using Gaps = std::vector<size_t>;
+
+// Keeps the `count` gaps with the lowest keys. Of equal keys, those of the lowest ids are kept.
+void select_lowest(Gaps& gaps, size_t count, const auto& get_key) {
+  std::ranges::nth_element(gaps, gaps.begin() + static_cast<ptrdiff_t>(count), {},
+                           [&](size_t gap) { return std::pair(get_key(gap), gap); });
+  gaps.resize(count);
+}
+
+uint64_t get_width(const IdRuns& runs, size_t gap) { return runs[gap].first - runs[gap - 1].last; }
+
+// Whether the gap is wide and follows consecutive ids.
+bool follows_counter(const IdRuns& runs, size_t gap) {
+  const IdRun& run = runs[gap - 1];
+  return run.last - run.first > run.uncertain_count && get_width(runs, gap) > max_counter_step;
+}
+
+// The widest gaps and those after counters stay open, because they hold the next ids of the account's clients.
+void close_narrowest_gaps(IdRuns& runs, Gaps gaps, size_t closed_count) {
+  select_lowest(gaps, closed_count,
+                [&](size_t gap) { return std::pair(follows_counter(runs, gap), get_width(runs, gap)); });
+  std::vector<bool> is_closed(runs.size());
+  for (const size_t gap : gaps) is_closed[gap] = true;
+  size_t count = 1;
+  for (size_t index = 1; index < runs.size(); ++index) {
+    if (is_closed[index]) {
+      runs[count - 1].append_run(runs[index]);
+    } else {
+      runs[count++] = runs[index];
+    }
+  }
+  runs.resize(count);
+}
+
+void close_skipped_gaps(IdRuns& runs, size_t kept_count) {
+  Gaps gaps;
+  size_t ascending_count = 1;
+  for (size_t index = 1; index < runs.size(); ++index) {
+    ascending_count = runs[index - 1].last_insert < runs[index].last_insert ? ascending_count + 1 : 1;
+    if (ascending_count >= 2 * min_ascending_run_count) gaps.push_back(index + 1 - min_ascending_run_count);
+  }
+  std::erase_if(gaps, [&](size_t gap) { return follows_counter(runs, gap); });
+  if (gaps.size() < 3 * kept_count) return;
+  select_lowest(gaps, gaps.size() - kept_count, [&](size_t gap) { return runs[gap].last_insert; });
+  close_narrowest_gaps(runs, gaps, gaps.size() - kept_count);
+}
+
+// Closes the narrower half of the older half of the gaps. Requires at least three runs.
+void close_older_gaps(IdRuns& runs) {
+  Gaps gaps(runs.size() - 1);
+  std::iota(gaps.begin(), gaps.end(), 1);
+  select_lowest(gaps, gaps.size() / 2,
+                [&](size_t gap) { return std::max(runs[gap - 1].last_insert, runs[gap].last_insert); });
+  close_narrowest_gaps(runs, gaps, (gaps.size() + 1) / 2);
+}
+
+}  // namespace
+
+void forget_older_runs(IdRuns& runs, size_t kept_count) {
+  std::vector<uint64_t> inserts(runs.size());
+  std::ranges::transform(runs, inserts.begin(), &IdRun::last_insert);
+  const auto newest_forgotten = inserts.end() - static_cast<ptrdiff_t>(kept_count) - 1;
+  std::nth_element(inserts.begin(), newest_forgotten, inserts.end());
+  const auto is_older = [&](const IdRun& run) { return run.last_insert <= *newest_forgotten; };
+  runs.erase(std::remove_if(runs.begin(), runs.end(), is_older), runs.end());
+  if (runs.capacity() > 4 * kept_count) runs.shrink_to_fit();
+}
+
+void compact_id_runs(IdRuns& runs, IdRunLimits limits) {
+  // A gap closes only between ids of one bit length, so that scattered ids cannot crowd out a counter elsewhere.
+  std::array<IdRuns, bit_length_count> groups;
+  for (const IdRun& run : runs) {
+    const size_t bit_length = std::bit_width(run.first);
+    groups[bit_length == hashed_bit_length ? std::bit_width(run.last) : bit_length].push_back(run);
+  }
+  IdRuns hashed = std::exchange(groups[hashed_bit_length], {});
+  if (hashed.size() > limits.run_count + limits.run_count / 4) forget_older_runs(hashed, limits.run_count);
+
+  size_t run_count = 0;
+  for (IdRuns& group : groups) {
+    close_skipped_gaps(group, limits.skipped_gap_count);
+    run_count += group.size();
+  }
+  while (run_count > limits.run_count) {
+    IdRuns& largest = *std::ranges::max_element(groups, {}, [](const IdRuns& group) { return group.size(); });
+    run_count -= largest.size();
+    close_older_gaps(largest);
+    run_count += largest.size();
+  }
+
+  groups[hashed_bit_length] = std::move(hashed);
+  runs.clear();
+  for (const IdRuns& group : groups) runs.insert(runs.end(), group.begin(), group.end());
+  if (runs.capacity() > 4 * runs.size()) runs.shrink_to_fit();
+}
+
+}  // namespace tuvalo::exchange

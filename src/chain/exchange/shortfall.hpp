@@ -1,0 +1,17 @@
+// Holds back the profit that bankrupt accounts cannot pay, from the mark that bankrupts them until they are liquidated.
+// docs/trading-rules.md, "While a bankrupt position waits", has the rule.
+#pragma once
+
+#include "exchange/state.hpp"
+
+namespace tuvalo::exchange {
+
+// Recomputes `State::bankrupt_accounts` and each `Market::shortfalls`. It changes no encoded state.
+void compute_shortfalls(State& state);
+
+// Call it before anything that can move money between accounts or out of the exchange.
+inline void update_shortfalls(State& state) {
+  if (!state.are_shortfalls_current) compute_shortfalls(state);
+}
+
+}  // namespace tuvalo::exchange

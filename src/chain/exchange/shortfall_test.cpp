@@ -1,0 +1,97 @@
+// Profit that a bankrupt account cannot pay stays in place until that account is liquidated. Version 2 lets it leave.
+#include "exchange/assertions_testing.hpp"
+#include "exchange/limits.hpp"
+
+namespace tuvalo::exchange {
+namespace {
+
+using namespace protocol;
+
+// A rise to 130 gives the winner 3,000 USD, of which the loser can pay 1,000.
+class PriceGap : public VersionedVenueTest {
+ public:
+  PriceGap() {
+    trade(winner, loser, 100, 100);
+    advance_block();
+  }
+
+  void expect_bad_debt_only_in_version_2() {
+    for (int block = 0; block < 5; ++block) advance_block();
+    EXPECT_EQ(get_position(loser), 0);
+    EXPECT_EQ(exchange.get_bad_debt() > Money(0), version == 2);
+  }
+
+  const MarketId market = add_market(make_test_market(), 100);
+  const MarketId other_market = add_market(make_test_market("OTHER"), 100);
+  const AccountIndex winner = add_account(to_usd(1'000));
+  const AccountIndex loser = add_account(to_usd(1'000));
+};
+INSTANTIATE_TEST_SUITE_P(Version, PriceGap, testing::Values(2, 3));
+
+TEST_P(PriceGap, ProfitCannotBeWithdrawn) {
+  const AccountIndex bystander = add_account(to_usd(1'000));
+  set_price(130);
+  EXPECT_EQ(describe(exchange.withdraw(winner, to_usd(2'700))), version == 2 ? "ok" : "liquidation_pending");
+  EXPECT_EQ(describe(exchange.withdraw(bystander, to_usd(100))), "ok");
+  expect_bad_debt_only_in_version_2();
+  EXPECT_EQ(get_view(winner).withdrawable, to_usd(version == 2 ? 0 : 2'000));
+}
+
+TEST_P(PriceGap, PositionCannotPassToAThinAccount) {
+  set_price(130);
+  place(add_account(to_usd(1'300)), 100, 130);
+  EXPECT_EQ(apply(winner, make_order(-100, 130)), version == 2 ? "ok" : "liquidation_pending");
+  expect_bad_debt_only_in_version_2();
+}
+
+TEST_P(PriceGap, TriggerOrdersFireAfterTheDeleveraging) {
+  const AccountIndex buyer = add_account(to_usd(1'300));
+  PlaceOrder bid = make_order(100, 130);
+  bid.trigger = TriggerType::stop;
+  bid.trigger_price = Price(120);
+  PlaceOrder sale = make_stop(-100, 120);
+  sale.trigger = TriggerType::take_profit;
+  ASSERT_EQ(apply(buyer, bid), "ok");
+  ASSERT_EQ(apply(winner, sale), "ok");
+  set_price(130);
+  EXPECT_EQ(finish_block<OrderTriggeredEvent>(buyer).size(), 1);
+  expect_bad_debt_only_in_version_2();
+}
+
+TEST_P(PriceGap, ProfitCannotPassThroughAnotherMarket) {
+  const AccountIndex receiver = add_account(to_usd(10'000));
+  set_price(130);
+  place(receiver, -120, 110, other_market);
+  EXPECT_EQ(apply(winner, make_order(120, 110, other_market)), version == 2 ? "ok" : "insufficient_margin");
+  place(receiver, 120, 90, other_market);
+  EXPECT_EQ(apply(winner, make_order(-120, 90, other_market)), version == 2 ? "ok" : "insufficient_margin");
+  expect_bad_debt_only_in_version_2();
+}
+
+TEST_P(PriceGap, ProfitStaysWhileLiquidationsTakeSeveralBlocks) {
+  constexpr int64_t loser_count = 3 * liquidation_match_steps_per_block;
+  ASSERT_TRUE(exchange.deposit(winner, to_usd(10 * loser_count)));
+  for (int64_t index = 0; index < loser_count; ++index) trade(winner, add_account(to_usd(10)), 1, 100);
+  set_price(130);
+  advance_block();
+  ASSERT_GT(get_position(winner), loser_count / 2);
+  exchange = decode<Exchange>(encode(exchange)).value();
+  ASSERT_EQ(describe(exchange.withdraw(winner, get_view(winner).withdrawable)), "ok");
+  expect_bad_debt_only_in_version_2();
+}
+
+TEST_P(PriceGap, OneLotOrdersCannotPostponeTheDeleveraging) {
+  const AccountIndex buyer = add_account(to_usd(10'000'000));
+  const AccountIndex seller = add_account(to_usd(1'000'000));
+  trade(buyer, seller, 100'000, 100);
+  add_to_fund(to_usd(1'000'000));
+  set_price(111);
+  for (int block = 0; block < 2; ++block) {
+    for (int64_t count = 0; count < liquidation_match_steps_per_block; ++count) place(buyer, -1, 111);
+    advance_block();
+  }
+  EXPECT_EQ(get_position(seller) == 0, version > 2);
+}
+
+}  // namespace
+}  // namespace tuvalo::exchange
