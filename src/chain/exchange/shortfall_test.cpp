@@ -37,6 +37,16 @@ TEST_P(PriceGap, ProfitCannotBeWithdrawn) {
   EXPECT_EQ(get_view(winner).withdrawable, to_usd(version == 2 ? 0 : 2'000));
 }
 
+TEST_P(PriceGap, ProfitCannotMoveToIsolatedMargin) {
+  ASSERT_TRUE(exchange.deposit(winner, to_usd(10)));
+  ASSERT_EQ(apply(winner, SetMarginMode{other_market, MarginMode::isolated}), "ok");
+  trade(winner, add_account(to_usd(10)), 1, 100, other_market);
+  set_price(130);
+  EXPECT_EQ(apply(winner, TransferIsolatedMargin{other_market, to_usd(2'700)}),
+            version == 2 ? "ok" : "liquidation_pending");
+  expect_bad_debt_only_in_version_2();
+}
+
 TEST_P(PriceGap, PositionCannotPassToAThinAccount) {
   set_price(130);
   place(add_account(to_usd(1'300)), 100, 130);
@@ -72,6 +82,7 @@ TEST_P(PriceGap, ProfitStaysWhileLiquidationsTakeSeveralBlocks) {
   constexpr int64_t loser_count = 3 * liquidation_match_steps_per_block;
   ASSERT_TRUE(exchange.deposit(winner, to_usd(10 * loser_count)));
   for (int64_t index = 0; index < loser_count; ++index) trade(winner, add_account(to_usd(10)), 1, 100);
+  add_account(to_usd(1'000'000));  // No withdrawal may exceed all deposits.
   set_price(130);
   advance_block();
   ASSERT_GT(get_position(winner), loser_count / 2);
