@@ -49,8 +49,13 @@ Result<ObserverConfig> read_observer_config(const launch::Path& path) {
   config.genesis = TUVALO_TRY(launch::read_genesis_file(genesis_file, chain_id));
   if (config.upstream_urls.empty()) {
     for (const protocol::GenesisValidator& validator : config.genesis.validators) {
-      config.upstream_urls.push_back("http://" + validator.descriptor.addresses.http);
+      // The genesis never changes, so one malformed address must not stop every observer.
+      const std::string url = "http://" + validator.descriptor.addresses.http;
+      if (net::parse_url(url)) config.upstream_urls.push_back(url);
     }
+    if (config.upstream_urls.empty())
+      return make_error("{} has no valid HTTP address, so {} must list upstreams", genesis_file.string(),
+                        path.string());
     std::ranges::shuffle(config.upstream_urls, std::random_device());
   }
   if (const Result<> valid = validate_config(config); !valid) {

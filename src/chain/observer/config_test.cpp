@@ -13,10 +13,10 @@ namespace {
 using storage::require_value;
 using testing::HasSubstr;
 
-Result<ObserverConfig> parse_config(const std::string& text) {
+Result<ObserverConfig> parse_config(const std::string& text,
+                                    const protocol::Genesis& genesis = api::SyntheticChain().genesis) {
   const storage::TemporaryDirectory directory;
-  TUVALO_TRY(launch::create_text_file(directory.get_path() / "genesis.toml",
-                                      launch::format_genesis(api::SyntheticChain().genesis)));
+  TUVALO_TRY(launch::create_text_file(directory.get_path() / "genesis.toml", launch::format_genesis(genesis)));
   TUVALO_TRY(launch::create_text_file(directory.get_path() / "observer.toml", text));
   return read_observer_config(directory.get_path() / "observer.toml");
 }
@@ -43,6 +43,13 @@ TEST(ObserverConfig, NamesAnInvalidSetting) {
   EXPECT_THAT(get_error("start_height = 0"), HasSubstr("start_height"));
   EXPECT_THAT(get_error("[[upstreams]]\nurl = 'observer:80'"), HasSubstr("observer:80"));
   EXPECT_THAT(get_error(fmt::format("chain_id = '{:064}'", 0)), HasSubstr("chain"));
+}
+
+TEST(ObserverConfig, SkipsAMalformedAddressOfTheGenesis) {
+  protocol::Genesis genesis = api::SyntheticChain().genesis;
+  genesis.validators[0].descriptor.addresses.http = "http://127.0.0.1:4";
+  const auto config = parse_config("genesis_file = 'genesis.toml'\ndata_directory = 'data'", genesis);
+  EXPECT_EQ(require_value(config).upstream_urls.size(), 3);
 }
 
 }  // namespace

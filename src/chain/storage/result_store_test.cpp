@@ -240,5 +240,15 @@ TEST(ResultStore, PrunesUpdatesByWholeFiles) {
   EXPECT_EQ(require_value(disk.list_directory("/results/updates")).size(), 3);
 }
 
+TEST(ResultStore, OneProbeForgetsEveryHeightOfALostFile) {
+  MemoryFileSystem disk;
+  const auto store = require_value(ResultStore::open(disk, {"/results", {}, 16}));
+  for (uint64_t height = 1; height < 48; ++height) require_value(store->put_block({make_test_block(height)}));
+  require_value(store->sync());
+  require_value(disk.remove_file("/results/blocks/000000000016.heights"));
+  require_value(store->probe_files());
+  EXPECT_EQ(store->get_heights(ResultPart::block).get_ranges(), (std::map<uint64_t, uint64_t>{{1, 15}, {32, 47}}));
+}
+
 }  // namespace
 }  // namespace tuvalo::storage

@@ -28,6 +28,7 @@ struct Context : LedgerEnvironment {
   LedgerCounters counters;
   bool has_failed = false;
   bool has_found_fork = false;
+  std::unique_ptr<storage::DirectoryLock> log_lock;  // null if the log is in the data directory itself
 
   // Runs `work` on `runner`, then passes its result to `on_done` on the core runner.
   template <class Runner, class Work, class OnDone>

@@ -2,8 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <map>
-
+#include "ledger/stored_updates.hpp"
 #include "protocol/note.hpp"
 
 namespace tuvalo::ledger {
@@ -18,28 +17,6 @@ namespace {
 
 bool is_stored(const Context& context, ResultPart part, Height height) {
   return context.results->get_heights(part).contains(height.value);
-}
-
-// A dummy leaf has no update, and is stored under an id that no account has. This is the id in protocol version 1.
-AccountId get_dummy_id(const Hash& leaf) { return crypto::truncate_bytes<sizeof(AccountId)>(leaf); }
-
-std::vector<StoredUpdate> make_stored_updates(const execution::BlockResult& result) {
-  const execution::AccountUpdates& updates = result.updates;
-  std::vector<StoredUpdate> stored;
-  stored.reserve(updates.get_tree().get_leaf_count());
-  std::map<Hash, AccountId> dummy_ids;
-  for (const AccountId& id : result.dummy_ids) dummy_ids.emplace(execution::compute_dummy_leaf(id), id);
-  for (const Hash& leaf : updates.get_tree().get_leaves()) {
-    const auto found = dummy_ids.find(leaf);
-    stored.push_back({found != dummy_ids.end() ? found->second : get_dummy_id(leaf), leaf, {}});
-  }
-  for (size_t index = 0; index < updates.get_updates().size(); ++index) {
-    const AccountUpdate& update = updates.get_updates()[index];
-    StoredUpdate& entry = stored[updates.get_leaf_index(index)];
-    entry.account_id = update.account;
-    entry.update = encode(update);
-  }
-  return stored;
 }
 
 std::optional<HeightHistory> read_height(Context& context, Height height) {
@@ -58,26 +35,6 @@ bool append_part(Context& context, HistoryPart part, Height height, Bytes& encod
   };
   if (part == HistoryPart::results) return append(read_height(context, height));
   return append(context.check_read(context.results->get_updates(height)));
-}
-
-// In version 1 a peer can pass an update off as a dummy. Readers follow each account's links, so that makes a read
-// fail, not lie.
-Result<> check_updates(std::span<const StoredUpdate> updates, const Hash& update_root, ProtocolVersion version) {
-  const auto is_dummy = [&](const AccountId& id, const Hash& leaf) {
-    return version == first_protocol_version ? id == get_dummy_id(leaf) : leaf == execution::compute_dummy_leaf(id);
-  };
-  std::vector<Hash> leaves;
-  leaves.reserve(updates.size());
-  for (const auto& [account_id, leaf, update] : updates) {
-    static_assert(std::is_same_v<std::tuple_element_t<0, decltype(AccountUpdate().get_fields())>, AccountId&>);
-    const bool is_valid = update.empty() ? is_dummy(account_id, leaf)
-                                         : crypto::compute_tagged_hash(AccountUpdate::tag, update) == leaf &&
-                                               Decoder(update).read<AccountId>() == account_id;
-    if (!is_valid) return make_error("an account update does not match its leaf");
-    leaves.push_back(leaf);
-  }
-  if (crypto::compute_merkle_root(leaves) != update_root) return make_error("the updates do not match update_root");
-  return {};
 }
 
 StorageResult<> store_missing_parts(Context& context, const HeightHistory& history) {
@@ -159,13 +116,13 @@ size_t store_fetched_results(Context& context, const FetchedHistory& fetched, co
   return histories.size();
 }
 
-size_t store_fetched_updates(Context& context, const FetchedHistory& fetched) {
+size_t store_fetched_updates(Context& context, const FetchedHistory& fetched, const execution::KeyRing& keys) {
   const Height last_height = fetched.request.last_height;
   const auto parts = decode_parts<std::vector<StoredUpdate>>(fetched);
   const size_t valid_count = count_valid_heights(context, last_height, parts.size(), [&](size_t index) -> Result<> {
     const ResultCertificate certificate = TUVALO_TRY(context.results->get_certificate(last_height - index));
     const BlockPtr block = TUVALO_TRY(context.results->get_block(last_height - index)).block;
-    return check_updates(parts[index], certificate.header.update_root, block->version);
+    return check_updates(parts[index], certificate.header, block->version, keys.find_key(block->epoch));
   });
   for (size_t index = 0; index < valid_count; ++index) {
     if (!context.check_write(context.results->put_updates(last_height - index, parts[index]))) return 0;
@@ -261,8 +218,8 @@ Result<> check_history(const HeightHistory& history, const TrustedRoot& expected
 }
 
 size_t store_fetched_history(Context& context, const FetchedHistory& fetched, const TrustedRoot& newest,
-                             const CommitteeChain& committees) {
-  if (fetched.request.part == HistoryPart::updates) return store_fetched_updates(context, fetched);
+                             const CommitteeChain& committees, const execution::KeyRing& keys) {
+  if (fetched.request.part == HistoryPart::updates) return store_fetched_updates(context, fetched, keys);
   return store_fetched_results(context, fetched, newest, committees);
 }
 

@@ -38,7 +38,7 @@ protocol::Height find_lower_height(const storage::ResultStore& store, const catc
 // chain to a stored certificate or to `newest`, so the keys of former validators cannot forge it. Below a lost gap
 // there is no such link, and the highest certificate's signatures must do.
 size_t store_fetched_history(Context& context, const catch_up::FetchedHistory& fetched, const TrustedRoot& newest,
-                             const catch_up::CommitteeChain& committees);
+                             const catch_up::CommitteeChain& committees, const execution::KeyRing& keys);
 
 // Reads the permanent parts of `heights`, so that the store notices damage and reports it as a gap.
 void scrub_history(Context& context, catch_up::HeightRange heights);

@@ -113,8 +113,8 @@ void HistoryRepairer::on_reply(ValidatorIndex peer, const HistoryReply& reply) {
 void HistoryRepairer::store_history(std::optional<ValidatorIndex> peer, FetchedHistory fetched) {
   context_.run_task(
       context_.runners.archive,
-      [this, fetched = std::move(fetched), root = pass_root_, committees = context_.committees] {
-        return store_fetched_history(context_, fetched, root, committees);
+      [this, fetched = std::move(fetched), root = pass_root_, committees = context_.committees, keys = keys_] {
+        return store_fetched_history(context_, fetched, root, committees, keys);
       },
       [this, peer](size_t height_count) {
         context_.counters.backfilled_height_count += height_count;

@@ -13,6 +13,7 @@ class HistoryRepairer {
   // Call it for consecutive epochs from 1. The copy in memory repairs the stored one.
   void add_epoch_proof(const protocol::EpochProof& proof);
 
+  void set_key_ring(execution::KeyRing keys) { keys_ = std::move(keys); }
   // Call it while the validator is caught up. `newest` is the certified height.
   void on_tick(const TrustedRoot& newest);
   void on_reply(protocol::ValidatorIndex peer, const catch_up::HistoryReply& reply);
@@ -33,6 +34,7 @@ class HistoryRepairer {
   std::vector<catch_up::HistoryGap> saved_lost_gaps_ = backfill_.get_lost_gaps();
   std::vector<EpochProofPtr> epoch_proofs_;
   size_t scrub_epoch_index_ = 0;  // belongs to the archive runner
+  execution::KeyRing keys_;
   TrustedRoot pass_root_;
   HistoryStatus status_;
   Instant scan_at_{};

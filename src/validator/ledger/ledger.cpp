@@ -95,6 +95,11 @@ Result<RecoveredLedger> Ledger::open(const Genesis& genesis, LedgerOptions optio
                   std::move(snapshots),
                   CommitteeChain(genesis_committee)};
 
+  // Another node on the same bodies would prune them.
+  const storage::Path& log_directory = context.options.log.directory;
+  if ((log_directory / "").lexically_normal() != (context.options.directory / "").lexically_normal())
+    context.log_lock = TUVALO_TRY(file_system.lock_directory(log_directory));
+
   RecoveredLedger recovered;
   TUVALO_TRY(recover_committees(context, recovered));
   recovered.finalized_block = TUVALO_TRY(recover_finalized_block(context, recovered));

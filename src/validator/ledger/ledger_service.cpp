@@ -125,6 +125,7 @@ void LedgerService::append_block(BlockPtr block) {
 
 void LedgerService::set_key_ring(execution::KeyRing keys) {
   keys_ = std::move(keys);
+  history_repairer_.set_key_ring(keys_);
   schedule_advance();
 }
 

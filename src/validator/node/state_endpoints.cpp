@@ -177,6 +177,10 @@ bool StateEndpoints::handle_request(const net::HttpRequest& request, const Respo
     responder->reply(poll_absence(request));
   } else if (request.method == "GET" && std::ranges::count(read_paths, request.path) > 0) {
     read({request.path, responder});
+  } else if (request.path == "/v1/records" || request.path == "/v1/raw/absence") {
+    responder->reply(api_.make_error_response(405, "this endpoint takes POST"));
+  } else if (std::ranges::count(read_paths, request.path) > 0) {
+    responder->reply(api_.make_error_response(405, "this endpoint takes GET"));
   } else {
     return false;
   }

@@ -1,0 +1,13 @@
+# W8: a paused upstream showed as a halt
+
+**Found by** an independent tester (a model). The explorer said "Chain halted" for 2 to 5 s.
+
+**Cause.** The follower waited out its 3 s timeout, and then asked the same node for witnesses.
+
+**Fix.** While it is level and has several upstreams, it waits a sixth of that, and skips the failed node for witnesses. If
+every upstream fails, it uses the full timeout for 10 s.
+
+**Tests and runs.** `RepairTest.PausedUpstreamCostsOneShortTimeout`. It fails with the fix taken out. It was not run in a
+browser.
+
+**Cost.** A reply that takes over 500 ms counts as an upstream error.
