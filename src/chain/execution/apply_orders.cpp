@@ -259,12 +259,17 @@ class OrderApplier final : public ActionExecutor {
     if (!is_first_version_ && request.destination == ExternalAddress{}) {
       return tl::unexpected(ActionRefusal::invalid_destination);
     }
-    if (state_.operators.withdrawals.is_full()) return tl::unexpected(ActionRefusal::withdrawal_queue_full);
+    WithdrawalQueue& queue = state_.operators.withdrawals;
+    const bool has_shares = effects_.block->block->version >= 3;
+    if (has_shares ? !queue.has_room_for(index, request.amount) : queue.is_full()) {
+      return tl::unexpected(ActionRefusal::withdrawal_queue_full);
+    }
     TUVALO_TRY(to_action_result(exchange_.withdraw(index, request.amount)));
     const Hash id = effects_.block->key->get_secret().compute_prf("withdrawal-id", height_.value, position_);
     const WithdrawalAuthorization authorization{crypto::truncate_bytes<sizeof(WithdrawalId)>(id), request.amount,
                                                 request.destination};
-    state_.operators.withdrawals.add(authorization);
+    queue.add(authorization);
+    if (has_shares) ++queue.entry_counts[index];
     effects_.withdrawals.push_back({touch_account(index), authorization});
     return {};
   }

@@ -97,7 +97,21 @@ Result<> cast_vote(OperatorState& state, const Operator& voter, const Proposal& 
 
 }  // namespace
 
+bool WithdrawalQueue::has_room_for(exchange::AccountIndex account, Money amount) const {
+  constexpr size_t shared_count = max_count / 2;
+  constexpr size_t entries_per_doubling = 128;
+  constexpr size_t free_entries_per_own_entry = 32;
+  constexpr size_t trader_count = max_count - entries_per_doubling;
+  constexpr size_t small_amount_count = trader_count - 4 * entries_per_doubling;
+  const size_t count = hashes_.size();
+  if (count < shared_count || count >= trader_count) return count < shared_count;
+  if (amount.value >= micro_usd_per_usd << (1 + (count - shared_count) / entries_per_doubling)) return true;
+  const auto entry = entry_counts.find(account);
+  return count + (entry == entry_counts.end() ? 0 : entry->second) * free_entries_per_own_entry < small_amount_count;
+}
+
 std::vector<Hash> WithdrawalQueue::take_hashes() {
+  entry_counts.clear();
   std::ranges::sort(hashes_);
   return std::exchange(hashes_, {});
 }

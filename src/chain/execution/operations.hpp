@@ -16,10 +16,15 @@ class WithdrawalQueue {
 
   bool is_full() const { return hashes_.size() >= max_count; }
   void add(const protocol::WithdrawalAuthorization& authorization) { hashes_.push_back(compute_hash(authorization)); }
+  // From protocol version 3 on, whether a trader's withdrawal may enter. The second half of the queue is for accounts
+  // with few entries, and for amounts that double with every 128 entries. Its last entries are for operators.
+  bool has_room_for(exchange::AccountIndex account, protocol::Money amount) const;
   // Sorted, so that the order of execution stays hidden.
   std::vector<protocol::Hash> take_hashes();
 
   TUVALO_FIELDS(hashes_)
+
+  std::map<exchange::AccountIndex, uint32_t> entry_counts;  // Empty before protocol version 3.
 
  private:
   std::vector<protocol::Hash> hashes_;

@@ -12,7 +12,8 @@ constexpr uint32_t state_format_version = 3;
 
 // They follow the StateData in format 3. A state of protocol version 1 or 2 has format 2, which release 0.4.0 reads.
 auto get_format_3_fields(auto& data) {
-  return std::tie(data.operators.schedule.suspended_settlements, data.deposits.last_sequences);
+  return std::tie(data.operators.withdrawals.entry_counts, data.operators.schedule.suspended_settlements,
+                  data.deposits.last_sequences);
 }
 
 std::vector<uint64_t> get_funding_times_ms(const exchange::Exchange& exchange) {
