@@ -15,6 +15,8 @@ constexpr Duration max_disagreement = block_time_tolerance / 5;
 constexpr Duration min_step_delay = 30s;
 // A larger step waits longer in proportion: 12 minutes for a day, and 3 days for a year.
 constexpr Duration max_prompt_step = 1h;
+// After a restart of the committee, wall clocks that disagree wait this long for the readings of the other validators.
+constexpr Duration first_reading_timeout = 30s;
 // Keeps the arithmetic on a faulty peer's reading from overflowing.
 constexpr uint64_t max_time_ms = uint64_t{1} << 50;
 
@@ -36,6 +38,19 @@ Duration compute_median(WeightedOrigins values) {
   auto median = values.begin();
   for (Stake stake = median->second; 2 * stake.value < total_stake.value; stake += median->second) ++median;
   return median->first;
+}
+
+// Whether the validators that are missing from `values` cannot move their `median` by more than the tolerance.
+bool is_median_decided(const WeightedOrigins& values, Duration median, const Committee& committee) {
+  Stake earlier_stake;
+  Stake later_stake;
+  Stake missing_stake = committee.get_total_stake();
+  for (const auto& [origin, stake] : values) {
+    missing_stake -= stake;
+    if (origin < median - block_time_tolerance) earlier_stake += stake;
+    if (origin > median + block_time_tolerance) later_stake += stake;
+  }
+  return 2 * (missing_stake + std::max(earlier_stake, later_stake)).value <= committee.get_total_stake().value;
 }
 
 // The first value in `order` that is left once a third of the committee's stake is discarded.
@@ -104,18 +119,27 @@ void ChainClock::adjust_origin(Instant now, Duration elapsed, const Committee& c
   for (const auto& [sample, stake] : samples)
     wall_origins.emplace_back(std::clamp(wall_origin_, sample.wall_origin, sample.wall_origin + sample.uncertainty),
                               stake);
-  const Duration wall_median = compute_median(std::move(wall_origins));
+  const Duration wall_median = compute_median(wall_origins);
   const Duration certified_origin = to_origin(certified_time_ms_, now);
   const Duration initial_origin = std::max(add_remaining_lead(wall_median, now), certified_origin);
   Duration origin = chain_origin_.value_or(initial_origin);
   WeightedOrigins chain_origins;
+  Stake set_stake;
   Stake unset_stake;
   for (const auto& [sample, stake] : samples) {
     if (const std::optional<Duration> earliest = sample.chain_origin) {
       chain_origins.emplace_back(std::clamp(origin, *earliest, *earliest + sample.uncertainty), stake);
+      set_stake += stake;
     } else {
       unset_stake += stake;
     }
+  }
+  // Unless running chain clocks bound it, block time goes to `wall_median` at once, and cannot go back.
+  if (committee.is_reached(Threshold::one_honest, set_stake)) {
+    time_undecided_ = {};
+  } else if (time_undecided_ < first_reading_timeout && !is_median_decided(wall_origins, wall_median, committee)) {
+    time_undecided_ += elapsed;
+    return;
   }
   const Duration chain_midpoint =
       compute_trimmed_midpoint(std::move(chain_origins), committee, initial_origin, unset_stake);

@@ -56,7 +56,8 @@ class ChainClock {
   uint64_t certified_time_ms_ = 0;
   Duration host_clock_offset_{};
   Instant updated_at_;
-  Duration time_behind_{};  // for how long the committee's chain clocks have trailed its wall clocks
+  Duration time_undecided_{};  // for how long the first chain clocks have waited for more readings
+  Duration time_behind_{};     // for how long the committee's chain clocks have trailed its wall clocks
 };
 
 }  // namespace tuvalo::consensus

@@ -74,6 +74,21 @@ TEST_F(BlockTime, CountsAnOutageOfTheWholeClusterWhileItIsAhead) {
   EXPECT_NEAR(get_error_ms(), error_ms - 20'000 * 0.05, 200);
 }
 
+TEST(BlockTimeAtARestart, IgnoresAWrongMinorityThatIsMostOfTheFirstQuorum) {
+  for (const int64_t skew_ms : {86'400'000, -86'400'000}) {
+    Swarm swarm{SwarmOptions{.stakes = {{1, 1, 1, 1, 1, 1, 1}}}};
+    swarm.start_and_settle();
+    for (size_t i = 0; i < 7; ++i) swarm.crash(i);
+    for (size_t i = 0; i < 3; ++i) swarm.nodes[i].clock_skew_ms = skew_ms;
+    swarm.run_for(10s);
+    for (size_t i = 0; i < 5; ++i) swarm.start(i);
+    swarm.run_for(2s);
+    for (size_t i = 5; i < 7; ++i) swarm.start(i);
+    ASSERT_TRUE(swarm.wait_for_blocks(10, 20s));
+    EXPECT_NEAR(swarm.nodes[3].disk.executed_block->time_ms, swarm.get_wall_time_ms(), 1'000);
+  }
+}
+
 TEST_F(BlockTime, DoesNotStepBackInAValidatorThatHasHeardNoQuorum) {
   swarm.start(0);
   swarm.run_for(1s);
