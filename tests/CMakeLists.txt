@@ -25,7 +25,12 @@ add_dependencies(system_test tuvalo-next)
 file(GLOB_RECURSE node_tests CONFIGURE_DEPENDS *.test.js ${PROJECT_SOURCE_DIR}/sdk/typescript/test/*.test.js)
 foreach(test_file IN LISTS node_tests)
   cmake_path(GET test_file STEM name)
-  add_test(NAME node.${name} COMMAND env TUVALO_PROGRAM=$<TARGET_FILE:tuvalo> node ${test_file}
+  # The genesis of a released sample fixes its ports.
+  set(launcher "")
+  if(name MATCHES "^previous_release")
+    set(launcher ${PROJECT_SOURCE_DIR}/scripts/isolate-network)
+  endif()
+  add_test(NAME node.${name} COMMAND ${launcher} env TUVALO_PROGRAM=$<TARGET_FILE:tuvalo> node ${test_file}
            WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
   set_tests_properties(node.${name} PROPERTIES TIMEOUT 900 PROCESSORS 6)
 endforeach()

@@ -68,8 +68,12 @@ Result<std::vector<net::Address>> assign_ports(const CreateOptions& options, std
   size_t port_count = 0;
   for (const Node& node : nodes) port_count += get_port_count(node.role);
   size_t port = options.base_port.value_or(default_host_list_base_port);
-  if (!options.base_port && !options.host_list_path) port = TUVALO_TRY(reserve_ports(port_count, options.directory));
-  TUVALO_TRY(check_range("base port", port, 1, 65'536 - port_count));
+  if (options.base_port || options.host_list_path) {
+    TUVALO_TRY(check_range("base port", port, 1, 65'536 - port_count));
+    TUVALO_TRY(reserve_fixed_ports(port, port_count, options.directory));
+  } else {
+    port = TUVALO_TRY(reserve_ports(port_count, options.directory));
+  }
 
   std::vector<net::Address> addresses;
   for (Node& node : nodes) {

@@ -36,5 +36,14 @@ TEST_F(PortsTest, ConcurrentReservationsAreDisjoint) {
   EXPECT_EQ(ports.size(), pool_size);
 }
 
+TEST_F(PortsTest, FixedPortsAreReservedWhileAnyOwnerExists) {
+  {
+    const storage::TemporaryDirectory first_owner;
+    ASSERT_TRUE(reserve_fixed_ports(pool_.first_port, pool_size, first_owner.get_path(), pool_));
+    ASSERT_TRUE(reserve_fixed_ports(pool_.first_port, pool_size, directory_.get_path(), pool_));
+  }
+  EXPECT_FALSE(reserve_ports(1, directory_.get_path(), pool_));
+}
+
 }  // namespace
 }  // namespace tuvalo::devnet
