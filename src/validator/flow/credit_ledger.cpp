@@ -14,6 +14,9 @@ constexpr double usage_decay_seconds = 0.5;
 constexpr double work_per_usd_second = 40;
 constexpr double max_work_per_second = 400'000;
 constexpr double cancel_quota_factor = 2;
+// New actions are expected to cost what the account's last ones did, but together at most this many times the work of
+// its last block. Otherwise a few expensive actions would set the price of thousands of cheap ones.
+constexpr double max_surcharge_factor = 2;
 
 // For each account that has ever had collateral. A cascade leaves thousands without any, and they must still cancel.
 constexpr Quota floor_quota{.per_second = 2, .burst = 20};
@@ -49,17 +52,18 @@ double convert_to_usd(protocol::Money amount) {
 
 }  // namespace
 
-ActionKind classify_action(const protocol::Action& action) {
+ActionKind classify_action(const protocol::Action& action, const protocol::PublicKey& signer) {
   const auto* account_action = std::get_if<protocol::AccountAction>(&action.body);
   if (account_action == nullptr) return ActionKind::registration;
+  if (std::holds_alternative<protocol::RevokeKey>(account_action->operation) &&
+      crypto::derive_account_id(signer) == account_action->account)
+    return ActionKind::revocation;
   const auto* trading = std::get_if<protocol::TradingAction>(&account_action->operation);
   const Overloaded lowers_risk{
       [](const protocol::PlaceOrder& order) { return order.reduce_only; },
       [](const protocol::CancelOrder&) { return true; }, [](const protocol::CancelAll&) { return true; },
       [](const protocol::SetDeadManSwitch&) { return true; }, [](const auto&) { return false; }};
-  const bool is_cancel = trading != nullptr ? std::visit(lowers_risk, *trading)
-                                            : std::holds_alternative<protocol::RevokeKey>(account_action->operation);
-  return is_cancel ? ActionKind::cancel : ActionKind::order;
+  return trading != nullptr && std::visit(lowers_risk, *trading) ? ActionKind::cancel : ActionKind::order;
 }
 
 void CreditLedger::Account::decay(Instant now) {
@@ -73,15 +77,21 @@ void CreditLedger::Account::decay(Instant now) {
   carried_count *= debt_factor;
 }
 
+double CreditLedger::Account::estimate_work(int64_t action_count) const {
+  const auto count = static_cast<double>(action_count);
+  return std::min(work_per_action * count, count + surcharge_limit);
+}
+
 void CreditLedger::Account::prepay(int64_t action_count, ActionKind kind) {
-  const double work = work_per_action * static_cast<double>(action_count);
+  const double work = estimate_work(action_count);
+  surcharge_limit = std::clamp(surcharge_limit + static_cast<double>(action_count) - work, 0.0, surcharge_limit);
   usage += work;
   if (kind == ActionKind::cancel) cancel_usage += work;
   prepaid_work += work;
 }
 
 bool CreditLedger::Account::is_within_quota(ActionKind kind) const {
-  return usage + work_per_action * static_cast<double>(held_count) + 1 <=
+  return usage + estimate_work(held_count) + 1 <=
          compute_quota(collateral_usd) * (kind == ActionKind::cancel ? cancel_quota_factor : 1);
 }
 
@@ -137,6 +147,7 @@ void CreditLedger::charge_block(Instant now, protocol::Height height,
     account.usage += work - prepaid_work;
     account.cancel_usage += work - prepaid_work;
     if (action_count == 0) continue;
+    account.surcharge_limit = max_surcharge_factor * work;
     const double work_per_action = static_cast<double>(work) / action_count;
     account.work_per_action = std::min(work_per_action, std::exchange(account.last_work_per_action, work_per_action));
   }
@@ -202,10 +213,24 @@ double CreditLedger::get_fair_share(Instant now, const Account& account) {
 double CreditLedger::compute_share_ratio(Instant now, const Account& account, ActionKind kind) {
   const double usage = kind == ActionKind::cancel ? account.cancel_usage : account.usage;
   const double share = get_fair_share(now, account);
-  return share > 0 ? (usage + account.work_per_action * static_cast<double>(account.held_count)) / share : 1;
+  return share > 0 ? (usage + account.estimate_work(account.held_count)) / share : 1;
+}
+
+// A stolen key can use up every other limit of its account, so revocations have one of their own.
+bool CreditLedger::admit_revocation(Instant now, const AccountId& id) {
+  if (!is_funded(id) || !has_lane_credit(ActionKind::cancel, true)) return false;
+  TokenBucket& revocations = edit_account(now, id).revocations;
+  if (revocations.is_empty(floor_quota, now)) return false;
+  revocations.take(floor_quota, now);
+  ++admitted_count_;
+  return true;
 }
 
 std::optional<Denial> CreditLedger::admit_action(Instant now, const AccountId& id, ActionKind kind, bool is_direct) {
+  if (kind == ActionKind::revocation) {
+    if (admit_revocation(now, id)) return std::nullopt;
+    kind = ActionKind::cancel;
+  }
   Account account = load_account(now, id);
   const bool is_past_quota = !account.is_within_quota(kind);
   const bool is_shared = is_past_quota && (!collateral_.contains(id) || account.floor.is_empty(floor_quota, now));

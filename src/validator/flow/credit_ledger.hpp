@@ -23,8 +23,9 @@ enum class ActionKind : uint8_t {
   order,
   cancel,  // or any other action that can only lower risk
   registration,
+  revocation,  // of a trade-only key, by the account key
 };
-ActionKind classify_action(const protocol::Action& action);
+ActionKind classify_action(const protocol::Action& action, const protocol::PublicKey& signer);
 
 enum class Denial : uint8_t {
   quota,     // the account has used its quota, and the shared allowance is empty
@@ -43,6 +44,8 @@ class CreditLedger {
   // Returns nothing, and charges the account and the lane, if the action may enter the lane.
   [[nodiscard]] std::optional<Denial> admit_action(Instant now, const protocol::AccountId& id, ActionKind kind,
                                                    bool is_direct = false);
+  // Whether the account has ever had collateral.
+  bool is_funded(const protocol::AccountId& id) const { return collateral_.contains(id); }
   // If not, leaders promise its orders only once an ingress has admitted them.
   bool is_within_quota(Instant now, const protocol::AccountId& id) const {
     return load_account(now, id).is_within_quota(ActionKind::order);
@@ -70,14 +73,17 @@ class CreditLedger {
     double collateral_usd = 0;
     Instant update_time;
     TokenBucket floor;
+    TokenBucket revocations;
     double usage = 0;
     double cancel_usage = 0;  // the part that is not known to be orders
     double prepaid_work = 0;  // charged here, and not yet reported by a block
     double carried_count = 0;
     double work_per_action = 1;  // the lesser of its last two blocks, so one cancel-all does not count
     double last_work_per_action = 1;
+    double surcharge_limit = 0;  // of the estimated work, beyond 1 per action, until the next block reports
     int64_t held_count = 0;
 
+    double estimate_work(int64_t action_count) const;
     void decay(Instant now);
     void prepay(int64_t action_count, ActionKind kind);
     bool is_within_quota(ActionKind kind) const;
@@ -86,6 +92,7 @@ class CreditLedger {
   Account load_account(Instant now, const protocol::AccountId& id) const;
   Account& edit_account(Instant now, const protocol::AccountId& id);
   Account& store_account(const protocol::AccountId& id, const Account& account);
+  bool admit_revocation(Instant now, const protocol::AccountId& id);
   bool has_shared_allowance(Instant now, ActionKind kind) const;
   void take_shared_allowance(Instant now, const Account& account);
   bool has_lane_credit(ActionKind kind, bool is_fair) const;

@@ -224,5 +224,26 @@ TEST_F(CreditLedgerTest, IdleAccountsAreForgottenInBoundedSteps) {
   for (size_t index = 0; index < 5'000; ++index) EXPECT_EQ(ledger.is_within_quota(now, make_id(index)), index != 4'999);
 }
 
+TEST_F(CreditLedgerTest, TwoCancelAllsDoNotSetThePriceOfLaterQuotes) {
+  for (int block = 0; block < 2; ++block) charge_block({{make_id(0), make_usd(10'000), 1, 4'001}});
+  for (int quote = 0; quote < 8'000; ++quote) {
+    ASSERT_EQ(ledgers[0].admit_action(now, make_id(0), ActionKind::order), std::nullopt) << quote;
+    ASSERT_EQ(ledgers[1].hold_promise(now, make_id(0), ActionKind::order) == Denial::quota, false) << quote;
+  }
+}
+
+TEST_F(CreditLedgerTest, ATradeKeyCannotUseUpTheCreditOfItsRevocation) {
+  const protocol::PublicKey account_key = crypto::hash_encoded("test/account", size_t{0});
+  const protocol::PublicKey trade_key = crypto::hash_encoded("test/trade-key", 0);
+  const protocol::Action revocation{{}, protocol::AccountAction{make_id(0), protocol::RevokeKey{trade_key}}};
+  charge_block({{make_id(0), make_usd(5)}});
+  for (const ActionKind kind : {ActionKind::cancel, classify_action(revocation, trade_key)}) {
+    std::optional<Denial> denial;
+    while (!denial) denial = ledgers[0].admit_action(now, make_id(0), kind);
+  }
+  for (int key_index = 0; key_index < 16; ++key_index)
+    EXPECT_EQ(ledgers[0].admit_action(now, make_id(0), classify_action(revocation, account_key)), std::nullopt);
+}
+
 }  // namespace
 }  // namespace tuvalo::flow

@@ -10,7 +10,7 @@ std::optional<ActionSummary> summarize_action(const crypto::SignedAction& signed
   if (!action) return std::nullopt;
   const auto* body = std::get_if<protocol::AccountAction>(&action->body);
   return ActionSummary{body != nullptr ? body->account : crypto::derive_account_id(signed_action.signer),
-                       action->expiry, flow::classify_action(*action)};
+                       action->expiry, flow::classify_action(*action, signed_action.signer)};
 }
 
 PreparedOrders reserve_orders(size_t order_count) {
