@@ -16,6 +16,9 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   // A host name is resolved on `resolver`.
   void start_as_client(const ConnectOptions& options, Resolver& resolver);
   void start_as_server(Socket socket, Address remote_address, std::shared_ptr<void> listener_slot, Duration timeout);
+  bool is_pending() const { return on_finish_ != nullptr; }
+  // Closes the socket and reports `cause`, unless the handshake has finished.
+  void fail(const std::string& cause);
 
  private:
   void start_timer(Duration timeout);
@@ -25,7 +28,6 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   void receive_input();
   void compute_step();
   void send_output(Result<bool> progress);
-  void fail(const std::string& cause);
 
   EventLoop& loop_;
   WorkerPool& pool_;

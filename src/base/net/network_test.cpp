@@ -321,5 +321,14 @@ TEST_F(NetworkTest, LimitsConnectionCount) {
   EXPECT_TRUE(connect());
 }
 
+TEST_F(NetworkTest, SilentSocketsGiveWayAtTheConnectionLimit) {
+  listen_options.max_connection_count = 1;
+  listen_options.handshake_timeout = 1h;
+  start_listener();
+  Tcp::socket socket = connect_plain_socket();
+  ASSERT_TRUE(connect());
+  wait_for_end_of_stream(socket);
+}
+
 }  // namespace
 }  // namespace tuvalo::net

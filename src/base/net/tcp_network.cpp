@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <deque>
+
 #include "net/handshake.hpp"
 
 namespace tuvalo::net {
@@ -40,9 +42,20 @@ class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
   }
 
  private:
+  std::shared_ptr<Handshake> find_oldest_handshake() {
+    for (; !handshakes_.empty(); handshakes_.pop_front()) {
+      if (auto handshake = handshakes_.front().lock(); handshake && handshake->is_pending()) return handshake;
+    }
+    return nullptr;
+  }
+
+  // At the limit the oldest unfinished handshake gives way, so silent sockets cannot keep clients out.
   void start_handshake(Socket socket, Address remote_address) {
+    const std::shared_ptr<Handshake> oldest = find_oldest_handshake();
     if (static_cast<size_t>(slots_.use_count()) > options_.max_connection_count) {
-      return log_refusal(fmt::format("the limit of {} connections is reached", options_.max_connection_count));
+      const std::string cause = fmt::format("the limit of {} connections is reached", options_.max_connection_count);
+      if (!oldest) return log_refusal(cause);
+      oldest->fail(cause);
     }
     auto on_finish = [weak_self = weak_from_this()](Result<SecureSocket> secure_socket) {
       const auto self = weak_self.lock();
@@ -50,8 +63,10 @@ class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
       if (!secure_socket) return self->log_refusal(secure_socket.error().message);
       self->admit_connection(*self->network_.add_connection(std::move(*secure_socket), self->options_.limits));
     };
-    std::make_shared<Handshake>(network_.loop_, network_.handshake_pool_, context_, std::move(on_finish))
-        ->start_as_server(std::move(socket), std::move(remote_address), slots_, options_.handshake_timeout);
+    const auto handshake =
+        std::make_shared<Handshake>(network_.loop_, network_.handshake_pool_, context_, std::move(on_finish));
+    handshakes_.push_back(handshake);
+    handshake->start_as_server(std::move(socket), std::move(remote_address), slots_, options_.handshake_timeout);
   }
 
   void admit_connection(TcpConnection& connection) {
@@ -77,6 +92,7 @@ class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
   ListenOptions options_;
   AcceptHandler on_accept_;
   TlsContext context_;
+  std::deque<std::weak_ptr<Handshake>> handshakes_;         // In the order accepted.
   std::shared_ptr<void> slots_ = std::make_shared<char>();  // Every open socket holds one copy.
   std::chrono::steady_clock::time_point next_log_time_;
   std::atomic<bool> is_closed_ = false;
