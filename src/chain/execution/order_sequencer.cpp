@@ -7,16 +7,35 @@ namespace tuvalo::execution {
 using protocol::ArrivalRank;
 using protocol::deferred_rank;
 
+namespace {
+
+// One above the highest rank other than deferred_rank.
+ArrivalRank find_end_rank(std::span<const ArrivalRank> ranks) {
+  ArrivalRank end_rank = 0;
+  for (const ArrivalRank rank : ranks) {
+    if (rank != deferred_rank) end_rank = std::max<ArrivalRank>(end_rank, rank + 1);
+  }
+  return end_rank;
+}
+
+}  // namespace
+
 // A counting sort, which is stable.
 SequencedOrders OrderSequencer::sequence_orders(const OpenedBlock& block) {
   SequencedOrders result{.inherited = std::exchange(deferred_, {})};
   const protocol::ArrivalRanks& ranks = block.block->payload.arrival_ranks;
-  const std::vector<ArrivalRank> inherited_ranks = ranks.inherited.expand(result.inherited.size());
+  std::vector<ArrivalRank> inherited_ranks = ranks.inherited.expand(result.inherited.size());
   const std::vector<ArrivalRank> carried_ranks = ranks.carried.expand(block.order_count);
 
-  std::array<size_t, deferred_rank + 2> offsets{};
+  // An inherited order cannot be deferred again, and comes last instead.
+  const ArrivalRank end_rank = std::max(find_end_rank(inherited_ranks), find_end_rank(carried_ranks));
+  std::ranges::replace(inherited_ranks, deferred_rank, end_rank);
+
+  std::vector<size_t> offsets(end_rank + 2);
   for (const ArrivalRank rank : inherited_ranks) ++offsets[rank + 1];
-  for (const ArrivalRank rank : carried_ranks) offsets[rank + 1] += rank != deferred_rank ? 1 : 0;
+  for (const ArrivalRank rank : carried_ranks) {
+    if (rank != deferred_rank) ++offsets[rank + 1];
+  }
   std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
 
   result.sequence.resize(offsets.back());

@@ -41,5 +41,10 @@ TEST(OrderSequencerTest, DeferredOrdersRunInTheNextBlockAlsoAfterASnapshot) {
   EXPECT_EQ(sequence_block(sequencer, "", {}), "");
 }
 
+TEST(OrderSequencer, SortsRanksOfMoreThanOneByte) {
+  OrderSequencer sequencer;
+  EXPECT_EQ(sequence_block(sequencer, "abcd", {deferred_rank - 1, 256, 255, 1}), "dcba");
+}
+
 }  // namespace
 }  // namespace tuvalo::execution

@@ -26,6 +26,21 @@ size_t RankList::count_orders(ArrivalRank lowest_rank) const {
   return order_count;
 }
 
+void RankList::write_runs(Encoder& encoder, ProtocolVersion version) const {
+  if (version > 2) return encoder.write(runs_);
+  if (version < 2) return;
+  encoder.write(static_cast<uint32_t>(runs_.size()));
+  for (const Run& run : runs_) encoder.write(static_cast<uint8_t>(run.rank), run.repeat_count);
+}
+
+void RankList::read_runs(Decoder& decoder, ProtocolVersion version) {
+  runs_.clear();
+  if (version > 2) return decoder.read(runs_);
+  if (version < 2) return;
+  for (const auto& [rank, repeat_count] : decoder.read<std::vector<FixedBytes<2>>>())
+    runs_.push_back({rank > max_version_2_rank ? deferred_rank : ArrivalRank{rank}, repeat_count});
+}
+
 bool ArrivalRanks::is_within(const ArrivalRanks& parent, size_t order_count) const {
   return carried.count_orders() <= order_count &&
          inherited.count_orders() <= parent.carried.count_orders(deferred_rank);

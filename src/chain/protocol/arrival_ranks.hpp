@@ -5,12 +5,19 @@
 // are deferred: they execute in the next block, whose leader ranks them among its own.
 #pragma once
 
+#include "protocol/version.hpp"
 #include "util/codec.hpp"
 
 namespace tuvalo::protocol {
 
-using ArrivalRank = uint8_t;
-inline constexpr ArrivalRank deferred_rank = UINT8_MAX;
+using ArrivalRank = uint16_t;
+inline constexpr ArrivalRank deferred_rank = UINT16_MAX;
+// Version 2 encodes a rank in one byte, whose highest value is deferred_rank.
+inline constexpr ArrivalRank max_version_2_rank = UINT8_MAX - 1;
+
+constexpr ArrivalRank get_max_rank(ProtocolVersion version) {
+  return version > 2 ? deferred_rank - 1 : max_version_2_rank;
+}
 
 // One rank per order, run-length encoded.
 class RankList {
@@ -21,6 +28,9 @@ class RankList {
   size_t count_orders(ArrivalRank lowest_rank = 0) const;
   bool is_empty() const { return runs_.empty(); }
 
+  // In the format of a block of `version`. No rank but deferred_rank may exceed get_max_rank(version).
+  void write_runs(Encoder& encoder, ProtocolVersion version) const;
+  void read_runs(Decoder& decoder, ProtocolVersion version);
   TUVALO_FIELDS(runs_)
 
  private:

@@ -39,7 +39,8 @@ void Block::encode_to(Encoder& encoder) const {
   const auto flags = static_cast<uint8_t>((version - 1) << 1 | (is_epoch_tail ? 1 : 0));
   encoder.write(epoch, round, height, flags, proposer, time_ms, parent, payload.lane_tips, payload.result_certificate,
                 payload.next_epoch);
-  if (version > first_protocol_version) encoder.write(payload.arrival_ranks);
+  payload.arrival_ranks.inherited.write_runs(encoder, version);
+  payload.arrival_ranks.carried.write_runs(encoder, version);
 }
 
 void Block::decode_from(Decoder& decoder) {
@@ -48,7 +49,8 @@ void Block::decode_from(Decoder& decoder) {
                payload.next_epoch);
   is_epoch_tail = (flags & 1) == 1;
   version = static_cast<ProtocolVersion>((flags >> 1) + 1);
-  payload.arrival_ranks = version > first_protocol_version ? decoder.read<ArrivalRanks>() : ArrivalRanks();
+  payload.arrival_ranks.inherited.read_runs(decoder, version);
+  payload.arrival_ranks.carried.read_runs(decoder, version);
 }
 
 std::optional<EpochProof> Block::get_epoch_proof() const {

@@ -9,7 +9,7 @@ struct CarriedOrder {
   Hash id{};
   Height height = 0;      // Of the block that carries it.
   bool is_valid = false;  // By its verdict and its key.
-  uint8_t rank = 0;
+  uint16_t rank = 0;
 };
 
 struct BlockArrivals {

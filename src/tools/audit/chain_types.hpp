@@ -130,8 +130,9 @@ struct LaneTip {
   Hash digest;
 };
 
+template <class Rank>
 struct RankRun {
-  uint8_t rank;
+  Rank rank;             // Its highest value defers the orders.
   uint8_t repeat_count;  // The run has one more order than this.
 };
 
@@ -146,15 +147,18 @@ struct Block {
   std::vector<LaneTip> lane_tips;
   std::optional<ResultCertificate> result_certificate;
   std::optional<EpochInfo> next_epoch;
-  std::vector<RankRun> inherited_ranks;
-  std::vector<RankRun> carried_ranks;
+  std::vector<RankRun<uint8_t>> version_2_inherited_ranks;
+  std::vector<RankRun<uint8_t>> version_2_carried_ranks;
+  std::vector<RankRun<uint16_t>> inherited_ranks;
+  std::vector<RankRun<uint16_t>> carried_ranks;
 
   int get_version() const { return (flags >> 1) + 1; }
   bool is_epoch_tail() const { return (flags & 1) != 0; }
   static void visit_fields(auto& self, const auto& visit) {
     visit(self.epoch, self.round, self.height, self.flags, self.proposer, self.time_ms, self.parent, self.lane_tips,
           self.result_certificate, self.next_epoch);
-    if (self.get_version() > 1) visit(self.inherited_ranks, self.carried_ranks);
+    if (self.get_version() == 2) visit(self.version_2_inherited_ranks, self.version_2_carried_ranks);
+    if (self.get_version() > 2) visit(self.inherited_ranks, self.carried_ranks);
   }
 };
 

@@ -232,7 +232,8 @@ protocol::ArrivalRanks LeaderService::rank_orders(const PendingPayload& pending,
   }
   return tracker_.rank_orders(
       pending.slot, *cutoff_->time, full_parent ? &*full_parent : nullptr,
-      sort_batches(lanes_.get_lanes().find_batches(parent->payload.lane_tips, tips), parent->height + 1));
+      sort_batches(lanes_.get_lanes().find_batches(parent->payload.lane_tips, tips), parent->height + 1),
+      pending.version);
 }
 
 Duration LeaderService::compute_carry_wait(const Slot& slot, size_t order_count) const {

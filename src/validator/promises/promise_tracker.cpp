@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "promises/arrival_ranking.hpp"
 #include "protocol/limits.hpp"
 
 namespace tuvalo::promises {
@@ -11,17 +12,8 @@ using namespace protocol;
 
 // Batches are decrypted only while there are promises to match. A slot's first promise also looks this far back.
 constexpr Duration match_lookback = 40ms;
-// Orders that arrive within one such interval may share a rank.
-constexpr Duration rank_interval = 500us;
-constexpr ArrivalRank last_rank = deferred_rank - 1;
 // An epoch has no more blocks than rounds, and a deferred order is judged by the block that carries it.
 constexpr Round last_previous_key_round{previous_key_blocks};
-
-ArrivalRank compute_rank(Instant arrival_time, Instant cutoff_time) {
-  if (arrival_time > cutoff_time) return deferred_rank;
-  if (arrival_time < cutoff_time - last_rank * rank_interval) return 0;
-  return static_cast<ArrivalRank>(last_rank - (cutoff_time - arrival_time) / rank_interval);
-}
 
 }  // namespace
 
@@ -131,22 +123,26 @@ bool PromiseTracker::is_timely(const Slot& slot, const Batch& batch, Instant cut
 }
 
 ArrivalRanks PromiseTracker::rank_orders(const Slot& slot, Instant cutoff_time, const FullBlock* parent,
-                                         std::span<const VerifiedBatch> batches) const {
-  const auto list_ranks = [&](std::span<const VerifiedBatch> entries) {
-    std::vector<ArrivalRank> ranks;
-    for (const VerifiedBatch& entry : entries) {
-      for (const Instant time : get_arrival_times(slot, *entry.batch)) ranks.push_back(compute_rank(time, cutoff_time));
-    }
-    return ranks;
+                                         std::span<const VerifiedBatch> batches, ProtocolVersion version) const {
+  const auto list_times = [&](std::span<const VerifiedBatch> entries) {
+    std::vector<Instant> times;
+    for (const VerifiedBatch& entry : entries)
+      std::ranges::copy(get_arrival_times(slot, *entry.batch), std::back_inserter(times));
+    return times;
   };
-  ArrivalRanks result;
-  for (const ArrivalRank rank : list_ranks(batches)) result.carried.append(rank);
-  if (parent == nullptr) return result;
-  const std::vector<ArrivalRank> ranks = list_ranks(parent->batches);
-  const std::vector<ArrivalRank> parent_ranks = parent->block->payload.arrival_ranks.carried.expand(ranks.size());
-  for (size_t i = 0; i < ranks.size(); ++i) {
-    if (parent_ranks[i] == deferred_rank) result.inherited.append(ranks[i]);
+  std::vector<Instant> times = list_times(batches);
+  const size_t carried_count = times.size();
+  if (parent != nullptr) {
+    const std::vector<Instant> parent_times = list_times(parent->batches);
+    const std::vector<ArrivalRank> parent_ranks =
+        parent->block->payload.arrival_ranks.carried.expand(parent_times.size());
+    for (size_t i = 0; i < parent_times.size(); ++i) {
+      if (parent_ranks[i] == deferred_rank) times.push_back(parent_times[i]);
+    }
   }
+  const std::vector<ArrivalRank> ranks = compute_ranks(times, cutoff_time, get_max_rank(version));
+  ArrivalRanks result;
+  for (size_t i = 0; i < ranks.size(); ++i) (i < carried_count ? result.carried : result.inherited).append(ranks[i]);
   return result;
 }
 

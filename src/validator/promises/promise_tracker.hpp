@@ -43,7 +43,8 @@ class PromiseTracker {
   bool is_timely(const Slot& slot, const protocol::Batch& batch, Instant cutoff_time) const;
   // `parent` is null if its batches are unknown. `batches` are in execution order.
   protocol::ArrivalRanks rank_orders(const Slot& slot, Instant cutoff_time, const protocol::FullBlock* parent,
-                                     std::span<const protocol::VerifiedBatch> batches) const;
+                                     std::span<const protocol::VerifiedBatch> batches,
+                                     protocol::ProtocolVersion version = protocol::latest_protocol_version) const;
 
  private:
   struct SeenBatch {

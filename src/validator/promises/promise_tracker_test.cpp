@@ -142,5 +142,22 @@ TEST_F(PromiseTrackerTest, RanksFollowFirstSightAndDeferWhatCameAfterTheCutoff) 
   EXPECT_THAT(inherited.expand(1), ElementsAre(254 - 98));
 }
 
+TEST_F(PromiseTrackerTest, RanksKeepTheOrderOfArrivalThroughAStall) {
+  const auto count_distinct_ranks = [&](ProtocolVersion version, size_t order_count) {
+    std::vector<VerifiedBatch> batches;
+    while (batches.size() < order_count) batches.push_back({receive_batch({first})});
+    Block block{.version = version};
+    block.payload.arrival_ranks = tracker.rank_orders(slot, now + 1min, nullptr, batches, version);
+    std::vector<ArrivalRank> ranks =
+        decode<Block>(encode(block)).value().payload.arrival_ranks.carried.expand(order_count);
+    EXPECT_TRUE(std::ranges::is_sorted(ranks));
+    EXPECT_NE(ranks.back(), deferred_rank);
+    return std::ranges::unique(ranks).begin() - ranks.begin();
+  };
+  EXPECT_EQ(count_distinct_ranks(2, 2), 2);
+  EXPECT_EQ(count_distinct_ranks(2, 1'000), 255);
+  EXPECT_EQ(count_distinct_ranks(3, 1'000), 1'000);
+}
+
 }  // namespace
 }  // namespace tuvalo::promises
