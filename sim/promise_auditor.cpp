@@ -29,6 +29,9 @@ void PromiseAuditor::on_frame(uint16_t server_port, const Bytes& frame) {
   } else if (const auto preconfirmation = decode<Preconfirmation>(content)) {
     const Promise& promise = preconfirmation->promise.promise;
     promises_.emplace(std::pair(promise.epoch, promise.round), preconfirmation->compute_leaves());
+    for (const crypto::OrderFingerprint& order : preconfirmation->orders) {
+      if (valid_leaves_.contains(compute_promise_leaf(order))) order_promises_[order.commitment].push_back(promise);
+    }
   }
 }
 

@@ -25,6 +25,8 @@ class PromiseAuditor {
 
   // Null until a final block has announced the epoch, and if its dealer alone was a quorum.
   const crypto::EpochSecret* find_secret(protocol::Epoch epoch) const;
+  // Every promise that a validator has sent for the order, whether or not its client got or reported it.
+  const std::vector<protocol::Promise>& list_promises(const protocol::OrderId& id) { return order_promises_[id]; }
   // Whether each promise found broken has valid evidence, and its leader, if Byzantine, is slashed. One whose
   // batches too few validators hold is counted as unprovable instead.
   bool is_settled() const { return open_cases_.empty(); }
@@ -72,6 +74,7 @@ class PromiseAuditor {
   std::multimap<protocol::Hash, Carriage> carriages_;  // by leaf
   std::set<protocol::Hash> valid_leaves_;
   std::multimap<std::pair<protocol::Epoch, protocol::Round>, protocol::PromisedLeaves> promises_;
+  std::map<protocol::OrderId, std::vector<protocol::Promise>> order_promises_;
   std::list<Case> open_cases_;
   Instant next_submit_time_;
   size_t kept_count_ = 0;

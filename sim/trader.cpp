@@ -103,7 +103,8 @@ void Trader::resolve(const client::OrderRef& order, OrderState state) {
 }
 
 void Trader::on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& preconfirmed) {
-  const Promise& promise = promises_.emplace(order.id, preconfirmed->message.promise.promise).first->second;
+  const Promise& promise = preconfirmed->message.promise.promise;
+  refused_ids_.erase(order.id);
   spdlog::debug("order {} is promised for round {} of epoch {}", format_id(order.id), promise.round, promise.epoch);
 }
 
@@ -162,15 +163,21 @@ void Trader::check_history() {
   for (const auto& [id, state] : orders_) {
     if (state == OrderState::sent) checker_.fail("P3: order {} of trader {} never ended", format_id(id), host_);
   }
-  for (const auto& [id, promise] : promises_) {
+  for (const auto& [id, state] : orders_) {
+    // A client that reports a refusal in place of a promise has told later actions not to wait for the order.
+    if (is_faulty_ || refused_ids_.contains(id)) continue;
     // A trader who misses the refusal of an unregistered account is told of a drop, which Checker::check_drop() judges.
     const Checker::Execution* execution = checker_.find_execution(id);
     if (execution != nullptr && !execution->is_registered) continue;
-    const BlockPtr block = checker_.find_block(promise.epoch, promise.round);
-    const bool is_kept = block && !block->is_epoch_tail && !checker_.is_excused(block->proposer);
-    if (is_kept && block->height <= expiry_heights_.at(id) && !is_faulty_ && orders_.at(id) == OrderState::dropped) {
-      checker_.fail("P3: order {} of trader {} was dropped, although block {} kept its promise", format_id(id), host_,
-                    block->height);
+    const bool was_skipped = execution != nullptr && execution->outcome.refusal == Refusal(ActionRefusal::skipped);
+    if (state != OrderState::dropped && !was_skipped) continue;
+    for (const Promise& promise : cluster_.promises.list_promises(id)) {
+      const BlockPtr block = checker_.find_block(promise.epoch, promise.round);
+      const bool is_kept = block && !block->is_epoch_tail && !checker_.is_excused(block->proposer);
+      if (is_kept && block->height <= expiry_heights_.at(id)) {
+        checker_.fail("P3: order {} of trader {} was dropped, although block {} kept its promise", format_id(id), host_,
+                      block->height);
+      }
     }
   }
 }

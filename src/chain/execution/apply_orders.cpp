@@ -9,8 +9,6 @@ using exchange::AccountIndex;
 
 namespace {
 
-// From the block that carries an order to the one with its outcome. Its arrival rank may defer it by one.
-constexpr uint64_t max_outcome_delay_blocks = max_stream_wait_blocks + 1;
 // Every validator checks the possession proof of a Register, also for an account that exists.
 constexpr uint32_t repeated_registration_work = 64;
 
@@ -46,7 +44,7 @@ class OrderApplier final : public ActionExecutor {
     effects_.accounts.reserve(orders.size() / 4);
     take_events();
     first_event_index_ = static_cast<uint32_t>(effects_.events.size());
-    if (!is_first_version_) state_.streams.begin_block(height_);
+    if (!is_first_version_) state_.streams.begin_block(height_, effects_.block->block->version);
     for (uint32_t index = 0; index < orders.size(); ++index) {
       if (index % batch_size == 0) prefetch_actions(orders.subspan(index));
       if (index + batch_size < orders.size()) exchange::prefetch_objects(std::span(orders[index + batch_size], 1));
@@ -63,6 +61,8 @@ class OrderApplier final : public ActionExecutor {
 
   void set_padding(OrderSequence orders) {
     const bool has_orders = !orders.empty() || effects_.block->order_count > 0;
+    // From the block that carries an order to the one with its outcome. Its arrival rank may defer it by one.
+    const uint64_t max_outcome_delay_blocks = get_max_stream_wait_blocks(effects_.block->block->version) + 1;
     if (has_orders && !is_first_version_) state_.last_padded_height = height_ + max_outcome_delay_blocks;
     effects_.may_have_outcomes = has_orders || height_ <= state_.last_padded_height;
   }

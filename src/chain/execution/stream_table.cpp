@@ -33,6 +33,10 @@ void refuse_unless_cancel(const ActionRef& action, ActionRefusal refusal, Action
 
 }  // namespace
 
+uint64_t get_max_stream_wait_blocks(ProtocolVersion version) {
+  return version > 2 ? max_expiry_blocks : max_stream_wait_blocks;
+}
+
 size_t compute_max_stream_count(bool is_account_key, bool is_funded) {
   return (is_funded ? funded_stream_count : unfunded_stream_count) * (is_account_key ? 2 : 1);
 }
@@ -108,10 +112,10 @@ void StreamTable::add_early_action(Stream& stream, const ActionRef& action, Acti
 
   // Clients report an action as dropped once its expiry height has passed, so it never waits beyond that.
   WaitingAction entry{action.id, action.expiry, action.body,
-                      std::min(height_ + max_stream_wait_blocks, action.expiry.height)};
+                      std::min(height_ + get_max_stream_wait_blocks(version_), action.expiry.height)};
   if (is_cancel) {
     entry.cancel_result = executor.execute_action(action, false);
-    entry.deadline = height_ + default_expiry_blocks;
+    entry.deadline = std::max(entry.deadline, height_ + default_expiry_blocks);
   }
   stream.last_height = height_;
   stream.waiting.emplace(position.sequence, std::make_shared<const WaitingAction>(entry));

@@ -13,9 +13,12 @@
 namespace tuvalo::execution {
 
 // Over all accounts, at the end of a block. It bounds the state, and the work that a block inherits from earlier ones.
-// Under overload nearly every action follows a refused one, so it holds max_stream_wait_blocks full blocks.
+// Under overload nearly every action follows a refused one, so it holds several full blocks.
 inline constexpr size_t max_waiting_action_count = 131'072;
 
+// From version 3 only its expiry height ends an action's wait, so a predecessor that expires no later is never skipped
+// while a leader can still keep a promise for it.
+uint64_t get_max_stream_wait_blocks(protocol::ProtocolVersion version);
 // The account key may open twice as many streams, so trade keys cannot keep it from revoking them.
 size_t compute_max_stream_count(bool is_account_key, bool is_funded);
 // Past max_waiting_action_count, the accounts with the most waiting actions per unit of weight skip their gaps.
@@ -43,7 +46,10 @@ class ActionExecutor {
 
 class StreamTable {
  public:
-  void begin_block(protocol::Height height) { height_ = height; }
+  void begin_block(protocol::Height height, protocol::ProtocolVersion version) {
+    height_ = height;
+    version_ = version;
+  }
   // Executes, refuses or keeps `action`, which must have a stream position, and executes the actions that it releases.
   void add_action(const ActionRef& action, ActionExecutor& executor);
   // Executes the actions whose wait ends with this block.
@@ -102,6 +108,8 @@ class StreamTable {
 
   protocol::Height height_;
   std::vector<AccountStreams> accounts_;  // Up to the highest index that has had a stream.
+
+  protocol::ProtocolVersion version_ = 0;  // Of the current block, and not part of the state.
 
   // Derived from `accounts_`.
   std::set<exchange::AccountIndex> waiting_accounts_;

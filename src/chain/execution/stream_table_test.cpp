@@ -21,6 +21,8 @@ StreamPosition make_position(uint64_t sequence, bool requires_predecessor = fals
 
 class StreamsTest : public testing::Test {
  protected:
+  explicit StreamsTest(ProtocolVersion version = latest_protocol_version) : chain(make_test_genesis(), version) {}
+
   crypto::SignedAction sign(const AccountOperation& operation, const StreamPosition& position,
                             uint64_t expiry_blocks = max_expiry_blocks) {
     return chain.sign(signer, {{chain.state.get_height() + expiry_blocks, UINT64_MAX},
@@ -68,7 +70,24 @@ TEST_F(StreamsTest, ACancelAllWaitsForTheOrderThatItOvertook) {
   EXPECT_THAT(update.outcomes, ElementsAre(OrderOutcome{order, 0, {}, 0, 1}, OrderOutcome{cancel_all, 1, {}, 1, 1}));
 }
 
-TEST_F(StreamsTest, AGapIsSkippedAfterThreeBlocksAndStaysSkippedUntilItsActionExpires) {
+TEST_F(StreamsTest, AGapStaysOpenUntilItsActionExpires) {
+  const crypto::SignedAction late = sign(make_order(1), make_position(1));
+  const OrderId cancel = submit(CancelOrder{9, 0}, make_position(2));
+  const OrderId successor = submit_order(3);
+  EXPECT_THAT(run_block(), ElementsAre(cancel));
+  while (chain.state.get_height() + 1 < decode_expiry(late.action).height) ASSERT_THAT(run_block(), IsEmpty());
+  chain.state = decode<State>(encode(chain.state)).value();
+  const OrderId order = chain.submit(late);
+  EXPECT_THAT(run_block(), ElementsAre(order, successor));
+  EXPECT_EQ(get_view().open_orders.size(), 2);
+}
+
+class Version2StreamsTest : public StreamsTest {
+ protected:
+  Version2StreamsTest() : StreamsTest(2) {}
+};
+
+TEST_F(Version2StreamsTest, AGapIsSkippedAfterThreeBlocksAndStaysSkippedUntilItsActionExpires) {
   const crypto::SignedAction late = sign(make_order(1), make_position(1));
   const OrderId cancel_all = submit(CancelAll{}, make_position(2));
   for (uint64_t block = 0; block < max_stream_wait_blocks; ++block) EXPECT_THAT(run_block(), IsEmpty());
@@ -146,7 +165,7 @@ TEST_F(StreamsTest, RevokingAKeyStopsItsWaitingActions) {
   use_trade_key();
   const OrderId waiting = submit_order(2);
   chain.submit(alice, RevokeKey{signer.get_public_key()});
-  chain.run_blocks(max_stream_wait_blocks + 1);
+  chain.run_blocks(max_expiry_blocks);
   EXPECT_EQ(chain.get_outcomes(waiting), "unauthorized_key");
 }
 
@@ -187,7 +206,7 @@ TEST_F(StreamsTest, OutputCountsDoNotShowWhetherAnActionWaited) {
   for (const uint64_t sequence : {1, 3}) {
     chain.run_blocks(10);
     submit_order(sequence);
-    for (uint64_t block = 0; block <= max_stream_wait_blocks; ++block) EXPECT_EQ(chain.run_block().outputs.size(), 32);
+    for (uint64_t block = 0; block <= max_expiry_blocks; ++block) EXPECT_EQ(chain.run_block().outputs.size(), 32);
   }
 }
 
@@ -228,7 +247,7 @@ TEST(StreamTable, AFullTableSkipsTheGapsOfTheLeastBackedAccountAndLosesNoAction)
   const auto add_action = [&](exchange::AccountIndex account, uint64_t sequence) {
     table.add_action({account, {}, {}, {Height(10), UINT64_MAX}, {{}, CancelAll{}, make_position(sequence)}}, executor);
   };
-  table.begin_block(Height(1));
+  table.begin_block(Height(1), 2);
   for (uint64_t sequence = 2; sequence <= last_sequence; ++sequence) {
     for (const exchange::AccountIndex account : {0, 1}) add_action(account, sequence);
   }
@@ -236,7 +255,7 @@ TEST(StreamTable, AFullTableSkipsTheGapsOfTheLeastBackedAccountAndLosesNoAction)
   EXPECT_THAT(executor.sequences, IsEmpty());
 
   table = decode<StreamTable>(encode(table)).value();
-  table.begin_block(Height(2));
+  table.begin_block(Height(2), 2);
   for (uint64_t sequence = 2; sequence <= 6; ++sequence) add_action(2, sequence);
   add_action(3, 2);
   table.end_block(executor);
@@ -244,12 +263,12 @@ TEST(StreamTable, AFullTableSkipsTheGapsOfTheLeastBackedAccountAndLosesNoAction)
   EXPECT_THAT(executor.sequences[3], IsEmpty());
   EXPECT_LE(table.get_waiting_count(), max_waiting_action_count);
 
-  table.begin_block(Height(3));
+  table.begin_block(Height(3), 2);
   add_action(2, 1);
   add_action(0, 1);
   EXPECT_THAT(executor.refusals, ElementsAre(ActionRefusal::skipped));
 
-  table.begin_block(Height(2 + max_stream_wait_blocks));
+  table.begin_block(Height(2 + max_stream_wait_blocks), 2);
   table.end_block(executor);
   EXPECT_THAT(executor.sequences[3], ElementsAre(2));
   EXPECT_EQ(executor.sequences[0].size(), last_sequence);

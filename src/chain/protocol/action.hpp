@@ -47,7 +47,8 @@ struct Withdraw {
 // Only the account key may sign anything but a TradingAction.
 using AccountOperation = std::variant<TradingAction, AuthorizeKey, RevokeKey, Withdraw>;
 
-// An action after a gap in its stream executes at most this many blocks after the one that carries it.
+// In protocol version 2, an action after a gap in its stream executes at most this many blocks after the one that
+// carries it. In later versions it waits until its expiry height.
 inline constexpr uint64_t max_stream_wait_blocks = 3;
 
 // A stream is an account, a signer and a random id that a client draws when it starts. Its actions execute in ascending

@@ -5,8 +5,6 @@
 namespace tuvalo::audit {
 namespace {
 
-// An order may be deferred by one block, and then wait for three.
-constexpr Height max_execution_delay_blocks = 4;
 // A client must have an order's outcome or its drop once this many blocks have followed its expiry.
 constexpr Height max_resolution_blocks = 60;
 constexpr Height expired_generation_blocks = 64;
@@ -102,6 +100,7 @@ void OrderLedger::check_update_link(const UpdateRecord& record) {
 void OrderLedger::add_block(const CertifiedBlock& block, const HeightRecords& records, BlockOrders& orders) {
   const Block& header = block.result.block;
   height_ = header.height;
+  version_ = header.get_version();
   preconfirmations_.add_block(header);
   add_orders(records);
   if (height_ % expired_generation_blocks == 0) {
@@ -127,26 +126,27 @@ void OrderLedger::add_block(const CertifiedBlock& block, const HeightRecords& re
     const OrderRecord& record = order->record;
     orders.executed.push_back({outcome->position, record.trader, record.id, record.expiry_time_ms, record.action,
                                outcome->refusal, records.run.last_height, order->arrival});
-    streams_.add_executed_order(record, height_, orders.executed.back());
+    streams_.add_executed_order(record, height_, version_, orders.executed.back());
   }
 }
 
 void OrderLedger::check_resolution(const Order& order) {
   const OrderRecord& record = order.record;
   const Height executed_height = std::max(order.arrival.height, order.outcome_height);
-  // Without the bodies, the outcome gives a lower bound.
+  // Without the bodies, the outcome gives a lower bound. An order may be deferred by one block before it waits.
+  const Height max_execution_delay_blocks = get_max_wait_blocks(version_) + 1;
   const Height carried_height =
       order.carried_height != 0 || order.outcome_height == 0
           ? order.carried_height
           : std::max(order.outcome_height, max_execution_delay_blocks + 1) - max_execution_delay_blocks;
   switch (record.resolution) {
     case Resolution::finalized:
-      preconfirmations_.count_order(record, carried_height);
+      preconfirmations_.count_order(record, carried_height, order.was_skipped);
       if (order.outcome_height == record.saved_height) return;
       return findings_.add_violation(Promise::finality, "{} was saved at height {}, but did not execute there",
                                      describe_order(record), record.saved_height);
     case Resolution::dropped:
-      preconfirmations_.count_order(record, carried_height);
+      preconfirmations_.count_order(record, carried_height, order.was_skipped);
       if (record.expiry_height > height_ && !streams_.can_skip(record)) {
         findings_.add_violation(Promise::no_silence, "{} was dropped before its expiry", describe_order(record));
       }

@@ -20,7 +20,7 @@ uint64_t PreconfirmationCounter::count_blocks_until_saved(const OrderRecord& rec
   return record.saved_height + 1 - height;
 }
 
-void PreconfirmationCounter::count_order(const OrderRecord& record, Height carried_height) {
+void PreconfirmationCounter::count_order(const OrderRecord& record, Height carried_height, bool was_skipped) {
   if (!record.preconfirmation) return;
   const bool is_saved = record.resolution == Resolution::finalized && record.saved_height <= record.expiry_height;
   if (is_saved) ++block_counts_[count_blocks_until_saved(record)];
@@ -29,9 +29,11 @@ void PreconfirmationCounter::count_order(const OrderRecord& record, Height carri
   const auto next = blocks_by_round_.lower_bound(round);
   const Height next_height = next == blocks_by_round_.end() ? UINT64_MAX : next->second.height;
   const bool is_binding = next != blocks_by_round_.end() && next->first == round && !next->second.is_epoch_tail;
-  if (carried_height != 0 && (carried_height < next_height || (carried_height == next_height && is_binding))) {
+  const bool is_carried =
+      carried_height != 0 && (carried_height < next_height || (carried_height == next_height && is_binding));
+  if (is_carried && is_saved && !was_skipped) {
     ++kept_count_;
-  } else if (next_height >= record.expiry_height) {
+  } else if (next_height > record.expiry_height) {
     ++expired_count_;
   } else if (!is_binding) {
     ++(is_saved ? void_saved_count_ : void_dropped_count_);
@@ -39,9 +41,9 @@ void PreconfirmationCounter::count_order(const OrderRecord& record, Height carri
     ++missed_count_;
     if (next->second.version == 1) return;  // It promised a batch, which PromiseChecker follows.
     findings_.add_violation(
-        Promise::no_silence,
-        "the leader of block {} promised order {} of trader {}, but neither that block nor an ancestor carries it",
-        next_height, format_value(record.id), record.trader);
+        Promise::no_silence, "the leader of block {} promised order {} of trader {}, but {}", next_height,
+        format_value(record.id), record.trader,
+        is_carried ? "it was carried and did not execute" : "neither that block nor an ancestor carries it");
   }
 }
 

@@ -1,5 +1,6 @@
 // What became of one history's pre-confirmed orders, and how many blocks that took.
-// From protocol version 2, an order that the final block of its promised round misses violates P3.
+// From protocol version 2, an order that the final block of its promised round misses violates P3. So does one that
+// such a block or an ancestor carries in time, but that does not execute.
 #pragma once
 
 #include "audit/findings.hpp"
@@ -17,7 +18,7 @@ class PreconfirmationCounter {
   // Takes every order, before any that was saved at or above its height is counted.
   void add_order(const OrderRecord& record);
   // Takes a saved or dropped order once the block of its expiry is added. `carried_height` is 0 if no block has it.
-  void count_order(const OrderRecord& record, Height carried_height);
+  void count_order(const OrderRecord& record, Height carried_height, bool was_skipped);
   void finish();
 
  private:

@@ -3,7 +3,6 @@
 namespace tuvalo::audit {
 namespace {
 
-constexpr Height max_wait_blocks = 3;
 constexpr Height stream_lifetime_blocks = 40;
 
 bool is_named_cancel(const AccountOperation& operation) {
@@ -18,6 +17,8 @@ uint64_t get_sequence(const OrderRecord& record) {
 
 }  // namespace
 
+Height get_max_wait_blocks(int version) { return version > 2 ? max_expiry_blocks : 3; }
+
 void StreamChecker::add_sent_order(const OrderRecord& record) {
   if (record.stream.sequence <= record.stream.awaited_count || record.stream.awaited_count == UINT16_MAX) return;
   uint64_t& sequence = get_stream(record).abandoned_sequence;
@@ -30,7 +31,7 @@ bool StreamChecker::can_skip(const OrderRecord& record) {
          record.stream.sequence <= std::max(stream.executed_sequence, stream.abandoned_sequence);
 }
 
-void StreamChecker::add_executed_order(const OrderRecord& record, Height height, ExecutedOrder& order) {
+void StreamChecker::add_executed_order(const OrderRecord& record, Height height, int version, ExecutedOrder& order) {
   const Arrival block_end{height, UINT32_MAX};
   const uint64_t sequence = get_sequence(record);
   order.deadline = order.arrival.height == 0 ? block_end : order.arrival;
@@ -57,7 +58,7 @@ void StreamChecker::add_executed_order(const OrderRecord& record, Height height,
   }
   if (is_ordered) stream.executed_sequence = std::max(stream.executed_sequence, sequence);
   if (order.arrival.height != 0 &&
-      (order.deadline.height < height || order.arrival.height + max_wait_blocks < height)) {
+      (order.deadline.height < height || order.arrival.height + get_max_wait_blocks(version) < height)) {
     findings_.add_violation(Promise::determinism,
                             "action {} of trader {} arrived at height {}, but waited until height {}", sequence,
                             record.trader, order.arrival.height, height);

@@ -86,9 +86,12 @@ void Sender::start_signing(const std::shared_ptr<Chunk>& chunk) {
   for (size_t index = 0; index < chunk->actions.size(); ++index) {
     const Trader& trader = *chunk->actions[index].trader;
     client::Client& client = *clients_[trader.client_index];
-    chunk->orders[index].stream = client.take_stream_position(trader.account).value();
+    Chunk::Order& order = chunk->orders[index];
     // A client without an expiry rejects the order when it is submitted.
-    chunk->orders[index].expiry = client.get_expiry(expiry_blocks).value_or(protocol::Expiry{});
+    order.expiry = client.get_expiry(expiry_blocks).value_or(protocol::Expiry{});
+    protocol::AccountAction body{trader.account, chunk->actions[index].action};
+    client.assign_stream_position(body, order.expiry);
+    order.stream = body.stream;
   }
   context_.signing_pool.post([this, chunk] { sign_chunk(*chunk); });
   chunks_.push_back(chunk);

@@ -12,6 +12,14 @@ protocol::StreamPosition ActionStream::take_position(bool requires_predecessor) 
   return {id_, sequence, is_conditional, awaited_count};
 }
 
+void ActionStream::assign_position(protocol::AccountAction& action, protocol::Expiry& expiry,
+                                   bool requires_predecessor) {
+  action.stream = take_position(requires_predecessor);
+  if (action.stream.awaited_count == 0) awaited_expiry_height_ = {};
+  if (!protocol::is_named_cancel(action.operation))
+    expiry.height = awaited_expiry_height_ = std::max(expiry.height, awaited_expiry_height_);
+}
+
 bool ActionStream::record_submission(uint64_t sequence) {
   if (sequence <= submitted_sequence_ || sequence > last_sequence_) return false;
   while (++submitted_sequence_ < sequence) stop_waiting_for(submitted_sequence_);
@@ -24,11 +32,6 @@ void ActionStream::stop_waiting_for(uint64_t sequence) {
   while (!unawaited_sequences_.empty() && *unawaited_sequences_.begin() <= first_awaited_) {
     if (unawaited_sequences_.extract(unawaited_sequences_.begin()).value() == first_awaited_) ++first_awaited_;
   }
-}
-
-bool ActionStream::record_promise(uint64_t sequence) {
-  promised_sequence_ = std::max(promised_sequence_, sequence);
-  return sequence < promised_sequence_;
 }
 
 void ActionStream::record_outcome(uint64_t sequence, bool has_taken_effect, bool is_ordered) {

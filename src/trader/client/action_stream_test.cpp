@@ -83,21 +83,22 @@ TEST_F(ClientStreamTest, AnActionAwaitsAPreconfirmedOneThatPrecedesARefusedOne) 
   EXPECT_EQ(submit_and_get_position().awaited_count, 2);
 }
 
-TEST_F(ClientStreamTest, ALatePromiseIsNotReportedIfASuccessorMayHavePassedItsOrder) {
+TEST_F(ClientStreamTest, ALatePromiseIsReportedAndKept) {
   intercept_messages<protocol::Preconfirmation>(chain, 1, [](const auto& /*message*/) { return false; });
   const protocol::OrderId first = submit_and_lose(protocol::PlaceOrder{});
   const protocol::OrderId last = submit_and_lose(protocol::PlaceOrder{});
   ASSERT_TRUE(trader.wait_until_resolved());
-  EXPECT_THAT(trader.preconfirmed, ElementsAre(last));
+  EXPECT_THAT(trader.preconfirmed, ElementsAre(first, last));
   EXPECT_THAT(trader.saved, ElementsAre(first, last));
 }
 
 TEST_F(ClientStreamTest, AShortExpiryDoesNotEndTheWaitForAPredecessor) {
-  trader.submit(account, 2, {.expiry_blocks = 1});
+  trader.submit(account, 1, {.expiry_blocks = 30});
+  trader.submit(account, 1, {.expiry_blocks = 1});
   chain.loop.run_for(5ms);
   ASSERT_THAT(trader.signed_actions, SizeIs(2));
   EXPECT_EQ(protocol::decode_expiry(trader.signed_actions[1].action.action).height,
-            protocol::decode_expiry(trader.signed_actions[0].action.action).height + protocol::max_stream_wait_blocks);
+            protocol::decode_expiry(trader.signed_actions[0].action.action).height);
 }
 
 TEST_F(ClientStreamTest, ALaterOutcomeDropsALostOrderButNotALostCancel) {

@@ -37,8 +37,6 @@ struct Order {
   bool is_resolved = false;
   protocol::Epoch key_epoch;
   Instant send_time;
-  Instant first_send_time;
-  protocol::Height first_send_height;
   crypto::WitnessDigest witness_digest{};  // Set once it has left.
   crypto::SignedAction action;
   crypto::Proof proof{};  // Set once it has left.

@@ -29,6 +29,8 @@ class Session final : public Client,
   SubmitResult register_account(const crypto::TraderKeys& keys, const SubmitOptions& options) override;
   SubmitResult submit_signed(const protocol::AccountId& account, const crypto::SignedAction& action,
                              uint64_t tag) override;
+  bool assign_stream_position(protocol::AccountAction& action, protocol::Expiry& expiry,
+                              bool requires_predecessor) override;
   std::optional<protocol::StreamPosition> take_stream_position(const protocol::AccountId& account,
                                                                bool requires_predecessor) override;
   std::optional<protocol::Expiry> get_expiry(uint64_t expiry_blocks) const override;
@@ -91,8 +93,6 @@ class Session final : public Client,
   void report_login(Account& account, bool is_authorized);
   void schedule_login_retry(AccountIndex account);
   Result<> handle(Link& link, protocol::Preconfirmation& message);
-  // Returns false if a later action of its stream may stop waiting for `order` before the promised block.
-  bool record_promise(Order& order);
   Result<> handle(Link& link, const protocol::Refusals& refusals);
   Result<> handle(Link& link, const protocol::ProvenUpdates& updates);
   Result<> handle(Link& link, const protocol::UpdatesReply& reply);

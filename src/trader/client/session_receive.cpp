@@ -9,9 +9,6 @@ constexpr Duration login_retry_delay = 250ms;
 // An order sealed to the previous epoch's key is sealed again this long after the client saw the new epoch, which
 // leaves time for it to execute before that key runs out.
 constexpr uint64_t reseal_after_blocks = protocol::previous_key_blocks - 12;
-// Leaders promise up to two blocks ahead, so a promise that is this late can lie beyond
-// protocol::max_stream_wait_blocks.
-constexpr int late_promise_blocks = 2;
 // How often a client that is kept current by updates measures their age. With shared activity, probes are scarce.
 constexpr Duration age_sample_interval = 1s;
 constexpr Duration shared_age_sample_interval = 15s;
@@ -149,22 +146,10 @@ Result<> Session::handle(Link& link, protocol::Preconfirmation& message) {
     Order* order = find_awaited_order(promised);
     if (order == nullptr) continue;
     monitor_.on_preconfirmation(context_.get_now());
-    if (record_promise(*order)) context_.get_listener().on_preconfirmed(make_ref(*order), preconfirmed);
+    order->is_preconfirmed = true;
+    context_.get_listener().on_preconfirmed(make_ref(*order), preconfirmed);
   }
   return {};
-}
-
-bool Session::record_promise(Order& order) {
-  order.is_preconfirmed = true;
-  if (order.is_named_cancel) return true;
-  ActionStream& actions = context_.accounts[order.account].actions;
-  // After a move, nothing shows which orders the previous validator passed on.
-  const bool may_be_overtaken =
-      actions.record_promise(order.sequence) || order.is_on_old_connection || order.send_time > order.first_send_time;
-  // The height alone can jump, because an idle client's is old, and the time alone also passes in a halt.
-  const bool is_late = context_.head.get_height() >= order.first_send_height + late_promise_blocks &&
-                       context_.get_now() >= order.first_send_time + late_promise_blocks * block_interval_;
-  return !may_be_overtaken || !is_late || !actions.has_successor(order.sequence);
 }
 
 Result<> Session::handle(Link& link, const protocol::Refusals& refusals) {

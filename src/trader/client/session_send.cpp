@@ -110,10 +110,6 @@ void Session::seal_new_orders(OrderPacket& packet, std::vector<crypto::Envelope>
     if (packet.accounts.empty() || packet.accounts.back() != order->account) packet.accounts.push_back(order->account);
     order->witness_digest = crypto::compute_witness_digest(order->id, order->action.signature, order->proof);
     const bool has_left = order->has_left;
-    if (!has_left) {
-      order->first_send_time = now;
-      order->first_send_height = height;
-    }
     orders_.mark_sent(protocol::Epoch(sealer_->get_key_epoch()), now);
     // The listener may submit, which moves the order.
     if (!has_left) context_.get_listener().on_signed(make_ref(*order), crypto::SignedAction(order->action));

@@ -13,8 +13,6 @@ constexpr size_t signing_chunk_size = 32;
 constexpr Duration min_signing_interval = 250us;
 // About twice what one order takes on an idle core.
 constexpr Duration assumed_signing_time = 50us;
-// An earlier expiry would end an action's wait before the block that a leader has promised to its predecessor.
-constexpr uint64_t min_waiting_expiry_blocks = protocol::max_stream_wait_blocks + 1;
 
 struct SigningJob {
   OrderNumber number;
@@ -90,6 +88,13 @@ std::optional<protocol::StreamPosition> Session::take_stream_position(const Acco
   return context_.accounts[*index].actions.take_position(requires_predecessor);
 }
 
+bool Session::assign_stream_position(protocol::AccountAction& action, protocol::Expiry& expiry,
+                                     bool requires_predecessor) {
+  const std::optional<AccountIndex> index = context_.find_account_index(action.account);
+  if (index) context_.accounts[*index].actions.assign_position(action, expiry, requires_predecessor);
+  return index.has_value();
+}
+
 SubmitResult Session::submit(const AccountId& account, const protocol::AccountOperation& operation,
                              const SubmitOptions& options) {
   return submit_body(account, protocol::AccountAction{account, operation}, options);
@@ -119,12 +124,8 @@ SubmitResult Session::submit_body(const AccountId& account, protocol::ActionBody
   // Otherwise the end of a large burst would expire while it waits to be signed.
   const Duration wait = assumed_signing_time * static_cast<int64_t>(orders_.get_unsent_count());
   protocol::Action action{*get_expiry(options.expiry_blocks + wait / block_interval_), body};
-  if (auto* account_action = std::get_if<protocol::AccountAction>(&action.body)) {
-    account_action->stream = context_.accounts[*index].actions.take_position(options.requires_predecessor);
-    if (account_action->stream.awaited_count > 0 && !protocol::is_named_cancel(account_action->operation)) {
-      action.expiry.height = std::max(action.expiry.height, get_expiry(min_waiting_expiry_blocks)->height);
-    }
-  }
+  if (auto* account_action = std::get_if<protocol::AccountAction>(&action.body))
+    context_.accounts[*index].actions.assign_position(*account_action, action.expiry, options.requires_predecessor);
   const crypto::SignedAction unsigned_action{
       .action = protocol::encode_action(action),
       .signer = context_.accounts[*index].key.get_public_key(),

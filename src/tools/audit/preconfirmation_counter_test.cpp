@@ -1,0 +1,39 @@
+#include "audit/preconfirmation_counter.hpp"
+
+#include <gmock/gmock.h>
+
+namespace tuvalo::audit {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Judges an order that was promised for the round of block 10.
+std::vector<std::string> judge_order(Resolution resolution, Height expiry_height, Height carried_height,
+                                     bool was_skipped = false) {
+  Findings findings;
+  PreconfirmationCounter counter(findings);
+  counter.add_block({.epoch = 1, .round = 12, .height = 10, .flags = 4});
+  OrderRecord record{.expiry_height = expiry_height, .resolution = resolution};
+  record.saved_height = resolution == Resolution::finalized ? carried_height : 0;
+  record.preconfirmation.emplace().epoch = 1;
+  record.preconfirmation->round = 12;
+  counter.add_order(record);
+  counter.count_order(record, carried_height, was_skipped);
+  return findings.get_messages();
+}
+
+TEST(PreconfirmationCounter, FindsACarriedOrderThatDidNotExecute) {
+  EXPECT_THAT(judge_order(Resolution::finalized, 15, 10), IsEmpty());
+  EXPECT_THAT(judge_order(Resolution::dropped, 15, 10), ElementsAre(HasSubstr("did not execute")));
+  EXPECT_THAT(judge_order(Resolution::finalized, 15, 9, true), ElementsAre(HasSubstr("did not execute")));
+}
+
+TEST(PreconfirmationCounter, APromiseBindsUpToTheExpiryHeight) {
+  EXPECT_THAT(judge_order(Resolution::dropped, 9, 0), IsEmpty());
+  EXPECT_THAT(judge_order(Resolution::dropped, 10, 0), ElementsAre(HasSubstr("nor an ancestor carries it")));
+}
+
+}  // namespace
+}  // namespace tuvalo::audit
