@@ -15,7 +15,7 @@ constexpr double work_per_usd_second = 40;
 constexpr double max_work_per_second = 400'000;
 constexpr double cancel_quota_factor = 2;
 // New actions are expected to cost what the account's last ones did, but together at most this many times the work of
-// its last block. Otherwise a few expensive actions would set the price of thousands of cheap ones.
+// one of its blocks. Otherwise a few expensive actions would set the price of thousands of cheap ones.
 constexpr double max_surcharge_factor = 2;
 
 // For each account that has ever had collateral. A cascade leaves thousands without any, and they must still cancel.
@@ -147,7 +147,7 @@ void CreditLedger::charge_block(Instant now, protocol::Height height,
     account.usage += work - prepaid_work;
     account.cancel_usage += work - prepaid_work;
     if (action_count == 0) continue;
-    account.surcharge_limit = max_surcharge_factor * work;
+    account.surcharge_limit = std::max(account.surcharge_limit, max_surcharge_factor * work);
     const double work_per_action = static_cast<double>(work) / action_count;
     account.work_per_action = std::min(work_per_action, std::exchange(account.last_work_per_action, work_per_action));
   }

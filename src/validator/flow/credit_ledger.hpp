@@ -80,7 +80,7 @@ class CreditLedger {
     double carried_count = 0;
     double work_per_action = 1;  // the lesser of its last two blocks, so one cancel-all does not count
     double last_work_per_action = 1;
-    double surcharge_limit = 0;  // of the estimated work, beyond 1 per action, until the next block reports
+    double surcharge_limit = 0;  // of the estimated work, beyond 1 per action; each block refills it
     int64_t held_count = 0;
 
     double estimate_work(int64_t action_count) const;

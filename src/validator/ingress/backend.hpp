@@ -21,6 +21,11 @@ struct TradeKeyQuery {
   protocol::PublicKey key{};
 };
 
+struct TradeKeyExpiries {
+  protocol::Height height;                           // Of the state that was read.
+  std::vector<std::optional<uint64_t>> expiries_ms;  // For each query: execution::State::get_key_expiry_ms().
+};
+
 struct CertifiedUpdate {
   protocol::ResultCertificate certificate;  // Threshold::one_honest or more.
   protocol::ProvenUpdate proven;
@@ -37,9 +42,9 @@ class Backend {
   virtual void submit_batch(BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) = 0;
   virtual void track_promises(promises::PromisedOrders promised) = 0;
 
-  // For each query: execution::State::get_key_expiry_ms().
+  // Gives nothing if the validator has no state.
   virtual void read_trade_key_expiries(std::vector<TradeKeyQuery> queries,
-                                       ReadHandler<std::vector<std::optional<uint64_t>>> on_read) = 0;
+                                       ReadHandler<std::optional<TradeKeyExpiries>> on_read) = 0;
 
   // For each account: the height of its latest update among the blocks up to `height`; 0 if it has none, registered or
   // not; nothing if this validator cannot tell. `height` is never above that of the last Ingress::on_result().

@@ -50,7 +50,7 @@ class ScriptedChain : public protocol::TestChain {
       }
     }
     void read_trade_key_expiries(std::vector<TradeKeyQuery> queries,
-                                 ReadHandler<std::vector<std::optional<uint64_t>>> on_read) override {
+                                 ReadHandler<std::optional<TradeKeyExpiries>> on_read) override {
       std::vector<std::optional<uint64_t>> expiries;
       for (const auto& [account, key] : queries) {
         const auto found = chain.trade_keys.find({account, key});
@@ -59,7 +59,7 @@ class ScriptedChain : public protocol::TestChain {
           expiries.back() = found->second;
         if (crypto::derive_account_id(key) == account) expiries.back() = UINT64_MAX;
       }
-      on_read(expiries);
+      reply(std::bind_front(on_read, TradeKeyExpiries{chain.get_height(), expiries}));
     }
     void read_update_heights(std::vector<protocol::AccountId> accounts, protocol::Height height,
                              ReadHandler<std::vector<std::optional<protocol::Height>>> on_read) override {
@@ -87,12 +87,16 @@ class ScriptedChain : public protocol::TestChain {
                       ReadHandler<ReadResult<protocol::AccountSnapshot>> on_read) override {
       chain.last_account_detail = detail;
       if (chain.account_read_failure) return on_read(tl::unexpected(*chain.account_read_failure));
-      on_read(protocol::AccountSnapshot{chain.get_height(), {.balance = protocol::Money(7)}});
+      reply(std::bind_front(on_read, protocol::AccountSnapshot{chain.get_height(), {.balance = protocol::Money(7)}}));
     }
     void read_markets(ReadHandler<ReadResult<protocol::MarketsSnapshot>> on_read) override {
       on_read(protocol::MarketsSnapshot{chain.get_height(), {{.parameters = {.name = "BTCUSDC"}}}});
     }
 
+    void reply(const std::function<void()>& send_reply) {
+      if (held_replies) return held_replies->push_back(send_reply);
+      send_reply();
+    }
     void send_grant() const {
       flow::Grant grant{.admission_limits = free_counts,
                         .promise_limit = 100'000,
@@ -110,7 +114,8 @@ class ScriptedChain : public protocol::TestChain {
     bool is_cut_off = false;          // From the other validators.
     bool is_denying_updates = false;  // Claims that no account has any.
     bool has_history = true;
-    bool is_busy = false;  // Too busy to read updates.
+    bool is_busy = false;                                            // Too busy to read updates.
+    std::optional<std::vector<std::function<void()>>> held_replies;  // If set, collects those to key and account reads.
     bool returns_credits = true;
     std::vector<protocol::OrderId> promised_orders;
     BatchToken last_token;

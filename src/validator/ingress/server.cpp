@@ -31,10 +31,12 @@ Server::Server(const Options& options, Environment environment)
       batcher_(options.batch_interval) {}
 
 Result<> Server::listen() {
+  // The listener has room for more, so that a new connection can displace one of a full pool.
+  const size_t socket_count = options_.max_connection_count + compute_session_reserve(options_.max_connection_count);
   net::ListenOptions listen_options{.address = options_.address,
                                     .identity = options_.identity,
                                     .limits = connection_limits,
-                                    .max_connection_count = options_.max_connection_count};
+                                    .max_connection_count = socket_count};
   auto on_accept = [weak = weak_from_this()](net::ConnectionPtr connection) {
     if (const auto server = weak.lock()) server->accept(std::move(connection));
   };
@@ -102,6 +104,26 @@ void Server::accept(net::ConnectionPtr connection) {
   // No handler runs once the session has closed its connection.
   session.connection->start({.on_frame = [this, id = session.id](ByteView frame) { on_frame(id, frame); },
                              .on_close = [this, &session](const net::CloseCause&) { sessions_.remove(session); }});
+  schedule_eviction();
+}
+
+void Server::update_owner(Session& session, const protocol::AccountId& account) {
+  if (session.owner || !credits_.is_funded(account)) return;
+  sessions_.set_owner(session, account);
+  schedule_eviction();
+}
+
+void Server::schedule_eviction() {
+  if (sessions_.find_excess_session(options_.max_connection_count, options_.max_login_count) != nullptr)
+    schedule(Duration::zero(), &Server::evict_excess_sessions);
+}
+
+void Server::evict_excess_sessions() {
+  while (Session* session = sessions_.find_excess_session(options_.max_connection_count, options_.max_login_count)) {
+    disconnect(*session, {DisconnectReason::limit_exceeded,
+                          fmt::format("the validator is at its limit of {} connections or {} logins",
+                                      options_.max_connection_count, options_.max_login_count)});
+  }
 }
 
 void Server::on_frame(SessionId id, ByteView frame) {

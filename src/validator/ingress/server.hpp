@@ -11,6 +11,7 @@
 #include "ingress/ingress.hpp"
 #include "ingress/prepared_orders.hpp"
 #include "ingress/promise_forwarder.hpp"
+#include "ingress/recent_revocations.hpp"
 #include "ingress/sessions.hpp"
 
 namespace tuvalo::ingress {
@@ -85,6 +86,10 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void disconnect(Session& session, protocol::Disconnect cause);
   void disconnect_all(const std::string& detail);
   void close_idle_and_slow_sessions();
+  void update_owner(Session& session, const protocol::AccountId& account);
+  // In a later task, because the caller's own session may be the one to close.
+  void schedule_eviction();
+  void evict_excess_sessions();
   void forget_idle_accounts();
   static void pause(Session& session);
   static void resume(Session& session);
@@ -181,7 +186,9 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   PromiseForwarder forwarder_{environment_.loop, environment_.clock, make_forwarder_handlers()};
   Instant forward_deadline_ = Instant::max();
 
-  std::shared_ptr<std::atomic<size_t>> pending_read_count_ = std::make_shared<std::atomic<size_t>>(0);
+  RecentRevocations revocations_;
+  size_t pending_read_count_ = 0;
+  boost::unordered_flat_map<protocol::AccountId, size_t, FixedBytesHash> owner_read_counts_;
   Statistics statistics_;
   Bytes frame_;
 };

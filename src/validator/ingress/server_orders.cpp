@@ -82,6 +82,7 @@ std::optional<AdmissionRefusal> Server::admit(Session& session, const crypto::Pl
   if (!takes_orders()) return AdmissionRefusal::stalled;
   if (!action) return AdmissionRefusal::malformed_action;
   if (!is_logged_in(session, action->account, order.signed_action.signer)) return AdmissionRefusal::not_logged_in;
+  update_owner(session, action->account);
   if (const auto refusal = expiry_window_.check_expiry(action->expiry)) return refusal;
   const std::optional<flow::Denial> denial = credits_.admit_action(now, action->account, action->kind, !needs_promise);
   if (denial == flow::Denial::quota) return AdmissionRefusal::account_quota;
@@ -157,8 +158,9 @@ void Server::on_result(const execution::BlockResultPtr& result, const protocol::
   }
   certificate_ = {result->header, signatures};
   expiry_window_.last_result = {height, result->header.time_ms};
-  queue_updates(result);
+  revocations_.add_block(height, result->revoked_keys);
   end_invalid_logins(result->revoked_keys);
+  queue_updates(result);
 }
 
 void Server::queue_updates(const execution::BlockResultPtr& result) {

@@ -68,21 +68,37 @@ const crypto::SigningKey* find_signing_key(std::span<const crypto::SigningKey> k
 template <class Callback>
 auto Server::start_read(Session& session, Callback callback) {
   ++session.pending_read_count;
-  ++*pending_read_count_;
+  ++pending_read_count_;
+  if (session.owner) ++owner_read_counts_[*session.owner];
   auto on_loop = bind_to_session(session.id, [callback = std::move(callback)](Session& reader, auto&& value) {
     --reader.pending_read_count;
     callback(reader, std::forward<decltype(value)>(value));
   });
-  return [on_loop, total_count = pending_read_count_](auto value) {
-    --*total_count;
+  return [&loop = environment_.loop, weak = weak_from_this(), owner = session.owner, on_loop](auto value) {
+    loop.post([weak, owner] {
+      const auto server = weak.lock();
+      if (!server) return;
+      --server->pending_read_count_;
+      if (owner && --server->owner_read_counts_.at(*owner) == 0) server->owner_read_counts_.erase(*owner);
+    });
     on_loop(std::move(value));
   };
 }
 
+// An owner may hold half as many reads as are still free, so those who hold the most are refused first. Sessions
+// without an owner leave half of the pool free.
 std::optional<ReadFailure> Server::check_read(Session& session, const AccountId* account) {
   session.work.take(work_quota, get_now(), read_work);
   if (account != nullptr && !session.logins.contains(*account)) return ReadFailure::not_authorized;
-  if (session.pending_read_count >= max_session_read_count || *pending_read_count_ >= max_total_read_count) {
+  if (account != nullptr) update_owner(session, *account);
+  size_t required_free_count = max_total_read_count / 2 + session.pending_read_count;
+  if (session.owner) {
+    const auto held = owner_read_counts_.find(*session.owner);
+    if (held == owner_read_counts_.end()) return std::nullopt;
+    required_free_count = 2 * held->second;
+  }
+  if (session.pending_read_count >= max_session_read_count ||
+      pending_read_count_ + required_free_count >= max_total_read_count) {
     return ReadFailure::unavailable;
   }
   return std::nullopt;
@@ -91,12 +107,10 @@ std::optional<ReadFailure> Server::check_read(Session& session, const AccountId*
 Server::Handled Server::handle(Session& session, protocol::LoginRequest& request) {
   const size_t count = request.logins.size();
   if (count > protocol::max_request_account_count ||
-      session.logins.size() + count > options_.max_connection_login_count ||
-      sessions_.get_login_count() + count > options_.max_login_count) {
+      session.logins.size() + count > options_.max_connection_login_count) {
     return make_disconnect(DisconnectReason::limit_exceeded,
-                           fmt::format("logins are limited to {} per message, {} per connection and {} per validator",
-                                       protocol::max_request_account_count, options_.max_connection_login_count,
-                                       options_.max_login_count));
+                           fmt::format("logins are limited to {} per message and {} per connection",
+                                       protocol::max_request_account_count, options_.max_connection_login_count));
   }
   const bool is_small = count <= login_grain;
   session.work.take(work_quota, get_now(), static_cast<int64_t>(count) + (is_small ? read_work : 0));
@@ -127,8 +141,14 @@ void Server::authorize_logins(Session& session, std::vector<Login> logins) {
   std::vector<TradeKeyQuery> queries;
   queries.reserve(logins.size());
   for (const Login& login : logins) queries.push_back({login.account, login.key});
-  auto on_read = [this, logins = std::move(logins)](Session& open, const Expiries& expiries_ms) {
-    complete_logins(open, logins, expiries_ms);
+  auto on_read = [this, logins = std::move(logins)](Session& open, const std::optional<TradeKeyExpiries>& keys) {
+    if (!keys)
+      return disconnect(open, {DisconnectReason::catching_up, "the validator has no state to check the login against"});
+    const auto is_outdated = [&](const Login& login) {
+      return !is_account_key(login) && revocations_.may_have_revoked_after(login.account, keys->height);
+    };
+    if (std::ranges::any_of(logins, is_outdated)) return authorize_logins(open, logins);
+    complete_logins(open, logins, keys->expiries_ms);
   };
   environment_.backend.read_trade_key_expiries(std::move(queries), start_read(session, std::move(on_read)));
 }
@@ -140,15 +160,18 @@ void Server::complete_logins(Session& session, const std::vector<Login>& logins,
   for (size_t i = 0; i < logins.size(); ++i) {
     const Login& login = logins[i];
     const std::optional<uint64_t>& expiry_ms = expiries_ms.at(i);
-    if (expiry_ms) {
+    const bool is_authorized = expiry_ms && *expiry_ms >= certificate_->header.time_ms;
+    if (is_authorized) {
       sessions_.log_in(session, login.account, login.key, *expiry_ms);
+      update_owner(session, login.account);
     } else {
       sessions_.log_out(session, login.account);
     }
-    reply.results.push_back({login.account, expiry_ms.has_value(), get_height()});
+    reply.results.push_back({login.account, is_authorized, get_height()});
     accounts.push_back(login.account);
   }
   resume(session);
+  schedule_eviction();
   if (!session.is_subscribed || check_read(session, nullptr)) return send(session, std::move(reply));
 
   // The exact heights spare the trader one request for each account that missed nothing.
@@ -218,7 +241,7 @@ Server::Handled Server::handle(Session& session, const protocol::DropRequest& re
   auto on_read = [this, request_id = request.request_id, empty, accounts](Session& open, const UpdateHeights& heights) {
     protocol::DropStatement statement = empty;
     for (size_t i = 0; i < accounts.size(); ++i) {
-      if (!heights.at(i)) continue;
+      if (!heights.at(i) || !open.logins.contains(accounts[i])) continue;
       statement.accounts.push_back(accounts[i]);
       statement.update_heights.push_back(*heights[i]);
     }
@@ -253,8 +276,12 @@ Server::Handled Server::read_account(Session& session, const protocol::AccountRe
     send(session, protocol::AccountReply{request.request_id, *failure});
     return {};
   }
-  auto on_read = [this, request](Session& open, ReadResult<protocol::AccountSnapshot> snapshot) {
-    if (!open.logins.contains(request.account)) snapshot = tl::unexpected(ReadFailure::not_authorized);
+  auto on_read = [this, request, detail](Session& open, ReadResult<protocol::AccountSnapshot> snapshot) {
+    const auto login = open.logins.find(request.account);
+    if (login == open.logins.end()) snapshot = tl::unexpected(ReadFailure::not_authorized);
+    // The result of the snapshot's block is on its way here, and may revoke the key.
+    if (snapshot && snapshot->height > get_height() && crypto::derive_account_id(login->second.key) != request.account)
+      return static_cast<void>(read_account(open, request, detail));
     if (snapshot) open.work.take(work_quota, get_now(), static_cast<int64_t>(snapshot->view.open_orders.size()));
     send(open, protocol::AccountReply{request.request_id, to_variant(std::move(snapshot))});
   };

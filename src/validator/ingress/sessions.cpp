@@ -3,13 +3,14 @@
 namespace tuvalo::ingress {
 
 Session& Sessions::add(net::ConnectionPtr connection, Instant now) {
-  ++last_id_;
+  ownerless_ids_.insert(++last_id_);
   return sessions_[last_id_] = Session{.id = last_id_, .connection = std::move(connection), .last_frame_time = now};
 }
 
 void Sessions::remove(Session& session) {
   for (const auto& [account, login] : session.logins) detach(session, account, login);
   if (session.validator_key) --validator_session_count_;
+  remove_holdings(session);
   session.connection->close();
   sessions_.erase(SessionId{session.id});
 }
@@ -29,7 +30,9 @@ std::vector<SessionId> Sessions::get_ids() const {
 void Sessions::log_in(Session& session, const protocol::AccountId& account, const protocol::PublicKey& key,
                       uint64_t expiry_time_ms) {
   AccountEntry& entry = accounts_[account];
+  remove_holdings(session);
   ActiveLogin& login = session.logins[account];
+  add_holdings(session);
   if (login.account == nullptr) {
     entry.sessions.push_back(&session);
     ++login_count_;
@@ -41,13 +44,69 @@ void Sessions::log_in(Session& session, const protocol::AccountId& account, cons
 
 void Sessions::log_in_validator(Session& session, const protocol::PublicKey& consensus_key) {
   if (!std::exchange(session.validator_key, consensus_key)) ++validator_session_count_;
+  set_owner(session, crypto::derive_account_id(consensus_key));
+}
+
+void Sessions::set_owner(Session& session, const protocol::AccountId& owner) {
+  if (session.owner) return;
+  remove_holdings(session);
+  session.owner = owner;
+  add_holdings(session);
+}
+
+Session* Sessions::find_excess_session(size_t max_session_count, size_t max_login_count) {
+  if (login_count_ > max_login_count)
+    return find((ownerless_login_counts_.empty() ? owner_login_counts_ : ownerless_login_counts_).rbegin()->second);
+  const size_t owned_count = sessions_.size() - ownerless_ids_.size();
+  if (owned_count > 0 && owned_count + compute_session_reserve(max_session_count) > max_session_count)
+    return find(owner_session_counts_.rbegin()->second);
+  return sessions_.size() > max_session_count ? find(*ownerless_ids_.begin()) : nullptr;
+}
+
+void Sessions::remove_holdings(const Session& session) {
+  if (!session.owner) {
+    ownerless_ids_.erase(session.id);
+    ownerless_login_counts_.erase({session.logins.size(), session.id});
+    return;
+  }
+  Owner& owner = owners_.at(*session.owner);
+  remove_ranks(owner);
+  owner.session_ids.erase(session.id);
+  owner.login_count -= session.logins.size();
+  if (!owner.session_ids.empty()) return add_ranks(owner);
+  owners_.erase(*session.owner);
+}
+
+void Sessions::add_holdings(const Session& session) {
+  if (!session.owner) {
+    ownerless_ids_.insert(session.id);
+    if (!session.logins.empty()) ownerless_login_counts_.emplace(session.logins.size(), session.id);
+    return;
+  }
+  Owner& owner = owners_[*session.owner];
+  if (!owner.session_ids.empty()) remove_ranks(owner);
+  owner.session_ids.insert(session.id);
+  owner.login_count += session.logins.size();
+  add_ranks(owner);
+}
+
+void Sessions::remove_ranks(const Owner& owner) {
+  owner_session_counts_.erase({owner.session_ids.size(), *owner.session_ids.rbegin()});
+  owner_login_counts_.erase({owner.login_count, *owner.session_ids.rbegin()});
+}
+
+void Sessions::add_ranks(const Owner& owner) {
+  owner_session_counts_.emplace(owner.session_ids.size(), *owner.session_ids.rbegin());
+  owner_login_counts_.emplace(owner.login_count, *owner.session_ids.rbegin());
 }
 
 void Sessions::log_out(Session& session, const protocol::AccountId& account) {
   const auto found = session.logins.find(account);
   if (found == session.logins.end()) return;
   detach(session, account, found->second);
+  remove_holdings(session);
   session.logins.erase(found);
+  add_holdings(session);
 }
 
 const AccountEntry* Sessions::find_account(const protocol::AccountId& account) const {

@@ -1,4 +1,5 @@
-// The open connections and the accounts logged in on them.
+// The open connections and the accounts logged in on them. Keys and connections cost nothing, so when either pool is
+// full, connections without a funded account give way first, and then whoever holds the most.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -37,6 +38,8 @@ struct Session {
   protocol::Epoch announced_epoch;                   // The last one sent in a Status.
 
   boost::unordered_flat_map<protocol::AccountId, ActiveLogin, FixedBytesHash> logins;
+  // The first funded account that it has used, or its validator. Connections and reads are shared out by it.
+  std::optional<protocol::AccountId> owner;
   Instant rationed_end_time = Instant::min();  // Until then it is told to pass admission before it asks a leader.
   flow::TokenBucket work;
   size_t pause_count = 0;
@@ -45,6 +48,9 @@ struct Session {
 };
 
 using LoginId = std::pair<SessionId, protocol::AccountId>;
+
+// This many of the sessions are left to those without an owner, which every new connection is at first.
+constexpr size_t compute_session_reserve(size_t max_session_count) { return (max_session_count + 15) / 16; }
 
 class Sessions {
  public:
@@ -65,16 +71,38 @@ class Sessions {
 
   void log_in_validator(Session& session, const protocol::PublicKey& consensus_key);
 
+  // Does nothing if the session has an owner.
+  void set_owner(Session& session, const protocol::AccountId& owner);
+  // The next session to close, or null if both pools are within their limits.
+  Session* find_excess_session(size_t max_session_count, size_t max_login_count);
+
   size_t get_trader_session_count() const { return sessions_.size() - validator_session_count_; }
   size_t get_login_count() const { return login_count_; }
 
  private:
+  struct Owner {
+    std::set<SessionId> session_ids;
+    size_t login_count = 0;
+  };
+  // Each holder's count, and the session that it gives up first.
+  using Ranking = std::set<std::pair<size_t, SessionId>>;
+
+  // Every change of a session's logins or owner lies between these two.
+  void remove_holdings(const Session& session);
+  void add_holdings(const Session& session);
+  void remove_ranks(const Owner& owner);
+  void add_ranks(const Owner& owner);
   void detach(const Session& session, const protocol::AccountId& account, const ActiveLogin& login);
 
   // Both are node-based, because sessions and accounts point at each other.
   std::unordered_map<SessionId, Session> sessions_;
   std::unordered_map<protocol::AccountId, AccountEntry, FixedBytesHash> accounts_;
   std::set<std::pair<uint64_t, LoginId>> expiries_;  // Of trade-only keys.
+  boost::unordered_flat_map<protocol::AccountId, Owner, FixedBytesHash> owners_;
+  Ranking owner_session_counts_;
+  Ranking owner_login_counts_;
+  std::set<SessionId> ownerless_ids_;
+  Ranking ownerless_login_counts_;
   SessionId last_id_ = 0;
   size_t login_count_ = 0;
   size_t validator_session_count_ = 0;

@@ -49,14 +49,13 @@ void IngressService::load_collateral() {
 }
 
 void IngressService::read_trade_key_expiries(std::vector<ingress::TradeKeyQuery> queries,
-                                             ingress::ReadHandler<std::vector<std::optional<uint64_t>>> on_read) {
+                                             ingress::ReadHandler<std::optional<ingress::TradeKeyExpiries>> on_read) {
   read_state([queries = std::move(queries), on_read = std::move(on_read)](const execution::State* state) {
-    std::vector<std::optional<uint64_t>> expiries;
-    expiries.reserve(queries.size());
-    for (const auto& [account, key] : queries) {
-      expiries.push_back(state != nullptr ? state->get_key_expiry_ms(account, key) : std::nullopt);
-    }
-    on_read(std::move(expiries));
+    if (state == nullptr) return on_read(std::nullopt);
+    ingress::TradeKeyExpiries keys{state->get_height()};
+    keys.expiries_ms.reserve(queries.size());
+    for (const auto& [account, key] : queries) keys.expiries_ms.push_back(state->get_key_expiry_ms(account, key));
+    on_read(std::move(keys));
   });
 }
 

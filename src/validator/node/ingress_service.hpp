@@ -31,7 +31,7 @@ class IngressService final : private ingress::Backend {
   void submit_batch(ingress::BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) override;
   void track_promises(promises::PromisedOrders promised) override;
   void read_trade_key_expiries(std::vector<ingress::TradeKeyQuery> queries,
-                               ingress::ReadHandler<std::vector<std::optional<uint64_t>>> on_read) override;
+                               ingress::ReadHandler<std::optional<ingress::TradeKeyExpiries>> on_read) override;
   void read_update_heights(std::vector<protocol::AccountId> accounts, protocol::Height height,
                            ingress::ReadHandler<std::vector<std::optional<protocol::Height>>> on_read) override;
   void read_updates(const protocol::AccountId& account, protocol::Height after, size_t max_count,
