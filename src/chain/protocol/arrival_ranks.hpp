@@ -12,11 +12,12 @@ namespace tuvalo::protocol {
 
 using ArrivalRank = uint16_t;
 inline constexpr ArrivalRank deferred_rank = UINT16_MAX;
-// Version 2 encodes a rank in one byte, whose highest value is deferred_rank.
-inline constexpr ArrivalRank max_version_2_rank = UINT8_MAX - 1;
+// A rank is encoded in one byte, whose highest value is deferred_rank. From version 3, a list with a higher one takes
+// two.
+inline constexpr ArrivalRank max_narrow_rank = UINT8_MAX - 1;
 
 constexpr ArrivalRank get_max_rank(ProtocolVersion version) {
-  return version > 2 ? deferred_rank - 1 : max_version_2_rank;
+  return version > 2 ? deferred_rank - 1 : max_narrow_rank;
 }
 
 // One rank per order, run-length encoded.
@@ -39,6 +40,8 @@ class RankList {
     uint8_t repeat_count = 0;  // the run has one more order than this
     TUVALO_FIELDS(rank, repeat_count)
   };
+  bool has_wide_rank() const;
+
   std::vector<Run> runs_;
 };
 

@@ -1,6 +1,7 @@
 #include "audit/arrival_sequencer.hpp"
 
 #include <algorithm>
+#include <limits>
 #include <span>
 #include <utility>
 
@@ -10,15 +11,15 @@ namespace {
 constexpr Height previous_key_blocks = 40;
 constexpr uint16_t deferred_rank = 65'535;
 
-// At most one of the two lists has runs.
-void assign_ranks(std::span<CarriedOrder> orders, std::vector<RankRun<uint16_t>> runs,
-                  std::span<const RankRun<uint8_t>> version_2_runs) {
-  for (const auto& [rank, repeat_count] : version_2_runs)
-    runs.push_back({rank == 255 ? deferred_rank : uint16_t{rank}, repeat_count});
+void assign_ranks(std::span<CarriedOrder> orders, const RankRuns& rank_runs) {
   auto order = orders.begin();
-  for (const auto& run : runs) {
-    for (int count = 0; count <= run.repeat_count && order != orders.end(); ++count) (order++)->rank = run.rank;
-  }
+  const auto assign_runs = [&]<class Rank>(const std::vector<RankRun<Rank>>& runs) {
+    for (const auto& [rank, repeat_count] : runs) {
+      for (int count = 0; count <= repeat_count && order != orders.end(); ++count)
+        (order++)->rank = rank == std::numeric_limits<Rank>::max() ? deferred_rank : rank;
+    }
+  };
+  std::visit(assign_runs, rank_runs);
   for (; order != orders.end(); ++order) order->rank = 0;
 }
 
@@ -45,9 +46,9 @@ BlockArrivals ArrivalSequencer::add_block(const PublishedResult& result, const s
   const Block& block = result.block;
   if (block.parent.round == 0) epoch_first_height_ = block.height;
   BlockArrivals arrivals{!bodies && result.certificate.header.order_count > 0, std::exchange(deferred_, {})};
-  assign_ranks(arrivals.presented, block.inherited_ranks, block.version_2_inherited_ranks);
+  assign_ranks(arrivals.presented, block.inherited_ranks);
   std::vector<CarriedOrder> carried = bodies ? list_orders(block, *bodies) : std::vector<CarriedOrder>();
-  assign_ranks(carried, block.carried_ranks, block.version_2_carried_ranks);
+  assign_ranks(carried, block.carried_ranks);
   for (const CarriedOrder& order : carried)
     (order.rank == deferred_rank ? deferred_ : arrivals.presented).push_back(order);
   std::ranges::stable_sort(arrivals.presented, {}, &CarriedOrder::rank);

@@ -136,6 +136,8 @@ struct RankRun {
   uint8_t repeat_count;  // The run has one more order than this.
 };
 
+using RankRuns = std::variant<std::vector<RankRun<uint8_t>>, std::vector<RankRun<uint16_t>>>;
+
 struct Block {
   uint32_t epoch;
   uint64_t round;
@@ -147,17 +149,15 @@ struct Block {
   std::vector<LaneTip> lane_tips;
   std::optional<ResultCertificate> result_certificate;
   std::optional<EpochInfo> next_epoch;
-  std::vector<RankRun<uint8_t>> version_2_inherited_ranks;
-  std::vector<RankRun<uint8_t>> version_2_carried_ranks;
-  std::vector<RankRun<uint16_t>> inherited_ranks;
-  std::vector<RankRun<uint16_t>> carried_ranks;
+  RankRuns inherited_ranks;
+  RankRuns carried_ranks;
 
   int get_version() const { return (flags >> 1) + 1; }
   bool is_epoch_tail() const { return (flags & 1) != 0; }
   static void visit_fields(auto& self, const auto& visit) {
     visit(self.epoch, self.round, self.height, self.flags, self.proposer, self.time_ms, self.parent, self.lane_tips,
           self.result_certificate, self.next_epoch);
-    if (self.get_version() == 2) visit(self.version_2_inherited_ranks, self.version_2_carried_ranks);
+    if (self.get_version() == 2) visit(std::get<0>(self.inherited_ranks), std::get<0>(self.carried_ranks));
     if (self.get_version() > 2) visit(self.inherited_ranks, self.carried_ranks);
   }
 };

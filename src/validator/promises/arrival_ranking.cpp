@@ -33,8 +33,8 @@ std::vector<protocol::ArrivalRank> compute_ranks(std::span<const Instant> arriva
   for (const Instant time : arrival_times)
     ages.push_back(time > cutoff_time ? deferred_age
                                       : (cutoff_time - std::max(time, cutoff_time - max_age)) / rank_interval);
-  if (std::ranges::max(ages) > protocol::max_version_2_rank) compact_ages(ages, max_rank);
-  const int64_t last_rank = std::max<int64_t>(std::ranges::max(ages), protocol::max_version_2_rank);
+  if (std::ranges::max(ages) > protocol::max_narrow_rank) compact_ages(ages, max_rank);
+  const int64_t last_rank = std::max<int64_t>(std::ranges::max(ages), protocol::max_narrow_rank);
   std::vector<protocol::ArrivalRank> ranks;
   ranks.reserve(ages.size());
   for (const int64_t age : ages)
