@@ -160,8 +160,7 @@ export class AccountClient implements SessionHandler {
       leader: this.context.verifier.verifyPreconfirmation(evidence),
       evidence,
     } as const;
-    const now = { height: this.session.head.height, timeMs: performance.now() };
-    for (const { orderId } of awaited) this.tracker.addPromise(orderId, answer, now);
+    for (const { orderId } of awaited) this.tracker.addPromise(orderId, answer);
     this.session.answers.onPreconfirmation(this.session.activeTimeMs);
   }
 

@@ -27,7 +27,8 @@ export class ActionStream {
   private passedSequence = 0;
   /** The highest that is known to have taken effect. */
   private effectiveSequence = 0;
-  private promisedSequence = 0;
+  /** No awaited action expires later, named cancels aside. */
+  private awaitedExpiryHeight = 0n;
   private firstAwaited = 1;
   /** Above `firstAwaited`. */
   private readonly unawaitedSequences = new Set<number>();
@@ -36,12 +37,22 @@ export class ActionStream {
     // The chain may have forgotten a predecessor that is known to have taken effect.
     const isConditional = requiresPredecessor && this.effectiveSequence !== this.lastSequence;
     const sequence = ++this.lastSequence;
+    if (sequence === this.firstAwaited) this.awaitedExpiryHeight = 0n;
     return {
       id: this.id,
       sequence: BigInt(sequence),
       requiresPredecessor: isConditional,
       awaitedCount: Math.min(sequence - this.firstAwaited, maxAwaitedCount),
     };
+  }
+
+  /**
+   * For the action that took the last position, unless it is a named cancel. With an expiry height below that of an
+   * action which it awaits, it could pass that one before its promised block.
+   */
+  raiseExpiryHeight(height: bigint): bigint {
+    if (height > this.awaitedExpiryHeight) this.awaitedExpiryHeight = height;
+    return this.awaitedExpiryHeight;
   }
 
   /** For an action that is never signed, so that one which requires it is refused. */
@@ -58,14 +69,6 @@ export class ActionStream {
     while (this.unawaitedSequences.delete(this.firstAwaited) || this.firstAwaited <= this.passedSequence) {
       ++this.firstAwaited;
     }
-  }
-
-  /** Returns whether a later action may be in a block already, where its wait for this one has started. */
-  recordPromise({ sequence, isNamedCancel }: SequencedAction, wasResent: boolean): boolean {
-    if (isNamedCancel || sequence === 0) return false;
-    this.promisedSequence = Math.max(this.promisedSequence, sequence);
-    // After a move, nothing shows which orders the previous validator passed on.
-    return sequence < (wasResent ? this.lastSequence : this.promisedSequence);
   }
 
   recordOutcome({ sequence, isNamedCancel }: SequencedAction, refusal: RefusalReason | undefined): void {

@@ -64,7 +64,9 @@ export class OrderSender {
   /** Call it on a new connection. */
   resendOrders(): void {
     const { head, stallHeight, activeTimeMs } = this.session;
-    const promised = this.tracker.listUnexpiredOrders(head.height).filter(({ isPromised }) => isPromised);
+    const promised = this.tracker
+      .listUnexpiredOrders(head.height)
+      .filter(({ order }) => order.progress.state === "preconfirmed");
     const unanswered = this.tracker.restartOrders(head.height, activeTimeMs);
     this.promised = head.height === stallHeight ? { orders: promised, height: head.height } : undefined;
     const orders = this.promised === undefined ? [...promised, ...unanswered] : unanswered;

@@ -18,11 +18,6 @@ export interface SealedOrder {
   readonly proof: Uint8Array;
 }
 
-export interface Moment {
-  readonly height: bigint;
-  readonly timeMs: number;
-}
-
 export interface SignedOrder extends SequencedAction {
   readonly order: Order;
   readonly action: SignedAction;
@@ -30,11 +25,6 @@ export interface SignedOrder extends SequencedAction {
   /** Set when the order is first sealed. */
   witnessDigest: Uint8Array | undefined;
   sealed: SealedOrder | undefined;
-  /** A promise is late once the verified height and the monotonic time have both reached these. */
-  readonly lateFrom: Moment;
-  /** Also set by a promise that was not reported. */
-  isPromised: boolean;
-  wasResent: boolean;
 }
 
 export class OrderTracker {
@@ -84,14 +74,13 @@ export class OrderTracker {
     this.unconfirmedSendTimesMs.clear();
     const orders = this.listUnexpiredOrders(verifiedHeight).filter((signed) => this.isUnanswered(signed));
     for (const signed of orders) {
-      signed.wasResent = true;
       this.unconfirmedSendTimesMs.set(formatHex(signed.action.commitment), nowMs);
     }
     return orders;
   }
 
-  isUnanswered({ order, isPromised }: SignedOrder): boolean {
-    return !isPromised && order.progress.state === "sent";
+  isUnanswered({ order }: SignedOrder): boolean {
+    return order.progress.state === "sent";
   }
 
   /** A promise of another witness does not count, because that copy may be invalid. */
@@ -101,19 +90,13 @@ export class OrderTracker {
     return this.isUnanswered(signed) && equalBytes(signed.witnessDigest, witnessDigest);
   }
 
-  /**
-   * Call it only for an order that awaits a promise. The order stays `sent` if the promise is so late that a later action
-   * may stop waiting for it before the promised block.
-   */
-  addPromise(orderId: Uint8Array, answer: AnsweredProgress, now: Moment): void {
+  /** Call it only for an order that awaits a promise. */
+  addPromise(orderId: Uint8Array, answer: AnsweredProgress): void {
     const id = formatHex(orderId);
     const signed = this.unresolved.get(id);
     if (signed === undefined) return;
     this.unconfirmedSendTimesMs.delete(id);
-    signed.isPromised = true;
-    const { lateFrom, wasResent } = signed;
-    const mayBeOvertaken = this.stream.recordPromise(signed, wasResent);
-    if (!mayBeOvertaken || now.height < lateFrom.height || now.timeMs < lateFrom.timeMs) signed.order.setAnswer(answer);
+    signed.order.setAnswer(answer);
   }
 
   /** Returns false if the order is unknown or already has an answer. */

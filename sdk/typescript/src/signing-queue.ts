@@ -15,11 +15,6 @@ import type { Session } from "./session.js";
 import type { SigningPool } from "./signing-pool.js";
 import type { LinkContext } from "./validator-link.js";
 
-// An earlier expiry would end an action's wait before the block that a leader has promised to its predecessor.
-const minWaitingExpiryBlocks = 4;
-// Leaders promise up to two blocks ahead, so a promise that is this late can lie beyond a successor's wait.
-const latePromiseBlocks = 2;
-
 export interface QueuedOrder {
   readonly order: Order;
   readonly body: Uint8Array;
@@ -110,20 +105,11 @@ export class SigningQueue {
   private async signSlice(slice: QueuedOrder[]): Promise<SignedOrder[]> {
     const { verifier, signer } = this.context;
     const nowMs = performance.now();
-    // The height alone can jump, because an idle client's is old, and the time alone also passes in a halt.
-    const lateFrom = {
-      height: this.session.head.height + BigInt(latePromiseBlocks),
-      timeMs: nowMs + latePromiseBlocks * verifier.genesis.blockIntervalMs,
-    };
     const salts = randomBytes(saltSize * slice.length);
     const unsigned = slice.map(({ order, body, kind, requiresPredecessor, expiryBlocks }, index) => {
       const position = kind === "register" ? undefined : this.stream.takePosition(requiresPredecessor);
-      const minBlocks = kind === "ordered" && position?.awaitedCount !== 0 ? minWaitingExpiryBlocks : 0;
-      const expiry = this.session.head.computeExpiry(
-        Math.max(expiryBlocks, minBlocks),
-        verifier.genesis.blockIntervalMs,
-        nowMs,
-      );
+      const { height, timeMs } = this.session.head.computeExpiry(expiryBlocks, verifier.genesis.blockIntervalMs, nowMs);
+      const expiry = { height: kind === "ordered" ? this.stream.raiseExpiryHeight(height) : height, timeMs };
       const salt = salts.subarray(saltSize * index, saltSize * (index + 1));
       const action = commitAction(
         verifier.chainId,
@@ -139,9 +125,6 @@ export class SigningQueue {
         isNamedCancel: kind === "namedCancel",
         witnessDigest: undefined,
         sealed: undefined,
-        lateFrom,
-        isPromised: false,
-        wasResent: false,
       };
     });
     try {

@@ -75,32 +75,30 @@ test("a refusal releases later actions only once the earlier ones are resolved",
   assert.equal(takeAwaitedCount(), 0);
 });
 
-test("a late promise is not reported if a successor may have passed its order", () => {
-  const getStates = (promisedSequences, now, { hasMoved = false, isNamedCancel = false } = {}) => {
-    const tracker = new OrderTracker(0n, () => {});
-    const orders = [1, 2].map((sequence) => {
-      tracker.stream.takePosition(false);
-      const order = new Order(() => "");
-      const limits = { expiryHeight: 10n, lateFrom: { height: 2n, timeMs: 100 } };
-      tracker.addOrder(
-        { order, sequence, isNamedCancel, action: { commitment: Uint8Array.of(sequence) }, ...limits },
-        0,
-      );
-      return order;
-    });
-    if (hasMoved) tracker.restartOrders(0n, 0);
-    for (const sequence of promisedSequences)
-      tracker.addPromise(Uint8Array.of(sequence), { state: "preconfirmed" }, now);
-    assert.deepEqual(tracker.restartOrders(0n, 0), []);
-    return orders.map(({ progress }) => progress.state).join();
+test("a promise is reported also after its successor's, and after a move", () => {
+  const tracker = new OrderTracker(0n, () => {});
+  const orders = [1, 2].map((sequence) => {
+    tracker.stream.takePosition(false);
+    const order = new Order(() => "");
+    const action = { commitment: Uint8Array.of(sequence) };
+    tracker.addOrder({ order, sequence, isNamedCancel: false, action, expiryHeight: 10n }, 0);
+    return order;
+  });
+  assert.equal(tracker.restartOrders(5n, 1000).length, 2);
+  for (const sequence of [2, 1]) tracker.addPromise(Uint8Array.of(sequence), { state: "preconfirmed" });
+  assert.deepEqual(tracker.restartOrders(5n, 1000), []);
+  assert.equal(orders.map(({ progress }) => progress.state).join(), "preconfirmed,preconfirmed");
+});
+
+test("an action expires no sooner than those that it awaits", () => {
+  const { stream } = new OrderTracker(0n, () => {});
+  const takeExpiryHeight = (height) => {
+    stream.takePosition(false);
+    return stream.raiseExpiryHeight(height);
   };
-  const late = { height: 2n, timeMs: 100 };
-  assert.equal(getStates([2, 1], late), "sent,preconfirmed");
-  assert.equal(getStates([1, 2], late, { hasMoved: true }), "sent,preconfirmed");
-  assert.equal(getStates([1, 2], late), "preconfirmed,preconfirmed");
-  assert.equal(getStates([2, 1], late, { isNamedCancel: true }), "preconfirmed,preconfirmed");
-  assert.equal(getStates([2, 1], { ...late, height: 1n }), "preconfirmed,preconfirmed");
-  assert.equal(getStates([2, 1], { ...late, timeMs: 99 }), "preconfirmed,preconfirmed");
+  assert.deepEqual([30n, 10n, 35n].map(takeExpiryHeight), [30n, 30n, 35n]);
+  for (const sequence of [1, 2, 3]) stream.stopWaitingFor(sequence);
+  assert.equal(takeExpiryHeight(12n), 12n);
 });
 
 test("a validator counts as overloaded after 200 ms of refusals, and until 200 ms after the last", () => {
