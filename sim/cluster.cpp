@@ -36,6 +36,7 @@ protocol::Genesis make_genesis(const ClusterOptions& options) {
     genesis.validators.push_back({make_descriptor(index), make_operator_key(index).get_public_key(),
                                   protocol::Stake(stake_usd * protocol::micro_usd_per_usd)});
   }
+  genesis.protocol_version = options.protocol_version;
   return genesis;
 }
 

@@ -34,6 +34,7 @@ struct ClusterOptions {
   uint64_t max_direct_bytes_per_second = lanes::LaneOptions().max_direct_bytes_per_second;
   uint64_t max_guard_push_orders_per_second = lanes::LaneOptions().max_guard_push_orders_per_second;
   uint64_t max_body_bytes = 1 << 20;
+  protocol::ProtocolVersion protocol_version = protocol::latest_protocol_version;
 };
 
 struct Host {

@@ -65,7 +65,8 @@ class Overload : public testing::Test {
                                    .epoch_blocks = 10'000,
                                    .snapshot_blocks = snapshot_blocks,
                                    .max_direct_bytes_per_second = static_cast<uint64_t>(link_bytes_per_second / 8),
-                                   .max_guard_push_orders_per_second = max_guard_rate});
+                                   .max_guard_push_orders_per_second = max_guard_rate,
+                                   .protocol_version = protocol_version});
     processor_time.emplace(cluster->scheduler);
     cluster->start_all();
     ASSERT_TRUE(wait_until([&] { return cluster->has_caught_up(protocol::Height(10)); }));
@@ -167,6 +168,7 @@ class Overload : public testing::Test {
   bool pushes_to_guards = false;
   double link_bytes_per_second = 0;
   uint64_t snapshot_blocks = 10'000;
+  protocol::ProtocolVersion protocol_version = protocol::latest_protocol_version;
   std::optional<Cluster> cluster;
   std::optional<ProcessorTime> processor_time;
   std::deque<LoadGenerator> generators;
@@ -190,6 +192,7 @@ class OverloadOf : public Overload, public testing::WithParamInterface<Limit> {
     limited_stage = GetParam().stage;
     pushes_to_guards = GetParam().pushes_to_guards;
   }
+  void check_twice_the_capacity(Duration extra_stream_wait);
 };
 INSTANTIATE_TEST_SUITE_P(, OverloadOf,
                          testing::Values(Limit{Stage::network}, Limit{Stage::network, true}, Limit{Stage::verification},
@@ -200,11 +203,11 @@ class LimitedLinks : public OverloadOf {};
 INSTANTIATE_TEST_SUITE_P(, LimitedLinks, testing::Values(Limit{Stage::network}, Limit{Stage::network, true}),
                          testing::PrintToStringParamName());
 
-TEST_P(OverloadOf, TwiceTheCapacityKeepsTheRateAndTheCancelsAndEndsWithTheLoad) {
+void OverloadOf::check_twice_the_capacity(Duration extra_stream_wait) {
   start();
   offer_load(0.3, 500ms);
   // Execution may fall behind for longer before that counts as overload, as it does in a liquidation cascade.
-  offer_load(2, limited_stage == Stage::execution ? 3s : 1s);
+  offer_load(2, (limited_stage == Stage::execution ? 3s : 1s) + extra_stream_wait);
   const Period overload = offer_load(2, 2s);
   offer_load(0.3, 1s);
   light_order_count = 0;
@@ -222,6 +225,15 @@ TEST_P(OverloadOf, TwiceTheCapacityKeepsTheRateAndTheCancelsAndEndsWithTheLoad) 
   EXPECT_LT(summarize(recovered).max_finality_delay, 100ms);
   EXPECT_EQ(light_order_count, 0);
 }
+
+TEST_P(OverloadOf, TwiceTheCapacityKeepsTheRateAndTheCancelsAndEndsWithTheLoad) {
+  protocol_version = 2;
+  check_twice_the_capacity(0ms);
+}
+
+// An order behind a refused one waits until its expiry, ten blocks, in place of three. The measured period starts that
+// much later, so that the orders which finish in it were admitted equally long after the overload began.
+TEST_P(OverloadOf, TwiceTheCapacityKeepsTheRateWhileOrdersWaitUntilTheirExpiry) { check_twice_the_capacity(7 * 50ms); }
 
 TEST_P(OverloadOf, OneLaneRefusesNothingOnTheQuietLanes) {
   start(0.9);
