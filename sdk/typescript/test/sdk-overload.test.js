@@ -167,14 +167,14 @@ test("drops form a streak until an order is saved", () => {
   assert.equal(monitor.dropStreakMs, 0);
 });
 
-test("an action that awaits another lives at least 4 blocks", async (context) => {
+test("an action that awaits another lives at least as long", async (context) => {
   const { trader, actions } = await connectWithoutIngress(context, "direct");
-  for (let count = 0; count < 2; ++count) trader.submitOperation(cancelAll, 1);
+  for (const expiryBlocks of [20, 1]) trader.submitOperation(cancelAll, expiryBlocks);
   trader.cancelOrder({ clientOrderId: 1n, market: 0 }, 1);
   await waitUntil("the actions were sent", () => actions.length >= 3);
   assert.deepEqual(
     actions.slice(0, 3).map(({ expiry }) => expiry.height - actions[0].expiry.height),
-    [0n, 3n, 0n],
+    [0n, 0n, -19n],
   );
 });
 

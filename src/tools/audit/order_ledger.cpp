@@ -113,11 +113,11 @@ void OrderLedger::add_block(const CertifiedBlock& block, const HeightRecords& re
   if (orders.is_pruned) pruned_height_ = height_;
   orders.known_envelope_count += find_carried_orders(block.arrivals.presented, true);
   orders.known_envelope_count += find_carried_orders(block.arrivals.deferred, false);
-  std::vector<std::pair<const OrderOutcome*, const Order*>> outcomes;
+  std::vector<std::pair<const OrderOutcome*, Order*>> outcomes;
   for (const UpdateRecord& record : records.updates) {
     check_update_link(record);
     for (const OrderOutcome& outcome : record.update.outcomes) {
-      if (const Order* order = accept_outcome(record.trader, outcome)) outcomes.emplace_back(&outcome, order);
+      if (Order* order = accept_outcome(record.trader, outcome)) outcomes.emplace_back(&outcome, order);
     }
   }
   if (orders.is_pruned) orders.known_envelope_count += outcomes.size();
@@ -127,6 +127,7 @@ void OrderLedger::add_block(const CertifiedBlock& block, const HeightRecords& re
     orders.executed.push_back({outcome->position, record.trader, record.id, record.expiry_time_ms, record.action,
                                outcome->refusal, records.run.last_height, order->arrival});
     streams_.add_executed_order(record, height_, version_, orders.executed.back());
+    order->may_have_waited = orders.executed.back().may_have_waited;
   }
 }
 
@@ -134,7 +135,7 @@ void OrderLedger::check_resolution(const Order& order) {
   const OrderRecord& record = order.record;
   const Height executed_height = std::max(order.arrival.height, order.outcome_height);
   // Without the bodies, the outcome gives a lower bound. An order may be deferred by one block before it waits.
-  const Height max_execution_delay_blocks = get_max_wait_blocks(version_) + 1;
+  const Height max_execution_delay_blocks = (order.may_have_waited ? get_max_wait_blocks(version_) : 0) + 1;
   const Height carried_height =
       order.carried_height != 0 || order.outcome_height == 0
           ? order.carried_height

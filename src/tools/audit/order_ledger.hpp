@@ -34,6 +34,7 @@ class OrderLedger {
     Arrival arrival{};          // Of its first valid copy. Zero if no stored body holds one.
     Height carried_height = 0;  // Of its first copy, valid or not.
     Height outcome_height = 0;
+    bool may_have_waited = false;
     bool was_skipped = false;
   };
   struct IdHash {

@@ -46,6 +46,8 @@ void StreamChecker::add_executed_order(const OrderRecord& record, Height height,
   if (stream.ready.height + stream_lifetime_blocks < height)
     stream.next_sequence = record.stream.awaited_count == 0 ? sequence : 0;
   const bool is_ordered = !is_named_cancel(record.action);
+  order.may_have_waited = is_ordered && record.stream.awaited_count > 0 &&
+                          (sequence != stream.next_sequence || stream.ready.height == height);
   if (record.stream.sequence != 0 && (is_ordered || sequence == stream.next_sequence)) {
     stream.ready = sequence == stream.next_sequence ? std::max(stream.ready, order.deadline) : block_end;
     stream.next_sequence = sequence + 1;

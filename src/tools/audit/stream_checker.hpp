@@ -25,8 +25,9 @@ struct ExecutedOrder {
   std::optional<AccountOperation> action;  // Empty for a refused order that only an Answer names.
   std::optional<Refusal> reported_refusal{};
   Height run_last_height = 0;
-  Arrival arrival{};   // Zero if the bodies are pruned.
-  Arrival deadline{};  // No envelope that arrives after this may execute before the order.
+  Arrival arrival{};             // Zero if the bodies are pruned.
+  Arrival deadline{};            // No envelope that arrives after this may execute before the order.
+  bool may_have_waited = false;  // For a predecessor that was missing at the start of the block.
 };
 
 // Of an action after a gap. Its expiry height ends the wait too.
