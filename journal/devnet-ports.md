@@ -11,4 +11,4 @@ None of the options was measured.
 | Keep the sockets bound | It needs a process that outlives `devnet create` |
 | **A symbolic link per port to the devnet's directory, made under a lock** | Chosen. Deleting the directory releases the ports, so a crash leaves nothing to clean up |
 
-Other users' devnets, and those created with `--base-port`, are still avoided only by the probe.
+Other users' devnets are still avoided only by the probe.

@@ -1,6 +1,7 @@
 #include "execution/stream_table.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -274,6 +275,20 @@ TEST(StreamTable, AFullTableSkipsTheGapsOfTheLeastBackedAccountAndLosesNoAction)
   EXPECT_EQ(executor.sequences[0].size(), last_sequence);
   EXPECT_EQ(executor.sequences[1].size(), last_sequence - 1);
   for (const auto& [account, sequences] : executor.sequences) EXPECT_TRUE(std::ranges::is_sorted(sequences));
+}
+
+TEST(StreamTable, KnownIssueK1AFullTableSkipsAnActionThatIsStillAwaited) {
+  StreamTable table;
+  RecordingExecutor executor;
+  const auto add_action = [&](uint64_t sequence) {
+    table.add_action({0, {}, {}, {Height(10), UINT64_MAX}, {{}, CancelAll{}, make_position(sequence)}}, executor);
+  };
+  table.begin_block(Height(1), latest_protocol_version);
+  for (uint64_t sequence = 2; sequence <= max_waiting_action_count + 2; ++sequence) add_action(sequence);
+  table.end_block(executor);
+  table.begin_block(Height(2), latest_protocol_version);
+  add_action(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(executor.refusals, IsEmpty()) << "K1: skipped before its expiry", "K1: ");
 }
 
 // Copies of three streams' actions are lost, duplicated and delayed at random.

@@ -1,0 +1,10 @@
+# T1: the simulator judged only the promises that an SDK reported
+
+**Found by** an independent reviewer (a model). The SDK hid late promises, so the check could not see them, and only an order's first promise was judged.
+
+**Fix.** The check takes every promise from the frames that validators send. An outcome of `skipped` counts as a drop. One case is left out: the client reported a refusal and no promise, and so
+told later actions not to wait.
+
+**Test.** `sim.cluster_seeds`.
+
+**Cost.** None in the product.
