@@ -11,4 +11,4 @@ single peer. It then offers it too.
 **Tests and runs.** `SnapshotTest.OwnLostSnapshotIsDownloadedFromOnePeer`. It fails with the fix taken out. The tester's
 script passes.
 
-**Cost.** One small file per snapshot. If that file is lost too, the halt lasts until a second holder returns.
+**Cost.** One small file per snapshot. If that file is lost too, only the signatures of D20 end the halt.

@@ -91,6 +91,7 @@ class DamagedFile : public StoredData, public testing::WithParamInterface<std::s
 
 TEST_P(DamagedFile, IsRepaired) {
   start();
+  run_for(2s);
   Host& host = get_host(3);
   size_t queued_count = 0;
   for (const storage::Damage damage : storage::all_damage_kinds) {
@@ -121,9 +122,9 @@ TEST_P(DamagedFile, IsRepaired) {
 
 INSTANTIATE_TEST_SUITE_P(StoredData, DamagedFile,
                          testing::Values("safety", "signed-results", "deposits", "deposits-copy", "snapshot-hashes",
-                                         "bodies", "results/manifest", "results/blocks", "results/certificates",
-                                         "results/outputs", "results/updates", "results/epochs", "secrets",
-                                         "snapshots"));
+                                         "snapshot-votes", "bodies", "results/manifest", "results/blocks",
+                                         "results/certificates", "results/outputs", "results/updates", "results/epochs",
+                                         "secrets", "snapshots"));
 
 // The parameters are the length of the branch that validator 0 holds, and the length of an epoch.
 class Fork : public StoredData, public testing::WithParamInterface<std::pair<uint64_t, uint64_t>> {};

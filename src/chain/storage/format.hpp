@@ -25,6 +25,7 @@ enum class FrameType : uint16_t {
   deposit_queue = 12,
   lost_history = 13,
   snapshot_hashes = 14,
+  snapshot_votes = 15,
 };
 inline constexpr uint16_t format_version = 1;
 inline constexpr size_t frame_overhead_size = 16;

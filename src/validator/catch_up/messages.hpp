@@ -29,6 +29,7 @@ struct CertificateReply {
 };
 
 struct SnapshotOffer {
+  static constexpr std::string_view tag = "tuvalo/snapshot-offer";
   protocol::Height height;
   protocol::Hash manifest_hash{};
   TUVALO_FIELDS(height, manifest_hash)
@@ -165,10 +166,17 @@ struct ForkCheckReply {
   TUVALO_FIELDS(height, certificate)
 };
 
+// Signatures of validators that have offered the snapshot. It is sent only from protocol version 3 on.
+struct SnapshotVotes {
+  SnapshotOffer offer;
+  protocol::SignatureSet signatures;
+  TUVALO_FIELDS(offer, signatures)
+};
+
 using Message =
     std::variant<ResultVote, CertificateRequest, CertificateReply, PeerStatus, EpochProofRequest, EpochProofReply,
                  AncestorRequest, AncestorReply, BlockRequest, BlockReply, ManifestRequest, ManifestReply, ChunkRequest,
-                 ChunkReply, HistoryRequest, HistoryReply, ForkCheckRequest, ForkCheckReply>;
+                 ChunkReply, HistoryRequest, HistoryReply, ForkCheckRequest, ForkCheckReply, SnapshotVotes>;
 
 // A validator that has left the set still signs the last results of its epoch, and may hold the only copy of those
 // blocks and of older history. So its statuses and replies count, and it is served what the HTTP API also publishes.

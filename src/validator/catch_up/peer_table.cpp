@@ -71,7 +71,7 @@ std::vector<SnapshotOffer> PeerTable::get_trusted_snapshots(const Committee& com
   }
   if (!offers.empty()) return offers;
   for (const auto& [offer, stake] : stakes) {
-    if (is_own_snapshot(offer)) offers.push_back(offer);
+    if (is_own_snapshot(offer) || is_certified_snapshot(offer)) offers.push_back(offer);
   }
   return offers;
 }

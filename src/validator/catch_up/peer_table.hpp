@@ -27,12 +27,17 @@ class PeerTable {
   // The lowest height that `self` and enough peers for a quorum do not exceed in `field`. Empty if too few report.
   std::optional<protocol::Height> find_quorum_height(const protocol::Committee& committee,
                                                      protocol::ValidatorIndex self, HeightField field) const;
-  // The snapshots that more than a third of stake offers, newest first. Without any, those of the own snapshots that a
-  // peer offers.
+  // The snapshots that more than a third of stake offers, newest first. Without any, the certified or own snapshots
+  // that a peer offers.
   std::vector<SnapshotOffer> get_trusted_snapshots(const protocol::Committee& committee) const;
   // The snapshots that this validator took or trusted earlier, whether or not it still has their files.
   void set_own_snapshots(std::vector<SnapshotOffer> snapshots) { own_snapshots_ = std::move(snapshots); }
   bool is_own_snapshot(const SnapshotOffer& offer) const { return std::ranges::count(own_snapshots_, offer) > 0; }
+  // The snapshots that more than a third of stake has signed.
+  void set_certified_snapshots(std::vector<SnapshotOffer> snapshots) { certified_snapshots_ = std::move(snapshots); }
+  bool is_certified_snapshot(const SnapshotOffer& offer) const {
+    return std::ranges::count(certified_snapshots_, offer) > 0;
+  }
 
  private:
   struct Report {
@@ -46,6 +51,7 @@ class PeerTable {
   std::map<protocol::ValidatorIndex, Report> reports_;
   std::vector<protocol::ValidatorIndex> peers_;
   std::vector<SnapshotOffer> own_snapshots_;
+  std::vector<SnapshotOffer> certified_snapshots_;
 };
 
 }  // namespace tuvalo::catch_up

@@ -91,14 +91,19 @@ bool ForkDetector::try_confirm_snapshot(const SnapshotOffer& offer) {
   const std::vector<Height> heights =
       offer.height <= certified_height_ ? std::vector{offer.height} : chain_.get_check_heights(offer.height);
   const Committee& committee = context_.committees.get_newest();
+  Stake offered_stake;
   Stake confirmed_stake;
   for (const ValidatorIndex peer : context_.peers.get_peers()) {
     size_t pending_count = 0;
     for (const Height height : heights) {
       if (!try_confirm_height(peer, height) && ++pending_count == max_pending_query_count) break;
     }
-    if (pending_count == 0 && context_.peers.has_snapshot(peer, offer)) confirmed_stake += committee.get_stake(peer);
+    if (!context_.peers.has_snapshot(peer, offer)) continue;
+    offered_stake += committee.get_stake(peer);
+    if (pending_count == 0) confirmed_stake += committee.get_stake(peer);
   }
+  if (context_.peers.is_certified_snapshot(offer) && offered_stake > Stake() && confirmed_stake == offered_stake)
+    return true;
   return committee.is_reached(Threshold::one_honest, confirmed_stake);
 }
 

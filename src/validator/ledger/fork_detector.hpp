@@ -23,7 +23,8 @@ class ForkDetector {
   // `proof` is not verified, and describes an epoch whose committee is known.
   void check_known_epoch(const protocol::EpochProof& proof);
 
-  // Whether more than a third of stake offers the snapshot and has answered without a contradiction. Asks if not.
+  // Whether more than a third of stake offers the snapshot and has answered without a contradiction. For a certified
+  // snapshot, all who offer it are enough. Asks if not.
   bool try_confirm_snapshot(const catch_up::SnapshotOffer& offer);
   // False from the first call for `peer` until its chain has been compared with this one, or until a timeout.
   bool is_peer_cleared(protocol::ValidatorIndex peer);

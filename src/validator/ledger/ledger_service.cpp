@@ -47,6 +47,7 @@ void LedgerService::on_tick(Duration network_delay) {
   archive_.maintain(get_snapshot_height(), false);
   exchange_statuses();
   fork_detector_.on_tick();
+  snapshot_certifier_.on_tick();
   snapshot_fetcher_.on_tick(get_state_height());
   choose_state();
   advance();
@@ -84,6 +85,7 @@ void LedgerService::on_message(ValidatorIndex sender, Message message) {
       [&](BlockReply& reply) { on_block_reply(sender, std::move(reply)); },
       [&](const ManifestReply& reply) { snapshot_fetcher_.on_manifest(sender, reply); },
       [&](ChunkReply& reply) { snapshot_fetcher_.on_chunk(sender, std::move(reply)); },
+      [&](const SnapshotVotes& votes) { snapshot_certifier_.on_votes(sender, votes); },
       [&](const HistoryReply& reply) { history_repairer_.on_reply(sender, reply); },
       [&](const ForkCheckReply& reply) { fork_detector_.on_reply(sender, reply); },
       [&]<class Request>(const Request& request)

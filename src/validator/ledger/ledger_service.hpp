@@ -10,6 +10,7 @@
 #include "ledger/log_writer.hpp"
 #include "ledger/result_certifier.hpp"
 #include "ledger/server.hpp"
+#include "ledger/snapshot_certifier.hpp"
 #include "ledger/snapshot_fetcher.hpp"
 #include "ledger/suspect_lanes.hpp"
 
@@ -79,6 +80,7 @@ class LedgerService {
   LogWriter log_writer_{context_};
   Executor executor_;
   Snapshotter snapshotter_{context_};
+  SnapshotCertifier snapshot_certifier_{context_, snapshotter_.get_offers()};
   Archive archive_;
   HistoryRepairer history_repairer_{context_};
   ForkDetector fork_detector_{context_};

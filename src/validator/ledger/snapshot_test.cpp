@@ -65,9 +65,36 @@ TEST_F(SnapshotTest, OwnLostSnapshotIsDownloadedFromOnePeer) {
       ASSERT_TRUE(validator.disk->remove_file(path));
     }
   }
+  // As in protocol version 2.
+  cluster.filter_message = [](ValidatorIndex, ValidatorIndex, Message& message) {
+    return std::holds_alternative<SnapshotVotes>(message) ? std::nullopt : std::optional<Duration>(1ms);
+  };
   validator.first_key_epoch = Epoch(2);
   validator.start();
   EXPECT_TRUE(cluster.run_until([&] { return validator.ledger->get_status().executed_height == Height(120); }));
+}
+
+TEST_F(SnapshotTest, OneHolderIsEnoughOnlyWithSignaturesOfMoreThanAThird) {
+  validator.kill();
+  cluster.run_to_height(130);
+  cluster.is_halted = true;
+  cluster.run_for(2s);
+  for (TestValidator& each : cluster.validators) each.kill();
+  cluster.validators[0].start();
+  // Without the key it cannot execute blocks, as if their bodies were pruned.
+  validator.first_key_epoch = Epoch(2);
+  validator.start();
+  cluster.filter_message = [](ValidatorIndex, ValidatorIndex, Message& message) {
+    if (auto* votes = std::get_if<SnapshotVotes>(&message)) {
+      votes->signatures.back().signature[0] ^= 1U;
+      votes->signatures.insert(votes->signatures.begin(), votes->signatures.front());
+    }
+    return 1ms;
+  };
+  const auto has_snapshot = [&] { return validator.ledger->get_status().executed_height == Height(120); };
+  EXPECT_FALSE(cluster.run_until(has_snapshot, 5s));
+  cluster.filter_message = nullptr;
+  EXPECT_TRUE(cluster.run_until(has_snapshot));
 }
 
 }  // namespace
