@@ -271,7 +271,8 @@ class LeakTest : public testing::Test {
 
   std::string print_history(const std::string& format) const {
     const Path key_path = cluster.get_path("viewer.key");
-    require_value(launch::replace_text_file(key_path, cluster.run_command("viewer-key", {"--trader", "1"})));
+    require_value(launch::replace_text_file(key_path, cluster.run_command("viewer-key", {"--trader", "1"}),
+                                            launch::FileAccess::owner_only));
     return run_tuvalo_to_success(
         {"history", "--viewer-key-file", key_path, "--url", devnet.nodes.back().http_url, "--format", format});
   }

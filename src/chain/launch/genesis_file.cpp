@@ -1,6 +1,7 @@
 #include "launch/genesis_file.hpp"
 
 #include <map>
+#include <set>
 
 #include "exchange/exchange.hpp"
 #include "launch/key_files.hpp"
@@ -56,9 +57,25 @@ void bind_genesis(TomlSchema& schema, Genesis& genesis, protocol::ChainId& chain
   schema.bind_tables("validators", genesis.validators, bind_validator);
 }
 
+// A genesis cannot be changed, so its addresses are checked before it exists.
+Result<> validate_addresses(const protocol::ValidatorDescriptor& descriptor) {
+  const protocol::ValidatorAddresses& addresses = descriptor.addresses;
+  for (const auto& [kind, text] : {std::pair{"peer", addresses.peer},
+                                   {"sync", addresses.sync},
+                                   {"client", addresses.client},
+                                   {"http", addresses.http}}) {
+    const Result<net::Address> address = net::parse_address(text);
+    if (text.empty() || (address && address->port != 0 && text.find_first_of("/@ ") == std::string::npos)) continue;
+    return make_error("the {} address \"{}\" of {} is not HOST:PORT", kind, text, descriptor.name);
+  }
+  return {};
+}
+
 Result<> validate_genesis_and_markets(const Genesis& genesis) {
   TUVALO_TRY(protocol::validate_genesis(genesis));
+  std::set<std::string_view> names;
   for (const protocol::MarketParameters& market : genesis.markets) {
+    if (!names.insert(market.name).second) return make_error("market \"{}\" is listed twice", market.name);
     const Result<> validity = exchange::validate_market_parameters(market);
     if (!validity) return make_error("market \"{}\": {}", market.name, validity.error().message);
   }
@@ -119,6 +136,7 @@ Result<SignedDescriptor> sign_descriptor(const DescriptorOptions& options) {
   const protocol::ValidatorDescriptor descriptor{options.validator_name, keys.consensus_key.get_public_key(),
                                                  keys.tls_identity.public_key, options.addresses};
   TUVALO_TRY(protocol::validate_descriptor(descriptor));
+  TUVALO_TRY(validate_addresses(descriptor));
   if (options.stake == protocol::Stake{}) return make_error("the stake must be positive");
   const LaunchStatement statement{options.chain_name, {descriptor, operator_key.get_public_key(), options.stake}};
   const protocol::Hash digest = protocol::compute_hash(statement);
@@ -164,6 +182,8 @@ Result<Genesis> assemble_genesis(const Path& chain_file, const std::vector<Path>
   }
   for (const auto& [name, validator] : validators_by_name) genesis.validators.push_back(validator);
   TUVALO_TRY(validate_genesis_and_markets(genesis));
+  for (const protocol::GenesisValidator& validator : genesis.validators)
+    TUVALO_TRY(validate_addresses(validator.descriptor));
   return genesis;
 }
 

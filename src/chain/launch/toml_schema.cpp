@@ -13,7 +13,35 @@
 namespace tuvalo::launch {
 namespace {
 
+constexpr size_t max_key_part_count = 16;
+
+// Returns the offset of the last quote of the string that starts at `offset`, or of the end of `text`.
+size_t skip_string(std::string_view text, size_t offset) {
+  const char quote = text[offset];
+  const bool is_multiline = text.substr(offset).starts_with(std::string(3, quote));
+  const std::string delimiter(is_multiline ? 3 : 1, quote);
+  for (offset += delimiter.size(); offset < text.size() && !text.substr(offset).starts_with(delimiter); ++offset) {
+    if (quote == '"' && text[offset] == '\\') ++offset;
+  }
+  // The content of a multi-line string may end in quotes.
+  return is_multiline ? std::min(text.find_first_not_of(quote, offset), text.size()) - 1 : offset;
+}
+
+// The parser recurses once per part of a dotted key, and limits only the nesting of values.
+bool has_overlong_key(std::string_view text) {
+  size_t part_count = 1;
+  for (size_t offset = 0; offset < text.size(); ++offset) {
+    const char character = text[offset];
+    if (character == '"' || character == '\'') offset = skip_string(text, offset);
+    if (character == '#') offset = std::min(text.find('\n', offset), text.size());
+    if (std::string_view("#\n=,").find(character) != std::string_view::npos) part_count = 1;
+    if (character == '.' && ++part_count > max_key_part_count) return true;
+  }
+  return false;
+}
+
 Result<toml::table> parse_table(std::string_view text, const std::string& source_name) {
+  if (has_overlong_key(text)) return make_error("{}: a key has more than {} parts", source_name, max_key_part_count);
   try {
     return toml::parse(text);
   } catch (const toml::parse_error& error) {

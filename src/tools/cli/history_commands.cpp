@@ -44,6 +44,7 @@ Result<statement::Statement> fetch_statement(StatementOptions options, const cry
     return make_error("the state file {} starts at epoch {}, not {}", options.state_file.string(), saved->first_epoch,
                       *options.first_epoch);
   }
+  const bool has_saved_state = saved.has_value();
   statement::Statement current =
       std::move(saved).value_or(statement::Statement{.first_epoch = options.first_epoch.value_or(protocol::Epoch(1))});
   const auto save_progress = [&]() -> Result<> {
@@ -57,7 +58,7 @@ Result<statement::Statement> fetch_statement(StatementOptions options, const cry
     last_save_time = std::chrono::steady_clock::now();
   };
   Result<> updated = statement::update_statement(current, key, observer, options.update);
-  Result<> written = save_progress();
+  Result<> written = updated || !has_saved_state ? save_progress() : Result<>();
   TUVALO_TRY(updated);
   TUVALO_TRY(written);
   return current;
@@ -73,8 +74,8 @@ struct HistoryOptions {
 
 Result<> print_history(const HistoryOptions& options) {
   if (options.from.first_ms > options.to.last_ms) return make_error("--from is later than --to");
-  const Result<crypto::ViewerKey> key =
-      crypto::parse_viewer_key(TUVALO_TRY(launch::read_text_file(options.viewer_key_file)));
+  const Result<crypto::ViewerKey> key = crypto::parse_viewer_key(
+      TUVALO_TRY(launch::read_text_file(options.viewer_key_file, launch::FileAccess::owner_only)));
   if (!key) return make_error("{}: {}", options.viewer_key_file.string(), key.error().message);
   api::ApiClient observer(options.statement.url, request_timeout);
   const statement::Statement result = TUVALO_TRY(fetch_statement(options.statement, *key, observer));

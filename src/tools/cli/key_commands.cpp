@@ -86,26 +86,22 @@ Result<> export_viewer_key(const KeyOptions& options) {
 }
 
 // Sends one action as the account key, and returns once a final block has applied it.
-Result<> execute_action(Command& command, const terminal::SessionOptions& options,
-                        const std::function<client::OrderHandle(client::Trader&, const crypto::TraderKeys&)>& submit) {
+Result<> execute_action(
+    Command& command, const terminal::SessionOptions& options,
+    const std::function<Result<client::OrderProgress>(terminal::Session&, const crypto::TraderKeys&)>& execute) {
   if (Result<> valid = validate_session_options(options); !valid) {
     command.failure_exit_code = usage_exit_code;
     return valid;
   }
-  const client::ClientOptions client_options = TUVALO_TRY(terminal::make_client_options(options));
   const wallet::KeyFile key_file = TUVALO_TRY(terminal::read_keys(options));
   const auto* keys = std::get_if<crypto::TraderKeys>(&key_file);
   if (keys == nullptr) return make_error("--key-file holds a trade-only key, expected the account's key file");
-  const Duration timeout = options.timeout_s * 1s;
-  const auto trader = TUVALO_TRY(
-      client::Trader::connect({.client = client_options, .account = {keys->account_key}, .connect_timeout = timeout}));
-  const client::OrderProgress progress = TUVALO_TRY(submit(*trader, *keys).wait_until_final(timeout));
-  if (!progress.outcome) {
-    return make_error("the action ended as {}{}", get_name(progress.state),
-                      progress.admission_refusal ? fmt::format(": {}", get_name(*progress.admission_refusal)) : "");
-  }
-  if (progress.outcome->refusal)
-    return make_error("the chain refused the action: {}", get_name(*progress.outcome->refusal));
+  const auto session = TUVALO_TRY(terminal::Session::open(options, key_file));
+  Result<client::OrderProgress> executed = execute(*session, *keys);
+  if (session->is_outcome_unknown()) command.failure_exit_code = unknown_outcome_exit_code;
+  const client::OrderProgress progress = TUVALO_TRY(executed);
+  // The action has taken effect, so a failure to print it must not read as one with no effect.
+  command.failure_exit_code = unknown_outcome_exit_code;
   fmt::print(stderr, "Final at height {}.\n", progress.outcome->height);
   return {};
 }
@@ -152,23 +148,23 @@ crypto::PublicKey& add_public_key_option(Command& command) {
 void add_chain_commands(Command& group) {
   Command& open = group.add_command("register", "Open the account on a chain");
   open.run = [&open, &options = add_account_options(open)] {
-    return execute_action(open, options, &client::Trader::register_account);
+    return execute_action(open, options, &terminal::Session::register_account);
   };
 
   Command& authorize = group.add_command("authorize", "Let a trade-only key trade for the account");
   auto& lifetime_hours = authorize.create_state<uint16_t>() = 720;
   authorize.run = [&, &key = add_public_key_option(authorize), &options = add_account_options(authorize)] {
-    return execute_action(authorize, options, [&](client::Trader& trader, const crypto::TraderKeys&) {
+    return execute_action(authorize, options, [&](terminal::Session& session, const crypto::TraderKeys&) {
       const uint64_t now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
-      return trader.submit(protocol::AuthorizeKey{key, now_ms + lifetime_hours * hour_ms});
+      return session.execute(protocol::AuthorizeKey{key, now_ms + lifetime_hours * hour_ms});
     });
   };
   authorize.add_option("--hours", lifetime_hours, "The time until the authorization expires");
 
   Command& revoke = group.add_command("revoke", "End a trade-only key's authorization");
   revoke.run = [&, &key = add_public_key_option(revoke), &options = add_account_options(revoke)] {
-    return execute_action(revoke, options, [&](client::Trader& trader, const crypto::TraderKeys&) {
-      return trader.submit(protocol::RevokeKey{key});
+    return execute_action(revoke, options, [&](terminal::Session& session, const crypto::TraderKeys&) {
+      return session.execute(protocol::RevokeKey{key});
     });
   };
 }

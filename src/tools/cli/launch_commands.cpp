@@ -72,6 +72,10 @@ void add_descriptor_command(Command& root) {
   command.add_option("--http-address", options.addresses.http, "HOST:PORT for public reads, if it is elsewhere");
   command.add_option("--output", output_path, "The file to write").require();
   command.run = [&]() -> Result<> {
+    std::error_code error;
+    const bool has_content = std::filesystem::file_size(output_path, error) > 0 && !error;
+    if (has_content && !launch::read_descriptor_file(output_path))
+      return make_error("{} exists and is not a descriptor, so it is not overwritten", output_path.string());
     return launch::replace_text_file(output_path,
                                      launch::format_descriptor(TUVALO_TRY(launch::sign_descriptor(options))));
   };

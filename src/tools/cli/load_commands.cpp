@@ -2,6 +2,7 @@
 #include <iostream>
 
 #include "cli/commands.hpp"
+#include "cli/output_file.hpp"
 #include "devnet/temporary_devnet.hpp"
 #include "load/check.hpp"
 #include "load/load.hpp"
@@ -58,6 +59,12 @@ void add_workload_options(Command& command, load::Options& options) {
                      "Record everything that the clients send and receive in this file");
 }
 
+Result<load::Report> run_guarded_load(const load::Options& options) {
+  TUVALO_TRY(check_output_file(options.report_path, R"({"sent":)", "a load report"));
+  TUVALO_TRY(check_output_file(options.history_path, "tuvalo-history-", "a load history"));
+  return load::run_load(options, std::cout, std::cerr);
+}
+
 void add_load_command(Command& root) {
   Command& command =
       root.add_command("load", "Send open-loop load to a devnet through the SDK, and print a JSON report");
@@ -72,7 +79,7 @@ void add_load_command(Command& root) {
     std::atomic<bool> is_interrupted = false;
     options.is_interrupted = [&] { return is_interrupted.load(); };
     const net::ShutdownWatcher watcher([&] { is_interrupted = true; });
-    const load::Report report = TUVALO_TRY(load::run_load(options, std::cout, std::cerr));
+    const load::Report report = TUVALO_TRY(run_guarded_load(options));
     std::cout << load::format_report(report) << '\n';
     return {};
   };
@@ -120,7 +127,7 @@ Result<> run_bench(const devnet::CreateOptions& devnet_options, load::Options lo
     load_options.devnet_directory = devnet.directory;
     load_options.trace_path = devnet_options.trace_path;
     load_options.history_path = load_options.history_path.value_or(devnet.directory / "history");
-    report = TUVALO_TRY(load::run_load(load_options, std::cout, std::cerr));
+    report = TUVALO_TRY(run_guarded_load(load_options));
     return load::run_check({devnet.directory, {*load_options.history_path}, /*is_strict=*/true}, std::cerr, std::cerr);
   });
   if (report) std::cout << load::format_report(*report) << '\n';

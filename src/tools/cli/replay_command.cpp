@@ -1,6 +1,7 @@
 #include <iostream>
 
 #include "cli/commands.hpp"
+#include "cli/output_file.hpp"
 #include "trace/replay.hpp"
 
 namespace tuvalo::cli {
@@ -11,6 +12,7 @@ void add_replay_command(Command& root) {
   command.add_option("trace", options.trace_path, "The trace, in JSON Lines, plain or .gz").require();
   command.add_option("--fills", options.fills_path, "Write one JSON line per fill to this file");
   command.run = [&]() -> Result<> {
+    TUVALO_TRY(check_output_file(options.fills_path, R"({"market":)", "a file of fills"));
     const trace::ReplayReport report = TUVALO_TRY(trace::run_replay(options));
     std::cout << trace::format_report(report) << '\n';
     return {};

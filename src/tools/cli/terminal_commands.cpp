@@ -13,8 +13,6 @@ namespace {
 using terminal::Report;
 using terminal::Session;
 
-constexpr int unknown_outcome_exit_code = 3;
-
 // Makes `command` connect, call `make_report` and print the report.
 void set_report(Command& command, std::string_view example, std::function<Result<Report>(Session&)> make_report) {
   auto& is_json = command.create_state<bool>();
@@ -27,7 +25,8 @@ void set_report(Command& command, std::string_view example, std::function<Result
       command.failure_exit_code = usage_exit_code;
       return valid;
     }
-    const std::unique_ptr<Session> session = TUVALO_TRY(Session::open(options));
+    const wallet::KeyFile keys = TUVALO_TRY(terminal::read_keys(options));
+    const std::unique_ptr<Session> session = TUVALO_TRY(Session::open(options, keys));
     const Result<Report> report = make_report(*session);
     if (session->is_outcome_unknown()) command.failure_exit_code = unknown_outcome_exit_code;
     if (!report) return tl::unexpected(report.error());
@@ -97,14 +96,16 @@ void add_order_commands(Command& root) {
   auto& listed_market = add_market_option(list, "Only in this market");
   set_report(list, "order list --json", [&](Session& session) -> Result<Report> {
     const auto market = TUVALO_TRY(find_market_filter(session, listed_market));
-    return terminal::describe_open_orders(TUVALO_TRY(session.read_account()), session.get_markets(), market);
+    const protocol::AccountSnapshot snapshot = TUVALO_TRY(session.read_account());
+    return terminal::describe_open_orders(snapshot, session.get_markets(), market);
   });
 }
 
 void add_read_commands(Command& root) {
   set_report(root.add_command("positions", "Show a trader's positions"), "positions --devnet dev --trader 0",
              [](Session& session) -> Result<Report> {
-               return terminal::describe_positions(TUVALO_TRY(session.read_account_summary()), session.get_markets());
+               const protocol::AccountSnapshot snapshot = TUVALO_TRY(session.read_account_summary());
+               return terminal::describe_positions(snapshot, session.get_markets());
              });
   set_report(root.add_command("balance", "Show a trader's balance and margin, in USD"),
              "balance --key-file trader.key --genesis genesis.toml", [](Session& session) -> Result<Report> {

@@ -6,6 +6,8 @@
 
 namespace tuvalo::cli {
 
+inline constexpr int unknown_outcome_exit_code = 3;
+
 // Returns the option --key-file.
 Option& add_key_file_options(Command& command, auto& key_file, std::filesystem::path& passphrase_file) {
   Option& option =

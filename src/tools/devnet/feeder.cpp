@@ -80,12 +80,17 @@ class OperatorClient {
     return *count != 0;
   }
 
+  // Whether the last request held deposits that were refused as invalid, so that repeating it is useless.
+  bool is_rejected() const { return is_rejected_; }
+
  private:
   OperatorClient(const Node& validator, const std::string& token)
       : client_(validator.operator_url, {.timeout = 2s}), headers_{{"Authorization", "Bearer " + token}} {}
 
   Result<std::string> send_request(std::string_view method, std::string_view target, std::string_view body) {
+    is_rejected_ = false;
     net::HttpResponse response = TUVALO_TRY(client_.send_request(method, target, body, headers_));
+    is_rejected_ = response.status == 400 && target == "/v1/deposits";
     if (response.status / 100 != 2)
       return make_error("{} {} returned {}: {}", method, target, response.status, response.body);
     return std::move(response.body);
@@ -93,6 +98,7 @@ class OperatorClient {
 
   net::HttpClient client_;
   net::HttpFields headers_;
+  bool is_rejected_ = false;
 };
 
 class HttpFeeder final : public Feeder {
@@ -143,8 +149,15 @@ class HttpFeeder final : public Feeder {
       }
       return 3 * applied_stake > 2 * total_stake;
     };
-    if (progress_changed_.wait_for(lock, timeout, has_quorum)) return {};
-    return make_error("no quorum of validators took the prices and deposits within {} s; {}", timeout / 1s, cause);
+    const auto is_rejected = [&] { return std::ranges::any_of(progress_, &Progress::is_rejected); };
+    progress_changed_.wait_for(lock, timeout, [&] { return has_quorum() || is_rejected(); });
+    if (has_quorum()) return {};
+    if (is_rejected())
+      return make_error("the validators refused the deposits: {}",
+                        std::ranges::find_if(progress_, &Progress::is_rejected)->error);
+    return make_error(
+        "no quorum of validators took the prices and deposits within {} s; {}. Deposits may still be credited",
+        timeout / 1s, cause);
   }
 
  private:
@@ -154,6 +167,7 @@ class HttpFeeder final : public Feeder {
     size_t sent_count = 0;
     size_t credited_count = 0;
     std::string error;
+    bool is_rejected = false;
   };
 
   bool is_applied(const Progress& progress) const {
@@ -191,7 +205,12 @@ class HttpFeeder final : public Feeder {
       const Result<> result = send_update(clients_[index], prices, deposits, next);
       lock.lock();
       // After an error the validator may have restarted, and lost whatever is not credited.
-      progress = result ? next : Progress{{}, next.credited_count, next.credited_count, result.error().message};
+      progress = result ? next
+                        : Progress{{},
+                                   next.credited_count,
+                                   next.credited_count,
+                                   result.error().message,
+                                   clients_[index].is_rejected()};
       progress_changed_.notify_all();
     }
   }

@@ -165,9 +165,7 @@ Result<crypto::TraderKeys> fund_personal_account(const Devnet& devnet) {
 Result<> deposit_collateral(const Devnet& devnet, const crypto::AccountId& account, protocol::Money amount) {
   const std::unique_ptr<Feeder> feeder = TUVALO_TRY(Feeder::create(devnet));
   feeder->add_deposit(account, amount);
-  const Result<> applied = feeder->wait_until_applied(progress_timeout);
-  if (!applied) return make_error("{}. The deposit may still be credited", applied.error().message);
-  return {};
+  return feeder->wait_until_applied(progress_timeout);
 }
 
 }  // namespace tuvalo::devnet

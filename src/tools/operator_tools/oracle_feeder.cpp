@@ -28,10 +28,18 @@ std::string get_origin(const net::Url& url) {
   return fmt::format("{}://{}", url.is_https ? "https" : "http", net::to_string(url.address));
 }
 
+// The URL may hold an API key, so the error does not quote it.
+Result<net::Url> parse_source_url(const std::string& text) {
+  Result<net::Url> url = net::parse_url(text);
+  if (url && url->address.host.find('@') == std::string::npos) return url;
+  return make_error("expected http:// or https://, a host, and no space or user name");
+}
+
 void bind_source(launch::TomlSchema& schema, PriceSource& source) {
   schema.require("name", source.name);
   schema.mark_required("url");
-  schema.bind_text("url", source.url, [](const net::Url& url) { return get_origin(url) + url.target; }, net::parse_url);
+  schema.bind_text(
+      "url", source.url, [](const net::Url& url) { return get_origin(url) + url.target; }, parse_source_url);
   schema.bind_tables("headers", source.headers, [](launch::TomlSchema& table, auto& header) {
     table.require("name", header.first);
     table.require("value", header.second);
@@ -66,7 +74,13 @@ Result<> validate_config(const FeederConfig& config) {
 
 Result<json::value> fetch_document(net::HttpClient& client, const PriceSource& source) {
   const std::string_view target = source.url.target.empty() ? std::string_view("/") : source.url.target;
-  const net::HttpResponse response = TUVALO_TRY(client.send_request("GET", target, {}, source.headers));
+  // The client's error is "GET URL failed: CAUSE", and the URL has no space.
+  const auto remove_url = [](const Error& error) {
+    const size_t offset = error.message.find(" failed: ");
+    return Error{"the request" + (offset != std::string::npos ? error.message.substr(offset) : " failed")};
+  };
+  const net::HttpResponse response =
+      TUVALO_TRY(client.send_request("GET", target, {}, source.headers).map_error(remove_url));
   if (response.status != 200) return make_error("status {}", response.status);
   json::error_code error;
   json::value document = json::parse(response.body, error);
@@ -94,18 +108,12 @@ Result<Price> read_price(const json::value& document, const std::string& pointer
 }
 
 Result<OraclePrice> read_field(const json::value& document, const PriceField& field,
-                               std::span<const MarketView> markets, FieldChange& last_change) {
+                               std::span<const MarketView> markets, PriceFreshness& freshness, const std::string& key) {
   const MarketId market = TUVALO_TRY(find_market(markets, field.market));
   const Price price = TUVALO_TRY(read_price(document, field.pointer, markets[market].parameters.tick));
-
-  // The values are compared before rounding, so that a move of less than a tick counts.
-  std::string text = json::serialize(*TUVALO_TRY(find_value(document, field.pointer)));
-  if (field.time_pointer) text += json::serialize(*TUVALO_TRY(find_value(document, *field.time_pointer)));
-  const auto now = std::chrono::steady_clock::now();
-  if (text != last_change.text) last_change = {std::move(text), now};
-  if (field.max_unchanged_time > 0ms && now - last_change.time > field.max_unchanged_time) {
-    return make_error("frozen: no change within max_unchanged_ms {}", field.max_unchanged_time / 1ms);
-  }
+  const json::value* value = TUVALO_TRY(find_value(document, field.pointer));
+  const json::value* time = field.time_pointer ? TUVALO_TRY(find_value(document, *field.time_pointer)) : nullptr;
+  TUVALO_TRY(freshness.check_price(key, *value, time, field.max_unchanged_time));
   return OraclePrice{market, price};
 }
 
@@ -117,12 +125,16 @@ Price compute_median(std::vector<Price> prices) {
 }  // namespace
 
 Result<FeederConfig> read_feeder_config(const launch::Path& path) {
-  FeederConfig config;
+  // systemd sets the variable for a unit with StateDirectory=.
+  const char* state_directory = std::getenv("STATE_DIRECTORY");
+  FeederConfig config{.state_file = state_directory != nullptr ? state_directory / path.filename() : path};
+  config.state_file += ".state";
   launch::Path token_file;
   TUVALO_TRY(launch::read_toml_file(path, [&](launch::TomlSchema& schema) {
     schema.require("validator_url", config.validator_url);
     schema.require("operator_url", config.operator_url);
     schema.require("token_file", token_file);
+    schema.bind("state_file", config.state_file);
     schema.bind("interval_ms", config.interval, 10ms);
     schema.bind("source_timeout_ms", config.source_timeout, 10ms);
     schema.bind("min_source_count", config.min_source_count, 1);
@@ -135,7 +147,10 @@ Result<FeederConfig> read_feeder_config(const launch::Path& path) {
 }
 
 OracleFeeder::OracleFeeder(FeederConfig config)
-    : config_(std::move(config)), validator_(config_.validator_url), operator_(config_.operator_url) {
+    : config_(std::move(config)),
+      validator_(config_.validator_url),
+      operator_(config_.operator_url),
+      freshness_(config_.state_file) {
   for (const PriceSource& source : config_.sources) {
     source_clients_.emplace_back(get_origin(source.url),
                                  net::HttpClientOptions{config_.source_timeout, max_source_body_bytes});
@@ -162,7 +177,9 @@ Result<FeedRound> OracleFeeder::run_round() {
       continue;
     }
     for (const PriceField& field : source.fields) {
-      if (const auto sample = read_field(*document, field, *markets, last_changes_[{i, field.market}])) {
+      const Hash url_hash = crypto::hash_encoded("tuvalo/price-source", get_origin(source.url), source.url.target);
+      const std::string key = fmt::format("{} {} {}", to_hex(url_hash), field.market, field.pointer);
+      if (const auto sample = read_field(*document, field, *markets, freshness_, key)) {
         samples[sample->market].push_back(sample->price);
       } else {
         round.problems.push_back(
@@ -181,7 +198,9 @@ Result<FeedRound> OracleFeeder::run_round() {
     prices.push_back({market, compute_median(market_samples)});
     round.prices.push_back(parameters.name + " " + exchange::format_price(prices.back().price, parameters));
   }
-  TUVALO_TRY(post_prices(prices));
+  Result<> posted = post_prices(prices);
+  if (const Result<> saved = freshness_.save_changes(); !saved) round.problems.push_back(saved.error().message);
+  TUVALO_TRY(posted);
   return round;
 }
 

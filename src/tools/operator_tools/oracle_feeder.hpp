@@ -3,10 +3,8 @@
 // reporting it.
 #pragma once
 
-#include <map>
-
 #include "api/api_client.hpp"
-#include "launch/text_file.hpp"
+#include "operator_tools/price_freshness.hpp"
 
 namespace tuvalo::operator_tools {
 
@@ -14,14 +12,9 @@ struct PriceField {
   std::string market;                       // its name, in any letter case
   std::string pointer;                      // a JSON Pointer (RFC 6901) to a number, or a string that holds one, in USD
   std::optional<std::string> time_pointer;  // to a timestamp or sequence number, in any format
-  // A field whose price and time stay the same for longer is frozen, and left out. Zero disables the check.
+  // A field whose price and time stay the same for longer, or whose timestamp is older, is frozen, and left out. Zero
+  // disables the check.
   Duration max_unchanged_time = 60s;
-};
-
-// A field's values, and when they were first seen.
-struct FieldChange {
-  std::string text;
-  std::chrono::steady_clock::time_point time;
 };
 
 struct PriceSource {
@@ -35,6 +28,7 @@ struct FeederConfig {
   std::string validator_url;  // the public listener, which lists the markets
   std::string operator_url;
   std::string operator_token;
+  launch::Path state_file;
   Duration interval = 500ms;
   Duration source_timeout = 1s;
   size_t min_source_count = 1;
@@ -63,7 +57,7 @@ class OracleFeeder {
   api::ApiClient validator_;
   net::HttpClient operator_;
   std::vector<net::HttpClient> source_clients_;
-  std::map<std::pair<size_t, std::string>, FieldChange> last_changes_;  // by source index and market name
+  PriceFreshness freshness_;
 };
 
 // Runs rounds until SIGINT or SIGTERM, and logs each problem when it begins.

@@ -1,6 +1,7 @@
 #include "terminal/actions.hpp"
 
 #include "exchange/decimal.hpp"
+#include "exchange/limits.hpp"
 #include "wallet/order_id_counter.hpp"
 
 namespace tuvalo::terminal {
@@ -8,10 +9,11 @@ namespace {
 
 using namespace protocol;
 
-Result<MarketId> find_order_market(Session& session, ClientOrderId id) {
+Result<PlaceOrder> find_open_order(Session& session, ClientOrderId id) {
+  TUVALO_TRY(session.require_live_chain());
   const AccountSnapshot snapshot = TUVALO_TRY(session.read_account());
   for (const OpenOrderView& open : snapshot.view.open_orders) {
-    if (open.order.client_order_id == id) return open.order.market;
+    if (open.order.client_order_id == id) return open.order;
   }
   return make_error("order {} is not open at height {}", id, snapshot.height);
 }
@@ -22,6 +24,38 @@ Result<bool> reduces_position(Session& session, const PlaceOrder& order) {
   return std::ranges::any_of(snapshot.view.positions, [&](const PositionView& position) {
     return position.market == order.market && (order.side == Side::sell ? position.size : -position.size) >= order.size;
   });
+}
+
+client::OrderProgress include_block_events(const Session& session, client::OrderProgress progress, ClientOrderId id) {
+  progress.outcome = select_order_events(session.get_saved_action(), id);
+  return progress;
+}
+
+// The chain refuses the cancel of an id that was never used, and yet blocks that id.
+Result<Report> describe_unmatched_cancel(Session& session, const CancelOrder& cancel,
+                                         const client::OrderProgress& progress) {
+  const ClientOrderId id = cancel.client_order_id;
+  const Result<AccountSnapshot> snapshot = session.read_account();
+  if (!snapshot) {
+    session.mark_outcome_unknown();
+    return make_error("order {} was not open at height {}, and the cancel may have blocked its id: {}", id,
+                      progress.outcome->height, snapshot.error().message);
+  }
+  const auto has_id = [id](const auto& run) { return run.first <= id && id <= run.second; };
+  const auto is_order = [id](const OpenOrderView& open) { return open.order.client_order_id == id; };
+  if (std::ranges::any_of(snapshot->used_id_runs, has_id) || std::ranges::any_of(snapshot->view.open_orders, is_order))
+    return tl::unexpected(session.describe_refusal(cancel, *progress.outcome));
+  Report report = describe_cancellations(progress, session.get_markets());
+  report.insert({{"blocked_id", std::to_string(id)},
+                 {"blocked_until_height", progress.outcome->height.value + exchange::blocked_id_blocks}});
+  return report;
+}
+
+// Another program may have withdrawn from the account in the same block, so the authorization is found by its position.
+WithdrawalAuthorization get_withdrawal(const SavedAction& action) {
+  const auto is_withdrawal = [](const auto& event) { return std::holds_alternative<WithdrawalEvent>(event); };
+  const auto earlier_events = std::span(action.update.events).first(action.outcome.first_event_index);
+  return action.update.withdrawals.at(std::ranges::count_if(earlier_events, is_withdrawal));
 }
 
 }  // namespace
@@ -38,27 +72,63 @@ Result<Report> place_order(Session& session, const OrderRequest& request) {
   }
   if (!request.id) order.client_order_id = wallet::reserve_order_id(session.get_chain_id(), session.get_account_id());
   const Result<client::OrderProgress> progress = session.execute(order);
-  if (progress) return describe_placed_order(order, *progress, session.get_markets());
+  if (progress) {
+    return describe_placed_order(order, include_block_events(session, *progress, order.client_order_id),
+                                 session.get_markets());
+  }
   if (!session.is_outcome_unknown()) return tl::unexpected(progress.error());
   return make_error("{}. To retry without a second execution, add --id {}", progress.error().message,
                     order.client_order_id);
 }
 
 Result<Report> modify_order(Session& session, const ModifyRequest& request) {
-  const Market& market = session.get_markets().get_market(TUVALO_TRY(find_order_market(session, request.id)));
-  const AmendOrder amendment = TUVALO_TRY(make_amendment(request, market));
-  return describe_amendment(amendment, TUVALO_TRY(session.execute(amendment)), session.get_markets());
+  const PlaceOrder order = TUVALO_TRY(find_open_order(session, request.id));
+  if (order.trigger != TriggerType::none) {
+    return make_error(
+        "order {} waits for its trigger, and only a resting order can be modified; cancel it and place another",
+        request.id);
+  }
+  const AmendOrder amendment = TUVALO_TRY(make_amendment(request, session.get_markets().get_market(order.market)));
+  const client::OrderProgress progress = TUVALO_TRY(session.execute(amendment));
+  return describe_amendment(amendment, include_block_events(session, progress, request.id), session.get_markets());
 }
 
 Result<Report> cancel_order(Session& session, ClientOrderId id, const std::optional<std::string>& market_name) {
   std::optional<MarketId> market = TUVALO_TRY(find_market_filter(session, market_name));
-  if (!market) market = TUVALO_TRY(find_order_market(session, id));
-  return describe_cancellations(TUVALO_TRY(session.execute(CancelOrder{id, *market})), session.get_markets());
+  if (!market) market = TUVALO_TRY(find_open_order(session, id)).market;
+  const CancelOrder cancel{id, *market};
+  const client::OrderProgress progress = TUVALO_TRY(session.save_operation(cancel));
+  const std::optional<Refusal>& refusal = progress.outcome->refusal;
+  if (!refusal) return describe_cancellations(progress, session.get_markets());
+  if (market_name && refusal == Refusal(TradingRefusal::unknown_order))
+    return describe_unmatched_cancel(session, cancel, progress);
+  return tl::unexpected(session.describe_refusal(cancel, *progress.outcome));
 }
 
 Result<Report> cancel_all_orders(Session& session, const std::optional<std::string>& market_name) {
   const CancelAll action{TUVALO_TRY(find_market_filter(session, market_name))};
-  return describe_cancellations(TUVALO_TRY(session.execute(action)), session.get_markets());
+  // Only the report needs the open orders, so a failed read does not stop the cancel.
+  const Result<AccountSnapshot> snapshot = session.read_account();
+  client::OrderProgress progress = TUVALO_TRY(session.execute(action));
+  const auto fail_report = [&](std::string_view cause) {
+    session.mark_outcome_unknown();
+    return make_error("the orders were cancelled at height {}, but cannot be listed: {}", progress.outcome->height,
+                      cause);
+  };
+  if (!snapshot) return fail_report(snapshot.error().message);
+  const SavedAction saved = session.get_saved_action();
+  std::optional<std::vector<TradingEvent>> events;
+  const auto collect_events = [&](std::span<const AccountUpdate> updates) {
+    events = collect_cancellations(*snapshot, updates, saved, action.market);
+    return events.has_value();
+  };
+  if (!session.wait_for_updates(collect_events)) return fail_report("their events did not arrive within --timeout");
+  for (const TradingEvent& event : *events) {
+    if (const Result<> listed = session.require_market(std::get<OrderCancelledEvent>(event).market); !listed)
+      return fail_report(listed.error().message);
+  }
+  progress.outcome->events = std::move(*events);
+  return describe_cancellations(progress, session.get_markets());
 }
 
 Result<Report> set_leverage(Session& session, std::string_view market_name, uint16_t leverage) {
@@ -74,7 +144,7 @@ Result<Report> withdraw_collateral(Session& session, const Withdraw& withdrawal)
     return make_error("{}. Look for the withdrawal in `tuvalo history` before retrying", progress.error().message);
   }
   if (!progress) return tl::unexpected(progress.error());
-  const WithdrawalAuthorization authorization = session.get_withdrawal().value();
+  const WithdrawalAuthorization authorization = get_withdrawal(session.get_saved_action());
   Report report = describe_finality(*progress);
   report.insert({{"id", to_hex(authorization.id)},
                  {"amount", exchange::format_money(authorization.amount)},

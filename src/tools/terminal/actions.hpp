@@ -13,7 +13,8 @@ namespace tuvalo::terminal {
 
 [[nodiscard]] Result<Report> place_order(Session& session, const OrderRequest& request);
 [[nodiscard]] Result<Report> modify_order(Session& session, const ModifyRequest& request);
-// Without `market_name`, the order must be among the account's open orders.
+// Without `market_name`, the order must be among the account's open orders. With it, the cancel of an order that
+// has not arrived blocks its id.
 [[nodiscard]] Result<Report> cancel_order(Session& session, protocol::ClientOrderId id,
                                           const std::optional<std::string>& market_name);
 [[nodiscard]] Result<Report> cancel_all_orders(Session& session, const std::optional<std::string>& market_name);

@@ -19,6 +19,11 @@ Result<std::shared_ptr<ChainVerifier>> create_verifier(const SessionOptions& opt
   return launch::read_genesis_file(*options.genesis_file, options.chain_id).and_then(ChainVerifier::create);
 }
 
+Error make_refusal_error(const client::Outcome& outcome, const std::string& explanation) {
+  return {fmt::format("refused at height {}: {}{}{}", outcome.height, get_name(*outcome.refusal),
+                      explanation.empty() ? "" : ". ", explanation)};
+}
+
 }  // namespace
 
 Result<client::ClientOptions> make_client_options(const SessionOptions& options) {
@@ -46,41 +51,94 @@ Result<> validate_session_options(const SessionOptions& options) {
   return make_error("expected --genesis, or --chain-id with --validator");
 }
 
-Result<std::unique_ptr<Session>> Session::open(const SessionOptions& options) {
+Result<std::unique_ptr<Session>> Session::open(const SessionOptions& options, const wallet::KeyFile& keys) {
   std::unique_ptr<Session> session(new Session(options.timeout_s * 1s));
   const client::ClientOptions client_options = TUVALO_TRY(make_client_options(options));
-  const wallet::TradeKey signer = wallet::get_signer(TUVALO_TRY(read_keys(options)));
+  const wallet::TradeKey signer = wallet::get_signer(keys);
   session->chain_id_ = client_options.verifier->get_chain_id();
   client::TraderOptions trader_options{client_options, {signer.key, signer.account}};
   trader_options.listener = session.get();
   trader_options.connect_timeout = session->timeout_;
   session->trader_ = TUVALO_TRY(client::Trader::connect(trader_options));
+  if (const client::ClientStatus status = session->trader_->get_status(); status.state == client::ClientState::stalled)
+    session->halt_height_ = status.height;
 
-  const auto genesis_markets = TUVALO_TRY(Markets::create_from_genesis(*trader_options.client.verifier->get_genesis()));
-  const protocol::MarketsSnapshot snapshot = TUVALO_TRY(session->trader_->read_markets());
-  session->markets_ = TUVALO_TRY(Markets::create(snapshot.markets, genesis_markets.get()));
+  session->markets_ = TUVALO_TRY(Markets::create_from_genesis(*trader_options.client.verifier->get_genesis()));
+  TUVALO_TRY(session->read_markets());
   return session;
 }
 
-Result<client::OrderProgress> Session::execute(const protocol::AccountOperation& operation) {
-  if (const client::ClientStatus status = get_status(); status.state == client::ClientState::stalled) {
-    return make_error("nothing was sent: the chain is stalled at height {}, which is {} ms old", status.height,
-                      status.age / 1ms);
-  }
+Result<> Session::read_markets() {
+  const protocol::MarketsSnapshot snapshot = TUVALO_TRY(trader_->read_markets());
+  markets_ = TUVALO_TRY(Markets::create(snapshot.markets, markets_.get()));
+  return {};
+}
+
+Result<> Session::require_market(protocol::MarketId id) {
+  if (!markets_->has_market(id)) TUVALO_TRY(read_markets());
+  if (!markets_->has_market(id)) return make_error("the validator does not list market {}, which the account uses", id);
+  return {};
+}
+
+Result<protocol::AccountSnapshot> Session::require_markets(protocol::AccountSnapshot snapshot) {
+  for (const protocol::PositionView& position : snapshot.view.positions) TUVALO_TRY(require_market(position.market));
+  for (const protocol::OpenOrderView& open : snapshot.view.open_orders) TUVALO_TRY(require_market(open.order.market));
+  return snapshot;
+}
+
+Result<protocol::AccountSnapshot> Session::read_account() {
+  return require_markets(TUVALO_TRY(trader_->read_account()));
+}
+
+Result<protocol::AccountSnapshot> Session::read_account_summary() {
+  return require_markets(TUVALO_TRY(trader_->read_account_summary()));
+}
+
+Result<> Session::require_live_chain() {
+  const client::ClientStatus status = get_status();
+  if (status.state != client::ClientState::stalled) return {};
+  return make_error("nothing was sent: the chain is stalled at height {}, which is {} ms old", status.height,
+                    status.age / 1ms);
+}
+
+client::ClientStatus Session::get_status() {
+  // A stall that began after the connection may be that of one validator.
+  const client::ClientStatus status = trader_->get_status();
+  if (status.state != client::ClientState::stalled || status.height == halt_height_) return status;
+  trader_->synchronize(timeout_);
+  return trader_->get_status();
+}
+
+Result<client::OrderProgress> Session::wait_until_saved(const client::OrderHandle& handle) {
   is_outcome_unknown_ = true;
-  client::OrderProgress progress = TUVALO_TRY(trader_->submit(operation).wait_until_final(timeout_));
+  client::OrderProgress progress = TUVALO_TRY(handle.wait_until_final(timeout_));
   if (progress.state == OrderState::unknown) return make_error("the action has expired, and its outcome is unreadable");
   is_outcome_unknown_ = false;
-  if (!progress.outcome) {
-    return make_error("the action was dropped and had no effect{}",
-                      progress.admission_refusal ? fmt::format(": {}", get_name(*progress.admission_refusal)) : "");
-  }
-  if (const auto& refusal = progress.outcome->refusal) {
-    const std::string explanation = explain_refusal(operation, *refusal);
-    return make_error("refused at height {}: {}{}{}", progress.outcome->height, get_name(*refusal),
-                      explanation.empty() ? "" : ". ", explanation);
-  }
+  if (progress.outcome) return progress;
+  return make_error("the action was dropped and had no effect{}",
+                    progress.admission_refusal ? fmt::format(": {}", get_name(*progress.admission_refusal)) : "");
+}
+
+Result<client::OrderProgress> Session::save_operation(const protocol::AccountOperation& operation) {
+  TUVALO_TRY(require_live_chain());
+  return wait_until_saved(trader_->submit(operation));
+}
+
+Result<client::OrderProgress> Session::execute(const protocol::AccountOperation& operation) {
+  client::OrderProgress progress = TUVALO_TRY(save_operation(operation));
+  if (progress.outcome->refusal) return tl::unexpected(describe_refusal(operation, *progress.outcome));
   return progress;
+}
+
+Result<client::OrderProgress> Session::register_account(const crypto::TraderKeys& keys) {
+  TUVALO_TRY(require_live_chain());
+  client::OrderProgress progress = TUVALO_TRY(wait_until_saved(trader_->register_account(keys)));
+  if (progress.outcome->refusal) return tl::unexpected(make_refusal_error(*progress.outcome, ""));
+  return progress;
+}
+
+Error Session::describe_refusal(const protocol::AccountOperation& operation, const client::Outcome& outcome) {
+  return make_refusal_error(outcome, explain_refusal(operation, *outcome.refusal));
 }
 
 std::string Session::explain_refusal(const protocol::AccountOperation& operation, const protocol::Refusal& refusal) {
@@ -98,19 +156,25 @@ std::string Session::explain_refusal(const protocol::AccountOperation& operation
   return fmt::format("At most {} USD can be withdrawn.", gateway::format_money(account->view.withdrawable));
 }
 
-std::optional<protocol::WithdrawalAuthorization> Session::get_withdrawal() const {
-  const std::lock_guard lock(withdrawal_mutex_);
-  return withdrawal_;
+SavedAction Session::get_saved_action() const {
+  const std::lock_guard lock(update_mutex_);
+  return saved_action_.value();
 }
 
-// Another program may have withdrawn from the account in the same block, so the authorization is found by its position.
+bool Session::wait_for_updates(const std::function<bool(std::span<const protocol::AccountUpdate>)>& is_complete) {
+  std::unique_lock lock(update_mutex_);
+  return update_added_.wait_for(lock, timeout_, [&] { return is_complete(updates_); });
+}
+
 void Session::on_saved(const client::OrderRef& /*order*/, const client::Saved& saved) {
-  const auto is_withdrawal = [](const auto& event) { return std::holds_alternative<protocol::WithdrawalEvent>(event); };
-  const auto events = saved.update.get_events(saved.outcome);
-  if (std::ranges::none_of(events, is_withdrawal)) return;
-  const auto index = std::count_if(saved.update.events.data(), events.data(), is_withdrawal);
-  const std::lock_guard lock(withdrawal_mutex_);
-  withdrawal_ = saved.update.withdrawals.at(index);
+  const std::lock_guard lock(update_mutex_);
+  saved_action_ = {saved.update, saved.outcome};
+}
+
+void Session::on_update(const protocol::ResultHeader& /*header*/, const protocol::AccountUpdate& update) {
+  const std::lock_guard lock(update_mutex_);
+  updates_.push_back(update);
+  update_added_.notify_all();
 }
 
 }  // namespace tuvalo::terminal

@@ -1,11 +1,13 @@
 // One command's connection to the chain, as one account. Every function blocks.
 #pragma once
 
+#include <condition_variable>
 #include <mutex>
 
 #include "client/trader.hpp"
 #include "gateway/markets.hpp"
 #include "launch/text_file.hpp"
+#include "terminal/order_events.hpp"
 #include "wallet/key_file.hpp"
 
 namespace tuvalo::terminal {
@@ -36,36 +38,58 @@ struct SessionOptions {
 class Session : private client::Listener {
  public:
   // Requires valid `options`.
-  [[nodiscard]] static Result<std::unique_ptr<Session>> open(const SessionOptions& options);
+  [[nodiscard]] static Result<std::unique_ptr<Session>> open(const SessionOptions& options,
+                                                             const wallet::KeyFile& keys);
 
   const protocol::ChainId& get_chain_id() const { return chain_id_; }
   const protocol::AccountId& get_account_id() const { return trader_->get_account_id(); }
-  client::ClientStatus get_status() { return trader_->get_status(); }
-  // The name, tick and lot of a genesis market are checked against the genesis.
+  client::ClientStatus get_status();
+  // The name, tick and lot of a genesis market are checked against the genesis. An account read may replace them.
   const Markets& get_markets() const { return *markets_; }
-  [[nodiscard]] Result<protocol::AccountSnapshot> read_account() { return trader_->read_account(); }
-  [[nodiscard]] Result<protocol::AccountSnapshot> read_account_summary() { return trader_->read_account_summary(); }
+  [[nodiscard]] Result<protocol::AccountSnapshot> read_account();
+  [[nodiscard]] Result<protocol::AccountSnapshot> read_account_summary();
+  // Reads the markets again if `id` was listed after the last read.
+  [[nodiscard]] Result<> require_market(protocol::MarketId id);
+  // Fails if the chain is stalled.
+  [[nodiscard]] Result<> require_live_chain();
 
   // Returns once a final block has applied `operation`; the outcome is then present and holds no refusal. After an
   // error the operation never takes effect, unless is_outcome_unknown().
   [[nodiscard]] Result<client::OrderProgress> execute(const protocol::AccountOperation& operation);
+  [[nodiscard]] Result<client::OrderProgress> register_account(const crypto::TraderKeys& keys);
+  // Like execute(), but the outcome may hold a refusal.
+  [[nodiscard]] Result<client::OrderProgress> save_operation(const protocol::AccountOperation& operation);
+  // Requires that the outcome holds a refusal.
+  Error describe_refusal(const protocol::AccountOperation& operation, const client::Outcome& outcome);
+
   bool is_outcome_unknown() const { return is_outcome_unknown_; }
-  // Of the last Withdraw that execute() applied.
-  std::optional<protocol::WithdrawalAuthorization> get_withdrawal() const;
+  // For a command that cannot tell what its saved action did.
+  void mark_outcome_unknown() { is_outcome_unknown_ = true; }
+  // Requires that an action has been saved.
+  SavedAction get_saved_action() const;
+  // Passes all the account's updates since the login until `is_complete` returns true. Returns false on timeout.
+  bool wait_for_updates(const std::function<bool(std::span<const protocol::AccountUpdate>)>& is_complete);
 
  private:
   explicit Session(Duration timeout) : timeout_(timeout) {}
   void on_saved(const client::OrderRef& order, const client::Saved& saved) override;
+  void on_update(const protocol::ResultHeader& header, const protocol::AccountUpdate& update) override;
+  Result<> read_markets();
+  Result<protocol::AccountSnapshot> require_markets(protocol::AccountSnapshot snapshot);
+  Result<client::OrderProgress> wait_until_saved(const client::OrderHandle& handle);
   // A sentence that names the broken limit, or an empty string.
   std::string explain_refusal(const protocol::AccountOperation& operation, const protocol::Refusal& refusal);
 
   Duration timeout_;
   protocol::ChainId chain_id_{};
   bool is_outcome_unknown_ = false;
+  std::optional<protocol::Height> halt_height_;  // Set if the chain was halted when the session opened.
   gateway::MarketsPtr markets_;
-  mutable std::mutex withdrawal_mutex_;
-  std::optional<protocol::WithdrawalAuthorization> withdrawal_;
-  std::unique_ptr<client::Trader> trader_;  // Last, because its thread calls on_saved().
+  mutable std::mutex update_mutex_;
+  std::condition_variable update_added_;
+  std::vector<protocol::AccountUpdate> updates_;
+  std::optional<SavedAction> saved_action_;
+  std::unique_ptr<client::Trader> trader_;  // Last, because its thread calls on_saved() and on_update().
 };
 
 }  // namespace tuvalo::terminal

@@ -14,7 +14,6 @@ struct SharedStatus {
   std::mutex mutex;
   std::condition_variable changed;
   ClientStatus status;
-  bool is_synchronized = false;
   std::optional<bool> is_authorized;
   std::string connection_error;
 };
@@ -92,18 +91,13 @@ class ThreadedTrader final : public Trader, public Listener {
     }
     client_ =
         TUVALO_TRY(start_client(options.client, {loop_, runtime_.get_clock(), crypto::get_system_random(), *this}));
-    loop_.post([this] {
-      client_->synchronize([this] { update_shared([](SharedStatus& shared) { shared.is_synchronized = true; }); });
-    });
     const auto deadline = std::chrono::steady_clock::now() + options.connect_timeout;
-    std::unique_lock lock(shared_->mutex);
     // The login comes second, so that its validator has the block that authorized the key.
-    if (shared_->changed.wait_until(lock, deadline, [&] { return shared_->is_synchronized; })) {
-      lock.unlock();
+    if (synchronize(options.connect_timeout)) {
       account_id_ = TUVALO_TRY(
           call<Result<protocol::AccountId>>([&](const auto& done) { done(client_->add_account(options.account)); }));
-      lock.lock();
     }
+    std::unique_lock lock(shared_->mutex);
     const bool is_connected = shared_->changed.wait_until(
         lock, deadline, [&] { return shared_->is_authorized && shared_->status.state != ClientState::connecting; });
     if (!is_connected) {
@@ -119,6 +113,13 @@ class ThreadedTrader final : public Trader, public Listener {
 
   ClientStatus get_status() override {
     return call<ClientStatus>([&](const auto& done) { done(client_->get_status()); });
+  }
+
+  bool synchronize(Duration timeout) override {
+    const auto promise = std::make_shared<std::promise<void>>();
+    const std::future<void> future = promise->get_future();
+    loop_.post([this, promise] { client_->synchronize([promise] { promise->set_value(); }); });
+    return future.wait_for(timeout) == std::future_status::ready;
   }
 
   OrderHandle submit(const protocol::AccountOperation& operation, uint64_t expiry_blocks) override {

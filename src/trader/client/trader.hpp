@@ -66,6 +66,8 @@ class Trader {
 
   virtual const protocol::AccountId& get_account_id() const = 0;
   virtual ClientStatus get_status() = 0;
+  // Waits for Client::synchronize(). Returns false after `timeout`.
+  virtual bool synchronize(Duration timeout) = 0;
 
   // Neither waits. Actions of one thread execute in the order submitted or not at all; a CancelOrder never waits.
   virtual OrderHandle submit(const protocol::AccountOperation& operation,

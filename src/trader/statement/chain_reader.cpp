@@ -52,6 +52,11 @@ Result<protocol::CommitteePtr> ChainReader::get_committee(protocol::Epoch epoch)
   return committees_[(epoch - trusted_epoch).value];
 }
 
+protocol::Height ChainReader::get_announcement_height(protocol::Epoch epoch) const {
+  const auto found = proof_heights_.find(epoch);
+  return found != proof_heights_.end() ? found->second : protocol::Height(0);
+}
+
 Result<> ChainReader::verify_certificate(const protocol::ResultCertificate& certificate) {
   const protocol::CommitteePtr committee = TUVALO_TRY(get_committee(certificate.header.epoch));
   // The proof of epoch e + 2 is a result of epoch e + 1, so every true result of epoch e lies below it.

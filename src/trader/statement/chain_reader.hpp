@@ -23,6 +23,8 @@ class ChainReader {
 
   // Fetches and verifies the epoch proofs that lead to `epoch`, which must not precede the trusted one.
   [[nodiscard]] Result<protocol::CommitteePtr> get_committee(protocol::Epoch epoch);
+  // The height of the result that announced `epoch`, whose blocks all lie above it. Zero if its proof was not fetched.
+  protocol::Height get_announcement_height(protocol::Epoch epoch) const;
   // Also refuses a result of an epoch that is known to have ended before its height.
   [[nodiscard]] Result<> verify_certificate(const protocol::ResultCertificate& certificate);
 

@@ -218,7 +218,7 @@ class Updater {
     const protocol::ResultHeader& tip = summary_.tip.header;
     for (Height height = statement_.height + 1; epoch <= tip.epoch && height <= tip.height; ++epoch) {
       if (const Entry* last = find_last_entry(epoch)) height = std::max(height, last->height);
-      if (statement_.first_epoch > Epoch(1)) height = std::max(height, summary_.first_height);
+      if (statement_.first_epoch > Epoch(1)) height = std::max(height, chain_.get_announcement_height(epoch) + 1);
       height = TUVALO_TRY(prove_absence(epoch, height));
     }
     return {};
@@ -296,8 +296,13 @@ Result<> update_statement(Statement& statement, const crypto::ViewerKey& key, ap
   if (statement.genesis && options.chain_id && statement.genesis->compute_chain_id() != *options.chain_id) {
     return make_error("the saved statement belongs to the chain {}", to_hex(statement.genesis->compute_chain_id()));
   }
-  const Result<> updated = update_from_observer(statement, key, observer, options);
+  // A proof starts again from nothing unless the statement is proven already, so a failure must not replace either
+  // kind.
+  std::optional<Statement> copy;
+  if (options.proves_completeness && statement.genesis) copy = statement;
+  const Result<> updated = update_from_observer(copy ? *copy : statement, key, observer, options);
   if (!updated) return make_error("observer {}: {}", observer.get_url(), updated.error().message);
+  if (copy) statement = std::move(*copy);
   return {};
 }
 

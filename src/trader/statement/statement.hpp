@@ -47,7 +47,8 @@ struct UpdateOptions {
 inline constexpr uint32_t max_bucket_size = 1024;
 
 // Extends `statement` to the observer's newest height. An error names the observer; the entries verified before it
-// stay in `statement`, and a later call resumes after them.
+// stay in `statement`, and a later call resumes after them. With `proves_completeness`, an error leaves a statement
+// that was updated before as it was.
 [[nodiscard]] Result<> update_statement(Statement& statement, const crypto::ViewerKey& key, api::ApiClient& observer,
                                         const UpdateOptions& options = {});
 

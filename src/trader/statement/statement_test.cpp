@@ -192,6 +192,28 @@ TEST_F(StatementTest, AForgedProofOfCompletenessFails) {
   EXPECT_THAT(alter_buckets([](auto& reply) { reply.buckets.clear(); }), HasSubstr("omitted height"));
 }
 
+TEST_F(StatementTest, AnOverstatedFirstHeightDoesNotShortenTheProofOfCompleteness) {
+  const auto omit_last = omit_output(fetch_statement().entries.back().address);
+  const auto overstate = make_filter<api::IndexSummary>(
+      "/v1/raw/index", [](auto& summary) { summary.first_height = protocol::Height(1'000'000); });
+  const auto filter = [&](const net::HttpRequest& request, net::HttpResponse& response) {
+    omit_last(request, response);
+    overstate(request, response);
+  };
+  Statement statement{.first_epoch = Epoch(3)};
+  EXPECT_FALSE(update(statement, filter, {.proves_completeness = true}));
+  EXPECT_FALSE(statement.is_proven_complete);
+}
+
+TEST_F(StatementTest, AFailedProofOfCompletenessKeepsTheStatement) {
+  Statement statement = fetch_statement();
+  const Bytes saved = encode(statement);
+  const auto omit_buckets =
+      make_filter<api::CompleteBuckets>("/v1/raw/buckets", [](auto& reply) { reply.buckets.clear(); });
+  EXPECT_FALSE(update(statement, omit_buckets, {.proves_completeness = true}));
+  EXPECT_EQ(encode(statement), saved);
+}
+
 TEST_F(StatementTest, ValidatorsOfALongPastEpochCannotProveCompleteness) {
   const auto forge_certificate = make_filter<api::CompleteBuckets>("/v1/raw/buckets", [&](api::CompleteBuckets& reply) {
     protocol::ResultHeader header = reply.buckets.back().header;

@@ -1,0 +1,118 @@
+#include "operator_tools/price_freshness.hpp"
+
+#include <absl/time/time.h>
+
+#include <boost/json/serialize.hpp>
+#include <charconv>
+
+#include "launch/toml_schema.hpp"
+
+namespace tuvalo::operator_tools {
+namespace {
+
+namespace json = boost::json;
+using std::chrono::milliseconds;
+using std::chrono::steady_clock;
+
+constexpr Duration save_interval = 5s;
+// The year 2001. A lower number is a sequence number.
+constexpr double min_timestamp_ms = 1e12;
+// So is one that keeps changing, and would be a timestamp older than this.
+constexpr Duration max_feed_delay = 30 * 24h;
+
+struct StoredChange {
+  std::string key;
+  std::string text;
+  int64_t time_ms = 0;
+};
+
+void bind_changes(launch::TomlSchema& schema, std::vector<StoredChange>& changes) {
+  schema.require_version(1);
+  schema.bind_tables("price_changes", changes, [](launch::TomlSchema& table, StoredChange& change) {
+    table.require("key", change.key);
+    table.require("value", change.text);
+    table.require("time_ms", change.time_ms);
+  });
+}
+
+int64_t get_wall_time_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
+// Takes RFC 3339 text, or Unix time in seconds, milliseconds, microseconds or nanoseconds.
+std::optional<milliseconds> compute_timestamp_age(const json::value& value) {
+  const int64_t now_ms = get_wall_time_ms();
+  double number = value.is_number() ? value.to_number<double>() : 0;
+  if (const json::string* text = value.if_string()) {
+    absl::Time time;
+    if (absl::ParseTime(absl::RFC3339_full, std::string(*text), &time, nullptr))
+      return milliseconds(now_ms - std::clamp<int64_t>(absl::ToUnixMillis(time), 0, now_ms));
+    if (std::from_chars(text->begin(), text->end(), number).ptr != text->end()) return std::nullopt;
+  }
+  for (const double unit_ms : {1e3, 1.0, 1e-3, 1e-6}) {
+    const double time_ms = number * unit_ms;
+    if (time_ms >= min_timestamp_ms && time_ms <= static_cast<double>(now_ms + 1h / 1ms))
+      return milliseconds(now_ms - static_cast<int64_t>(time_ms));
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+PriceFreshness::PriceFreshness(launch::Path state_file) : state_file_(std::move(state_file)) {
+  state_status_ = read_state().and_then([this] { return write_state(); });
+}
+
+Result<> PriceFreshness::read_state() {
+  std::error_code ignored;
+  if (!std::filesystem::exists(state_file_, ignored)) return {};
+  std::vector<StoredChange> stored;
+  TUVALO_TRY(launch::read_toml_file(state_file_, [&](launch::TomlSchema& schema) { bind_changes(schema, stored); }));
+  const int64_t now_ms = get_wall_time_ms();
+  for (const auto& [key, text, time_ms] : stored) {
+    const milliseconds age(now_ms - std::clamp<int64_t>(time_ms, 0, now_ms));
+    changes_[key] = {.text = text, .time = steady_clock::now() - age, .is_loaded = true};
+  }
+  return {};
+}
+
+Result<> PriceFreshness::write_state() const {
+  std::vector<StoredChange> stored;
+  stored.reserve(changes_.size());
+  for (const auto& [key, change] : changes_)
+    stored.push_back({key, change.text, get_wall_time_ms() - (steady_clock::now() - change.time) / 1ms});
+  return launch::replace_text_file(
+      state_file_, launch::format_toml([&](launch::TomlSchema& schema) { bind_changes(schema, stored); }));
+}
+
+Result<> PriceFreshness::save_changes() {
+  if (!state_status_ || !has_unsaved_changes_ || steady_clock::now() < next_save_time_) return {};
+  TUVALO_TRY(write_state());
+  next_save_time_ = steady_clock::now() + save_interval;
+  has_unsaved_changes_ = false;
+  return {};
+}
+
+Result<> PriceFreshness::check_price(const std::string& key, const json::value& price, const json::value* time,
+                                     Duration max_age) {
+  if (max_age == 0ms) return {};
+  // The values are compared before rounding, so that a move of less than a tick counts.
+  const std::string text = json::serialize(price) + (time != nullptr ? " " + json::serialize(*time) : "");
+  const SteadyTime now = steady_clock::now();
+  Change& change = changes_[key];
+  if (text != change.text) {
+    change = {text, now, !change.text.empty() && !change.is_loaded};
+    has_unsaved_changes_ = true;
+  }
+  change.is_loaded = false;
+  if (now - change.time > max_age) {
+    next_save_time_ = {};
+    return make_error("frozen: no change within max_unchanged_ms {}", max_age / 1ms);
+  }
+  const std::optional<milliseconds> age = time != nullptr ? compute_timestamp_age(*time) : std::nullopt;
+  if (age && *age > max_age && (!change.is_observed || *age <= max_feed_delay))
+    return make_error("frozen: its timestamp is older than max_unchanged_ms {}", max_age / 1ms);
+  if (state_status_ || change.is_observed || age) return {};
+  return make_error("it may be frozen: it has not changed yet, and state_file is unusable: {}",
+                    state_status_.error().message);
+}
+
+}  // namespace tuvalo::operator_tools

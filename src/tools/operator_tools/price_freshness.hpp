@@ -1,0 +1,44 @@
+// Decides whether a source's price is frozen. It keeps the time of each price's last change in a file, so that a
+// restart does not make an old price new. Not thread-safe.
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <map>
+
+#include "launch/text_file.hpp"
+#include "util/time.hpp"
+
+namespace tuvalo::operator_tools {
+
+class PriceFreshness {
+ public:
+  // If `state_file` cannot be read or written, a price counts only with a recent timestamp, or once it has changed.
+  explicit PriceFreshness(launch::Path state_file);
+
+  // Fails if the price named `key` is older than `max_age`. `time` is its timestamp or sequence number, or null.
+  [[nodiscard]] Result<> check_price(const std::string& key, const boost::json::value& price,
+                                     const boost::json::value* time, Duration max_age);
+  // Writes the file, unless it was written in the last few seconds or nothing has changed.
+  [[nodiscard]] Result<> save_changes();
+
+ private:
+  using SteadyTime = std::chrono::steady_clock::time_point;
+
+  struct Change {
+    std::string text;
+    SteadyTime time;
+    bool is_observed = false;  // This process has seen the value change.
+    bool is_loaded = false;    // This process has not read the value from its source yet.
+  };
+
+  Result<> read_state();
+  Result<> write_state() const;
+
+  launch::Path state_file_;
+  std::map<std::string, Change> changes_;
+  Result<> state_status_;
+  bool has_unsaved_changes_ = false;
+  SteadyTime next_save_time_;
+};
+
+}  // namespace tuvalo::operator_tools
