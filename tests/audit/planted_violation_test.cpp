@@ -335,6 +335,9 @@ void expect_read_violations(const RecordedRun& run) {
     evidence.status = R"({"state": "stalled", "finalized_height": 1, "age_ms": 86400000})";
   }),
               testing::IsEmpty());
+  expect_in_read("P4 .*ms old, but", [](ReadRecord& read) {
+    read.status = {"stalled", read.status.height, 0, read.status.request_time_ms + 2'000};
+  });
   expect_in_read("P4 .*the state live", [](ReadRecord& read) {
     read.status = {"live", read.status.height, read.status.age_ms + 10'000, read.status.request_time_ms + 10'000};
   });
@@ -476,7 +479,9 @@ TEST(AuditTest, ChecksSeveralRunsOnOneChainAndSaysWhenAHistoryIsMissing) {
   };
   EXPECT_THAT(run_check({"--strict", "--history", cluster.get_path("1")}).output,
               ContainsRegex("check passed: .* 2000 orders"));
-  EXPECT_THAT(run_check({}).output, ContainsRegex("in none of the histories.*check passed in part"));
+  const auto inconclusive = run_check({});
+  EXPECT_EQ(inconclusive.exit_code, 1);
+  EXPECT_THAT(inconclusive.output + inconclusive.errors, ContainsRegex("in none of the histories.*check inconclusive"));
   EXPECT_THAT(run_check({"--strict"}).errors, ContainsRegex("P2 cannot be verified"));
   EXPECT_THAT(run_check({"--history", cluster.get_path("2")}).errors, ContainsRegex("named twice"));
 }

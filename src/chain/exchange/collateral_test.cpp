@@ -1,6 +1,8 @@
 // No account's work or state takes another's share, and a block's work is bounded.
 #include "exchange/collateral.hpp"
 
+#include <gtest/gtest-spi.h>
+
 #include "exchange/assertions_testing.hpp"
 
 namespace tuvalo::exchange {
@@ -240,6 +242,24 @@ TEST_P(RetainedState, IdsWithGapsKeepLittleStateAndTheLatestStayUsed) {
   use_ids(3'000, 1'024, false);
   use_ids(2'000, 64, true);
   EXPECT_LT(encode(exchange).size(), old_size + (version == 2 ? 1'500 : 7'000));
+}
+
+// A block's time suffices to settle about 16,000 fills.
+TEST_F(Work, KnownIssueK20OneOrderFillsMoreThanABlockCanSettle) {
+  for (int count = 0; count < 60'000; ++count) place(maker, -1, 100);
+  const AccountIndex taker = add_account(to_usd(1'000'000));
+  place(taker, 60'000, 100);
+  const int64_t fill_count = get_position(taker);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(fill_count, 20'000) << "K20: one order delays the block", "K20: ");
+}
+
+TEST_F(Work, KnownIssueK30EmptyAccountKeepsItsOrders) {
+  const AccountIndex account = add_account(to_usd(1));
+  for (int64_t count = 0; count < base_entries; ++count) ASSERT_EQ(apply(account, make_stop(-1, 50)), "ok");
+  ASSERT_EQ(describe(exchange.withdraw(account, to_usd(1))), "ok");
+  for (uint32_t block = 0; block <= trim_interval_blocks; ++block) advance_block();
+  const int64_t order_count = std::ssize(get_view(account).open_orders);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(order_count, 0) << "K30: state outlives its deposit", "K30: ");
 }
 
 TEST(Collateral, FullTableStillAdmitsEachAccountsShare) {

@@ -1,12 +1,20 @@
 // Builders shared by the exchange's tests and benchmarks.
 #pragma once
 
+#include <cstdlib>
+
 #include "exchange/exchange.hpp"
 #include "util/assert.hpp"
 
 namespace tuvalo::exchange {
 
 constexpr protocol::Money to_usd(int64_t dollars) { return protocol::Money(dollars * protocol::micro_usd_per_usd); }
+
+// TUVALO_PROPERTY_SEEDS asks for a longer search.
+inline uint64_t get_property_seed_count(uint64_t default_count) {
+  const char* text = std::getenv("TUVALO_PROPERTY_SEEDS");
+  return text == nullptr ? default_count : std::stoull(text);
+}
 
 // A tick of 1 USD and a lot of 1, 10% initial and 5% maintenance margin, no fees and no minimum notional.
 inline protocol::MarketParameters make_test_market(std::string name = "TESTUSDC") {

@@ -2,8 +2,7 @@
 // result, the events and every account, positions must sum to zero, and money must be conserved to the micro-USD.
 #include <gtest/gtest.h>
 
-#include <cstdlib>
-
+#include "exchange/exchange_testing.hpp"
 #include "exchange/model_testing.hpp"
 #include "exchange/step_source_testing.hpp"
 
@@ -203,15 +202,9 @@ class Comparison {
   uint64_t time_ms_ = 0;
 };
 
-// TUVALO_PROPERTY_SEEDS asks for a longer search.
-uint64_t get_seed_count() {
-  const char* text = std::getenv("TUVALO_PROPERTY_SEEDS");
-  return text == nullptr ? 60 : std::stoull(text);
-}
-
 TEST(Property, EngineAgreesWithModel) {
   std::set<std::string> coverage;
-  for (uint64_t seed = 0; seed < get_seed_count(); ++seed) {
+  for (uint64_t seed = 0; seed < get_property_seed_count(60); ++seed) {
     const Result<> result = Comparison(seed, Bug::none).run(coverage);
     ASSERT_TRUE(result) << "seed " << seed << ", " << result.error().message;
   }

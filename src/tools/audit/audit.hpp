@@ -15,7 +15,7 @@ struct AuditOptions {
   std::vector<Answer> answers;
   InitialAccounts accounts;
   std::chrono::seconds catch_up_timeout{30};
-  uint64_t clock_tolerance_ms = 5'000;
+  uint64_t clock_tolerance_ms = 1'000;
   bool is_strict = false;  // Fail unless the histories suffice to recompute every update.
 };
 

@@ -253,6 +253,7 @@ FillChecker::Objection FillChecker::recompute_block(const PublishedResult& resul
   }
   if (Objection objection = liquidations.check_priority()) return objection;
   liquidations.sequence_fired_orders();
+  if (Objection objection = insurance_.check_block(model_, result.public_result, updates)) return objection;
   const bool is_scan_due = model_.height % solvency_scan_blocks == 0 && is_every_account_covered();
   return is_scan_due ? find_neglected_account() : Objection();
 }

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "audit/insurance_checker.hpp"
 #include "audit/liquidation_checker.hpp"
 #include "audit/matcher.hpp"
 #include "audit/order_ledger.hpp"
@@ -48,6 +49,7 @@ class FillChecker {
   Findings& findings_;
   ExchangeModel model_;
   Matcher matcher_{model_};
+  InsuranceChecker insurance_;
   std::multiset<std::pair<TraderIndex, int64_t>> requested_deposits_;
   std::map<TraderIndex, Height> insolvent_since_;
   uint64_t setup_envelope_count_ = 0;

@@ -2,6 +2,7 @@
 // fill-or-kill and reduce-only orders, stale marks, market states and funding hours, in all protocol
 // versions. Values cross over as encoded bytes only.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -55,6 +56,7 @@ class RandomChain {
     ++result_.block.height;
     result_.block.time_ms += draw(0, 20) == 0 ? 600'000 : 1'000;
     result_.public_result = {};
+    if (result_.block.height == 1) result_.public_result.insurance_deposit = initial_balance / 10;
     updates_.clear();
     collected_count_ = 0;
     result_.block.flags = result_.block.height < upgrade_height_           ? 0
@@ -234,6 +236,44 @@ TEST(AuditTest, CopyOfARegistrationIsNotAnotherClientsOrder) {
     // With another client's order on the chain, the unexplained deposit may be that client's.
     EXPECT_EQ(findings.get_violation_count(), is_copy ? 1 : 0);
   }
+}
+
+TEST(AuditTest, OverdrawnFundOrBudgetIsFound) {
+  const auto check_payment = [](int64_t fund, int64_t budget) {
+    const ExchangeModel model{.markets = {{{{.insurance_budget = budget}}}}, .version = 3};
+    PublicResult result{};
+    result.insurance_deposit = fund;
+    UpdateRecord record{};
+    record.update.events = {FillEvent{.type = FillType::liquidation, .fee = -100}};
+    return InsuranceChecker().check_block(model, result, std::array{&std::as_const(record)}).value_or("");
+  };
+  EXPECT_EQ(check_payment(100, 100), "");
+  EXPECT_THAT(check_payment(90, 100), testing::HasSubstr("more than it had"));
+  EXPECT_THAT(check_payment(100, 90), testing::HasSubstr("insurance budget"));
+}
+
+// A long of 100 at 1,000 has a maintenance margin of 2,500.
+TEST(AuditTest, NeedlessDeleveragingIsFound) {
+  for (const int64_t equity : {1'600, 1'700}) {
+    ExchangeModel model{.markets = {{{{.tick_lot_value = 1, .tiers = {{0, 500, 250}}, .oracle_max_age_ms = 1}, 1'000}}},
+                        .accounts = {{0, equity}, {1, initial_balance}}};
+    model.accounts[0].positions[0] = {100, 100'000};
+    model.accounts[1].positions[0] = {-100, -100'000};
+    LiquidationChecker checker(model);
+    const auto apply_fill = [&](Account& account, Side side, FillType type) {
+      const std::vector<TradingEvent> events{FillEvent{std::nullopt, 0, side, type, 1'000 - equity / 100, 100}};
+      EXPECT_EQ(checker.apply_events(account, events), std::nullopt);
+    };
+    apply_fill(model.accounts[0], Side::sell, FillType::liquidation);
+    apply_fill(model.accounts[1], Side::buy, FillType::auto_deleverage);
+    EXPECT_EQ(checker.check_counterparties().has_value(), equity == 1'700);
+  }
+}
+
+TEST(AuditTest, KnownIssueT8AmendmentsAndIsolatedMarginAreNotAudited) {
+  const std::vector<protocol::TradingAction> actions{protocol::AmendOrder{}, protocol::SetMarginMode{}};
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_NO_THROW(convert_to_audit<std::vector<TradingAction>>(actions)) << "T8: unknown action", "T8: ");
 }
 
 // Two asks at different prices, and a liquidation that buys from the worse one.

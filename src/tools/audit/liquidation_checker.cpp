@@ -163,14 +163,16 @@ LiquidationChecker::Objection LiquidationChecker::check_liquidation_terms(Accoun
     const Int128 surplus = get_sign(fill.side) * market.compute_notional(bankruptcy_price - fill.price, fill.size);
     return fill.fee == std::min<Int128>(market.compute_fee(fill.price, fill.size, liquidation_fee_ppm), surplus);
   };
+  const Margin margin = model_.compute_liquidation_margin(account);
   const bool is_unabsorbed = fill.price == market.mark && fill.fee == 0;
-  const Slice previous = std::exchange(slice_, {fill.market, fill.remaining_size, slice_.bankruptcy_price});
+  const Slice previous = std::exchange(slice_, {fill.market, fill.remaining_size, slice_.bankruptcy_price,
+                                                slice_.needs_backstop || needs_backstop(margin)});
   if (previous.market == fill.market && previous.remaining_size == fill.size + fill.remaining_size &&
       (has_fee_for(previous.bankruptcy_price) || is_unabsorbed)) {
     return {};
   }
-  const Margin margin = model_.compute_liquidation_margin(account);
   if (margin.equity >= margin.maintenance) return "the account has its maintenance margin";
+  slice_.needs_backstop = needs_backstop(margin);
   slice_.bankruptcy_price = market.compute_bankruptcy_price(exposure.position, margin);
   if (fill.fee < 0 && !needs_backstop(margin)) return "the fund pays only below two-thirds of that margin";
   if (has_fee_for(slice_.bankruptcy_price) || (is_unabsorbed && needs_backstop(margin))) return {};
@@ -186,7 +188,10 @@ LiquidationChecker::Objection LiquidationChecker::apply_forced_fill(Account& acc
     if (Objection objection = check_liquidation_terms(account, fill)) return objection;
     terms.remaining_size = fill.remaining_size;
     terms.fee = fill.fee;
+    if (slice_.needs_backstop) ++backstop_counts_[{fill.market, fill.side, fill.price, fill.size}];
   }
+  if (fill.type == FillType::auto_deleverage)
+    --backstop_counts_[{fill.market, get_opposite(fill.side), fill.price, fill.size}];
   const PlannedFill planned = model_.plan_fill(exposure, terms);
   const Int128 equity = planned.exposure.margin.equity;
   if (fill.type == FillType::auto_deleverage && equity < 0 && equity < exposure.margin.equity)
@@ -199,6 +204,11 @@ LiquidationChecker::Objection LiquidationChecker::check_counterparties() const {
   for (const auto& [trade, count] : unmatched_counts_) {
     const auto& [market, side, price, size] = trade;
     if (count != 0) return fmt::format("a liquidation of {} lots at {} in market {} lacks a side", size, price, market);
+  }
+  for (const auto& [trade, count] : backstop_counts_) {
+    if (count < 0)
+      return fmt::format("market {} deleveraged an account with two-thirds of its maintenance margin",
+                         std::get<0>(trade));
   }
   return {};
 }

@@ -35,6 +35,7 @@ class LiquidationChecker {
     MarketId market = 0;
     int64_t remaining_size = 0;
     int64_t bankruptcy_price = 0;
+    bool needs_backstop = false;
   };
 
   Objection apply_event(Account& account, const TradingEvent& event);
@@ -56,6 +57,8 @@ class LiquidationChecker {
   std::optional<PlaceOrder> fired_order_;  // With its remaining size.
   // By market, side of the liquidated account, price and size: its fills minus those of its counterparties.
   std::map<std::tuple<MarketId, Side, int64_t, int64_t>, int64_t> unmatched_counts_;
+  // With the same keys: the fills that may have been a deleveraging, minus those that were.
+  std::map<std::tuple<MarketId, Side, int64_t, int64_t>, int64_t> backstop_counts_;
   std::map<std::pair<MarketId, Side>, Priority> last_filled_priorities_;
 };
 

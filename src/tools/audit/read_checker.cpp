@@ -24,7 +24,9 @@ void check_read(const ReadRecord& read, const std::vector<ChainEntry>& chain, ui
   const uint64_t block_time_ms = chain[std::max<Height>(status.height, 1)].time_ms;
   if (status.request_time_ms <= block_time_ms + clock_tolerance_ms) return;
   const uint64_t age_ms = status.request_time_ms - block_time_ms;
-  if (status.is_live() || (status.height > 0 && status.age_ms + clock_tolerance_ms < age_ms)) {
+  constexpr uint64_t max_live_age_ms = 4'000;
+  const bool is_falsely_live = status.is_live() && age_ms > max_live_age_ms + clock_tolerance_ms;
+  if (is_falsely_live || (status.height > 0 && status.age_ms + clock_tolerance_ms < age_ms)) {
     findings.add_violation(Promise::safe_halt, "block {} was {} ms old, but {} reported {} ms and the state {}",
                            status.height, age_ms, read.node_name, status.age_ms, status.state);
   }

@@ -102,7 +102,8 @@ void add_check_command(Command& root) {
   command.add_option("--devnet", options.devnet_directory, "The devnet's directory").require();
   command.add_option("--history", options.history_paths, "The history of each load run and shard on this chain")
       .require();
-  command.add_option("--strict", options.is_strict, "Fail if the histories do not suffice to recompute every fill");
+  command.add_option("--strict", options.is_strict,
+                     "Count it as a violation if the histories do not explain every fill");
   command.add_option("--reads", options.reads_path, "The file that record-reads wrote during the run");
   command.add_option("--answers", options.answers_path, "What other interfaces said of their orders during the run");
   command.add_option("--catch-up-timeout", options.catch_up_timeout_seconds,

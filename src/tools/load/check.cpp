@@ -70,10 +70,16 @@ Result<> report_findings(const audit::Findings& findings, size_t node_count, std
   }
   const uint64_t recomputed_count = findings.get_count("updates_recomputed");
   const uint64_t skipped_count = findings.get_count("updates_not_recomputed");
+  if (skipped_count > 0) {
+    return make_error(
+        "check inconclusive: a result differs from the recomputed one, and the histories lack inputs that could "
+        "explain it. {} of {} account updates were recomputed. Name the history of every run with --history",
+        recomputed_count, recomputed_count + skipped_count);
+  }
   output << fmt::format(
-      "check passed{}: {} certified blocks agree on {} of {} nodes; {} orders; {} of {} account updates recomputed\n",
-      skipped_count > 0 ? " in part" : "", findings.get_count("blocks"), findings.get_count("nodes_compared"),
-      node_count, findings.get_count("orders"), recomputed_count, recomputed_count + skipped_count);
+      "check passed: {} certified blocks agree on {} of {} nodes; {} orders; {} of {} account updates recomputed\n",
+      findings.get_count("blocks"), findings.get_count("nodes_compared"), node_count, findings.get_count("orders"),
+      recomputed_count, recomputed_count);
   return {};
 }
 

@@ -14,11 +14,11 @@ namespace tuvalo::load {
 struct CheckOptions {
   std::filesystem::path devnet_directory;
   std::vector<std::filesystem::path> history_paths;  // Of every shard and every run on the chain, in any order.
-  bool is_strict = false;                            // Fail unless every update is recomputed.
+  bool is_strict = false;                            // An inconclusive check is a violation.
   std::optional<std::filesystem::path> reads_path;   // From record_reads().
   std::optional<std::filesystem::path> answers_path;
   uint32_t catch_up_timeout_seconds = 30;
-  uint64_t clock_tolerance_ms = 5'000;
+  uint64_t clock_tolerance_ms = 1'000;
 };
 
 // Writes a summary to `output`. The error has a line for each kind of violation, which starts like "P1 violated:".

@@ -1,0 +1,181 @@
+// Drives highly leveraged accounts through seeded price gaps, pauses, settlements, triggers, funding and withdrawals,
+// and checks the promises of promise_checker_testing.hpp after every step.
+#include <gmock/gmock.h>
+
+#include <random>
+#include <set>
+
+#include "exchange/exchange_testing.hpp"
+#include "exchange/promise_checker_testing.hpp"
+
+namespace tuvalo::exchange::promises {
+namespace {
+
+using namespace protocol;
+
+constexpr AccountIndex account_count = 8;
+constexpr MarketId market_count = 3;
+constexpr int blocks_per_seed = 40;
+
+class Scenario : private TestVenue {
+ public:
+  Scenario(uint64_t seed, ProtocolVersion first_version)
+      : TestVenue(first_version), random_(seed), has_state_changes_(seed % 2 == 1) {
+    for (MarketId market = 0; market < market_count; ++market) {
+      add_market({.name = fmt::format("M{}", market), .insurance_budget = to_usd(seed % 4 < 2 ? 1'000'000 : 0)},
+                 10'000);
+    }
+    for (AccountIndex account = 0; account < account_count; ++account) {
+      add_account(to_usd(10'000));
+      if (account % 4 != 0) apply_action(account, SetMarginMode{0, MarginMode::isolated});
+    }
+  }
+
+  std::set<std::string> find_violations() {
+    for (int block = 0; block < blocks_per_seed; ++block) run_block();
+    return violations_;
+  }
+
+ private:
+  int64_t draw(int64_t low, int64_t high) { return low + static_cast<int64_t>(random_() % (high - low + 1)); }
+  bool draw_chance(int percent) { return draw(0, 99) < percent; }
+
+  void record_error(const auto& result) {
+    if (!result) violations_.insert(result.error().message);
+  }
+
+  void run_step(const auto& call, bool is_block_end = false) {
+    exchange.clear_events();
+    const Observation before(exchange);
+    call();
+    const Observation after(exchange);
+    const Step step{before, exchange.get_events(), after};
+    record_error(check_step(step));
+    if (is_block_end) record_error(check_block_end(step));
+  }
+
+  void apply_action(AccountIndex account, const TradingAction& action) {
+    return run_step([&] { std::ignore = exchange.apply(account, action); });
+  }
+
+  void run_block() {
+    if (draw_chance(30))
+      std::ignore = exchange.deposit_to_insurance_fund(exchange.get_bad_debt() +
+                                                       to_usd(std::max<int64_t>(draw(-30'000, 30'000), 0)));
+    if (draw_chance(70)) {
+      MarketParameters parameters = exchange.get_market_parameters(0);
+      parameters.insurance_budget = to_usd(draw(0, 20'000));
+      record_error(exchange.update_market(0, parameters));
+    }
+    const bool has_gap = draw_chance(30);
+    for (MarketId market = 0; market < market_count; ++market) change_market(market, has_gap);
+    const Money old_bad_debt = exchange.get_bad_debt();
+    const bool can_winners_pay = can_deleverage_without_loss();
+    for (int64_t count = draw(0, 30); count > 0; --count) run_action();
+    run_step([&] { exchange.end_block(); }, /*is_block_end=*/true);
+    if (can_winners_pay && exchange.get_bad_debt() > old_bad_debt)
+      violations_.insert("profit left before the deleveraging");
+
+    const Bytes bytes = encode(exchange);
+    Result<Exchange> decoded = decode<Exchange>(bytes);
+    record_error(decoded);
+    if (decoded) exchange = std::move(*decoded);
+    if (encode(exchange) != bytes) violations_.insert("a round trip changed the encoding");
+    time_ms += draw_chance(8) ? funding_interval_ms : draw(50, 6'000);
+    exchange.begin_block(++height, time_ms, version);
+  }
+
+  // Whether one account is bankrupt, and the other side of one market would pay all of its deficit if nobody acted in
+  // this block.
+  bool can_deleverage_without_loss() const {
+    Exchange idle = exchange;
+    for (AccountIndex account = 0; account < account_count; ++account) TUVALO_ASSERT(idle.apply(account, CancelAll{}));
+    idle.end_block();
+    const std::vector<FillEvent> fills = select_events<FillEvent>(idle.get_events());
+    const auto has_other_payer = [&](const FillEvent& fill) {
+      return fill.fee < Money(0) || fill.market != fills.front().market;
+    };
+    return select_events<LiquidationEvent>(idle.get_events()).size() == 1 &&
+           select_events<WriteOffEvent>(idle.get_events()).empty() && std::ranges::none_of(fills, has_other_payer);
+  }
+
+  void change_market(MarketId market, bool has_gap) {
+    const int64_t range_bps = has_gap && draw_chance(80) ? 1'000 + 2'000 * market : 100;
+    const Price price(std::max<int64_t>(
+        exchange.get_market_status(market).oracle_price.value * (10'000 + draw(-range_bps, range_bps)) / 10'000,
+        1'000));
+    if (has_state_changes_ && draw_chance(25)) {
+      std::ignore = exchange.set_market_state(market, static_cast<MarketState>(std::max<int64_t>(draw(-5, 2), 0)));
+    } else if (draw_chance(1)) {
+      std::ignore = exchange.set_market_state(market, MarketState::settled, price);
+    }
+    if (draw_chance(20)) return;
+    const Observation before(exchange);
+    std::ignore = exchange.set_oracle_price(market, price);
+    if (before.markets[market].status.state == MarketState::paused && Observation(exchange).accounts != before.accounts)
+      violations_.insert("a price in a pause changed an account");
+  }
+
+  // A size that uses about all of the account's margin, or reverses its position, or is small.
+  PlaceOrder draw_order(AccountIndex account, MarketId market) {
+    const int64_t mark = exchange.get_market_status(market).oracle_price.value;
+    const AccountView view = exchange.get_account_summary(account);
+    const int64_t max_lots = 20 * std::max<int64_t>((view.cross_equity - view.initial_margin).value, 0) / (100 * mark);
+    int64_t size = draw_chance(75) ? draw(-max_lots, max_lots) : draw(-200, 200);
+    if (draw_chance(50)) size = max_lots * (draw_chance(50) ? 9 : -9) / 10;
+    if (draw_chance(20)) size = size / 100 - get_position(account, market);
+    const int64_t range = mark / (draw_chance(25) ? 10 : 500);
+    return make_order(size, mark + draw(-range, range), market);
+  }
+
+  void run_action() {
+    const auto account = static_cast<AccountIndex>(draw(0, account_count - 1));
+    const auto market = static_cast<MarketId>(draw(0, market_count - 1));
+    const AccountView view = exchange.get_account_summary(account);
+    const Money amount(view.withdrawable.value / draw(1, 2));
+    const int64_t kind = draw(0, 99);
+    if (view.equity < to_usd(1'000) && kind < 50)
+      return run_step([&] { std::ignore = exchange.deposit(account, to_usd(10'000)); });
+    if (kind < 8) return run_step([&] { std::ignore = exchange.withdraw(account, amount); });
+    if (kind < 14)
+      return apply_action(account, TransferIsolatedMargin{market, draw_chance(50) ? amount : -to_usd(draw(1, 20'000))});
+    if (kind < 26) return apply_action(account, SetMarginMode{market, static_cast<MarginMode>(draw(0, 1))});
+    if (kind < 36) return apply_action(account, CancelAll{});
+    PlaceOrder order = draw_order(account, market);
+    order.reduce_only = draw_chance(15);
+    if (kind < 50) {
+      order.trigger = static_cast<TriggerType>(draw(1, 2));
+      order.type = OrderType::market;
+      order.trigger_price = std::exchange(order.price, Price(0));
+    }
+    apply_action(account, order);
+    if (kind < 60) return;
+    order.side = get_opposite(order.side);
+    const int64_t counterparty_count = draw(1, 4);
+    order.size.value /= counterparty_count;
+    for (int64_t count = 0; count < counterparty_count; ++count)
+      apply_action(static_cast<AccountIndex>(draw(0, account_count - 1)), order);
+  }
+
+  std::mt19937_64 random_;
+  bool has_state_changes_;
+  std::set<std::string> violations_;
+};
+
+TEST(Promises, HoldThroughGapsPausesAndSettlements) {
+  for (uint64_t seed = 0; seed < get_property_seed_count(100); ++seed) {
+    EXPECT_THAT(Scenario(seed, latest_protocol_version).find_violations(), testing::IsEmpty()) << "seed " << seed;
+  }
+}
+
+TEST(Promises, SearchFindsTheFaultsOfVersion2) {
+  std::set<std::string> violations;
+  for (uint64_t seed = 0; seed < 100; ++seed) violations.merge(Scenario(seed, 2).find_violations());
+  EXPECT_THAT(violations,
+              testing::IsSupersetOf(
+                  {"the cross balance paid a loss that was not its own", "a price in a pause changed an account",
+                   "a group with its maintenance margin was liquidated", "profit left before the deleveraging"}));
+}
+
+}  // namespace
+}  // namespace tuvalo::exchange::promises
