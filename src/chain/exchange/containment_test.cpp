@@ -50,6 +50,23 @@ TEST_P(Containment, PausedPositionShieldsNoOtherPosition) {
   EXPECT_EQ(get_position(trader, market), 30);
 }
 
+TEST_P(Containment, GapCostsTheTradersOfAnUnmovedMarketNothing) {
+  const AccountIndex bystander = add_account(to_usd(1'000));
+  trade(maker, trader, 50, 100);
+  trade(trader, bystander, 50, 100, other_market);
+  set_price(150);
+  advance_block();
+  EXPECT_EQ(get_view(bystander).equity == to_usd(1'000), version > 2);
+}
+
+TEST_P(Containment, PausedPositionHidesNoDeficit) {
+  for (const MarketId id : {market, other_market}) trade(trader, maker, 50, 100, id);
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
+  set_price(50, other_market);
+  advance_block();
+  EXPECT_EQ(get_view(trader).equity == Money(0), version > 2);
+}
+
 TEST_P(Containment, PausedPriceBacksNoWithdrawal) {
   trade(maker, trader, 100, 100);
   report_in_pause(10);

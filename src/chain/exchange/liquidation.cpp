@@ -15,17 +15,57 @@ constexpr int64_t max_slices_per_position = 5;
 // The fixed cost of one account's turn, in the units of `liquidation_work_per_block`.
 constexpr int64_t work_per_account = 4;
 
+// Values one margin group while its positions close, at a cost that does not depend on their number.
+class GroupValuation {
+ public:
+  GroupValuation(const State& state, Account& account, std::span<Position*> fresh_positions)
+      : state_(state),
+        account_(account),
+        member_(*fresh_positions.front()),
+        other_loss_(compute_group_loss(state, account, member_)) {
+    for (const Position* position : fresh_positions)
+      settled_maintenance_ += compute_settled_maintenance(state, *position);
+  }
+
+  Margins get_margins() const {
+    return release_settled_maintenance(get_group_margins(state_, account_, member_), settled_maintenance_);
+  }
+
+  // Only `reduce` may change `position` or ask for its bankruptcy price.
+  void reduce_position(const Position& position, const auto& reduce) {
+    const Market& market = state_.markets[position.market];
+    const Wide old_maintenance = compute_settled_maintenance(state_, position);
+    other_loss_ -= compute_recent_loss(market, position);
+    reduce();
+    other_loss_ += compute_recent_loss(market, position);
+    settled_maintenance_ += compute_settled_maintenance(state_, position) - old_maintenance;
+  }
+
+  int64_t get_bankruptcy_price(const Position& position) const {
+    const Market& market = state_.markets[position.market];
+    const Wide group_loss = state_.is_before_version_3() ? 0 : other_loss_ + compute_recent_loss(market, position);
+    return compute_bankruptcy_price(market, position, get_margins(), group_loss);
+  }
+
+ private:
+  const State& state_;
+  Account& account_;
+  const Position& member_;
+  Wide other_loss_;  // The recent loss of all positions but the one being reduced.
+  Wide settled_maintenance_ = 0;
+};
+
 // Sends slices of `position` to the book until the group is healthy or a slice does not fill.
-void liquidate_on_book(State& state, AccountIndex account, Position& position, const auto& get_margins) {
+void liquidate_on_book(State& state, AccountIndex account, Position& position, const GroupValuation& valuation) {
   Market& market = state.markets[position.market];
   const Side side = get_opposite(position.get_side());
   const auto slice =
       static_cast<int64_t>(std::max(divide_up(market.parameters.liquidation_slice_notional.value, market.lot_value),
                                     divide_up(position.get_lots(), max_slices_per_position)));
   while (position.size != 0 && !market.is_settled() && state.can_continue_liquidation()) {
-    const Margins margins = get_margins();
+    const Margins margins = valuation.get_margins();
     if (!margins.is_under_water()) return;
-    const int64_t bankruptcy_price = compute_bankruptcy_price(market, position, margins);
+    const int64_t bankruptcy_price = valuation.get_bankruptcy_price(position);
     const bool may_use_fund =
         margins.needs_backstop() && get_sign(side) * (market.band_limit[side] - bankruptcy_price) > 0;
     Taker taker{account,
@@ -46,12 +86,8 @@ void liquidate_on_book(State& state, AccountIndex account, Position& position, c
 void liquidate_group(State& state, AccountIndex index, std::span<Position*> group, bool is_resumed) {
   Account& account = state.accounts[index];
   Position& first = *group.front();
-  Wide settled_maintenance = 0;
-  for (const Position* position : group) settled_maintenance += compute_settled_maintenance(state, *position);
-  const auto get_margins = [&] {
-    return release_settled_maintenance(get_group_margins(state, account, first), settled_maintenance);
-  };
-  const Margins margins = get_margins();
+  GroupValuation valuation(state, account, group);
+  const Margins margins = valuation.get_margins();
   if (!margins.is_under_water()) return;
 
   const auto isolated_market = first.is_isolated() ? std::optional(first.market) : std::nullopt;
@@ -73,21 +109,21 @@ void liquidate_group(State& state, AccountIndex index, std::span<Position*> grou
   const int64_t kept_work = is_resumed ? state.budget.liquidation_work / 2 : 0;
   state.budget.match_steps -= kept_steps;
   state.budget.liquidation_work -= kept_work;
-  for (Position* position : group) liquidate_on_book(state, index, *position, get_margins);
+  for (Position* position : group) {
+    valuation.reduce_position(*position, [&] { liquidate_on_book(state, index, *position, valuation); });
+  }
   state.budget.match_steps += kept_steps;
   state.budget.liquidation_work += kept_work;
   for (Position* position : group) {
-    if (position->size == 0 || !state.can_continue_liquidation() || !get_margins().needs_backstop()) continue;
+    if (position->size == 0 || !state.can_continue_liquidation() || !valuation.get_margins().needs_backstop()) continue;
     const Market& market = state.markets[position->market];
     // Final settlement closes a solvent group's position at a better price.
-    if (market.is_settled() && get_margins().equity >= 0) continue;
-    const int64_t bankruptcy_price = compute_bankruptcy_price(market, *position, get_margins());
-    settled_maintenance -= compute_settled_maintenance(state, *position);
-    deleverage_position(state, index, *position, bankruptcy_price);
-    settled_maintenance += compute_settled_maintenance(state, *position);
+    if (market.is_settled() && valuation.get_margins().equity >= 0) continue;
+    valuation.reduce_position(
+        *position, [&] { deleverage_position(state, index, *position, valuation.get_bankruptcy_price(*position)); });
   }
-  is_liquidating = get_margins().is_under_water();
-  if (!state.budget.can_liquidate() && get_margins().needs_backstop() && !state.is_version_1()) {
+  is_liquidating = valuation.get_margins().is_under_water();
+  if (!state.budget.can_liquidate() && valuation.get_margins().needs_backstop() && !state.is_version_1()) {
     state.interrupted_liquidation = index;
   }
 }

@@ -33,6 +33,13 @@ void add_open_size(const ExchangeModel& model, Account& account, const RestingOr
   position = exposure.position;
 }
 
+Int128 compute_recent_loss(const Market& market, const Position& position) {
+  Int128 loss = 0;
+  for (const auto& [height, mark] : market.replaced_marks)
+    loss = std::max(loss, market.compute_notional(mark - market.mark, position.size));
+  return loss;
+}
+
 // Fills up to `size` lots of `order` on `exposure`, a copy of its owner's. Returns the lots that can fill.
 int64_t simulate_fill(const ExchangeModel& model, Exposure& exposure, const RestingOrder& order, int64_t size) {
   if (order.is_reduce_only) size = std::min(size, exposure.position.get_closable_size(order.side));
@@ -141,6 +148,21 @@ Margin ExchangeModel::compute_liquidation_margin(Account& account) const {
   return margin;
 }
 
+int64_t ExchangeModel::compute_bankruptcy_price(const Account& account, MarketId id, const Margin& margin) const {
+  const Market& market = markets[id];
+  const Position& position = account.positions.at(id);
+  Int128 total_loss = 0;
+  if (version > 2 && margin.equity < 0) {
+    for (const auto& [other_id, other] : account.positions) total_loss += compute_recent_loss(markets[other_id], other);
+  }
+  const Int128 deficit = std::clamp<Int128>(-margin.equity, 0, total_loss);
+  Int128 equity_share =
+      divide_floor((margin.equity + deficit) * market.compute_maintenance_margin(position.size), margin.maintenance);
+  if (deficit > 0) equity_share -= divide_ceiling(deficit * compute_recent_loss(market, position), total_loss);
+  const Int128 distance = divide_floor(equity_share, market.compute_notional(1, std::abs(position.size)));
+  return static_cast<int64_t>(std::max<Int128>(position.size > 0 ? market.mark - distance : market.mark + distance, 1));
+}
+
 void ExchangeModel::value_accounts() {
   const size_t count = accounts.size();
   const size_t thread_count = std::min(1 + count / accounts_per_scan_thread, max_scan_thread_count);
@@ -163,8 +185,8 @@ void ExchangeModel::update_deficits() {
       has_bankrupt_position = true;
       Market& market = markets[id];
       const Side side = position.size > 0 ? Side::buy : Side::sell;
-      const Int128 per_lot = market.compute_notional(
-          market.compute_bankruptcy_price(position, account.margin) - market.mark, get_sign(side));
+      const Int128 per_lot =
+          market.compute_notional(compute_bankruptcy_price(account, id, account.margin) - market.mark, get_sign(side));
       Deficit& deficit = market.deficits[get_index(side)];
       deficit = {deficit.total + per_lot * std::abs(position.size), std::max(deficit.max_per_lot, per_lot)};
     }

@@ -158,7 +158,6 @@ LiquidationChecker::Objection LiquidationChecker::apply_maker_fill(Account& acco
 
 LiquidationChecker::Objection LiquidationChecker::check_liquidation_terms(Account& account, const FillEvent& fill) {
   const Market& market = model_.markets[fill.market];
-  const Exposure exposure = model_.get_exposure(account, fill.market);
   const auto has_fee_for = [&](int64_t bankruptcy_price) {
     const Int128 surplus = get_sign(fill.side) * market.compute_notional(bankruptcy_price - fill.price, fill.size);
     return fill.fee == std::min<Int128>(market.compute_fee(fill.price, fill.size, liquidation_fee_ppm), surplus);
@@ -173,7 +172,7 @@ LiquidationChecker::Objection LiquidationChecker::check_liquidation_terms(Accoun
   }
   if (margin.equity >= margin.maintenance) return "the account has its maintenance margin";
   slice_.needs_backstop = needs_backstop(margin);
-  slice_.bankruptcy_price = market.compute_bankruptcy_price(exposure.position, margin);
+  slice_.bankruptcy_price = model_.compute_bankruptcy_price(account, fill.market, margin);
   if (fill.fee < 0 && !needs_backstop(margin)) return "the fund pays only below two-thirds of that margin";
   if (has_fee_for(slice_.bankruptcy_price) || (is_unabsorbed && needs_backstop(margin))) return {};
   return fmt::format("its fee does not follow from the bankruptcy price {}", slice_.bankruptcy_price);

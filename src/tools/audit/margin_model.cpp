@@ -51,13 +51,6 @@ Margin MarketRisk::compute_share(const Position& position) const {
           std::min(deficit.total, deficit.max_per_lot * std::abs(position.size))};
 }
 
-int64_t MarketRisk::compute_bankruptcy_price(const Position& position, const Margin& margin) const {
-  const Int128 equity_share =
-      divide_floor(margin.equity * compute_maintenance_margin(position.size), margin.maintenance);
-  const Int128 distance = divide_floor(equity_share, compute_notional(1, std::abs(position.size)));
-  return static_cast<int64_t>(std::max<Int128>(position.size > 0 ? mark - distance : mark + distance, 1));
-}
-
 void Exposure::add_open_size(const MarketRisk& market, Side side, int64_t size) {
   margin.add_share(market.compute_share(position), -1);
   position.open_sizes[get_index(side)] += size;

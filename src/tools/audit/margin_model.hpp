@@ -73,7 +73,6 @@ struct MarketRisk {
   Int128 compute_maintenance_margin(int64_t size) const;
   // What `position` adds to its account's margin, cash aside.
   Margin compute_share(const Position& position) const;
-  int64_t compute_bankruptcy_price(const Position& position, const Margin& margin) const;
 };
 
 // One account's margin with its position in one market: all that a fill depends on.

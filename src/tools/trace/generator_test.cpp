@@ -139,7 +139,7 @@ TEST(Generator, CascadeHasTheSameStateHashEverywhere) {
     return to_hex(report.state_hash);
   };
   EXPECT_EQ(compute_state_hash(2), "04252bf3fe9dd940091be0309b8f34801402ad9226eea010feb5861eb2cc1710");
-  EXPECT_EQ(compute_state_hash(3), "56d54ae6fbcdd5a9e051f1db77bfe5a1a57832d9d382ba139558141c4a032a38");
+  EXPECT_EQ(compute_state_hash(3), "f47bcbbbe17ef9991556bb4c14f5b0054b00407de7bfd02c2952f2c4dd08eeea");
 }
 
 TEST(Generator, InvalidOptionsAreNamed) {
