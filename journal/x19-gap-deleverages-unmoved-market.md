@@ -5,7 +5,8 @@
 **Cause.** The bankruptcy price split a cross group's deficit over its positions by maintenance margin, wherever the loss arose.
 
 **Fix.** Version 3 splits it by what each position has lost since its best recent mark, which the state already held for trigger orders. Only a deficit beyond those losses is split by margin.
-Losses since entry were rejected as weights, because a trader sets its own entry price by trading with a second account.
+The part that is also a loss since entry comes first. Without that, the tester's script got worse: its market 1 had fallen shortly before the position opened.
+Losses since entry alone were rejected, because a trader sets its own entry price by trading with a second account.
 
 **Test.** `Containment.GapCostsTheTradersOfAnUnmovedMarketNothing`, which shows the loss under version 2. The tester's script passes.
 

@@ -52,6 +52,7 @@ TEST_P(Containment, PausedPositionShieldsNoOtherPosition) {
 
 TEST_P(Containment, GapCostsTheTradersOfAnUnmovedMarketNothing) {
   const AccountIndex bystander = add_account(to_usd(1'000));
+  for (const int64_t price : {200, 100}) set_price(price, other_market);
   trade(maker, trader, 50, 100);
   trade(trader, bystander, 50, 100, other_market);
   set_price(150);

@@ -35,15 +35,16 @@ class GroupValuation {
   void reduce_position(const Position& position, const auto& reduce) {
     const Market& market = state_.markets[position.market];
     const Wide old_maintenance = compute_settled_maintenance(state_, position);
-    other_loss_ -= compute_recent_loss(market, position);
+    other_loss_ = other_loss_ - compute_recent_loss(market, position);
     reduce();
-    other_loss_ += compute_recent_loss(market, position);
+    other_loss_ = other_loss_ + compute_recent_loss(market, position);
     settled_maintenance_ += compute_settled_maintenance(state_, position) - old_maintenance;
   }
 
   int64_t get_bankruptcy_price(const Position& position) const {
     const Market& market = state_.markets[position.market];
-    const Wide group_loss = state_.is_before_version_3() ? 0 : other_loss_ + compute_recent_loss(market, position);
+    const RecentLoss group_loss =
+        state_.is_before_version_3() ? RecentLoss() : other_loss_ + compute_recent_loss(market, position);
     return compute_bankruptcy_price(market, position, get_margins(), group_loss);
   }
 
@@ -51,7 +52,7 @@ class GroupValuation {
   const State& state_;
   Account& account_;
   const Position& member_;
-  Wide other_loss_;  // The recent loss of all positions but the one being reduced.
+  RecentLoss other_loss_;  // Of all positions but the one being reduced.
   Wide settled_maintenance_ = 0;
 };
 

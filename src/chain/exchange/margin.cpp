@@ -88,31 +88,37 @@ Margins compute_cross_margins(const State& state, const Account& account) {
   return margins;
 }
 
-Wide compute_recent_loss(const Market& market, const Position& position) {
+RecentLoss compute_recent_loss(const Market& market, const Position& position) {
   int64_t ticks = 0;
   for (const MarkRange& range : market.recent_marks) {
     ticks = std::max(ticks, position.size > 0 ? range.high - market.get_mark() : market.get_mark() - range.low);
   }
-  return market.get_notional(std::min(ticks, market.max_price), position.get_lots());
+  const Wide loss = market.get_notional(std::min(ticks, market.max_price), position.get_lots());
+  const Wide beyond_entry = std::clamp<Wide>(-compute_unrealized_pnl(market, position), 0, loss);
+  return {beyond_entry, loss - beyond_entry};
 }
 
-Wide compute_group_loss(const State& state, const Account& account, const Position& member) {
+RecentLoss compute_group_loss(const State& state, const Account& account, const Position& member) {
   if (member.is_isolated()) return compute_recent_loss(state.markets[member.market], member);
-  Wide loss = 0;
+  RecentLoss loss;
   for (const Position& position : account.positions) {
-    if (!position.is_isolated()) loss += compute_recent_loss(state.markets[position.market], position);
+    if (!position.is_isolated()) loss = loss + compute_recent_loss(state.markets[position.market], position);
   }
   return loss;
 }
 
 int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group,
-                                 Wide group_loss) {
+                                 const RecentLoss& group_loss) {
   // A deficit belongs to the markets whose marks caused it.
-  const Wide explained_deficit = std::clamp<Wide>(-group.equity, 0, group_loss);
-  Wide equity = scale_down(group.equity + explained_deficit, market.compute_maintenance_margin(position.get_lots()),
-                           group.maintenance);
-  if (explained_deficit > 0)
-    equity += scale_down(-explained_deficit, compute_recent_loss(market, position), group_loss);
+  const RecentLoss loss = compute_recent_loss(market, position);
+  Wide rest = group.equity;
+  Wide equity = 0;
+  for (const auto part : {&RecentLoss::beyond_entry, &RecentLoss::before_entry}) {
+    const Wide deficit = std::clamp<Wide>(-rest, 0, group_loss.*part);
+    if (deficit > 0) equity += scale_down(-deficit, loss.*part, group_loss.*part);
+    rest += deficit;
+  }
+  equity += scale_down(rest, market.compute_maintenance_margin(position.get_lots()), group.maintenance);
   const Wide ticks = divide_down(equity, multiply(position.get_lots(), market.parameters.tick_lot_value));
   // The cap keeps a fill's amounts within 64 bits. What it leaves unpaid is written off.
   const int64_t highest = clamp_to(

@@ -45,14 +45,26 @@ inline Margins get_group_margins(const State& state, Account& account, const Pos
                                 : get_cross_margins(state, account);
 }
 
-// What `position` has lost since the best of its market's recent marks.
-Wide compute_recent_loss(const Market& market, const Position& position);
+// What positions have lost since the best of their markets' recent marks.
+struct RecentLoss {
+  Wide beyond_entry = 0;  // The part that is also a loss since entry.
+  Wide before_entry = 0;  // The rest: profit that was given back, or a move from before the position opened.
+
+  RecentLoss operator+(const RecentLoss& other) const {
+    return {beyond_entry + other.beyond_entry, before_entry + other.before_entry};
+  }
+  RecentLoss operator-(const RecentLoss& other) const {
+    return {beyond_entry - other.beyond_entry, before_entry - other.before_entry};
+  }
+};
+RecentLoss compute_recent_loss(const Market& market, const Position& position);
 
 // The price at which closing `position` uses up its share of the group's equity, rounded in the account's favor.
 // `group_loss` is the sum of the recent losses of the group's positions.
-int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group, Wide group_loss);
+int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group,
+                                 const RecentLoss& group_loss);
 // That sum for the group of `member`.
-Wide compute_group_loss(const State& state, const Account& account, const Position& member);
+RecentLoss compute_group_loss(const State& state, const Account& account, const Position& member);
 
 // The maintenance margin of `position` that the final settlement of its market will release.
 inline Wide compute_settled_maintenance(const State& state, const Position& position) {

@@ -189,6 +189,28 @@ std::vector<MarketId> Model::list_fresh_markets(AccountIndex account, Group grou
   return markets;
 }
 
+Integer Model::get_deficit_share(AccountIndex account, MarketId market) const {
+  const Group group = get_group(account, market);
+  Integer rest = -get_equity(account, group);
+  Integer share;
+  for (const bool is_beyond_entry : {true, false}) {
+    const auto get_loss = [&](MarketId id) {
+      const Holding& holding = get_holding(account, id);
+      Integer loss;
+      for (const auto& [height, old_mark] : listings_[id].replaced_marks)
+        loss = std::max(loss, get_value(id, old_mark - listings_[id].mark, holding.size));
+      const Integer part =
+          std::clamp<Integer>(holding.size.sign() * (holding.entry_notional - get_notional(account, id)), 0, loss);
+      return is_beyond_entry ? part : loss - part;
+    };
+    Integer total_loss;
+    for (const MarketId id : list_markets(account, group)) total_loss += get_loss(id);
+    if (total_loss > 0) share += round_up(std::min(rest, total_loss) * get_loss(market), total_loss);
+    rest -= std::min(rest, total_loss);
+  }
+  return share + round_up(rest * get_position_maintenance(account, market), get_maintenance(account, group));
+}
+
 // mark x (1 - s x r x E / MM), where r is the position's maintenance margin over its notional.
 int64_t Model::get_bankruptcy_price(AccountIndex account, MarketId market) const {
   const Group group = get_group(account, market);
@@ -196,20 +218,8 @@ int64_t Model::get_bankruptcy_price(AccountIndex account, MarketId market) const
   const int64_t mark = listings_[market].mark;
   Integer distance = round_down(mark * get_position_maintenance(account, market) * get_equity(account, group),
                                 get_notional(account, market) * get_required_equity(account, group));
-  const auto get_loss = [&](MarketId id) {
-    Integer loss;
-    for (const auto& [height, old_mark] : listings_[id].replaced_marks)
-      loss = std::max(loss, get_value(id, old_mark - listings_[id].mark, get_holding(account, id).size));
-    return loss;
-  };
-  Integer total_loss;
-  for (const MarketId id : list_markets(account, group)) total_loss += get_loss(id);
-  if (const Integer deficit = -get_equity(account, group); version_ > 2 && deficit > 0 && total_loss > 0) {
-    const Integer rest = std::max<Integer>(deficit - total_loss, 0);
-    const Integer share = round_up((deficit - rest) * get_loss(market), total_loss) +
-                          round_up(rest * get_position_maintenance(account, market), get_maintenance(account, group));
-    distance = -round_up(share, get_value(market, 1, abs(size)));
-  }
+  if (version_ > 2 && get_equity(account, group) < 0)
+    distance = -round_up(get_deficit_share(account, market), get_value(market, 1, abs(size)));
   const Integer highest =
       std::min(raise_two(46) / get_value(market, 1, 1), raise_two(62) / get_value(market, 1, abs(size)));
   return static_cast<int64_t>(std::clamp<Integer>(mark - size.sign() * distance, 1, highest));

@@ -184,6 +184,7 @@ class Model {
   Integer get_required_equity(AccountIndex account, Group group) const;
   std::vector<Group> list_groups(AccountIndex account) const;
   std::vector<MarketId> list_fresh_markets(AccountIndex account, Group group) const;
+  Integer get_deficit_share(AccountIndex account, MarketId market) const;
   int64_t get_bankruptcy_price(AccountIndex account, MarketId market) const;
   bool needs_backstop(AccountIndex account, Group group) const;
   void sell_slices(AccountIndex account, MarketId market);

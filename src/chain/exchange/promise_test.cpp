@@ -2,6 +2,7 @@
 // and checks the promises of promise_checker_testing.hpp after every step.
 #include <gmock/gmock.h>
 
+#include <map>
 #include <random>
 #include <set>
 
@@ -15,7 +16,6 @@ using namespace protocol;
 
 constexpr AccountIndex account_count = 8;
 constexpr MarketId market_count = 3;
-constexpr int blocks_per_seed = 40;
 
 class Scenario : private TestVenue {
  public:
@@ -31,8 +31,9 @@ class Scenario : private TestVenue {
     }
   }
 
-  std::set<std::string> find_violations() {
-    for (int block = 0; block < blocks_per_seed; ++block) run_block();
+  std::set<std::string> find_violations(int block_count) {
+    open_positions();
+    for (int block = 0; block < block_count; ++block) run_block();
     return violations_;
   }
 
@@ -58,20 +59,29 @@ class Scenario : private TestVenue {
     return run_step([&] { std::ignore = exchange.apply(account, action); });
   }
 
+  // Account 0 starts with a cross position in every market, against several isolated ones in market 0.
+  void open_positions() {
+    TUVALO_ASSERT(exchange.deposit_to_insurance_fund(to_usd(draw(1, 20'000))));
+    trade(7, 3, draw(1'000, 5'000), 10'000);
+    for (AccountIndex account = 1; account < 4; ++account) trade(0, account, draw(5'000, 15'000), 10'000);
+    for (MarketId market = 1; market < market_count; ++market)
+      trade(0, 3 + market, market * draw(35'000, 48'000), 10'000, market);
+  }
+
   void run_block() {
     if (draw_chance(30))
       std::ignore = exchange.deposit_to_insurance_fund(exchange.get_bad_debt() +
                                                        to_usd(std::max<int64_t>(draw(-30'000, 30'000), 0)));
     if (draw_chance(70)) {
       MarketParameters parameters = exchange.get_market_parameters(0);
-      parameters.insurance_budget = to_usd(draw(0, 20'000));
+      parameters.insurance_budget = to_usd(draw(0, 10'000));
       record_error(exchange.update_market(0, parameters));
     }
-    const bool has_gap = draw_chance(30);
+    const bool has_gap = height == 1 || draw_chance(30);
     for (MarketId market = 0; market < market_count; ++market) change_market(market, has_gap);
     const Money old_bad_debt = exchange.get_bad_debt();
     const bool can_winners_pay = can_deleverage_without_loss();
-    for (int64_t count = draw(0, 30); count > 0; --count) run_action();
+    for (int64_t count = draw(-10, 30); count > 0; --count) run_action();
     run_step([&] { exchange.end_block(); }, /*is_block_end=*/true);
     if (can_winners_pay && exchange.get_bad_debt() > old_bad_debt)
       violations_.insert("profit left before the deleveraging");
@@ -100,7 +110,7 @@ class Scenario : private TestVenue {
   }
 
   void change_market(MarketId market, bool has_gap) {
-    const int64_t range_bps = has_gap && draw_chance(80) ? 1'000 + 2'000 * market : 100;
+    const int64_t range_bps = has_gap && draw_chance(80) ? 2'000 + 2'000 * market : 100;
     const Price price(std::max<int64_t>(
         exchange.get_market_status(market).oracle_price.value * (10'000 + draw(-range_bps, range_bps)) / 10'000,
         1'000));
@@ -162,19 +172,31 @@ class Scenario : private TestVenue {
   std::set<std::string> violations_;
 };
 
-TEST(Promises, HoldThroughGapsPausesAndSettlements) {
-  for (uint64_t seed = 0; seed < get_property_seed_count(100); ++seed) {
-    EXPECT_THAT(Scenario(seed, latest_protocol_version).find_violations(), testing::IsEmpty()) << "seed " << seed;
+// Returns each broken promise with its first seed. Most scenarios end after the gap of their first block.
+std::map<std::string, uint64_t> search_scenarios(ProtocolVersion version, uint64_t long_scenario_count) {
+  constexpr uint64_t long_scenario_interval = 41;
+  constexpr int long_block_count = 40;
+  std::map<std::string, uint64_t> violations;
+  for (uint64_t seed = 0; seed < long_scenario_count * long_scenario_interval; ++seed) {
+    const int block_count = seed % long_scenario_interval == 0 ? long_block_count : 1;
+    for (const std::string& violation : Scenario(seed, version).find_violations(block_count))
+      violations.emplace(violation, seed);
   }
+  return violations;
+}
+
+TEST(Promises, HoldThroughGapsPausesAndSettlements) {
+  EXPECT_THAT(search_scenarios(latest_protocol_version, get_property_seed_count(100)), testing::IsEmpty());
 }
 
 TEST(Promises, SearchFindsTheFaultsOfVersion2) {
-  std::set<std::string> violations;
-  for (uint64_t seed = 0; seed < 100; ++seed) violations.merge(Scenario(seed, 2).find_violations());
-  EXPECT_THAT(violations,
-              testing::IsSupersetOf(
-                  {"the cross balance paid a loss that was not its own", "a price in a pause changed an account",
-                   "a group with its maintenance margin was liquidated", "profit left before the deleveraging"}));
+  const auto violations = search_scenarios(2, 75);
+  // The first is the negative cover of an overdrawn budget.
+  for (const char* expected :
+       {"a liquidation fee exceeds 1%", "the fund is negative", "profit left before the deleveraging",
+        "a price in a pause changed an account", "the cross balance paid a loss that was not its own"}) {
+    EXPECT_THAT(violations, testing::Contains(testing::Key(expected)));
+  }
 }
 
 }  // namespace

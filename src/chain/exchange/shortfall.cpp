@@ -10,7 +10,7 @@ namespace {
 // Adds the account's bankrupt positions to `shortfalls`, which is indexed by market. Returns whether it has any.
 bool add_bankrupt_positions(const State& state, Account& account, std::span<BySide<Shortfall>> shortfalls) {
   bool is_bankrupt = false;
-  std::optional<Wide> cross_loss;
+  std::optional<RecentLoss> cross_loss;
   for (const Position& position : account.positions) {
     if (position.size == 0) continue;
     const Margins group = get_group_margins(state, account, position);
@@ -18,7 +18,7 @@ bool add_bankrupt_positions(const State& state, Account& account, std::span<BySi
     is_bankrupt = true;
     const Market& market = state.markets[position.market];
     if (!position.is_isolated() && !cross_loss) cross_loss = compute_group_loss(state, account, position);
-    const Wide group_loss = position.is_isolated() ? compute_recent_loss(market, position) : *cross_loss;
+    const RecentLoss group_loss = position.is_isolated() ? compute_recent_loss(market, position) : *cross_loss;
     const int64_t ticks = get_sign(position.get_side()) *
                           (compute_bankruptcy_price(market, position, group, group_loss) - market.get_mark());
     const int64_t per_lot = std::max<int64_t>(ticks, 0) * market.parameters.tick_lot_value;

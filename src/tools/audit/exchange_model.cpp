@@ -33,11 +33,13 @@ void add_open_size(const ExchangeModel& model, Account& account, const RestingOr
   position = exposure.position;
 }
 
-Int128 compute_recent_loss(const Market& market, const Position& position) {
+// The part that is also a loss since entry, and the rest.
+std::array<Int128, 2> compute_recent_loss(const Market& market, const Position& position) {
   Int128 loss = 0;
   for (const auto& [height, mark] : market.replaced_marks)
     loss = std::max(loss, market.compute_notional(mark - market.mark, position.size));
-  return loss;
+  const Int128 part = std::clamp<Int128>(position.cost - market.compute_notional(market.mark, position.size), 0, loss);
+  return {part, loss - part};
 }
 
 // Fills up to `size` lots of `order` on `exposure`, a copy of its owner's. Returns the lots that can fill.
@@ -151,14 +153,17 @@ Margin ExchangeModel::compute_liquidation_margin(Account& account) const {
 int64_t ExchangeModel::compute_bankruptcy_price(const Account& account, MarketId id, const Margin& margin) const {
   const Market& market = markets[id];
   const Position& position = account.positions.at(id);
-  Int128 total_loss = 0;
-  if (version > 2 && margin.equity < 0) {
-    for (const auto& [other_id, other] : account.positions) total_loss += compute_recent_loss(markets[other_id], other);
+  Int128 equity = margin.equity;
+  Int128 equity_share = 0;
+  for (size_t part = 0; part < 2 && version > 2 && equity < 0; ++part) {
+    Int128 total_loss = 0;
+    for (const auto& [other_id, other] : account.positions)
+      total_loss += compute_recent_loss(markets[other_id], other)[part];
+    const Int128 deficit = std::min(-equity, total_loss);
+    if (deficit > 0) equity_share -= divide_ceiling(deficit * compute_recent_loss(market, position)[part], total_loss);
+    equity += deficit;
   }
-  const Int128 deficit = std::clamp<Int128>(-margin.equity, 0, total_loss);
-  Int128 equity_share =
-      divide_floor((margin.equity + deficit) * market.compute_maintenance_margin(position.size), margin.maintenance);
-  if (deficit > 0) equity_share -= divide_ceiling(deficit * compute_recent_loss(market, position), total_loss);
+  equity_share += divide_floor(equity * market.compute_maintenance_margin(position.size), margin.maintenance);
   const Int128 distance = divide_floor(equity_share, market.compute_notional(1, std::abs(position.size)));
   return static_cast<int64_t>(std::max<Int128>(position.size > 0 ? market.mark - distance : market.mark + distance, 1));
 }

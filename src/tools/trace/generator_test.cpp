@@ -139,7 +139,7 @@ TEST(Generator, CascadeHasTheSameStateHashEverywhere) {
     return to_hex(report.state_hash);
   };
   EXPECT_EQ(compute_state_hash(2), "04252bf3fe9dd940091be0309b8f34801402ad9226eea010feb5861eb2cc1710");
-  EXPECT_EQ(compute_state_hash(3), "f47bcbbbe17ef9991556bb4c14f5b0054b00407de7bfd02c2952f2c4dd08eeea");
+  EXPECT_EQ(compute_state_hash(3), "90b9e701dc60f33b17bae4dd3cc456b0a2246abc68aee9523085ed9e6b58f019");
 }
 
 TEST(Generator, InvalidOptionsAreNamed) {
