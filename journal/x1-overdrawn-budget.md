@@ -18,6 +18,6 @@ ranking's division by the cost is guarded. The other divisors in the exchange ar
 open position, or are tested before use.
 
 **Tests.** `Insurance.WriteOffsBetweenDeleveragingTradesStayWithinTheBudget`, and the three `Insurance.Version2*` tests, which run the same
-gap under version 2 and show the overdraft. The tester's script passes.
+gap under version 2 and show the overdraft. The tester's script passes, and a devnet that this bug had halted on 0.4.0 resumed on the new program.
 
 **Cost.** Two divisions per deleveraging trade. The counterparties of one position can get different prices when the fund runs out between them.

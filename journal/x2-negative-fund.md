@@ -10,6 +10,6 @@ refused the resulting state.
 version 3 sets the fund to zero and adds the overdraft to bad debt, which conserves money. The rule for deleting old snapshots has its own entry.
 
 **Tests.** `Insurance.WriteOffsBetweenDeleveragingTradesStayWithinTheFund`, and `Insurance.Version3TurnsANegativeFundIntoBadDebt`, which
-shows the negative fund under version 2. The tester's script passes.
+shows the negative fund under version 2. The tester's script passes, and a devnet that this bug had halted on 0.4.0 resumed on the new program.
 
 **Cost.** A chain with a negative fund has bad debt after its vote, so withdrawals wait until fees or a deposit to the fund repay it.

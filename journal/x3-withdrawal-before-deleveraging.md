@@ -16,3 +16,6 @@ version 2, where it shows the bad debt. The tester's script passes.
 
 **Cost.** The search is not limited by the block's work budget, because an incomplete one would have to stop every market. The reserve ignores the
 insurance fund, so it can refuse for a block what the fund would have covered. The auditor values every account after each change of a mark.
+
+`exchange_bench` before and after all version 3 rules, three alternating runs on one core of a busy machine: the slowest block of 22,000 liquidations went from 6.7-7.7 ms to 11.8-16.1 ms,
+and a plain action from 682-726 ns to 668-764 ns. The whole cascade benchmark, whose set-up leaves 80,000 accounts waiting for review, took 1.5-1.8 s instead of 0.55 s.

@@ -10,5 +10,5 @@ winner sell to an unrelated bidder who is then deleveraged in its place. An acco
 
 **Tests.** `PriceGap.TriggerOrdersFireAfterTheDeleveraging` and `PositionCannotPassToAThinAccount`, which show the bad debt under version 2. The tester's script passes.
 
-**Cost.** After a mark that bankrupts any account, however small, its markets refuse takers for that block, or until the bankrupt accounts of a large cascade
+**Cost.** After a mark that bankrupts any account, however small, the markets that bear its deficit refuse takers for that block, or until the bankrupt accounts of a large cascade
 are closed. Solvent accounts' stops then meet the book after the liquidations.

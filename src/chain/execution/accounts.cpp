@@ -41,17 +41,24 @@ void AccountTable::mark_funded(exchange::AccountIndex index) {
   if (!std::exchange(accounts_[index].is_funded, true)) --unfunded_count_;
 }
 
+void AccountTable::HeldSummary::add_amount(Money amount) {
+  sum.value += std::clamp<int64_t>(amount.value, 0, INT64_MAX - sum.value);
+  max_amount = std::max(max_amount, amount);
+}
+
+void AccountTable::hold_deposit(const AccountId& id, Money amount) {
+  held_deposits_[id].push_back(amount);
+  held_summaries_[id].add_amount(amount);
+}
+
 bool AccountTable::has_held_deposit(const AccountId& id, Money min_amount) const {
-  const auto found = held_deposits_.find(id);
-  return found != held_deposits_.end() && std::ranges::max(found->second) >= min_amount;
+  const auto found = held_summaries_.find(id);
+  return found != held_summaries_.end() && found->second.max_amount >= min_amount;
 }
 
 Money AccountTable::sum_held_deposits(const AccountId& id) const {
-  Money sum;
-  if (const auto found = held_deposits_.find(id); found != held_deposits_.end()) {
-    for (const Money amount : found->second) sum.value += std::min(amount.value, INT64_MAX - sum.value);
-  }
-  return sum;
+  const auto found = held_summaries_.find(id);
+  return found != held_summaries_.end() ? found->second.sum : Money();
 }
 
 std::vector<AccountId> AccountTable::list_ids() const {
@@ -65,6 +72,7 @@ std::vector<AccountId> AccountTable::list_ids() const {
 }
 
 std::vector<Money> AccountTable::take_held_deposits(const AccountId& id) {
+  held_summaries_.erase(id);
   auto node = held_deposits_.extract(id);
   return node ? std::move(node.mapped()) : std::vector<Money>();
 }
@@ -78,8 +86,9 @@ void AccountTable::decode_from(Decoder& decoder) {
     if (!indexes_.emplace(account.id, indexes_.size()).second) decoder.fail("an account appears twice");
     if (!account.is_funded) ++unfunded_count_;
   }
-  if (std::ranges::any_of(held_deposits_, [](const auto& entry) { return entry.second.empty(); })) {
-    decoder.fail("a list of held deposits is empty");
+  for (const auto& [id, amounts] : held_deposits_) {
+    if (amounts.empty()) decoder.fail("a list of held deposits is empty");
+    for (const Money amount : amounts) held_summaries_[id].add_amount(amount);
   }
 }
 

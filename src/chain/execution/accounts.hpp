@@ -53,7 +53,7 @@ class AccountTable {
   void mark_funded(exchange::AccountIndex index);
 
   // Credited deposits that wait for their account to register, or for room in a balance at its limit.
-  void hold_deposit(const protocol::AccountId& id, protocol::Money amount) { held_deposits_[id].push_back(amount); }
+  void hold_deposit(const protocol::AccountId& id, protocol::Money amount);
   bool has_held_deposit(const protocol::AccountId& id, protocol::Money min_amount) const;
   // Saturates.
   protocol::Money sum_held_deposits(const protocol::AccountId& id) const;
@@ -65,8 +65,16 @@ class AccountTable {
   void decode_from(Decoder& decoder);
 
  private:
+  struct HeldSummary {
+    protocol::Money sum;
+    protocol::Money max_amount;
+
+    void add_amount(protocol::Money amount);
+  };
+
   std::vector<Account> accounts_;
   std::map<protocol::AccountId, std::vector<protocol::Money>> held_deposits_;
+  std::map<protocol::AccountId, HeldSummary> held_summaries_;  // Derived from `held_deposits_`.
 
   // Derived from `accounts_`.
   boost::unordered_flat_map<protocol::AccountId, exchange::AccountIndex, FixedBytesHash, FixedBytesEqual> indexes_;
