@@ -6,7 +6,7 @@ never credited.
 **Cause.** `read_queue` logged the damage and went on. Separately, version 1 kept no contents, so other contents for its ids
 could not be told from a repeat.
 
-**Fix.** There are two numbered copies, and each repairs the other. With no intact one, the bytes are kept and health is 503
+**Fix.** There are two copies, and each repairs the other. With no intact one, the bytes are kept and health is 503
 until the operator has sent the deposits again. Refusing to start was rejected, because it takes a voter away. Once the chain
 has left version 1, a request with such an id gets 409. **Still open:** while version 1 runs, it gets 200 with
 `unverified_ids`, because that is what every watcher slower than a quorum sees.
@@ -14,4 +14,4 @@ has left version 1, a request with such an id gets 409. **Still open:** while ve
 **Tests and runs.** `StoredData/DamagedFile`, `tests/node_endpoints.test.js` and `Version1DepositTest`. The first fails with
 the fix taken out, and the second on release 0.4.0. The tester's script passes.
 
-**Cost.** Two more syncs per request. Release 0.4.0 reads the new file as damaged.
+**Cost.** Two more syncs per request.

@@ -296,8 +296,13 @@ Follower::Attempt<> Follower::repair_archive() {
     const auto results = TUVALO_TRY(fetch_results(*height, std::min(stored_count, max_heights_per_poll)));
     if (results.empty()) return make_error("it lacks height {}, which is damaged here", *height);
     for (const VerifiedResult& verified : results) {
-      TUVALO_TRY(archive_.get_results().verify_height(verified.result.block->height));
+      const Height repaired_height = verified.result.block->height;
+      TUVALO_TRY(archive_.get_results().verify_height(repaired_height));
+      const bool has_block =
+          archive_.get_results().get_heights(storage::ResultPart::block).contains(repaired_height.value);
       TUVALO_TRY(archive_.put_absent_parts(verified));
+      // Only the block's record held the locations of its bodies.
+      if (!has_block && config_.max_body_bytes > 0) on_incomplete_height(repaired_height);
     }
     spdlog::warn("repaired the damaged result of height {} from {}", *height, get_upstream().get_url());
     ++counters_.repaired_height_count;

@@ -90,6 +90,14 @@ TEST_F(RepairTest, VerifyingObserverStoresNoHeightWithoutItsBodies) {
   EXPECT_EQ(observer.follower->get_counters().verified_proof_count, 20);
 }
 
+TEST_F(RepairTest, RepairedBlockRecordsGetTheirBodiesAtOnce) {
+  TestObserver observer(chain);
+  observer.poll_upstream(1);
+  fs::remove(observer.config.data_directory / "results/blocks/000000000000.heights");
+  observer.poll_upstream(3);
+  expect_complete(observer);
+}
+
 TEST_F(RepairTest, PrunedBodiesAreNotFetchedAgain) {
   TestObserver observer(chain, {.max_body_bytes = 32'000});
   for (int count = 0; count < 40; ++count) {

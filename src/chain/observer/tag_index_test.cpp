@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "launch/text_file.hpp"
 #include "storage/storage_testing.hpp"
 
 namespace tuvalo::observer {
@@ -10,12 +9,12 @@ namespace {
 
 using storage::require_value;
 
-// RocksDB starts its text log with the options in effect.
-TEST(TagIndexTest, BoundsTextLog) {
+// It would grow without bound, and a failed write to it aborts the process.
+TEST(TagIndexTest, WritesNoTextLog) {
   const storage::TemporaryDirectory directory;
   require_value(TagIndex::open(directory.get_path()));
-  EXPECT_THAT(require_value(launch::read_text_file(directory.get_path() / "LOG")),
-              testing::HasSubstr("max_log_file_size: 1048576"));
+  EXPECT_THAT(require_value(storage::get_posix_file_system().list_directory(directory.get_path())),
+              testing::Each(testing::Not(testing::StartsWith("LOG"))));
 }
 
 }  // namespace

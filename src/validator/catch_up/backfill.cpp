@@ -7,18 +7,28 @@ using namespace protocol;
 // A gap is skipped when its highest range has made no progress for this long.
 constexpr Duration range_timeout = 15s;
 
+namespace {
+
+bool overlaps(const HistoryGap& left, const HistoryGap& right) {
+  return left.part == right.part && left.first <= right.last && right.first <= left.last;
+}
+
+}  // namespace
+
 void Backfill::start_pass(std::vector<HistoryGap> gaps, std::vector<ValidatorIndex> members) {
   gaps_ = std::move(gaps);
   members_ = std::move(members);
-  std::erase_if(lost_gaps_, [&](const HistoryGap& lost) {
-    return std::ranges::none_of(gaps_,
-                                [&](const HistoryGap& gap) { return gap.part == lost.part && gap.last == lost.last; });
-  });
+  for (const HistoryGap& lost : std::exchange(lost_gaps_, {})) {
+    for (const HistoryGap& gap : gaps_) {
+      if (overlaps(lost, gap))
+        lost_gaps_.push_back({{std::max(lost.first, gap.first), std::min(lost.last, gap.last)}, gap.part});
+    }
+  }
 }
 
 bool Backfill::is_lost(const HistoryGap& gap) const {
   return std::ranges::any_of(lost_gaps_, [&](const HistoryGap& lost) {
-    return lost.part == gap.part && lost.first <= gap.first && lost.last == gap.last;
+    return lost.part == gap.part && lost.first <= gap.first && lost.last >= gap.last;
   });
 }
 
@@ -89,7 +99,7 @@ void Backfill::skip_gap() {
 
 void Backfill::add_lost_gap(HistoryGap gap) {
   if (const auto above = find_lost_gap_above(gap); above != lost_gaps_.end()) gap.last = above->last;
-  std::erase_if(lost_gaps_, [&](const HistoryGap& lost) { return lost.part == gap.part && lost.last == gap.last; });
+  std::erase_if(lost_gaps_, [&](const HistoryGap& lost) { return overlaps(lost, gap); });
   lost_gaps_.push_back(gap);
   std::ranges::sort(lost_gaps_, {}, &HistoryGap::last);
 }

@@ -112,7 +112,7 @@ LeaderSlot Consensus::get_current_slot() const {
 
 const BlockPtr& Consensus::get_finalized_block() const { return replica_->finalizer_.get_newest_block(); }
 
-bool Consensus::is_voting() const { return replica_->is_voting(); }
+bool Consensus::is_voting() const { return replica_->is_voting() && replica_->now_ < replica_->write_deadline_; }
 
 bool Consensus::has_synced_record() const {
   return replica_->has_record() && replica_->revisions_.is_synced(replica_->new_record_revision_);

@@ -298,5 +298,14 @@ TEST_F(ShippedFault, PeerThatLiesAboutItsProgressDelaysNoCatchUp) {
   EXPECT_GT(get_consensus(0).get_counters().invalid_message_count, 0U);
 }
 
+TEST_F(Recovery, ValidatorWithAStuckSyncReportsThatItDoesNotVote) {
+  Swarm& swarm = start_swarm();
+  swarm.nodes[3].extra_sync_latency = 8s;
+  swarm.run_for(5s);
+  EXPECT_FALSE(get_consensus(3).is_voting());
+  swarm.nodes[3].extra_sync_latency = {};
+  EXPECT_TRUE(swarm.run_until([&] { return get_consensus(3).is_voting(); }, 5s));
+}
+
 }  // namespace
 }  // namespace tuvalo::consensus

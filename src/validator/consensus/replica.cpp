@@ -10,6 +10,8 @@ namespace {
 // A longer interval between events means that this process was not running.
 constexpr Duration stall_threshold = 12ms;
 constexpr Duration stopped_execution_timeout = 500ms;
+// No vote leaves before the record is synced, so after this long the validator reports that it does not vote.
+constexpr Duration write_timeout = 3s;
 constexpr uint64_t leader_reservation_rounds = max_promise_lead_rounds + 8;
 constexpr size_t max_later_committee_count = 64;
 
@@ -133,6 +135,7 @@ void Replica::write_safety_record() {
   if (!has_record()) return;
   if (may_sign() && leader_round_limit_ < get_round() + max_promise_lead_rounds) revisions_.mark_changed();
   if (!revisions_.try_start_write()) return;
+  write_deadline_ = now_ + write_timeout;
   if (may_sign()) leader_round_limit_ = std::max(leader_round_limit_, get_round() + leader_reservation_rounds);
   written_leader_round_limit_ = {rules_.get_epoch(), leader_round_limit_};
   const std::optional<ProvenBlock>& finalized = recorded_finality_ ? recorded_finality_ : finalizer_.get_proven_block();
@@ -142,6 +145,7 @@ void Replica::write_safety_record() {
 
 void Replica::on_safety_record_synced() {
   revisions_.finish_write();
+  write_deadline_ = Instant::max();
   if (const auto [epoch, limit] = written_leader_round_limit_; epoch == get_epoch()) {
     epoch_->synced_leader_round_limit = std::max(epoch_->synced_leader_round_limit, limit);
   }

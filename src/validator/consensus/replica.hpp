@@ -164,6 +164,7 @@ class Replica {
   Round leader_round_limit_;
   uint64_t new_record_revision_ = 0;  // the revision that replaces a lost or contradicted record
   RecordRevisions revisions_;
+  Instant write_deadline_ = Instant::max();  // of the outstanding write of the record
   std::pair<Epoch, Round> written_leader_round_limit_;
   std::vector<HeldMessage> held_messages_;
 

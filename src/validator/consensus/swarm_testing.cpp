@@ -211,7 +211,8 @@ void Swarm::check_synced(const Node& node, const Message& message) {
 
 // The write lands some time before its sync is reported, so a crash can fall on either side of it.
 void Swarm::run(size_t node_index, const PersistSafetyRecord& command) {
-  const Duration latency = draw(options_.sync_latency / 2, options_.sync_latency * 3 / 2);
+  const Duration latency =
+      draw(options_.sync_latency / 2, options_.sync_latency * 3 / 2) + nodes[node_index].extra_sync_latency;
   schedule(node_index, latency / 2, [this, node_index, latency, record = command.record](Node& node) {
     node.disk.safety_record = record;
     schedule(node_index, latency / 2, [this](Node& synced) { synced.consensus->on_safety_record_synced(now_); });

@@ -32,6 +32,7 @@ class Swarm {
 
   struct Node {
     ValidatorIndex index = 0;
+    Duration extra_sync_latency{};
     bool is_honest = true;
     Disk disk;
     std::unique_ptr<health::PeerHealthTable> peers;

@@ -180,5 +180,19 @@ TEST_F(HistoryTest, LowServingRateStillCarriesMoreBlocksThanTheChainMakes) {
   EXPECT_GE(validator.ledger->get_status().executed_height, Height(35));
 }
 
+TEST_F(HistoryTest, RestOfAPartlyFilledLostGapStaysLost) {
+  cluster.run_to_height(130);
+  const storage::ResultStore& store = validator.ledger->get_result_store();
+  const Height height(10);
+  const Bytes history =
+      encode(store.get_block(height)->block, *store.get_certificate(height), *store.get_outputs(height));
+  for (const Height damaged_height : {height, height - 1}) damage_height(damaged_height, 4);
+  cluster.validators[0].kill();
+  validator.ledger->add_history(height, history);
+  cluster.run_for(8s);
+  ASSERT_TRUE(wait_until_healthy(validator));
+  EXPECT_EQ(validator.ledger->get_status().history.missing_block_count, 1);
+}
+
 }  // namespace
 }  // namespace tuvalo::ledger

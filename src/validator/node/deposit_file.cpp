@@ -12,24 +12,29 @@ using storage::FrameType;
 using storage::StorageResult;
 
 constexpr std::string_view encryption_context = "deposits";
+constexpr size_t max_checksum_count = 4096;
 
 namespace {
 
 struct StoredQueue {
   DepositRequest queue;
-  uint64_t write_count = 0;  // absent from the files of release 0.4.0
+  std::vector<uint64_t> checksums;  // only in the copy
+  uint64_t own_checksum = 0;        // of the ciphertext; not encoded
 
-  void encode_to(Encoder& encoder) const { encoder.write(queue, write_count); }
+  void encode_to(Encoder& encoder) const { encoder.write(queue, checksums); }
   void decode_from(Decoder& decoder) {
     decoder.read(queue);
-    if (!decoder.get_remaining().empty()) decoder.read(write_count);
+    if (!decoder.get_remaining().empty()) decoder.read(checksums);
   }
 };
 
 StorageResult<StoredQueue> read_copy(storage::FileSystem& file_system, const storage::Path& path,
                                      const storage::StorageKey& key) {
   const Bytes sealed = TUVALO_TRY(storage::read_framed_file(file_system, FrameType::deposit_queue, path));
-  return storage::decode_stored<StoredQueue>(TUVALO_TRY(key.open(encryption_context, sealed)), path);
+  const Bytes plaintext = TUVALO_TRY(key.open(encryption_context, sealed));
+  StoredQueue stored = TUVALO_TRY(storage::decode_stored<StoredQueue>(plaintext, path));
+  stored.own_checksum = storage::compute_checksum(sealed);
+  return stored;
 }
 
 }  // namespace
@@ -51,18 +56,21 @@ StorageResult<DepositRequest> DepositFile::read_queue() {
     TUVALO_TRY(file_system_.replace_file(damaged_path_, *damaged_bytes));
     copies.emplace_back();
   }
-  const StoredQueue& newest = *std::ranges::max_element(copies, {}, &StoredQueue::write_count);
-  write_count_ = newest.write_count;
-  if (std::ranges::count(copies, write_count_, &StoredQueue::write_count) < std::ssize(paths_))
-    TUVALO_TRY(write_queue(newest.queue));
-  return newest.queue;
+  // `deposits` is written first, so it is the newer one unless the copy lists it.
+  checksums_ = copies.back().checksums;
+  const uint64_t checksum = copies.front().own_checksum;
+  const DepositRequest& queue = (std::ranges::count(checksums_, checksum) > 0 ? copies.back() : copies.front()).queue;
+  if (checksums_.empty() || checksums_.back() != checksum) TUVALO_TRY(write_queue(queue));
+  return queue;
 }
 
 StorageResult<> DepositFile::write_queue(const DepositRequest& queue) {
-  const Bytes sealed = key_.seal(encryption_context, encode(StoredQueue{queue, ++write_count_}));
-  const Bytes frame = make_frame(FrameType::deposit_queue, sealed);
-  for (const storage::Path& path : paths_) TUVALO_TRY(file_system_.replace_file(path, frame));
-  return {};
+  const Bytes sealed = key_.seal(encryption_context, encode(queue));
+  if (checksums_.size() >= max_checksum_count) checksums_.erase(checksums_.begin());
+  checksums_.push_back(storage::compute_checksum(sealed));
+  TUVALO_TRY(file_system_.replace_file(paths_[0], make_frame(FrameType::deposit_queue, sealed)));
+  const Bytes sealed_copy = key_.seal(encryption_context, encode(StoredQueue{queue, checksums_}));
+  return file_system_.replace_file(paths_[1], make_frame(FrameType::deposit_queue, sealed_copy));
 }
 
 bool DepositFile::is_lost() const {

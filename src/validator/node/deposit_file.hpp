@@ -33,7 +33,7 @@ class DepositFile {
   std::array<storage::Path, 2> paths_;
   storage::Path damaged_path_;
   storage::StorageKey key_;
-  uint64_t write_count_ = 0;
+  std::vector<uint64_t> checksums_;  // of the last versions of `deposits`, oldest first
 };
 
 }  // namespace tuvalo::node

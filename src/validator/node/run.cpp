@@ -20,6 +20,7 @@ namespace {
 
 constexpr Duration bootstrap_interval = 250ms;
 constexpr Duration bootstrap_timeout = 2s;
+constexpr Duration max_backfill_idle_duration = 2s;
 
 // An observer may hold the results that no validator does. Fetches a range that ends at `last_height`.
 Result<> restore_history(Validator& validator, api::ApiClient& client, protocol::Height last_height) {
@@ -42,10 +43,16 @@ Result<> restore_history(Validator& validator, api::ApiClient& client, protocol:
 void bootstrap_until_shutdown(Validator& validator, const std::string& url, net::ShutdownSignal& shutdown) {
   api::ApiClient client(url, bootstrap_timeout);
   bool has_failed = false;
+  protocol::Height start_height;
+  Duration idle_duration{};
   while (!shutdown.wait_for(bootstrap_interval)) {
     const ValidatorStatus status = validator.get_status();
     if (status.state == protocol::ChainState::live) {
-      if (status.history.is_backfilling || status.history.start_height <= protocol::Height(1)) continue;
+      const bool has_progress = std::exchange(start_height, status.history.start_height) != status.history.start_height;
+      idle_duration = has_progress ? Duration() : idle_duration + bootstrap_interval;
+      if ((status.history.is_backfilling && idle_duration < max_backfill_idle_duration) ||
+          status.history.start_height <= protocol::Height(1))
+        continue;
       const Result<> restored = restore_history(validator, client, status.history.start_height - 1);
       if (!restored && !has_failed) spdlog::warn("cannot read bootstrap_url {}: {}", url, restored.error().message);
       has_failed = !restored;
