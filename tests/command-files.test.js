@@ -137,6 +137,11 @@ test("C25: a descriptor's addresses must be HOST:PORT", async () => {
   }
 });
 
+test("C32: keygen --show prints the keys of a validator whose staking key is offline", async () => {
+  for (const kind of ["consensus", "tls"]) await runTuvalo("keygen", "--dir", getPath("online"), "--only", kind);
+  assert.match(await runTuvalo("keygen", "--dir", getPath("online"), "--show"), /^consensus_key.*\ntls_key.*\n$/);
+});
+
 test("C26: a deposit that the validators refuse fails with their answer", async () => {
   const command = ["devnet", "deposit", "9000000000000", "--dir", devnet.directory, "--trader", 0];
   assert.doesNotMatch(await assertFailure(command, /the validators refused .* returned 400/), /may still be credited/);

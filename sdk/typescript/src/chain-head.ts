@@ -28,7 +28,7 @@ export class ChainHead {
   private resultLagMs = 0;
   private isPushed = false;
   /** The block with `blockTimeMs` became final no earlier than the monotonic time `finalAtMs`. */
-  private ageSample = { blockTimeMs: 0n, finalAtMs: -Infinity };
+  private ageSample = { blockTimeMs: 0n, finalAtMs: -Infinity, clockOffsetMs: 0 };
 
   /** The block time from the last age sample to the head. */
   get extrapolationMs(): number {
@@ -38,7 +38,9 @@ export class ChainHead {
   /** An upper bound. A result's arrival does not date it, so this extrapolates the last age sample by block time. */
   getAgeMs(nowMs: number): number {
     const finalAtMs = this.ageSample.finalAtMs + minRealTimeRatio * this.extrapolationMs;
-    return Math.max(this.getShownAgeMs(nowMs), Math.ceil(nowMs - finalAtMs));
+    // The monotonic clock stops while the host is suspended, and the wall clock does not.
+    const suspensionMs = Math.max(Date.now() - nowMs - this.ageSample.clockOffsetMs, 0);
+    return Math.ceil(Math.max(this.getShownAgeMs(nowMs), nowMs - finalAtMs) + suspensionMs);
   }
 
   addVerifiedHeader(header: ResultHeader, nowMs: number, isPushed: boolean): void {
@@ -58,7 +60,11 @@ export class ChainHead {
 
   /** In reply to a request that left at `requestTimeMs`, a validator gave `ageMs` for the block of `header`. */
   addAgeSample(header: ResultHeader, ageMs: bigint, requestTimeMs: number): void {
-    this.ageSample = { blockTimeMs: header.timeMs, finalAtMs: requestTimeMs - Number(ageMs) };
+    this.ageSample = {
+      blockTimeMs: header.timeMs,
+      finalAtMs: requestTimeMs - Number(ageMs),
+      clockOffsetMs: Date.now() - performance.now(),
+    };
   }
 
   /** A validator says, without proof, that `height` is its newest result and `ageMs` the age of its newest block. */

@@ -21,6 +21,8 @@ export class ChainVerifier {
   private readonly committees: Committee[] = [];
   /** By epoch: the height of the result that announced its successor. */
   private readonly announcementHeights: bigint[] = [];
+  /** By epoch: the lowest verified height of a later one. */
+  private readonly endHeights = new Map<number, bigint>();
   private readonly verifyingKeys = new Map<string, VerifyingKey>();
   /** A result often comes twice in a row, in a status and with updates. */
   private lastCertifiedRoot: Uint8Array | undefined;
@@ -96,7 +98,7 @@ export class ChainVerifier {
     const committee = this.getCommittee(header.epoch);
     const description = `the result of height ${header.height}`;
     // Validators that have left have no stake to lose, so their keys must not certify later heights.
-    const laterEpochHeight = this.getAnnouncementHeight(header.epoch + 2);
+    const laterEpochHeight = this.endHeights.get(header.epoch);
     if (laterEpochHeight !== undefined && header.height >= laterEpochHeight) {
       throw new VerificationError(`${description} names epoch ${header.epoch}, which had ended`);
     }
@@ -113,6 +115,12 @@ export class ChainVerifier {
       this.verifySignature(validator, digest, signature, description);
       if (committee.exceedsThirds(signers.add(signer), thirdCount)) {
         this.lastCertifiedRoot = header.hash;
+        for (
+          let epoch = header.epoch - 1;
+          epoch >= 0 && (this.endHeights.get(epoch) ?? Infinity) > header.height;
+          --epoch
+        )
+          this.endHeights.set(epoch, header.height);
         return;
       }
     }

@@ -41,6 +41,8 @@ export interface OrderHandle {
   waitUntilFinal(timeoutMs?: number): Promise<FinalProgress>;
 }
 
+// Node.js fires a longer timer at once.
+const maxTimerMs = 2 ** 31 - 1;
 const defaultTimeoutMs = 30_000;
 
 export class Order implements OrderHandle {
@@ -85,11 +87,16 @@ export class Order implements OrderHandle {
 
   private waitForValue<T>(getValue: () => T | undefined, timeoutMs: number): Promise<T> {
     return new Promise((resolve, reject) => {
-      const timer = setTimeout(() => {
-        reject(
-          new TimeoutError(`the order is still ${this.progress.state} after ${timeoutMs} ms: ${this.describeChain()}`),
-        );
-      }, timeoutMs);
+      const timer = setTimeout(
+        () => {
+          reject(
+            new TimeoutError(
+              `the order is still ${this.progress.state} after ${timeoutMs} ms: ${this.describeChain()}`,
+            ),
+          );
+        },
+        Math.min(timeoutMs, maxTimerMs),
+      );
       const checkValue = () => {
         const value = getValue();
         if (value === undefined) {

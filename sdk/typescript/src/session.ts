@@ -67,6 +67,7 @@ export class Session {
   private attemptedLink: ValidatorLink | undefined;
   private statusEpoch = 0;
   private connectedAtMs = 0;
+  private transferAtMs = 0;
   private linkLossTimeMs = Infinity;
   /** The other validators that have sent a message since the last probe. */
   private readonly responsiveValidators = new Set<number>();
@@ -241,7 +242,7 @@ export class Session {
       // The validator may be cut off from a chain that goes on.
       const isExcused = this.answers.hasPreconfirmationSince(this.activeTimeMs - stallAgeMs);
       const timeoutMs = progressTimeoutMs + (isExcused ? maxExcusedStallMs : 0);
-      if (nowMs - Math.max(this.head.verifiedAtMs, this.connectedAtMs) > timeoutMs) {
+      if (nowMs - Math.max(this.head.verifiedAtMs, this.connectedAtMs, this.transferAtMs) > timeoutMs) {
         this.stallHeight = this.head.height;
         this.link?.close(new Error(`no result above height ${this.head.height} for ${timeoutMs} ms`));
       }
@@ -258,8 +259,15 @@ export class Session {
   private handleTick(): void {
     this.activeTimeMs += tickMs;
     this.timeoutFactor = Math.max(1, this.timeoutFactor * 0.5 ** (tickMs / timeoutFactorHalfLifeMs));
+    if (this.link?.isReceiving === true) this.restartTimeouts();
     if (this.link !== undefined) this.checkLink(this.link);
     this.handler.onTick();
+  }
+
+  private restartTimeouts(): void {
+    if (this.probeTimeMs !== undefined) this.probeTimeMs = this.activeTimeMs;
+    this.answers.onSharedSilence(this.activeTimeMs);
+    this.transferAtMs = performance.now();
   }
 
   private checkLink(link: ValidatorLink): void {

@@ -93,6 +93,7 @@ export interface SubmitOptions {
 
 const defaultTimeoutMs = 10_000;
 const maxPendingOrderCount = 200_000;
+const firstTransferTimeoutMs = 4000;
 const pollIntervalMs = 5;
 const staleReadDelayMs = 20;
 const orderDefaults = {
@@ -137,7 +138,13 @@ export class Trader extends EventEmitter<TraderEvents> {
       throw new RangeError(`promisePath must be one of ${promisePaths.join(", ")}, not ${promisePath}`);
     }
     const verifier = new ChainVerifier(options.chainId);
-    this.context = { verifier, signer, openTransport, loginSigner: new LoginSigner(verifier, signer) };
+    this.context = {
+      verifier,
+      signer,
+      openTransport,
+      loginSigner: new LoginSigner(verifier, signer),
+      transferTimeoutMs: firstTransferTimeoutMs,
+    };
     this.pool = new SigningPool(signer.key, options.signingThreadCount ?? 0);
     // Listeners run in microtasks, where an exception of theirs cannot pass for a validator's fault.
     this.client = new AccountClient(this.context, this.pool, options.resumeAfter, promisePath, {

@@ -19,6 +19,8 @@ export interface TransportOptions {
   /** Closes the connection at any stage. */
   readonly signal: AbortSignal;
   readonly onFrame: (frame: Uint8Array) => void;
+  /** More of a frame has arrived, but not all of it. */
+  readonly onPartialFrame?: () => void;
   readonly onClose: (cause: Error) => void;
 }
 
@@ -34,7 +36,7 @@ export function parseAddress(address: string): { host: string; port: number } {
   return { host, port: Number(port) };
 }
 
-function receiveFrames(socket: TLSSocket, onFrame: (frame: Uint8Array) => void): void {
+function receiveFrames(socket: TLSSocket, { onFrame, onPartialFrame }: TransportOptions): void {
   let header: number | undefined;
   socket.on("readable", () => {
     while (!socket.destroyed) {
@@ -44,7 +46,7 @@ function receiveFrames(socket: TLSSocket, onFrame: (frame: Uint8Array) => void):
         return;
       }
       const bytes = socket.read(size) as Buffer | null;
-      if (bytes?.length !== size) return;
+      if (bytes?.length !== size) return header === undefined ? undefined : onPartialFrame?.();
       if (header === undefined) {
         header = bytes.readUInt32LE();
       } else if (header >= closeFlag) {
@@ -57,7 +59,8 @@ function receiveFrames(socket: TLSSocket, onFrame: (frame: Uint8Array) => void):
   });
 }
 
-export const openTlsTransport: OpenTransport = async ({ address, tlsKey, signal, onFrame, onClose }) => {
+export const openTlsTransport: OpenTransport = async (options) => {
+  const { address, tlsKey, signal, onClose } = options;
   signal.throwIfAborted();
   // The certificate is self-signed, so the pinned key below replaces the usual chain and name checks.
   const socket = connect({ ...parseAddress(address), minVersion: "TLSv1.3", rejectUnauthorized: false });
@@ -73,7 +76,7 @@ export const openTlsTransport: OpenTransport = async ({ address, tlsKey, signal,
     socket.destroy();
     throw new Error("the server's TLS key is not the one in the validator set");
   }
-  receiveFrames(socket, onFrame);
+  receiveFrames(socket, options);
   return {
     channelBinding: socket.exportKeyingMaterial(32, "EXPORTER-Channel-Binding", Buffer.alloc(0)),
     sendFrame: (frame) => socket.write(Buffer.concat([encode(u32, frame.length), frame])),

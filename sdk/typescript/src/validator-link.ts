@@ -9,15 +9,22 @@ import { oldestWireVersion, protocolVersion, TraderMessage, ValidatorMessage } f
 import type { MessageOf } from "./schema/messages.js";
 import type { OpenTransport, Transport } from "./transport.js";
 
+const maxTransferPauseMs = 500;
+const maxTransferTimeoutMs = 256_000;
+const longReplyKinds: readonly ValidatorMessage["kind"][] = ["updatesReply", "accountReply", "marketsReply"];
+
 /** What all the links of one client share. */
 export interface LinkContext {
   readonly verifier: ChainVerifier;
   readonly openTransport: OpenTransport;
   readonly signer: Signer;
   readonly loginSigner: LoginSigner;
+  /** How long one frame may keep arriving. It doubles whenever a frame exceeds it. */
+  transferTimeoutMs: number;
 }
 
 interface Waiter {
+  readonly kind: ValidatorMessage["kind"];
   accept(message: ValidatorMessage): boolean;
   reject(cause: Error): void;
 }
@@ -33,6 +40,7 @@ export class ValidatorLink {
   private readonly abortController = new AbortController();
   private readonly waiters = new Set<Waiter>();
   private transport: Transport | undefined;
+  private transfer: { deadlineMs: number; progressTimeMs: number } | undefined;
   private nextRequestId = 1n;
   private hasLeaderSchedule = false;
   /** The unanswered `hello` and status requests, oldest first. */
@@ -59,6 +67,13 @@ export class ValidatorLink {
     return this.abortController.signal.aborted;
   }
 
+  /** Whether a requested long frame is arriving, behind which every other reply waits. */
+  get isReceiving(): boolean {
+    if (this.transfer === undefined || performance.now() - this.transfer.progressTimeMs > maxTransferPauseMs)
+      return false;
+    return [...this.waiters].some(({ kind }) => longReplyKinds.includes(kind));
+  }
+
   get awaitsStatus(): boolean {
     return this.statusRequests.length > 0;
   }
@@ -76,6 +91,7 @@ export class ValidatorLink {
         signal,
         onClose,
         onFrame: (frame) => this.receiveFrame(frame),
+        onPartialFrame: () => this.recordPartialFrame(),
       });
     } catch (error) {
       this.close(toError(error));
@@ -140,6 +156,7 @@ export class ValidatorLink {
       this.abortController.signal.throwIfAborted();
       const timer = this.closeAfter(timeoutMs, kind);
       this.waiters.add({
+        kind,
         accept(message) {
           if (message.kind !== kind || ("requestId" in message && message.requestId !== requestId)) return false;
           clearTimeout(timer);
@@ -162,7 +179,20 @@ export class ValidatorLink {
   }
 
   private closeAfter(timeoutMs: number, expected: string): NodeJS.Timeout {
-    return setTimeout(() => this.close(new TimeoutError(`no ${expected} within ${timeoutMs} ms`)), timeoutMs);
+    const timer: NodeJS.Timeout = setTimeout(() => {
+      if (this.isReceiving) timer.refresh();
+      else this.close(new TimeoutError(`no ${expected} within ${timeoutMs} ms`));
+    }, timeoutMs);
+    return timer;
+  }
+
+  private recordPartialFrame(): void {
+    const nowMs = performance.now();
+    const { transferTimeoutMs } = this.context;
+    this.transfer = { deadlineMs: this.transfer?.deadlineMs ?? nowMs + transferTimeoutMs, progressTimeMs: nowMs };
+    if (nowMs < this.transfer.deadlineMs || this.isClosed) return;
+    this.context.transferTimeoutMs = Math.min(2 * transferTimeoutMs, maxTransferTimeoutMs);
+    this.close(new TimeoutError(`a frame took more than ${transferTimeoutMs} ms`));
   }
 
   private recordStatus({ state, height, certificate }: MessageOf<"status">): void {
@@ -176,6 +206,7 @@ export class ValidatorLink {
 
   private receiveFrame(frame: Uint8Array): void {
     if (this.isClosed) return;
+    this.transfer = undefined;
     try {
       const message = decode(ValidatorMessage, frame);
       if (message.kind === "disconnect") throw new Error(`disconnected as ${message.reason}: ${message.detail}`);

@@ -4,8 +4,9 @@ import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
-import { encode, parseKeyFile, Trader } from "@tuvalo/sdk";
+import { decode, deriveKeys, encode, generatePhrase, openTlsTransport, parseKeyFile, Trader } from "@tuvalo/sdk";
 
 import { Devnet, runTuvalo, waitUntil } from "../../../tests/harness/devnet.js";
 import { ValidatorMessage } from "../dist/schema/messages.js";
@@ -193,4 +194,53 @@ test("C18: the next seed is tried before a silent one has timed out", async (con
   await connectTrader(context, devnet, keys, { openTransport, seeds: [...silentSeeds, ...addresses] });
   assert.ok(maxPendingCount > 1);
   assert.equal(pendingCount, 0);
+});
+
+test("C28: missed updates are delivered although their page takes 3 s to arrive", async (context) => {
+  const openTransport = (options) => {
+    let queue = Promise.resolve();
+    const deliverFrame = async (frame) => {
+      for (let step = 0; decode(ValidatorMessage, frame).blocks?.length > 0 && step < 150; ++step) {
+        options.onPartialFrame?.();
+        await sleep(20);
+      }
+      options.onFrame(frame);
+    };
+    return openTlsTransport({ ...options, onFrame: (frame) => (queue = queue.then(() => deliverFrame(frame))) });
+  };
+  const trader = await connectTrader(context, devnet, keys, { openTransport, resumeAfter: 0n });
+  await waitUntil("an update is delivered", () => trader.updates.length > 0);
+  assert.equal(trader.updates[0].previousHeight, 0n);
+});
+
+test("C30: a wait without a time limit does not time out at once", async (context) => {
+  const trader = await connectTrader(context, devnet, keys);
+  const handle = trader.placeOrder(await makeOrder(trader, "buy", { timeInForce: "ioc" }), expiryBlocks);
+  assert.match((await handle.waitUntilFinal(Infinity)).state, /saved|dropped/);
+});
+
+test("K12: the age includes the time for which the host was suspended", async (context) => {
+  const trader = await connectTrader(context, devnet, keys);
+  const resumeTimeMs = Date.now() + 3_600_000;
+  const { mock } = context.mock.method(Date, "now", () => resumeTimeMs);
+  const { ageMs } = trader.getStatus();
+  mock.restore();
+  assert.ok(ageMs > 3_500_000);
+});
+
+test("known issue K14: a refusal for an unregistered account is reported as a drop if its push is lost", async (context) => {
+  const refusedIds = new Set();
+  const openTransport = interceptMessages((message) => {
+    if (message.kind !== "provenUpdates") return message;
+    for (const { orderId } of message.updates.flatMap(({ outcomes }) => outcomes))
+      refusedIds.add(Buffer.from(orderId).toString("hex"));
+    return undefined;
+  });
+  const trader = await connectTrader(context, devnet, deriveKeys(generatePhrase()), { openTransport });
+  const state = await waitUntil("a block has refused an action", async () => {
+    const handle = trader.submitOperation({ kind: "setLeverage", market: 0, leverage: 2 }, expiryBlocks);
+    const progress = await handle.waitUntilFinal(timeoutMs);
+    return refusedIds.has(handle.id) && progress.state;
+  });
+  assert.throws(() => assert.equal(state, "saved", "K14: the refusal is reported as a drop"), /K14: /);
 });

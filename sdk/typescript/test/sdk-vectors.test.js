@@ -43,7 +43,8 @@ test("a phrase gives the published keys", () => {
     deriveKeys(` ${vectors.keys.phrase.toUpperCase().replaceAll(" ", "\r\n")}`).accountId,
     keys.accountId,
   );
-  assert.notDeepEqual(deriveKeys(vectors.keys.phrase, "passphrase").accountId, keys.accountId);
+  assert.notDeepEqual(deriveKeys(vectors.keys.phrase, { bip39Passphrase: "passphrase" }).accountId, keys.accountId);
+  assert.throws(() => deriveKeys(vectors.keys.phrase, "passphrase"), /no part of the account/);
 });
 
 test("a generated phrase has 24 words and its own account", () => {
@@ -56,7 +57,7 @@ test("a mistyped secret is refused without being quoted", () => {
   const { phrase, viewer_key_text: viewerKeyText } = vectors.keys;
   assert.throws(() => deriveKeys(phrase.replace("amount", "amoont")), /^Error: word 2 of the phrase is not in/);
   assert.throws(() => deriveKeys(phrase.replace("amount", "zoo")), /wrong length or checksum/);
-  assert.throws(() => deriveKeys(phrase, "pässword"), /must be ASCII/);
+  assert.throws(() => deriveKeys(phrase, { bip39Passphrase: "pässword" }), /must be ASCII/);
   assert.throws(() => parseViewerKey(viewerKeyText.replace("-53", "-54")), /checksum does not match/);
   assert.throws(() => parseViewerKey(viewerKeyText.slice(0, -1)), /checksum does not match/);
   assert.throws(() => parseKeyFile(viewerKeyText), /does not start with "tuvalo-trader-key-v1:"$/);

@@ -15,6 +15,7 @@ class FrameReader {
   // Consumes `input` up to the end of the next frame and returns that frame, or consumes all of it and returns nothing.
   // The frame is valid until the next call. It is copied only if it spans several inputs. An error ends the stream.
   [[nodiscard]] Result<std::optional<ByteView>, CloseCause> read_frame(ByteView& input, size_t max_frame_bytes);
+  size_t get_partial_bytes() const { return is_partial_delivered_ ? 0 : partial_.size(); }
 
  private:
   // Moves bytes from `input` to partial_ until it holds `size` bytes, and returns whether it does.

@@ -63,6 +63,8 @@ class Connection {
   virtual void send(ByteView frame) = 0;
   // Bytes accepted by send() that the operating system has not taken yet.
   virtual size_t get_queued_bytes() const = 0;
+  // Bytes that have arrived of a frame that is not complete yet. Zero if the implementation cannot tell.
+  virtual size_t get_partial_frame_bytes() const { return 0; }
 
   // Applies from the next frame on, for instance after a login.
   virtual void set_limits(const ConnectionLimits& limits) = 0;

@@ -50,6 +50,7 @@ class TcpConnection final
   void send(SharedFrame frame) override;
   void send(ByteView frame) override;
   size_t get_queued_bytes() const override { return writer_.get_size() + unsent_.size(); }
+  size_t get_partial_frame_bytes() const override { return reader_.get_partial_bytes(); }
   void set_limits(const ConnectionLimits& limits) override { limits_ = limits; }
   void pause_reading() override { is_paused_ = true; }
   void resume_reading() override;

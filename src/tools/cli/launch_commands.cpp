@@ -38,8 +38,10 @@ void add_keygen_command(Command& root) {
                      : launch::create_key_directory(options.directory, random));
     }
     for (const KeyKind kind : launch::key_kinds) {
-      if (kind == options.kind.value_or(kind))
-        TUVALO_TRY(print_public_key(get_key_path(options.directory, kind), kind));
+      const Path path = get_key_path(options.directory, kind);
+      std::error_code ignored;
+      const bool is_offline = !options.kind && kind == KeyKind::staking && !exists(path, ignored);
+      if (kind == options.kind.value_or(kind) && !is_offline) TUVALO_TRY(print_public_key(path, kind));
     }
     return {};
   };

@@ -35,7 +35,7 @@ Result<> ChainVerifier::add_genesis(std::shared_ptr<const protocol::Genesis> gen
   if (genesis_) return {};
   genesis_ = std::move(genesis);
   committees_.push_back(std::move(committee));
-  proof_heights_.emplace_back();
+  end_heights_.emplace_back(UINT64_MAX);
   return {};
 }
 
@@ -48,7 +48,8 @@ Result<> ChainVerifier::add_epoch_proof(const protocol::EpochProof& proof) {
   const std::lock_guard lock(mutex_);
   if (committees_.back() != latest) return {};
   committees_.push_back(std::move(committee));
-  proof_heights_.push_back(proof.certificate.header.height);
+  end_heights_.emplace_back(UINT64_MAX);
+  end_earlier_epochs(proof.certificate.header);
   return {};
 }
 
@@ -63,12 +64,16 @@ Result<> ChainVerifier::check_once(const Hash& fingerprint, const std::function<
   return {};
 }
 
-// The proof of epoch e + 2 is a result of epoch e + 1, so every true result of epoch e lies below it. Without this
-// bound, validators who left long ago, and have no stake to lose, could certify a result of today.
+void ChainVerifier::end_earlier_epochs(const protocol::ResultHeader& header) {
+  for (size_t epoch = header.epoch.value; epoch > 0 && end_heights_[epoch - 1] > header.height; --epoch)
+    end_heights_[epoch - 1] = header.height;
+}
+
+// Every true result of an epoch lies below those of later ones. Without this bound, validators who have left could
+// certify a result of today.
 Result<> ChainVerifier::check_epoch_bound(const protocol::ResultHeader& header) const {
   const std::lock_guard lock(mutex_);
-  const size_t later_epoch = size_t{header.epoch.value} + 2;
-  if (later_epoch >= proof_heights_.size() || header.height < proof_heights_[later_epoch]) return {};
+  if (header.epoch.value >= end_heights_.size() || header.height < end_heights_[header.epoch.value]) return {};
   return make_error("a result of height {} names epoch {}, which had ended by then", header.height, header.epoch);
 }
 
@@ -80,9 +85,13 @@ Result<> ChainVerifier::verify_certificate(const protocol::ResultCertificate& ce
     if (!committee) return make_error("a result names epoch {}, which is unknown", certificate.header.epoch);
     const auto checked = protocol::SignatureChecker().check(*committee, certificate.get_statement(),
                                                             certificate.signatures, protocol::Threshold::one_honest);
-    if (checked) return {};
-    return make_error("the result of height {} is not certified: {}", certificate.header.height,
-                      checked.error().message);
+    if (!checked) {
+      return make_error("the result of height {} is not certified: {}", certificate.header.height,
+                        checked.error().message);
+    }
+    const std::lock_guard lock(mutex_);
+    end_earlier_epochs(certificate.header);
+    return {};
   });
 }
 

@@ -35,6 +35,8 @@ class ChainVerifier {
 
  private:
   Result<> check_epoch_bound(const protocol::ResultHeader& header) const;
+  // Requires the lock.
+  void end_earlier_epochs(const protocol::ResultHeader& header);
   // Runs `check` without the lock, unless `fingerprint` passed it recently.
   Result<> check_once(const protocol::Hash& fingerprint, const std::function<Result<>()>& check);
 
@@ -42,7 +44,7 @@ class ChainVerifier {
   mutable std::mutex mutex_;
   std::shared_ptr<const protocol::Genesis> genesis_;
   std::vector<protocol::CommitteePtr> committees_;  // By epoch.
-  std::vector<protocol::Height> proof_heights_;     // By epoch: of the result that announced it.
+  std::vector<protocol::Height> end_heights_;       // By epoch: the lowest verified height of a later one.
   protocol::VerifiedCache verified_{8192};
 };
 

@@ -60,7 +60,8 @@ class Client {
   virtual void synchronize(std::function<void()> on_synchronized) = 0;
 
   // These are one validator's word, at a height no lower than the client's when the call was made, than an earlier
-  // read's, or than any AccountOptions::resume_after. A read moves along with the client, and fails after 5 s.
+  // read's, or than any AccountOptions::resume_after. A read moves along with the client, and fails after 5 s
+  // unless a reply is arriving.
   virtual void read_account(const protocol::AccountId& account,
                             std::function<void(Result<protocol::AccountSnapshot>)> on_read) = 0;
   // The same without AccountView::open_orders: use it for balances and positions.

@@ -31,6 +31,11 @@ void ConnectionMonitor::on_frame(Instant time) {
   }
 }
 
+void ConnectionMonitor::on_transfer(Instant now) {
+  connect_time_ = now;
+  on_frame(now);
+}
+
 void ConnectionMonitor::on_preconfirmation(Instant now) {
   first_refusal_time_.reset();
   preconfirmation_time_ = answer_time_ = now;

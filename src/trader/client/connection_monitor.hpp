@@ -25,6 +25,7 @@ class ConnectionMonitor {
 
   void on_connected(Duration round_trip, Instant now);
   void on_frame(Instant time);
+  void on_transfer(Instant now);
   void on_preconfirmation(Instant now);
   void on_refusal(Instant now);
   void on_saved();

@@ -34,10 +34,15 @@ struct Context {
   boost::unordered_flat_map<protocol::AccountId, AccountIndex, FixedBytesHash> account_indexes;
   bool has_unsupported_epoch = false;  // From then on every connection fails with a message that names both versions.
   protocol::Height resumed_height;     // The highest AccountOptions::resume_after.
+  // How long one frame may keep arriving. It doubles whenever a frame exceeds it.
+  Duration transfer_timeout = 4s;
 
   // The chain is known to have reached it.
   protocol::Height get_known_height() const { return std::max(head.get_height(), resumed_height); }
   Instant get_now() const { return environment.clock.get_now(); }
+  Duration get_wall_clock_offset() const {
+    return std::chrono::milliseconds(environment.clock.get_wall_time_ms()) - get_now().time_since_epoch();
+  }
   ChainVerifier& get_verifier() const { return *options.verifier; }
   Listener& get_listener() const { return environment.listener; }
 

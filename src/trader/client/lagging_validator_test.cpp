@@ -149,6 +149,34 @@ TEST_F(LaggingValidatorTest, TheAgeOfAPushedResultIncludesItsTimeInTransit) {
   }
 }
 
+TEST_F(LaggingValidatorTest, AValidatorThatIsCutOffDoesNotHidePrunedUpdates) {
+  chain.validators[3].is_cut_off = chain.validators[3].is_denying_updates = true;
+  const Height stored_height = chain.get_height();
+  chain.deposits = {account};
+  chain.loop.run_for(1s);
+  for (const size_t index : {0, 1, 2}) chain.validators[index].has_history = false;
+  TestClient trader(chain);
+  trader.add_account({.key = make_test_key(0), .resume_after = stored_height});
+  EXPECT_TRUE(chain.loop.run_until([&] { return !trader.missed_heights.empty(); }));
+}
+
+TEST_F(LaggingValidatorTest, TheAgeIncludesTheTimeForWhichTheHostWasSuspended) {
+  struct SuspendedClock final : Clock {
+    explicit SuspendedClock(const Clock& base) : clock(base) {}
+    Instant get_now() const override { return clock.get_now(); }
+    uint64_t get_wall_time_ms() const override { return clock.get_wall_time_ms() + suspension / 1ms; }
+    const Clock& clock;
+    Duration suspension{};
+  } clock(chain.loop);
+  crypto::SeededRandom random(1);
+  Listener listener;
+  const auto client =
+      start_client({ChainVerifier::create(chain.genesis).value()}, {chain.loop, clock, random, listener}).value();
+  chain.loop.run_for(100ms);
+  clock.suspension = 1h;
+  EXPECT_GE(client->get_status().age, 1h);
+}
+
 TEST(SilentSeeds, DelayTheFirstConnectionByLessThanFiveSeconds) {
   ScriptedChain chain{16};
   ClientOptions options{.verifier = std::make_shared<ChainVerifier>(chain.chain_id), .preferred_validator = 0};

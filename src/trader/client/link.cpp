@@ -12,6 +12,8 @@ constexpr size_t login_grain = 32;
 // Orders wait behind a LoginRequest, so accounts without orders log in a few at a time while orders flow. A validator
 // checks this many without waiting for a worker thread.
 constexpr size_t busy_login_chunk_size = 16;
+constexpr Duration max_transfer_pause = 500ms;
+constexpr Duration max_transfer_timeout = 256s;
 
 // A validator's text reaches logs and terminals.
 std::string sanitize_text(std::string text) {
@@ -95,6 +97,7 @@ void Link::start(net::ConnectionPtr connection, bool is_subscribed) {
 
 Result<> Link::handle_frame(ByteView frame) {
   auto message = TUVALO_TRY(decode<protocol::ValidatorMessage>(frame));
+  transfer_.reset();
   record_progress(message);
   ChainVerifier& verifier = context_.get_verifier();
   if (const auto* disconnect = std::get_if<protocol::Disconnect>(&message)) {
@@ -156,6 +159,18 @@ void Link::send(const protocol::TraderMessage& message) {
   if (const auto* request = std::get_if<protocol::StatusRequest>(&message))
     status_requests_.push_back({request->known_height, context_.get_now()});
   connection_->send(encode(message));
+}
+
+bool Link::poll_transfer() {
+  const size_t byte_count = connection_->get_partial_frame_bytes();
+  if (byte_count == 0) return false;
+  const Instant now = context_.get_now();
+  if (!transfer_) transfer_ = Transfer{.deadline = now + context_.transfer_timeout};
+  if (std::exchange(transfer_->byte_count, byte_count) < byte_count) transfer_->progress_time = now;
+  if (now - transfer_->progress_time > max_transfer_pause) return false;
+  if (now >= transfer_->deadline && !std::exchange(transfer_->has_timed_out, true))
+    context_.transfer_timeout = std::min(2 * context_.transfer_timeout, max_transfer_timeout);
+  return !transfer_->has_timed_out;
 }
 
 void Link::request_certified_status() {

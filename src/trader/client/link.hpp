@@ -53,6 +53,8 @@ class Link : public std::enable_shared_from_this<Link> {
   }
   // Does nothing while a request is unanswered.
   void request_certified_status();
+  // Whether a long frame is arriving, behind which every other reply waits. It samples, so call it at short intervals.
+  bool poll_transfer();
   size_t get_queued_bytes() const { return connection_->get_queued_bytes(); }
   void send(const protocol::TraderMessage& message);
   void send_frame(net::SharedFrame frame) { connection_->send(std::move(frame)); }
@@ -73,6 +75,13 @@ class Link : public std::enable_shared_from_this<Link> {
   struct PendingStatusRequest {
     protocol::Height known_height;
     Instant time;
+  };
+
+  struct Transfer {
+    Instant deadline;
+    Instant progress_time;
+    size_t byte_count = 0;
+    bool has_timed_out = false;
   };
 
   void connect(const Result<net::Address>& address, const std::optional<net::TlsPublicKey>& key, bool is_subscribed,
@@ -99,6 +108,7 @@ class Link : public std::enable_shared_from_this<Link> {
   bool is_stalled_ = false;
   std::vector<PendingStatusRequest> status_requests_;  // Oldest first. Hello is one.
   std::optional<Instant> status_request_time_;
+  std::optional<Transfer> transfer_;
   std::vector<bool> logins_;  // By AccountIndex.
   AccountIndex next_login_index_ = 0;
   std::optional<protocol::AccountId> awaited_login_;

@@ -41,7 +41,8 @@ Error Reader::make_timeout_error(const Read& read) const {
 
 void Reader::poll(Link* link) {
   const Instant now = poll_time_ = context_.get_now();
-  while (is_busy() && now >= reads_.begin()->second.deadline) {
+  const bool is_reply_arriving = is_busy() && link != nullptr && link->poll_transfer();
+  while (is_busy() && !is_reply_arriving && now >= reads_.begin()->second.deadline) {
     fail(reads_.begin()->first, make_timeout_error(reads_.begin()->second));
   }
   if (link == nullptr) return;

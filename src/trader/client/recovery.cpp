@@ -77,7 +77,9 @@ Instant Recovery::get_next_deadline() const {
 void Recovery::poll(Duration reply_timeout) {
   const Instant previous_poll_time = std::exchange(poll_time_, context_.get_now());
   const Instant now = poll_time_;
-  std::erase_if(witnesses_, [&](const auto& entry) { return now - entry.second.use_time >= witness_idle_timeout; });
+  std::erase_if(witnesses_, [&](const auto& entry) {
+    return now - entry.second.use_time >= witness_idle_timeout && !is_receiving_from(entry.first);
+  });
   if (!is_busy()) return;
   const std::vector<ValidatorInfo> targets = get_targets();
 
@@ -136,6 +138,13 @@ Link* Recovery::find_ready_link(const ValidatorInfo& validator, Duration timeout
   return witness.link->is_ready() ? witness.link.get() : nullptr;
 }
 
+bool Recovery::is_receiving_from(protocol::ValidatorIndex validator) const {
+  Link* link = find_shared_link(validator);
+  if (const auto witness = witnesses_.find(validator); link == nullptr && witness != witnesses_.end())
+    link = witness->second.link.get();
+  return link != nullptr && link->is_ready() && link->poll_transfer();
+}
+
 // Then an honest validator is among those connecting, and more handshakes would not finish sooner.
 bool Recovery::are_handshakes_slow() const {
   const protocol::CommitteePtr committee = context_.get_verifier().get_latest_committee();
@@ -159,7 +168,7 @@ void Recovery::on_close(const Link& link) {
 
 bool Recovery::poll_fetch(AccountIndex account, Fetch& fetch, const std::vector<ValidatorInfo>& targets,
                           Duration timeout) {
-  if (fetch.deadline && poll_time_ >= *fetch.deadline) {
+  if (fetch.deadline && poll_time_ >= *fetch.deadline && !(fetch.asked && is_receiving_from(*fetch.asked))) {
     fetch.deadline.reset();
     fetch.asked.reset();
     ++fetch.attempt_index;
@@ -192,7 +201,7 @@ bool Recovery::poll_fetch(AccountIndex account, Fetch& fetch, const std::vector<
   return false;
 }
 
-void Recovery::on_updates_reply(const Link& link, AccountIndex account, const protocol::UpdatesReply& reply,
+void Recovery::on_updates_reply(Link& link, AccountIndex account, const protocol::UpdatesReply& reply,
                                 bool has_advanced) {
   const auto found = fetches_.find(account);
   if (found == fetches_.end() || found->second.asked != link.get_validator()) return;
@@ -209,6 +218,10 @@ void Recovery::on_updates_reply(const Link& link, AccountIndex account, const pr
   if (reply.failure || stream.has_proven_gap()) {
     // During a halt, validators also fail reads of an account whose latest update is executed but not yet certified.
     if (!context_.head.is_stalled(now, context_.options.timeouts.stall)) fetch.lacking.insert(*link.get_validator());
+    ++fetch.attempt_index;
+  } else if (link.get_height() < std::min(stream.get_suspected_height(), context_.head.get_height())) {
+    // It has not reached the gap, unless its last status is old.
+    link.request_certified_status();
     ++fetch.attempt_index;
   } else if (++fetch.empty_reply_count >= max_empty_reply_count) {
     stream.set_suspected_gap({});

@@ -37,7 +37,7 @@ class Recovery {
   Instant get_next_deadline() const;
 
   // Call it after the reply's updates have gone to the account's stream.
-  void on_updates_reply(const Link& link, AccountIndex account, const protocol::UpdatesReply& reply, bool has_advanced);
+  void on_updates_reply(Link& link, AccountIndex account, const protocol::UpdatesReply& reply, bool has_advanced);
   [[nodiscard]] Result<> on_drop_reply(const Link& link, const protocol::DropReply& reply);
   void on_login_refused(const Link& link, AccountIndex account);
   void on_close(const Link& link);
@@ -69,6 +69,7 @@ class Recovery {
   Link* find_shared_link(protocol::ValidatorIndex validator) const;
   // A light client opens a link if there is none. Null until it is ready.
   Link* find_ready_link(const protocol::ValidatorInfo& validator, Duration timeout);
+  bool is_receiving_from(protocol::ValidatorIndex validator) const;
   bool are_handshakes_slow() const;
   bool is_unreachable(protocol::ValidatorIndex validator) const;
   std::optional<AccountIndex> take_queued_gap();

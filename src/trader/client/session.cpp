@@ -124,6 +124,8 @@ void Session::poll() {
 void Session::watch_primary() {
   Link* primary = connector_.get_primary();
   if (primary == nullptr) return;
+  // Timeouts count from the end of a requested transfer, as they do from a new connection.
+  if ((reader_.is_busy() || recovery_.is_busy()) && primary->poll_transfer()) monitor_.on_transfer(context_.get_now());
   if (primary_activity_ != nullptr && can_skip_probe(context_.get_now())) use_shared_activity(*primary);
   const MonitorAction action = monitor_.poll(get_demand(), context_.get_now());
   if (action == MonitorAction::send_probe || action == MonitorAction::probe_all_validators) {
@@ -213,7 +215,10 @@ void Session::report_status() {
 
 ClientStatus Session::get_status() const {
   const Link* primary = connector_.get_primary();
-  return {state_, context_.head.get_height(), context_.head.get_age(context_.get_now()),
+  // The monotonic clock stops while the host is suspended, and the wall clock does not.
+  const Duration offset = context_.get_wall_clock_offset();
+  const Duration suspension = offset - std::min(offset, sample_clock_offset_.value_or(offset));
+  return {state_, context_.head.get_height(), context_.head.get_age(context_.get_now()) + suspension,
           primary != nullptr ? primary->get_validator() : std::nullopt};
 }
 

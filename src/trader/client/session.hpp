@@ -122,8 +122,9 @@ class Session final : public Client,
   Instant timer_deadline_ = Instant::max();
   ClientState state_ = ClientState::connecting;
   Instant status_time_;
-  uint64_t primary_count_ = 0;   // How many links have been the primary.
-  bool is_primary_new_ = false;  // It has sent no status since the move.
+  std::optional<Duration> sample_clock_offset_;  // Context::get_wall_clock_offset() at the last age sample.
+  uint64_t primary_count_ = 0;                   // How many links have been the primary.
+  bool is_primary_new_ = false;                  // It has sent no status since the move.
   // A validator that was left in a halt keeps its pre-confirmed orders, so those are not sent again before this height.
   std::optional<protocol::Height> resend_height_;
   Instant stall_time_;

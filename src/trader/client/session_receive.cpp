@@ -42,8 +42,10 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
     TUVALO_TRY(context_.get_verifier().verify_certificate(*status.certificate));
     // Another validator can be ahead of updates that are still on their way from this client's own.
     if (connector_.get_primary() == nullptr || &link == connector_.get_primary()) {
-      if (const std::optional<Instant>& request_time = link.get_status_request_time())
+      if (const std::optional<Instant>& request_time = link.get_status_request_time()) {
         context_.head.on_age_sample(status.certificate->header, *request_time - get_age(status));
+        sample_clock_offset_ = context_.get_wall_clock_offset();
+      }
       advance_head(status.certificate->header, context_.get_now());
     }
     synchronizer_.add_status(link, status);

@@ -33,6 +33,7 @@ class UpdateStream {
   void add_proven_gap(protocol::Height height) { proven_height_ = std::max(proven_height_, height); }
   // One validator says that updates may exist up to `height`.
   void set_suspected_gap(protocol::Height height) { suspected_height_ = height; }
+  protocol::Height get_suspected_height() const { return suspected_height_; }
   bool has_proven_gap() const { return proven_height_ > delivered_height_; }
   bool has_gap() const { return has_proven_gap() || suspected_height_ > delivered_height_; }
 

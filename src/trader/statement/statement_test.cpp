@@ -1,6 +1,7 @@
 #include "statement/statement.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <boost/json.hpp>
 
@@ -172,6 +173,11 @@ TEST_F(StatementTest, NamesAnObserverThatOmitsAnyNote) {
   EXPECT_THAT(get_error(omit_own, {.bucket_size = 1, .proves_completeness = true}),
               HasSubstr("omitted note 0 of epoch 1"));
   EXPECT_THAT(get_error(omit_all, {.proves_completeness = true}), HasSubstr("it omitted"));
+}
+
+TEST_F(StatementTest, KnownIssueK10TheNewestEntryCanBeWithheldWithoutAProofOfCompleteness) {
+  const std::string error = get_error(omit_output(fetch_statement().entries.back().address));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error, "no error") << "K10: the omission is not noticed", "K10: ");
 }
 
 TEST_F(StatementTest, NoticesAnOmittedFillThatLeftTheBalanceUnchanged) {

@@ -56,8 +56,17 @@ export function generatePhrase(): string {
   return generateMnemonic(wordlist, 256);
 }
 
-/** Letter case and the white space between words do not matter. */
-export function deriveKeys(phrase: string, passphrase = ""): TraderKeys {
+/**
+ * Letter case and the white space between words do not matter. Each `bip39Passphrase` gives another account, which
+ * `tuvalo key restore` cannot restore.
+ */
+export function deriveKeys(phrase: string, options: { readonly bip39Passphrase?: string } = {}): TraderKeys {
+  if (typeof options !== "object") {
+    throw new TypeError(
+      "a key file's passphrase is no part of the account; for a BIP-39 passphrase, pass { bip39Passphrase }",
+    );
+  }
+  const { bip39Passphrase: passphrase = "" } = options;
   const words = phrase.trim().toLowerCase().split(/\s+/);
   const unknownIndex = words.findIndex((word) => !wordlist.includes(word));
   if (unknownIndex >= 0) throw new Error(`word ${unknownIndex + 1} of the phrase is not in the BIP-39 English list`);
