@@ -1,10 +1,11 @@
-// Reads and drives a devnet through documented interfaces only, so the same code runs on release 0.3.0.
+// Reads and drives a devnet through documented interfaces only, so the same code runs on earlier releases.
 import { readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 
 import { runTuvalo, sourceDirectory, waitUntil } from "./devnet.js";
 
-export const samplePath = join(sourceDirectory, "tests/samples/release-0.3.0.tar.xz");
+/** @param {string} release */
+export const getSamplePath = (release) => join(sourceDirectory, `tests/samples/release-${release}.tar.xz`);
 
 /** Resolves to undefined unless the node answers with status 200. */
 export async function fetchJson(url) {
@@ -42,11 +43,11 @@ export async function readAccount(devnet, traderIndex) {
   };
 }
 
-export async function readStatement(devnet, observer, traderIndex) {
+export async function readStatement(devnet, observer, traderIndex, ...extraOptions) {
   const keyPath = join(devnet.scratchDirectory, `viewer-${traderIndex}.key`);
   await writeFile(keyPath, await devnet.runCommand("viewer-key", "--trader", traderIndex), { mode: 0o600 });
   const options = ["--viewer-key-file", keyPath, "--url", observer.http_url, "--format", "json", "--prove-complete"];
-  return JSON.parse(await runTuvalo("history", ...options));
+  return JSON.parse(await runTuvalo("history", ...options, ...extraOptions));
 }
 
 /** Returns the proof file's content in base64. `withdrawal` is the report of `tuvalo withdraw`. */

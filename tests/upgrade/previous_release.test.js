@@ -1,110 +1,23 @@
 // The data directories of release 0.3.0, killed under load, start on this release. write_sample.js made them.
 import assert from "node:assert/strict";
-import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
-import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { after, before, test } from "node:test";
+import { test } from "node:test";
 
-import { Gateway } from "../harness/gateway.js";
-import { Devnet, runProgram, runTuvalo, waitUntil } from "../harness/devnet.js";
+import { runProgram, waitUntil } from "../harness/devnet.js";
 import * as observations from "../harness/observations.js";
+import * as sample from "./release_sample_testing.js";
+import { devnet, expected, observer, validators } from "./release_sample_testing.js";
 
-const devnet = new Devnet();
-let expected, validators, observer;
-
-async function readMetric(validator, name) {
-  const response = await fetch(`${validator.http_url}/metrics`).catch(() => undefined);
-  return Number((await response?.text())?.match(new RegExp(`^tuvalo_${name} (.*)`, "m"))?.[1]);
-}
-
-/** A later release may add fields, so `actual` is compared only in those that `reference` has. */
-function selectFields(actual, reference) {
-  if (Array.isArray(actual)) return actual.map((element, index) => selectFields(element, reference?.[index]));
-  if (!(actual instanceof Object && reference instanceof Object)) return actual;
-  return Object.fromEntries(Object.keys(reference).map((key) => [key, selectFields(actual[key], reference[key])]));
-}
-
-function assertUnchanged(actual, reference) {
-  assert.deepEqual(selectFields(actual, reference), reference);
-}
-
-before(async () => {
-  devnet.scratchDirectory = await mkdtemp(join(tmpdir(), "tuvalo-test-"));
-  devnet.directory = join(devnet.scratchDirectory, "devnet");
-  await runProgram("tar", ["-xf", observations.samplePath, "--no-same-owner", "-C", devnet.scratchDirectory]);
-  expected = JSON.parse(await readFile(join(devnet.scratchDirectory, "expected.json"), "utf8"));
-});
-after(() => devnet.stop());
-
-test("a validator without snapshots or peers replays every block to its certified root", async () => {
-  await rm(join(devnet.directory, "validator-0/data/snapshots"), { recursive: true });
-  await devnet.runCommand("start", "--rejoin", "--validator", 0);
-  const [validator] = (await devnet.readNodes()).validators;
-  // The last block is locked, but not final on any disk.
-  const finalHeight = expected.blocks.length - 1;
-  await waitUntil("the replay has ended", async () => {
-    const log = await readFile(validator.log_file, "utf8");
-    assert.doesNotMatch(log, /\b(error|critical)\b/);
-    assert.ok(!(await readMetric(validator, "result_mismatches_total")), log);
-    return (await readMetric(validator, "executed_height")) === finalHeight;
-  });
-  assert.equal(await readMetric(validator, "result_mismatches_total"), 0);
-});
-
-test("every node keeps the chain id and each block and result root, the locked block's included", async () => {
-  await devnet.runCommand("start", "--rejoin");
-  const nodes = await devnet.readNodes();
-  [validators, observer] = [nodes.validators, nodes.observers[0]];
-  for (const node of [...validators, observer]) {
-    assert.deepEqual(await observations.readBlocks(node, expected.blocks.length), expected.blocks);
-    assert.equal((await observations.fetchJson(`${node.http_url}/v1/chain`)).chain_id, expected.chainId);
-  }
-});
+sample.defineRestartTests("0.3.0");
 
 test("the epoch of 72,000 blocks ends, and the next has version 2", async () => {
-  const staking = await waitUntil("version 2 has started", async () => {
-    const reply = await observations.fetchJson(`${validators[0].http_url}/v1/staking`);
-    return reply?.protocol_version === 2 && reply;
-  });
+  const staking = await sample.waitForProtocolVersion(2);
   assert.equal(staking.parameters.epoch_blocks, 72_000);
   assert.equal(staking.epoch, (await observations.waitForBlock(observer, expected.blocks.length)).epoch + 1);
   await observations.waitForBlock(observer, staking.height);
 });
 
-test("statements, balances, positions and resting orders are unchanged", async () => {
-  for (const [index, oldEntries] of expected.statements.entries()) {
-    const { balance, ...account } = await observations.readAccount(devnet, index);
-    await observations.waitForBlock(observer, (await observations.runAsTrader(devnet, index, "balance")).height);
-    const entries = await observations.readStatement(devnet, observer, index);
-    assertUnchanged(
-      entries.filter((entry) => entry.height <= expected.blocks.length),
-      oldEntries,
-    );
-    if (!(index in expected.accounts)) continue;
-
-    const { balance: oldBalance, ...oldAccount } = expected.accounts[index];
-    assertUnchanged(account, oldAccount);
-    // The test may run across a full hour, when funding is settled.
-    const newEntries = entries.slice(oldEntries.length);
-    assert.ok(newEntries.every((entry) => entry.kind === "funding"));
-    assert.ok([oldBalance, ...newEntries.map((entry) => (entry.balance / 1e6).toFixed(6))].includes(balance), balance);
-  }
-});
-
-test("an old withdrawal proof verifies, and a new one authorizes the same", async () => {
-  const verifyProof = async (content) => {
-    const path = join(devnet.scratchDirectory, "verified-proof");
-    await writeFile(path, content, "base64");
-    return runTuvalo("withdrawal", "verify", path, "--genesis", join(devnet.directory, "genesis.toml"));
-  };
-  const report = await verifyProof(expected.withdrawalProof);
-  assert.match(report, new RegExp(expected.withdrawal.id));
-  assert.equal(await observations.proveWithdrawal(devnet, observer, expected.withdrawal), expected.withdrawalProof);
-  assert.equal(
-    await verifyProof(await observations.proveWithdrawal(devnet, validators[1], expected.withdrawal)),
-    report,
-  );
-});
+sample.defineStoredDataTests();
 
 test("a deposit that version 1 credited is reported, and not queued again", async () => {
   const { body } = await observations.callOperator(devnet, validators[0], "/v1/deposits", {
@@ -122,20 +35,8 @@ test("the gateway remembers its orders, and trading goes on against an old resti
     );
   const oldName = expected.gatewayOrders[0].clientOrderId;
   assert.ok(await holdsText(oldName));
-  const gateway = new Gateway(JSON.parse(await devnet.runCommand("gateway", "--trader", 10)));
-  const getOrder = (name) => gateway.call("GET", "/fapi/v1/order", { symbol: "BTCUSDC", origClientOrderId: name });
-  for (const order of expected.gatewayOrders) assertUnchanged(await getOrder(order.clientOrderId), order);
-  const order = { symbol: "BTCUSDC", side: "BUY", type: "MARKET", quantity: "0.002", newOrderRespType: "RESULT" };
-  await gateway.call("POST", "/fapi/v1/order", { ...order, newClientOrderId: "filled" });
-  const filled = await gateway.call("POST", "/fapi/v1/order", { ...order, newClientOrderId: "new" });
-  assert.equal(filled.status, "FILLED", JSON.stringify(filled));
-  const { positions } = await observations.readAccount(devnet, 10);
-  assert.equal(positions[0].size, "0.004", "the repeated client order id must not execute");
+  const gateway = await sample.startGateway();
+  await sample.checkGatewayTrading(gateway);
   await waitUntil("the journal is encrypted", async () => !(await holdsText(oldName)));
   assert.ok(!(await holdsText(gateway.api_secret)));
-
-  const { height } = await observations.runAsTrader(devnet, 10, "balance");
-  const blocks = await Promise.all(validators.map((validator) => observations.waitForBlock(validator, height)));
-  assert.equal(new Set(blocks.map((block) => block.result_root)).size, 1);
-  for (const validator of validators) assert.equal(await readMetric(validator, "result_mismatches_total"), 0);
 });

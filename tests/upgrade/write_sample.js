@@ -1,11 +1,11 @@
-// Writes tests/samples/release-0.3.0.tar.xz: a devnet of release 0.3.0 that was killed under load, and what that
-// release shows after it restarts a copy. Run it with a built checkout of that release:
+// Writes tests/samples/release-VERSION.tar.xz: a devnet of an earlier release that was killed under load, and what
+// that release shows after it restarts a copy. Run it with a built checkout of that release:
 //
 //   TUVALO_PROGRAM=OLD/build/release/bin/tuvalo node tests/upgrade/write_sample.js OLD/sdk/typescript/dist/index.js
 //
-// Set the clock to 2025-01-01 00:59:50 UTC first. That precedes every test host's clock, and a funding settlement.
-import { cp, readFile, writeFile } from "node:fs/promises";
-import { join, resolve } from "node:path";
+// Set the clock to 2025-01-01 00:59:30 UTC first. That precedes every test host's clock, and a funding settlement.
+import { cp, readFile, readlink, rm, symlink, writeFile } from "node:fs/promises";
+import { basename, join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { GatewayDevnet } from "../gateway/gateway_devnet.js";
@@ -13,12 +13,14 @@ import { Devnet, runProgram, runTuvalo } from "../harness/devnet.js";
 import * as observations from "../harness/observations.js";
 
 const { parseKeyFile, Trader } = await import(resolve(process.argv[2]));
+const [release] = (await runTuvalo("--version")).match(/\d+\.\d+\.\d+/);
 
 // The genesis fixes the ports. These are below the range from which other devnets choose.
 const BASE_PORT = 9300;
 // Traders 0 to 4 use market 0 and are idle at the end. Traders 5 to 9 use market 1 until the nodes are killed.
 const TRADERS_PER_MARKET = 5;
 const GATEWAY_TRADER = 10;
+const BURST_INTERVAL_BLOCKS = 20;
 
 let randomState = 1;
 function drawInteger(count) {
@@ -38,7 +40,7 @@ const devnet = await Devnet.start(
     "--set-chain",
     "parameters.governance_delay_blocks=50",
     "--set-chain",
-    "block_interval_ms=120",
+    "block_interval_ms=250",
     "--key-seed",
     "sample",
   ],
@@ -115,16 +117,15 @@ async function setPrice(market, price) {
 
 async function runLoad(markets, lastHeight) {
   const active = traders.filter((trader) => markets.includes(trader.market));
-  for (let step = 1; (await chain.getHeight()) < lastHeight; ++step) {
-    const trader = drawElement(...active);
-    submitAction(trader);
-    if (step % 40 === 0) {
-      await setPrice(trader.market, (firstPrices[trader.market] * BigInt(940 + drawInteger(120))) / 1_000n);
-    }
-    if (step % 30 === 0) {
-      await attestDeposit({ account: Buffer.from(trader.signer.accountId).toString("hex"), amount: 700_000_000 });
-    }
-    await sleep(5);
+  // Each block with an update costs every validator 32 KiB that do not compress, so the load comes in bursts.
+  for (let height = await chain.getHeight(); height < lastHeight; height += BURST_INTERVAL_BLOCKS) {
+    await chain.waitForHeight(height);
+    const { market, signer } = drawElement(...active);
+    await Promise.all([
+      setPrice(market, (firstPrices[market] * BigInt(940 + drawInteger(120))) / 1_000n),
+      attestDeposit({ account: Buffer.from(signer.accountId).toString("hex"), amount: 700_000_000 }),
+    ]);
+    for (let count = 0; count < 150; ++count) submitAction(drawElement(...active));
   }
 }
 
@@ -139,7 +140,9 @@ async function runOperators() {
   await attestDeposit({ target: "operator_balance", account, amount: 100_000_000 });
   await attestDeposit({ target: "insurance_fund", amount: 500_000_000 });
   await chain.waitForHeight((await chain.getHeight()) + 10);
-  const options = ["--amount", 5, "--destination", "00".repeat(20), "--output", `${path}.proof`];
+  // Only version 1 accepts the zero address.
+  const destination = (release === "0.3.0" ? "00" : "cd").repeat(20);
+  const options = ["--amount", 5, "--destination", destination, "--output", `${path}.proof`];
   await observations.runAsOperator(devnet, 0, "stake", "withdraw", ...options);
 }
 
@@ -186,7 +189,12 @@ try {
   await runLoad([1], 110);
   const gateway = await chain.startGateway(GATEWAY_TRADER);
   const gatewayOrders = await placeGatewayOrders(gateway);
-  await runLoad([1], 160);
+  const stateOptions = ["--state-file", join(devnet.directory, "history-state")];
+  await Promise.all([
+    runLoad([1], 160),
+    observations.readStatement(devnet, observers[0], TRADERS_PER_MARKET, ...stateOptions),
+  ]);
+  await runLoad([1], (await chain.getHeight()) + BURST_INTERVAL_BLOCKS / 2);
   await lockWithoutFinality();
 
   for (const { pid } of [...validators, ...observers, gateway]) process.kill(pid, "SIGKILL");
@@ -195,11 +203,20 @@ try {
   await devnet.runCommand("down");
   const sampleDirectory = join(devnet.scratchDirectory, "sample");
   await cp(devnet.directory, join(sampleDirectory, "devnet"), { recursive: true });
+  // An absolute link would not survive extraction elsewhere.
+  const credentialsPath = join(sampleDirectory, `devnet/gateway-${GATEWAY_TRADER}/data/credentials.toml`);
+  const linkTarget = await readlink(credentialsPath).catch(() => undefined);
+  if (linkTarget) {
+    await rm(credentialsPath);
+    await symlink(join("..", basename(linkTarget)), credentialsPath);
+  }
 
   await chain.startValidators();
-  let lastHeight = 160;
+  let lastHeight = 100;
   while ((await observations.waitForBlock(observers[0], lastHeight + 1)).time_ms <= killTimeMs) ++lastHeight;
   const expected = { chainId, withdrawal, gatewayOrders, deposit: deposits[0], accounts: {}, statements: [] };
+  const startLines = [...(await readFile(validators[0].log_file, "utf8")).matchAll(/starting at height (\d+)/g)];
+  expected.storedHeight = Number(startLines.at(-1)[1]);
   expected.blocks = await observations.readBlocks(observers[0], lastHeight);
   expected.withdrawalProof = await observations.proveWithdrawal(devnet, observers[0], withdrawal);
   for (let index = 0; index <= GATEWAY_TRADER; ++index) {
@@ -211,7 +228,7 @@ try {
   const excluded = ["log", "LOG", "process.toml", "devnet.json"].map((name) => `--exclude=${name}`);
   await runProgram("tar", [
     "-cSJf",
-    observations.samplePath,
+    observations.getSamplePath(release),
     "-C",
     sampleDirectory,
     ...excluded,
