@@ -18,3 +18,9 @@ foreach(weakening EMPTY_DISK_IS_TRUSTED NEWCOMER_IS_TRUSTED)
   add_test(NAME spec.${name}_forgets_a_signature
            COMMAND ${check} restart_rule amnesia -DUNLIMITED_FAULTS -D${weakening})
 endforeach()
+add_test(NAME spec.restarts_are_safe_with_a_liar COMMAND ${check} restart_rule safe -DUNLIMITED_FAULTS -DBYZANTINE)
+foreach(weakening ANSWERS_WITHOUT_RECORD_COUNT A_THIRD_OF_ANSWERS_SUFFICES)
+  string(TOLOWER ${weakening} name)
+  add_test(NAME spec.${name}_forgets_a_signature
+           COMMAND ${check} restart_rule amnesia -DUNLIMITED_FAULTS -DBYZANTINE -D${weakening})
+endforeach()

@@ -10,6 +10,7 @@
  *             so every run ends, and it is enough to check the last state of each.
  *
  * One validator at a time may have lost its disk or stay down. With UNLIMITED_FAULTS any number may, and only safety is checked.
+ * With BYZANTINE, validator 0 signs anything, and answers that it has a record and knows no certificate.
  * The other names under "#if" each remove a rule.
  */
 #define NEWCOMER 4
@@ -27,6 +28,7 @@ byte with_stake = 15;
 bool is_newcomer_present; /* a report of it has executed */
 
 byte running = 15, signing = 15, with_record = 15;
+byte informed = 31; /* those whose record covers the highest certificate of this epoch */
 
 /* For the properties alone. */
 byte have_signed = 15, have_forgotten, with_lost_disk;
@@ -60,7 +62,27 @@ bool have_faults_stopped;
 #define trusted with_record
 #endif
 
+#if defined(BYZANTINE)
+#define liars 1
+#else
+#define liars 0
+#endif
+
+#if defined(ANSWERS_WITHOUT_RECORD_COUNT)
+#define stale_answers ((running & ~informed | liars) & ~(1 << _pid))
+#else
+#define stale_answers (running & with_record & ~informed | liars)
+#endif
+
+#if defined(A_THIRD_OF_ANSWERS_SUFFICES)
+#define are_enough_answers(set) (3 * count((set) & with_stake) > count(with_stake))
+#else
+#define are_enough_answers(set) is_quorum(set)
+#endif
+
 active [5] proctype run_validator() {
+end_lying:
+  !has(liars, _pid);
 end:
   do
   :: d_step { !have_faults_stopped -> remove(running, _pid); remove(signing, _pid) }
@@ -68,12 +90,20 @@ end:
   :: d_step {
        !have_faults_stopped && has(with_record & ~running, _pid) && is_tolerated(with_lost_disk | 1 << _pid) ->
        remove(with_record, _pid);
+       remove(informed, _pid);
        add(with_lost_disk, _pid);
        have_forgotten = have_forgotten | have_signed & 1 << _pid
+     }
+  :: d_step { /* a certificate that this validator misses */
+       !have_faults_stopped && is_quorum(signing & ~(1 << _pid)) -> informed = signing & ~(1 << _pid)
+     }
+  :: d_step { /* an old block passes for a fresh one, because no answer names the highest certificate */
+       has(running & ~with_record, _pid) && are_enough_answers(stale_answers) -> add(with_record, _pid)
      }
   :: d_step { /* a fresh block */
        has(running & ~with_record, _pid) && is_quorum(signing) && (_pid != NEWCOMER || epoch > 0) ->
        add(with_record, _pid);
+       add(informed, _pid);
        remove(with_lost_disk, _pid);
        remove(have_forgotten, _pid)
      }
