@@ -8,6 +8,7 @@ using namespace protocol;
 void Model::begin_block(uint64_t height, uint64_t time_ms, ProtocolVersion version) {
   for (Listing& listing : listings_) {
     std::erase_if(listing.replaced_marks, [&](const auto& entry) { return entry.first / 64 + 1 < height / 64; });
+    if (version_ == 1 && version > 1) listing.rankings.clear();
   }
   version_ = version;
   has_found_bankrupt_positions_ = false;

@@ -55,8 +55,10 @@ void UsedIds::insert(protocol::ClientOrderId id, size_t remembered_count) {
     // A counter that restarted at a higher value needs the buffer no longer.
     const bool is_counting = buffered_count_ == 1 && buffer_->ids[0] + 1 == id && id > runs_.back().last;
     buffer_->ids[buffered_count_++] = id;
+    // Joining a run with uncertain ids changes statuses, which must not depend on the time of the merge.
+    const bool must_merge = is_counting || get_status(id + 1) == IdStatus::uncertain;
     // An id adds at most one run, so the limit can be reached only by the last id of a batch.
-    if (!is_counting && buffered_count_ < buffer_capacity && runs_.size() + buffered_count_ < 2 * remembered_count)
+    if (!must_merge && buffered_count_ < buffer_capacity && runs_.size() + buffered_count_ < 2 * remembered_count)
       return;
     merge_buffer();
   }

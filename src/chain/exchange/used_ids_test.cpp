@@ -56,5 +56,21 @@ TEST(UsedIds, BatchedMergesEqualSingleMerges) {
   }
 }
 
+TEST(UsedIds, DecodingChangesNoStatus) {
+  constexpr uint64_t first_id = 10'000;
+  constexpr uint64_t id_count = 3'000;
+  std::mt19937_64 random(1);
+  UsedIds ids;
+  for (int step = 0; step < 3'000; ++step) {
+    const uint64_t id = first_id + random() % id_count;
+    if (ids.contains(id)) continue;
+    ids.insert(id, UsedIds::no_limit);
+    if (ids.is_compaction_due()) ids.compact_runs({base_id_runs, base_scattered_ids});
+    const UsedIds decoded = decode<UsedIds>(encode(ids)).value();
+    for (uint64_t other = first_id; other < first_id + id_count; ++other)
+      ASSERT_EQ(ids.get_status(other), decoded.get_status(other));
+  }
+}
+
 }  // namespace
 }  // namespace tuvalo::exchange
