@@ -10,4 +10,4 @@ Losses since entry alone were rejected, because a trader sets its own entry pric
 
 **Test.** `Containment.GapCostsTheTradersOfAnUnmovedMarketNothing`, which shows the loss under version 2. The tester's script passes.
 
-**Cost.** Recent marks last 64 to 128 blocks, so a longer backlog falls back to the split by margin. What the moved market's holders cannot pay can still pass to the group's other markets.
+**Cost.** Recent marks last 64 to 128 blocks, so a longer backlog falls back to the split by margin. [X25](x25-unpaid-deficit-charges-unmoved-market.md) covers what the moved market's holders cannot pay.

@@ -9,7 +9,7 @@ that deleveraging could take from it, and every margin and withdrawal check must
 block, so it also covers liquidations that take several. It reads only accounts whose review level was crossed or that are queued.
 
 Rejected by reasoning: liquidating before the actions does nothing for a backlog, and fills quotes whose cancels are in the same block. Refusing all
-withdrawals stops bystanders and leaves trades in other markets as a way out.
+withdrawals does not suffice, because trades in other markets are a way out; [X24](x24-hedged-winner-passes-profit.md) added it as well.
 
 **Tests.** `PriceGap.ProfitCannotBeWithdrawn`, `ProfitCannotPassThroughAnotherMarket` and `ProfitStaysWhileLiquidationsTakeSeveralBlocks`. Each also runs under
 version 2, where it shows the bad debt. The tester's script passes.

@@ -54,7 +54,7 @@ struct Margins {
   Wide equity = 0;
   Wide initial = 0;
   Wide maintenance = 0;
-  Wide reserve = 0;  // The part of `equity` that auto-deleveraging may take for positions that are bankrupt.
+  Wide reserve = 0;  // The part of `equity` that a bankruptcy or the end of a pause may take.
 
   Margins operator+(const Margins& other) const {
     return {equity + other.equity, initial + other.initial, maintenance + other.maintenance, reserve + other.reserve};

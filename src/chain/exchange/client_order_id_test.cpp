@@ -113,6 +113,12 @@ TEST_F(ClientOrderIds, KnownIssueK4OldestHashedIdIsForgotten) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(result, "ok") << "K4: a resent hashed id was accepted", "K4: ");
 }
 
+TEST_F(ClientOrderIds, KnownIssueX28SlowerOfTwoInterleavedCountersIsRefused) {
+  use_ids(make_ids(1'000, [](uint64_t index) { return 1'000'000 + 2 * index; }));
+  const std::string_view result = use_id(1'000'101);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result, "ok") << "X28: an unused id was refused", "X28: ");
+}
+
 TEST_F(ClientOrderIds, EachCancelBlocksAnUnusedIdFor40Blocks) {
   for (const ProtocolVersion first_version : {2, 3}) {
     start_trading(first_version);

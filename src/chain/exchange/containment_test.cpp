@@ -68,6 +68,27 @@ TEST_P(Containment, PausedPositionHidesNoDeficit) {
   EXPECT_EQ(get_view(trader).equity == Money(0), version > 2);
 }
 
+TEST_P(Containment, LossJustBeforeAPauseHidesNoDeficit) {
+  for (const MarketId id : {market, other_market}) trade(trader, maker, 50, 100, id);
+  set_price(95);
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
+  set_price(50, other_market);
+  advance_block();
+  EXPECT_EQ(get_view(trader).equity == Money(0), version > 2);
+}
+
+TEST_P(Containment, ProfitFromBeforeAPauseBacksNothingButAClose) {
+  trade(maker, trader, 90, 100);
+  trade(trader, maker, 10, 100, other_market);
+  set_price(10);
+  ASSERT_EQ(describe(exchange.withdraw(trader, to_usd(2'000))), "ok");
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
+  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(1'000))), version == 2 ? "ok" : "stale_oracle");
+  EXPECT_EQ(apply(trader, make_order(1, 90, other_market)), version == 2 ? "ok" : "insufficient_margin");
+  trade(maker, trader, 5, 99, other_market);
+  EXPECT_EQ(get_position(trader, other_market), 5);
+}
+
 TEST_P(Containment, PausedPriceBacksNoWithdrawal) {
   trade(maker, trader, 100, 100);
   report_in_pause(10);

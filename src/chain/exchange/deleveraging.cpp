@@ -54,7 +54,7 @@ class Deleverager {
         bankruptcy_price_(bankruptcy_price),
         covered_ticks_(std::max<int64_t>(get_sign(side_) * (bankruptcy_price - market_.get_mark()), 0)) {}
 
-  void close_position() {
+  bool close_position() {
     limit_cover();
     if (state_.is_version_1() && has_expired(state_, ranking_)) ranking_.heap.clear();
     if (state_.is_version_1() || ranking_.requester != account_) ranking_.rebuild_count = 0;
@@ -66,7 +66,9 @@ class Deleverager {
       ranking_.next_holder = 0;
       if (ranking_.rebuild_count < last_rebuild) ++ranking_.rebuild_count;
     }
+    const bool is_paid = ranking_.rebuild_count < last_rebuild;
     if (position_.size == 0) ranking_.rebuild_count = 0;
+    return is_paid;
   }
 
  private:
@@ -161,8 +163,8 @@ class Deleverager {
 
 }  // namespace
 
-void deleverage_position(State& state, AccountIndex account, Position& position, int64_t bankruptcy_price) {
-  Deleverager(state, account, position, bankruptcy_price).close_position();
+bool deleverage_position(State& state, AccountIndex account, Position& position, int64_t bankruptcy_price) {
+  return Deleverager(state, account, position, bankruptcy_price).close_position();
 }
 
 void expire_rankings(State& state) {

@@ -6,7 +6,8 @@
 namespace tuvalo::exchange {
 
 // Closes `position`, or as much of it as the block's budget allows.
-void deleverage_position(State& state, AccountIndex account, Position& position, int64_t bankruptcy_price);
+// Returns false if the other side could not pay the price for all of it.
+bool deleverage_position(State& state, AccountIndex account, Position& position, int64_t bankruptcy_price);
 
 // Discards old and unfinished rankings. Call it only while no account waits for deleveraging, so that a cascade ranks
 // each side of a market once however long it lasts.

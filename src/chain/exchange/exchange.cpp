@@ -159,6 +159,7 @@ TradingResult Exchange::withdraw(AccountIndex account, Money amount) {
   if (amount.value <= 0) return refuse(TradingRefusal::invalid_amount);
   if (state_->treasury.bad_debt > 0) return refuse(TradingRefusal::withdrawals_gated);
   update_shortfalls(*state_);
+  if (has_pending_bankruptcy(*state_)) return refuse(TradingRefusal::liquidation_pending);
   const WithdrawalLimit limit = compute_withdrawal_limit(*state_, account);
   if (amount.value > limit.amount) return refuse(limit.refusal);
   // Unrealized profit can exceed the deposits until the losing side has been liquidated.

@@ -45,8 +45,14 @@ class GroupValuation {
     const Market& market = state_.markets[position.market];
     const RecentLoss group_loss =
         state_.is_before_version_3() ? RecentLoss() : other_loss_ + compute_recent_loss(market, position);
-    return compute_bankruptcy_price(market, position, get_margins(), group_loss);
+    Margins margins = get_margins();
+    if (is_deficit_limited_)
+      margins.equity = std::max(margins.equity, -group_loss.beyond_entry - group_loss.before_entry);
+    return compute_bankruptcy_price(market, position, margins, group_loss);
   }
+
+  // From now on no position bears more than its recent loss, so what one market could not pay is written off.
+  void limit_deficit() { is_deficit_limited_ = !state_.is_before_version_3(); }
 
  private:
   const State& state_;
@@ -54,6 +60,7 @@ class GroupValuation {
   const Position& member_;
   RecentLoss other_loss_;  // Of all positions but the one being reduced.
   Wide settled_maintenance_ = 0;
+  bool is_deficit_limited_ = false;
 };
 
 // Sends slices of `position` to the book until the group is healthy or a slice does not fill.
@@ -120,8 +127,10 @@ void liquidate_group(State& state, AccountIndex index, std::span<Position*> grou
     const Market& market = state.markets[position->market];
     // Final settlement closes a solvent group's position at a better price.
     if (market.is_settled() && valuation.get_margins().equity >= 0) continue;
-    valuation.reduce_position(
-        *position, [&] { deleverage_position(state, index, *position, valuation.get_bankruptcy_price(*position)); });
+    valuation.reduce_position(*position, [&] {
+      if (!deleverage_position(state, index, *position, valuation.get_bankruptcy_price(*position)))
+        valuation.limit_deficit();
+    });
   }
   is_liquidating = valuation.get_margins().is_under_water();
   if (!state.budget.can_liquidate() && valuation.get_margins().needs_backstop() && !state.is_version_1()) {

@@ -58,7 +58,10 @@ bool is_risk_acceptable(const Margins& before, const Margins& after) {
 }
 
 bool is_margin_change_allowed(const Margins& before, const Margins& after) {
-  return is_risk_acceptable(before, after) && is_risk_acceptable(before.deduct_reserve(), after.deduct_reserve());
+  // A reserve does not prevent a close that loses less than the maintenance margin that it releases.
+  const bool is_safe_close = before.maintenance - after.maintenance > std::max<Wide>(before.equity - after.equity, 0);
+  return is_risk_acceptable(before, after) &&
+         (is_safe_close || is_risk_acceptable(before.deduct_reserve(), after.deduct_reserve()));
 }
 
 }  // namespace
@@ -94,7 +97,8 @@ RecentLoss compute_recent_loss(const Market& market, const Position& position) {
     ticks = std::max(ticks, position.size > 0 ? range.high - market.get_mark() : market.get_mark() - range.low);
   }
   const Wide loss = market.get_notional(std::min(ticks, market.max_price), position.get_lots());
-  const Wide beyond_entry = std::clamp<Wide>(-compute_unrealized_pnl(market, position), 0, loss);
+  const Wide beyond_entry =
+      market.is_paused() ? 0 : std::clamp<Wide>(-compute_unrealized_pnl(market, position), 0, loss);
   return {beyond_entry, loss - beyond_entry};
 }
 

@@ -20,7 +20,9 @@ inline Wide compute_unsettled_funding(const Market& market, const Position& posi
 }
 
 inline Wide compute_reserve(const Market& market, const Position& position) {
-  return position.size == 0 ? 0 : market.shortfalls[position.get_side()].compute_reserve(position.get_lots());
+  if (position.size == 0) return 0;
+  const Wide reserve = market.shortfalls[position.get_side()].compute_reserve(position.get_lots());
+  return market.reserves_profit ? std::max(reserve, compute_unrealized_pnl(market, position)) : reserve;
 }
 
 inline Wide compute_fee(Wide notional, uint32_t fee_ppm) { return divide_up(notional * fee_ppm, ppm_scale); }
@@ -47,7 +49,7 @@ inline Margins get_group_margins(const State& state, Account& account, const Pos
 
 // What positions have lost since the best of their markets' recent marks.
 struct RecentLoss {
-  Wide beyond_entry = 0;  // The part that is also a loss since entry.
+  Wide beyond_entry = 0;  // The part that is also a loss since entry, unless the market is paused.
   Wide before_entry = 0;  // The rest: profit that was given back, or a move from before the position opened.
 
   RecentLoss operator+(const RecentLoss& other) const {

@@ -94,6 +94,7 @@ struct Market {
   BySide<AccountSet> holders;
   BySide<RankedAccountSet<std::greater<>>> review_index;
   BySide<Shortfall> shortfalls;  // See shortfall.hpp.
+  bool reserves_profit = false;  // In a pause, whose kept mark may be the wrong price that caused it.
 
   void derive_values();
 
@@ -102,16 +103,14 @@ struct Market {
     return get_mark() == 0 || (time_ms - status.oracle_time_ms > parameters.oracle_max_age_ms && !is_settled());
   }
   // Whether positions may be liquidated at the mark, and their profit withdrawn.
-  bool is_fresh(uint64_t time_ms) const {
-    return !is_mark_stale(time_ms) && status.state != protocol::MarketState::paused;
-  }
+  bool is_fresh(uint64_t time_ms) const { return !is_mark_stale(time_ms) && !is_paused(); }
+  bool is_paused() const { return status.state == protocol::MarketState::paused; }
   bool is_settled() const { return status.state == protocol::MarketState::settled; }
   // Whether trigger orders fire and funding accrues.
   bool is_active(uint64_t time_ms) const { return is_fresh(time_ms) && !is_settled(); }
+  bool has_shortfall() const { return shortfalls[Side::buy].total + shortfalls[Side::sell].total > 0; }
   // Whether orders must wait for the liquidation of a bankrupt position before they match.
-  bool is_matching_suspended(uint64_t time_ms) const {
-    return shortfalls[Side::buy].total + shortfalls[Side::sell].total > 0 && is_active(time_ms);
-  }
+  bool is_matching_suspended(uint64_t time_ms) const { return has_shortfall() && is_active(time_ms); }
   int64_t get_worst_price(Side side) const { return side == Side::buy ? 1 : max_price; }
   // Requires `price` <= `max_price`.
   Wide get_notional(int64_t price, int64_t size) const { return multiply(price * parameters.tick_lot_value, size); }

@@ -92,6 +92,7 @@ void change_state(State& state, Market& market, MarketState market_state, Price 
     TUVALO_ASSERT(result);
   }
   market.status.state = market_state;
+  state.invalidate_valuations();
   if (!market.is_settled()) return;
   // Otherwise the unfinished hour would charge only the positions that happen to close last.
   market.premium_sum_ppb = 0;

@@ -30,6 +30,7 @@ bool Model::set_market_state(MarketId market, MarketState state, int64_t price) 
   const bool is_valid = price == 0 || (state == MarketState::settled && !set_oracle_price(market, price));
   listings_[market].state = is_valid ? state : old_state;
   if (!is_valid) return false;
+  has_found_bankrupt_positions_ = false;
   if (state == MarketState::settled) listings_[market].premiums.clear();
   return true;
 }
@@ -58,6 +59,7 @@ Refusal Model::withdraw(AccountIndex account, int64_t amount) {
   if (amount <= 0) return TradingRefusal::invalid_amount;
   if (bad_debt_ > 0) return TradingRefusal::withdrawals_gated;
   find_bankrupt_positions();
+  if (has_pending_bankruptcy()) return TradingRefusal::liquidation_pending;
   if (const Refusal refusal = check_removal(account, Group(), amount)) return refusal;
   if (amount > net_deposits_) return TradingRefusal::withdrawals_gated;
   net_deposits_ -= amount;

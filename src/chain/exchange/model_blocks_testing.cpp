@@ -104,6 +104,7 @@ void Model::find_bankrupt_positions() {
   if (std::exchange(has_found_bankrupt_positions_, true) || version_ < 3) return;
   for (size_t market = 0; market < listings_.size(); ++market) {
     listings_[market].bankrupt_positions.clear();
+    listings_[market].reserves_profit = listings_[market].state == MarketState::paused;
     for (AccountIndex account = 0; account < traders_.size(); ++account) {
       const Integer& size = get_holding(account, market).size;
       if (size == 0 || get_equity(account, get_group(account, market)) >= 0) continue;
@@ -115,9 +116,19 @@ void Model::find_bankrupt_positions() {
 }
 
 bool Model::is_suspended(MarketId market) const {
-  return is_fresh(market) && listings_[market].state != MarketState::settled &&
-         std::ranges::any_of(listings_[market].bankrupt_positions,
-                             [](const auto& entry) { return entry.second.second > 0; });
+  return has_deficit(market) && listings_[market].state != MarketState::settled;
+}
+
+bool Model::has_pending_bankruptcy() const {
+  for (size_t market = 0; market < listings_.size(); ++market) {
+    if (has_deficit(market)) return true;
+  }
+  return false;
+}
+
+bool Model::has_deficit(MarketId market) const {
+  return is_fresh(market) && std::ranges::any_of(listings_[market].bankrupt_positions,
+                                                 [](const auto& entry) { return entry.second.second > 0; });
 }
 
 bool Model::is_due(const PlaceOrder& order) const {
@@ -200,6 +211,7 @@ Integer Model::get_deficit_share(AccountIndex account, MarketId market) const {
       Integer loss;
       for (const auto& [height, old_mark] : listings_[id].replaced_marks)
         loss = std::max(loss, get_value(id, old_mark - listings_[id].mark, holding.size));
+      if (listings_[id].state == MarketState::paused) return is_beyond_entry ? Integer() : loss;
       const Integer part =
           std::clamp<Integer>(holding.size.sign() * (holding.entry_notional - get_notional(account, id)), 0, loss);
       return is_beyond_entry ? part : loss - part;
@@ -209,6 +221,7 @@ Integer Model::get_deficit_share(AccountIndex account, MarketId market) const {
     if (total_loss > 0) share += round_up(std::min(rest, total_loss) * get_loss(market), total_loss);
     rest -= std::min(rest, total_loss);
   }
+  if (has_unpaid_deficit_) return share;
   return share + round_up(rest * get_position_maintenance(account, market), get_maintenance(account, group));
 }
 
@@ -315,6 +328,7 @@ void Model::deleverage(AccountIndex account, MarketId market) {
   close_down_ranking(account, market, bankruptcy_price, covered_ticks);
   if (size != 0) rank(market, -sign);
   covered_ticks = 0;
+  has_unpaid_deficit_ |= size != 0;
   close_down_ranking(account, market, mark, covered_ticks);
 }
 
@@ -337,6 +351,7 @@ void Model::liquidate(AccountIndex account, Group group) {
     if (is_settled(market) && get_equity(account, group) >= 0) continue;
     if (get_holding(account, market).size != 0 && needs_backstop(account, group)) deleverage(account, market);
   }
+  has_unpaid_deficit_ = false;
   traders_[account].groups_in_liquidation.erase(group);
   if (get_equity(account, group) < get_required_equity(account, group))
     traders_[account].groups_in_liquidation.insert(group);

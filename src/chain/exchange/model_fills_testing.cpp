@@ -122,7 +122,8 @@ Integer Model::get_reserve(AccountIndex account, MarketId market) const {
     total += deficit.first * deficit.second;
     worst = std::max(worst, abs(size) * deficit.second);
   }
-  return std::min(total, worst);
+  const Integer profit = size.sign() * (get_notional(account, market) - get_holding(account, market).entry_notional);
+  return std::max(std::min(total, worst), listings_[market].reserves_profit ? profit : Integer());
 }
 
 Integer Model::get_usable_equity(AccountIndex account, Group group) const {
@@ -272,7 +273,9 @@ bool Model::would_allow_fill(const Leg& leg, MarketId market, int64_t price, int
             equity * get_maintenance(account, group) >= old_equity * maintenance);
   };
   return allows_change(get_equity(account, group), after.get_equity(account, group)) &&
-         allows_change(get_usable_equity(account, group), after.get_usable_equity(account, group));
+         (get_maintenance(account, group) - maintenance >
+              std::max<Integer>(get_equity(account, group) - after.get_equity(account, group), 0) ||
+          allows_change(get_usable_equity(account, group), after.get_usable_equity(account, group)));
 }
 
 void Model::execute_trade(const Leg& maker, const Leg& taker, MarketId market, int64_t price, int64_t size) {
@@ -383,7 +386,7 @@ AccountView Model::get_view(AccountIndex account) const {
                    to_money(get_equity(account, Group())),
                    to_money(get_initial(account, Group())),
                    to_money(get_maintenance(account, Group())),
-                   to_money(bad_debt_ > 0 ? 0 : get_free_equity(account, Group()).first)};
+                   to_money(bad_debt_ > 0 || has_pending_bankruptcy() ? 0 : get_free_equity(account, Group()).first)};
   for (const OpenOrder& open : orders_) {
     if (open.owner == account) view.open_orders.push_back({open.order, Size(open.filled)});
   }

@@ -59,6 +59,7 @@ struct Listing {
   std::multimap<uint64_t, int64_t> replaced_marks;  // By the height that replaced them.
   Integer funding_index, drawn;
   std::vector<Integer> premiums;
+  bool reserves_profit = false;
   std::multimap<int, std::pair<Integer, Integer>> bankrupt_positions;      // Lots and deficit per lot, by their sign.
   std::map<int, std::pair<uint64_t, std::vector<AccountIndex>>> rankings;  // By the sign of the positions.
 };
@@ -176,6 +177,8 @@ class Model {
   Integer get_impact_excess(MarketId market, int sign, Integer lots) const;
   void run_funding();
   void find_bankrupt_positions();
+  bool has_deficit(MarketId market) const;
+  bool has_pending_bankruptcy() const;
   bool is_suspended(MarketId market) const;
   bool is_due(const PlaceOrder& order) const;
   void fire_trigger(const OpenOrder& open);
@@ -198,6 +201,7 @@ class Model {
   Bug bug_;
   protocol::ProtocolVersion version_ = 1;
   bool has_found_bankrupt_positions_ = false;  // At the current marks, in this block.
+  bool has_unpaid_deficit_ = false;            // In the liquidation of the current group.
   uint64_t height_ = 0;
   uint64_t time_ms_ = 0;
   uint64_t previous_block_time_ms_ = 0;

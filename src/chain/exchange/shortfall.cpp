@@ -43,10 +43,18 @@ void compute_shortfalls(State& state) {
     if (add_bankrupt_positions(state, state.accounts[*index], shortfalls)) state.bankrupt_accounts.push_back(*index);
   }
   for (Market& market : state.markets) {
-    if (market.shortfalls.values == shortfalls[market.id].values) continue;
+    if (market.shortfalls.values == shortfalls[market.id].values && market.reserves_profit == market.is_paused())
+      continue;
+    market.reserves_profit = market.is_paused();
     market.shortfalls = shortfalls[market.id];
     ++state.valuation_epoch;
   }
+}
+
+bool has_pending_bankruptcy(const State& state) {
+  return !state.bankrupt_accounts.empty() && std::ranges::any_of(state.markets, [&](const Market& market) {
+    return market.has_shortfall() && market.is_fresh(state.time_ms);
+  });
 }
 
 }  // namespace tuvalo::exchange

@@ -6,8 +6,11 @@
 
 namespace tuvalo::exchange {
 
-// Recomputes `State::bankrupt_accounts` and each `Market::shortfalls`. It changes no encoded state.
+// Recomputes `State::bankrupt_accounts` and each market's reserves. It changes no encoded state.
 void compute_shortfalls(State& state);
+
+// Whether a liquidation that may leave bad debt is due.
+bool has_pending_bankruptcy(const State& state);
 
 // Call it before anything that can move money between accounts or out of the exchange.
 inline void update_shortfalls(State& state) {

@@ -29,10 +29,9 @@ class PriceGap : public VersionedVenueTest {
 INSTANTIATE_TEST_SUITE_P(Version, PriceGap, testing::Values(2, 3));
 
 TEST_P(PriceGap, ProfitCannotBeWithdrawn) {
-  const AccountIndex bystander = add_account(to_usd(1'000));
+  add_account(to_usd(1'000));
   set_price(130);
   EXPECT_EQ(describe(exchange.withdraw(winner, to_usd(2'700))), version == 2 ? "ok" : "liquidation_pending");
-  EXPECT_EQ(describe(exchange.withdraw(bystander, to_usd(100))), "ok");
   expect_bad_debt_only_in_version_2();
   EXPECT_EQ(get_view(winner).withdrawable, to_usd(version == 2 ? 0 : 2'000));
 }
@@ -45,6 +44,25 @@ TEST_P(PriceGap, ProfitCannotMoveToIsolatedMargin) {
   EXPECT_EQ(apply(winner, TransferIsolatedMargin{other_market, to_usd(2'700)}),
             version == 2 ? "ok" : "liquidation_pending");
   expect_bad_debt_only_in_version_2();
+}
+
+TEST_P(PriceGap, ProfitCannotLeaveThroughAHedgedWinner) {
+  const AccountIndex outer_winner = add_account(to_usd(1'000));
+  ASSERT_TRUE(exchange.deposit(winner, to_usd(1'000)));
+  trade(outer_winner, winner, 100, 100, other_market);
+  for (const MarketId id : {market, other_market}) set_price(150, id);
+  EXPECT_EQ(describe(exchange.withdraw(outer_winner, to_usd(4'000))), version == 2 ? "ok" : "liquidation_pending");
+}
+
+TEST_P(PriceGap, UnpaidDeficitDoesNotPassToAnUnmovedMarket) {
+  const MarketId unmoved_market = add_market(make_test_market("UNMOVED"), 100);
+  const AccountIndex bystander = add_account(to_usd(5'000));
+  for (const AccountIndex account : {winner, loser}) ASSERT_TRUE(exchange.deposit(account, to_usd(1'000)));
+  trade(add_account(to_usd(1'000)), winner, 100, 100, other_market);
+  trade(loser, bystander, 1, 100, unmoved_market);
+  for (const MarketId id : {market, other_market}) set_price(150, id);
+  advance_block();
+  EXPECT_EQ(get_view(bystander).equity == to_usd(5'000), version > 2);
 }
 
 TEST_P(PriceGap, PositionCannotPassToAThinAccount) {
@@ -87,7 +105,8 @@ TEST_P(PriceGap, ProfitStaysWhileLiquidationsTakeSeveralBlocks) {
   advance_block();
   ASSERT_GT(get_position(winner), loser_count / 2);
   exchange = decode<Exchange>(encode(exchange)).value();
-  ASSERT_EQ(describe(exchange.withdraw(winner, get_view(winner).withdrawable)), "ok");
+  EXPECT_EQ(describe(exchange.withdraw(winner, std::max(get_view(winner).withdrawable, Money(1)))),
+            version == 2 ? "ok" : "liquidation_pending");
   expect_bad_debt_only_in_version_2();
 }
 

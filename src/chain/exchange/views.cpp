@@ -4,6 +4,7 @@
 #include "exchange/open_orders.hpp"
 #include "exchange/order_entry.hpp"
 #include "exchange/settings.hpp"
+#include "exchange/shortfall.hpp"
 
 namespace tuvalo::exchange {
 namespace {
@@ -55,13 +56,14 @@ Wide compute_balance(const Account& account) {
 protocol::AccountView make_account_summary(const State& state, AccountIndex account) {
   const Account& owner = state.accounts[account];
   const Margins cross = compute_cross_margins(state, owner);
-  protocol::AccountView view{
-      saturate_money(compute_balance(owner)),
-      saturate_money(compute_equity(state, owner)),
-      saturate_money(cross.equity),
-      saturate_money(cross.initial),
-      saturate_money(cross.maintenance),
-      saturate_money(state.treasury.bad_debt > 0 ? 0 : compute_withdrawal_limit(state, account).amount)};
+  protocol::AccountView view{saturate_money(compute_balance(owner)),
+                             saturate_money(compute_equity(state, owner)),
+                             saturate_money(cross.equity),
+                             saturate_money(cross.initial),
+                             saturate_money(cross.maintenance),
+                             saturate_money(state.treasury.bad_debt > 0 || has_pending_bankruptcy(state)
+                                                ? 0
+                                                : compute_withdrawal_limit(state, account).amount)};
   for (const Position& position : owner.positions) {
     if (!position.is_unused())
       view.positions.push_back(make_position_view(state.markets[position.market], position, cross));

@@ -37,7 +37,9 @@ class RecordApplier {
     if (state_.insurance_deposits.value > 0 && state_.exchange.deposit_to_insurance_fund(state_.insurance_deposits)) {
       context_.result.insurance_deposit = std::exchange(state_.insurance_deposits, {});
     }
-    if (has_new_report_) set_prices();
+    // A market that resumes must not trade at the mark that its pause kept.
+    const bool has_state_change = context_.committee.get_version() >= 3 && !context_.result.market_states.empty();
+    if (has_new_report_ || has_state_change) set_prices();
     return std::move(account_deposits_);
   }
 

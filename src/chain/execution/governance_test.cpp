@@ -49,6 +49,17 @@ TEST_F(Version2GovernanceTest, ALateVoteReopensItsProposal) {
   EXPECT_EQ(get_view().open_proposals.size(), 1);
 }
 
+TEST_F(GovernanceTest, AResumedMarketTakesTheLatestReportsInItsFirstBlock) {
+  pass_state(MarketState::paused);
+  chain.run_block();
+  chain.prices[0] = test_price + 1'000;
+  chain.run_blocks(22);
+  pass_state(MarketState::trading);
+  ASSERT_EQ(chain.state.get_exchange().get_market_status(0).oracle_price, test_price);
+  EXPECT_EQ(get_state_after(1), MarketState::trading);
+  EXPECT_EQ(chain.state.get_exchange().get_market_status(0).oracle_price, chain.prices[0]);
+}
+
 TEST_F(GovernanceTest, TheLimitOfOpenVotesBlocksNoPause) {
   for (int64_t value = 1; value <= 32; ++value)
     EXPECT_EQ(run_request(0, CastVote{make_change("slash_bps", value)}), "ok");

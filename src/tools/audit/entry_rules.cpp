@@ -105,6 +105,8 @@ Decision check_trigger(const ExchangeModel& model, Account& account, const Place
 }
 
 Decision check_withdrawal(const ExchangeModel& model, Account& account, int64_t amount) {
+  const auto is_pending = [&](const Market& market) { return market.has_deficit() && market.is_fresh(model.time_ms); };
+  if (std::ranges::any_of(model.markets, is_pending)) return TradingRefusal::liquidation_pending;
   const Margin margin = model.get_margin(account);
   Int128 notional = 0;
   Int128 stale_notional = 0;

@@ -38,6 +38,7 @@ std::array<Int128, 2> compute_recent_loss(const Market& market, const Position& 
   Int128 loss = 0;
   for (const auto& [height, mark] : market.replaced_marks)
     loss = std::max(loss, market.compute_notional(mark - market.mark, position.size));
+  if (market.state == MarketState::paused) return {0, loss};
   const Int128 part = std::clamp<Int128>(position.cost - market.compute_notional(market.mark, position.size), 0, loss);
   return {part, loss - part};
 }
@@ -150,7 +151,8 @@ Margin ExchangeModel::compute_liquidation_margin(Account& account) const {
   return margin;
 }
 
-int64_t ExchangeModel::compute_bankruptcy_price(const Account& account, MarketId id, const Margin& margin) const {
+int64_t ExchangeModel::compute_bankruptcy_price(const Account& account, MarketId id, const Margin& margin,
+                                                bool omits_rest) const {
   const Market& market = markets[id];
   const Position& position = account.positions.at(id);
   Int128 equity = margin.equity;
@@ -163,7 +165,8 @@ int64_t ExchangeModel::compute_bankruptcy_price(const Account& account, MarketId
     if (deficit > 0) equity_share -= divide_ceiling(deficit * compute_recent_loss(market, position)[part], total_loss);
     equity += deficit;
   }
-  equity_share += divide_floor(equity * market.compute_maintenance_margin(position.size), margin.maintenance);
+  if (!omits_rest)
+    equity_share += divide_floor(equity * market.compute_maintenance_margin(position.size), margin.maintenance);
   const Int128 distance = divide_floor(equity_share, market.compute_notional(1, std::abs(position.size)));
   return static_cast<int64_t>(std::max<Int128>(position.size > 0 ? market.mark - distance : market.mark + distance, 1));
 }
@@ -179,7 +182,12 @@ void ExchangeModel::value_accounts() {
 }
 
 void ExchangeModel::update_deficits() {
-  if (version < 3 || solvent_mark_version == mark_version) return;
+  if (version < 3) return;
+  for (Market& market : markets) {
+    const bool is_paused = market.state == MarketState::paused;
+    if (std::exchange(market.reserves_profit, is_paused) != is_paused) ++mark_version;
+  }
+  if (solvent_mark_version == mark_version) return;
   clear_deficits();
   value_accounts();
   bool has_bankrupt_position = false;

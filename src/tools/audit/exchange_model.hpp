@@ -115,7 +115,9 @@ struct ExchangeModel {
   const Margin& get_margin(Account& account) const;
   // Without the maintenance margin that final settlements will release.
   Margin compute_liquidation_margin(Account& account) const;
-  int64_t compute_bankruptcy_price(const Account& account, MarketId id, const Margin& margin) const;
+  // `omits_rest` leaves out the part of a deficit that no recent loss explains.
+  int64_t compute_bankruptcy_price(const Account& account, MarketId id, const Margin& margin,
+                                   bool omits_rest = false) const;
   // Brings every account's margin up to date.
   void value_accounts();
   // Recomputes each market's `deficits` from all accounts.

@@ -11,6 +11,7 @@ bool needs_backstop(const Margin& margin) { return 3 * margin.equity < 2 * margi
 
 LiquidationChecker::Objection LiquidationChecker::apply_events(Account& account, std::span<const TradingEvent> events) {
   slice_ = {};
+  has_closed_at_mark_ = false;
   fired_order_.reset();
   while (account.events.size() < events.size()) {
     size_t index = account.events.size();
@@ -173,6 +174,8 @@ LiquidationChecker::Objection LiquidationChecker::check_liquidation_terms(Accoun
   if (margin.equity >= margin.maintenance) return "the account has its maintenance margin";
   slice_.needs_backstop = needs_backstop(margin);
   slice_.bankruptcy_price = model_.compute_bankruptcy_price(account, fill.market, margin);
+  if (has_closed_at_mark_ && margin.equity < 0 && model_.version > 2 && !has_fee_for(slice_.bankruptcy_price))
+    slice_.bankruptcy_price = model_.compute_bankruptcy_price(account, fill.market, margin, /*omits_rest=*/true);
   if (fill.fee < 0 && !needs_backstop(margin)) return "the fund pays only below two-thirds of that margin";
   if (has_fee_for(slice_.bankruptcy_price) || (is_unabsorbed && needs_backstop(margin))) return {};
   return fmt::format("its fee does not follow from the bankruptcy price {}", slice_.bankruptcy_price);
@@ -187,6 +190,7 @@ LiquidationChecker::Objection LiquidationChecker::apply_forced_fill(Account& acc
     if (Objection objection = check_liquidation_terms(account, fill)) return objection;
     terms.remaining_size = fill.remaining_size;
     terms.fee = fill.fee;
+    has_closed_at_mark_ |= fill.price == model_.markets[fill.market].mark && fill.fee == 0;
     if (slice_.needs_backstop) ++backstop_counts_[{fill.market, fill.side, fill.price, fill.size}];
   }
   if (fill.type == FillType::auto_deleverage)

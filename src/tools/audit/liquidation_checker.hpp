@@ -54,6 +54,7 @@ class LiquidationChecker {
   uint64_t first_sequence_;
   std::map<std::pair<Side, Priority>, std::pair<TraderIndex, uint64_t>> fired_orders_;  // In their order of firing.
   Slice slice_;
+  bool has_closed_at_mark_ = false;        // Of the current account.
   std::optional<PlaceOrder> fired_order_;  // With its remaining size.
   // By market, side of the liquidated account, price and size: its fills minus those of its counterparties.
   std::map<std::tuple<MarketId, Side, int64_t, int64_t>, int64_t> unmatched_counts_;

@@ -18,7 +18,9 @@ bool Margin::allows_change(const Margin& after) const {
            (after.maintenance <= maintenance &&
             int256_t(new_equity) * maintenance >= int256_t(old_equity) * after.maintenance);
   };
-  return allows_equity(equity, after.equity) && allows_equity(equity - reserve, after.equity - after.reserve);
+  return allows_equity(equity, after.equity) &&
+         (maintenance - after.maintenance > std::max<Int128>(equity - after.equity, 0) ||
+          allows_equity(equity - reserve, after.equity - after.reserve));
 }
 
 int64_t MarketRisk::compute_fee(int64_t price, int64_t size, uint32_t fee_ppm) const {
@@ -46,9 +48,10 @@ Margin MarketRisk::compute_share(const Position& position) const {
   }
   const Int128 funding = divide_ceiling(position.size * (funding_index - position.funding_index), ppb_scale);
   const Deficit& deficit = deficits[position.size > 0 ? 1 : 0];
-  return {compute_notional(mark, position.size) - position.cost - funding,
-          divide_ceiling(notional * initial_bps, bps_scale), compute_maintenance_margin(position.size),
-          std::min(deficit.total, deficit.max_per_lot * std::abs(position.size))};
+  const Int128 profit = compute_notional(mark, position.size) - position.cost;
+  return {
+      profit - funding, divide_ceiling(notional * initial_bps, bps_scale), compute_maintenance_margin(position.size),
+      std::max(std::min(deficit.total, deficit.max_per_lot * std::abs(position.size)), reserves_profit ? profit : 0)};
 }
 
 void Exposure::add_open_size(const MarketRisk& market, Side side, int64_t size) {

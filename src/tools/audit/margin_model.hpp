@@ -32,7 +32,7 @@ struct Margin {
   Int128 equity = 0;
   Int128 initial = 0;
   Int128 maintenance = 0;
-  Int128 reserve = 0;  // What the deleveraging of bankrupt positions may take.
+  Int128 reserve = 0;  // What a bankruptcy or the end of a pause may take.
 
   void add_share(const Margin& share, int sign);
   // Whether a fill may take an account from this margin to `after`.
@@ -52,6 +52,7 @@ struct MarketRisk {
   uint64_t mark_time_ms = 0;
   Int128 funding_index = 0;  // What one long lot has paid, in 10^-9 micro-USD.
   MarketState state = MarketState::trading;
+  bool reserves_profit = false;
   std::array<Deficit, 2> deficits{};  // Of the longs, then the shorts.
 
   bool is_settled() const { return state == MarketState::settled; }
@@ -62,7 +63,8 @@ struct MarketRisk {
   }
   // Whether triggers fire and funding accrues.
   bool is_active(uint64_t time_ms) const { return is_fresh(time_ms) && !is_settled(); }
-  bool is_suspended(uint64_t time_ms) const { return deficits[0].total + deficits[1].total > 0 && is_active(time_ms); }
+  bool has_deficit() const { return deficits[0].total + deficits[1].total > 0; }
+  bool is_suspended(uint64_t time_ms) const { return has_deficit() && is_active(time_ms); }
   bool is_within_band(Side side, int64_t price) const {
     return Int128{get_sign(side)} * (price - mark) * bps_scale <= Int128{mark} * parameters.price_band_bps;
   }
