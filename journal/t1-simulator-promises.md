@@ -5,6 +5,8 @@
 **Fix.** The check takes every promise from the frames that validators send. An outcome of `skipped` counts as a drop. One case is left out: the client reported a refusal and no promise, and so
 told later actions not to wait.
 
-**Test.** `sim.cluster_seeds`.
+**Tests.** `sim.cluster_seeds`, and two directed tests that hold back some of a light trader's submissions for five blocks or more.
+In `CheckerTest.Version2SkipsALateOrderWhosePromiseIsKept` this check, and no other, reports K1: "was dropped, although block N kept its promise". The same
+scenario is clean in `Version3ExecutesALateOrderWhosePromiseIsKept`. A second model wrote them, and read the check.
 
 **Cost.** None in the product.

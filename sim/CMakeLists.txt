@@ -19,6 +19,7 @@ if(NOT TUVALO_SANITIZE)
 endif()
 target_link_libraries(simulate PRIVATE simulator swarm CLI11::CLI11)
 add_test(NAME sim.cluster_seeds COMMAND simulate --count 100 --jobs 2)
+add_test(NAME sim.epoch_change_seeds COMMAND simulate --layer epoch-changes --count 10 --jobs 2)
 # See journal/recovered-batches.md.
 foreach(seed 1009333 1041302 1067715 1063565)
   add_test(NAME sim.recovered_batches_outlive_replay.${seed} COMMAND simulate --seed ${seed} --count 1)
@@ -46,7 +47,7 @@ set_tests_properties(sim.power_loss_of_six_validators_at_the_peak_loses_no_order
 set_property(SOURCE processor_time.cpp PROPERTY COMPILE_DEFINITIONS TUVALO_VERIFY_ITEMS_SYMBOL="${verify_items}"
                                                 TUVALO_APPLY_BLOCK_SYMBOL="${apply_block}"
                                                 TUVALO_FOLLOW_BLOCK_SYMBOL="${follow_block}")
-target_sources(sim_test PRIVATE path_misuse_test.cpp)
+target_sources(sim_test PRIVATE checker_test.cpp path_misuse_test.cpp)
 gtest_discover_tests(sim_test DISCOVERY_MODE PRE_TEST TEST_PREFIX sim. PROPERTIES TIMEOUT 900)
 
 add_executable(weakening_test weakening_test.cpp)

@@ -248,12 +248,16 @@ class Rewriter {
 
 }  // namespace
 
+FrameFilter make_misbehavior_filter(Cluster& cluster, const Host& host, const std::set<Misbehavior>& misbehaviors) {
+  return Rewriter(cluster, host, misbehaviors);
+}
+
 void set_misbehavior(Cluster& cluster, const Host& host, const std::set<Misbehavior>& misbehaviors) {
   FrameFilter& filter = cluster.fabric.edit_conditions(host.id).filter;
   filter = nullptr;
   if (misbehaviors.empty()) return;
   cluster.checker.mark_faulty(host.validator_index);
-  filter = Rewriter(cluster, host, misbehaviors);
+  filter = make_misbehavior_filter(cluster, host, misbehaviors);
 }
 
 void set_path_misuse(Cluster& cluster, HostId host, const std::set<PathMisuse>& misuses, uint64_t percent) {

@@ -25,6 +25,8 @@ TUVALO_NAMED_ENUM(Misbehavior,
                   deal_badly,          // deals wrong secrets, and to some members none
                   flip_bits)           // sends damaged frames
 
+// Does not tell the checker that the host is faulty.
+FrameFilter make_misbehavior_filter(Cluster& cluster, const Host& host, const std::set<Misbehavior>& misbehaviors);
 // Replaces the host's earlier misbehavior. An empty set makes it follow the protocol.
 void set_misbehavior(Cluster& cluster, const Host& host, const std::set<Misbehavior>& misbehaviors);
 

@@ -2,11 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "consensus/restart_rule.hpp"
 #include "protocol/limits.hpp"
 
 namespace tuvalo::sim {
 
 using protocol::Height;
+
+constexpr Duration estimated_age_tolerance = 1500ms;
+constexpr uint64_t max_evidence_delay_blocks = 50;
 
 Checker::Checker(Scheduler& scheduler, const protocol::Genesis& genesis)
     : scheduler_(scheduler), epoch_info_(protocol::create_genesis_committee(genesis).value()->get_info()) {}
@@ -15,6 +19,14 @@ void Checker::report(const std::string& violation) {
   if (!violation_.empty()) return;
   violation_ = fmt::format("{} (at {} ms)", violation, scheduler_.get_now().time_since_epoch() / 1ms);
   spdlog::error("violation: {}", violation_);
+}
+
+bool Checker::is_excused(protocol::ValidatorIndex validator, Height height, uint64_t earlier_block_count) const {
+  const auto [begin, end] = rollbacks_.equal_range(validator);
+  return is_faulty(validator) || std::any_of(begin, end, [&](const auto& entry) {
+           return height >= entry.second.first_height &&
+                  height <= entry.second.last_height.value_or(height) + earlier_block_count;
+         });
 }
 
 void Checker::on_finalized(size_t host, const protocol::BlockPtr& block) {
@@ -59,7 +71,8 @@ void Checker::record_effects(const execution::BlockResult& result) {
   for (const protocol::StakingEvent& event : result.public_result.staking_events) {
     if (event.kind != protocol::StakingEventKind::slashed) continue;
     slashed_.insert(*event.validator);
-    if (!is_excused(*event.validator)) fail("honest validator {} was slashed at height {}", *event.validator, height);
+    if (!is_excused(*event.validator, height, max_evidence_delay_blocks))
+      fail("honest validator {} was slashed at height {}", *event.validator, height);
   }
 }
 
@@ -98,14 +111,20 @@ void Checker::check_drop(const Execution& execution) {
   }
 }
 
-void Checker::check_status(size_t host, const node::ValidatorStatus& status) {
+void Checker::check_status(size_t host, const node::ValidatorStatus& status, Duration clock_error) {
   const Height height = status.finalized_height;
+  for (auto& [validator, rollback] : rollbacks_) {
+    const bool has_recovered =
+        status.is_voting && height > rollback.first_height + consensus::max_promise_lead_rounds + 2;
+    if (validator == host && has_recovered && !rollback.last_height) rollback.last_height = get_finalized_height();
+  }
   if (height > get_executed_height()) return fail("P4: host {} reports height {}, which is not final", host, height);
   const auto block = blocks_.find(height);
   if (block == blocks_.end()) return;
-  if (status.is_age_estimated && status.state == protocol::ChainState::catching_up) return;
+  const bool is_estimate = status.is_age_estimated && status.state == protocol::ChainState::catching_up;
+  const Duration tolerance = is_estimate ? estimated_age_tolerance + clock_error : Duration();
   const Duration age = scheduler_.get_now() - block->second.finalized_at;
-  if (status.age < age) {
+  if (status.age + tolerance < age) {
     fail("P4: host {} reports height {} as {} ms old, but it is {} ms old", host, height, status.age / 1ms, age / 1ms);
   }
 }

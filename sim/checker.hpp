@@ -26,12 +26,14 @@ class Checker {
   }
   const std::string& get_violation() const { return violation_; }
 
-  // An excused validator may be slashed and may break its promises. A faulty one need not catch up either.
-  void excuse(protocol::ValidatorIndex validator) { excused_.insert(validator); }
-  void mark_faulty(protocol::ValidatorIndex validator) { faulty_.insert(validator); }
-  bool is_excused(protocol::ValidatorIndex validator) const {
-    return excused_.contains(validator) || is_faulty(validator);
+  // A validator that gets an old disk may break its promises until it votes past everything that it may have signed.
+  void on_old_disk(protocol::ValidatorIndex validator) {
+    rollbacks_.emplace(validator, Rollback{get_finalized_height()});
   }
+  // A faulty validator is always excused, and need not catch up either.
+  void mark_faulty(protocol::ValidatorIndex validator) { faulty_.insert(validator); }
+  // Whether it may have broken a rule at `height`, or up to `earlier_block_count` blocks before.
+  bool is_excused(protocol::ValidatorIndex validator, protocol::Height height, uint64_t earlier_block_count = 0) const;
   bool is_faulty(protocol::ValidatorIndex validator) const { return faulty_.contains(validator); }
 
   // P1: one block per height.
@@ -43,8 +45,9 @@ class Checker {
   void on_signed(const protocol::OrderId& order_id, const crypto::SignedAction& action, bool is_trader_faulty);
   // P3: the action has not executed and never does.
   void on_dropped(const protocol::OrderId& order_id);
-  // P4: a read names a final height and does not understate its age, unless it says that it cannot bound it.
-  void check_status(size_t host, const node::ValidatorStatus& status);
+  // P4: a read names a final height and does not understate its age. An estimated age rests on wall clocks, which have
+  // differed by up to `clock_error`.
+  void check_status(size_t host, const node::ValidatorStatus& status, Duration clock_error);
 
   protocol::Height get_finalized_height() const;
   protocol::Height get_executed_height() const;
@@ -62,6 +65,11 @@ class Checker {
   struct FinalBlock {
     protocol::BlockPtr block;
     Instant finalized_at;
+  };
+
+  struct Rollback {
+    protocol::Height first_height;
+    std::optional<protocol::Height> last_height{};
   };
 
   using StreamKey = std::tuple<protocol::AccountId, protocol::PublicKey, uint64_t>;
@@ -83,7 +91,7 @@ class Checker {
   Scheduler& scheduler_;
   std::string violation_;
   std::set<protocol::ValidatorIndex> faulty_;
-  std::set<protocol::ValidatorIndex> excused_;
+  std::multimap<protocol::ValidatorIndex, Rollback> rollbacks_;
   protocol::EpochInfo epoch_info_;
   std::map<protocol::Height, FinalBlock> blocks_;
   std::map<std::pair<protocol::Epoch, protocol::Round>, protocol::BlockPtr> blocks_by_round_;

@@ -215,7 +215,12 @@ void Cluster::log_status() const {
 
 void Cluster::run_periodic_checks() {
   for (const Host& host : hosts) {
-    if (host.validator) checker.check_status(host.id, host.validator->get_status());
+    min_clock_skew_ms_ = std::min(min_clock_skew_ms_, host.conditions.clock_skew_ms);
+    max_clock_skew_ms_ = std::max(max_clock_skew_ms_, host.conditions.clock_skew_ms);
+  }
+  const Duration clock_error = (max_clock_skew_ms_ - min_clock_skew_ms_) * 1ms;
+  for (const Host& host : hosts) {
+    if (host.validator) checker.check_status(host.id, host.validator->get_status(), clock_error);
   }
   promises.poll();
   scheduler.run_after(50ms, [this] { run_periodic_checks(); });

@@ -15,6 +15,8 @@ inline constexpr uint16_t sync_port = 2;
 inline constexpr uint16_t client_port = 3;
 // One lot is worth 100 USD at this price.
 inline constexpr protocol::Price oracle_price{1'000'000};
+// No run fills a batch log of this size.
+inline constexpr uint64_t unpruned_body_bytes = 64 << 20;
 
 crypto::SigningKey make_consensus_key(protocol::ValidatorIndex validator);
 // Every validator holds this key too, so that its operator can rotate to it at any time.
@@ -77,6 +79,7 @@ class Cluster {
   // Whether the lane of every honest member has a final batch after `earlier_tips`.
   bool have_lanes_advanced(const protocol::LaneTips& earlier_tips) const;
   void log_status() const;
+  bool may_prune_bodies() const { return max_body_bytes_ < unpruned_body_bytes; }
 
   Scheduler scheduler;
   const protocol::Genesis genesis;
@@ -92,6 +95,9 @@ class Cluster {
 
   bool has_network_threads_;
   uint64_t max_body_bytes_;
+  // Over every host and the whole run so far.
+  int64_t min_clock_skew_ms_ = 0;
+  int64_t max_clock_skew_ms_ = 0;
   lanes::LaneOptions lane_options_;
   std::vector<protocol::Deposit> deposits_;
   std::vector<std::unique_ptr<Process>> processes_;

@@ -26,7 +26,9 @@ struct Options {
 bool run_seed(const Options& options, uint64_t seed) {
   RunReport report;
   if (options.layer == "cluster") {
-    report = run_scenario(seed);
+    report = run_scenario(seed, FaultProfile::mixed);
+  } else if (options.layer == "epoch-changes") {
+    report = run_scenario(seed, FaultProfile::epoch_changes);
   } else if (options.layer == "consensus") {
     report.violation = consensus::run_random_faults(seed);
   } else {
@@ -71,7 +73,7 @@ int main(int argument_count, char** arguments) {
   Options options;
   CLI::App app("Runs Tuvalo on a seeded clock, network and disk, and checks its promises.");
   app.add_option("--layer", options.layer, "What to simulate")
-      ->check(CLI::IsMember({"cluster", "consensus", "adversary"}))
+      ->check(CLI::IsMember({"cluster", "epoch-changes", "consensus", "adversary"}))
       ->capture_default_str();
   app.add_option("--seed", options.first_seed, "The first seed")->capture_default_str();
   app.add_option("--count", options.seed_count, "How many consecutive seeds to run")->check(CLI::PositiveNumber);

@@ -107,7 +107,7 @@ void PromiseAuditor::index_batch(const Block& block, const VerifiedBatch& verifi
 }
 
 void PromiseAuditor::judge_promise(const Block& block, const PromisedLeaves& promised) {
-  const bool is_honest = !checker_.is_excused(block.proposer);
+  const bool is_honest = !checker_.is_excused(block.proposer, block.height);
   for (size_t i = 0; i < promised.leaves.size(); ++i) {
     bool is_carried = false;
     bool has_valid_copy = false;
@@ -166,6 +166,9 @@ bool PromiseAuditor::advance_case(Case& open_case) {
   const auto evidence = assemble_broken_promise(*committees_.back(), open_case.request, open_case.replies);
   if (!evidence) {
     if (!is_unprovable(open_case)) return false;
+    if (!cluster_.may_prune_bodies()) {
+      checker_.fail("the promise that block {} broke is unprovable, although nothing was pruned", open_case.height);
+    }
     ++unprovable_count_;
     return true;
   }

@@ -21,7 +21,7 @@ TUVALO_NAMED_ENUM(Fault, kill, restart, cut_power, cut_all_power, tear_write, pa
 
 // Validator 0 may be Byzantine, and the last genesis validator may lose its disk. In a set of four or five only one of
 // them is faulty. Their stake stays under a third, even after an honest validator has left and another is jailed.
-ClusterOptions draw_options(uint64_t seed) {
+ClusterOptions draw_options(uint64_t seed, FaultProfile profile) {
   std::mt19937_64 random(~seed);
   ClusterOptions options{seed};
   options.stakes_usd.resize(std::array{4, 4, 4, 5, 5, 7}[random() % 6]);
@@ -35,14 +35,18 @@ ClusterOptions draw_options(uint64_t seed) {
   if (random() % 3 == 0) options.max_pool_bytes = 0;
   // At the middle value, lanes switch back and forth.
   options.max_guard_push_orders_per_second = std::array{0, 100, 500'000}[random() % 3];
-  if (seed % 2 == 0) options.max_body_bytes = 64 << 20;  // Nothing is pruned.
+  if (seed % 2 == 0) options.max_body_bytes = unpruned_body_bytes;
+  if (profile == FaultProfile::epoch_changes) options.epoch_blocks = protocol::min_epoch_blocks;
   return options;
 }
 
 class Scenario {
  public:
-  explicit Scenario(uint64_t seed)
-      : cluster_(draw_options(seed)), scheduler_(cluster_.scheduler), checker_(cluster_.checker), operators_(cluster_) {
+  Scenario(uint64_t seed, FaultProfile profile)
+      : cluster_(draw_options(seed, profile)),
+        scheduler_(cluster_.scheduler),
+        checker_(cluster_.checker),
+        operators_(cluster_) {
     const size_t validator_count = cluster_.hosts.size();
     const bool has_byzantine = scheduler_.draw_chance(55);
     if (has_byzantine) byzantine_ = &cluster_.hosts.front();
@@ -59,6 +63,10 @@ class Scenario {
       if (scheduler_.draw_chance(50)) faults_.push_back(static_cast<Fault>(fault));
     }
     faults_.insert(faults_.end(), {Fault::heal, Fault::misbehave, Fault::damage_disk});
+    if (profile == FaultProfile::epoch_changes) {
+      faults_ = {Fault::cut_power, Fault::cut_all_power, Fault::tear_write, Fault::damage_disk, Fault::heal};
+      epoch_change_percent_ = 70;
+    }
   }
 
   RunReport run() {
@@ -258,7 +266,7 @@ class Scenario {
     if (choice == 1) {
       spdlog::info("host {} gets an old disk", host.id);
       // A rollback that no peer can contradict during a halt counts toward the faulty third.
-      checker_.excuse(host.validator_index);
+      checker_.on_old_disk(host.validator_index);
       cluster_.replace_disk(host, backup_->copy_disk());
     } else if (choice == 2) {
       spdlog::info("host {} gets an empty disk", host.id);
@@ -379,6 +387,6 @@ class Scenario {
 
 }  // namespace
 
-RunReport run_scenario(uint64_t seed) { return Scenario(seed).run(); }
+RunReport run_scenario(uint64_t seed, FaultProfile profile) { return Scenario(seed, profile).run(); }
 
 }  // namespace tuvalo::sim

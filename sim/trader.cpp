@@ -166,14 +166,12 @@ void Trader::check_history() {
   for (const auto& [id, state] : orders_) {
     // A client that reports a refusal in place of a promise has told later actions not to wait for the order.
     if (is_faulty_ || refused_ids_.contains(id)) continue;
-    // A trader who misses the refusal of an unregistered account is told of a drop, which Checker::check_drop() judges.
     const Checker::Execution* execution = checker_.find_execution(id);
-    if (execution != nullptr && !execution->is_registered) continue;
     const bool was_skipped = execution != nullptr && execution->outcome.refusal == Refusal(ActionRefusal::skipped);
     if (state != OrderState::dropped && !was_skipped) continue;
     for (const Promise& promise : cluster_.promises.list_promises(id)) {
       const BlockPtr block = checker_.find_block(promise.epoch, promise.round);
-      const bool is_kept = block && !block->is_epoch_tail && !checker_.is_excused(block->proposer);
+      const bool is_kept = block && !block->is_epoch_tail && !checker_.is_excused(block->proposer, block->height);
       if (is_kept && block->height <= expiry_heights_.at(id)) {
         checker_.fail("P3: order {} of trader {} was dropped, although block {} kept its promise", format_id(id), host_,
                       block->height);

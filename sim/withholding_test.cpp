@@ -19,12 +19,13 @@ Message* find_message(PeerMessage& message) {
 
 class WithholdingCluster : public Cluster {
  public:
-  // Returns once the lane of validator 0 has a flow of orders.
-  WithholdingCluster(uint64_t seed, std::vector<uint64_t> stakes_usd)
+  // Returns once the lane of validator 0 has a flow of orders. `pushes_to_guards` selects the default configuration.
+  WithholdingCluster(uint64_t seed, std::vector<uint64_t> stakes_usd, bool pushes_to_guards)
       : Cluster({.seed = seed,
                  .stakes_usd = std::move(stakes_usd),
                  .epoch_blocks = 10'000,
-                 .max_guard_push_orders_per_second = 0}) {
+                 .max_guard_push_orders_per_second =
+                     pushes_to_guards ? ClusterOptions().max_guard_push_orders_per_second : 0}) {
     start_all();
     EXPECT_TRUE(scheduler.run_until([&] { return has_caught_up(Height(40)); }, 30s));
     generator.emplace(*this, 32, 0);
@@ -73,8 +74,8 @@ class WithholdingCluster : public Cluster {
 
 // One honest validator checks batches long before its disk has their witnesses. Returns whether every honest validator
 // executes the blocks that were final at the power loss.
-bool run_power_loss(uint64_t seed) {
-  WithholdingCluster cluster(seed, std::vector<uint64_t>(4, 10'000));
+bool run_power_loss(uint64_t seed, bool pushes_to_guards) {
+  WithholdingCluster cluster(seed, std::vector<uint64_t>(4, 10'000), pushes_to_guards);
   cluster.start_withholding([](PeerMessage&) {});
   Host& slow_host = cluster.hosts[1 + seed % 3];
   slow_host.conditions.disk_latency = 5s;
@@ -90,45 +91,64 @@ bool run_power_loss(uint64_t seed) {
 }
 
 TEST(Withholding, NoFinalBlockWaitsForGoodAfterPowerLossOnEveryHost) {
-  for (uint64_t seed = 0; seed < 12; ++seed) EXPECT_TRUE(run_power_loss(seed)) << seed;
+  for (const bool pushes_to_guards : {false, true}) {
+    for (uint64_t seed = 0; seed < 12; ++seed)
+      EXPECT_TRUE(run_power_loss(seed, pushes_to_guards)) << seed << ", " << pushes_to_guards;
+  }
 }
 
 TEST(Withholding, AWeakerRuleLosesWitnessesInThatPowerLoss) {
   for (const Weakening weakening : {Weakening::verdict_counts_as_synced, Weakening::only_checkers_guard}) {
     active_weakening = weakening;
     uint64_t seed = 0;
-    while (seed < 12 && run_power_loss(seed)) ++seed;
+    while (seed < 12 && run_power_loss(seed, /*pushes_to_guards=*/false)) ++seed;
     EXPECT_LT(seed, 12) << get_name(weakening);
     fmt::print("{}: seed {} halts\n", get_name(weakening), seed);
   }
   active_weakening = Weakening::none;
 }
 
-// The parameter is whether the ingress dies as soon as its batch is proposed.
-class WithheldLane : public testing::TestWithParam<bool> {};
+enum class IngressDeath : uint8_t { never, after_sending, after_proposal };
+
+// The second parameter is `pushes_to_guards`.
+class WithheldLane : public testing::TestWithParam<std::tuple<IngressDeath, bool>> {};
 
 TEST_P(WithheldLane, FailsOneProposal) {
+  const IngressDeath death = std::get<0>(GetParam());
   // Validator 0 has too little stake to lead. Every leader gets its entries, and nobody its witnesses.
-  WithholdingCluster cluster(0, {10'000, 9'000'000, 9'000'000, 9'000'000, 9'000'000, 9'000'000, 9'000'000});
+  WithholdingCluster cluster(0, {10'000, 9'000'000, 9'000'000, 9'000'000, 9'000'000, 9'000'000, 9'000'000},
+                             std::get<1>(GetParam()));
+  const auto cut_power = [&] { cluster.cut_power(cluster.hosts[0]); };
+  std::optional<bool> was_dead_at_proposal;
   std::map<protocol::Round, Height> proposed_heights;
   std::optional<uint64_t> withheld_sequence;
   cluster.watch_proposals([&](const protocol::Block& block) {
     proposed_heights[block.round] = block.height;
-    if (GetParam() && withheld_sequence && get_lane_tip(block.payload.lane_tips, 0).sequence >= withheld_sequence)
-      cluster.scheduler.run_after(0ms, [&] { cluster.cut_power(cluster.hosts[0]); });
+    if (!withheld_sequence || get_lane_tip(block.payload.lane_tips, 0).sequence < withheld_sequence) return;
+    if (!was_dead_at_proposal) was_dead_at_proposal = !cluster.hosts[0].validator;
+    if (death == IngressDeath::after_proposal) cluster.scheduler.run_after(0ms, cut_power);
   });
+  // Starting right after a proposal leaves a whole slot between the first withheld batch and the next proposal.
+  if (death == IngressDeath::after_sending) {
+    ASSERT_TRUE(cluster.scheduler.run_until([&] { return !proposed_heights.empty(); }, 1s));
+  }
   cluster.start_withholding([&](PeerMessage& message) {
     auto* batch = find_message<lanes::Message, lanes::BatchMessage>(message);
-    if (batch != nullptr && std::exchange(batch->witnesses, std::nullopt) && !withheld_sequence)
-      withheld_sequence = batch->batch->header.sequence;
+    if (batch == nullptr || !std::exchange(batch->witnesses, std::nullopt) || withheld_sequence) return;
+    withheld_sequence = batch->batch->header.sequence;
+    if (death == IngressDeath::after_sending) cluster.scheduler.run_after(3ms, cut_power);
   });
   EXPECT_TRUE(cluster.wait_for_blocks(40));
+  EXPECT_EQ(was_dead_at_proposal, death == IngressDeath::after_sending);
   const uint64_t height_count = (proposed_heights.rbegin()->second - proposed_heights.begin()->second).value + 1;
   EXPECT_EQ(proposed_heights.size(), height_count + 1);
   EXPECT_EQ(cluster.checker.get_violation(), "");
 }
 
-INSTANTIATE_TEST_SUITE_P(FaultyOrDead, WithheldLane, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(FaultyOrDead, WithheldLane,
+                         testing::Combine(testing::Values(IngressDeath::never, IngressDeath::after_sending,
+                                                          IngressDeath::after_proposal),
+                                          testing::Bool()));
 
 }  // namespace
 }  // namespace tuvalo::sim

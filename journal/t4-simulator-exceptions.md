@@ -1,0 +1,17 @@
+# T4: exceptions that were added to the simulator's checks after failing runs
+
+**Found by** an independent reviewer (a model).
+
+| Exception | Repair | Planted violation |
+|---|---|---|
+| Any number of broken promises could be "unprovable" | One fails the run unless bodies may be pruned, which is K26. Even seeds prune nothing | In a temporary build whose auditor saw no replies and no batches, seeds 126 and 150 failed for this reason |
+| The kept-promise check left out unregistered accounts | Removed | The check's own, in [T1](t1-simulator-promises.md) |
+| An estimated age was not checked | It may be low by 1.5 s plus the spread of the clocks in the run, much as before the exception | `CheckerTest.AnEstimatedAgeMayBeTooLowOnlyByTheClockError` |
+| An old disk excused its validator for the whole run | It does so from then until the validator votes and has 19 more blocks. A slash may follow 50 blocks later | `CheckerTest.AnOldDiskExcusesNoPromiseThatIsBrokenAfterRecovery` |
+
+Two exceptions stay. A faulty trader that has not registered stops misusing the direct path when the faults end: no promise covers a
+registration that is never sent to an ingress. `Checker::check_drop` accepts a drop for a refused action of an unregistered account, which is K14.
+
+**What the checks then found.** Nothing, in 1,104 `cluster` seeds from 0 on and 400 `epoch-changes` seeds, each run once.
+
+**Cost.** None in the product.
