@@ -1,10 +1,10 @@
 // A devnet with gateways, in a process that can connect to loopback only.
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
+import { readFile, rm } from "node:fs/promises";
 import net from "node:net";
 import { join } from "node:path";
 
-import { Devnet, waitUntil } from "../harness/devnet.js";
+import { Devnet, runTuvalo, waitUntil } from "../harness/devnet.js";
 import { Gateway } from "../harness/gateway.js";
 
 // Every TCP and TLS client in Node ends up here, before any name is resolved.
@@ -25,6 +25,14 @@ tick_lot_value_micro_usd = 100, min_notional_micro_usd = 10000000, maker_fee_ppm
 tiers = [{notional_floor_micro_usd = 0, initial_margin_bps = 500, maintenance_margin_bps = 250}]}`;
 }
 
+export const SNAPSHOT_BLOCKS = 20;
+
+export async function stopProcess({ pid }, signal = "SIGTERM") {
+  process.kill(pid, signal);
+  const hasExited = async () => /^$|\) Z /.test(await readFile(`/proc/${pid}/stat`, "utf8").catch(() => ""));
+  await waitUntil(`process ${pid} has exited`, hasExited);
+}
+
 export class GatewayDevnet {
   static async start(...options) {
     const markets = `markets=[${["BTCUSDC", "ETHUSDC"].map(formatMarket)}]`;
@@ -42,6 +50,31 @@ export class GatewayDevnet {
 
   async startGateway(traderIndex) {
     return new Gateway(JSON.parse(await this.devnet.runCommand("gateway", "--trader", traderIndex)));
+  }
+
+  /** Runs a terminal command as a trader, and returns its JSON report. */
+  async runTerminal(traderIndex, commandLine) {
+    const options = ["--json", "--devnet", this.devnet.directory, "--trader", traderIndex];
+    return JSON.parse(await runTuvalo(...commandLine.split(" "), ...options));
+  }
+
+  async stopValidators() {
+    await Promise.all(this.validators.map((validator) => stopProcess(validator)));
+  }
+
+  /** Equivalent to an outage longer than the retention of updates. Needs `--snapshot-blocks SNAPSHOT_BLOCKS`. */
+  async pruneUpdates() {
+    await this.waitForHeight((await this.getHeight()) + 3 * SNAPSHOT_BLOCKS);
+    await this.stopValidators();
+    for (const { data_dir: directory } of this.validators)
+      await rm(join(directory, "results/updates"), { recursive: true });
+    await this.startValidators();
+  }
+
+  voteWithQuorum(...options) {
+    const getKeys = (index) => ["--keys", join(this.devnet.directory, `validator-${index}/keys`)];
+    const url = this.validators[0].http_url;
+    return Promise.all([0, 1, 2].map((index) => runTuvalo("vote", ...options, "--url", url, ...getKeys(index))));
   }
 
   signalValidators(signal, count = Infinity) {

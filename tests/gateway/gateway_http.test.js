@@ -144,9 +144,9 @@ async function tradeUntilRevoked(context) {
   const [apiKey, apiSecret] = (await readFile(join(directory, "data/credentials.toml"), "utf8")).match(/[0-9a-f]{64}/g);
   const bot = new Gateway({ url: `http://${address}`, api_key: apiKey, api_secret: apiSecret });
   const placeWithBot = () => bot.call("POST", "/fapi/v1/order", { ...ORDER, newOrderRespType: "RESULT" });
-  const { orderId } = await placeWithBot();
-  const findOrder = async () => (await gateway.call("GET", "/fapi/v1/order", { orderId })).clientOrderId;
-  assert.equal(await waitUntil("the account's other gateway shows the order", findOrder), `external_${orderId}`);
+  const { orderId, chainOrderId } = await placeWithBot();
+  const findOrder = async () => (await gateway.call("GET", "/fapi/v1/order", { orderId: chainOrderId })).clientOrderId;
+  assert.equal(await waitUntil("the account's other gateway shows the order", findOrder), `external_${chainOrderId}`);
   assert.equal(
     (await bot.call("GET", "/fapi/v1/openOrders")).length,
     (await gateway.call("GET", "/fapi/v1/openOrders")).length,

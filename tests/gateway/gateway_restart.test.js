@@ -6,11 +6,10 @@ import { after, before, describe, it } from "node:test";
 
 import { connectTrader, makeOrder, readKeys, timeoutMs } from "../../sdk/typescript/test/support.js";
 import { waitUntil } from "../harness/devnet.js";
-import { GatewayDevnet } from "./gateway_devnet.js";
+import { GatewayDevnet, SNAPSHOT_BLOCKS } from "./gateway_devnet.js";
 
 const ORDER = { symbol: "BTCUSDC", side: "BUY", type: "MARKET", quantity: "0.001" };
 const ORDER_COUNT = 200;
-const SNAPSHOT_BLOCKS = 20;
 let devnet, maker;
 
 function placeOrder(gateway, name, responseType) {
@@ -120,15 +119,6 @@ async function retryAfterPowerLoss() {
   assert.equal(await getPositionLots(gateway), initialLots + 1);
 }
 
-// Equivalent to an outage longer than the retention of updates.
-async function pruneUpdates() {
-  await devnet.waitForHeight((await devnet.getHeight()) + 3 * SNAPSHOT_BLOCKS);
-  await devnet.devnet.runCommand("down");
-  for (const { data_dir: directory } of devnet.validators)
-    await rm(join(directory, "results/updates"), { recursive: true });
-  await devnet.startValidators();
-}
-
 async function retryAfterTheChainForgotTheId() {
   let gateway = await devnet.startGateway(2);
   const journal = join(dirname(gateway.config_file), "data/journal");
@@ -147,7 +137,7 @@ async function retryAfterTheChainForgotTheId() {
     await Promise.all(Array.from({ length: 200 }, () => placeNext().waitUntilFinal(timeoutMs)));
     return (await other.readAccount()).usedIdRuns.every(({ last }) => last < 2n ** 62n);
   }).finally(() => other.close());
-  await pruneUpdates();
+  await devnet.pruneUpdates();
   await rm(journal, { recursive: true });
   await rename(`${journal}.old`, journal);
 
@@ -195,5 +185,14 @@ describe("a killed gateway", () => {
   it("reports the maker fills that it missed", reportMissedFills);
   it("refuses the retry of an order that a power loss took from the journal", retryAfterPowerLoss);
   it("reports an order that reached no validator as expired", reportDrop);
+});
+
+// From protocol version 3 on, it takes over 10,000 orders of another gateway to make the chain forget an id.
+describe("a killed gateway on a chain that forgets ids", () => {
+  before(async () => {
+    devnet = await GatewayDevnet.start("--snapshot-blocks", SNAPSHOT_BLOCKS, "--set-chain", "protocol_version=2");
+    await devnet.runTerminal(0, "order place sell 1 BTCUSDC --price 100000");
+  });
+  after(() => devnet?.stop());
   it("sends no named order while the chain cannot show which ids a power loss took", retryAfterTheChainForgotTheId);
 });

@@ -4,9 +4,7 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { writeFile } from "node:fs/promises";
 import { dirname, join } from "node:path";
-import { after, afterEach, before, test } from "node:test";
-
-import { chromium } from "playwright-core";
+import { after, before, test } from "node:test";
 
 import { GatewayDevnet } from "../gateway/gateway_devnet.js";
 import {
@@ -17,6 +15,7 @@ import {
   tuvaloProgram,
   waitUntil,
 } from "../harness/devnet.js";
+import { loseOrderReply, openPage, submitOrder, waitForRow, waitForText } from "./browser_testing.js";
 
 const markup = "<img src=x onerror=alert(1)><b>bold</b>";
 const listedMarket = `name = "SOLUSDC"
@@ -26,9 +25,7 @@ lot_mantissa = 1
 lot_decimals = 1
 tick_lot_value_micro_usd = 1000
 `;
-const pageProblems = [];
 let cluster;
-let browser;
 let gateway;
 let counterparty;
 let observerUrl;
@@ -38,55 +35,9 @@ before(async () => {
   process.env.XDG_STATE_HOME = cluster.devnet.scratchDirectory;
   [gateway, counterparty] = await Promise.all([0, 1].map((index) => cluster.startGateway(index)));
   observerUrl = (await cluster.devnet.readNodes()).observers[0].http_url;
-  browser = await chromium.launch({
-    executablePath: process.env.CHROMIUM ?? (await runProgram("sh", ["-c", "command -v chromium"])).trim(),
-    args: ["--disable-gpu", "--disable-quic"],
-  });
 });
 
-afterEach(async () => {
-  await Promise.all(browser.contexts().map((context) => context.close()));
-  assert.deepEqual(pageProblems.splice(0), []);
-});
-
-after(async () => {
-  await browser?.close();
-  await cluster?.stop();
-});
-
-/** The test fails if the page throws, opens a dialog, breaks its security policy or calls another origin. */
-async function openPage(url) {
-  const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
-  page.setDefaultTimeout(120_000);
-  page.on("pageerror", (error) => pageProblems.push(error.message));
-  page.on("dialog", (dialog) => pageProblems.push(`dialog: ${dialog.message()}`));
-  page.on("console", (message) => /Security Policy|Trusted/.test(message.text()) && pageProblems.push(message.text()));
-  page.on("request", (request) => request.url().startsWith(new URL(url).origin) || pageProblems.push(request.url()));
-  await page.goto(url);
-  return page;
-}
-
-/** Waits for a row of the table in `#id` that contains all of `texts`, and returns its cells' texts by heading. */
-async function waitForRow(page, id, ...texts) {
-  const findRow = ([tableId, expectedTexts]) => {
-    const getTexts = (cells) => Array.from(cells, (cell) => cell.textContent);
-    const rows = Array.from(document.querySelectorAll(`#${tableId} tr`), (row) => getTexts(row.cells));
-    const cells = rows.slice(1).find((row) => expectedTexts.every((text) => row.includes(text)));
-    return cells && Object.fromEntries(cells.map((text, index) => [rows[0][index], text]));
-  };
-  return waitUntil(`#${id} has a row with ${texts}`, () => page.evaluate(findRow, [id, texts]));
-}
-
-const waitForText = (page, id, text) => page.locator(`#${id}`, { hasText: text }).waitFor();
-
-async function submitOrder(page, { side = "Buy", type = "LIMIT", ...fields }) {
-  await waitForText(page, "market-name", "BTCUSDC");
-  await page.locator("#submit-order:enabled").waitFor();
-  await page.getByRole("radio", { name: side }).check();
-  await page.selectOption("#order-type", type);
-  for (const [id, value] of Object.entries(fields)) await page.fill(`#${id}`, value);
-  await page.click("#submit-order");
-}
+after(() => cluster?.stop());
 
 function placeCounterpartyOrder(side) {
   const terms = { symbol: "BTCUSDC", side, type: "LIMIT", price: "100000", quantity: "0.02" };
@@ -96,17 +47,6 @@ function placeCounterpartyOrder(side) {
 async function searchExplorer(explorer, text) {
   await explorer.fill("#search-text", text);
   await explorer.press("#search-text", "Enter");
-}
-
-function voteWithQuorum(...options) {
-  const getKeys = (index) => ["--keys", join(cluster.devnet.directory, `validator-${index}/keys`)];
-  const url = cluster.validators[0].http_url;
-  return Promise.all([0, 1, 2].map((index) => runTuvalo("vote", ...options, "--url", url, ...getKeys(index))));
-}
-
-async function readReport(trader, commandLine) {
-  const account = ["--devnet", cluster.devnet.directory, "--trader", trader];
-  return JSON.parse(await runTuvalo(...commandLine.split(" "), "--json", ...account));
 }
 
 function placeRestingOrder(id) {
@@ -186,16 +126,12 @@ test("resting and stop orders can be cancelled, and refusals name their cause", 
 
 test("after a lost reply, the ticket says that the outcome is unknown, and a retry does not execute twice", async () => {
   const page = await openPage(counterparty.page_url);
-  await page.route("**/fapi/v1/order?*", (route) => route.fetch().then(() => route.abort()), { times: 1 });
-  await submitOrder(page, { price: "98000", size: "0.01" });
-  await waitForText(page, "ticket-message", "The outcome is unknown");
+  await loseOrderReply(page, { price: "98000", size: "0.01" });
   await page.click("#submit-order");
   await waitForText(page, "ticket-message", "duplicated");
   assert.equal((await counterparty.call("GET", "/fapi/v1/openOrders")).length, 1);
 
-  await page.route("**/fapi/v1/order?*", (route) => route.fetch().then(() => route.abort()), { times: 1 });
-  await submitOrder(page, { price: "97000", size: "0.01" });
-  await waitForText(page, "ticket-message", "The outcome is unknown");
+  await loseOrderReply(page, { price: "97000", size: "0.01" });
   await submitOrder(page, { price: "96000", size: "0.01" });
   await waitForRow(page, "activity", "96,000.0", "Open");
 });
@@ -222,7 +158,7 @@ test("the page's commands deposit and withdraw, and the statement shows both alt
   await waitForRow(page, "activity", "Deposit", "+10,000.00");
   await page.getByRole("radio", { name: "Recent orders" }).check();
   const accountId = await page.textContent("#account-identity .hash");
-  for (const trader of [0, 1, 2, 3]) assert.notEqual((await readReport(trader, "balance")).account, accountId);
+  for (const trader of [0, 1, 2, 3]) assert.notEqual((await cluster.runTerminal(trader, "balance")).account, accountId);
 
   await page.getByRole("button", { name: "Deposit or withdraw" }).click();
   await page.fill("#withdrawal-amount", "1000");
@@ -251,7 +187,7 @@ test("a market listed after the genesis has its name, units and state everywhere
     join(cluster.devnet.scratchDirectory, name),
   );
   await writeFile(marketFile, listedMarket);
-  await voteWithQuorum("market", "--file", marketFile);
+  await cluster.voteWithQuorum("market", "--file", marketFile);
   const explorer = await openPage(observerUrl);
   await waitForRow(explorer, "prices", "SOLUSDC");
   await cluster.setPrice(2, 20_000);
@@ -270,22 +206,24 @@ test("a market listed after the genesis has its name, units and state everywhere
   context.after(() => maker.kill("SIGKILL"));
   await waitUntil(
     "the example bot's quote has filled",
-    async () => (await readReport(0, "order place buy 1.5 SOLUSDC --price market")).status === "filled",
+    async () => (await cluster.runTerminal(0, "order place buy 1.5 SOLUSDC --price market")).status === "filled",
   );
   maker.kill("SIGINT");
   await once(maker, "exit");
 
   for (const [command, state] of Object.entries({ pause: "Paused", delist: "Delisted", settle: "Settled" })) {
-    await voteWithQuorum(command, "SOLUSDC");
+    await cluster.voteWithQuorum(command, "SOLUSDC");
+    // A delisting applies once the pause ends.
+    if (command === "delist") await cluster.voteWithQuorum("resume", "SOLUSDC");
     await waitForRow(explorer, "prices", "SOLUSDC", state);
     await waitForText(page, "market-name", `SOLUSDC ${state}`);
     await waitForText(page, "market-restriction", state.toLowerCase());
-    assert.equal((await readReport(0, "markets")).markets[2].state, state.toLowerCase());
+    assert.equal((await cluster.runTerminal(0, "markets")).markets[2].state, state.toLowerCase());
   }
   await page.getByRole("radio", { name: "Statement" }).check();
   const entry = await waitForRow(page, "activity", "Settlement fill", "SOLUSDC", "Sell", "200.00", "1.5");
 
-  await writeFile(viewerFile, await cluster.devnet.runCommand("viewer-key", "--trader", 0));
+  await writeFile(viewerFile, await cluster.devnet.runCommand("viewer-key", "--trader", 0), { mode: 0o600 });
   const readCsv = (...range) =>
     runTuvaloToExit(["history", "--viewer-key-file", viewerFile, "--url", observerUrl, "--format", "csv", ...range]);
   const [date] = entry["Time, UTC"].split(" ");

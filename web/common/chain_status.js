@@ -18,6 +18,13 @@ const pageTitle = document.title;
 function describeStatus(status, serverName) {
   if (!status) return ["bad", "Disconnected", `The ${serverName} does not answer. Everything below is out of date.`];
   if (status.state === "live") return ["good", "Live", ""];
+  if (status.state === "unauthorized") {
+    return [
+      "bad",
+      "Key not authorized",
+      `The ${serverName}'s key is revoked or expired. Everything below is out of date.`,
+    ];
+  }
   const age = `${status.is_age_estimated ? "an estimated " : ""}${formatDuration(status.age_ms)}`;
   const lastBlock = `block ${formatDecimal(status.finalized_height)}, ${age} ago`;
   if (status.state !== "stalled") return ["warning", "Catching up", `The ${serverName} is at ${lastBlock}.`];

@@ -1,5 +1,5 @@
 // The gateway's API. The page holds the gateway's credentials, never a key of the account.
-import { fetchJson } from "../common/polling.js";
+import { fetchJson, ReplyError } from "../common/polling.js";
 
 /**
  * @typedef {{apiKey: string, apiSecret: string}} Credentials
@@ -11,10 +11,30 @@ import { fetchJson } from "../common/polling.js";
  *   totalInitialMargin: string, totalMaintMargin: string, availableBalance: string, positions: Position[],
  *   assets: {maxWithdrawAmount: string}[]}} Account
  * @typedef {{clientOrderId: string, symbol: string, side: string, type: string, status: string, price: string,
- *   stopPrice: string, origQty: string, executedQty: string, avgPrice: string, reduceOnly: boolean, time: number,
- *   stage: string, reason: ?string, reasonText?: ?string,
+ *   stopPrice: string, origQty: string, executedQty: ?string, origType: string, reduceOnly: boolean, time: number,
+ *   updateTime: number, stage: string, reason: ?string, reasonText?: ?string,
  *   submitTimeUs: ?number, preconfirmedTimeUs: ?number, savedTimeUs: ?number, height: ?number}} Order
  */
+
+export const errorCodes = {
+  unavailable: -1001,
+  unknownOutcome: -1007,
+  timestamp: -1021,
+  noSuchOrder: -2013,
+  notAuthorized: -2015,
+  duplicateId: -4116,
+};
+
+/** @param {Order} order */
+export const hasOutcome = ({ stage }) => ["saved", "dropped", "unknown"].includes(stage);
+/** @param {Order} order */
+export const isOpen = ({ stage, status }) => stage === "saved" && ["NEW", "PARTIALLY_FILLED"].includes(status);
+/** @param {Order} order */
+export const hadNoEffect = ({ stage, status, reason }) =>
+  stage === "dropped" || status === "REJECTED" || reason === "cancelled_before_arrival";
+/** @param {Order} order */
+export const hasEndedUnfilled = (order) =>
+  hasOutcome(order) && !isOpen(order) && Number(order.executedQty ?? NaN) === 0;
 
 const storageKey = "credentials";
 // Longer than the gateway's own limit for a reply, so that its explanation arrives first.
@@ -54,6 +74,16 @@ export class Gateway {
     return fetchJson(`${path}?${query}&signature=${signature}`, options, slowRequestTimeoutMs);
   }
 
+  /** Resolves to null if no order has this client order id. @type {(id: string) => Promise<?Order>} */
+  async fetchOrder(id) {
+    try {
+      return await this.sendRequest("GET", "fapi/v1/order", { origClientOrderId: id });
+    } catch (error) {
+      if (error instanceof ReplyError && error.code === errorCodes.noSuchOrder) return null;
+      throw error;
+    }
+  }
+
   /** Resting orders, and orders that wait for a trigger, in one form. @returns {Promise<Order[]>} */
   async fetchOpenOrders() {
     /** @type {[Order[], Record<string, unknown>[]]} */
@@ -66,6 +96,7 @@ export class Gateway {
         ...order,
         clientOrderId: order.clientAlgoId,
         type: order.orderType,
+        origType: order.orderType,
         stopPrice: order.triggerPrice,
         origQty: order.quantity,
         time: order.createTime,

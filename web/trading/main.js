@@ -12,7 +12,7 @@ async function logIn() {
   if (credentials) {
     const gateway = new Gateway(credentials);
     try {
-      await gateway.sendRequest("GET", "tuvalo/v1/orders", { limit: "1" });
+      await gateway.sendRequest("GET", "tuvalo/v1/account");
       workspace ??= new Workspace(gateway);
     } catch (error) {
       setContent("login-message", getErrorMessage(error));

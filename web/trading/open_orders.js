@@ -1,7 +1,7 @@
 // The table of open orders, and the fate of each cancel that was sent from it.
 import { createElement, createSpan, getElement, onAction, setContent, setTable } from "../common/dom.js";
-import { formatName } from "../common/format.js";
-import { formatPrice, maxRowCount, orderTermColumns } from "./tables.js";
+import { hasOutcome } from "./gateway.js";
+import { maxRowCount, orderTermColumns } from "./tables.js";
 
 /** @import { ChainStatus } from "../common/chain_status.js" */
 /** @import { Column } from "../common/dom.js" */
@@ -56,7 +56,8 @@ export class OpenOrders {
         if (status.finalized_height > cancel.deadlineHeight) cancel.state = "failed";
       }
       const fate = cancel.state === "failed" ? "did not take effect" : "has no outcome yet";
-      const text = `The cancel of ${order.symbol} order ${id} ${fate}. The order is still open. `;
+      const state = hasOutcome(order) ? "is still open" : "itself has no outcome yet";
+      const text = `The cancel of ${order.symbol} order ${id} ${fate}. The order ${state}. `;
       notices.push(createElement("p", {}, text, createCancelButton(order)));
     }
     getElement("cancel-notices").hidden = notices.length === 0;
@@ -77,8 +78,7 @@ export class OpenOrders {
     /** @type {Column<Order>[]} */
     const columns = [
       ...orderTermColumns,
-      ["Type", (order) => formatName(order.type) + (order.reduceOnly ? ", reduce only" : "")],
-      ["Trigger", (order) => formatPrice(order.stopPrice), "number"],
+      ["Status", (order) => (hasOutcome(order) ? "" : createSpan("badge warning", "No outcome yet"))],
       ["", createControl, "number control"],
     ];
     setContent("activity-note", this.orders.length > maxRowCount ? `The newest ${maxRowCount}` : "");

@@ -68,6 +68,7 @@ export function renderAccount(account, markets) {
 
 /** @type {Record<string, [label: string, className: string]>} */
 const statusBadges = {
+  queued: ["Queued", "muted"],
   sent: ["Sent", "muted"],
   preconfirmed: ["Pre-confirmed", "warning"],
   refused: ["Refused", "bad"],
@@ -83,11 +84,18 @@ const statusBadges = {
 /** The status says what an order did, but only once the order is saved. @param {Order} order */
 export function createStatus({ stage, status, reason, reasonText }) {
   const [label, className] = statusBadges[stage === "saved" ? status : stage] ?? [formatName(status), "muted"];
+  const cause = reason?.replace(/^(requested$|dropped(: )?)/, "");
   return createElement(
     "span",
     { class: `badge ${className}`, title: reasonText ?? "" },
-    reason && reason !== "requested" ? `${label}: ${formatName(reason).toLowerCase()}` : label,
+    cause ? `${label}: ${formatName(cause).toLowerCase()}` : label,
   );
+}
+
+/** The status, with the filled size unless that is zero or the whole. @param {Order} order */
+export function createOutcome(order) {
+  const isPartial = Number(order.executedQty) > 0 && order.status !== "FILLED";
+  return createSpan("", isPartial ? `${order.executedQty} filled of ${order.origQty}. ` : "", createStatus(order));
 }
 
 /** An order that another program placed has no times. @type {(order: Order, timeUs: ?number) => string} */
@@ -106,7 +114,9 @@ export const orderTermColumns = [
   ["Side", (order) => createSide(order.side)],
   ["Price", (order) => (order.type.endsWith("MARKET") ? "Market" : formatPrice(order.price)), "number"],
   ["Size", (order) => (Number(order.origQty) > 0 ? formatDecimal(order.origQty) : "Position"), "number"],
-  ["Filled", (order) => formatDecimal(order.executedQty), "number"],
+  ["Filled", (order) => formatDecimal(order.executedQty ?? "Unknown"), "number"],
+  ["Type", (order) => formatName(order.origType) + (order.reduceOnly ? ", reduce only" : "")],
+  ["Trigger", (order) => formatPrice(order.stopPrice), "number"],
 ];
 
 /** @param {Order[]} orders */

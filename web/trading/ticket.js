@@ -3,14 +3,21 @@ import { createFacts, createSpan, getElement, getInput, onSubmit, setContent } f
 import { formatDecimal, formatMoney, formatName, getErrorMessage } from "../common/format.js";
 import { marketRestrictions } from "../common/market_state.js";
 import { ReplyError } from "../common/polling.js";
-import { createStatus } from "./tables.js";
+import { errorCodes, hadNoEffect, hasEndedUnfilled, hasOutcome, isOpen } from "./gateway.js";
+import { createOutcome } from "./tables.js";
+import { formatTerms, UnresolvedOrders } from "./unresolved_orders.js";
 
 /** @import { ChainStatus } from "../common/chain_status.js" */
-/** @import { Gateway, Market, Position } from "./gateway.js" */
-/** @typedef {"done" | "refused" | "duplicate" | "unknown"} Outcome */
+/** @import { Gateway, Market, Order, Position } from "./gateway.js" */
+/** @typedef {"done" | "refused" | "unknown"} Outcome */
 
-const unknownOutcomeCode = -1007;
-const duplicateIdCode = -4116;
+// The browser repeats a request whose connection closes. The repeat can get these errors although the first executed.
+const repeatErrorCodes = [
+  errorCodes.duplicateId,
+  errorCodes.timestamp,
+  errorCodes.unavailable,
+  errorCodes.notAuthorized,
+];
 // A sentence with the limit that was broken follows the code.
 const refusalCodePattern = /^The chain refused the action: \w+\. (?=.)/;
 
@@ -18,6 +25,22 @@ const getSideInputs = () => /** @type {HTMLInputElement[]} */ ([...document.getE
 const getSide = () => getSideInputs().find((input) => input.checked)?.value ?? "BUY";
 /** @param {string} id */
 const getValue = (id) => getInput(id).value.trim();
+
+/** Nothing for an error that does not come from the gateway. @param {unknown} error */
+const getErrorCode = (error) => (error instanceof ReplyError && Number(error.code) < 0 ? error.code : undefined);
+/** @param {unknown} error */
+const mayAnswerRepeat = (error) => repeatErrorCodes.includes(getErrorCode(error) ?? 0);
+
+/** @type {(error?: unknown) => Outcome} */
+function showFailure(error) {
+  if ([undefined, errorCodes.unknownOutcome].includes(getErrorCode(error))) {
+    const advice = "The outcome is unknown, and the action may still execute. Check Recent orders.";
+    setContent("ticket-message", createSpan("warning", advice));
+    return "unknown";
+  }
+  setContent("ticket-message", createSpan("bad", getErrorMessage(error).replace(refusalCodePattern, "Refused. ")));
+  return "refused";
+}
 
 /** A disabled field is neither validated nor sent. @type {(id: string, isUsed: boolean) => void} */
 function setFieldUsed(id, isUsed) {
@@ -36,8 +59,10 @@ export class Ticket {
   #isSending = false;
   #positionSize = 0;
   #hasChosenReduceOnly = false;
-  /** The client order ids of the orders whose reply was lost, by their terms. @type {Map<string, string>} */
-  #unresolvedIds = new Map();
+  #unresolvedOrders;
+  /** The order that the ticket's message follows. @type {{id: string, note: string, order?: Order} | undefined} */
+  #shownOrder;
+  #editCount = 0;
 
   /**
    * @param {Gateway} gateway
@@ -46,8 +71,16 @@ export class Ticket {
   constructor(gateway, onAccountChange) {
     this.#gateway = gateway;
     this.#onAccountChange = onAccountChange;
+    this.#unresolvedOrders = new UnresolvedOrders(gateway, (id, order) => {
+      if (this.#shownOrder?.id !== id || this.#shownOrder.order) return;
+      if (order) this.#showOrder(order);
+      else setContent("ticket-message", createSpan("bad", `Order ${id} never reached the gateway.`));
+    });
     getElement("reduce-only").addEventListener("input", () => (this.#hasChosenReduceOnly = true));
-    getElement("ticket").addEventListener("input", () => this.#render());
+    getElement("ticket").addEventListener("input", () => {
+      ++this.#editCount;
+      this.#render();
+    });
     onSubmit("ticket", () => this.#placeOrder());
     onSubmit("leverage-form", () => this.#setLeverage());
     onSubmit("outage-notice", () => this.#acknowledgeOutage());
@@ -80,6 +113,7 @@ export class Ticket {
 
   /** Fills in the order that closes `position`, for the trader to send. @param {Position} position */
   prepareClose({ positionAmt }) {
+    ++this.#editCount;
     const side = Number(positionAmt) > 0 ? "SELL" : "BUY";
     for (const input of getSideInputs()) input.checked = input.value === side;
     getInput("order-type").value = "MARKET";
@@ -91,10 +125,24 @@ export class Ticket {
 
   /** @type {(symbol: string, id: string) => Promise<Outcome>} */
   cancelOrder(symbol, id) {
-    return this.#sendAction("DELETE", "order", { symbol, origClientOrderId: id }, (order) => [
-      createStatus(order),
-      ` ${id}`,
-    ]);
+    return this.#sendAction("DELETE", "order", { symbol, origClientOrderId: id }, (order) => {
+      this.#unresolvedOrders.removeOrder(id);
+      this.#showOrder(order);
+    });
+  }
+
+  /** Keeps the message about an open order current. @param {Order[]} orders */
+  setRecentOrders(orders) {
+    const { id, note, order: shown } = this.#shownOrder ?? {};
+    const order = orders.find(({ clientOrderId }) => clientOrderId === id);
+    if (shown && order && isOpen(shown) && hasOutcome(order) && order.updateTime > shown.updateTime)
+      this.#showOrder(order, note);
+  }
+
+  /** @type {(order: Order, note?: string) => void} */
+  #showOrder(order, note = "") {
+    this.#shownOrder = { id: order.clientOrderId, note, order };
+    setContent("ticket-message", createOutcome(order), ` ${order.clientOrderId}${note}`);
   }
 
   #render() {
@@ -144,30 +192,83 @@ export class Ticket {
     for (const [name, id] of Object.entries(fieldIds)) {
       if (!getInput(id).disabled) parameters[name] = getValue(id);
     }
-    // The gateway refuses an id that may have executed, so a retry of the same terms reuses the id.
-    const terms = JSON.stringify(parameters);
-    const unresolvedId = this.#unresolvedIds.get(terms);
-    const id = getValue("client-order-id") || unresolvedId || `web-${crypto.randomUUID().slice(-12)}`;
-    parameters.newClientOrderId = id;
-
+    const editCount = this.#editCount;
     this.#isSending = true;
     this.#render();
-    const outcome = await this.#sendAction("POST", "order", parameters, (order) => [createStatus(order), ` ${id}`]);
-    const isResolvedRetry = outcome === "duplicate" && id === unresolvedId;
-    if (isResolvedRetry) {
-      setContent("ticket-message", `Order ${id} had arrived, and was not duplicated. See Recent orders.`);
-    }
-    if (outcome === "unknown") {
-      this.#unresolvedIds.set(terms, id);
-      getInput("client-order-id").value = "";
-    } else if (outcome === "done" || isResolvedRetry) {
-      this.#unresolvedIds.delete(terms);
-      this.#hasChosenReduceOnly = false;
-      // An empty size keeps a second click from repeating the order.
-      getInput("size").value = getInput("client-order-id").value = "";
+    this.#showProgress();
+    try {
+      const order = await this.#sendOrder(parameters, getValue("client-order-id"));
+      if (order && editCount === this.#editCount && order.symbol === this.#market?.symbol) this.#resetFields(order);
+    } catch (error) {
+      setContent("ticket-message", createSpan("bad", `The order was not sent: ${getErrorMessage(error)}`));
     }
     this.#isSending = false;
     this.#render();
+    this.#onAccountChange();
+  }
+
+  /**
+   * Shows the outcome, and returns the order if the gateway has it. Throws if the browser cannot store its id.
+   * @type {(parameters: Record<string, string>, typedId: string) => Promise<Order | undefined>}
+   */
+  async #sendOrder(parameters, typedId) {
+    // The gateway refuses an id that may have executed, so a retry of the same terms reuses the id.
+    const terms = formatTerms(parameters);
+    const unresolvedId = this.#unresolvedOrders.findOrderId(terms);
+    const id = typedId || unresolvedId || `web-${crypto.randomUUID().slice(-12)}`;
+    const isRetry = id === unresolvedId;
+    this.#unresolvedOrders.addOrder(id, terms);
+    try {
+      const { order, hadArrived } = await this.#postOrder(
+        { ...parameters, newClientOrderId: id },
+        typedId && !isRetry ? Date.now() : 0,
+      );
+      if (order.stage === "dropped") this.#unresolvedOrders.keepOrder(id);
+      else this.#unresolvedOrders.removeOrder(id);
+      if (isRetry && !typedId && hadArrived && hasEndedUnfilled(order)) return this.#sendOrder(parameters, "");
+      this.#showOrder(order, hadArrived ? " had arrived, and was not duplicated." : "");
+      return order;
+    } catch (error) {
+      const isUnknown = showFailure(error) === "unknown";
+      if (isUnknown || isRetry) this.#unresolvedOrders.keepOrder(id);
+      else this.#unresolvedOrders.removeOrder(id);
+      if (isUnknown) this.#shownOrder = { id, note: "" };
+      if (isUnknown && getValue("client-order-id") === id) getInput("client-order-id").value = "";
+      return undefined;
+    }
+  }
+
+  /**
+   * Throws the gateway's error only if the order had no effect. One from before `minTimeMs` is another order.
+   * @type {(parameters: Record<string, string>, minTimeMs: number) => Promise<{order: Order, hadArrived: boolean}>}
+   */
+  async #postOrder(parameters, minTimeMs) {
+    try {
+      return { order: await this.#gateway.sendRequest("POST", "fapi/v1/order", parameters), hadArrived: false };
+    } catch (error) {
+      if (!mayAnswerRepeat(error)) throw error;
+      const order = await this.#gateway.fetchOrder(parameters.newClientOrderId).catch((cause) => {
+        throw new Error("the order could not be read", { cause });
+      });
+      if (!order || hadNoEffect(order) || order.time < minTimeMs) throw error;
+      return { order, hadArrived: true };
+    }
+  }
+
+  /** @param {Order} order */
+  #resetFields(order) {
+    getInput("client-order-id").value = "";
+    const isUnfinishedClose =
+      order.reduceOnly && !isOpen(order) && order.status !== "FILLED" && order.reason !== "reduce_only";
+    if (isUnfinishedClose) return;
+    this.#hasChosenReduceOnly = false;
+    // An empty size keeps a second click from repeating the order.
+    getInput("size").value = "";
+  }
+
+  #showProgress() {
+    this.#shownOrder = undefined;
+    setContent("ticket-message", createSpan("muted", "Sending…"));
   }
 
   async #acknowledgeOutage() {
@@ -181,7 +282,17 @@ export class Ticket {
 
   async #setLeverage() {
     const [symbol, leverage] = [this.#market?.symbol ?? "", getValue("leverage")];
-    await this.#sendAction("POST", "leverage", { symbol, leverage }, () => [`${symbol} has ${leverage}× leverage.`]);
+    if (!/^[1-9]\d{0,3}$/.test(leverage)) {
+      this.#shownOrder = undefined;
+      setContent(
+        "ticket-message",
+        createSpan("bad", "The leverage must be a whole number, from 1 to the market's maximum."),
+      );
+      return;
+    }
+    await this.#sendAction("POST", "leverage", { symbol, leverage }, () =>
+      setContent("ticket-message", `${symbol} has ${leverage}× leverage.`),
+    );
     getInput("leverage").value = "";
   }
 
@@ -189,23 +300,16 @@ export class Ticket {
    * @param {string} method
    * @param {string} name The endpoint, under /fapi/v1/.
    * @param {Record<string, string>} parameters
-   * @param {(reply: any) => (Node | string)[]} describeReply
+   * @param {(reply: any) => void} showReply
    * @returns {Promise<Outcome>}
    */
-  async #sendAction(method, name, parameters, describeReply) {
-    setContent("ticket-message", createSpan("muted", "Sending…"));
+  async #sendAction(method, name, parameters, showReply) {
+    this.#showProgress();
     try {
-      const reply = await this.#gateway.sendRequest(method, `fapi/v1/${name}`, parameters);
-      setContent("ticket-message", ...describeReply(reply));
+      showReply(await this.#gateway.sendRequest(method, `fapi/v1/${name}`, parameters));
       return "done";
     } catch (error) {
-      if (error instanceof ReplyError && error.code !== unknownOutcomeCode) {
-        setContent("ticket-message", createSpan("bad", error.message.replace(refusalCodePattern, "Refused. ")));
-        return error.code === duplicateIdCode ? "duplicate" : "refused";
-      }
-      const advice = "The outcome is unknown, and the action may still execute. Check Recent orders.";
-      setContent("ticket-message", createSpan("warning", advice));
-      return "unknown";
+      return showFailure(mayAnswerRepeat(error) ? undefined : error);
     } finally {
       this.#onAccountChange();
     }

@@ -3,7 +3,7 @@ import { createElement, createFacts, createSpan, getElement, getInput, onAction,
 import { formatDecimal, formatDuration, formatName } from "../common/format.js";
 import { fetchJson, startPolling } from "../common/polling.js";
 import { Chart } from "./chart.js";
-import { fetchMarkets } from "./gateway.js";
+import { fetchMarkets, hasOutcome } from "./gateway.js";
 import { OpenOrders } from "./open_orders.js";
 import { Statement } from "./statement.js";
 import { createMarketName, maxRowCount, renderAccount, renderRecentOrders } from "./tables.js";
@@ -145,7 +145,7 @@ export class Workspace {
     if (market.symbol !== this.#symbol) return;
     /** @type {Level[]} */
     const levels = this.#openOrders.orders
-      .filter(({ symbol }) => symbol === market.symbol)
+      .filter((order) => order.symbol === market.symbol && hasOutcome(order))
       .slice(0, maxChartOrderCount)
       .map(({ side, type, origQty, price, stopPrice }) => ({
         label: `${formatName(type)} ${side.toLowerCase()} ${origQty}`,
@@ -173,13 +173,16 @@ export class Workspace {
 
   async #updateRecentOrders() {
     this.#recentOrders = await this.#gateway.sendRequest("GET", "tuvalo/v1/orders", { limit: String(maxRowCount) });
+    this.ticket.setRecentOrders(this.#recentOrders);
     this.#renderActivity();
   }
 
   async #updateOpenOrders() {
     const status = this.#status;
     this.#openOrders.setOrders(await this.#gateway.fetchOpenOrders(), status);
-    setContent("open-label", `Open orders (${this.#openOrders.orders.length})`);
+    const openCount = this.#openOrders.orders.filter(hasOutcome).length;
+    const pendingCount = this.#openOrders.orders.length - openCount;
+    setContent("open-label", `Open orders (${openCount}${pendingCount > 0 ? `, ${pendingCount} pending` : ""})`);
     this.#renderActivity();
   }
 

@@ -14,6 +14,8 @@ struct JournalReader {
   // Called first, if there is a checkpoint.
   std::function<Result<>(ByteView checkpoint)> on_checkpoint;
   std::function<Result<>(ByteView record)> on_record;
+  // For data that its owner can do without: damaged records and missing files are skipped instead of being errors.
+  bool tolerates_loss = false;
 };
 
 // Not thread-safe, but the tasks that it returns may run on other threads, compactions in the order returned.
@@ -21,7 +23,8 @@ class RecordJournal {
  public:
   using BackgroundTask = std::function<StorageResult<>()>;
 
-  // Locks `directory` and passes its contents to `reader`. The rest of a file after a damaged record is skipped.
+  // Locks `directory` and passes its contents to `reader`. A file's unsynced tail is skipped from its first
+  // damaged record on. Damage to a synced record, or a missing file, is ErrorKind::damaged.
   [[nodiscard]] static StorageResult<RecordJournal> open(FileSystem& file_system, const Path& directory,
                                                          const JournalReader& reader);
 
@@ -32,6 +35,9 @@ class RecordJournal {
   void append(ByteView record);
   [[nodiscard]] StorageResult<> flush();
   BackgroundTask make_sync_task() const;
+  // Records that a sync has covered the first `byte_count` flushed bytes, so that open() can tell damage to them from a
+  // power loss.
+  [[nodiscard]] StorageResult<> write_sync_marker(uint64_t byte_count);
 
   // Syncs, and starts a new file. The task passes everything before it to `reader`, stores what `make_checkpoint` then
   // returns, and removes the files that it has read.

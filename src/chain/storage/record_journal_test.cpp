@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "storage/format.hpp"
 #include "storage/memory_file_system.hpp"
 #include "storage/storage_testing.hpp"
 
@@ -50,6 +51,48 @@ TEST_F(RecordJournalTest, SkipsATornRecordAndKeepsLaterRuns) {
   write({"c"});
   EXPECT_GT(require_value(open()).get_skipped_byte_count(), 0);
   EXPECT_EQ(state, "ac");
+}
+
+TEST_F(RecordJournalTest, RefusesDamageOnlyAmongSyncedRecords) {
+  const Path path = directory.get_path() / "000000000001.records";
+  uint64_t synced_byte_count = 0;
+  {
+    RecordJournal journal = require_value(open());
+    journal.append(to_bytes("a"));
+    require_value(journal.flush());
+    synced_byte_count = journal.get_flushed_byte_count();
+    for (const char* record : {"b", "c"}) journal.append(to_bytes(record));
+    require_value(journal.write_sync_marker(synced_byte_count));
+  }
+  const Bytes original = require_value(get_posix_file_system().read_file(path));
+  for (size_t offset = 0; offset < original.size(); ++offset) {
+    Bytes damaged = original;
+    damaged[offset] ^= 1;
+    require_value(get_posix_file_system().replace_file(path, damaged));
+    EXPECT_EQ(has_error(open(), ErrorKind::damaged), offset < synced_byte_count) << "offset " << offset;
+    EXPECT_TRUE(offset < synced_byte_count || state.starts_with("a")) << "offset " << offset;
+  }
+}
+
+TEST_F(RecordJournalTest, RefusesDamageBeforeAnotherRecordInAFileWithoutSyncMarkers) {
+  const Bytes frame = make_frame(FrameType::journal_record, to_bytes("a"));
+  Bytes contents = encode(frame, frame);
+  contents[frame.size()] ^= 1;
+  require_value(get_posix_file_system().replace_file(directory.get_path() / "000000000001.records", contents));
+  EXPECT_TRUE(has_error(open(), ErrorKind::damaged));
+}
+
+TEST_F(RecordJournalTest, RefusesAMissingFile) {
+  for (const char* name : {"000000000001.checkpoint", "000000000002.records"}) {
+    MemoryFileSystem files;
+    require_value(require_value(
+        require_value(RecordJournal::open(files, "/journal", {})).start_compaction({}, [] { return Bytes(); }))());
+    require_value(files.remove_file(Path("/journal") / name));
+    JournalReader reader = make_reader(state);
+    EXPECT_TRUE(has_error(RecordJournal::open(files, "/journal", reader), ErrorKind::damaged)) << name;
+    reader.tolerates_loss = true;
+    EXPECT_TRUE(RecordJournal::open(files, "/journal", reader)) << name;
+  }
 }
 
 TEST_F(RecordJournalTest, CompactionLosesNothingWhetherOrNotItFinishes) {

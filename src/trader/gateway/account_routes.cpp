@@ -15,19 +15,19 @@ struct AccountQuery {
 };
 
 Route make_account_route(std::function<json::value(const AccountQuery&)> describe) {
-  return {Access::signature,
-          [describe = std::move(describe)](Services& services, const Parameters& parameters,
-                                           const Reply& reply) -> ApiResult<> {
-            const MarketsPtr markets = services.account.get_markets();
-            const Market* market = TUVALO_TRY(markets->find_symbol(parameters));
-            services.account.read_account([=, &services](const ApiResult<AccountViewPtr>& view) {
-              if (!view) return reply(tl::unexpected(view.error()));
-              services.query_runner.post([=, now_ms = services.account.get_time_ms()] {
-                reply(describe({**view, *markets, market, now_ms}));
-              });
-            });
-            return {};
-          }};
+  const Handler handler = [describe = std::move(describe)](Services& services, const Parameters& parameters,
+                                                           const Reply& reply) -> ApiResult<> {
+    TUVALO_TRY(services.account.get_markets()->find_symbol(parameters));
+    services.account.read_account([=, &services](const ApiResult<AccountViewPtr>& view) {
+      if (!view) return reply(tl::unexpected(view.error()));
+      services.query_runner.post(
+          [=, markets = services.account.get_markets(), now_ms = services.account.get_time_ms()] {
+            reply(describe({**view, *markets, *markets->find_symbol(parameters), now_ms}));
+          });
+    });
+    return {};
+  };
+  return require_synchronization({Access::signature, handler});
 }
 
 // With `includes_unused`, a market that the account has not used has an empty position with the default settings.
@@ -159,8 +159,8 @@ void add_account_routes(Routes& routes) {
       {"POST /fapi/v1/marginType", {Access::signature, set_margin_type}},
       {"POST /fapi/v1/positionMargin", {Access::signature, transfer_margin}},
       {"POST /fapi/v1/countdownCancelAll", {Access::signature, set_countdown}},
-      {"POST /fapi/v1/listenKey", {Access::api_key, make_query_handler(get_listen_key)}},
-      {"PUT /fapi/v1/listenKey", {Access::api_key, make_query_handler(get_listen_key)}},
+      {"POST /fapi/v1/listenKey", require_synchronization({Access::api_key, make_query_handler(get_listen_key)})},
+      {"PUT /fapi/v1/listenKey", require_synchronization({Access::api_key, make_query_handler(get_listen_key)})},
       {"DELETE /fapi/v1/listenKey", {Access::api_key, make_query_handler(close_streams)}},
       {"POST /tuvalo/v1/acknowledgeOutage", {Access::signature, make_query_handler(acknowledge_outage)}},
       {"GET /tuvalo/v1/statement", {Access::signature, get_statement}},

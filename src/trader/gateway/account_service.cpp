@@ -12,19 +12,36 @@ namespace {
 
 constexpr Duration tick_interval = 100ms;
 constexpr uint64_t market_refresh_ticks = 5;
-// A sync starts at each tick, and sooner after this many orders.
-constexpr uint64_t sync_order_count = 256;
-// Orders wait for the disk only past these limits, within which the chain remembers every unsynced order's id.
+// Orders wait for the disk before they leave only past these limits, within which the chain remembers every unsynced
+// order's id.
 constexpr uint64_t max_unsynced_order_count = exchange::remembered_id_runs;
 constexpr uint64_t max_unsynced_blocks = exchange::recent_period_blocks - protocol::max_expiry_blocks;
 constexpr size_t max_unresolved_action_count = 100'000;
 // A validator can lag the block that authorized a new key.
 constexpr Duration authorization_timeout = 3s;
-// Ids stay below 2^53, which JavaScript holds exactly. A random start keeps them apart from those of the account's
-// other clients, and the step at each start passes ids whose records a power loss took.
-constexpr LocalOrderId min_first_order_id = uint64_t{1} << 48;
-constexpr LocalOrderId first_order_id_range = uint64_t{1} << 52;
-constexpr LocalOrderId restart_order_id_step = uint64_t{1} << 24;
+
+// A run's first id is the clock's microseconds plus this offset, so it exceeds every id of an earlier run, whatever the
+// journal has lost. Such ids also exceed the random ones of release 0.4.0, and stay below 2^53, which JavaScript holds
+// exactly, until the year 2150.
+constexpr LocalOrderId order_id_clock_offset = 3'200'000'000'000'000;
+constexpr LocalOrderId min_order_id_step = uint64_t{1} << 24;
+constexpr LocalOrderId order_id_step_range = uint64_t{1} << 36;
+
+LocalOrderId choose_first_order_id(LocalOrderId next_journal_id, uint64_t time_us) {
+  if (order_id_clock_offset + time_us > next_journal_id) return order_id_clock_offset + time_us;
+  // The clock was set back. A random step keeps apart the runs that start from copies of one journal.
+  return next_journal_id + min_order_id_step + crypto::get_system_random().generate_u64() % order_id_step_range;
+}
+
+protocol::MarketId find_highest_market(const protocol::AccountUpdate& update) {
+  protocol::MarketId highest = 0;
+  const auto visit_event = [&](const auto& event) {
+    if constexpr (requires { event.market; }) highest = std::max(highest, event.market);
+    if constexpr (requires { event.order; }) highest = std::max(highest, event.order.market);
+  };
+  for (const protocol::TradingEvent& event : update.events) std::visit(visit_event, event);
+  return highest;
+}
 
 }  // namespace
 
@@ -54,36 +71,18 @@ Result<> AccountService::stop() {
 
 Result<> AccountService::open_journal(const Path& directory, const crypto::SecretKey& key) {
   TUVALO_TRY(journal_.open(directory, store_, key));
-  GatewayStarted started{verifier_->get_chain_id(), account_,
-                         min_first_order_id + crypto::get_system_random().generate_u64() % first_order_id_range};
-  if (const std::optional<GatewayStarted>& previous = store_.get_identity()) {
-    if (previous->chain_id != started.chain_id || previous->account != account_) {
-      return make_error("{} belongs to another chain or account; use another data_directory", directory.string());
-    }
-    started.next_order_id = previous->next_order_id + restart_order_id_step;
+  const GatewayStarted previous = store_.get_identity().value_or(GatewayStarted{verifier_->get_chain_id(), account_});
+  if (previous.chain_id != verifier_->get_chain_id() || previous.account != account_) {
+    return make_error("{} belongs to another chain or account; use another data_directory", directory.string());
   }
-  apply(started);
+  apply(GatewayStarted{previous.chain_id, account_, choose_first_order_id(previous.next_order_id, get_time_us())});
   if (!store_.has_started_numbering()) apply(NumberingStarted{});
   store_.reserve_indexes();
   return {};
 }
 
-// The markets come first, since every update needs them.
-void AccountService::refresh_markets() {
-  if (get_status().state == client::ClientState::connecting || std::exchange(is_reading_markets_, true)) return;
-  client_->read_markets([this](const Result<protocol::MarketsSnapshot>& snapshot) {
-    is_reading_markets_ = false;
-    if (!snapshot) return;
-    Result<MarketsPtr> markets = markets_ ? markets_ : Markets::create_from_genesis(*verifier_->get_genesis());
-    if (markets) markets = Markets::create(snapshot->markets, markets->get());
-    if (!markets) return on_connection_error(markets.error());
-    markets_ = std::move(*markets);
-    if (std::exchange(markets_height_, snapshot->height) != snapshot->height) environment_.on_markets(markets_);
-    if (!std::exchange(is_account_added_, true)) add_account();
-  });
-}
-
 void AccountService::add_account() {
+  if (!store_.get_delivered_height()) apply(UpdatesMissed{get_status().height, head_time_ms_});
   client::AccountOptions options{*key_, account_, store_.get_delivered_height()};
   for (const PendingAction& pending : store_.get_pending_actions()) {
     // After a change of key, the old key's actions can only be waited for.
@@ -97,29 +96,6 @@ void AccountService::add_account() {
   if (const auto added = client_->add_account(std::move(options)); !added) fail(added.error());
 }
 
-void AccountService::on_login(const protocol::AccountId& /*account*/, bool is_authorized) {
-  if (!is_authorized) {
-    unauthorized_since_ = environment_.clock.get_now();
-    return spdlog::warn("the key is not authorized for its account");
-  }
-  unauthorized_since_.reset();
-  has_logged_in_ = true;
-  if (!store_.get_delivered_height()) load_account();
-  check_readiness();
-}
-
-// Until the updates of the time that it was down are in, the gateway would show filled orders as open.
-void AccountService::check_readiness() {
-  if (is_ready_ || !has_logged_in_ || has_failed_ || is_loading_account_ || !store_.get_delivered_height() ||
-      client_->is_fetching_updates(account_)) {
-    return;
-  }
-  if (store_.get_lost_orders() == LostOrders::unchecked) apply(LostOrdersChecked{LostOrders::resolved});
-  if (const ApiResult<> checked = check_unused_names(); !checked) spdlog::warn("{}", checked.error().message);
-  is_ready_ = true;
-  environment_.on_ready();
-}
-
 // The failure waits for one tick, in which the replies to unresolved requests leave.
 void AccountService::check_protocol_version() {
   const protocol::CommitteePtr committee = verifier_->get_latest_committee();
@@ -127,55 +103,41 @@ void AccountService::check_protocol_version() {
   if (!supported) environment_.loop.post_after(tick_interval, [this, error = supported.error()] { fail(error); });
 }
 
-void AccountService::on_updates_missed(const protocol::AccountId& /*account*/, protocol::Height height) {
-  spdlog::warn("validators no longer hold some updates up to height {}; reading the open orders afresh", height);
-  if (store_.get_lost_orders() == LostOrders::unchecked) apply(LostOrdersChecked{LostOrders::unprovable});
-  environment_.streams.close_user_connections();
-  load_account();
-}
-
-void AccountService::load_account() {
-  if (std::exchange(is_loading_account_, true)) return;
-  client_->read_account(account_, [this](const Result<protocol::AccountSnapshot>& snapshot) {
-    is_loading_account_ = false;
-    if (!snapshot && !is_ready_) return fail({"cannot read the account: " + snapshot.error().message});
-    if (!snapshot || snapshot->height < store_.get_update_height()) {
-      return environment_.loop.post_after(snapshot ? 0ms : 1000ms, [this] { load_account(); });
-    }
-    AccountLoaded record{{snapshot->height, snapshot->view}, *client_->get_delivered_height(account_), get_time_us()};
-    for (const protocol::OpenOrderView& open : snapshot->view.open_orders) {
-      record.tick_lot_values.push_back(markets_->get_market(open.order.market).parameters.tick_lot_value);
-    }
-    apply(UsedIdsLoaded{snapshot->used_id_runs});
-    apply(std::move(record));
-    journal_.flush();
-    check_readiness();
-  });
-}
-
 void AccountService::tick() {
   environment_.loop.post_after(tick_interval, [this] { tick(); });
   const Instant now = environment_.clock.get_now();
   while (!waiters_.empty() && waiters_.begin()->second.deadline <= now)
     complete(waiters_.begin()->first, make_timeout_error());
-  complete_order_waiters();
   check_protocol_version();
-  check_readiness();
+  synchronize();
   if (!is_ready_ && unauthorized_since_ && now - *unauthorized_since_ > authorization_timeout) {
     fail({"the key in key_file is revoked, expired or was never authorized"});
   }
-  if (++tick_count_ % market_refresh_ticks == 0 || !markets_) refresh_markets();
+  if (++tick_count_ % market_refresh_ticks == 0 || !markets_ || !held_events_.empty()) refresh_markets();
   requests_.poll(now);
   sync_journal();
 }
 
 void AccountService::sync_journal() {
   send_actions();
-  journal_.start_sync([this, order_count = std::ssize(unsynced_order_heights_)] {
+  journal_.start_sync([this, order_count = std::ssize(unsynced_order_heights_), next_id = store_.get_next_order_id()] {
     unsynced_order_heights_.erase(unsynced_order_heights_.begin(), unsynced_order_heights_.begin() + order_count);
+    first_unsynced_order_id_ = next_id;
+    if (store_.get_next_order_id() > next_id) sync_journal();
+    complete_condition_waiters();
+    publish_durable_changes();
     requests_.poll(environment_.clock.get_now());
-    if (unsynced_order_heights_.size() >= sync_order_count) sync_journal();
   });
+}
+
+void AccountService::wait_until_durable(LocalOrderId id, CompletionHandler on_done) {
+  wait_for_condition([this, id] { return id < first_unsynced_order_id_; },
+                     [this, on_done = std::move(on_done)](bool is_durable) {
+                       if (is_durable) return on_done({});
+                       on_done(make_api_error(ErrorCode::outcome_unknown,
+                                              "Execution status unknown: the gateway's disk has not synced for {} ms.",
+                                              request_timeout_ / 1ms));
+                     });
 }
 
 ApiResult<const Order*> AccountService::resolve_order_name(const std::string& name) {
@@ -191,7 +153,7 @@ ApiResult<const Order*> AccountService::resolve_order_name(const std::string& na
 }
 
 ApiResult<> AccountService::check_unused_names() const {
-  if (store_.get_lost_orders() == LostOrders::resolved) return {};
+  if (store_.get_lost_orders() != LostOrders::unprovable) return {};
   return make_api_error(ErrorCode::outcome_unknown,
                         "Execution status unknown: the gateway stopped abruptly, and the chain no longer shows which "
                         "client order ids it used last. No order with a client order id is sent. Check the statement, "
@@ -199,7 +161,8 @@ ApiResult<> AccountService::check_unused_names() const {
 }
 
 void AccountService::acknowledge_outage() {
-  apply(LostOrdersChecked{LostOrders::resolved});
+  if (store_.get_lost_orders() == LostOrders::unprovable) apply(LostOrdersChecked{LostOrders::resolved});
+  apply(HistoryGapsAcknowledged{});
   journal_.flush();
 }
 
@@ -207,9 +170,28 @@ void AccountService::enqueue(QueuedRequest request) {
   requests_.add(std::move(request), environment_.clock.get_now() + request_timeout_);
 }
 
+LocalOrderId AccountService::add_queued_order(const protocol::PlaceOrder& order, const std::string& name) {
+  const LocalOrderId id = store_.get_next_order_id();
+  apply(OrderQueued{order, name, get_time_us()});
+  sync_journal();
+  return id;
+}
+
+void AccountService::fail_queued_order(LocalOrderId id) {
+  const Order* order = store_.find_order(id);
+  if (order != nullptr && order->is_queued) apply(QueuedOrderFailed{id, get_time_us()});
+}
+
 bool AccountService::is_ready_for(const protocol::PlaceOrder& order) const {
   const client::ClientStatus status = get_status();
   if (status.state == client::ClientState::stalled && !order.reduce_only) return true;  // submit() refuses it.
+  if (unauthorized_since_) return true;
+  if (store_.is_blocked_id(order.client_order_id, status.height)) return false;
+  // A gap in the updates would show that the name may belong to a lost order.
+  if (store_.get_lost_orders() == LostOrders::unchecked && status.state == client::ClientState::live &&
+      !is_synchronized()) {
+    return false;
+  }
   if (unsynced_order_heights_.size() >= max_unsynced_order_count) return false;
   if (!unsynced_order_heights_.empty() && status.height > unsynced_order_heights_.front() + max_unsynced_blocks)
     return false;
@@ -237,9 +219,11 @@ ApiResult<> AccountService::submit(Submission submission, ProgressHandler on_pro
   const protocol::ChainId& chain_id = verifier_->get_chain_id();
   const bool requires_predecessor =
       order != nullptr && pending_settings_.get_dependency(*order) == SettingsDependency::predecessor;
-  const protocol::AccountAction body{account_, action, *client_->take_stream_position(account_, requires_predecessor)};
+  protocol::AccountAction body{account_, action};
+  protocol::Expiry expiry = *client_->get_expiry();
+  client_->assign_stream_position(body, expiry, requires_predecessor);
   const crypto::SignedAction unsigned_action{
-      .action = protocol::encode_action({*client_->get_expiry(), body}),
+      .action = protocol::encode_action({expiry, body}),
       .signer = key_->get_public_key(),
       .salt = crypto::get_system_random().generate_bytes<sizeof(crypto::Salt)>()};
   const protocol::OrderId id = crypto::compute_commitment(chain_id, unsigned_action);
@@ -279,48 +263,35 @@ void AccountService::send_actions() {
                                            "Execution status unknown: the gateway failed to send the action."));
     });
   }
-  if (unsynced_order_heights_.size() >= sync_order_count) sync_journal();
+  if (store_.get_next_order_id() > first_unsynced_order_id_) sync_journal();
 }
 
-void AccountService::wait_for_outcome(LocalOrderId id, std::function<void(ApiResult<>)> on_settled) {
-  const Order* order = store_.find_order(id);
-  if (order == nullptr || order->status != OrderStatus::pending) return on_settled({});
-  order_waiters_.push_back({environment_.clock.get_now() + request_timeout_, id, std::move(on_settled)});
+void AccountService::wait_for_outcome(LocalOrderId id, CompletionHandler on_done) {
+  const auto is_settled = [this, id] {
+    const Order* order = store_.find_order(id);
+    if (order == nullptr) return true;
+    return order->status != OrderStatus::pending && (order->is_filled_notional_known() || !is_reloading());
+  };
+  wait_for_condition(is_settled, [this, on_done = std::move(on_done)](bool has_outcome) {
+    on_done(has_outcome ? ApiResult<>() : make_timeout_error());
+  });
 }
 
-void AccountService::complete_order_waiters() {
-  for (OrderWaiter& waiter : std::exchange(order_waiters_, {})) {
-    const Order* order = store_.find_order(waiter.id);
-    if (order == nullptr || order->status != OrderStatus::pending) {
-      waiter.on_settled({});
-    } else if (waiter.deadline <= environment_.clock.get_now()) {
-      waiter.on_settled(make_timeout_error());
+void AccountService::wait_for_condition(std::function<bool()> is_satisfied, std::function<void(bool)> on_end) {
+  if (is_satisfied()) return on_end(true);
+  condition_waiters_.push_back(
+      {environment_.clock.get_now() + request_timeout_, std::move(is_satisfied), std::move(on_end)});
+}
+
+void AccountService::complete_condition_waiters() {
+  const Instant now = environment_.clock.get_now();
+  for (ConditionWaiter& waiter : std::exchange(condition_waiters_, {})) {
+    if (const bool is_satisfied = waiter.is_satisfied(); is_satisfied || waiter.deadline <= now) {
+      waiter.on_end(is_satisfied);
     } else {
-      order_waiters_.push_back(std::move(waiter));
+      condition_waiters_.push_back(std::move(waiter));
     }
   }
-}
-
-void AccountService::read_account(AccountHandler on_read) {
-  account_readers_.push_back(std::move(on_read));
-  start_account_read();
-}
-
-void AccountService::start_account_read() {
-  if (account_readers_.empty() || std::exchange(is_reading_account_, true)) return;
-  client_->read_account_summary(
-      account_, [this, readers = std::exchange(account_readers_, {})](Result<protocol::AccountSnapshot> snapshot) {
-        is_reading_account_ = false;
-        ApiResult<AccountViewPtr> view;
-        if (snapshot) {
-          view = std::make_shared<const protocol::AccountView>(std::move(snapshot->view));
-        } else {
-          view = make_api_error(unauthorized_since_ ? ErrorCode::not_authorized : ErrorCode::unavailable, "{}.",
-                                snapshot.error().message);
-        }
-        for (const AccountHandler& on_read : readers) on_read(view);
-        start_account_read();
-      });
 }
 
 tl::unexpected<ApiError> AccountService::make_timeout_error() const {
@@ -351,24 +322,42 @@ void AccountService::on_refused(const client::OrderRef& order, protocol::Admissi
   if (const auto found = waiters_.find(order.tag); found != waiters_.end()) found->second.admission_refusal = reason;
 }
 
+void AccountService::handle_in_order(Task handle, protocol::MarketId market) {
+  if (held_events_.empty() && (market == 0 || markets_->has_market(market))) return handle();
+  held_events_.push_back({market, std::move(handle)});
+  refresh_markets();
+}
+
 void AccountService::on_saved(const client::OrderRef& order, const client::Saved& saved) {
-  if (!saved.outcome.refusal) return resolve_action(order, Progress::executed);
+  handle_in_order([this, order, refusal = saved.outcome.refusal] { resolve_saved_action(order, refusal); });
+}
+
+void AccountService::resolve_saved_action(const client::OrderRef& order,
+                                          const std::optional<protocol::Refusal>& refusal) {
+  if (!refusal) return resolve_action(order, Progress::executed);
   const auto found = waiters_.find(order.tag);
   if (found == waiters_.end()) return resolve_action(order, Progress::dropped);
-  resolve_action(
-      order, tl::unexpected(make_refusal_error(*saved.outcome.refusal, markets_->get_market(found->second.market))));
+  resolve_action(order, tl::unexpected(make_refusal_error(*refusal, markets_->get_market(found->second.market))));
 }
 
 void AccountService::on_dropped(const client::OrderRef& order) {
-  apply(ActionExpired{order.id, true, get_time_us()});
-  const auto found = waiters_.find(order.tag);
-  if (found == waiters_.end() || !found->second.admission_refusal) return resolve_action(order, Progress::dropped);
-  resolve_action(order, tl::unexpected(make_admission_error(*found->second.admission_refusal)));
+  handle_in_order([this, order] {
+    apply(ActionExpired{order.id, true, get_time_us()});
+    const auto found = waiters_.find(order.tag);
+    if (found == waiters_.end() || !found->second.admission_refusal) return resolve_action(order, Progress::dropped);
+    resolve_action(order, tl::unexpected(make_admission_error(*found->second.admission_refusal)));
+  });
 }
 
 void AccountService::on_unknown(const client::OrderRef& order, client::UnknownCause cause) {
-  apply(ActionExpired{order.id, false, get_time_us()});
-  resolve_action(order, make_api_error(ErrorCode::outcome_unknown, "Execution status unknown: {}.", get_name(cause)));
+  handle_in_order([this, order, cause] {
+    // An upgraded gateway resumes the action from the journal.
+    if (cause != client::UnknownCause::unsupported_protocol_version) {
+      apply(ActionExpired{order.id, false, get_time_us()});
+      if (store_.needs_reload()) invalidate_account();
+    }
+    resolve_action(order, make_api_error(ErrorCode::outcome_unknown, "Execution status unknown: {}.", get_name(cause)));
+  });
 }
 
 void AccountService::resolve_action(const client::OrderRef& order, const ApiResult<Progress>& progress) {
@@ -379,23 +368,21 @@ void AccountService::resolve_action(const client::OrderRef& order, const ApiResu
 }
 
 void AccountService::on_update(const protocol::ResultHeader& header, const protocol::AccountUpdate& update) {
-  UpdateSaved record{update, header.time_ms, get_time_us()};
-  for (const protocol::TradingEvent& event : update.events) {
+  handle_in_order([this, record = UpdateSaved{update, header.time_ms,
+                                              get_time_us()}]() mutable { apply_update(std::move(record)); },
+                  find_highest_market(update));
+}
+
+void AccountService::apply_update(UpdateSaved record) {
+  for (const protocol::TradingEvent& event : record.update.events) {
     if (const auto* fill = std::get_if<protocol::FillEvent>(&event)) {
       record.tick_lot_values.push_back(markets_->get_market(fill->market).parameters.tick_lot_value);
     }
   }
   apply(std::move(record));
   journal_.flush();
-  complete_order_waiters();
-}
-
-void AccountService::on_status(const client::ClientStatus& status) {
-  if (!markets_) refresh_markets();
-  const bool is_stalled = status.state == client::ClientState::stalled;
-  if (std::exchange(is_stalled_, is_stalled) != is_stalled) {
-    spdlog::warn("the chain is {} at height {}", get_name(status.state), status.height);
-  }
+  if (store_.get_next_order_id() > first_unsynced_order_id_) sync_journal();
+  complete_condition_waiters();
 }
 
 void AccountService::on_connection_error(const Error& error) {
@@ -409,28 +396,17 @@ void AccountService::apply(const Record& record) {
   send_actions();
   journal_.append(encode(record));
   const auto* saved = std::get_if<UpdateSaved>(&record);
-  const bool is_published = (saved != nullptr || std::holds_alternative<ActionExpired>(record)) &&
-                            environment_.streams.has_user_connections();
-  if (!is_published) return store_.apply(record);
+  const auto* expired = std::get_if<ActionExpired>(&record);
+  const bool is_published = saved != nullptr || (expired != nullptr && expired->is_proven_dropped) ||
+                            std::holds_alternative<QueuedOrderFailed>(record);
+  if (!is_published || !environment_.streams.has_user_connections()) return store_.apply(record);
   std::vector<OrderChange> changes;
-  if (saved != nullptr) changes.reserve(saved->update.events.size());
-  store_.apply(record, &changes);
-  if (saved != nullptr) publish_account_changes(list_account_changes(*saved, store_));
-  environment_.streams.publish_changes({}, std::move(changes), markets_);
-}
-
-// An update does not hold isolated margins, so the events of an account that can have any wait for a read.
-void AccountService::publish_account_changes(std::vector<AccountChange> changes) {
-  if (changes.empty()) return;
-  if (!store_.has_isolated_markets() && delayed_publication_count_ == 0) {
-    return environment_.streams.publish_changes(std::move(changes), {}, markets_);
+  if (saved != nullptr) {
+    changes.reserve(saved->update.events.size());
+    publish_account_changes(list_account_changes(*saved, store_));
   }
-  ++delayed_publication_count_;
-  read_account([this, changes = std::move(changes)](const ApiResult<AccountViewPtr>& view) mutable {
-    --delayed_publication_count_;
-    for (AccountChange& change : changes) set_isolated_margins(change, view ? view->get() : nullptr);
-    environment_.streams.publish_changes(std::move(changes), {}, markets_);
-  });
+  store_.apply(record, &changes);
+  publish_order_changes(std::move(changes));
 }
 
 void AccountService::fail(const Error& error) {

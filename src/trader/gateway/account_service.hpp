@@ -1,15 +1,22 @@
 // The gateway's account: its client, its orders and the journal of both.
 //
 // An action is in the journal before it leaves, so after a restart the same signed bytes are resumed. The chain
-// executes them at most once, and the client proves their outcome or their drop. The journal is synced in the
-// background; derive_chain_order_id() protects the orders whose records a power loss takes.
+// executes them at most once, and the client proves their outcome or their drop. The journal is synced while the
+// action travels, and no order is shown before its record is durable. derive_chain_order_id() protects the orders whose
+// records are lost.
+//
+// account_service.cpp holds the actions and their outcomes, account_service_sync.cpp keeps the store up to date with
+// the chain, and account_service_reads.cpp holds the reads and the stream events that need them.
 #pragma once
 
 #include "client/client.hpp"
 #include "gateway/config.hpp"
+#include "gateway/history_recovery.hpp"
 #include "gateway/journal.hpp"
 #include "gateway/pending_settings.hpp"
 #include "gateway/request_queue.hpp"
+#include "gateway/shared_read.hpp"
+#include "gateway/statement_service.hpp"
 #include "gateway/stream_hub.hpp"
 
 namespace tuvalo::gateway {
@@ -21,6 +28,8 @@ using ProgressHandler = std::function<void(ApiResult<Progress>)>;
 
 using AccountViewPtr = std::shared_ptr<const protocol::AccountView>;
 using AccountHandler = std::function<void(const ApiResult<AccountViewPtr>&)>;
+
+using CompletionHandler = std::function<void(const ApiResult<>&)>;
 
 struct Submission {
   protocol::TradingAction action;
@@ -36,6 +45,7 @@ struct AccountEnvironment {
   JournalEnvironment disk;
   const Clock& clock;
   StreamHub& streams;
+  StatementService& statement;
   // After each read of the markets at a new height.
   std::function<void(const MarketsPtr&)> on_markets;
   // Exactly one of these is called first. After `on_failure` nothing more is sent.
@@ -60,6 +70,8 @@ class AccountService final : private client::Listener {
   const OrderStore& get_store() const { return store_; }
   const MarketsPtr& get_markets() const { return markets_; }
   client::ClientStatus get_status() const { return client_->get_status(); }
+  // A ClientState's name, `synchronizing` or `unauthorized`.
+  std::string_view get_state_name() const;
   uint64_t get_time_ms() const { return environment_.clock.get_wall_time_ms(); }
 
   // Also restores the name of an order that the gateway knew only from the chain. Returns null for an unused name, and
@@ -67,18 +79,29 @@ class AccountService final : private client::Listener {
   [[nodiscard]] ApiResult<const Order*> resolve_order_name(const std::string& name);
   // Fails while a name that the journal shows as unused may belong to an order that a power loss took from it.
   [[nodiscard]] ApiResult<> check_unused_names() const;
-  // The trader's word that no order from before the outage will be sent again.
+  // The trader's word that no order from before the outage will be sent again, and that lists may lack its trades.
   void acknowledge_outage();
 
   void enqueue(QueuedRequest request);
+  // Lists an order that waits in the queue. Follow it with submit() or fail_queued_order().
+  LocalOrderId add_queued_order(const protocol::PlaceOrder& order, const std::string& name);
+  void fail_queued_order(LocalOrderId id);
   // Whether `order` may be passed to submit() now.
   bool is_ready_for(const protocol::PlaceOrder& order) const;
-  const PendingSettings& get_pending_settings() const { return pending_settings_; }
+  PendingSettings& get_pending_settings() { return pending_settings_; }
   // Call it from an enqueued request, except to cancel a known order. Unless it fails, it calls `on_progress` once.
   [[nodiscard]] ApiResult<> submit(Submission submission, ProgressHandler on_progress);
 
-  // Calls `on_settled` once the order is no longer pending, or with an error after the request timeout.
-  void wait_for_outcome(LocalOrderId id, std::function<void(ApiResult<>)> on_settled);
+  // Each of these calls `on_done` once its condition holds, or with an error after the request timeout.
+  // The order is no longer pending, and no reload is about to say more about it.
+  void wait_for_outcome(LocalOrderId id, CompletionHandler on_done);
+  // The store is as current as the chain's status. Fails at once while the key is not authorized.
+  void wait_until_synchronized(CompletionHandler on_done);
+  // Also, no order whose record was lost can still execute, so one that the store lacks does not exist.
+  void wait_for_lost_orders(CompletionHandler on_done);
+  // The records of the orders up to `id` survive a power loss.
+  void wait_until_durable(LocalOrderId id, CompletionHandler on_done);
+
   // Reads balances and positions, without open orders. Concurrent calls share a read that starts after each of them.
   void read_account(AccountHandler on_read);
 
@@ -91,10 +114,19 @@ class AccountService final : private client::Listener {
     ProgressHandler on_progress;
     std::optional<protocol::AdmissionRefusal> admission_refusal{};
   };
-  struct OrderWaiter {
+  struct ConditionWaiter {
     Instant deadline;
-    LocalOrderId id = 0;
-    std::function<void(ApiResult<>)> on_settled;
+    std::function<bool()> is_satisfied;
+    std::function<void(bool is_satisfied)> on_end;
+  };
+  // An event of the client that waits, with all later ones, until the gateway knows `market`.
+  struct HeldEvent {
+    protocol::MarketId market = 0;
+    Task handle;
+  };
+  struct HistoryRecovery {
+    RecoveryQuery query;
+    Instant wait_deadline;  // Requests wait for the recovery until then.
   };
 
   void on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& preconfirmed) override;
@@ -105,6 +137,7 @@ class AccountService final : private client::Listener {
   void on_update(const protocol::ResultHeader& header, const protocol::AccountUpdate& update) override;
   void on_updates_missed(const protocol::AccountId& account, protocol::Height height) override;
   void on_login(const protocol::AccountId& account, bool is_authorized) override;
+  void on_result(const protocol::Hashed<protocol::ResultHeader>& header) override;
   void on_status(const client::ClientStatus& status) override;
   void on_connection_error(const Error& error) override;
 
@@ -112,17 +145,39 @@ class AccountService final : private client::Listener {
   void add_account();
   void refresh_markets();
   void load_account();
+  void apply_snapshot(const protocol::AccountSnapshot& snapshot);
+  void invalidate_account();
+  void confirm_connection();
+  void start_history_recovery();
+  void read_missed_history(const std::shared_ptr<const HistoryRecovery>& recovery);
+  void finish_history_recovery(const std::shared_ptr<const HistoryRecovery>& recovery,
+                               const Result<std::vector<statement::Entry>>& entries);
+  // Starts whatever the store needs to become current, and releases the requests that waited for it.
+  void synchronize();
+  bool has_all_updates() const;
+  bool is_reloading() const;
+  bool is_synchronized() const;
+  tl::unexpected<ApiError> make_synchronization_error() const;
   void check_readiness();
   void check_protocol_version();
   void tick();
   void complete(uint64_t tag, const ApiResult<Progress>& progress);
-  void complete_order_waiters();
+  void wait_for_condition(std::function<bool()> is_satisfied, std::function<void(bool)> on_end);
+  void complete_condition_waiters();
+  void handle_in_order(Task handle, protocol::MarketId market = 0);
+  void apply_update(UpdateSaved record);
+  void resolve_saved_action(const client::OrderRef& order, const std::optional<protocol::Refusal>& refusal);
   tl::unexpected<ApiError> make_timeout_error() const;
   void apply(const Record& record);
+  void publish_order_changes(std::vector<OrderChange> changes);
+  void publish_durable_changes();
   void publish_account_changes(std::vector<AccountChange> changes);
   void send_actions();
   void sync_journal();
-  void start_account_read();
+  void start_account_read(const AccountHandler& on_read);
+  void start_markets_read(const CompletionHandler& on_read);
+  // Calls `on_known` once `market` is in get_markets(), or with an error.
+  void require_market(protocol::MarketId market, CompletionHandler on_known);
   void resolve_action(const client::OrderRef& order, const ApiResult<Progress>& progress);
   void fail(const Error& error);
   static uint64_t get_time_us();
@@ -145,8 +200,19 @@ class AccountService final : private client::Listener {
   bool is_ready_ = false;
   bool has_failed_ = false;
   bool is_loading_account_ = false;
-  bool is_reading_markets_ = false;
-  bool is_reading_account_ = false;
+  bool is_confirming_connection_ = false;
+  bool is_connection_confirmed_ = false;
+  uint64_t status_change_count_ = 0;
+  uint64_t invalidation_count_ = 0;
+  std::optional<protocol::Height> first_head_height_;
+  std::optional<protocol::Height> first_synchronized_height_;
+  uint64_t head_time_ms_ = 0;
+  Instant connected_time_;  // When the client last had a validator.
+  std::shared_ptr<const HistoryRecovery> history_recovery_;
+  std::deque<HeldEvent> held_events_;
+  LocalOrderId first_unsynced_order_id_ = 0;
+  // Stream events, each with the next order id at its time.
+  std::deque<std::pair<LocalOrderId, std::vector<OrderChange>>> unsynced_changes_;
   bool is_stalled_ = false;
   std::optional<Instant> unauthorized_since_;
   Instant error_log_time_;
@@ -156,8 +222,9 @@ class AccountService final : private client::Listener {
   uint64_t last_tag_ = 0;
   std::vector<Record> unsent_records_;  // The actions with the last tags: in the store, but not yet signed.
   std::map<uint64_t, Waiter> waiters_;  // By tag, and so by deadline.
-  std::deque<OrderWaiter> order_waiters_;
-  std::vector<AccountHandler> account_readers_;  // They share the next read.
+  std::deque<ConditionWaiter> condition_waiters_;
+  SharedRead<ApiResult<AccountViewPtr>> account_read_{[this](const auto& on_read) { start_account_read(on_read); }};
+  SharedRead<ApiResult<>> markets_read_{[this](const auto& on_read) { start_markets_read(on_read); }};
 };
 
 }  // namespace tuvalo::gateway

@@ -54,13 +54,16 @@ json::object describe_balance_change(const BalanceChange& change, const Markets&
   for (const auto& [position, mode] : change.positions) {
     const Market& market = markets.get_market(position.market);
     const Money cost = position.size.value < 0 ? -position.entry_notional : position.entry_notional;
-    json::object fields{
-        {"s", market.parameters.name},
-        {"pa", format_size(position.size, market)},
-        {"ep", format_average_price(position.entry_notional, position.size, market)},
-        {"up", format_money(compute_notional(market.status.oracle_price, position.size, market) - cost)},
-        {"mt", get_name(mode)},
-        {"ps", "BOTH"}};
+    json::object fields{{"s", market.parameters.name},
+                        {"pa", format_size(position.size, market)},
+                        {"ep", format_average_price(position.entry_notional, position.size, market)},
+                        {"mt", get_name(mode)},
+                        {"ps", "BOTH"}};
+    if (position.size == Size()) {
+      fields["up"] = format_money(Money());
+    } else if (const auto mark = change.mark_prices.find(position.market); mark != change.mark_prices.end()) {
+      fields["up"] = format_money(compute_notional(mark->second, position.size, market) - cost);
+    }
     if (margins) fields["iw"] = format_money((*margins)[position.market]);
     positions.push_back(std::move(fields));
   }
@@ -69,22 +72,43 @@ json::object describe_balance_change(const BalanceChange& change, const Markets&
   return fields;
 }
 
+// The market's last settings among `events`, or else those in `store`. The leverage is zero if it is unknown.
+MarginSettingsEvent find_settings(MarketId market, std::span<const TradingEvent> events, const OrderStore& store) {
+  for (const TradingEvent& event : std::views::reverse(events)) {
+    const auto* settings = std::get_if<MarginSettingsEvent>(&event);
+    if (settings != nullptr && settings->market == market) return *settings;
+  }
+  return {market, store.find_leverage(market).value_or(0), store.get_margin_mode(market)};
+}
+
 }  // namespace
 
 std::vector<AccountChange> list_account_changes(const UpdateSaved& record, const OrderStore& store) {
   std::vector<AccountChange> changes;
   Money balance = record.update.balance;
   bool has_later_fill = false;
-  for (const TradingEvent& event : std::views::reverse(record.update.events)) {
-    if (const auto* settings = std::get_if<MarginSettingsEvent>(&event))
-      changes.push_back({record.block_time_ms, *settings});
+  const std::span<const TradingEvent> events = record.update.events;
+  for (size_t index = events.size(); index-- > 0;) {
+    const TradingEvent& event = events[index];
+    if (const auto* settings = std::get_if<MarginSettingsEvent>(&event)) {
+      // The event does not name its action. With an isolated position, it is a transfer unless the leverage differs.
+      const uint16_t previous_leverage = find_settings(settings->market, events.first(index), store).leverage;
+      const bool may_be_transfer = settings->isolated_margin != Money();
+      if (!may_be_transfer || settings->leverage != previous_leverage)
+        changes.push_back({record.block_time_ms, *settings});
+      if (may_be_transfer && (settings->leverage == previous_leverage || previous_leverage == 0)) {
+        changes.push_back({record.block_time_ms, BalanceChange{.cause = "MARGIN_TRANSFER",
+                                                               .balance = balance,
+                                                               .margin_transfer_market = settings->market}});
+      }
+    }
     const std::optional<Money> amount = get_cash_change(event);
     if (!amount) continue;
     BalanceChange change{get_cause(event), std::exchange(balance, balance - *amount)};
     if (std::holds_alternative<FillEvent>(event)) {
       if (std::exchange(has_later_fill, true)) continue;
       for (const PositionUpdate& position : record.update.positions) {
-        change.positions.emplace_back(position, store.get_margin_mode(position.market));
+        change.positions.emplace_back(position, find_settings(position.market, events, store).mode);
       }
     } else {
       change.transfer = *amount;
@@ -96,12 +120,23 @@ std::vector<AccountChange> list_account_changes(const UpdateSaved& record, const
   return changes;
 }
 
-void set_isolated_margins(AccountChange& change, const AccountView* account) {
+bool has_positions(const AccountChange& change) {
+  const auto* balance = std::get_if<BalanceChange>(&change.change);
+  return balance != nullptr && (!balance->positions.empty() || balance->margin_transfer_market);
+}
+
+void set_account_details(AccountChange& change, const AccountView* account) {
   auto* balance = std::get_if<BalanceChange>(&change.change);
   if (balance == nullptr) return;
   if (account == nullptr) return balance->isolated_margins.reset();
   auto& margins = balance->isolated_margins.emplace();
-  for (const PositionView& position : account->positions) margins[position.market] = position.isolated_margin;
+  for (const PositionView& position : account->positions) {
+    margins[position.market] = position.isolated_margin;
+    balance->mark_prices[position.market] = position.mark_price;
+    if (position.market != balance->margin_transfer_market) continue;
+    balance->positions.emplace_back(PositionUpdate{position.market, position.size, position.entry_notional},
+                                    position.mode);
+  }
 }
 
 json::object describe_account_change(const AccountChange& change, const Markets& markets, uint64_t now_ms) {

@@ -1,7 +1,5 @@
 #include "gateway/config.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include "crypto/random.hpp"
 #include "gateway/request_guard.hpp"
 #include "launch/toml_schema.hpp"
@@ -114,8 +112,12 @@ Result<Credentials> read_or_create_credentials(const Path& data_directory, const
     return make_error("{}: api_key and api_secret need at least {} characters", path.string(), min_credential_length);
   }
   if (std::error_code error; !std::filesystem::is_symlink(path, error)) {
-    if (const Result<> moved = move_behind_link(path, key_file.parent_path()); !moved)
-      spdlog::warn("the API secret stays in {}, so leave it out of backups: {}", path.string(), moved.error().message);
+    if (const Result<> moved = move_behind_link(path, key_file.parent_path()); !moved) {
+      return make_error(
+          "the API secret cannot be stored beside key_file ({}); move {} out of the data directory, and "
+          "leave a symbolic link to it",
+          moved.error().message, path.string());
+    }
   }
   return credentials;
 }

@@ -42,6 +42,16 @@ TEST_F(ConfigTest, MovesExistingCredentialsOutOfTheDataDirectory) {
   EXPECT_NE(read_credentials().value().api_secret, std::string(32, 's'));
 }
 
+TEST_F(ConfigTest, RefusesToKeepTheSecretInTheDataDirectory) {
+  ASSERT_TRUE(launch::create_text_file(directory.get_path() / "keys", "not a directory"));
+  const Result<Credentials> credentials = read_credentials();
+  ASSERT_FALSE(credentials);
+  EXPECT_THAT(credentials.error().message, HasSubstr("leave a symbolic link"));
+  rename(credentials_path, directory.get_path() / "moved.toml");
+  create_symlink(directory.get_path() / "moved.toml", credentials_path);
+  EXPECT_TRUE(read_credentials());
+}
+
 TEST_F(ConfigTest, NamesTheMissingTargetOfTheCredentialsLink) {
   ASSERT_TRUE(read_credentials());
   remove_all(directory.get_path() / "keys");

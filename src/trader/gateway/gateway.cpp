@@ -42,7 +42,7 @@ Result<std::optional<crypto::ViewerKey>> find_viewer_key(const Config& config, c
   if (const auto* keys = std::get_if<crypto::TraderKeys>(&key_file)) return keys->viewer_key;
   if (!config.viewer_key_file) return std::nullopt;
   const std::string path = config.viewer_key_file->string();
-  const auto key = crypto::parse_viewer_key(TUVALO_TRY(launch::read_text_file(path)));
+  const auto key = crypto::parse_viewer_key(TUVALO_TRY(launch::read_text_file(path, launch::FileAccess::owner_only)));
   if (!key) return make_error("{}: {}", path, key.error().message);
   if (key->account_id != wallet::get_signer(key_file).account)
     return make_error("{} is for another account than key_file", path);
@@ -197,7 +197,8 @@ Result<> run_gateway(const Config& config, const Options& options) {
   const auto on_markets = [&](const MarketsPtr& markets) {
     query_loop.post([&market_data, markets] { market_data.on_markets(markets); });
   };
-  AccountService account({loop, disk, clock, streams, on_markets, on_ready, on_failure}, config.request_timeout);
+  AccountService account({loop, disk, clock, streams, statement, on_markets, on_ready, on_failure},
+                         config.request_timeout);
   router.emplace(Services{account, streams, statement, identity, query_loop, market_data}, loop);
   server = TUVALO_TRY(net::start_http_server(
       make_server_options(config),

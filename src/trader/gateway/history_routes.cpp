@@ -15,43 +15,82 @@ protocol::MarketId get_market_id(const Income& income) { return income.market.va
 // `select` copies the rows on the account's loop. They are formatted on the query runner, where they delay no order.
 template <class Row, class Select>
 Route make_list_route(json::object (*describe)(const Row&, const Market&), Select select) {
-  return {Access::signature, [=](Services& services, const Parameters& parameters, const Reply& reply) -> ApiResult<> {
-            const MarketsPtr markets = services.account.get_markets();
-            std::vector<Row> rows = TUVALO_TRY(select(services.account.get_store(), *markets, parameters));
-            services.query_runner.post([=, rows = std::move(rows)] {
-              json::array objects;
-              objects.reserve(rows.size());
-              for (const Row& row : rows) objects.push_back(describe(row, markets->get_market(get_market_id(row))));
-              reply(std::move(objects));
-            });
-            return {};
-          }};
+  const Handler handler = [=](Services& services, const Parameters& parameters, const Reply& reply) -> ApiResult<> {
+    const MarketsPtr markets = services.account.get_markets();
+    std::vector<Row> rows = TUVALO_TRY(select(services.account.get_store(), *markets, parameters));
+    auto format_rows = [=, rows = std::move(rows)] {
+      json::array objects;
+      objects.reserve(rows.size());
+      for (const Row& row : rows) objects.push_back(describe(row, markets->get_market(get_market_id(row))));
+      reply(std::move(objects));
+    };
+    services.account.wait_until_durable(
+        services.account.get_store().get_next_order_id() - 1,
+        [&services, reply, format_rows = std::move(format_rows)](const ApiResult<>& synced) mutable {
+          if (!synced) return reply(tl::unexpected(synced.error()));
+          services.query_runner.post(std::move(format_rows));
+        });
+    return {};
+  };
+  return require_synchronization({Access::signature, handler});
+}
+
+// Fails if rows of a history gap could belong among `rows`. `previous_id` is the id that a gap's rows follow.
+template <class Row>
+ApiResult<std::vector<Row>> check_completeness(std::vector<Row> rows, const Page& page, const OrderStore& store,
+                                               uint64_t HistoryGap::* previous_id) {
+  for (const HistoryGap& gap : store.get_history_gaps()) {
+    if (gap.is_acknowledged || page.start_time_ms > gap.end_time_ms || page.end_time_ms < gap.start_time_ms) continue;
+    if (page.first_id > compute_max_row_id(gap.last_height)) continue;
+    const bool is_full = !rows.empty() && rows.size() == page.row_count;
+    if (is_full && (page.has_start ? rows.back().id <= gap.*previous_id : rows.front().id > gap.*previous_id)) continue;
+    return make_api_error(
+        ErrorCode::outcome_unknown,
+        "The rows from time {} to {} are unknown: validators no longer hold those updates. The gateway "
+        "reads them from the statement if it has observer_url and the viewer key. To do without them, "
+        "use a later startTime or POST /tuvalo/v1/acknowledgeOutage.",
+        gap.start_time_ms, gap.end_time_ms);
+  }
+  return rows;
+}
+
+// A cursor need not be any order's id, so an id that matches none stays as it is.
+LocalOrderId resolve_order_id(const OrderStore& store, uint64_t local_or_chain_id) {
+  const Order* order = local_or_chain_id != 0 ? store.find_order_by_any_id(local_or_chain_id) : nullptr;
+  return order != nullptr ? order->id : local_or_chain_id;
 }
 
 ApiResult<std::vector<Trade>> select_trades(const OrderStore& store, const Markets& markets,
                                             const Parameters& parameters) {
   const Page page = TUVALO_TRY(Page::parse(markets, parameters, 500, "fromId"));
-  const uint64_t order_id = TUVALO_TRY(parameters.get_integer("orderId", UINT64_MAX, 0));
+  const uint64_t order_id = resolve_order_id(store, TUVALO_TRY(parameters.get_integer("orderId", UINT64_MAX, 0)));
   const std::deque<Trade>& trades = store.get_trades();
   const auto first = std::ranges::lower_bound(trades, page.first_id, {}, &Trade::id);
-  return page.select<Trade>(first, trades.end(), [&](const Trade& trade) {
+  std::vector<Trade> rows = page.select<Trade>(first, trades.end(), [&](const Trade& trade) {
     const bool is_match = order_id == 0 || trade.order_id == order_id;
     return is_match && page.contains(trade.fill.market, trade.id, trade.time_ms) ? &trade : nullptr;
   });
+  const Order* order = store.find_order(order_id);
+  if (order != nullptr && order->is_filled_notional_known()) return rows;
+  return check_completeness(std::move(rows), page, store, &HistoryGap::previous_trade_id);
 }
 
 ApiResult<std::vector<Income>> select_incomes(const OrderStore& store, const Markets& markets,
                                               const Parameters& parameters) {
   const Page page = TUVALO_TRY(Page::parse(markets, parameters, 100));
   const std::optional<std::string_view> type = parameters.find("incomeType");
-  return page.select<Income>(store.get_incomes().begin(), store.get_incomes().end(), [&](const Income& income) {
-    const bool is_match = !type || *type == format_income_type(income.type);
-    return is_match && page.contains(income.market, income.id, income.time_ms) ? &income : nullptr;
-  });
+  std::vector<Income> rows =
+      page.select<Income>(store.get_incomes().begin(), store.get_incomes().end(), [&](const Income& income) {
+        const bool is_match = !type || *type == format_income_type(income.type);
+        return is_match && page.contains(income.market, income.id, income.time_ms) ? &income : nullptr;
+      });
+  return check_completeness(std::move(rows), page, store, &HistoryGap::previous_income_id);
 }
 
 template <class Predicate>
-std::vector<Order> select_orders(const OrderStore& store, const Page& page, const Predicate& is_match) {
+std::vector<Order> select_orders(const OrderStore& store, Page page, const Predicate& is_match) {
+  // Bots start paging from a small number such as 1, which can also be the chain id of another client's order.
+  if (page.first_id >= OrderStore::min_order_id) page.first_id = resolve_order_id(store, page.first_id);
   const auto& orders = store.get_orders();
   return page.select<Order>(orders.lower_bound(page.first_id), orders.end(), [&](const auto& entry) {
     const Order& order = entry.second;
@@ -91,7 +130,7 @@ auto make_open_order_selector(bool lists_triggers) {
   return [=](const OrderStore& store, const Markets& markets,
              const Parameters& parameters) -> ApiResult<std::vector<Order>> {
     const Market* market = TUVALO_TRY(markets.find_symbol(parameters));
-    const uint64_t algo_id = TUVALO_TRY(parameters.get_integer("algoId", UINT64_MAX, 0));
+    const uint64_t algo_id = resolve_order_id(store, TUVALO_TRY(parameters.get_integer("algoId", UINT64_MAX, 0)));
     std::vector<Order> orders;
     for (const LocalOrderId id : store.get_unended_ids()) {
       const Order& order = *store.find_order(id);

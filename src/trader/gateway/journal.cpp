@@ -46,7 +46,9 @@ storage::JournalReader make_decrypting_reader(const storage::JournalReader& read
 }
 
 storage::JournalReader Journal::add_decryption(const storage::JournalReader& reader) const {
-  return key_ ? make_decrypting_reader(reader, *key_) : reader;
+  storage::JournalReader result = key_ ? make_decrypting_reader(reader, *key_) : reader;
+  result.tolerates_loss = loss_policy_ == LossPolicy::skip;
+  return result;
 }
 
 Bytes Journal::encrypt_checkpoint(Bytes checkpoint) const {
@@ -55,6 +57,10 @@ Bytes Journal::encrypt_checkpoint(Bytes checkpoint) const {
 
 Result<> Journal::open_files(const storage::Path& directory, const storage::JournalReader& reader) {
   auto files = storage::RecordJournal::open(environment_.file_system, directory, reader);
+  if (storage::has_error(files, storage::ErrorKind::damaged)) {
+    return make_error("{}; restore {} from a backup, or move it away to start without its history",
+                      files.error().message, directory.string());
+  }
   if (!files) return make_error("{}", files.error().message);
   files_ = std::move(*files);
   if (const uint64_t byte_count = files_->get_skipped_byte_count(); byte_count > 0) {
@@ -88,10 +94,20 @@ void Journal::start_sync(Task on_synced) {
   is_syncing_ = true;
   run_in_background(environment_.sync_runner, files_->make_sync_task(), [this, on_synced = std::move(on_synced)] {
     is_syncing_ = false;
+    write_sync_marker();
     // A compaction starts with a sync on this thread, which is shortest now.
     if (files_->get_flushed_byte_count() > max_file_bytes) compact();
     on_synced();
   });
+}
+
+void Journal::write_sync_marker() {
+  if (synced_byte_count_ == UINT64_MAX) return;  // A compaction has replaced the file.
+  const bool is_fully_synced = synced_byte_count_ == files_->get_flushed_byte_count();
+  if (const auto written = files_->write_sync_marker(synced_byte_count_); !written)
+    on_failure_({written.error().message});
+  // The marker alone is no reason for another sync.
+  if (is_fully_synced) synced_byte_count_ = files_->get_flushed_byte_count();
 }
 
 void Journal::compact() {
@@ -104,7 +120,8 @@ void Journal::compact() {
 storage::StorageResult<> Journal::close(ByteView last_record) {
   TUVALO_TRY(write_records().and_then(files_->make_sync_task()));
   append(last_record);
-  return write_records().and_then(files_->make_sync_task());
+  TUVALO_TRY(write_records().and_then(files_->make_sync_task()));
+  return files_->write_sync_marker(files_->get_flushed_byte_count()).and_then(files_->make_sync_task());
 }
 
 void Journal::run_in_background(TaskRunner& runner, storage::RecordJournal::BackgroundTask task, Task on_success) {

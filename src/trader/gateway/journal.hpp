@@ -33,11 +33,15 @@ struct JournalEnvironment {
   TaskRunner& compaction_runner;  // A compaction takes seconds, so it must not share a thread with the syncs.
 };
 
+// What a journal does about damaged records and missing files.
+enum class LossPolicy : uint8_t { fail, skip };
+
 // Use it on `loop` only, which also runs the handlers.
 class Journal {
  public:
-  Journal(JournalEnvironment environment, TaskRunner& loop, std::function<void(const Error&)> on_failure)
-      : environment_(environment), loop_(loop), on_failure_(std::move(on_failure)) {}
+  Journal(JournalEnvironment environment, TaskRunner& loop, std::function<void(const Error&)> on_failure,
+          LossPolicy loss_policy = LossPolicy::fail)
+      : environment_(environment), loop_(loop), on_failure_(std::move(on_failure)), loss_policy_(loss_policy) {}
 
   // Restores `state` from `directory`. With `key`, the next compaction removes any unencrypted files.
   template <class State>
@@ -65,12 +69,14 @@ class Journal {
   storage::JournalReader add_decryption(const storage::JournalReader& reader) const;
   Bytes encrypt_checkpoint(Bytes checkpoint) const;
   storage::StorageResult<> write_records();
+  void write_sync_marker();
   Result<> open_files(const storage::Path& directory, const storage::JournalReader& reader);
   void run_in_background(TaskRunner& runner, storage::RecordJournal::BackgroundTask task, Task on_success);
 
   JournalEnvironment environment_;
   TaskRunner& loop_;
   std::function<void(const Error&)> on_failure_;
+  LossPolicy loss_policy_;
   std::function<storage::StorageResult<storage::RecordJournal::BackgroundTask>(storage::RecordJournal&)>
       start_compaction_;
   std::optional<storage::RecordJournal> files_;

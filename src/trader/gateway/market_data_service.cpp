@@ -9,9 +9,12 @@ constexpr Duration backfill_timeout = 2s;
 constexpr Duration backfill_interval = 250ms;
 
 MarketDataService::MarketDataService(JournalEnvironment disk, TaskRunner& loop, const Clock& clock, StreamHub& streams)
-    : loop_(loop), clock_(clock), streams_(streams), journal_(disk, loop, [](const Error& error) {
-        spdlog::warn("cannot store the market history: {}", error.message);
-      }) {}
+    : loop_(loop),
+      clock_(clock),
+      streams_(streams),
+      journal_(
+          disk, loop, [](const Error& error) { spdlog::warn("cannot store the market history: {}", error.message); },
+          LossPolicy::skip) {}
 
 Result<> MarketDataService::start(const storage::Path& journal_directory) {
   TUVALO_TRY(journal_.open(journal_directory, history_));

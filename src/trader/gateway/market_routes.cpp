@@ -102,7 +102,7 @@ ApiResult<json::value> get_time(Services& services, const Parameters& /*paramete
 
 ApiResult<json::value> get_chain_status(Services& services, const Parameters& /*parameters*/) {
   const client::ClientStatus status = services.account.get_status();
-  return json::object{{"state", get_name(status.state)},
+  return json::object{{"state", services.account.get_state_name()},
                       {"finalized_height", status.height.value},
                       {"age_ms", status.age / 1ms},
                       {"needs_outage_acknowledgement", !services.account.check_unused_names()},

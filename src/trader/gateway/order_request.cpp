@@ -47,6 +47,15 @@ ApiResult<> parse_size_and_reduce_only(const Parameters& parameters, const Marke
                         "closePosition needs STOP_MARKET or TAKE_PROFIT_MARKET, and no 'quantity'.");
 }
 
+ApiResult<TimeInForce> parse_time_in_force(const Parameters& parameters, TimeInForce fallback) {
+  return parameters.get_choice<TimeInForce>("timeInForce",
+                                            {{"GTC", TimeInForce::gtc},
+                                             {"IOC", TimeInForce::ioc},
+                                             {"FOK", TimeInForce::fok},
+                                             {"GTX", TimeInForce::post_only}},
+                                            fallback);
+}
+
 ApiResult<std::string> parse_name(const Parameters& parameters) {
   const std::string_view name = parameters.find_any({"newClientOrderId", "clientAlgoId"}).value_or("");
   const auto is_allowed = [](char character) {
@@ -78,6 +87,25 @@ ApiResult<bool> parse_awaits_outcome(const Parameters& parameters, bool fallback
   return parameters.get_choice<bool>("newOrderRespType", {{"ACK", false}, {"RESULT", true}}, fallback);
 }
 
+ApiResult<> check_modify_parameters(const Parameters& parameters, const PlaceOrder& terms) {
+  TUVALO_TRY(check_unsupported(parameters));
+  const std::pair<const char*, bool> changes[] = {
+      {"side", parameters.find("side") && TUVALO_TRY(parse_side(parameters)) != terms.side},
+      {"type", !is_equal_ignoring_case(parameters.find("type").value_or("LIMIT"), "LIMIT")},
+      {"timeInForce", TUVALO_TRY(parse_time_in_force(parameters, terms.time_in_force)) != terms.time_in_force},
+      {"reduceOnly",
+       parameters.find("reduceOnly") && TUVALO_TRY(parameters.get_flag("reduceOnly")) != terms.reduce_only},
+      {"closePosition", TUVALO_TRY(parameters.get_flag("closePosition"))},
+      {"stopPrice", parameters.find("stopPrice").has_value()},
+      {"triggerPrice", parameters.find("triggerPrice").has_value()}};
+  for (const auto& [name, is_changed] : changes) {
+    if (!is_changed) continue;
+    return make_api_error(ErrorCode::invalid_parameter, "A modify cannot change '{}', only 'price' and 'quantity'.",
+                          name);
+  }
+  return check_trigger_parameters(parameters);
+}
+
 ApiResult<OrderRequest> parse_order_request(const Parameters& parameters, const Markets& markets) {
   TUVALO_TRY(check_unsupported(parameters));
   const Market& market = *TUVALO_TRY(markets.require_symbol(parameters));
@@ -93,12 +121,7 @@ ApiResult<OrderRequest> parse_order_request(const Parameters& parameters, const 
   order.side = TUVALO_TRY(parse_side(parameters));
   if (trigger != TriggerType::none) TUVALO_TRY(check_trigger_parameters(parameters));
   TUVALO_TRY(parse_size_and_reduce_only(parameters, market, order));
-  order.time_in_force = TUVALO_TRY(parameters.get_choice<TimeInForce>("timeInForce",
-                                                                      {{"GTC", TimeInForce::gtc},
-                                                                       {"IOC", TimeInForce::ioc},
-                                                                       {"FOK", TimeInForce::fok},
-                                                                       {"GTX", TimeInForce::post_only}},
-                                                                      TimeInForce::gtc));
+  order.time_in_force = TUVALO_TRY(parse_time_in_force(parameters, TimeInForce::gtc));
   order.max_slippage_bps = TUVALO_TRY(parameters.get_integer("maxSlippageBps", 10'000, order.max_slippage_bps));
 
   const char* trigger_name = parameters.find("stopPrice") ? "stopPrice" : "triggerPrice";

@@ -9,6 +9,7 @@ struct OrderRequest {
   protocol::PlaceOrder order;  // Without its id.
   std::string name;            // Empty if the request has none.
   bool awaits_outcome = false;
+  bool is_name_generated = false;
 };
 
 [[nodiscard]] ApiResult<OrderRequest> parse_order_request(const Parameters& parameters, const Markets& markets);
@@ -20,5 +21,7 @@ struct OrderRequest {
 [[nodiscard]] ApiResult<protocol::Side> parse_side(const Parameters& parameters);
 // Reads newOrderRespType: false for ACK, and true for RESULT.
 [[nodiscard]] ApiResult<bool> parse_awaits_outcome(const Parameters& parameters, bool fallback);
+// Fails if a modify's parameters ask for anything but another price or quantity than `terms` has.
+[[nodiscard]] ApiResult<> check_modify_parameters(const Parameters& parameters, const protocol::PlaceOrder& terms);
 
 }  // namespace tuvalo::gateway

@@ -1,3 +1,4 @@
+#include "crypto/random.hpp"
 #include "gateway/order_request.hpp"
 #include "gateway/routes.hpp"
 
@@ -12,17 +13,27 @@ tl::unexpected<ApiError> make_drop_error() {
   return make_api_error(ErrorCode::unavailable, "The action was dropped: it had no effect and never will.");
 }
 
-ApiResult<ReplyBody> describe_by_id(const AccountService& account, LocalOrderId id, Describe describe) {
-  const Order* order = account.get_store().find_order(id);
-  if (order == nullptr) return make_api_error(ErrorCode::no_such_order, "Order does not exist.");
-  if (order->status == OrderStatus::unknown) {
-    return make_api_error(
-        ErrorCode::outcome_unknown,
-        "Execution status unknown: the order's updates are no longer available. The statement has its fills.");
-  }
-  return ReplyBody::defer([describe, copy = *order, markets = account.get_markets()] {
-    return describe(copy, markets->get_market(copy.terms.market));
+tl::unexpected<ApiError> make_missing_fills_error() {
+  return make_api_error(ErrorCode::outcome_unknown,
+                        "Execution status unknown: the order's updates are no longer available. The statement has its "
+                        "fills, and the gateway reads it if it has observer_url and the viewer key.");
+}
+
+// Sends `body`, which shows the order `id`, once that id survives a power loss.
+void reply_when_durable(AccountService& account, LocalOrderId id, ApiResult<ReplyBody> body, const Reply& reply) {
+  account.wait_until_durable(id, [body = std::move(body), reply](const ApiResult<>& synced) mutable {
+    reply(synced ? std::move(body) : tl::unexpected(synced.error()));
   });
+}
+
+void reply_with_order(AccountService& account, LocalOrderId id, Describe describe, const Reply& reply) {
+  const Order* order = account.get_store().find_order(id);
+  if (order == nullptr) return reply(make_api_error(ErrorCode::no_such_order, "Order does not exist."));
+  if (!order->is_filled_size_known()) return reply(make_missing_fills_error());
+  const auto build = [describe, copy = *order, markets = account.get_markets()] {
+    return describe(copy, markets->get_market(copy.terms.market));
+  };
+  reply_when_durable(account, id, ReplyBody::defer(build), reply);
 }
 
 // `missing_code` is the error for an order that the gateway does not know.
@@ -36,8 +47,7 @@ ApiResult<const Order*> find_order(AccountService& account, const Parameters& pa
     if (order == nullptr || order->had_no_effect()) TUVALO_TRY(account.check_unused_names());
   } else {
     const uint64_t id = TUVALO_TRY(parameters.get_integer(id_name));
-    order = store.find_order(id);
-    if (order == nullptr) order = store.find_order_by_chain_id(id);
+    order = store.find_order_by_any_id(id);
     if (order == nullptr && store.is_skipped_id(id)) {
       return make_api_error(ErrorCode::outcome_unknown,
                             "The journal has no record of order {} from before a restart. Use its client order id.",
@@ -46,6 +56,21 @@ ApiResult<const Order*> find_order(AccountService& account, const Parameters& pa
   }
   if (order != nullptr && (market == nullptr || market->id == order->terms.market)) return order;
   return make_api_error(missing_code, "Order does not exist.");
+}
+
+// Whether the order that `parameters` name could be one whose record was lost, and which the store has yet to learn of.
+bool may_name_lost_order(AccountService& account, const Parameters& parameters) {
+  const ApiResult<const Order*> order = find_order(account, parameters, ErrorCode::no_such_order);
+  if (!order) return order.error().code == ErrorCode::no_such_order;
+  return (*order)->had_no_effect() && !parameters.find_any({"orderId", "algoId"});
+}
+
+// Runs `next` as soon as find_order() gives a final answer.
+ApiResult<> wait_for_lookup(AccountService& account, const Parameters& parameters, const Reply& reply,
+                            const std::function<ApiResult<>()>& next) {
+  if (!may_name_lost_order(account, parameters)) return next();
+  account.wait_for_lost_orders(make_continuation(reply, next));
+  return {};
 }
 
 // Refusing every name that has had an effect makes a retry safe after a timeout or a restart. A bot takes that refusal
@@ -60,8 +85,16 @@ void refuse_duplicate(AccountService& account, LocalOrderId earlier_id, const Re
           "The earlier order with this client order id had no effect: {}. Nothing was sent; send it again.",
           earlier->reason));
     }
-    reply(make_api_error(ErrorCode::duplicate_client_order_id, "ClientOrderId is duplicated: order {} has it.",
-                         earlier_id));
+    if (earlier != nullptr && earlier->is_acceptance_unknown) {
+      return reply(
+          make_api_error(ErrorCode::outcome_unknown,
+                         "Execution status unknown: the earlier order with this client order id is not open, and "
+                         "the chain no longer shows whether it was accepted. Nothing was sent."));
+    }
+    reply_when_durable(account, earlier_id,
+                       make_api_error(ErrorCode::duplicate_client_order_id,
+                                      "ClientOrderId is duplicated: order {} has it.", earlier_id),
+                       reply);
   });
 }
 
@@ -73,44 +106,66 @@ bool is_refusal_likely(const protocol::PlaceOrder& order, const protocol::Market
   return fires_on_rise ? status.oracle_price >= order.trigger_price : status.oracle_price <= order.trigger_price;
 }
 
-ApiResult<> submit_order(AccountService& account, OrderRequest request, Describe describe, const Reply& reply) {
-  protocol::PlaceOrder& order = request.order;
-  const LocalOrderId id = account.get_store().get_next_order_id();
-  if (request.name.empty()) {
-    order.client_order_id = id;
-    request.name = fmt::format("order_{}", id);
-  } else {
-    const ApiResult<const Order*> earlier = account.resolve_order_name(request.name);
-    if (!earlier) return tl::unexpected(ApiError{ErrorCode::duplicate_client_order_id, earlier.error().message});
-    if (*earlier != nullptr && !(*earlier)->had_no_effect()) {
-      refuse_duplicate(account, (*earlier)->id, reply);
-      return {};
-    }
-    TUVALO_TRY(account.check_unused_names());
-    order.client_order_id = derive_chain_order_id(request.name);
+std::string generate_order_name() { return "order_" + to_hex(crypto::get_system_random().generate_bytes<12>()); }
+
+ApiResult<> submit_order(AccountService& account, OrderRequest request, std::optional<LocalOrderId> queued_id,
+                         Describe describe, const Reply& reply) {
+  const protocol::PlaceOrder& order = request.order;
+  const ApiResult<const Order*> named = account.resolve_order_name(request.name);
+  if (!named) return tl::unexpected(ApiError{ErrorCode::duplicate_client_order_id, named.error().message});
+  const bool is_listed = *named != nullptr && (*named)->id == queued_id && (*named)->is_queued;
+  if (*named != nullptr && !is_listed && !(*named)->had_no_effect()) {
+    refuse_duplicate(account, (*named)->id, reply);
+    return {};
   }
+  if (!request.is_name_generated) TUVALO_TRY(account.check_unused_names());
+  const LocalOrderId id = is_listed ? *queued_id : account.get_store().get_next_order_id();
   const bool awaits_outcome =
       request.awaits_outcome || is_refusal_likely(order, account.get_markets()->get_market(order.market).status);
   return account.submit({order, order.market, awaits_outcome, std::move(request.name)},
                         [&account, id, describe, reply](const ApiResult<Progress>& progress) {
-                          reply(progress ? describe_by_id(account, id, describe) : tl::unexpected(progress.error()));
+                          if (!progress) return reply(tl::unexpected(progress.error()));
+                          reply_with_order(account, id, describe, reply);
                         });
 }
 
-ApiResult<> place_order(AccountService& account, const Parameters& parameters, Describe describe, const Reply& reply) {
-  const OrderRequest request = TUVALO_TRY(parse_order_request(parameters, *account.get_markets()));
-  if (describe == describe_algo_order && request.order.trigger == protocol::TriggerType::none) {
-    return make_api_error(ErrorCode::invalid_order_type, "An algo order needs a stop or take-profit type.");
-  }
+void enqueue_order(AccountService& account, const OrderRequest& request, Describe describe, const Reply& reply) {
+  struct QueueEntry {
+    bool is_waiting = true;
+    std::optional<LocalOrderId> order_id;
+  };
+  const auto entry = std::make_shared<QueueEntry>();
   const uint64_t failure_count = account.get_pending_settings().get_failure_count(request.order);
   const auto start = [=, &account]() -> ApiResult<> {
+    entry->is_waiting = false;
     if (account.get_pending_settings().get_failure_count(request.order) == failure_count) {
-      return submit_order(account, request, describe, reply);
+      return submit_order(account, request, entry->order_id, describe, reply);
     }
     return make_api_error(ErrorCode::order_rejected,
                           "The change of leverage or margin type before the order failed. Nothing was sent.");
   };
-  account.enqueue({start, reply, [&account, order = request.order] { return account.is_ready_for(order); }});
+  const Reply on_failure = [=, &account](ApiResult<ReplyBody> error) {
+    if (entry->order_id) account.fail_queued_order(*entry->order_id);
+    reply(std::move(error));
+  };
+  account.enqueue({start, on_failure, [&account, order = request.order] { return account.is_ready_for(order); }});
+  if (!entry->is_waiting) return;
+  // A bot takes an order's absence from the lists as proof that it will not execute.
+  const ApiResult<const Order*> earlier = account.resolve_order_name(request.name);
+  if (earlier && (*earlier == nullptr || (*earlier)->had_no_effect())) {
+    entry->order_id = account.add_queued_order(request.order, request.name);
+  }
+}
+
+ApiResult<> place_order(AccountService& account, const Parameters& parameters, Describe describe, const Reply& reply) {
+  OrderRequest request = TUVALO_TRY(parse_order_request(parameters, *account.get_markets()));
+  if (describe == describe_algo_order && request.order.trigger == protocol::TriggerType::none) {
+    return make_api_error(ErrorCode::invalid_order_type, "An algo order needs a stop or take-profit type.");
+  }
+  request.is_name_generated = request.name.empty();
+  if (request.is_name_generated) request.name = generate_order_name();
+  request.order.client_order_id = derive_chain_order_id(request.name);
+  enqueue_order(account, request, describe, reply);
   return {};
 }
 
@@ -145,8 +200,8 @@ void answer_refused_cancel(AccountService& account, const OrderChangeRequest& re
   account.wait_for_outcome(request.get_order_id(), [=, &account](const ApiResult<>& settled) {
     if (!settled) return reply(tl::unexpected(settled.error()));
     const Order* order = account.get_store().find_order(request.get_order_id());
-    if (order != nullptr && order->reason == get_name(protocol::TradingRefusal::cancelled_before_arrival)) {
-      return reply(describe_by_id(account, request.get_order_id(), request.describe));
+    if (order != nullptr && order->is_cancelled_before_arrival()) {
+      return reply_with_order(account, request.get_order_id(), request.describe, reply);
     }
     if (order != nullptr && !order->has_ended()) return reply(make_drop_error());
     reply(tl::unexpected(ApiError{ErrorCode::cancel_rejected, error.message}));
@@ -155,8 +210,15 @@ void answer_refused_cancel(AccountService& account, const OrderChangeRequest& re
 
 ApiResult<> change_order(AccountService& account, const OrderChangeRequest& request, const Reply& reply) {
   return account.submit(request.submission, [=, &account](const ApiResult<Progress>& progress) {
-    if (progress == Progress::executed) return reply(describe_by_id(account, request.get_order_id(), request.describe));
-    if (progress == Progress::preconfirmed) return reply(describe_preconfirmed_change(account, request));
+    const LocalOrderId id = request.get_order_id();
+    if (progress == Progress::executed) {
+      return account.wait_for_outcome(id, [=, &account](const ApiResult<>& /*settled*/) {
+        reply_with_order(account, id, request.describe, reply);
+      });
+    }
+    if (progress == Progress::preconfirmed) {
+      return reply_when_durable(account, id, describe_preconfirmed_change(account, request), reply);
+    }
     if (progress) return reply(make_drop_error());
     if (progress.error().code == ErrorCode::no_such_order &&
         std::holds_alternative<protocol::CancelOrder>(request.submission.action)) {
@@ -183,10 +245,12 @@ ApiResult<> submit_cancel(AccountService& account, const Parameters& parameters,
 
 // Only a cancel whose order may still be in the queue waits there.
 ApiResult<> cancel_order(AccountService& account, const Parameters& parameters, Describe describe, const Reply& reply) {
-  if (find_open_order(account, parameters, ErrorCode::cancel_rejected))
-    return submit_cancel(account, parameters, describe, reply);
-  account.enqueue({[=, &account] { return submit_cancel(account, parameters, describe, reply); }, reply});
-  return {};
+  return wait_for_lookup(account, parameters, reply, [=, &account]() -> ApiResult<> {
+    const ApiResult<const Order*> order = find_open_order(account, parameters, ErrorCode::cancel_rejected);
+    if (order && !(*order)->is_queued) return submit_cancel(account, parameters, describe, reply);
+    account.enqueue({[=, &account] { return submit_cancel(account, parameters, describe, reply); }, reply});
+    return {};
+  });
 }
 
 ApiResult<> submit_modify(AccountService& account, const Parameters& parameters, Describe describe,
@@ -194,13 +258,7 @@ ApiResult<> submit_modify(AccountService& account, const Parameters& parameters,
   const Order& order = *TUVALO_TRY(find_open_order(account, parameters, ErrorCode::no_such_order));
   if (order.awaits_trigger())
     return make_api_error(ErrorCode::unsupported, "A trigger order cannot be modified before it fires.");
-  if (parameters.find("side") && TUVALO_TRY(parse_side(parameters)) != order.terms.side) {
-    return make_api_error(ErrorCode::invalid_parameter, "An order's side cannot change.");
-  }
-  if (TUVALO_TRY(parameters.get_flag("reduceOnly")) && !order.terms.reduce_only) {
-    return make_api_error(ErrorCode::invalid_parameter, "An order cannot become reduce-only.");
-  }
-  TUVALO_TRY(parameters.get_choice<bool>("priceMatch", {{"NONE", true}}, true));
+  TUVALO_TRY(check_modify_parameters(parameters, order.terms));
   const Market& market = account.get_markets()->get_market(order.terms.market);
   protocol::AmendOrder amend{order.terms.client_order_id, order.terms.market};
   amend.price = TUVALO_TRY(parse_price(parameters, "price", market));
@@ -210,28 +268,41 @@ ApiResult<> submit_modify(AccountService& account, const Parameters& parameters,
 }
 
 ApiResult<> modify_order(AccountService& account, const Parameters& parameters, Describe describe, const Reply& reply) {
-  account.enqueue({[=, &account] { return submit_modify(account, parameters, describe, reply); }, reply});
-  return {};
+  return wait_for_lookup(account, parameters, reply, [=, &account] {
+    account.enqueue({[=, &account] { return submit_modify(account, parameters, describe, reply); }, reply});
+    return ApiResult<>();
+  });
+}
+
+void answer_query(AccountService& account, LocalOrderId id, Describe describe, const Reply& reply) {
+  const Order* order = account.get_store().find_order(id);
+  if (order != nullptr && !order->is_filled_notional_known()) return reply(make_missing_fills_error());
+  reply_with_order(account, id, describe, reply);
 }
 
 ApiResult<> get_order(AccountService& account, const Parameters& parameters, Describe describe, const Reply& reply) {
   const auto start = [=, &account]() -> ApiResult<> {
     const LocalOrderId id = TUVALO_TRY(find_order(account, parameters, ErrorCode::no_such_order))->id;
     account.wait_for_outcome(id, [=, &account](const ApiResult<>& settled) {
-      reply(settled ? describe_by_id(account, id, describe) : tl::unexpected(settled.error()));
+      if (!settled) return reply(tl::unexpected(settled.error()));
+      answer_query(account, id, describe, reply);
     });
     return {};
   };
-  // The order may still be in the queue.
-  account.enqueue({start, reply});
-  return {};
+  return wait_for_lookup(account, parameters, reply, [=, &account] {
+    // Another attempt with the same name may still be in the queue.
+    account.enqueue({start, reply});
+    return ApiResult<>();
+  });
 }
 
 ApiResult<> get_open_order(AccountService& account, const Parameters& parameters, Describe describe,
                            const Reply& reply) {
-  const Order* order = TUVALO_TRY(find_open_order(account, parameters, ErrorCode::no_such_order));
-  reply(describe_by_id(account, order->id, describe));
-  return {};
+  return wait_for_lookup(account, parameters, reply, [=, &account]() -> ApiResult<> {
+    const Order* order = TUVALO_TRY(find_open_order(account, parameters, ErrorCode::no_such_order));
+    answer_query(account, order->id, describe, reply);
+    return {};
+  });
 }
 
 ApiResult<json::value> test_order(Services& services, const Parameters& parameters) {
@@ -331,7 +402,11 @@ ApiResult<> execute_action(AccountService& account, protocol::MarketId market, c
     if (!progress) return reply(tl::unexpected(progress.error()));
     reply(*progress == Progress::dropped ? make_drop_error() : ApiResult<json::value>(success));
   };
-  account.enqueue({[=, &account] { return account.submit({action, market}, on_progress); }, reply});
+  const Reply on_failure = [=, &account](ApiResult<ReplyBody> error) {
+    account.get_pending_settings().add_unsent_action(action);
+    reply(std::move(error));
+  };
+  account.enqueue({[=, &account] { return account.submit({action, market}, on_progress); }, on_failure});
   return {};
 }
 
@@ -339,16 +414,16 @@ void add_order_routes(Routes& routes) {
   routes.insert({
       {"POST /fapi/v1/order", make_order_route(place_order, describe_order)},
       {"PUT /fapi/v1/order", make_order_route(modify_order, describe_order)},
-      {"GET /fapi/v1/order", make_order_route(get_order, describe_order)},
+      {"GET /fapi/v1/order", require_synchronization(make_order_route(get_order, describe_order))},
       {"DELETE /fapi/v1/order", make_order_route(cancel_order, describe_order)},
-      {"GET /fapi/v1/openOrder", make_order_route(get_open_order, describe_order)},
+      {"GET /fapi/v1/openOrder", require_synchronization(make_order_route(get_open_order, describe_order))},
       {"POST /fapi/v1/order/test", {Access::signature, make_query_handler(test_order)}},
       {"POST /fapi/v1/batchOrders", make_batch_route(place_order)},
       {"PUT /fapi/v1/batchOrders", make_batch_route(modify_order)},
       {"DELETE /fapi/v1/batchOrders", {Access::signature, cancel_batch}},
       {"DELETE /fapi/v1/allOpenOrders", make_cancel_all_route(protocol::CancelScope::resting)},
       {"POST /fapi/v1/algoOrder", make_order_route(place_order, describe_algo_order)},
-      {"GET /fapi/v1/algoOrder", make_order_route(get_order, describe_algo_order)},
+      {"GET /fapi/v1/algoOrder", require_synchronization(make_order_route(get_order, describe_algo_order))},
       {"DELETE /fapi/v1/algoOrder", make_order_route(cancel_order, describe_algo_cancel)},
       {"DELETE /fapi/v1/algoOpenOrders", make_cancel_all_route(protocol::CancelScope::triggers)},
   });

@@ -1,5 +1,7 @@
 #include "gateway/order_store.hpp"
 
+#include <charconv>
+
 #include "exchange/limits.hpp"
 #include "util/overloaded.hpp"
 
@@ -9,7 +11,7 @@ namespace {
 using namespace protocol;
 
 // A checkpoint of format 1 has no version, and starts with a boolean.
-constexpr uint8_t checkpoint_format_version = 2;
+constexpr uint8_t checkpoint_format_version = 3;
 constexpr size_t max_excess_order_count = 2'048;
 
 // For an order that another client of the account placed.
@@ -32,12 +34,29 @@ std::string make_forced_name(const Trade& trade) {
   return fmt::format("{}autoclose-{}", trade.fill.type == FillType::settlement ? "settlement_" : "", trade.id);
 }
 
-std::optional<ClientOrderId> find_changed_order_id(const crypto::SignedAction& signed_action) {
-  const std::optional<TradingAction> action = decode_trading_action(signed_action);
-  if (!action) return std::nullopt;
-  if (const auto* cancel = std::get_if<CancelOrder>(&*action)) return cancel->client_order_id;
-  if (const auto* amend = std::get_if<AmendOrder>(&*action)) return amend->client_order_id;
+std::optional<ClientOrderId> find_changed_order_id(const TradingAction& action) {
+  if (const auto* cancel = std::get_if<CancelOrder>(&action)) return cancel->client_order_id;
+  if (const auto* amend = std::get_if<AmendOrder>(&action)) return amend->client_order_id;
   return std::nullopt;
+}
+
+// Releases up to 0.4.0 gave an unnamed order the name order_N and the id N on the chain.
+std::optional<ClientOrderId> parse_numbered_name(std::string_view name) {
+  constexpr std::string_view prefix = "order_";
+  if (!name.starts_with(prefix)) return std::nullopt;
+  ClientOrderId id = 0;
+  const bool is_number = std::from_chars(name.begin() + prefix.size(), name.end(), id).ptr == name.end();
+  return is_number && id >= OrderStore::min_order_id ? std::optional(id) : std::nullopt;
+}
+
+// A block's time can be ahead of this host's clock, which dates the gateway's own orders.
+uint64_t get_creation_time_ms(const UpdateSaved& record) {
+  return std::min(record.block_time_ms, record.time_us / 1000);
+}
+
+// Paging by time needs creation times that never fall as ids rise.
+uint64_t clamp_creation_time(const std::map<LocalOrderId, Order>& orders, uint64_t time_ms) {
+  return orders.empty() ? time_ms : std::max(time_ms, orders.rbegin()->second.create_time_ms);
 }
 
 template <class Index>
@@ -47,7 +66,7 @@ void erase_entry(Index& index, const typename Index::key_type& key, LocalOrderId
 
 }  // namespace
 
-// The range from 2^62 to 2^63 is above all local ids, which unnamed orders use on the chain.
+// The range from 2^62 to 2^63 is above all local ids, so a request can name an order by either.
 ClientOrderId derive_chain_order_id(std::string_view name) {
   const crypto::Hash hash = crypto::compute_tagged_hash("tuvalo/gateway-order-name", to_bytes(name));
   return (Decoder(hash).read<uint64_t>() >> 2) | (uint64_t{1} << 62);
@@ -70,7 +89,8 @@ void OrderStore::apply(const Record& record, std::vector<OrderChange>* changes) 
 }
 
 void OrderStore::apply_record(const GatewayStarted& record) {
-  if (identity_) skipped_ranges_[record.next_order_id] = identity_->next_order_id;
+  skipped_ranges_[record.next_order_id] = identity_ ? identity_->next_order_id : min_order_id;
+  for (const LocalOrderId id : std::vector(unended_ids_.begin(), unended_ids_.end())) drop_queued_order(orders_.at(id));
   if (identity_ && is_running_ && has_started_numbering_ && lost_orders_ == LostOrders::resolved) {
     lost_orders_ = LostOrders::unchecked;
     first_lost_id_ = identity_->next_order_id;
@@ -110,44 +130,33 @@ void OrderStore::apply_record(const OrderNamed& record) {
   ids_by_name_[record.name] = record.id;
 }
 
-void OrderStore::apply_record(const UsedIdsLoaded& record) {
-  if (unseen_chain_ids_.size() > max_ended_order_count) unseen_chain_ids_.clear();
-  for (const auto& [first, last] : record.runs) {
-    // A derived id is a hash, and so a run of its own.
-    const Order* known = find_order_by_chain_id(first);
-    if (first == last && (known == nullptr || known->had_no_effect())) unseen_chain_ids_.insert(first);
-  }
-  if (lost_orders_ == LostOrders::unprovable && includes_lost_orders(record)) lost_orders_ = LostOrders::resolved;
+void OrderStore::apply_record(const OrderQueued& record) {
+  add_order(record.terms, record.name, record.time_us / 1000).is_queued = true;
 }
 
-// The chain forgets the least recently extended runs first, and keeps at least base_id_runs. So it remembers every lost
-// order if it still has a run that was complete before them, or if too few ids can have followed them.
-bool OrderStore::includes_lost_orders(const UsedIdsLoaded& record) const {
-  const auto is_earlier = [&](ClientOrderId id) {
-    const Order* order = find_order_by_chain_id(id);
-    // Only the gateway's own orders have a height. Another client may have reused an id that the chain forgot.
-    return order != nullptr && order->id < first_lost_id_ && order->timeline.height != Height() &&
-           !order->had_no_effect();
-  };
-  constexpr auto min_run_count = static_cast<uint64_t>(exchange::base_id_runs);
-  uint64_t later_count = 0;
-  for (const auto& [first, last] : record.runs) {
-    ClientOrderId id = first;
-    while (id < last && is_earlier(id)) ++id;
-    if (is_earlier(id)) return true;
-    later_count += std::min(last - id, min_run_count) + 1;
-  }
-  return later_count < min_run_count;
+void OrderStore::apply_record(const QueuedOrderFailed& record) {
+  const auto found = orders_.find(record.id);
+  if (found == orders_.end()) return;
+  found->second.update_time_ms = record.time_us / 1000;
+  drop_queued_order(found->second);
+}
+
+void OrderStore::drop_queued_order(Order& order) {
+  if (std::exchange(order.is_queued, false)) end_order(order, OrderStatus::dropped, "dropped: not_sent");
 }
 
 void OrderStore::apply_record(const ActionSent& record) {
   PendingAction& pending = pending_actions_[record.id] = {++last_sequence_, record.action};
   const std::optional<TradingAction> action = decode_trading_action(record.action);
   if (const PlaceOrder* terms = action ? std::get_if<PlaceOrder>(&*action) : nullptr) {
-    Order& order = add_order(*terms, record.order_name, record.time_us / 1000);
+    Order* known = find_mutable_order(terms->client_order_id);
+    const bool was_queued = known != nullptr && std::exchange(known->is_queued, false);
+    Order& order = was_queued ? *known : add_order(*terms, record.order_name, record.time_us / 1000);
     order.timeline.submit_time_us = record.time_us;
     pending.placed_order_id = order.id;
-    if (identity_) identity_->next_order_id = order.id + 1;
+    if (identity_ && !was_queued) identity_->next_order_id = order.id + 1;
+  } else if (const CancelOrder* cancel = action ? std::get_if<CancelOrder>(&*action) : nullptr) {
+    if (Order* order = find_mutable_order(cancel->client_order_id)) ++order->pending_cancel_count;
   }
 }
 
@@ -171,7 +180,8 @@ void OrderStore::apply_record(const ActionExpired& record) {
     if (record.is_proven_dropped) {
       end_order(*order, OrderStatus::dropped, order->reason.empty() ? "dropped" : "dropped: " + order->reason);
     } else {
-      end_order(*order, OrderStatus::unknown, "outcome_unavailable");
+      order->is_acceptance_unknown = needs_reload_ = true;
+      end_order(*order, OrderStatus::unknown, outcome_unavailable_reason);
     }
   }
   finish_action(record.id, record.is_proven_dropped ? "dropped" : "");
@@ -180,6 +190,7 @@ void OrderStore::apply_record(const ActionExpired& record) {
 void OrderStore::apply_record(const UpdateSaved& record) {
   const AccountUpdate& update = record.update;
   update_height_ = update.height;
+  update_time_ms_ = record.block_time_ms;
   for (const OrderOutcome& outcome : update.outcomes) apply_outcome(outcome, record);
   size_t address_index = 0;
   size_t fill_index = 0;
@@ -204,18 +215,24 @@ void OrderStore::apply_record(const UpdateSaved& record) {
 // `failure_reason` is empty unless the action is known to have had no effect.
 void OrderStore::finish_action(const OrderId& id, std::string_view failure_reason) {
   const auto node = pending_actions_.extract(id);
-  if (!node || failure_reason.empty() || changes_ == nullptr) return;
-  const std::optional<ClientOrderId> chain_id = find_changed_order_id(node.mapped().action);
-  const Order* order = chain_id ? find_order_by_chain_id(*chain_id) : nullptr;
-  if (order == nullptr || order->status != OrderStatus::open) return;
+  if (!node || node.mapped().placed_order_id) return;
+  const std::optional<TradingAction> action = decode_trading_action(node.mapped().action);
+  const std::optional<ClientOrderId> chain_id = action ? find_changed_order_id(*action) : std::nullopt;
+  Order* order = chain_id ? find_mutable_order(*chain_id) : nullptr;
+  if (order == nullptr) return;
+  if (std::holds_alternative<CancelOrder>(*action)) {
+    if (order->pending_cancel_count > 0) --order->pending_cancel_count;
+    if (failure_reason == get_name(TradingRefusal::unknown_order))
+      order->blocked_height = update_height_ + exchange::blocked_id_blocks;
+  }
+  if (failure_reason.empty() || changes_ == nullptr || order->status != OrderStatus::open) return;
   report_change(ChangeKind::change_failed, *order);
   changes_->back().order.reason = failure_reason;
 }
 
 void OrderStore::add_incomes(const TradingEvent& event, uint64_t time_ms, uint64_t trade_id) {
   for (const Income& row : list_incomes(event)) {
-    const uint64_t id = incomes_.empty() ? 1 : incomes_.back().id + 1;
-    incomes_.push_back({row.type, row.amount, row.market, id, time_ms, trade_id});
+    incomes_.push_back({row.type, row.amount, row.market, ++last_income_id_, time_ms, trade_id});
     if (incomes_.size() > max_income_count) incomes_.pop_front();
   }
 }
@@ -232,7 +249,7 @@ void OrderStore::apply_outcome(const OrderOutcome& outcome, const UpdateSaved& r
 void OrderStore::apply_event(const TradingEvent& event, const UpdateSaved& record) {
   const auto on_accepted = [&](const OrderAcceptedEvent& accepted) {
     const ClientOrderId id = accepted.order.client_order_id;
-    adopt_order(accepted.order, record.block_time_ms);
+    adopt_order(accepted.order, get_creation_time_ms(record));
     if (Order* order = touch_order(id, record)) {
       order->status = OrderStatus::open;
       order->reason.clear();
@@ -259,6 +276,7 @@ void OrderStore::apply_event(const TradingEvent& event, const UpdateSaved& recor
     }
   };
   const auto on_settings = [&](const MarginSettingsEvent& settings) {
+    leverages_[settings.market] = settings.leverage;
     isolated_markets_.erase(settings.market);
     if (settings.mode == MarginMode::isolated) isolated_markets_.insert(settings.market);
   };
@@ -269,12 +287,8 @@ void OrderStore::apply_trade(const Trade& new_trade, const UpdateSaved& record) 
   if (trades_.size() >= max_trade_count) trades_.pop_front();
   Trade& trade = trades_.emplace_back(new_trade);
   const FillEvent& fill = trade.fill;
-  if (!fill.client_order_id) {
-    if (has_started_numbering_) add_forced_order(trade);
-    return;
-  }
-  const Order* known = find_order_by_chain_id(*fill.client_order_id);
-  trade.order_id = known != nullptr ? known->id : *fill.client_order_id;
+  link_trade(trade);
+  if (!fill.client_order_id) return;
   Order* order = touch_order(*fill.client_order_id, record);
   if (order == nullptr) return;
   order->filled_size += fill.size;
@@ -284,52 +298,31 @@ void OrderStore::apply_trade(const Trade& new_trade, const UpdateSaved& record) 
   report_change(ChangeKind::traded, *order, &trade);
 }
 
+void OrderStore::link_trade(Trade& trade) {
+  if (const std::optional<ClientOrderId> chain_id = trade.fill.client_order_id) {
+    const Order* known = find_order_by_chain_id(*chain_id);
+    trade.order_id = known != nullptr ? known->id : *chain_id;
+  } else if (has_started_numbering_) {
+    add_forced_order(trade);
+  }
+}
+
 void OrderStore::add_forced_order(Trade& trade) {
   const FillEvent& fill = trade.fill;
   trade.order_id = identity_->next_order_id++;
+  const uint64_t create_time_ms = clamp_creation_time(orders_, trade.time_ms);
   Order& order = orders_[trade.order_id];
   order = {.terms = {0, fill.market, fill.side, fill.price, fill.size, TimeInForce::ioc, true},
            .name = make_forced_name(trade),
            .filled_size = fill.size,
            .filled_notional = trade.notional,
-           .create_time_ms = trade.time_ms,
+           .create_time_ms = create_time_ms,
            .update_time_ms = trade.time_ms,
            .timeline = {.height = trade.height},
            .id = trade.order_id,
            .forced_fill_type = fill.type};
   ids_by_name_[order.name] = order.id;
   end_order(order, OrderStatus::filled, "", &trade);
-}
-
-void OrderStore::apply_record(const AccountLoaded& record) {
-  const auto& [height, view] = record.snapshot;
-  const uint64_t time_ms = record.time_us / 1000;
-  if (!first_height_) first_height_ = record.delivered_height;
-  isolated_markets_.clear();
-  for (const PositionView& position : view.positions) {
-    if (position.mode == MarginMode::isolated) isolated_markets_.insert(position.market);
-  }
-  for (size_t index = 0; index < view.open_orders.size(); ++index) {
-    const auto& [terms, filled_size] = view.open_orders[index];
-    Order& order = adopt_order(terms, time_ms);
-    order.status = OrderStatus::open;
-    order.is_triggered = order.terms.trigger != terms.trigger;
-    order.terms.price = terms.price;
-    order.terms.size = terms.size + filled_size;
-    // The prices of fills that the gateway never saw are unknown. A resting order fills at its limit.
-    const auto unseen_size = static_cast<uint64_t>(filled_size.value) - static_cast<uint64_t>(order.filled_size.value);
-    order.filled_notional +=
-        Money(static_cast<int64_t>(unseen_size * terms.price.value * record.tick_lot_values.at(index)));
-    order.is_notional_estimated |= unseen_size != 0;
-    order.filled_size = filled_size;
-    order.snapshot_height = height;
-  }
-  for (const LocalOrderId id : std::vector(unended_ids_.begin(), unended_ids_.end())) {
-    Order& order = orders_.at(id);
-    if (order.status != OrderStatus::open || order.snapshot_height == height) continue;
-    order.update_time_ms = time_ms;
-    end_order(order, OrderStatus::unknown, "outcome_unavailable");
-  }
 }
 
 Order& OrderStore::adopt_order(const PlaceOrder& terms, uint64_t time_ms) {
@@ -342,27 +335,37 @@ Order& OrderStore::adopt_order(const PlaceOrder& terms, uint64_t time_ms) {
   if (order.status == OrderStatus::pending || order.reason == get_name(TradingRefusal::duplicate_client_order_id)) {
     order.terms = terms;
   }
-  if (order.status == OrderStatus::unknown) {
-    ended_ids_.erase(std::prev(std::find(ended_ids_.rbegin(), ended_ids_.rend(), order.id).base()));
-    unended_ids_.insert(order.id);
-    order.status = OrderStatus::open;
-    order.reason.clear();
-  }
+  if (order.status == OrderStatus::unknown) reopen_order(order);
+  order.is_queued = false;
+  order.missed_after_height.reset();
   return order;
+}
+
+void OrderStore::reopen_order(Order& order) {
+  ended_ids_.erase(std::prev(std::find(ended_ids_.rbegin(), ended_ids_.rend(), order.id).base()));
+  unended_ids_.insert(order.id);
+  order.status = OrderStatus::open;
+  order.is_acceptance_unknown = false;
+  order.reason.clear();
 }
 
 Order& OrderStore::add_order(const PlaceOrder& terms, std::string name, uint64_t time_ms) {
   const LocalOrderId id = has_started_numbering_ ? identity_->next_order_id++ : terms.client_order_id;
   if (!has_started_numbering_ && orders_.erase(id) > 0) std::erase(ended_ids_, id);
+  const Order* earlier = find_order_by_chain_id(terms.client_order_id);
   ids_by_name_[name] = id;
   ids_by_chain_id_[terms.client_order_id] = id;
   unended_ids_.insert(unended_ids_.end(), id);
   Order order{.terms = terms,
               .name = std::move(name),
-              .create_time_ms = time_ms,
+              .create_time_ms = clamp_creation_time(orders_, time_ms),
               .update_time_ms = time_ms,
               .id = id,
               .closes_position = closes_whole_position(terms)};
+  if (earlier != nullptr) {
+    order.pending_cancel_count = earlier->pending_cancel_count;
+    order.blocked_height = earlier->blocked_height;
+  }
   return orders_.emplace_hint(orders_.end(), id, std::move(order))->second;
 }
 
@@ -373,19 +376,26 @@ Order* OrderStore::find_pending_order(const OrderId& id) {
   return order != orders_.end() && order->second.status == OrderStatus::pending ? &order->second : nullptr;
 }
 
-Order* OrderStore::touch_order(ClientOrderId id, const UpdateSaved& record) {
-  const auto local_id = ids_by_chain_id_.find(id);
+Order* OrderStore::find_mutable_order(ClientOrderId chain_id) {
+  const auto local_id = ids_by_chain_id_.find(chain_id);
   const auto found = local_id != ids_by_chain_id_.end() ? orders_.find(local_id->second) : orders_.end();
-  if (found == orders_.end() || found->second.has_ended() || record.update.height <= found->second.snapshot_height) {
-    return nullptr;
-  }
-  found->second.update_time_ms = record.block_time_ms;
-  return &found->second;
+  return found != orders_.end() ? &found->second : nullptr;
+}
+
+Order* OrderStore::touch_order(ClientOrderId id, const UpdateSaved& record) {
+  Order* order = find_mutable_order(id);
+  if (order == nullptr || record.update.height <= order->snapshot_height) return nullptr;
+  // A snapshot without the order can arrive before the update that ends it.
+  if (order->reason == outcome_unavailable_reason || order->reason == ended_in_outage_reason) reopen_order(*order);
+  if (order->has_ended()) return nullptr;
+  order->update_time_ms = record.block_time_ms;
+  return order;
 }
 
 void OrderStore::end_order(Order& order, OrderStatus status, std::string_view reason, const Trade* trade) {
   order.status = status;
   order.reason = reason;
+  if (order.had_no_effect()) order.missed_after_height.reset();
   unended_ids_.erase(order.id);
   ended_ids_.push_back(order.id);
   report_change(trade != nullptr ? ChangeKind::traded : ChangeKind::ended, order, trade);
@@ -437,6 +447,16 @@ MarginMode OrderStore::get_margin_mode(MarketId market) const {
   return isolated_markets_.contains(market) ? MarginMode::isolated : MarginMode::cross;
 }
 
+std::optional<uint16_t> OrderStore::find_leverage(MarketId market) const {
+  const auto found = leverages_.find(market);
+  return found != leverages_.end() ? std::optional(found->second) : std::nullopt;
+}
+
+const Order* OrderStore::find_order_by_any_id(uint64_t local_or_chain_id) const {
+  const Order* order = find_order(local_or_chain_id);
+  return order != nullptr ? order : find_order_by_chain_id(local_or_chain_id);
+}
+
 const Order* OrderStore::find_order(LocalOrderId id) const {
   const auto found = orders_.find(id);
   return found != orders_.end() ? &found->second : nullptr;
@@ -449,11 +469,22 @@ const Order* OrderStore::find_order_by_chain_id(ClientOrderId id) const {
 
 const Order* OrderStore::find_order_by_name(const std::string& name) const {
   const auto found = ids_by_name_.find(name);
-  return found != ids_by_name_.end() ? find_order(found->second) : find_order_by_chain_id(derive_chain_order_id(name));
+  if (found != ids_by_name_.end()) return find_order(found->second);
+  if (const Order* order = find_order_by_chain_id(derive_chain_order_id(name))) return order;
+  const std::optional<ClientOrderId> number = parse_numbered_name(name);
+  return number ? find_order_by_chain_id(*number) : nullptr;
 }
 
 bool OrderStore::is_unseen_name(std::string_view name) const {
-  return !unseen_chain_ids_.empty() && unseen_chain_ids_.contains(derive_chain_order_id(name));
+  if (unseen_chain_ids_.empty()) return false;
+  const std::optional<ClientOrderId> number = parse_numbered_name(name);
+  return unseen_chain_ids_.contains(derive_chain_order_id(name)) || (number && unseen_chain_ids_.contains(*number));
+}
+
+bool OrderStore::is_blocked_id(ClientOrderId id, Height height) const {
+  const Order* order = find_order_by_chain_id(id);
+  if (order == nullptr || (!order->had_no_effect() && !order->is_queued)) return false;
+  return order->pending_cancel_count > 0 || height < order->blocked_height;
 }
 
 bool OrderStore::is_skipped_id(LocalOrderId id) const {
@@ -479,7 +510,8 @@ Result<OrderStore> OrderStore::decode_checkpoint(ByteView bytes) {
 void OrderStore::encode_to(Encoder& encoder) const {
   encoder.write(identity_, first_height_, update_height_, last_sequence_, last_trade_id_, pending_actions_,
                 isolated_markets_, orders_, ended_ids_, trades_, has_started_numbering_, skipped_ranges_, incomes_,
-                unseen_chain_ids_, is_running_, lost_orders_, first_lost_id_);
+                unseen_chain_ids_, is_running_, lost_orders_, first_lost_id_, last_income_id_, update_time_ms_,
+                needs_reload_, history_gaps_, leverages_);
 }
 
 void OrderStore::decode_from(Decoder& decoder) {
@@ -497,7 +529,22 @@ void OrderStore::decode_from(Decoder& decoder) {
       add_incomes(trade.fill, trade.time_ms, trade.id);
     }
   }
+  if (decoder.get_format_version() >= 3) {
+    decoder.read(last_income_id_, update_time_ms_, needs_reload_, history_gaps_, leverages_);
+  } else {
+    migrate_to_format_3();
+  }
   build_indexes();
+}
+
+void OrderStore::migrate_to_format_3() {
+  if (!incomes_.empty()) last_income_id_ = incomes_.back().id;
+  if (!trades_.empty()) update_time_ms_ = trades_.back().time_ms;
+  for (auto& [id, order] : orders_) {
+    order.is_acceptance_unknown = order.reason == outcome_unavailable_reason && order.timeline.submit_time_us != 0 &&
+                                  order.timeline.height == Height() && order.snapshot_height == Height();
+    needs_reload_ |= order.is_acceptance_unknown;
+  }
 }
 
 }  // namespace tuvalo::gateway

@@ -10,6 +10,7 @@
 
 #include "gateway/income.hpp"
 #include "protocol/client_messages.hpp"
+#include "statement/statement.hpp"
 
 namespace tuvalo::gateway {
 
@@ -19,11 +20,18 @@ using LocalOrderId = uint64_t;
 // The id on the chain of the order that a bot has named `name`. Since it follows from the name, the gateway recognizes
 // the order, and the chain refuses a second one, even if the journal has lost the name.
 protocol::ClientOrderId derive_chain_order_id(std::string_view name);
+constexpr bool is_derived_chain_order_id(protocol::ClientOrderId id) { return id >> 62 == 1; }
+// Empty unless `note` is a maker or taker fill.
+std::optional<protocol::ClientOrderId> find_filled_order_id(const protocol::Note& note);
 std::optional<protocol::TradingAction> decode_trading_action(const crypto::SignedAction& signed_action);
 
 // `pending`: sent, with no outcome yet. `expired`: ended by the exchange. `rejected` and `dropped` had no effect.
 // `unknown`: it has ended, but the updates that say how are no longer available.
 TUVALO_NAMED_ENUM(OrderStatus, pending, open, filled, cancelled, expired, rejected, dropped, unknown)
+
+// The reason of an order whose fills are known from the statement, which does not say why the rest ended.
+inline constexpr std::string_view ended_in_outage_reason = "ended_in_outage";
+inline constexpr std::string_view outcome_unavailable_reason = "outcome_unavailable";
 
 // Wall-clock times on this host, zero until reached.
 struct Timeline {
@@ -50,12 +58,26 @@ struct Order {
   LocalOrderId id = 0;
   std::optional<protocol::FillType> forced_fill_type;  // Present if the exchange placed it to close a position.
   bool closes_position = false;
-  bool is_notional_estimated = false;  // `filled_notional` includes fills whose prices the gateway never saw.
+  bool is_notional_estimated = false;  // `filled_size` includes fills whose prices the gateway never saw.
+  // Present while `filled_size` lacks any fills in the history gaps above this height.
+  std::optional<protocol::Height> missed_after_height{};
+  bool is_acceptance_unknown = false;  // The status is `unknown`, and the order may have had no effect.
+  bool is_queued = false;              // The status is `pending`, and the order has not been sent.
+  uint32_t pending_cancel_count = 0;
+  protocol::Height blocked_height{};  // Up to it, a refused cancel would cancel another order with the same chain id.
   TUVALO_FIELDS(terms, name, status, reason, is_triggered, filled_size, filled_notional, create_time_ms, update_time_ms,
                 snapshot_height, timeline, since_format<2>, id, forced_fill_type, closes_position,
-                is_notional_estimated)
+                is_notional_estimated, since_format<3>, missed_after_height, is_acceptance_unknown, is_queued,
+                pending_cancel_count, blocked_height)
 
-  bool had_no_effect() const { return status == OrderStatus::rejected || status == OrderStatus::dropped; }
+  bool is_cancelled_before_arrival() const {
+    return reason == get_name(protocol::TradingRefusal::cancelled_before_arrival);
+  }
+  bool had_no_effect() const {
+    return status == OrderStatus::rejected || status == OrderStatus::dropped || is_cancelled_before_arrival();
+  }
+  bool is_filled_size_known() const { return status != OrderStatus::unknown && !missed_after_height; }
+  bool is_filled_notional_known() const { return is_filled_size_known() && !is_notional_estimated; }
   bool has_ended() const { return status > OrderStatus::open; }
   bool awaits_trigger() const { return terms.trigger != protocol::TriggerType::none && !is_triggered; }
 };
@@ -69,6 +91,26 @@ struct Trade {
   crypto::StealthAddress stealth_address{};
   LocalOrderId order_id = 0;
   TUVALO_FIELDS(id, time_ms, height, fill, notional, stealth_address, since_format<2>, order_id)
+};
+
+// A bound on the ids of the trades and incomes up to `height`, since no account averages 2^16 per block. Where the
+// gateway cannot count those rows, its ids resume from here, above those of any lost journal.
+constexpr uint64_t compute_max_row_id(protocol::Height height) { return height.value << 16; }
+
+// Heights whose updates the gateway missed, and whose trades and incomes it lacks.
+struct HistoryGap {
+  protocol::Height after_height;
+  protocol::Height last_height;
+  uint64_t start_time_ms = 0;
+  uint64_t end_time_ms = 0;
+  // The missing rows follow these ids.
+  uint64_t previous_trade_id = 0;
+  uint64_t previous_income_id = 0;
+  bool is_acknowledged = false;
+  TUVALO_FIELDS(after_height, last_height, start_time_ms, end_time_ms, previous_trade_id, previous_income_id,
+                is_acknowledged)
+
+  bool contains(protocol::Height height) const { return height > after_height && height <= last_height; }
 };
 
 struct ActionSent {
@@ -113,7 +155,7 @@ struct AccountLoaded {
   Snapshot snapshot;
   protocol::Height delivered_height;
   uint64_t time_us = 0;
-  std::vector<int64_t> tick_lot_values;  // One per open order.
+  std::vector<int64_t> tick_lot_values;  // Part of the stored format, and unused.
   TUVALO_FIELDS(snapshot, delivered_height, time_us, tick_lot_values)
 };
 // The first record of every run.
@@ -150,9 +192,50 @@ struct LostOrdersChecked {
   LostOrders state = LostOrders::resolved;
   TUVALO_FIELDS(state)
 };
+// The updates up to `height` will not be delivered. Before the first AccountLoaded it only sets the next trade id.
+struct UpdatesMissed {
+  protocol::Height height;
+  uint64_t max_block_time_ms = 0;
+  TUVALO_FIELDS(height, max_block_time_ms)
+};
+// What the statement shows of every history gap and of every order with unknown fills.
+struct HistoryRecovered {
+  struct Entry {
+    statement::Entry entry;
+    protocol::Money notional;  // Of a fill.
+    TUVALO_FIELDS(entry, notional)
+  };
+  struct OrderFills {
+    LocalOrderId id = 0;
+    protocol::Size size;
+    protocol::Money notional;
+    bool has_closed_position = false;
+    TUVALO_FIELDS(id, size, notional, has_closed_position)
+  };
+  std::vector<Entry> entries;
+  std::vector<OrderFills> orders;
+  TUVALO_FIELDS(entries, orders)
+};
+// The trader accepts lists that lack the rows of the present history gaps.
+struct HistoryGapsAcknowledged {
+  TUVALO_FIELDS()
+};
+// An order waits in the request queue. ActionSent or QueuedOrderFailed follows.
+struct OrderQueued {
+  protocol::PlaceOrder terms;
+  std::string name;
+  uint64_t time_us = 0;
+  TUVALO_FIELDS(terms, name, time_us)
+};
+struct QueuedOrderFailed {
+  LocalOrderId id = 0;
+  uint64_t time_us = 0;
+  TUVALO_FIELDS(id, time_us)
+};
 using Record =
     std::variant<GatewayStarted, ActionSent, ActionPreconfirmed, ActionRefused, ActionExpired, UpdateSaved,
-                 AccountLoaded, NumberingStarted, OrderNamed, UsedIdsLoaded, GatewayStopped, LostOrdersChecked>;
+                 AccountLoaded, NumberingStarted, OrderNamed, UsedIdsLoaded, GatewayStopped, LostOrdersChecked,
+                 UpdatesMissed, HistoryRecovered, HistoryGapsAcknowledged, OrderQueued, QueuedOrderFailed>;
 
 struct PendingAction {
   uint64_t sequence = 0;
@@ -175,6 +258,8 @@ class OrderStore {
  public:
   using Record = gateway::Record;
 
+  // No gateway has given out a lower id.
+  static constexpr LocalOrderId min_order_id = uint64_t{1} << 48;
   // Older ones are forgotten.
   static constexpr size_t max_ended_order_count = 100'000;
   static constexpr size_t max_trade_count = 100'000;
@@ -195,17 +280,25 @@ class OrderStore {
   // In the order sent.
   std::vector<PendingAction> get_pending_actions() const;
   protocol::MarginMode get_margin_mode(protocol::MarketId market) const;
+  // Empty if the gateway has not seen it.
+  std::optional<uint16_t> find_leverage(protocol::MarketId market) const;
   bool has_isolated_markets() const { return !isolated_markets_.empty(); }
 
   const Order* find_order(LocalOrderId id) const;
   // Each returns the latest such order.
+  const Order* find_order_by_any_id(uint64_t local_or_chain_id) const;
   const Order* find_order_by_chain_id(protocol::ClientOrderId id) const;
   const Order* find_order_by_name(const std::string& name) const;
   // Whether the chain is known to have accepted an order of this name that the store did not have.
   bool is_unseen_name(std::string_view name) const;
   LostOrders get_lost_orders() const { return lost_orders_; }
-  // Whether a restart passed over `id`. If a bot holds such an id, a power loss took the order's record.
+  // Whether a start passed over `id`. If a bot holds such an id, the journal has lost the order's record.
   bool is_skipped_id(LocalOrderId id) const;
+  // Whether a cancel of an earlier order with this chain id could cancel one that is sent at `height`.
+  bool is_blocked_id(protocol::ClientOrderId id, protocol::Height height) const;
+  // Whether the orders may be out of date until the next UsedIdsLoaded and AccountLoaded.
+  bool needs_reload() const { return needs_reload_; }
+  const std::vector<HistoryGap>& get_history_gaps() const { return history_gaps_; }
   const std::map<LocalOrderId, Order>& get_orders() const { return orders_; }
   const std::set<LocalOrderId>& get_unended_ids() const { return unended_ids_; }
   const std::deque<Trade>& get_trades() const { return trades_; }
@@ -229,12 +322,25 @@ class OrderStore {
   void apply_record(const ActionExpired& record);
   void apply_record(const UpdateSaved& record);
   void apply_record(const AccountLoaded& record);
+  void apply_record(const UpdatesMissed& record);
+  void apply_record(const HistoryRecovered& record);
+  void apply_record(const HistoryGapsAcknowledged& record);
+  void apply_record(const OrderQueued& record);
+  void apply_record(const QueuedOrderFailed& record);
 
-  bool includes_lost_orders(const UsedIdsLoaded& record) const;
+  // Whether `record` lists every accepted order that was sent after those below `first_lost_id`.
+  bool includes_lost_orders(const UsedIdsLoaded& record, LocalOrderId first_lost_id) const;
+  void resolve_acceptance(Order& order, const UsedIdsLoaded& record);
+  void fill_history_gap(const HistoryGap& gap, const std::vector<HistoryRecovered::Entry>& entries);
+  void set_order_fills(Order& order, const HistoryRecovered::OrderFills& fills);
+  void drop_queued_order(Order& order);
+  void reopen_order(Order& order);
+  Order* find_mutable_order(protocol::ClientOrderId chain_id);
   void apply_outcome(const protocol::OrderOutcome& outcome, const UpdateSaved& record);
   void apply_event(const protocol::TradingEvent& event, const UpdateSaved& record);
   void apply_trade(const Trade& new_trade, const UpdateSaved& record);
   void add_incomes(const protocol::TradingEvent& event, uint64_t time_ms, uint64_t trade_id);
+  void link_trade(Trade& trade);
   void add_forced_order(Trade& trade);
   // The order of which the chain reports that it is open. Adds it unless the store has it without a known end.
   Order& adopt_order(const protocol::PlaceOrder& terms, uint64_t time_ms);
@@ -249,6 +355,7 @@ class OrderStore {
   void forget_old_orders(size_t order_count);
   void erase_name(const Order& order);
   void build_indexes();
+  void migrate_to_format_3();
 
   std::optional<GatewayStarted> identity_;
   std::optional<protocol::Height> first_height_;
@@ -267,6 +374,11 @@ class OrderStore {
   bool is_running_ = false;
   LostOrders lost_orders_ = LostOrders::resolved;
   LocalOrderId first_lost_id_ = 0;  // Orders below it were sent before any lost one.
+  uint64_t last_income_id_ = 0;
+  uint64_t update_time_ms_ = 0;  // No later than the block of `update_height_`.
+  bool needs_reload_ = false;
+  std::vector<HistoryGap> history_gaps_;
+  std::map<protocol::MarketId, uint16_t> leverages_;
 
   std::set<LocalOrderId> unended_ids_;
   std::unordered_map<std::string, LocalOrderId> ids_by_name_;

@@ -191,9 +191,63 @@ TEST_F(OrderStoreTest, ASnapshotReplacesMissedUpdatesWithoutCountingAFillTwice) 
   EXPECT_EQ(get_field(2, "executedQty"), "0.004");
   save({make_fill(2, 1000, 6, 0)});
   EXPECT_EQ(get_field(2, "executedQty"), "0.010");
-  EXPECT_EQ(get_field(2, "avgPrice"), "100.00000");
+  EXPECT_TRUE(describe_order(*store.find_order(2), Market{}).at("avgPrice").is_null());
   EXPECT_TRUE(store.find_order(2)->is_notional_estimated);
   EXPECT_FALSE(store.find_order(1)->is_notional_estimated);
+}
+
+TEST_F(OrderStoreTest, MissedUpdatesLeaveTheFilledSizeUnknownAndAReloadOwedAcrossARestart) {
+  open(1);
+  open(2);
+  store.apply(UpdatesMissed{++height});
+  save({OrderCancelledEvent{1, 0, CancelReason::requested, Size(3)}});
+  store = OrderStore::decode_checkpoint(store.encode_checkpoint()).value();
+  EXPECT_TRUE(store.needs_reload());
+  store.apply(AccountLoaded{{height}, height});
+  EXPECT_FALSE(store.needs_reload());
+  EXPECT_THAT(store.get_unended_ids(), IsEmpty());
+  for (const auto& [id, order] : store.get_orders()) {
+    EXPECT_TRUE(describe_order(order, Market{}).at("executedQty").is_null()) << id;
+  }
+}
+
+TEST_F(OrderStoreTest, AnExpiredOrderIsDroppedOnlyIfTheChainWouldRememberIt) {
+  const ClientOrderId id = derive_chain_order_id("expired");
+  send(id);
+  store.apply(ActionExpired{make_action_id(id), false});
+  ASSERT_TRUE(store.needs_reload());
+  const auto load_order = [&](const UsedIdsLoaded& used_ids) {
+    OrderStore copy = store;
+    copy.apply(used_ids);
+    return *copy.find_order(1);
+  };
+  EXPECT_TRUE(load_order({}).had_no_effect());
+  const Order accepted = load_order({{{id, id}}});
+  EXPECT_FALSE(accepted.had_no_effect() || accepted.is_acceptance_unknown);
+  UsedIdsLoaded later_ids;
+  for (uint64_t index = 1; index <= 100; ++index) later_ids.runs.emplace_back(id + 2 * index, id + 2 * index);
+  EXPECT_TRUE(load_order(later_ids).is_acceptance_unknown);
+}
+
+TEST_F(OrderStoreTest, CreationTimesRiseWithIds) {
+  store.apply(ActionSent{make_action_id(1), {encode_action({{}, AccountAction{{}, make_terms(1)}})}, "own", 5'000'000});
+  store.apply(UpdateSaved{{.height = ++height, .events = {OrderAcceptedEvent{make_terms(7)}}}, 4'900, 5'100'000});
+  EXPECT_EQ(store.find_order(2)->create_time_ms, 5'000);
+}
+
+TEST_F(OrderStoreTest, FindsAnUnnamedOrderOfAnEarlierReleaseByItsName) {
+  const ClientOrderId id = OrderStore::min_order_id + 5;
+  save({OrderAcceptedEvent{make_terms(id)}, OrderAcceptedEvent{make_terms(7)}});
+  EXPECT_EQ(store.find_order_by_name(fmt::format("order_{}", id)), store.find_order(1));
+  EXPECT_EQ(store.find_order_by_name("order_7"), nullptr);
+}
+
+TEST_F(OrderStoreTest, ARestartDropsTheOrdersThatWereQueued) {
+  for (const ClientOrderId id : {1, 2}) store.apply(OrderQueued{make_terms(id), fmt::format("name-{}", id)});
+  send(1);
+  store.apply(GatewayStarted{.next_order_id = 100});
+  EXPECT_THAT(store.get_unended_ids(), ElementsAre(1));
+  EXPECT_TRUE(store.find_order(2)->had_no_effect());
 }
 
 TEST_F(OrderStoreTest, ACheckpointRestoresNamesAndPendingActionsInOrder) {

@@ -54,8 +54,24 @@ const char* format_stage(const Order& order) {
   if (order.status == OrderStatus::dropped) return "dropped";
   if (order.status == OrderStatus::unknown) return "unknown";
   if (order.status != OrderStatus::pending) return "saved";
+  if (order.is_queued) return "queued";
   if (order.timeline.leader) return "preconfirmed";
   return order.reason.empty() ? "sent" : "refused";
+}
+
+// These three are null while the gateway lacks some of the order's fills.
+json::value describe_filled_size(const Order& order, const Market& market) {
+  return order.is_filled_size_known() ? json::value(format_size(order.filled_size, market)) : json::value();
+}
+
+json::value describe_filled_notional(const Order& order) {
+  return order.is_filled_notional_known() ? json::value(format_money(order.filled_notional)) : json::value();
+}
+
+json::value describe_average_price(const Order& order, const Market& market) {
+  return order.is_filled_notional_known()
+             ? json::value(format_average_price(order.filled_notional, order.filled_size, market))
+             : json::value();
 }
 
 // The fields that Binance does not have.
@@ -67,7 +83,6 @@ void add_timeline(json::object& object, const Order& order, const Market& market
   object["stage"] = format_stage(order);
   object["reason"] = order.reason.empty() ? json::value() : json::value(order.reason);
   if (!order.reason.empty()) object["reasonText"] = explain_refusal(order.reason, market);
-  if (order.is_notional_estimated) object["isAvgPriceEstimated"] = true;
   if (!order.forced_fill_type) object["chainOrderId"] = std::to_string(order.terms.client_order_id);
   set_if_reached("submitTimeUs", timeline.submit_time_us);
   set_if_reached("preconfirmedTimeUs", timeline.preconfirmed_time_us);
@@ -94,7 +109,7 @@ json::object describe_event_terms(const Order& order, const Market& market) {
           {"f", format_time_in_force(terms.time_in_force)},
           {"q", format_size(terms.size, market)},
           {"p", format_price(terms.price, market)},
-          {"ap", format_average_price(order.filled_notional, order.filled_size, market)},
+          {"ap", describe_average_price(order, market)},
           {"R", terms.reduce_only},
           {"wt", "MARK_PRICE"},
           {"cp", order.closes_position},
@@ -114,8 +129,8 @@ json::object describe_algo_event(const Order& order, const Market& market) {
                  {"o", format_type(order.terms.type, order.terms.trigger)},
                  {"X", format_algo_status(order)},
                  {"ai", order.is_triggered ? std::to_string(order.id) : ""},
-                 {"aq", format_size(order.filled_size, market)},
-                 {"z", format_size(order.filled_size, market)},
+                 {"aq", describe_filled_size(order, market)},
+                 {"z", describe_filled_size(order, market)},
                  {"rm", order.reason},
                  {"tp", format_price(order.terms.trigger_price, market)}});
   return fields;
@@ -132,7 +147,7 @@ json::object describe_trade_event(const OrderChange& change, const Market& marke
                  {"sp", format_price(order.terms.trigger_price, market)},
                  {"x", format_execution_type(change)},
                  {"X", format_status(order)},
-                 {"z", format_size(order.filled_size, market)},
+                 {"z", describe_filled_size(order, market)},
                  {"l", format_size(trade.fill.size, market)},
                  {"L", format_price(trade.fill.price, market)},
                  {"n", format_money(trade.fill.fee)},
@@ -153,7 +168,7 @@ json::object describe_terms(const Order& order, const Market& market) {
                  {"positionSide", "BOTH"},
                  {"timeInForce", format_time_in_force(terms.time_in_force)},
                  {"price", format_price(terms.price, market)},
-                 {"executedQty", format_size(order.filled_size, market)},
+                 {"executedQty", describe_filled_size(order, market)},
                  {"reduceOnly", terms.reduce_only},
                  {"closePosition", order.closes_position},
                  {"workingType", "MARK_PRICE"},
@@ -178,9 +193,9 @@ json::object describe_order(const Order& order, const Market& market) {
                  {"origType", format_type(terms.type, terms.trigger)},
                  {"stopPrice", format_price(terms.trigger_price, market)},
                  {"origQty", format_size(terms.size, market)},
-                 {"cumQty", format_size(order.filled_size, market)},
-                 {"cumQuote", format_money(order.filled_notional)},
-                 {"avgPrice", format_average_price(order.filled_notional, order.filled_size, market)},
+                 {"cumQty", describe_filled_size(order, market)},
+                 {"cumQuote", describe_filled_notional(order)},
+                 {"avgPrice", describe_average_price(order, market)},
                  {"time", order.create_time_ms}});
   return object;
 }
@@ -196,8 +211,8 @@ json::object describe_algo_order(const Order& order, const Market& market) {
                  {"triggerPrice", format_price(terms.trigger_price, market)},
                  {"quantity", format_size(terms.size, market)},
                  {"actualOrderId", order.is_triggered ? std::to_string(order.id) : ""},
-                 {"actualQty", format_size(order.filled_size, market)},
-                 {"actualPrice", format_average_price(order.filled_notional, order.filled_size, market)},
+                 {"actualQty", describe_filled_size(order, market)},
+                 {"actualPrice", describe_average_price(order, market)},
                  {"createTime", order.create_time_ms}});
   return object;
 }

@@ -1,13 +1,25 @@
 #include "gateway/pending_settings.hpp"
 
 namespace tuvalo::gateway {
+namespace {
 
 using namespace protocol;
 
+std::optional<MarketId> find_changed_market(const TradingAction& action) {
+  if (const auto* change = std::get_if<SetLeverage>(&action)) return change->market;
+  if (const auto* change = std::get_if<SetMarginMode>(&action)) return change->market;
+  return std::nullopt;
+}
+
+}  // namespace
+
 void PendingSettings::add_action(const OrderId& id, const TradingAction& action, bool is_resumed) {
   if (!is_resumed) last_action_id_ = id;
-  if (const auto* change = std::get_if<SetLeverage>(&action)) markets_by_action_[id] = change->market;
-  if (const auto* change = std::get_if<SetMarginMode>(&action)) markets_by_action_[id] = change->market;
+  if (const auto market = find_changed_market(action)) markets_by_action_[id] = *market;
+}
+
+void PendingSettings::add_unsent_action(const TradingAction& action) {
+  if (const auto market = find_changed_market(action)) ++failure_counts_[*market];
 }
 
 bool PendingSettings::resolve_action(const OrderId& id, bool took_effect) {

@@ -20,6 +20,8 @@ class PendingSettings {
   void add_action(const protocol::OrderId& id, const protocol::TradingAction& action, bool is_resumed = false);
   // Returns whether `id` was a change of settings.
   bool resolve_action(const protocol::OrderId& id, bool took_effect);
+  // Call it for every action that fails before it is sent.
+  void add_unsent_action(const protocol::TradingAction& action);
 
   SettingsDependency get_dependency(const protocol::PlaceOrder& order) const;
   // If this value rises while the order waits, a change that it depends on has failed.

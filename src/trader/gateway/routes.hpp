@@ -48,6 +48,23 @@ inline Handler make_constant_handler(const ApiResult<json::value>& result) {
   return make_query_handler([result](Services&, const Parameters&) { return result; });
 }
 
+// Runs `next` if a wait succeeds, and replies with the error of either.
+inline CompletionHandler make_continuation(const Reply& reply, std::function<ApiResult<>()> next) {
+  return [reply, next = std::move(next)](const ApiResult<>& waited) {
+    if (const ApiResult<> started = waited.and_then(next); !started) reply(tl::unexpected(started.error()));
+  };
+}
+
+// For an endpoint whose answer would be wrong while the gateway lacks some of the account's updates.
+inline Route require_synchronization(Route route) {
+  return {route.access,
+          [handler = std::move(route.handler)](Services& services, const Parameters& parameters, const Reply& reply) {
+            services.account.wait_until_synchronized(
+                make_continuation(reply, [=, &services] { return handler(services, parameters, reply); }));
+            return ApiResult<>();
+          }};
+}
+
 // Submits `action`, and replies with `success` once it has executed.
 [[nodiscard]] ApiResult<> execute_action(AccountService& account, protocol::MarketId market,
                                          const protocol::TradingAction& action, json::value success,

@@ -30,12 +30,33 @@ ApiResult<> StatementService::read_summary(StatementQuery query, std::function<v
   return {};
 }
 
-ApiResult<json::value> StatementService::update(const StatementQuery& query) {
+void StatementService::read_entries(protocol::Height min_height,
+                                    std::function<bool(const statement::Entry&)> is_selected,
+                                    std::function<void(Result<std::vector<statement::Entry>>)> on_read) {
+  runner_.post([this, min_height, is_selected = std::move(is_selected), on_read = std::move(on_read)] {
+    const Result<const statement::Statement*> current = fetch_statement(false);
+    if (!current) return on_read(tl::unexpected(current.error()));
+    if ((*current)->height < min_height) {
+      return on_read(make_error("the observer is at height {}, expected {}", (*current)->height, min_height));
+    }
+    std::vector<statement::Entry> entries;
+    std::ranges::copy_if((*current)->entries, std::back_inserter(entries), is_selected);
+    on_read(std::move(entries));
+  });
+}
+
+Result<const statement::Statement*> StatementService::fetch_statement(bool proves_completeness) {
   api::ApiClient observer(*observer_url_);
-  statement::Statement& current = query.proves_completeness ? proven_statement_ : statement_;
-  const Result<> updated = statement::update_statement(
-      current, *viewer_key_, observer, {.chain_id = chain_id_, .proves_completeness = query.proves_completeness});
+  statement::Statement& current = proves_completeness ? proven_statement_ : statement_;
+  TUVALO_TRY(statement::update_statement(current, *viewer_key_, observer,
+                                         {.chain_id = chain_id_, .proves_completeness = proves_completeness}));
+  return &current;
+}
+
+ApiResult<json::value> StatementService::update(const StatementQuery& query) {
+  const Result<const statement::Statement*> updated = fetch_statement(query.proves_completeness);
   if (!updated) return make_api_error(ErrorCode::unavailable, "{}", updated.error().message);
+  const statement::Statement& current = **updated;
   const auto entries =
       std::span(current.entries).last(std::min<uint64_t>(current.entries.size(), query.max_entry_count));
   return json::object{

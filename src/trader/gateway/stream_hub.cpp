@@ -51,6 +51,7 @@ ApiResult<> StreamHub::accept(const StreamRequest& request, net::HttpResponder& 
     const std::lock_guard lock(mutex_);
     connection->socket = std::move(socket);
     connections_.push_back(connection);
+    if (user_stream_error_) runner_.post([this] { close_user_connections(); });
   };
   const auto on_message = [this, connection](std::string_view message) {
     const SocketRequest command = parse_socket_request(message);
@@ -76,6 +77,7 @@ ApiResult<> StreamHub::subscribe(Connection& connection, const std::vector<std::
     }
   }
   const std::lock_guard lock(mutex_);
+  if (user_stream_error_ && std::ranges::count(topics, listen_key_) > 0) return tl::unexpected(*user_stream_error_);
   std::set<std::string> merged = connection.topics;
   merged.insert(topics.begin(), topics.end());
   if (merged.size() > max_topic_count) {
@@ -125,6 +127,18 @@ std::set<std::string> StreamHub::list_market_topics() const {
 
 void StreamHub::close_user_connections() {
   for (const ConnectionPtr& connection : list_subscribers(listen_key_)) connection->socket->close();
+}
+
+bool StreamHub::has_user_connections() const {
+  const std::lock_guard lock(mutex_);
+  const auto is_subscribed = [&](const ConnectionPtr& connection) { return connection->topics.contains(listen_key_); };
+  return !user_stream_error_ && std::ranges::any_of(connections_, is_subscribed);
+}
+
+void StreamHub::set_user_stream_error(std::optional<ApiError> error) {
+  const std::lock_guard lock(mutex_);
+  if (error && !user_stream_error_) runner_.post([this] { close_user_connections(); });
+  user_stream_error_ = std::move(error);
 }
 
 void StreamHub::publish(const std::string& topic, const json::value& event) {

@@ -28,8 +28,10 @@ class StreamHub {
   const std::string& get_listen_key() const { return listen_key_; }
   [[nodiscard]] ApiResult<> accept(const StreamRequest& request, net::HttpResponder& responder);
 
-  bool has_user_connections() const { return !list_subscribers(listen_key_).empty(); }
+  bool has_user_connections() const;
   void close_user_connections();
+  // An error closes the user stream, after the events published so far, and answers each new subscription to it.
+  void set_user_stream_error(std::optional<ApiError> error);
   void publish_changes(std::vector<AccountChange> account_changes, std::vector<OrderChange> order_changes,
                        MarketsPtr markets);
 
@@ -54,6 +56,7 @@ class StreamHub {
   const Clock& clock_;
   mutable std::mutex mutex_;
   std::vector<ConnectionPtr> connections_;
+  std::optional<ApiError> user_stream_error_;
 };
 
 }  // namespace tuvalo::gateway

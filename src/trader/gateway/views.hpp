@@ -23,6 +23,8 @@ struct BalanceChange {
   std::vector<std::pair<protocol::PositionUpdate, protocol::MarginMode>> positions{};
   // Empty if they could not be read.
   std::optional<std::map<protocol::MarketId, protocol::Money>> isolated_margins{std::in_place};
+  std::optional<protocol::MarketId> margin_transfer_market{};
+  std::map<protocol::MarketId, protocol::Price> mark_prices{};  // No older than the change.
 };
 
 struct AccountChange {
@@ -30,10 +32,12 @@ struct AccountChange {
   std::variant<BalanceChange, protocol::MarginSettingsEvent> change;
 };
 
-// One for each event that changes a setting or the balance, except that a block's fills share one.
+// One for each event that changes a setting, an isolated margin or the balance, except that a block's fills share one.
+// `store` has not applied `record` yet.
 std::vector<AccountChange> list_account_changes(const UpdateSaved& record, const OrderStore& store);
-// `account` is null if it could not be read.
-void set_isolated_margins(AccountChange& change, const protocol::AccountView* account);
+bool has_positions(const AccountChange& change);
+// Adds what an update does not hold. `account` was read after the change, or is null if that failed.
+void set_account_details(AccountChange& change, const protocol::AccountView* account);
 // ACCOUNT_UPDATE or ACCOUNT_CONFIG_UPDATE.
 json::object describe_account_change(const AccountChange& change, const Markets& markets, uint64_t now_ms);
 

@@ -1,0 +1,83 @@
+#include "gateway/account_service.hpp"
+
+namespace tuvalo::gateway {
+
+void AccountService::refresh_markets() {
+  if (get_status().state == client::ClientState::connecting || markets_read_.is_running()) return;
+  markets_read_.add_reader([this](const ApiResult<>& read) {
+    // The markets come first, since every update needs them.
+    if (read && !std::exchange(is_account_added_, true)) add_account();
+  });
+}
+
+void AccountService::start_markets_read(const CompletionHandler& on_read) {
+  client_->read_markets([this, on_read](const Result<protocol::MarketsSnapshot>& snapshot) {
+    if (!snapshot) return on_read(make_api_error(ErrorCode::unavailable, "{}.", snapshot.error().message));
+    Result<MarketsPtr> markets = markets_ ? markets_ : Markets::create_from_genesis(*verifier_->get_genesis());
+    if (markets) markets = Markets::create(snapshot->markets, markets->get());
+    if (!markets) {
+      on_connection_error(markets.error());
+      return on_read(make_api_error(ErrorCode::unavailable, "{}.", markets.error().message));
+    }
+    markets_ = std::move(*markets);
+    if (std::exchange(markets_height_, snapshot->height) != snapshot->height) environment_.on_markets(markets_);
+    while (!held_events_.empty() && markets_->has_market(held_events_.front().market)) {
+      held_events_.front().handle();
+      held_events_.pop_front();
+    }
+    on_read({});
+  });
+}
+
+void AccountService::require_market(protocol::MarketId market, CompletionHandler on_known) {
+  if (markets_->has_market(market)) return on_known({});
+  markets_read_.add_reader([this, market, on_known = std::move(on_known)](const ApiResult<>& /*read*/) {
+    if (markets_->has_market(market)) return on_known({});
+    on_known(make_api_error(ErrorCode::unavailable, "The parameters of market {} could not be read.", market));
+  });
+}
+
+void AccountService::read_account(AccountHandler on_read) { account_read_.add_reader(std::move(on_read)); }
+
+void AccountService::start_account_read(const AccountHandler& on_read) {
+  client_->read_account_summary(account_, [this, on_read](Result<protocol::AccountSnapshot> snapshot) {
+    if (!snapshot) {
+      return on_read(make_api_error(unauthorized_since_ ? ErrorCode::not_authorized : ErrorCode::unavailable, "{}.",
+                                    snapshot.error().message));
+    }
+    const auto view = std::make_shared<const protocol::AccountView>(std::move(snapshot->view));
+    if (view->positions.empty()) return on_read(view);
+    require_market(view->positions.back().market, [view, on_read](const ApiResult<>& known) {
+      on_read(known ? ApiResult<AccountViewPtr>(view) : tl::unexpected(known.error()));
+    });
+  });
+}
+
+void AccountService::publish_order_changes(std::vector<OrderChange> changes) {
+  if (!changes.empty()) unsynced_changes_.emplace_back(store_.get_next_order_id(), std::move(changes));
+  publish_durable_changes();
+}
+
+void AccountService::publish_durable_changes() {
+  while (!unsynced_changes_.empty() && unsynced_changes_.front().first <= first_unsynced_order_id_) {
+    environment_.streams.publish_changes({}, std::move(unsynced_changes_.front().second), markets_);
+    unsynced_changes_.pop_front();
+  }
+}
+
+// An update holds neither isolated margins nor mark prices, so the events that need them wait for a read.
+void AccountService::publish_account_changes(std::vector<AccountChange> changes) {
+  if (changes.empty()) return;
+  if (!store_.has_isolated_markets() && delayed_publication_count_ == 0 &&
+      std::ranges::none_of(changes, has_positions)) {
+    return environment_.streams.publish_changes(std::move(changes), {}, markets_);
+  }
+  ++delayed_publication_count_;
+  read_account([this, changes = std::move(changes)](const ApiResult<AccountViewPtr>& view) mutable {
+    --delayed_publication_count_;
+    for (AccountChange& change : changes) set_account_details(change, view ? view->get() : nullptr);
+    environment_.streams.publish_changes(std::move(changes), {}, markets_);
+  });
+}
+
+}  // namespace tuvalo::gateway

@@ -1,0 +1,227 @@
+#include <spdlog/spdlog.h>
+
+#include "gateway/account_service.hpp"
+
+namespace tuvalo::gateway {
+namespace {
+
+constexpr Duration load_retry_delay = 1s;
+// How long requests wait for the statement after a reload, and how often it is read within and after that time.
+constexpr Duration recovery_wait_timeout = 3s;
+constexpr Duration urgent_recovery_retry_delay = 100ms;
+constexpr Duration recovery_retry_delay = 2s;
+constexpr protocol::ProtocolVersion derived_id_window_version = 3;
+
+}  // namespace
+
+void AccountService::on_login(const protocol::AccountId& /*account*/, bool is_authorized) {
+  if (is_authorized) {
+    unauthorized_since_.reset();
+    has_logged_in_ = true;
+  } else {
+    unauthorized_since_ = environment_.clock.get_now();
+    spdlog::warn("the key is not authorized for its account");
+  }
+  synchronize();
+}
+
+void AccountService::on_result(const protocol::Hashed<protocol::ResultHeader>& header) {
+  head_time_ms_ = header.time_ms;
+  if (!first_head_height_) first_head_height_ = header.height;
+}
+
+void AccountService::on_status(const client::ClientStatus& status) {
+  if (!markets_) refresh_markets();
+  const bool is_stalled = status.state == client::ClientState::stalled;
+  if (std::exchange(is_stalled_, is_stalled) != is_stalled) {
+    spdlog::warn("the chain is {} at height {}", get_name(status.state), status.height);
+  }
+  ++status_change_count_;
+  is_connection_confirmed_ = false;
+  synchronize();
+}
+
+void AccountService::on_updates_missed(const protocol::AccountId& /*account*/, protocol::Height height) {
+  handle_in_order([this, height] {
+    spdlog::warn("validators no longer hold some updates up to height {}; reading the open orders afresh", height);
+    if (store_.get_lost_orders() == LostOrders::unchecked) apply(LostOrdersChecked{LostOrders::unprovable});
+    apply(UpdatesMissed{height, head_time_ms_});
+    invalidate_account();
+  });
+}
+
+// Discards the reads that started before the store missed something.
+void AccountService::invalidate_account() {
+  ++invalidation_count_;
+  history_recovery_.reset();
+  environment_.streams.set_user_stream_error(make_synchronization_error().value());
+  environment_.loop.post([this] { synchronize(); });
+}
+
+void AccountService::synchronize() {
+  const client::ClientStatus status = get_status();
+  if (status.validator) connected_time_ = environment_.clock.get_now();
+  if (has_logged_in_ && !unauthorized_since_) {
+    if (status.state == client::ClientState::live && !is_connection_confirmed_) confirm_connection();
+    const bool needs_load = store_.needs_reload() ? has_all_updates() : !store_.get_delivered_height();
+    if (needs_load) load_account();
+  }
+  // A validator that has just been cut off looks live, but shows no further block.
+  if (has_all_updates() && !is_reloading() && status.height > first_head_height_ &&
+      status.height >= store_.get_delivered_height()) {
+    if (!first_synchronized_height_) first_synchronized_height_ = status.height;
+    // Every action of the previous run has expired by now.
+    if (store_.get_lost_orders() == LostOrders::unchecked &&
+        status.height > *first_synchronized_height_ + protocol::max_expiry_blocks) {
+      apply(LostOrdersChecked{LostOrders::resolved});
+    }
+  }
+  environment_.streams.set_user_stream_error(unauthorized_since_ || store_.needs_reload()
+                                                 ? std::optional(make_synchronization_error().value())
+                                                 : std::nullopt);
+  check_readiness();
+  complete_condition_waiters();
+}
+
+void AccountService::confirm_connection() {
+  if (std::exchange(is_confirming_connection_, true)) return;
+  client_->synchronize([this, change_count = status_change_count_] {
+    is_confirming_connection_ = false;
+    is_connection_confirmed_ = change_count == status_change_count_ && get_status().state == client::ClientState::live;
+    environment_.loop.post([this] { synchronize(); });
+  });
+}
+
+bool AccountService::has_all_updates() const {
+  return is_connection_confirmed_ && !unauthorized_since_ && held_events_.empty() &&
+         !client_->is_fetching_updates(account_);
+}
+
+bool AccountService::is_reloading() const {
+  return store_.needs_reload() || !store_.get_delivered_height() ||
+         (history_recovery_ && environment_.clock.get_now() < history_recovery_->wait_deadline);
+}
+
+bool AccountService::is_synchronized() const {
+  if (!first_synchronized_height_ || unauthorized_since_ || is_reloading()) return false;
+  if (get_status().state == client::ClientState::live) return has_all_updates();
+  // Nothing changes in a halt, but without a validator the gateway cannot tell that there is one.
+  return environment_.clock.get_now() - connected_time_ < request_timeout_;
+}
+
+std::string_view AccountService::get_state_name() const {
+  if (unauthorized_since_) return "unauthorized";
+  const client::ClientState state = get_status().state;
+  return state == client::ClientState::live && !is_synchronized() ? "synchronizing" : get_name(state);
+}
+
+tl::unexpected<ApiError> AccountService::make_synchronization_error() const {
+  if (unauthorized_since_) {
+    return make_api_error(ErrorCode::not_authorized,
+                          "The gateway's key is revoked or expired, so it receives no updates of the account.");
+  }
+  const client::ClientStatus status = get_status();
+  return make_api_error(
+      ErrorCode::unavailable,
+      "The gateway cannot confirm that it has the account's latest updates: the chain is {} at height "
+      "{}, with age {} ms.",
+      get_name(status.state), status.height, status.age / 1ms);
+}
+
+void AccountService::wait_until_synchronized(CompletionHandler on_done) {
+  wait_for_condition([this] { return unauthorized_since_ || is_synchronized(); },
+                     [this, on_done = std::move(on_done)](bool is_satisfied) {
+                       on_done(is_satisfied && !unauthorized_since_ ? ApiResult<>() : make_synchronization_error());
+                     });
+}
+
+void AccountService::wait_for_lost_orders(CompletionHandler on_done) {
+  const auto is_checked = [this] {
+    return unauthorized_since_ || (is_synchronized() && store_.get_lost_orders() != LostOrders::unchecked);
+  };
+  wait_for_condition(is_checked, [this, on_done = std::move(on_done)](bool is_satisfied) {
+    on_done(is_satisfied && !unauthorized_since_ ? ApiResult<>() : make_synchronization_error());
+  });
+}
+
+// In a halt the gateway starts unsynchronized, so that it can report the halt and send cancels.
+void AccountService::check_readiness() {
+  if (is_ready_ || !has_logged_in_ || has_failed_ || !store_.get_delivered_height()) return;
+  if (!is_synchronized() && get_status().state != client::ClientState::stalled) return;
+  if (const ApiResult<> checked = check_unused_names(); !checked) spdlog::warn("{}", checked.error().message);
+  is_ready_ = true;
+  environment_.on_ready();
+}
+
+void AccountService::load_account() {
+  if (std::exchange(is_loading_account_, true)) return;
+  const uint64_t invalidation_count = invalidation_count_;
+  client_->read_account(account_, [this, invalidation_count](const Result<protocol::AccountSnapshot>& snapshot) {
+    if (!snapshot) {
+      if (!store_.get_delivered_height()) return fail({"cannot read the account: " + snapshot.error().message});
+      return environment_.loop.post_after(load_retry_delay, [this] { is_loading_account_ = false; });
+    }
+    is_loading_account_ = false;
+    const auto has_known_market = [&](const auto& open) { return markets_->has_market(open.order.market); };
+    // The next tick tries again.
+    if (!held_events_.empty() || !std::ranges::all_of(snapshot->view.open_orders, has_known_market)) return;
+    if (invalidation_count == invalidation_count_ && snapshot->height >= store_.get_update_height() &&
+        (!store_.needs_reload() || has_all_updates())) {
+      apply_snapshot(*snapshot);
+    }
+    synchronize();
+  });
+}
+
+void AccountService::apply_snapshot(const protocol::AccountSnapshot& snapshot) {
+  UsedIdsLoaded used_ids{snapshot.used_id_runs};
+  // There the chain forgets derived ids apart from all others, so the gateway's other ids prove nothing about them.
+  if (verifier_->get_latest_committee()->get_info().get_version() >= derived_id_window_version) {
+    std::erase_if(used_ids.runs, [&](const auto& run) {
+      const Order* order = store_.find_order_by_chain_id(run.first);
+      return !is_derived_chain_order_id(run.first) && order != nullptr && order->timeline.submit_time_us != 0;
+    });
+  }
+  apply(std::move(used_ids));
+  apply(AccountLoaded{{snapshot.height, snapshot.view}, *client_->get_delivered_height(account_), get_time_us()});
+  sync_journal();
+  start_history_recovery();
+}
+
+void AccountService::start_history_recovery() {
+  RecoveryQuery query = RecoveryQuery::create(store_);
+  if (query.is_empty()) return;
+  if (!environment_.statement.is_configured()) {
+    return spdlog::warn("some fills are unknown; set observer_url and viewer_key_file to read them from the statement");
+  }
+  history_recovery_ = std::make_shared<const HistoryRecovery>(
+      HistoryRecovery{std::move(query), environment_.clock.get_now() + recovery_wait_timeout});
+  read_missed_history(history_recovery_);
+}
+
+void AccountService::read_missed_history(const std::shared_ptr<const HistoryRecovery>& recovery) {
+  environment_.statement.read_entries(
+      recovery->query.height, [recovery](const statement::Entry& entry) { return recovery->query.selects(entry); },
+      [this, recovery](Result<std::vector<statement::Entry>> entries) {
+        environment_.loop.post(
+            [this, recovery, entries = std::move(entries)] { finish_history_recovery(recovery, entries); });
+      });
+}
+
+void AccountService::finish_history_recovery(const std::shared_ptr<const HistoryRecovery>& recovery,
+                                             const Result<std::vector<statement::Entry>>& entries) {
+  if (recovery != history_recovery_) return;
+  const bool is_awaited = environment_.clock.get_now() < recovery->wait_deadline;
+  const auto has_known_market = [&](const statement::Entry& entry) { return markets_->has_market(entry.note.market); };
+  if (!entries || !std::ranges::all_of(*entries, has_known_market)) {
+    if (!entries && !is_awaited) on_connection_error({"cannot read the missed fills: " + entries.error().message});
+    return environment_.loop.post_after(is_awaited ? urgent_recovery_retry_delay : recovery_retry_delay,
+                                        [this, recovery] { read_missed_history(recovery); });
+  }
+  apply(make_recovery_record(store_, recovery->query, *entries, *markets_));
+  history_recovery_.reset();
+  sync_journal();
+  synchronize();
+}
+
+}  // namespace tuvalo::gateway

@@ -1,0 +1,26 @@
+// Finds in the statement what the gateway missed: the trades and incomes of its history gaps, and the true fills of its
+// orders.
+#pragma once
+
+#include "gateway/markets.hpp"
+#include "gateway/order_store.hpp"
+
+namespace tuvalo::gateway {
+
+// The part of the statement that a store needs.
+struct RecoveryQuery {
+  protocol::Height height;  // The statement must reach it. The store has every later trade.
+  std::vector<HistoryGap> gaps;
+  std::set<protocol::ClientOrderId> chain_order_ids;
+
+  static RecoveryQuery create(const OrderStore& store);
+  bool is_empty() const { return gaps.empty() && chain_order_ids.empty(); }
+  bool is_in_gap(protocol::Height entry_height) const;
+  bool selects(const statement::Entry& entry) const;
+};
+
+// `entries` are those that `query` selects. The store must have missed no update since `query` was created.
+HistoryRecovered make_recovery_record(const OrderStore& store, const RecoveryQuery& query,
+                                      const std::vector<statement::Entry>& entries, const Markets& markets);
+
+}  // namespace tuvalo::gateway
