@@ -10,7 +10,7 @@ struct ConnectionLimits {
   size_t trader_count = 0;
 };
 
-// Follows from the current RLIMIT_NOFILE, and fails if that is too low.
+// Follows from the hard RLIMIT_NOFILE, which a SystemRuntime adopts, and fails if that is too low.
 [[nodiscard]] Result<ConnectionLimits> get_connection_limits();
 
 }  // namespace tuvalo::api

@@ -132,9 +132,10 @@ StorageResult<> Repairer::scrub_bodies(Instant now) {
     if (!stored || !certificate) continue;
     const FullBlock block = TUVALO_TRY(read_bodies(archive_, *stored));
     order_count += certificate->header.order_count;
+    if (!block.batches.empty()) lowest_body_height_ = std::min(lowest_body_height_, body_scrub_height_);
     if (has_bodies(block, certificate->header) && count_missing_witnesses(block) == 0) continue;
     if (is_pruned(*stored, archive_.get_log(), config_.max_body_bytes)) {
-      body_scrub_height_ = {};
+      lowest_body_height_ = std::exchange(body_scrub_height_, {});
       break;
     }
     for (RangeSet* heights : {&due_heights_, &incomplete_heights_}) heights->insert(body_scrub_height_.value);
@@ -198,6 +199,11 @@ StorageResult<bool> Repairer::repair_height(Height height) {
   const protocol::BlockPtr parent = height == Height(1) ? protocol::make_genesis_block(archive_.get_progress().chain_id)
                                                         : TUVALO_TRY(results.get_block(height - 1)).block;
   if (is_pruned(stored, archive_.get_log(), config_.max_body_bytes)) return false;
+  // The log prunes in the order of writing, from half of its cap on, so older bodies than it holds would evict newer
+  // ones.
+  const bool is_older =
+      stored.locations.empty() && height < lowest_body_height_ && !uncounted_heights_.contains(height.value);
+  if (is_older && archive_.get_log().get_size_bytes() >= config_.max_body_bytes / 8 * 3) return false;
   FullBlock block = TUVALO_TRY(read_bodies(archive_, stored));
   const auto count_lacking = [&] { return has_bodies(block, header) ? count_missing_witnesses(block) : UINT64_MAX; };
   const uint64_t old_count = count_lacking();

@@ -60,6 +60,7 @@ class Repairer {
   protocol::Height body_scrub_height_;
   protocol::Height body_pass_height_;  // where `body_scrub_height_` last started
   protocol::Epoch scrub_epoch_;
+  protocol::Height lowest_body_height_{UINT64_MAX};  // the lowest at which the scrub has found bodies
   Instant scrub_at_{};
   Instant body_pass_at_{};
 };

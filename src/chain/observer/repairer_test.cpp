@@ -110,6 +110,17 @@ TEST_F(RepairTest, PrunedBodiesAreNotFetchedAgain) {
   EXPECT_EQ(observer.archive->get_log().get_written_bytes(), written_bytes);
 }
 
+TEST_F(RepairTest, OldBodiesDoNotEvictTheNewest) {
+  add_blocks(60);
+  TestObserver observer(chain, {.max_body_bytes = 0});
+  observer.poll_upstream();
+  observer.config.max_body_bytes = 32'000;
+  observer.restart();
+  observer.poll_upstream(30);
+  expect_same_reply(observer, fmt::format("/v1/raw/blocks?from={}", chain.get_height()));
+  EXPECT_LT(observer.archive->get_log().get_written_bytes(), observer.config.max_body_bytes);
+}
+
 TEST_F(RepairTest, RestartWithNoUpstreamIsNotCatchingUp) {
   is_holder_down = false;
   TestObserver observer(chain.genesis, {connect_holder()});

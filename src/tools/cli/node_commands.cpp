@@ -1,5 +1,6 @@
 #include <iostream>
 
+#include "api/connection_limits.hpp"
 #include "cli/commands.hpp"
 #include "node/config_file.hpp"
 #include "node/run.hpp"
@@ -19,6 +20,7 @@ void add_config_command(Command& root, std::string name, std::string description
     const auto config = TUVALO_TRY(read_config(path));
     launch::apply_log_level(config.log_level);
     if (!is_check_only) return run(config);
+    if constexpr (requires { config.data_directory; }) TUVALO_TRY(api::get_connection_limits());
     std::cout << path.string() << " is valid\n";
     return {};
   };
