@@ -105,6 +105,7 @@ void StreamTable::add_early_action(Stream& stream, const ActionRef& action, Acti
   if (position.awaited_count < UINT16_MAX) {
     advance_stream(action.account, stream, position.sequence - 1 - position.awaited_count, executor);
   }
+  if (action.body.abandoned.mask != 0) close_abandoned_gaps(stream, action, executor);
   if (stream.passed_sequence == position.sequence - 1) {
     execute_next(stream, action, false, executor);
     return advance_stream(action.account, stream, position.sequence, executor);
@@ -118,9 +119,28 @@ void StreamTable::add_early_action(Stream& stream, const ActionRef& action, Acti
     entry.deadline = std::max(entry.deadline, height_ + default_expiry_blocks);
   }
   stream.last_height = height_;
-  stream.waiting.emplace(position.sequence, std::make_shared<const WaitingAction>(entry));
+  add_waiting_action(action.account, stream, entry);
+}
+
+void StreamTable::add_waiting_action(AccountIndex account, Stream& stream, const WaitingAction& entry) {
+  stream.waiting.emplace(entry.body.stream.sequence, std::make_shared<const WaitingAction>(entry));
   ++waiting_count_;
-  if (accounts_[action.account].waiting_count++ == 0) waiting_accounts_.insert(action.account);
+  if (accounts_[account].waiting_count++ == 0) waiting_accounts_.insert(account);
+}
+
+// An abandoned action occupies its sequence like a named cancel that had no effect.
+void StreamTable::close_abandoned_gaps(Stream& stream, const ActionRef& action, ActionExecutor& executor) {
+  const uint64_t own_sequence = action.body.stream.sequence;
+  for (uint32_t mask = action.body.abandoned.mask; mask != 0; mask &= mask - 1) {
+    const uint64_t distance = uint64_t{1} + action.body.abandoned.offset + std::countr_zero(mask);
+    if (distance >= own_sequence - stream.passed_sequence) break;
+    if (stream.waiting.contains(own_sequence - distance)) continue;
+    add_waiting_action(action.account, stream,
+                       {.body = {.stream = {.sequence = own_sequence - distance}},
+                        .deadline = action.expiry.height,
+                        .cancel_result = false});
+  }
+  advance_stream(action.account, stream, stream.passed_sequence, executor);
 }
 
 void StreamTable::advance_stream(AccountIndex account, Stream& stream, uint64_t sequence, ActionExecutor& executor) {

@@ -100,6 +100,8 @@ class StreamTable {
   Stream* find_or_open_stream(const ActionRef& action, ActionExecutor& executor);
   void execute_next(Stream& stream, const ActionRef& action, bool has_waited, ActionExecutor& executor);
   void add_early_action(Stream& stream, const ActionRef& action, ActionExecutor& executor);
+  void add_waiting_action(exchange::AccountIndex account, Stream& stream, const WaitingAction& entry);
+  void close_abandoned_gaps(Stream& stream, const ActionRef& action, ActionExecutor& executor);
   // Skips the gaps up to `sequence`, and executes the waiting actions that then follow no gap.
   void advance_stream(exchange::AccountIndex account, Stream& stream, uint64_t sequence, ActionExecutor& executor);
   void release_due_actions(exchange::AccountIndex account, protocol::Height max_deadline, ActionExecutor& executor);

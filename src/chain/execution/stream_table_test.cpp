@@ -32,6 +32,11 @@ class StreamsTest : public testing::Test {
   OrderId submit(const AccountOperation& operation, const StreamPosition& position) {
     return chain.submit(sign(operation, position));
   }
+  OrderId submit_abandoning(uint64_t sequence, const AbandonedActions& abandoned) {
+    return chain.submit(chain.sign(
+        signer, {chain.get_expiry(),
+                 AccountAction{alice.get_account_id(), make_order(sequence), make_position(sequence), abandoned}}));
+  }
   OrderId submit_order(uint64_t sequence) { return submit(make_order(sequence), make_position(sequence)); }
 
   // Returns the ids of the account's outcomes in that block.
@@ -87,6 +92,33 @@ class Version2StreamsTest : public StreamsTest {
  protected:
   Version2StreamsTest() : StreamsTest(2) {}
 };
+
+TEST_F(StreamsTest, AnActionGivesUpExactlyThoseThatItNames) {
+  const OrderId third = submit_order(3);
+  const OrderId sixth = submit_abandoning(6, {1, 0b101});
+  EXPECT_THAT(run_block(), IsEmpty());
+  chain.state = decode<State>(encode(chain.state)).value();
+  const OrderId first = submit_order(1);
+  EXPECT_THAT(run_block(), ElementsAre(first, third));
+  EXPECT_EQ(chain.run_order(submit_order(4)), "skipped");
+  const OrderId fifth = submit_order(5);
+  EXPECT_THAT(run_block(), ElementsAre(fifth, sixth));
+}
+
+TEST_F(StreamsTest, ADeferredActionContinuesIdenticallyFromASnapshot) {
+  submit_abandoning(2, {0, 1});
+  chain.arrival_ranks.carried.append(deferred_rank);
+  chain.run_block();
+  State loaded = decode<State>(encode(chain.state)).value();
+  chain.run_block();
+  loaded.apply(open_block(chain.blocks.back(), loaded.get_cursor(), chain.keys, chain.pool).value());
+  EXPECT_EQ(encode(loaded), encode(chain.state));
+}
+
+TEST_F(Version2StreamsTest, AnActionThatNamesAbandonedOnesIsMalformed) {
+  EXPECT_EQ(chain.run_order(submit_abandoning(2, {0, 1})), "malformed_action");
+  EXPECT_EQ(chain.run_order(submit_abandoning(1, {1, 0})), "malformed_action");
+}
 
 TEST_F(Version2StreamsTest, AGapIsSkippedAfterThreeBlocksAndStaysSkippedUntilItsActionExpires) {
   const crypto::SignedAction late = sign(make_order(1), make_position(1));
@@ -241,14 +273,14 @@ class RecordingExecutor : public ActionExecutor {
   std::vector<ActionRefusal> refusals;
 };
 
-TEST(StreamTable, AFullTableSkipsTheGapsOfTheLeastBackedAccountAndLosesNoAction) {
+void check_full_table(ProtocolVersion version, Height release_height) {
   constexpr uint64_t last_sequence = max_waiting_action_count / 2 + 1;
   StreamTable table;
   RecordingExecutor executor;
   const auto add_action = [&](exchange::AccountIndex account, uint64_t sequence) {
     table.add_action({account, {}, {}, {Height(10), UINT64_MAX}, {{}, CancelAll{}, make_position(sequence)}}, executor);
   };
-  table.begin_block(Height(1), 2);
+  table.begin_block(Height(1), version);
   for (uint64_t sequence = 2; sequence <= last_sequence; ++sequence) {
     for (const exchange::AccountIndex account : {0, 1}) add_action(account, sequence);
   }
@@ -256,7 +288,7 @@ TEST(StreamTable, AFullTableSkipsTheGapsOfTheLeastBackedAccountAndLosesNoAction)
   EXPECT_THAT(executor.sequences, IsEmpty());
 
   table = decode<StreamTable>(encode(table)).value();
-  table.begin_block(Height(2), 2);
+  table.begin_block(Height(2), version);
   for (uint64_t sequence = 2; sequence <= 6; ++sequence) add_action(2, sequence);
   add_action(3, 2);
   table.end_block(executor);
@@ -264,17 +296,22 @@ TEST(StreamTable, AFullTableSkipsTheGapsOfTheLeastBackedAccountAndLosesNoAction)
   EXPECT_THAT(executor.sequences[3], IsEmpty());
   EXPECT_LE(table.get_waiting_count(), max_waiting_action_count);
 
-  table.begin_block(Height(3), 2);
+  table.begin_block(Height(3), version);
   add_action(2, 1);
   add_action(0, 1);
   EXPECT_THAT(executor.refusals, ElementsAre(ActionRefusal::skipped));
 
-  table.begin_block(Height(2 + max_stream_wait_blocks), 2);
+  table.begin_block(release_height, version);
   table.end_block(executor);
   EXPECT_THAT(executor.sequences[3], ElementsAre(2));
   EXPECT_EQ(executor.sequences[0].size(), last_sequence);
   EXPECT_EQ(executor.sequences[1].size(), last_sequence - 1);
   for (const auto& [account, sequences] : executor.sequences) EXPECT_TRUE(std::ranges::is_sorted(sequences));
+}
+
+TEST(StreamTable, AFullTableSkipsTheGapsOfTheLeastBackedAccountAndLosesNoAction) {
+  check_full_table(2, Height(2 + max_stream_wait_blocks));
+  check_full_table(3, Height(10));
 }
 
 TEST(StreamTable, KnownIssueK1AFullTableSkipsAnActionThatIsStillAwaited) {

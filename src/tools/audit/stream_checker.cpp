@@ -36,7 +36,9 @@ void StreamChecker::add_executed_order(const OrderRecord& record, Height height,
   const uint64_t sequence = get_sequence(record);
   order.deadline = order.arrival.height == 0 ? block_end : order.arrival;
   if (order.reported_refusal == Refusal(ActionRefusal::skipped)) {
-    if (can_skip(record)) return;
+    const bool is_abandoned =
+        version > 2 && record.refusal && !record.preconfirmation && !is_named_cancel(record.action);
+    if (can_skip(record) || is_abandoned) return;
     return findings_.add_violation(Promise::determinism,
                                    "action {} of trader {} was skipped at height {} without cause", sequence,
                                    record.trader, height);

@@ -38,6 +38,7 @@ Result<> Session::prepare_sealer(protocol::Epoch epoch) {
   sealer_ = TUVALO_TRY(crypto::EnvelopeSealer::create(verifier.get_chain_id(), epoch.value, *keys,
                                                       verifier.get_genesis()->proof_iteration_count,
                                                       context_.environment.random));
+  sealer_version_ = verifier.find_committee(epoch)->get_version();
   sealer_start_height_ = context_.head.get_height();
   return {};
 }
