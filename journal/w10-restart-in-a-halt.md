@@ -6,7 +6,7 @@
 
 **Fix.** Once every upstream has failed and none is known to be ahead, it says `stalled`.
 
-**Tests and runs.** `RepairTest.RestartWithNoUpstreamIsNotCatchingUp`. It fails with the fix taken out. It was not run in a
-browser.
+**Tests and runs.** `RepairTest.RestartWithNoUpstreamIsNotCatchingUp`. It fails with the fix taken out.
+"W10" in `tests/web/explorer.test.js` shows it in Chromium, and fails on release 0.4.0.
 
 **Cost.** None.

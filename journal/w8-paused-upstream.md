@@ -7,7 +7,8 @@
 **Fix.** While it is level and has several upstreams, it waits a sixth of that, and skips the failed node for witnesses. If
 every upstream fails, it uses the full timeout for 10 s.
 
-**Tests and runs.** `RepairTest.PausedUpstreamCostsOneShortTimeout`. It fails with the fix taken out. It was not run in a
-browser.
+**Tests and runs.** `RepairTest.PausedUpstreamCostsOneShortTimeout`. It fails with the fix taken out.
+In one run in Chromium, each validator was paused for 4 s: the explorer was not "Live" in 80 of 160 samples on release 0.4.0,
+and in none with the fix. That depends on timing, so it is not a committed test.
 
 **Cost.** A reply that takes over 500 ms counts as an upstream error.

@@ -24,8 +24,8 @@ afterEach(async () => {
 after(() => browser?.close());
 
 /** The test fails if the page throws, opens a dialog, breaks its security policy or calls another origin. */
-export async function openPage(url) {
-  const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+export async function openPage(url, options = {}) {
+  const page = await browser.newPage({ viewport: { width: 1440, height: 900 }, ...options });
   page.setDefaultTimeout(120_000);
   page.on("pageerror", (error) => pageProblems.push(error.message));
   page.on("dialog", (dialog) => pageProblems.push(`dialog: ${dialog.message()}`));

@@ -1,7 +1,7 @@
 // The status indicator, and the banner that makes a halt plain to see. It also polls in a hidden tab, for the title.
 import { createElement, createSpan, getElement, setContent } from "./dom.js";
 import { formatDecimal, formatDuration } from "./format.js";
-import { fetchJson } from "./polling.js";
+import { fetchJson, ReplyError } from "./polling.js";
 
 /**
  * @typedef {{state: string, finalized_height: number, age_ms: number, epoch?: number,
@@ -13,10 +13,17 @@ const pageTitle = document.title;
 
 /**
  * Returns a severity, a label and an explanation.
- * @type {(status: ChainStatus | undefined, serverName: string) => [string, string, string]}
+ * @type {(status: ChainStatus | ReplyError | undefined, serverName: string) => [string, string, string]}
  */
 function describeStatus(status, serverName) {
   if (!status) return ["bad", "Disconnected", `The ${serverName} does not answer. Everything below is out of date.`];
+  if (status instanceof ReplyError) {
+    return [
+      "bad",
+      "No live chain",
+      `The chain is halted, or the ${serverName} has not reached it yet. ${status.message}`,
+    ];
+  }
   if (status.state === "live") return ["good", "Live", ""];
   if (status.state === "unauthorized") {
     return [
@@ -39,8 +46,8 @@ function describeStatus(status, serverName) {
  * @type {(target: string, serverName: string, onStatus: (status?: ChainStatus) => void) => Promise<void>}
  */
 export async function watchChainStatus(target, serverName, onStatus) {
-  /** @type {ChainStatus | undefined} */
-  const status = await fetchJson(target, {}, 2000).catch(() => undefined);
+  /** @type {ChainStatus | ReplyError | undefined} */
+  const status = await fetchJson(target, {}, 2000).catch((error) => (error instanceof ReplyError ? error : undefined));
   setTimeout(watchChainStatus, pollIntervalMs, target, serverName, onStatus);
   const [severity, label, explanation] = describeStatus(status, serverName);
   document.title = explanation ? `${label} · ${pageTitle}` : pageTitle;
@@ -48,5 +55,5 @@ export async function watchChainStatus(target, serverName, onStatus) {
   setContent("chain-state", createSpan(`badge ${severity}`, label));
   getElement("banner").hidden = !explanation;
   setContent("banner", createElement("strong", { role: "alert" }, label), explanation);
-  onStatus(status);
+  onStatus(status instanceof ReplyError ? undefined : status);
 }

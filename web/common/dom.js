@@ -67,6 +67,15 @@ export function onAction(action, handle) {
   });
 }
 
+let isTouchInput = false;
+addEventListener("pointerover", (event) => (isTouchInput = event.pointerType === "touch"));
+
+/**
+ * Whether a mouse or pen points at an element that matches `selector`. After a tap, `:hover` matches until the next tap.
+ * @param {string} selector
+ */
+export const isHovered = (selector) => !isTouchInput && document.querySelector(`${selector}:hover`) !== null;
+
 /** @type {(id: string, handle: () => unknown) => void} */
 export function onSubmit(id, handle) {
   getElement(id).addEventListener("submit", (event) => {

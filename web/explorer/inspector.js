@@ -1,6 +1,14 @@
 // One block, with everything that the public can see of an order in it.
-import { createElement, createFacts, createHash, createSpan, getElement, setContent } from "../common/dom.js";
-import { formatDateTime, formatDecimal } from "../common/format.js";
+import {
+  createElement,
+  createFacts,
+  createHash,
+  createSpan,
+  getElement,
+  isHovered,
+  setContent,
+} from "../common/dom.js";
+import { formatDateTime, formatDecimal, getErrorMessage } from "../common/format.js";
 import { fetchJson, ReplyError } from "../common/polling.js";
 
 /** @import { Block, Chain } from "./chain.js" */
@@ -59,8 +67,8 @@ async function fetchBlockContent(chain, height, firstIndex, foundAddress) {
     block.order_count > 0 ? "This observer does not hold the block's orders." : "This block has no orders.";
   return [
     createFacts([
-      ["Time, UTC", formatDateTime(block.time_ms)],
-      ["Proposer", chain.getValidatorName(block.proposer)],
+      ["Time, UTC", height > 0 ? formatDateTime(block.time_ms) : "–"],
+      ["Proposer", height > 0 ? chain.getValidatorName(block.proposer) : "None: the genesis"],
       ["Orders", formatDecimal(block.order_count)],
       ["Outputs", formatDecimal(block.output_count)],
       ["Hash", createHash(block.hash)],
@@ -76,29 +84,58 @@ async function fetchBlockContent(chain, height, firstIndex, foundAddress) {
   ];
 }
 
-/** Rethrows any error that is not the observer's reply. @param {unknown} error */
-function describeReplyError(error) {
-  if (!(error instanceof ReplyError)) throw error;
-  return [createElement("p", { class: "empty" }, `The observer says: ${error.message}.`)];
+/** @typedef {{title: string, height?: number, firstIndex?: number, address?: string}} Target */
+
+/** Returns nothing for an empty `fragment`, and only a title for an invalid one. @type {(fragment: string) => Target | undefined} */
+function parseFragment(fragment) {
+  if (!fragment) return undefined;
+  const parameters = new URLSearchParams(fragment.slice(1).toLowerCase());
+  const [, address] = /^\s*(?:0x)?([0-9a-f]{64})\s*$/.exec(parameters.get("address") ?? "") ?? [];
+  if (address) return { title: "Stealth address", address };
+  const height = parameters.get("block")?.trim().replaceAll(",", "") ?? "";
+  const firstIndex = parameters.get("from") ?? "0";
+  if (!/^\d{1,15}$/.test(height) || !/^\d{1,9}$/.test(firstIndex)) return { title: "Invalid link" };
+  return { title: `Block ${formatDecimal(Number(height))}`, height: Number(height), firstIndex: Number(firstIndex) };
 }
 
-/** @type {(chain: Chain, height: number, firstIndex: number, foundAddress?: string) => Promise<void>} */
-export async function showBlock(chain, height, firstIndex, foundAddress) {
-  const content = await fetchBlockContent(chain, height, firstIndex, foundAddress).catch(describeReplyError);
-  setContent("block-title", `Block ${formatDecimal(height)}`);
-  setContent("block", ...content);
+/** @type {(title: string, message: string) => void} */
+function showMessage(title, message) {
+  setContent("block-title", title);
+  setContent("block", createElement("p", { class: "empty" }, message));
 }
 
-/** Shows the block that holds `address`, and marks it. @type {(chain: Chain, address: string) => Promise<void>} */
-export async function showAddress(chain, address) {
+/** Removes the answer to the previous fragment. */
+export function clearInspector() {
+  showMessage(parseFragment(location.hash)?.title ?? "Block", "Loading…");
+}
+
+/** Shows the block or stealth address that the fragment selects, or else the newest block with orders. @param {Chain} chain */
+export async function updateInspector(chain) {
+  const fragment = location.hash;
+  const target = parseFragment(fragment);
   const findMark = () => getElement("block").querySelector("mark");
-  if (findMark()?.textContent === address) return;
+  const wasMarked = findMark() !== null;
+  getElement("follow").hidden = !target;
+  let { height, firstIndex = 0 } = target ?? {};
+  if (!target) {
+    height = (chain.blocks.find((block) => block.order_count > 0) ?? chain.blocks[0])?.height;
+    if (height === undefined || isHovered("#block:has(.facts)")) return;
+  }
+  const title = target?.title ?? "Block";
   try {
-    const { height, index } = await fetchJson(`v1/explorer/output?address=${address}`);
-    await showBlock(chain, height, index - (index % outputsPerPage), address);
-    findMark()?.scrollIntoView({ block: "nearest" });
+    if (target?.address) {
+      const position = await fetchJson(`v1/explorer/output?address=${target.address}`);
+      [height, firstIndex] = [position.height, position.index - (position.index % outputsPerPage)];
+    }
+    if (height === undefined)
+      return showMessage(title, "A link needs #block=HEIGHT, or #address= and 64 hexadecimal digits.");
+    const content = await fetchBlockContent(chain, height, firstIndex, target?.address);
+    if (location.hash !== fragment) return;
+    setContent("block-title", `Block ${formatDecimal(height)}`);
+    setContent("block", ...content);
+    if (!wasMarked) findMark()?.scrollIntoView({ block: "nearest" });
   } catch (error) {
-    setContent("block", ...describeReplyError(error));
-    setContent("block-title", "Stealth address");
+    const prefix = error instanceof ReplyError ? "The observer says" : "The observer does not answer";
+    if (location.hash === fragment) showMessage(title, `${prefix}: ${getErrorMessage(error)}.`);
   }
 }

@@ -6,6 +6,7 @@ import {
   createSpan,
   createSvgElement,
   getElement,
+  isHovered,
   setContent,
   setTable,
 } from "../common/dom.js";
@@ -18,7 +19,9 @@ import { formatDecimal, formatDuration, formatName, formatTime } from "../common
 const listedBlockCount = 12;
 
 /** @type {(chain: Chain, status: ChainStatus) => void} */
-export function renderSummary({ blocks, validators, name, id }, status) {
+export function renderSummary(chain, status) {
+  const { validators, name, id } = chain;
+  const blocks = chain.getRecentBlocks();
   const spanMs = blocks.length > 1 ? blocks[0].time_ms - blocks[blocks.length - 1].time_ms : 0;
   const orderCount = blocks.slice(0, -1).reduce((sum, block) => sum + block.order_count, 0);
   const hasRates = spanMs > 0 && status.state === "live";
@@ -51,7 +54,7 @@ function renderThroughput(blocks) {
 /** @param {Chain} chain */
 export function renderBlocks(chain) {
   renderThroughput(chain.blocks);
-  if (getElement("blocks").matches(":has(td:hover, :focus-visible)")) return;
+  if (isHovered("#blocks td") || getElement("blocks").matches(":has(:focus-visible)")) return;
   const createLink = (/** @type {Block} */ { height }) =>
     createElement("button", { class: "link", "data-action": "select", "data-height": height }, formatDecimal(height));
   /** @type {Column<Block>[]} */
@@ -74,25 +77,32 @@ function createShareBar(share) {
 }
 
 /** @param {Chain} chain */
-export function renderValidators({ validators, blocks, state, validatorStates }) {
+export function renderValidators(chain) {
+  const { validators, state, validatorStates, jailedValidators } = chain;
+  const blocks = chain.getRecentBlocks();
+  // A jailed validator has voting stake only until its epoch ends.
+  const rows = new Map([...jailedValidators, ...validators].map((entry) => [entry.index, { stake: 0, ...entry }]));
   const totalStake = validators.reduce((sum, validator) => sum + validator.stake, 0);
   const formatStake = (/** @type {number} */ microUsd) => formatDecimal(Math.floor(microUsd / 1e6));
   const countProposals = (/** @type {Validator} */ { index }) =>
     blocks.filter((block) => block.proposer === index).length;
-  // Blocks from before a halt say nothing about a validator now.
   const createStatus = (/** @type {Validator} */ validator) => {
-    if (state === "live") {
-      return countProposals(validator) > 0
-        ? createSpan("badge good", "Proposing")
-        : createSpan("badge warning", "No recent block");
-    }
+    if (jailedValidators.some(({ index }) => index === validator.index)) return createSpan("badge bad", "Jailed");
     const reportedState = validatorStates.find(({ index }) => index === validator.index)?.state ?? "unknown";
+    if (state === "live" && reportedState !== "no_reply") {
+      if (countProposals(validator) > 0) return createSpan("badge good", "Proposing");
+      const expectedProposalCount = (blocks.length * validator.stake) / totalStake;
+      if (expectedProposalCount >= 2) return createSpan("badge warning", "No recent block");
+      if (reportedState === "live") return createSpan("badge good", "Live");
+      if (reportedState === "unknown") return createSpan("badge muted", "No recent turn");
+    }
+    if (!state) return createSpan("badge warning", "Unknown");
     return createSpan(reportedState === "no_reply" ? "badge bad" : "badge warning", formatName(reportedState));
   };
   /** @type {Column<Validator>[]} */
   const columns = [
     ["Index", (validator) => validator.index, "muted"],
-    ["Name", (validator) => validator.name, "fill"],
+    ["Name", (validator) => validator.name, "name"],
     ["Stake, USD", (validator) => formatStake(validator.stake), "number"],
     ["Share", (validator) => createShareBar(validator.stake / totalStake), "fill"],
     ["Recent blocks", (validator) => (state === "live" ? countProposals(validator) : "–"), "number"],
@@ -102,7 +112,7 @@ export function renderValidators({ validators, blocks, state, validatorStates })
   setTable(
     "validators",
     columns,
-    validators.toSorted((left, right) => right.stake - left.stake),
+    [...rows.values()].sort((left, right) => right.stake - left.stake),
     "",
   );
 }

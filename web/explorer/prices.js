@@ -5,19 +5,19 @@ import { createMarketBadge } from "../common/market_state.js";
 import { fetchJson, ReplyError } from "../common/polling.js";
 
 /**
- * A market has no price unless a recent block set one, and no name if the observer lacks the block that listed it.
+ * A market has no price until the observer has found its last one, and no name if the observer lacks the block that listed it.
  * @typedef {{market: number, name?: string, state?: string, is_price_stale?: boolean, price?: string,
  *   price_ticks?: number, time_ms?: number}} Price
  */
 
-const maxSampleCount = 60;
+const maxSampleAgeMs = 60_000;
 const sparklineWidth = 90;
-/** Prices in ticks, oldest first, by market. @type {number[][]} */
+/** Oldest first, by market. @type {{ticks: number, timeMs: number}[][]} */
 const histories = [];
 
 /** @param {Price} price */
 function createSparkline({ market }) {
-  const samples = histories[market] ?? [];
+  const samples = (histories[market] ?? []).map((sample) => sample.ticks);
   const [low, high] = [Math.min(...samples), Math.max(...samples)];
   const getY = (/** @type {number} */ ticks) => (high > low ? 18 - (16 * (ticks - low)) / (high - low) : 10);
   const getX = (/** @type {number} */ index) => (sparklineWidth * index) / Math.max(samples.length - 1, 1);
@@ -29,7 +29,7 @@ function createSparkline({ market }) {
 /** @param {Price} price */
 function createChange({ market, price_ticks: ticks }) {
   if (!ticks) return "–";
-  const percent = 100 * (ticks / histories[market][0] - 1);
+  const percent = 100 * (ticks / histories[market][0].ticks - 1);
   if (percent === 0) return createSpan("muted", "0.00%");
   return createSpan(percent > 0 ? "good" : "bad", `${percent > 0 ? "+" : ""}${percent.toFixed(2)}%`);
 }
@@ -61,10 +61,14 @@ export async function updatePrices() {
     return { markets: [] };
   });
   const rows = new Map(markets.map((entry) => [entry.market, entry]));
+  const timeMs = Date.now();
+  histories.forEach((samples, market) => {
+    histories[market] = samples.filter((sample) => timeMs - sample.timeMs < maxSampleAgeMs);
+  });
   for (const price of prices) {
     const { market, price_ticks: ticks = 0 } = price;
     rows.set(market, { ...rows.get(market), ...price });
-    histories[market] = [...(histories[market] ?? []), ticks].slice(-maxSampleCount);
+    histories[market] = [...(histories[market] ?? []), { ticks, timeMs }];
   }
   setTable("prices", columns, [...rows.values()], "No market is listed.");
 }

@@ -1,5 +1,5 @@
 // The table of open orders, and the fate of each cancel that was sent from it.
-import { createElement, createSpan, getElement, onAction, setContent, setTable } from "../common/dom.js";
+import { createElement, createSpan, getElement, isHovered, onAction, setContent, setTable } from "../common/dom.js";
 import { hasOutcome } from "./gateway.js";
 import { maxRowCount, orderTermColumns } from "./tables.js";
 
@@ -68,7 +68,7 @@ export class OpenOrders {
   renderTable() {
     const indexOrders = (/** @type {Order[]} */ orders) => new Map(orders.map((order) => [order.clientOrderId, order]));
     const openOrders = indexOrders(this.orders);
-    const heldRows = getElement("activity").matches(":has(td:hover)") ? this.#rows : [];
+    const heldRows = isHovered("#activity td") ? this.#rows : [];
     this.#rows = [...indexOrders([...heldRows, ...this.orders]).values()].slice(0, maxRowCount);
     const createControl = (/** @type {Order} */ order) => {
       if (!openOrders.has(order.clientOrderId)) return createSpan("badge muted", "Ended");

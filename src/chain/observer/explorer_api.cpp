@@ -19,6 +19,7 @@ constexpr size_t max_sample_count = 4;
 constexpr uint64_t max_address_count = 256;
 // A block's prices are stored with its outputs, so this bounds the bytes that one request reads.
 constexpr uint64_t max_scanned_output_count = 200'000;
+constexpr uint64_t max_scanned_block_count = 10'000;
 
 // The certified headers above `after`, newest first, as far as they are stored.
 std::vector<protocol::Hashed<protocol::ResultHeader>> read_recent_headers(const PublicApiSources& sources,
@@ -104,12 +105,15 @@ JsonResult list_validator_states(const PublicApiSources& sources, UpstreamProbe&
   if (const auto epoch = sources.results.get_heights(storage::ResultPart::epoch_proof).get_last()) {
     const protocol::EpochProof proof = TUVALO_TRY(sources.results.get_epoch_proof(protocol::Epoch(*epoch)));
     for (const protocol::ValidatorInfo& validator : proof.info.validators) {
-      const auto found = states.find("http://" + validator.addresses.http);
-      if (found != states.end())
+      const auto found = states.by_url.find("http://" + validator.addresses.http);
+      if (found != states.by_url.end())
         validators.emplace_back(json::object{{"index", validator.index}, {"state", found->second}});
     }
   }
-  return json::object{{"validators", std::move(validators)}};
+  json::array jailed;
+  for (const auto& [index, name] : states.jailed_names)
+    jailed.emplace_back(json::object{{"index", index}, {"name", name}});
+  return json::object{{"validators", std::move(validators)}, {"jailed", std::move(jailed)}};
 }
 
 // A block lists only the prices that it set. Each block is read once, however many pages are open. Thread-safe.
@@ -119,13 +123,18 @@ class MarketTracker {
 
   JsonResult list_markets(const PublicApiSources& sources) {
     const std::lock_guard lock(mutex_);
-    TUVALO_TRY(update_markets(sources));
-    TUVALO_TRY(scan_new_blocks(sources));
-    const uint64_t time_ms = archive_.get_progress().last_block->time_ms;
+    const Height tip_height = sources.get_tip().finalized_height;
+    TUVALO_TRY(update_markets(tip_height));
+    TUVALO_TRY(scan_blocks(sources, tip_height, /*has_all_markets=*/true));
+    const Progress progress = archive_.get_progress();
+    const uint64_t time_ms = progress.last_block->time_ms;
+    // No price that the scan has not found is newer than this block.
+    const auto boundary = sources.results.get_certificate(std::max(get_last_unread_height(), progress.first_height));
+    const uint64_t boundary_time_ms = boundary ? boundary->header.time_ms : 0;
     json::array markets;
     for (const auto& [id, market] : markets_.get_markets()) {
       const auto entry = entries_.find(id);
-      const uint64_t price_time_ms = std::max(entry != entries_.end() ? entry->second.time_ms : 0, gapless_since_ms_);
+      const uint64_t price_time_ms = std::max(entry != entries_.end() ? entry->second.time_ms : 0, boundary_time_ms);
       markets.emplace_back(
           json::object{{"market", id},
                        {"name", market.parameters.name},
@@ -139,10 +148,12 @@ class MarketTracker {
 
   JsonResult list_prices(const PublicApiSources& sources) {
     const std::lock_guard lock(mutex_);
-    TUVALO_TRY(scan_new_blocks(sources));
-    std::ignore = update_markets(sources);  // A failure only leaves later markets without a name.
+    const Height tip_height = sources.get_tip().finalized_height;
+    // A failed update only leaves later markets without a name.
+    TUVALO_TRY(scan_blocks(sources, tip_height, update_markets(tip_height).has_value()));
     json::array prices;
     for (const auto& [id, entry] : entries_) {
+      if (!has_last_price(id)) continue;
       json::object object{{"market", id}, {"price_ticks", entry.price.value}, {"time_ms", entry.time_ms}};
       if (const api::ListedMarket* market = markets_.find_market(id)) {
         object.insert(
@@ -160,8 +171,7 @@ class MarketTracker {
     uint64_t time_ms = 0;
   };
 
-  Result<void, api::HttpError> update_markets(const PublicApiSources& sources) {
-    const Height tip_height = sources.get_tip().finalized_height;
+  Result<void, api::HttpError> update_markets(Height tip_height) {
     for (;;) {
       const auto results = TUVALO_TRY(archive_.prove_market_results(markets_.get_height(), tip_height));
       for (const auto& [proof, public_result] : results) markets_.apply_result(proof.header.height, public_result);
@@ -169,23 +179,41 @@ class MarketTracker {
     }
   }
 
-  Result<void, api::HttpError> scan_new_blocks(const PublicApiSources& sources) {
+  Height get_last_unread_height() const { return unread_ranges_.empty() ? Height() : unread_ranges_.back().second; }
+
+  bool has_last_price(protocol::MarketId market) const {
+    const auto found = entries_.find(market);
+    return found != entries_.end() && found->second.height > get_last_unread_height();
+  }
+
+  // Reads a bounded number of unread blocks, newest first, until every market's last price is known.
+  Result<void, api::HttpError> scan_blocks(const PublicApiSources& sources, Height tip_height, bool has_all_markets) {
+    const Height first_stored_height = archive_.get_progress().first_height;
+    // An observer that started from a checkpoint lacks earlier listings.
+    has_all_markets &= first_stored_height == Height(1);
+    if (const Height first = std::max(tip_height_ + 1, first_stored_height); first <= tip_height) {
+      unread_ranges_.emplace_back(first, tip_height);
+      tip_height_ = tip_height;
+    }
     const protocol::Hash empty_hash = protocol::compute_hash(protocol::PublicResult());
     uint64_t output_count = 0;
-    const Height next_height = scanned_height_ + 1;
-    const uint64_t old_gapless_since_ms = gapless_since_ms_;
-    for (const auto& header : read_recent_headers(sources, scanned_height_)) {
-      gapless_since_ms_ =
-          header.height == next_height && old_gapless_since_ms > 0 ? old_gapless_since_ms : header.time_ms;
-      scanned_height_ = std::max(scanned_height_, header.height);
-      if (header.public_hash == empty_hash) continue;
-      const api::PublishedResult result = TUVALO_TRY(api::read_published_result(sources.results, header.height));
-      for (const auto& [market, price] : result.public_result.oracle_prices) {
-        if (Entry& entry = entries_[market]; entry.height < header.height)
-          entry = {price, header.height, header.time_ms};
+    for (uint64_t count = 0;
+         count < max_scanned_block_count && output_count < max_scanned_output_count && !unread_ranges_.empty();
+         ++count) {
+      const auto certificate = sources.results.get_certificate(get_last_unread_height());
+      if (!certificate) break;  // A later request continues once the height is repaired.
+      const protocol::ResultHeader& header = certificate->header;
+      if (header.public_hash != empty_hash) {
+        const api::PublishedResult result = TUVALO_TRY(api::read_published_result(sources.results, header.height));
+        for (const auto& [market, price] : result.public_result.oracle_prices) {
+          if (Entry& entry = entries_[market]; entry.height < header.height)
+            entry = {price, header.height, header.time_ms};
+        }
+        output_count += header.output_count;
       }
-      output_count += header.output_count;
-      if (output_count >= max_scanned_output_count) break;
+      if (auto& [first, last] = unread_ranges_.back(); --last.value < first.value) unread_ranges_.pop_back();
+      const auto is_resolved = [this](const auto& market) { return has_last_price(market.first); };
+      if (has_all_markets && std::ranges::all_of(markets_.get_markets(), is_resolved)) unread_ranges_.clear();
     }
     return {};
   }
@@ -193,8 +221,8 @@ class MarketTracker {
   const Archive& archive_;
   std::mutex mutex_;
   api::MarketDirectory markets_;
-  Height scanned_height_;
-  uint64_t gapless_since_ms_ = 0;  // Every block from this time to `scanned_height_` was read.
+  Height tip_height_;
+  std::vector<std::pair<Height, Height>> unread_ranges_;  // inclusive and ascending, up to `tip_height_`
   std::map<protocol::MarketId, Entry> entries_;
 };
 

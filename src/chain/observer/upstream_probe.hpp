@@ -1,4 +1,4 @@
-// Asks the observer's upstreams for their status, so that the explorer can show which validators answer during a halt.
+// Asks the observer's upstreams for their status, so that the explorer can show which validators answer or are jailed.
 // It sends requests only while it is being read, at most one round a second, and only to configured URLs. Thread-safe.
 #pragma once
 
@@ -14,8 +14,10 @@ namespace tuvalo::observer {
 
 class UpstreamProbe {
  public:
-  // By URL: the `state` of /v1/status, or "no_reply".
-  using States = std::map<std::string, std::string>;
+  struct States {
+    std::map<std::string, std::string> by_url;    // the `state` of /v1/status, or "no_reply"
+    std::map<int64_t, std::string> jailed_names;  // by validator index, from the first upstream that serves /v1/staking
+  };
 
   // The threads of `pool` block on requests.
   UpstreamProbe(std::vector<std::string> urls, WorkerPool& pool, const Clock& clock)

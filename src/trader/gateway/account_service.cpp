@@ -386,6 +386,7 @@ void AccountService::apply_update(UpdateSaved record) {
 }
 
 void AccountService::on_connection_error(const Error& error) {
+  environment_.on_connection_error(error);
   const Instant now = environment_.clock.get_now();
   if (now - error_log_time_ < 1s) return;
   error_log_time_ = now;

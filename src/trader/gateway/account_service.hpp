@@ -51,6 +51,7 @@ struct AccountEnvironment {
   // Exactly one of these is called first. After `on_failure` nothing more is sent.
   std::function<void()> on_ready;
   std::function<void(const Error&)> on_failure;
+  std::function<void(const Error&)> on_connection_error;
 };
 
 // Apart from start() and stop(), use it only on its loop, and only after on_ready.

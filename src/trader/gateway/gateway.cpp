@@ -197,9 +197,10 @@ Result<> run_gateway(const Config& config, const Options& options) {
   const auto on_markets = [&](const MarketsPtr& markets) {
     query_loop.post([&market_data, markets] { market_data.on_markets(markets); });
   };
-  AccountService account({loop, disk, clock, streams, statement, on_markets, on_ready, on_failure},
+  const auto on_connection_error = [&](const Error& error) { router->set_connection_error(error); };
+  AccountService account({loop, disk, clock, streams, statement, on_markets, on_ready, on_failure, on_connection_error},
                          config.request_timeout);
-  router.emplace(Services{account, streams, statement, identity, query_loop, market_data}, loop);
+  router.emplace(Services{account, streams, statement, identity, query_loop, market_data}, loop, clock);
   server = TUVALO_TRY(net::start_http_server(
       make_server_options(config),
       std::bind_front(&Dispatcher::handle, Dispatcher(options, credentials, *router, streams, clock))));

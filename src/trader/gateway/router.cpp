@@ -4,7 +4,8 @@
 
 namespace tuvalo::gateway {
 
-Router::Router(Services services, TaskRunner& loop) : services_(services), loop_(loop) {
+Router::Router(Services services, TaskRunner& loop, const Clock& clock)
+    : services_(services), loop_(loop), clock_(clock) {
   add_order_routes(routes_);
   add_history_routes(routes_);
   add_market_routes(routes_);
@@ -17,8 +18,24 @@ const Route* Router::find_route(std::string_view name) const {
   return found != routes_.end() ? &found->second : nullptr;
 }
 
+void Router::set_connection_error(const Error& error) {
+  const std::lock_guard lock(mutex_);
+  connection_error_ = error.message;
+  connection_error_time_ = clock_.get_now();
+}
+
+std::string Router::describe_connection_error() {
+  const std::lock_guard lock(mutex_);
+  if (connection_error_.empty()) return "";
+  return fmt::format(" Its last error, {} ms ago: {}.", (clock_.get_now() - connection_error_time_) / 1ms,
+                     connection_error_);
+}
+
 void Router::start(const Route& route, Parameters parameters, Reply reply) {
-  if (!is_ready_) return reply(make_api_error(ErrorCode::unavailable, "The gateway is connecting and catching up."));
+  if (!is_ready_) {
+    return reply(make_api_error(ErrorCode::unavailable, "The gateway is connecting and catching up.{}",
+                                describe_connection_error()));
+  }
   loop_.post([this, &route, parameters = std::move(parameters), reply = std::move(reply)] {
     const ApiResult<> started = route.handler(services_, parameters, reply);
     if (!started) reply(tl::unexpected(started.error()));
