@@ -23,8 +23,12 @@ Taking the highest height of a quorum was rejected: a result is certified by a t
 heights can all be below one that a client has seen. A height file shared by the commands would miss other machines and
 programs.
 
+A TypeScript trader's first read had the same mistake, and waits for such a block too. It takes a stalled validator's state
+once over a third of stake is stalled, or after 5 s.
+
 ## Test
 
+"C2" of `sdk/typescript/test/sdk-state.test.js` fails without the fix.
 `LaggingValidatorTest.Synchronizing*` fail on the old client, with a wait for its first status in place
 of the new call. The tester's cases
 pass.

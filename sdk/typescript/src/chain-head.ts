@@ -35,6 +35,11 @@ export class ChainHead {
     return Math.max(Number(this.timeMs - this.ageSample.blockTimeMs), 0);
   }
 
+  /** Whether a validator has shown that the head became final after the monotonic time `timeMs`. */
+  isFinalAfter(timeMs: number): boolean {
+    return this.ageSample.finalAtMs > timeMs;
+  }
+
   /** An upper bound. A result's arrival does not date it, so this extrapolates the last age sample by block time. */
   getAgeMs(nowMs: number): number {
     const finalAtMs = this.ageSample.finalAtMs + minRealTimeRatio * this.extrapolationMs;

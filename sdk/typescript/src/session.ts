@@ -60,11 +60,15 @@ export class Session {
   lastReplyTimeMs = 0;
   /** The head when a validator was last left because no result came. */
   stallHeight: bigint | undefined;
+  /** The head covers every block that was final at the start, or over a third of stake has shown a halt. */
+  isSynchronized = false;
 
   private readonly abortController = new AbortController();
   private connectTimeoutCount = 0;
   private ticker: NodeJS.Timeout | undefined;
   private attemptedLink: ValidatorLink | undefined;
+  private startTimeMs = Infinity;
+  private readonly stalledValidators = new Set<number>();
   private statusEpoch = 0;
   private connectedAtMs = 0;
   private transferAtMs = 0;
@@ -108,6 +112,7 @@ export class Session {
 
   /** Runs until `stop`. The seeds are asked first, and again whenever every known validator has failed. */
   async run(seeds: readonly string[], preferredValidator: number | undefined): Promise<void> {
+    this.startTimeMs = performance.now();
     this.ticker = setInterval(() => this.handleTick(), tickMs);
     const { verifier } = this.context;
     let previousIndex = preferredValidator === undefined ? undefined : preferredValidator - 1;
@@ -239,6 +244,7 @@ export class Session {
     } finally {
       const nowMs = performance.now();
       this.head.addStatus(status.height, status.ageMs, nowMs);
+      if (!this.isSynchronized) this.updateSynchronization(link);
       // The validator may be cut off from a chain that goes on.
       const isExcused = this.answers.hasPreconfirmationSince(this.activeTimeMs - stallAgeMs);
       const timeoutMs = progressTimeoutMs + (isExcused ? maxExcusedStallMs : 0);
@@ -247,6 +253,12 @@ export class Session {
         this.link?.close(new Error(`no result above height ${this.head.height} for ${timeoutMs} ms`));
       }
     }
+  }
+
+  private updateSynchronization(link: ValidatorLink): void {
+    if (link.isStalled && this.validator !== undefined) this.stalledValidators.add(this.validator.index);
+    const isHalted = this.context.verifier.getCommittee().exceedsThirds(this.stalledValidators, 1);
+    this.isSynchronized = isHalted || this.head.isFinalAfter(this.startTimeMs);
   }
 
   private addCertificate(certificate: ResultCertificate, isPushed: boolean): void {

@@ -299,20 +299,27 @@ export class Trader extends EventEmitter<TraderEvents> {
     subject: string,
     request: (link: ValidatorLink, timeoutMs: number) => Promise<{ result: { snapshot: T } | { reason: string } }>,
   ): Promise<T> {
-    const deadlineMs = performance.now() + (this.options.timeoutMs ?? defaultTimeoutMs);
+    const timeoutMs = this.options.timeoutMs ?? defaultTimeoutMs;
+    const deadlineMs = performance.now() + timeoutMs;
+    const stallDeadlineMs = performance.now() + Math.min(timeoutMs, defaultTimeoutMs) / 2;
     const { session, tracker } = this.client;
-    const minHeight = getMaxHeight(session.head.height, tracker.deliveredHeight, this.lastReadHeight);
+    let minHeight: bigint | undefined;
     const readOnce = () =>
       this.useLink(`reading the ${subject}`, async (link) => {
+        // In a halt, too few validators may be left to show it.
+        if (!session.isSynchronized && !(link.isStalled && performance.now() > stallDeadlineMs))
+          await this.retryWithNewStatus(link, "the validator has shown no new block");
+        minHeight ??= getMaxHeight(session.head.height, tracker.deliveredHeight, this.lastReadHeight);
         const validatorHeight = link.height;
         const { result } = await request(link, session.scaleTimeout(1000));
         if ("reason" in result && result.reason === "unavailable") throw new Error("the state is unavailable");
         if ("reason" in result && result.reason === "over_quota") return result;
         const height = "reason" in result ? validatorHeight : result.snapshot.height;
         if (height >= minHeight) return result;
-        if (!link.awaitsStatus) link.sendMessage({ kind: "statusRequest", knownHeight: session.head.height });
-        await sleep(staleReadDelayMs);
-        throw new Error(`the validator is at height ${height}, below the known height ${minHeight}`);
+        return this.retryWithNewStatus(
+          link,
+          `the validator is at height ${height}, below the known height ${minHeight}`,
+        );
       });
     let result = await readOnce();
     // The validator holds each of these reads for a while before it refuses it.
@@ -323,6 +330,13 @@ export class Trader extends EventEmitter<TraderEvents> {
     if (result.snapshot.height <= session.head.height + BigInt(maxExpiryBlocks))
       this.lastReadHeight = getMaxHeight(this.lastReadHeight, result.snapshot.height);
     return result.snapshot;
+  }
+
+  /** Fails an attempt of `useLink`. */
+  private async retryWithNewStatus(link: ValidatorLink, cause: string): Promise<never> {
+    if (!link.awaitsStatus) link.sendMessage({ kind: "statusRequest", knownHeight: this.client.session.head.height });
+    await sleep(staleReadDelayMs);
+    throw new Error(cause);
   }
 
   /** Calls `use` with the current link, and again after each failure, until `timeoutMs` has passed. */

@@ -72,6 +72,24 @@ test("C5: a read skips snapshots from below a height that the trader has reporte
   assert.ok((await trader.readAccount()).height >= height);
 });
 
+test("C2: a new trader's first read passes a validator that is cut off", async (context) => {
+  const frozen = {};
+  const recordMessages = interceptMessages((message) => {
+    frozen[message.kind] ??= message;
+    return message;
+  });
+  const first = await connectTrader(context, devnet, keys, { openTransport: recordMessages });
+  await first.readAccount();
+  const { height } = await saveOrder(first);
+  const openTransport = interceptMessages((message, address) => {
+    if (address !== addresses[3]) return message;
+    if (message.kind === "status") return { ...frozen.status, state: "stalled", ageMs: 60_000n };
+    return message.kind === "accountReply" ? { ...message, result: frozen.accountReply.result } : message;
+  });
+  const second = await connectTrader(context, devnet, keys, { openTransport, preferredValidator: 3 });
+  assert.ok((await second.readAccount()).height >= height);
+});
+
 test("C6: a trader whose validators are all stalled below its height says stalled", async (context) => {
   let oldStatus;
   let isHalted = false;
