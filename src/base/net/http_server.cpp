@@ -1,3 +1,4 @@
+#include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/websocket/rfc6455.hpp>
@@ -15,6 +16,13 @@ namespace http = beast::http;
 using RequestParser = BoundedParser<true>;
 
 constexpr int max_kernel_unsent_bytes = 64 << 10;
+constexpr std::string_view continue_response = "HTTP/1.1 100 Continue\r\n\r\n";
+
+HttpFields list_headers(const BeastRequest& message) {
+  HttpFields headers;
+  for (const auto& field : message) headers.emplace_back(field.name_string(), field.value());
+  return headers;
+}
 
 Result<HttpRequest> convert_request(BeastRequest& message, const Address& remote_address) {
   const std::string_view target = message.target();
@@ -23,7 +31,7 @@ Result<HttpRequest> convert_request(BeastRequest& message, const Address& remote
   request.path = TUVALO_TRY(decode_url_component(target.substr(0, question_mark)));
   if (question_mark != std::string_view::npos) request.raw_query = target.substr(question_mark + 1);
   request.query = TUVALO_TRY(parse_query(request.raw_query));
-  for (const auto& field : message) request.headers.emplace_back(field.name_string(), field.value());
+  request.headers = list_headers(message);
   request.body = std::move(message.body());
   return request;
 }
@@ -60,8 +68,8 @@ class HttpSession : public std::enable_shared_from_this<HttpSession> {
     parser_.emplace(connection_.options.max_header_bytes, connection_.options.max_body_bytes);
     mark_waiting(0);
     connection_.stream.expires_after(connection_.options.transfer_timeout);
-    http::async_read(connection_.stream, buffer_, *parser_,
-                     [self = shared_from_this()](ErrorCode error, size_t) { self->handle_request(error); });
+    http::async_read_header(connection_.stream, buffer_, *parser_,
+                            [self = shared_from_this()](ErrorCode error, size_t) { self->handle_header(error); });
   }
 
   // Returns true for the first answer to the request `request_number` only.
@@ -101,6 +109,24 @@ class HttpSession : public std::enable_shared_from_this<HttpSession> {
   static constexpr size_t read_bytes = 4096;
 
   void handle_request(ErrorCode error);
+
+  void handle_header(ErrorCode error) {
+    if (error || parser_->is_done()) return handle_request(error);
+    const BeastRequest& message = parser_->get();
+    if (const auto& refuse_body = connection_.options.refuse_body) {
+      if (auto response = refuse_body(list_headers(message))) return write_response(std::move(*response));
+    }
+    if (message.version() < 11 || !beast::iequals(message[http::field::expect], "100-continue")) return read_body();
+    asio::async_write(connection_.stream, asio::buffer(continue_response),
+                      [self = shared_from_this()](ErrorCode write_error, size_t) {
+                        if (!write_error) self->read_body();
+                      });
+  }
+
+  void read_body() {
+    http::async_read(connection_.stream, buffer_, *parser_,
+                     [self = shared_from_this()](ErrorCode error, size_t) { self->handle_request(error); });
+  }
 
   void set_option(const auto& option) {
     ErrorCode ignored;

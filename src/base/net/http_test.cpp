@@ -113,6 +113,15 @@ TEST_F(HttpTest, RefusesBadRequestsByCause) {
   EXPECT_EQ(client.get("/").value().status, 200);
 }
 
+TEST_F(HttpTest, AnswersAnExpectationOfStatus100) {
+  start_server(
+      [](const HttpRequest& request, const ResponderPtr& responder) { responder->reply({.body = request.body}); });
+  Tcp::socket socket = send_raw_request("POST / HTTP/1.1\r\nExpect: 100-Continue\r\nContent-Length: 4\r\n\r\n");
+  EXPECT_EQ(read_until(socket, "\r\n\r\n"), "HTTP/1.1 100 Continue\r\n\r\n");
+  asio::write(socket, asio::buffer(std::string("body")));
+  EXPECT_THAT(read_until(socket, "body"), HasSubstr(" 200 "));
+}
+
 TEST_F(HttpTest, RefusesHeaderFieldAbove64KiBWhenHeaderLimitIsHigher) {
   options.max_header_bytes = size_t{128} << 10;
   HttpClient client = start_server(reply_with_port);

@@ -34,6 +34,7 @@ Result<> ValidatorHttp::start() {
       TUVALO_TRY(net::start_http_server(options, std::bind_front(&ValidatorHttp::handle_public_request, this)));
   options.address = config_.listen.operator_http;
   options.max_body_bytes = max_operator_body_bytes;
+  options.refuse_body = std::bind_front(&ValidatorHttp::check_operator_token, this);
   operator_server_ =
       TUVALO_TRY(net::start_http_server(options, std::bind_front(&ValidatorHttp::handle_operator_request, this)));
   return {};
@@ -85,14 +86,18 @@ void ValidatorHttp::handle_public_request(net::HttpRequest request, const Respon
   if (!state_endpoints_.handle_request(request, responder)) api_.handle_request(std::move(request), responder);
 }
 
+std::optional<net::HttpResponse> ValidatorHttp::check_operator_token(const net::HttpFields& headers) const {
+  const std::string_view authorization = net::find_header(headers, "Authorization").value_or("");
+  if (!config_.operator_token.empty() &&
+      crypto::is_equal_in_constant_time(to_bytes(authorization), to_bytes("Bearer " + config_.operator_token))) {
+    return std::nullopt;
+  }
+  return api_.make_error_response(401, "the Authorization header lacks the operator's bearer token");
+}
+
 void ValidatorHttp::handle_operator_request(const net::HttpRequest& request, const Responder& responder) {
   if (handle_monitoring_request(request, responder, operator_metrics_)) return;
-  const std::string_view authorization = net::find_header(request.headers, "Authorization").value_or("");
-  if (config_.operator_token.empty() ||
-      !crypto::is_equal_in_constant_time(to_bytes(authorization), to_bytes("Bearer " + config_.operator_token))) {
-    return responder->reply(
-        api_.make_error_response(401, "the Authorization header lacks the operator's bearer token"));
-  }
+  if (auto refusal = check_operator_token(request.headers)) return responder->reply(std::move(*refusal));
   route_operator_request(validator_, api_, request, responder);
 }
 

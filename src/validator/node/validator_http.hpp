@@ -23,6 +23,8 @@ class ValidatorHttp {
 
   // Returns false for a request other than status, health and metrics.
   bool handle_monitoring_request(const net::HttpRequest& request, const Responder& responder, MetricsCache& metrics);
+  // Returns the refusal unless `headers` hold the token.
+  std::optional<net::HttpResponse> check_operator_token(const net::HttpFields& headers) const;
   void handle_operator_request(const net::HttpRequest& request, const Responder& responder);
   net::HttpResponse make_status_response(bool is_health_check) const;
 
