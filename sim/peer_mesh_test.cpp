@@ -109,6 +109,29 @@ TEST_F(PeerMeshTest, FramesOfAPeerThatStatesNoVersionAreIgnored) {
   EXPECT_EQ(received_count, 2 * (host_count - 1));
 }
 
+TEST_F(PeerMeshTest, TheSilenceTimeoutAllowsForALongRoundTrip) {
+  bool is_silent = true;
+  size_t greeting_count = 0;
+  fabric.edit_conditions(0).extra_delay = 2s;
+  fabric.edit_conditions(0).filter = [&](HostId, uint16_t, const net::SharedFrame& frame) {
+    const bool is_greeting = *frame == protocol::make_version_greeting();
+    greeting_count += is_greeting ? 1 : 0;
+    return is_silent && !is_greeting ? nullptr : frame;
+  };
+  // Every connection is made again, over the long path.
+  scheduler.run_for(10s);
+  is_silent = false;
+  scheduler.run_for(60s);
+  ASSERT_GT(greeting_count, 0);
+  for (int minute = 0; minute < 30 && std::exchange(greeting_count, 0) > 0; ++minute) scheduler.run_for(60s);
+  ASSERT_EQ(meshes.front().get_connected_count(), host_count - 1);
+  is_silent = true;
+  scheduler.run_for(6s);
+  is_silent = false;
+  scheduler.run_for(30s);
+  EXPECT_EQ(greeting_count, 0);
+}
+
 TEST_F(PeerMeshTest, IdleConnectionsCarrySixKeepalivesPerSilenceTimeout) {
   scheduler.run_for(12s);
   EXPECT_THAT(keepalive_times.size() / (host_count - 1), testing::AllOf(testing::Ge(11), testing::Le(13)));

@@ -19,6 +19,7 @@ constexpr Duration discharge_poll_interval = 1ms;
 constexpr Duration maintenance_interval = 250ms;
 // The end with the lower key dials at once. The other dials later, in case it alone knows the current address.
 constexpr Duration second_dialler_delay = 1s;
+constexpr Duration dial_timeout = 10s;
 
 }  // namespace
 
@@ -98,11 +99,15 @@ void PeerMesh::dial(Peer& peer) {
 }
 
 void PeerMesh::dial_key(Peer& peer, const net::TlsPublicKey& key) {
-  loop_.get_network().connect({*peer.address, key, options_.identity, peer_connection_limits},
-                              [this, &peer](Result<net::ConnectionPtr> dialled) {
+  loop_.get_network().connect({*peer.address, key, options_.identity, peer_connection_limits, dial_timeout},
+                              [this, &peer, start_time = clock_.get_now()](Result<net::ConnectionPtr> dialled) {
                                 if (!dialled)
                                   return spdlog::debug("cannot reach validator {}: {}", peer.index,
                                                        dialled.error().message);
+                                if (start_time >= peer.dial_time) {
+                                  peer.dial_time = start_time;
+                                  peer.dial_duration = clock_.get_now() - start_time;
+                                }
                                 if (peer.connection || !peer.accepts_key((*dialled)->get_peer_key())) return;
                                 start_reading(peer, *dialled);
                                 set_connection(peer, *dialled);
@@ -263,8 +268,8 @@ void PeerMesh::maintain_peers() {
 
 void PeerMesh::maintain(Instant now, Peer& peer) {
   if (!peer.is_paused) peer.silence += maintenance_interval;
-  // The first frame of a connection takes a round trip, however long that is.
-  const Duration timeout = options_.silence_timeout * (peer.is_unconfirmed ? 4 : 1);
+  // The first frame of a connection takes a round trip, however long that is. So does a full congestion window.
+  const Duration timeout = options_.silence_timeout * (peer.is_unconfirmed ? 4 : 1) + peer.dial_duration;
   if (peer.connection && peer.silence > timeout) set_connection(peer, nullptr);
   if (!peer.connection) {
     if (options_.identity.public_key < peer.key || peer.silence > second_dialler_delay) dial(peer);

@@ -103,7 +103,9 @@ class PeerMesh {
     net::ConnectionPtr connection;
     net::ConnectionPtr candidate;  // accepted, but its dialler has not yet chosen it
     Backlog backlog;
-    Instant packet_time;  // of the last one sent
+    Instant dial_time = Instant::min();  // the latest start of a successful attempt
+    Duration dial_duration{};            // of that attempt: two round trips
+    Instant packet_time;                 // of the last one sent
     FrameCharge::Total charged_byte_count = std::make_shared<std::atomic<size_t>>();
     bool is_unconfirmed = false;  // no greeting with a common protocol version has arrived yet
     bool is_paused = false;
