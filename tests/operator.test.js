@@ -154,4 +154,25 @@ test("status is degraded by a voting validator with a wrong clock or incomplete 
     assert.equal(exitCode, expectedExitCode);
     assert.match(output, expectedText);
   }
+
+  // A jailed validator degrades the status until it has been absent for four epochs more than it takes to jail it.
+  status = healthy;
+  const staking = Object.assign(replies["/v1/staking"], { height: 1_000_000 });
+  const jailed = staking.operators.find((entry) => entry.index === 3);
+  const maxAbsentBlocks = staking.parameters.jail_after_blocks + 4 * staking.parameters.epoch_blocks;
+  for (const [absentBlocks, expectedExitCode] of [
+    [maxAbsentBlocks, 3],
+    [maxAbsentBlocks + 1, 0],
+  ]) {
+    Object.assign(jailed, { status: "jailed", last_seen_height: staking.height - absentBlocks });
+    const { exitCode, output } = await runTuvaloToExit([
+      "status",
+      "--url",
+      `http://${address}`,
+      "--timeout-ms",
+      60_000,
+    ]);
+    assert.equal(exitCode, expectedExitCode);
+    assert.match(output, /validator-003 .* jailed/);
+  }
 });

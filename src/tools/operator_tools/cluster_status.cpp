@@ -12,6 +12,8 @@ namespace {
 
 namespace json = boost::json;
 
+constexpr uint64_t abandonment_epoch_count = 4;
+
 // `read_reply` throws if a field is missing or has another type.
 template <class T>
 Result<T> fetch_json(const std::string& url, const std::string& target, Duration timeout,
@@ -64,13 +66,18 @@ ClusterStatus read_chain(const json::value& reply) {
 }
 
 std::vector<ValidatorProbe> read_jailed_validators(const json::value& reply) {
+  const json::value& parameters = reply.at("parameters");
+  const uint64_t max_absent_blocks = read_field<uint64_t>(parameters, "jail_after_blocks") +
+                                     abandonment_epoch_count * read_field<uint64_t>(parameters, "epoch_blocks");
   std::vector<ValidatorProbe> validators;
   for (const json::value& entry : reply.at("operators").as_array()) {
     if (entry.at("status") != "jailed" || validators.size() == protocol::max_validator_count) continue;
     validators.push_back({.index = read_field<uint64_t>(entry, "index"),
                           .name = read_field<std::string>(entry, "name"),
                           .http_address = read_field<std::string>(entry.at("addresses"), "http"),
-                          .is_jailed = true});
+                          .is_jailed = true,
+                          .is_abandoned = read_field<uint64_t>(entry, "last_seen_height") + max_absent_blocks <
+                                          read_field<uint64_t>(reply, "height")});
   }
   return validators;
 }
@@ -181,7 +188,9 @@ std::vector<std::string> ValidatorProbe::list_problems() const {
 }
 
 ClusterHealth ClusterStatus::get_health() const {
-  if (std::ranges::all_of(validators, &ValidatorProbe::is_healthy)) return ClusterHealth::healthy;
+  if (std::ranges::all_of(validators,
+                          [](const ValidatorProbe& probe) { return probe.is_healthy() || probe.is_abandoned; }))
+    return ClusterHealth::healthy;
   const auto is_live = [](const ValidatorProbe& probe) { return probe.status && probe.status->state == "live"; };
   const bool has_recent_block = entry_status.state == "live" || std::ranges::any_of(validators, is_live);
   return has_recent_block ? ClusterHealth::degraded : ClusterHealth::halted;

@@ -40,6 +40,8 @@ struct ValidatorProbe {
   std::string http_address;
   Result<NodeStatus> status;
   bool is_jailed = false;
+  // Jailed and absent for so long that it no longer degrades the chain. Only its own operator key could remove it.
+  bool is_abandoned = false;
 
   std::vector<std::string> list_problems() const;
   bool is_voting() const { return status && status->is_voting; }
