@@ -1,6 +1,7 @@
 // Whole validators with limited links, verification or execution, offered more and less than they carry.
 // --gtest_random_seed=N with --gtest_shuffle runs them on another seed.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <ranges>
 
@@ -60,13 +61,14 @@ class Overload : public testing::Test {
     const int seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
     link_bytes_per_second = compute_link_bytes_per_second(pushes_to_guards ? guard_count : checker_count);
     const uint64_t max_guard_rate = pushes_to_guards ? ClusterOptions().max_guard_push_orders_per_second : 0;
-    cluster.emplace(ClusterOptions{.seed = static_cast<uint64_t>(seed),
-                                   .stakes_usd = std::vector<uint64_t>(validator_count, 10'000),
-                                   .epoch_blocks = 10'000,
-                                   .snapshot_blocks = snapshot_blocks,
-                                   .max_direct_bytes_per_second = static_cast<uint64_t>(link_bytes_per_second / 8),
-                                   .max_guard_push_orders_per_second = max_guard_rate,
-                                   .protocol_version = protocol_version});
+    cluster.emplace(ClusterOptions{
+        .seed = static_cast<uint64_t>(seed),
+        .stakes_usd = std::vector<uint64_t>(validator_count, 10'000),
+        .epoch_blocks = 10'000,
+        .snapshot_blocks = snapshot_blocks,
+        .max_direct_bytes_per_second = static_cast<uint64_t>(configured_link_factor * link_bytes_per_second / 8),
+        .max_guard_push_orders_per_second = max_guard_rate,
+        .protocol_version = protocol_version});
     processor_time.emplace(cluster->scheduler);
     cluster->start_all();
     ASSERT_TRUE(wait_until([&] { return cluster->has_caught_up(protocol::Height(10)); }));
@@ -167,6 +169,7 @@ class Overload : public testing::Test {
   Stage limited_stage = Stage::network;
   bool pushes_to_guards = false;
   double link_bytes_per_second = 0;
+  double configured_link_factor = 1;  // how much faster the validators take their links to be
   uint64_t snapshot_blocks = 10'000;
   protocol::ProtocolVersion protocol_version = protocol::latest_protocol_version;
   std::optional<Cluster> cluster;
@@ -192,7 +195,6 @@ class OverloadOf : public Overload, public testing::WithParamInterface<Limit> {
     limited_stage = GetParam().stage;
     pushes_to_guards = GetParam().pushes_to_guards;
   }
-  void check_twice_the_capacity(Duration extra_stream_wait);
 };
 INSTANTIATE_TEST_SUITE_P(, OverloadOf,
                          testing::Values(Limit{Stage::network}, Limit{Stage::network, true}, Limit{Stage::verification},
@@ -203,11 +205,11 @@ class LimitedLinks : public OverloadOf {};
 INSTANTIATE_TEST_SUITE_P(, LimitedLinks, testing::Values(Limit{Stage::network}, Limit{Stage::network, true}),
                          testing::PrintToStringParamName());
 
-void OverloadOf::check_twice_the_capacity(Duration extra_stream_wait) {
+TEST_P(OverloadOf, TwiceTheCapacityKeepsTheRateAndTheCancelsAndEndsWithTheLoad) {
   start();
   offer_load(0.3, 500ms);
   // Execution may fall behind for longer before that counts as overload, as it does in a liquidation cascade.
-  offer_load(2, (limited_stage == Stage::execution ? 3s : 1s) + extra_stream_wait);
+  offer_load(2, limited_stage == Stage::execution ? 3s : 1s);
   const Period overload = offer_load(2, 2s);
   offer_load(0.3, 1s);
   light_order_count = 0;
@@ -225,15 +227,6 @@ void OverloadOf::check_twice_the_capacity(Duration extra_stream_wait) {
   EXPECT_LT(summarize(recovered).max_finality_delay, 100ms);
   EXPECT_EQ(light_order_count, 0);
 }
-
-TEST_P(OverloadOf, TwiceTheCapacityKeepsTheRateAndTheCancelsAndEndsWithTheLoad) {
-  protocol_version = 2;
-  check_twice_the_capacity(0ms);
-}
-
-// An order behind a refused one waits until its expiry, ten blocks, in place of three. The measured period starts that
-// much later, so that the orders which finish in it were admitted equally long after the overload began.
-TEST_P(OverloadOf, TwiceTheCapacityKeepsTheRateWhileOrdersWaitUntilTheirExpiry) { check_twice_the_capacity(7 * 50ms); }
 
 TEST_P(OverloadOf, OneLaneRefusesNothingOnTheQuietLanes) {
   start(0.9);
@@ -364,6 +357,88 @@ TEST_F(Overload, IdleAccountsKeepTheirQuotaAcrossARestartAndASnapshotDownload) {
   offer_load(0, 500ms);
   offer_load(2.5, 20ms);
   expect_every_order_saved();
+}
+
+class SlowLinks : public Overload {
+ protected:
+  SlowLinks() {
+    configured_link_factor = 50;
+    start();
+    offer_load(0.3, 500ms);
+  }
+};
+
+TEST_F(SlowLinks, BlocksResumeWhileTheOverloadLasts) {
+  offer_load(2, 6s);
+  const Period overload = offer_load(2, 6s);
+  EXPECT_GE(overload.block_count, 24);
+  EXPECT_GT(summarize(overload).finished_count, 0);
+  offer_load(0.1, 5s);
+  const Period recovered = offer_load(0.1, 500ms);
+  EXPECT_EQ(summarize(recovered).refused_count, 0);
+  EXPECT_EQ(cluster->checker.get_violation(), "");
+}
+
+TEST_F(SlowLinks, KnownIssueK18BlocksStopWhenTheLinksFirstOverload) {
+  uint64_t min_block_count = UINT64_MAX;
+  for (int step = 0; step < 4; ++step) min_block_count = std::min(min_block_count, offer_load(2, 250ms).block_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(min_block_count, 0) << "K18: no block for 250 ms", "K18: ");
+}
+
+// A lane is distrusted after it has failed a proposal, so the validators are faulty in turn.
+TEST_F(Overload, KnownIssueK31AFaultyLaneFailsTheRoundsOfHonestLeaders) {
+  limited_stage = Stage::execution;
+  start();
+  const auto committee =
+      protocol::Committee::create(cluster->genesis.compute_chain_id(), cluster->checker.get_epoch_info()).value();
+  const auto has_block = [&](protocol::Round round) {
+    return cluster->checker.find_block(committee->get_epoch(), round) != nullptr;
+  };
+  const auto find_last_round = [&] {
+    protocol::Round round(2'000);
+    while (!has_block(round)) round = round - 1;
+    return round;
+  };
+  size_t failed_count = 0;
+  for (const Host& host : cluster->hosts) {
+    const protocol::Round first_round = find_last_round();
+    set_misbehavior(*cluster, host, {Misbehavior::withhold_witnesses});
+    offer_load(0.1, 2s);
+    set_misbehavior(*cluster, host, {});
+    offer_load(0.1, 1s);
+    for (protocol::Round round = find_last_round(); round > first_round; round = round - 1)
+      failed_count += !has_block(round) && committee->get_leader(round) != host.validator_index;
+  }
+  ASSERT_EQ(cluster->checker.get_violation(), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_count, 0) << "K31: honest leaders' rounds failed", "K31: ");
+}
+
+TEST_F(Overload, DeferredOrdersKeepTheirRanksAcrossAFailedRound) {
+  limited_stage = Stage::execution;
+  start();
+  // Every fifth proposal is accepted everywhere and then gets no votes.
+  for (const Host& host : cluster->hosts) {
+    cluster->fabric.edit_conditions(host.id).filter = [](HostId, uint16_t server_port, net::SharedFrame frame) {
+      if (server_port != peer_port || frame->empty() || *frame == protocol::make_version_greeting()) return frame;
+      const transport::PeerMessage message = decode<transport::PeerMessage>(*frame).value();
+      const auto* vote = std::get_if<consensus::Vote>(std::get_if<consensus::Message>(&message));
+      return vote != nullptr && vote->statement.round.value % 5 == 0 ? nullptr : frame;
+    };
+  }
+  offer_load(0.3, 10s);
+  size_t checked_count = 0;
+  protocol::BlockPtr parent;
+  for (protocol::Round round(1); round.value < 1'000; ++round) {
+    const protocol::BlockPtr block = cluster->checker.find_block(protocol::Epoch(1), round);
+    if (!block) continue;
+    if (parent) {
+      const size_t deferred_count = parent->payload.arrival_ranks.carried.count_orders(protocol::deferred_rank);
+      EXPECT_EQ(block->payload.arrival_ranks.inherited.count_orders(), deferred_count) << "round " << round.value;
+      checked_count += round != parent->round + 1 ? deferred_count : 0;
+    }
+    parent = block;
+  }
+  EXPECT_GT(checked_count, 0);
 }
 
 TEST_P(LimitedLinks, PausesAndADeadValidatorCauseNoRefusal) {

@@ -33,6 +33,8 @@ struct LeaderSlot {
   Round round;
   ValidatorIndex leader = 0;
   Instant proposal_time;  // expected, on this validator's monotonic clock; in the past if the leader is late
+  // Of the last earlier round that may still get a proposal, even if this validator suspects its leader.
+  std::optional<Instant> previous_proposal_time;
 };
 
 struct Counters {

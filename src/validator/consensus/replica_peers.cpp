@@ -271,11 +271,16 @@ std::vector<LeaderSlot> Replica::get_upcoming_leaders(size_t count) const {
   count = std::min(count, get_committee().get_validators().size());
   std::vector<LeaderSlot> slots;
   slots.reserve(count);
+  std::optional<Instant> previous_proposal_time;
   for (Round round = first_round; round < first_round + max_leader_search_rounds && slots.size() < count; ++round) {
     const ValidatorIndex leader = get_committee().get_leader(round);
-    if (reputation_.is_suspected(leader) || is_abstaining(round)) continue;
+    if (reputation_.is_suspected_by_quorum(leader) || is_abstaining(round)) continue;
+    const std::optional<Instant> earlier_time = std::exchange(
+        previous_proposal_time,
+        previous_proposal_time ? std::max(*previous_proposal_time, now_) + block_interval_ : proposal_time);
+    if (reputation_.is_suspected(leader)) continue;
     if (std::ranges::find(slots, leader, &LeaderSlot::leader) == slots.end())
-      slots.push_back({round, leader, proposal_time});
+      slots.push_back({round, leader, proposal_time, earlier_time});
     proposal_time = std::max(proposal_time, now_) + block_interval_;
   }
   return slots;

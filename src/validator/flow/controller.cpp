@@ -39,6 +39,10 @@ constexpr double max_unexecuted_block_count = 28;
 // Longer than the gap that a failed leader causes.
 constexpr Duration halt_age = 250ms;
 constexpr Duration max_batch_interval = 8ms;
+// On a slow link, a batch's fixed cost is that of several orders.
+constexpr Duration slow_link_batch_interval = 25ms;
+// How far each Priority may exceed the previous one's limit on a slow link.
+constexpr int64_t slow_link_reserve_count = 4;
 
 }  // namespace
 
@@ -149,6 +153,18 @@ Grant Controller::compute_grant(Instant now, const LaneProgress& lane, const Bac
 
   grant.pace = update_network_stage(now, elapsed, lane, backlog);
   if (has_link_queue_) grant.bottleneck = Stage::network;
+  const LinkProgress link{lane.admitted_count, lane.get_completed_count(Stage::network),
+                          queues_.front().get_oldest_age(now), backlog.finalized_block_age};
+  const std::optional<int64_t> link_limit = slow_link_.update_limit(elapsed, link);
+  if (link_limit) {
+    for (int64_t reserve_count = 0; int64_t& limit : grant.admission_limits) {
+      limit = std::min(limit, *link_limit + reserve_count);
+      reserve_count += slow_link_reserve_count;
+    }
+    // Carrying promised orders would bypass the limit.
+    grant.promise_limit = 0;
+    grant.bottleneck = Stage::network;
+  }
   // A stage's delay includes that of the stages before it, so the first under pressure is the cause.
   for (const Stage stage : {Stage::consensus, Stage::verification, Stage::execution}) {
     StageQueue& queue = queues_.at(static_cast<size_t>(stage));
@@ -159,6 +175,7 @@ Grant Controller::compute_grant(Instant now, const LaneProgress& lane, const Bac
   }
   grant.is_network_busy = estimate_network_delay(now) > 0us;
   grant.min_batch_interval = grant.bottleneck ? max_batch_interval : compute_batch_interval(now);
+  if (link_limit) grant.min_batch_interval = slow_link_batch_interval;
   return grant;
 }
 

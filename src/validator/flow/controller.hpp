@@ -3,6 +3,7 @@
 #pragma once
 
 #include "flow/grant.hpp"
+#include "flow/slow_link_limiter.hpp"
 #include "flow/stage_queue.hpp"
 
 namespace tuvalo::flow {
@@ -55,6 +56,7 @@ class Controller {
   Duration compute_batch_interval(Instant now) const;
 
   std::array<StageQueue, stage_count> queues_;
+  SlowLinkLimiter slow_link_;
   RateMeter admitted_orders_{600ms};
   RateMeter finalized_orders_{1s};
   RateMeter received_orders_{100ms};

@@ -217,6 +217,12 @@ void Server::send(Session& session, const protocol::ValidatorMessage& message) {
   frame_.clear();
   Encoder(frame_).write(message);
   session.connection->send(frame_);
+  // Replies can fill the whole limit between two periodic sweeps.
+  unswept_byte_count_ += frame_.size();
+  if (unswept_byte_count_ > options_.max_total_queued_bytes / 8) {
+    unswept_byte_count_ = 0;
+    schedule(Duration::zero(), &Server::close_slow_sessions);
+  }
 }
 
 void Server::disconnect(Session& session, protocol::Disconnect cause) {
@@ -242,14 +248,21 @@ void Server::forget_idle_accounts() {
 void Server::close_idle_and_slow_sessions() {
   schedule(sweep_interval, &Server::close_idle_and_slow_sessions);
   const Instant now = get_now();
-  std::vector<std::pair<size_t, SessionId>> queues;
-  size_t total_bytes = 0;
   for (const SessionId id : sessions_.get_ids()) {
     Session& session = *sessions_.find(id);
     if (now - session.last_frame_time > options_.idle_timeout) {
       disconnect(session,
                  {DisconnectReason::idle_timeout, fmt::format("no message for {} ms", options_.idle_timeout / 1ms)});
-    } else if (const size_t queued_bytes = session.connection->get_queued_bytes(); queued_bytes > 0) {
+    }
+  }
+  close_slow_sessions();
+}
+
+void Server::close_slow_sessions() {
+  std::vector<std::pair<size_t, SessionId>> queues;
+  size_t total_bytes = 0;
+  for (const SessionId id : sessions_.get_ids()) {
+    if (const size_t queued_bytes = sessions_.find(id)->connection->get_queued_bytes(); queued_bytes > 0) {
       queues.emplace_back(queued_bytes, id);
       total_bytes += queued_bytes;
     }
@@ -258,7 +271,10 @@ void Server::close_idle_and_slow_sessions() {
   for (const auto& [queued_bytes, id] : queues) {
     if (total_bytes <= options_.max_total_queued_bytes) break;
     total_bytes -= queued_bytes;
-    disconnect(*sessions_.find(id), {DisconnectReason::limit_exceeded, fmt::format("{} unread bytes", queued_bytes)});
+    Session& session = *sessions_.find(id);
+    // An orderly close would keep the queue for seconds. With this limit, the next frame discards it.
+    session.connection->set_limits({connection_limits.max_frame_bytes, 0});
+    disconnect(session, {DisconnectReason::limit_exceeded, fmt::format("{} unread bytes", queued_bytes)});
   }
 }
 

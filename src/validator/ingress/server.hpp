@@ -86,6 +86,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void disconnect(Session& session, protocol::Disconnect cause);
   void disconnect_all(const std::string& detail);
   void close_idle_and_slow_sessions();
+  void close_slow_sessions();
   void update_owner(Session& session, const protocol::AccountId& account);
   // In a later task, because the caller's own session may be the one to close.
   void schedule_eviction();
@@ -126,6 +127,8 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   bool promise_admitted_orders(promises::RequesterId requester, const promises::PayerId& payer,
                                std::vector<promises::PromisedOrder> orders, Instant now);
   void sign_promise(promises::PromiseDraft draft);
+  void send_due_promises();
+  void send_promise(promises::PromiseReply reply);
   void hand_over_promised_orders();
   protocol::LeaderSchedule make_schedule() const;
   void push_next_schedules();
@@ -177,6 +180,10 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   Instant batch_deadline_ = Instant::max();
 
   std::optional<promises::PromiseSigner> signer_;
+  std::vector<promises::PromiseReply> signed_promises_;  // that wait for LeaderView::previous_cutoff_time
+  Instant promise_deadline_ = Instant::max();
+  size_t reply_count_ = 0;  // Under the current reservation.
+  size_t previous_reply_count_ = 0;
   bool is_handover_timer_set_ = false;
   boost::unordered_flat_set<SessionId> requesters_;  // Under the current reservation.
   size_t requester_count_ = 0;                       // Under the previous one.
@@ -189,6 +196,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   RecentRevocations revocations_;
   size_t pending_read_count_ = 0;
   boost::unordered_flat_map<protocol::AccountId, size_t, FixedBytesHash> owner_read_counts_;
+  size_t unswept_byte_count_ = 0;  // of the replies since close_slow_sessions() was last scheduled
   Statistics statistics_;
   Bytes frame_;
 };

@@ -15,12 +15,20 @@ constexpr Duration packet_interval_per_requester = 24us;
 constexpr Duration min_packet_interval = 250us;
 // After a connection's last order that a leader would have denied a promise.
 constexpr Duration rationed_duration = 200ms;
+// With more pre-confirmations per reservation, none waits for an earlier leader's cutoff. Their release would compete
+// with the new leader's own replies and batches (journal/o1-cancel-loses-to-earlier-leader.md).
+constexpr size_t max_waiting_reply_count = 64;
+constexpr size_t released_reply_count = 6;
+constexpr Duration release_interval = 2ms;
 
 }  // namespace
 
 void Server::set_reservation(std::optional<promises::Reservation> reservation) {
   hand_over_promised_orders();
-  if (signer_) requester_count_ = std::exchange(requesters_, {}).size();
+  if (signer_) {
+    requester_count_ = std::exchange(requesters_, {}).size();
+    previous_reply_count_ = std::exchange(reply_count_, 0);
+  }
   signer_.reset();
   if (reservation) signer_.emplace(std::move(*reservation));
 }
@@ -47,6 +55,7 @@ void Server::set_leader_view(const LeaderView& view) {
   leader_view_ = view;
   forwarder_.set_view(view, make_schedule());
   forward_orders();
+  send_due_promises();
   std::erase_if(schedule_subscribers_, [this](SessionId id) { return sessions_.find(id) == nullptr; });
   if (std::exchange(next_schedule_recipient_, SessionId{0}) == std::nullopt) push_next_schedules();
 }
@@ -176,12 +185,34 @@ Server::Handled Server::promise_forwarded_orders(Session& session, std::vector<p
 void Server::sign_promise(promises::PromiseDraft draft) {
   std::vector<promises::PromiseReply> replies;
   environment_.loop.run_unlocked([&] { replies = std::move(draft).sign_promise(chain_id_); });
-  for (auto& [requester, preconfirmation] : replies) {
-    if (requester == own_forwarder_id) {
-      forwarder_.on_preconfirmation(leader_view_->own_index, preconfirmation);
-    } else if (Session* session = sessions_.find(requester)) {
-      send(*session, std::move(preconfirmation));
+  reply_count_ += replies.size();
+  if (!leader_view_ || get_now() >= leader_view_->previous_cutoff_time ||
+      std::max(reply_count_, previous_reply_count_) > max_waiting_reply_count) {
+    for (promises::PromiseReply& reply : replies) send_promise(std::move(reply));
+    return;
+  }
+  std::ranges::move(replies, std::back_inserter(signed_promises_));
+  send_due_promises();
+}
+
+void Server::send_due_promises() {
+  if (signed_promises_.empty()) return;
+  const Instant now = get_now();
+  if (now >= leader_view_->previous_cutoff_time) {
+    for (size_t count = released_reply_count; count > 0 && !signed_promises_.empty(); --count) {
+      send_promise(std::move(signed_promises_.back()));
+      signed_promises_.pop_back();
     }
+  }
+  set_timer(promise_deadline_, std::max(now + release_interval, leader_view_->previous_cutoff_time),
+            &Server::send_due_promises);
+}
+
+void Server::send_promise(promises::PromiseReply reply) {
+  if (reply.requester == own_forwarder_id) {
+    forwarder_.on_preconfirmation(leader_view_->own_index, reply.preconfirmation);
+  } else if (Session* session = sessions_.find(reply.requester)) {
+    send(*session, std::move(reply.preconfirmation));
   }
 }
 

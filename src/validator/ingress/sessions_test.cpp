@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "ingress/raw_trader_testing.hpp"
 #include "ingress/recent_revocations.hpp"
@@ -46,6 +47,31 @@ void expect_service_in_flood(const Options& options) {
 }
 
 TEST(Sessions, AFullLoginPoolStillServesFundedTraders) { expect_service_in_flood({.max_login_count = 16}); }
+
+TEST(Sessions, UnreadRepliesStayNearTheirLimit) {
+  constexpr size_t limit = 100'000;
+  ScriptedChain chain(1, {.max_total_queued_bytes = limit});
+  const std::deque<RawTrader> flood = open_connections(chain, unfunded_index, 20);
+  chain.loop.are_replies_unread = true;
+  for (int count = 0; count < 200; ++count) {
+    for (const RawTrader& trader : flood) trader.send(StatusRequest{});
+    chain.loop.run_for(1ms);
+  }
+  EXPECT_GT(chain.loop.max_unread_byte_count, limit);
+  EXPECT_LT(chain.loop.max_unread_byte_count, limit * 5 / 4);
+}
+
+TEST(Sessions, KnownIssueK24ABusyValidatorDoesNotAnswerAnUpdatesRequest) {
+  ScriptedChain chain(1);
+  RawTrader trader(chain, 0);
+  trader.log_in();
+  trader.send(UpdatesRequest{trader.account});
+  ASSERT_THAT(trader.collect<UpdatesReply>(), SizeIs(1));
+  chain.validators[0].is_busy = true;
+  trader.send(UpdatesRequest{trader.account});
+  const size_t reply_count = trader.collect<UpdatesReply>(1s).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_count, 2) << "K24: the request gets no reply", "K24: ");
+}
 
 TEST(Sessions, AFullConnectionPoolStillServesFundedTraders) { expect_service_in_flood({.max_connection_count = 16}); }
 

@@ -19,6 +19,9 @@ class VirtualLoop final : public net::Loop, public net::Network, public Clock {
   std::map<uint16_t, Duration> server_delays;
   // Sees each frame that a server sends, and may change it. Returning false discards it.
   std::function<bool(uint16_t port, Bytes& frame)> filter_server_frame;
+  bool are_replies_unread = false;
+  size_t unread_byte_count = 0;
+  size_t max_unread_byte_count = 0;
   size_t frame_count = 0;
 
   ~VirtualLoop() override {
@@ -131,6 +134,14 @@ class VirtualLoop final : public net::Loop, public net::Network, public Clock {
     }
     void send(net::SharedFrame frame) override { send(ByteView(*frame)); }
     void send(ByteView frame) override {
+      if (is_server && loop.are_replies_unread && !is_closed) {
+        queued_bytes += frame.size();
+        loop.unread_byte_count += frame.size();
+        loop.max_unread_byte_count = std::max(loop.max_unread_byte_count, loop.unread_byte_count);
+        // As in TcpConnection, only an overflow discards the queue at once.
+        if (queued_bytes > max_queued_bytes) loop.unread_byte_count -= std::exchange(queued_bytes, 0);
+        return;
+      }
       Bytes bytes(frame.begin(), frame.end());
       if (is_closed ||
           (is_server && is_trader && loop.filter_server_frame && !loop.filter_server_frame(address.port, bytes)))
@@ -138,8 +149,8 @@ class VirtualLoop final : public net::Loop, public net::Network, public Clock {
       if (is_trader) ++loop.frame_count;
       transmit(std::move(bytes));
     }
-    size_t get_queued_bytes() const override { return 0; }
-    void set_limits(const net::ConnectionLimits& /*limits*/) override {}
+    size_t get_queued_bytes() const override { return queued_bytes; }
+    void set_limits(const net::ConnectionLimits& limits) override { max_queued_bytes = limits.max_queued_bytes; }
     void pause_reading() override { is_reading = false; }
     void resume_reading() override {
       is_reading = true;
@@ -182,6 +193,8 @@ class VirtualLoop final : public net::Loop, public net::Network, public Clock {
     bool is_trader = true;
     Instant arrival_time;  // Of the last frame sent, which no later one may overtake.
     bool is_reading = false;
+    size_t queued_bytes = 0;
+    size_t max_queued_bytes = SIZE_MAX;
     bool is_closed = false;
     std::optional<net::TlsPublicKey> peer_key;
     std::weak_ptr<Endpoint> peer;

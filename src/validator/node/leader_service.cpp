@@ -95,10 +95,15 @@ void LeaderService::update_schedule(const protocol::CommitteePtr& committee,
   const auto is_unchanged = [](const consensus::LeaderSlot& slot, const ingress::LeaderView::Slot& sent) {
     return slot.leader == sent.leader && std::chrono::abs(slot.proposal_time - sent.cutoff_time) <= schedule_tolerance;
   };
-  if (sent_view_ && sent_view_->committee == committee && std::ranges::equal(slots, sent_view_->slots, is_unchanged))
+  const auto own_slot = std::ranges::find(slots, lanes_.get_own_lane(), &consensus::LeaderSlot::leader);
+  const Instant previous_cutoff_time =
+      own_slot != slots.end() ? own_slot->previous_proposal_time.value_or(Instant::min()) : Instant::min();
+  if (sent_view_ && sent_view_->committee == committee && std::ranges::equal(slots, sent_view_->slots, is_unchanged) &&
+      previous_cutoff_time + schedule_tolerance >= sent_view_->previous_cutoff_time &&
+      sent_view_->previous_cutoff_time + schedule_tolerance >= previous_cutoff_time)
     return;
   const Identity identity = find_identity(*committee, context_.config.consensus_keys);
-  sent_view_ = {committee, identity.index, identity.key};
+  sent_view_ = {committee, identity.index, identity.key, {}, previous_cutoff_time};
   for (const consensus::LeaderSlot& slot : slots) sent_view_->slots.push_back({slot.leader, slot.proposal_time});
   ingress_.post([view = *sent_view_](ingress::Ingress& ingress) { ingress.set_leader_view(view); });
 }
@@ -133,7 +138,10 @@ void LeaderService::on_batch(const protocol::BatchPtr& batch) {
   if (pending_) build_task_.request();
 }
 
-void LeaderService::on_finalized(protocol::Height height, std::span<const protocol::BatchPtr> batches) {
+void LeaderService::on_finalized(const protocol::Block& block, std::span<const protocol::BatchPtr> batches) {
+  const protocol::Height height = block.height;
+  finalized_tips_[height] = block.payload.lane_tips;
+  if (finalized_tips_.size() > 2) finalized_tips_.erase(finalized_tips_.begin());
   finalized_height_ = std::max(finalized_height_, height);
   tracker_.on_finalized(context_.clock.get_now(), height, batches);
 }
@@ -223,13 +231,24 @@ protocol::LaneTips LeaderService::select_tips(const PendingPayload& pending) {
       std::bind_front(&verification::WitnessPool::is_proposable, &verification_.get_witnesses()), is_timely);
 }
 
+std::optional<protocol::FullBlock> LeaderService::find_full_parent(const protocol::BlockPtr& parent) const {
+  if (last_accepted_ && last_accepted_->block->hash == parent->hash)
+    return protocol::FullBlock{parent, sort_batches(last_accepted_->batches, parent->height)};
+  // A failed round's proposal has been accepted since, or `parent` was certified without this validator.
+  const auto base_tips = finalized_tips_.find(parent->height - 1);
+  if (base_tips == finalized_tips_.end()) return std::nullopt;
+  protocol::FullBlock block{
+      parent,
+      sort_batches(lanes_.get_lanes().find_batches(base_tips->second, parent->payload.lane_tips), parent->height)};
+  if (!protocol::check_batches(block, base_tips->second)) return std::nullopt;
+  return block;
+}
+
 protocol::ArrivalRanks LeaderService::rank_orders(const PendingPayload& pending, const protocol::LaneTips& tips) const {
   const protocol::BlockPtr& parent = pending.request.parent;
   std::optional<protocol::FullBlock> full_parent;
-  if (last_accepted_ && last_accepted_->block->hash == parent->hash &&
-      parent->payload.arrival_ranks.carried.count_orders(protocol::deferred_rank) > 0) {
-    full_parent = {parent, sort_batches(last_accepted_->batches, parent->height)};
-  }
+  if (parent->payload.arrival_ranks.carried.count_orders(protocol::deferred_rank) > 0)
+    full_parent = find_full_parent(parent);
   return tracker_.rank_orders(
       pending.slot, *cutoff_->time, full_parent ? &*full_parent : nullptr,
       sort_batches(lanes_.get_lanes().find_batches(parent->payload.lane_tips, tips), parent->height + 1),

@@ -27,7 +27,7 @@ class LeaderService {
   void on_batch(const protocol::BatchPtr& batch);
   void on_witness_progress();
   void on_payload_accepted(const lanes::AcceptPayload& accepted) { last_accepted_ = accepted; }
-  void on_finalized(protocol::Height height, std::span<const protocol::BatchPtr> batches);
+  void on_finalized(const protocol::Block& block, std::span<const protocol::BatchPtr> batches);
   void on_tick(Instant now, bool is_network_busy);
   uint64_t get_carried_order_count() const { return carried_order_count_; }
 
@@ -54,6 +54,8 @@ class LeaderService {
   void request_build_at(Instant time);
   void try_build_payload();
   protocol::LaneTips select_tips(const PendingPayload& pending);
+  // Returns nothing while a batch of `parent` is missing.
+  std::optional<protocol::FullBlock> find_full_parent(const protocol::BlockPtr& parent) const;
   protocol::ArrivalRanks rank_orders(const PendingPayload& pending, const protocol::LaneTips& tips) const;
   // How long `order_count` promised orders are awaited before this validator carries them.
   Duration compute_carry_wait(const promises::Slot& slot, size_t order_count) const;
@@ -81,6 +83,7 @@ class LeaderService {
   std::optional<PendingPayload> pending_;
   std::optional<lanes::AcceptPayload> last_accepted_;
   protocol::Height finalized_height_;
+  std::map<protocol::Height, protocol::LaneTips> finalized_tips_;  // of the last two heights
   bool is_network_busy_ = false;
   uint64_t carried_order_count_ = 0;
 };

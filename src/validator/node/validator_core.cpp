@@ -171,7 +171,7 @@ void ValidatorCore::load_requested_tls_keys() {
 
 void ValidatorCore::on_finalized(const protocol::BlockPtr& block) {
   timeline_.finish_stage(block->height, Stage::consensus);
-  leader_->on_finalized(block->height, lanes_->on_block_finalized(*block));
+  leader_->on_finalized(*block, lanes_->on_block_finalized(*block));
   ledger_->on_block_finalized(block);
   if (environment_.on_block_finalized) environment_.on_block_finalized(block);
 }
