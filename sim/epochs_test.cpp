@@ -154,6 +154,20 @@ TEST_F(Epochs, ValidatorDownForSeveralEpochsCatchesUp) {
   expect_clean_history();
 }
 
+TEST_F(Epochs, AValidatorJoinsAndAnotherRotatesItsKeyInVersion2) {
+  start({.protocol_version = 2});
+  Operators operators(*cluster);
+  operators.rotate_consensus_key(1);
+  cluster->start(operators.join(10'000));
+  ASSERT_TRUE(wait_until([&] {
+    const auto& validators = cluster->checker.get_epoch_info().validators;
+    return validators.size() == 5 && validators[4].stake.value > 0 &&
+           validators[1].consensus_key == make_next_consensus_key(1).get_public_key();
+  }));
+  EXPECT_EQ(cluster->checker.get_epoch_info().get_version(), 2);
+  expect_clean_history();
+}
+
 TEST_F(Epochs, ATlsKeyAloneGetsNoSecretOrSnapshot) {
   start();
   bool has_consensus_key = false;

@@ -105,6 +105,20 @@ TEST_F(FormatSamplesTest, SnapshotOfFormat2KeepsAWaitingActionAndDepositContents
   EXPECT_EQ(chain.get_outcomes(order_id), "ok");
 }
 
+TEST_F(FormatSamplesTest, SnapshotOfFormat3KeepsAttestationSequences) {
+  const Bytes bytes = read_sample("snapshot-3", [] {
+    execution::ExecutedChain chain(execution::make_test_genesis(), 3);
+    chain.run_order(chain.submit(chain.add_trader(0), protocol::PlaceOrder{1, 0, protocol::Side::sell,
+                                                                           execution::test_price, protocol::Size(5)}));
+    return encode(chain.last_block, chain.settler, chain.state);
+  });
+  const auto checkpoint = require_value(decode<std::shared_ptr<ledger::Checkpoint>>(bytes));
+  EXPECT_EQ(checkpoint->block->version, 3);
+  EXPECT_EQ(checkpoint->state.get_deposits().last_sequences.size(), 4);
+  EXPECT_EQ(checkpoint->state.get_account_view(execution::make_trader(0).get_account_id()).value().open_orders.size(),
+            1);
+}
+
 TEST_F(FormatSamplesTest, SafetyRecordOpens) {
   const protocol::QuorumCertificate qc{{}, {{3, {4}}}};
   consensus::SafetyRecord expected{{Round(7), Round(5)}, Round(31)};

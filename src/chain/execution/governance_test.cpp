@@ -109,6 +109,20 @@ TEST_F(GovernanceTest, AnInvalidChangeIsRefusedWithItsCause) {
   EXPECT_THAT(run_request(0, CastVote{make_change("evidence_window_blocks", 140)}), HasSubstr("must outlast"));
 }
 
+TEST_F(Version2GovernanceTest, AnInvalidChangeIsRefusedAndAValidOneTakesEffect) {
+  ChainParameters parameters = get_view().parameters;
+  parameters.unbonding_blocks = 1;
+  EXPECT_THAT(run_request(0, CastVote{parameters}), HasSubstr("unbonding_blocks"));
+  EXPECT_THAT(run_request(0, CastVote{SetMarket{{.name = "BTCUSDC", .tick = {1, 0}, .tick_lot_value = 1'000}}}),
+              HasSubstr("cannot change"));
+  parameters.unbonding_blocks = 500;
+  pass_proposal(parameters);
+  pass_proposal(SetMarket{{.name = "ETHUSDC"}});
+  chain.run_blocks(30);
+  EXPECT_EQ(get_view().parameters, parameters);
+  EXPECT_EQ(chain.state.get_markets().at(1).parameters.name, "ETHUSDC");
+}
+
 TEST_F(GovernanceTest, ADelistingWaitsForTheEndOfAPause) {
   pass_state(MarketState::delisted);
   for (int pause = 0; pause < 2; ++pause) {
