@@ -21,7 +21,7 @@ So the system was fixed and the test restored. An action's last five bytes of pa
 the newest refusals in every action, so losing one such action does no harm. The field is in no stored state, and is therefore ignored in a deferred action.
 
 **Cost.** A change of the action's format in version 3, which leaves a `PlaceOrder` no padding. An action behind a lost one, or behind a refused one that no later action names, waits until its expiry: ten blocks by default, in place of
-three. The TypeScript SDK names none. Named cancels never wait.
+three. The TypeScript SDK names none. Named cancels never wait. [O5](o5-wait-behind-a-lost-action.md) measures this under faults.
 
 **Still open.** The table of waiting actions holds 131,072. Past that it skips gaps, and can skip a promised order. Refusing the newcomers instead would break their promises, and an unbounded table is
 unbounded state. `StreamTable.KnownIssueK1AFullTableSkipsAnActionThatIsStillAwaited` shows it. A program that signs its own actions, and gives a later one the earlier expiry, asks for two things that cannot both hold.

@@ -93,6 +93,15 @@ class Version2StreamsTest : public StreamsTest {
   Version2StreamsTest() : StreamsTest(2) {}
 };
 
+TEST_F(StreamsTest, KnownIssueO5AnActionBehindALostOneWaitsPastItsExpiryTime) {
+  const Expiry expiry{chain.state.get_height() + max_expiry_blocks, chain.time_ms + 1'000};
+  const OrderId order = chain.submit(
+      chain.sign(signer, {expiry, AccountAction{alice.get_account_id(), make_order(2), make_position(2)}}));
+  chain.run_blocks(max_expiry_blocks);
+  const std::string outcome = chain.get_outcomes(order);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "ok") << "O5: " << outcome, "O5: expired");
+}
+
 TEST_F(StreamsTest, AnActionGivesUpExactlyThoseThatItNames) {
   const OrderId third = submit_order(3);
   const OrderId sixth = submit_abandoning(6, {1, 0b101});
