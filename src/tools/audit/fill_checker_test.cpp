@@ -96,7 +96,10 @@ class RandomChain {
     for (MarketId market = 0; market < market_count; ++market) {
       if (draw(0, 3) == 0 || exchange_.get_market_status(market).state == protocol::MarketState::settled) continue;
       prices_[market] += prices_[market] * (draw(0, 40) == 0 ? draw(-900, 1000) : draw(-20, 20)) / 10'000;
+      const protocol::MarketStatus status = exchange_.get_market_status(market);
+      const bool keeps_mark = result_.block.get_version() > 2 && status.state == protocol::MarketState::paused;
       const auto result = exchange_.set_oracle_price(market, protocol::Price(prices_[market]));
+      EXPECT_EQ(result.has_value(), !keeps_mark || status.oracle_price.value == prices_[market]);
       EXPECT_TRUE(result || result.error() == protocol::TradingRefusal::market_paused);
       if (result) result_.public_result.oracle_prices.push_back({market, prices_[market]});
     }
