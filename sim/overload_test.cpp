@@ -222,7 +222,7 @@ TEST_P(OverloadOf, TwiceTheCapacityKeepsTheRateAndTheCancelsAndEndsWithTheLoad) 
   EXPECT_GE(overload.block_count, 19 * 2);
   // Cancels are 30% of the flow.
   EXPECT_LT(summarize(overload).refused_cancel_count, summarize(overload).refused_count / 10);
-  EXPECT_EQ(summarize(overload).dropped_count, 0);
+  EXPECT_EQ(summarize().dropped_count, 0);
   EXPECT_EQ(summarize(recovered).refused_count, 0);
   EXPECT_LT(summarize(recovered).max_finality_delay, 100ms);
   EXPECT_EQ(light_order_count, 0);
@@ -259,6 +259,21 @@ TEST_P(OverloadOf, MicroburstIsAbsorbed) {
   offer_load(0.27 + 5.4, 50ms);
   offer_load(0.27, 1s);
   expect_every_order_saved_on_the_direct_path();
+}
+
+// The clients start on the light path, and open their direct paths under the load.
+TEST_P(OverloadOf, MicroburstOfNewClientsIsAbsorbed) {
+  start();
+  offer_load(0.27, 500ms);
+  offer_load(0.27 + 5.4, 50ms);
+  offer_load(0.27, 1s);
+  expect_every_order_saved();
+}
+
+TEST_P(OverloadOf, StepOfNewClientsWithAHotLaneIsAbsorbed) {
+  start(0.3);
+  offer_load(0.67, 2s);
+  expect_every_order_saved();
 }
 
 TEST_P(OverloadOf, StepFromIdleWithAHotLaneIsAbsorbed) {
