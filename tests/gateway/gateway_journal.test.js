@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { cp, readdir, readFile, rename, rm, stat, truncate, writeFile } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { waitUntil } from "../harness/devnet.js";
 import { GatewayDevnet, stopProcess } from "./gateway_devnet.js";
@@ -67,6 +68,33 @@ test("trade and income ids rise across the deletion of the journal", async () =>
   assert.equal((await gateway.call("GET", "/fapi/v1/order", { orderId: oldIds[0] })).code, -1007);
 });
 
+test("every trade has its order, although orders fill while a new journal reads the account", async () => {
+  const terms = { symbol: "ETHUSDC", type: "LIMIT", quantity: "0.003", price: "4000" };
+  const taker = await devnet.startGateway(0);
+  let gateway = await devnet.startGateway(1);
+  const batchOrders = JSON.stringify(Array(200).fill({ ...terms, side: "SELL" }));
+  await gateway.call("POST", "/fapi/v1/batchOrders", { batchOrders, newOrderRespType: "RESULT" });
+  for (let startCount = 0; startCount < 10; ++startCount) {
+    await stopProcess(gateway);
+    await rm(getJournalDirectory(gateway), { recursive: true });
+    let isStarting = true;
+    const start = devnet.startGateway(1).finally(() => (isStarting = false));
+    while (isStarting) {
+      await Promise.all([
+        taker.call("POST", "/fapi/v1/order", { ...terms, side: "BUY", timeInForce: "IOC" }),
+        sleep(20),
+      ]);
+    }
+    gateway = await start;
+    const trades = await callUntilAnswered(gateway, "GET", "userTrades");
+    const orderIds = new Set((await callUntilAnswered(gateway, "GET", "allOrders")).map(({ orderId }) => orderId));
+    assert.deepEqual(
+      trades.filter(({ orderId }) => !orderIds.has(orderId)),
+      [],
+    );
+  }
+});
+
 test("a generated client order id finds its order after the record is lost", async () => {
   let gateway = await devnet.startGateway(2);
   const path = await findJournalFile(gateway, ".records");
@@ -97,6 +125,7 @@ test("a gateway that has seen no new block since its start neither confirms nor 
       gateway.call("GET", "/fapi/v1/order", { origClientOrderId: "resting" }),
       gateway.call("GET", "/fapi/v1/order", { origClientOrderId: "possibly-in-flight" }),
       gateway.call("DELETE", "/fapi/v1/order", { origClientOrderId: "possibly-in-flight" }),
+      gateway.call("POST", "/fapi/v1/order", { ...BID, reduceOnly: true, newClientOrderId: "possibly-forgotten" }),
       gateway.call("GET", "/fapi/v1/openOrders"),
       gateway.call("GET", "/fapi/v2/positionRisk"),
     ]);

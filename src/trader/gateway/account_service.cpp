@@ -82,7 +82,6 @@ Result<> AccountService::open_journal(const Path& directory, const crypto::Secre
 }
 
 void AccountService::add_account() {
-  if (!store_.get_delivered_height()) apply(UpdatesMissed{get_status().height, head_time_ms_});
   client::AccountOptions options{*key_, account_, store_.get_delivered_height()};
   for (const PendingAction& pending : store_.get_pending_actions()) {
     // After a change of key, the old key's actions can only be waited for.
@@ -188,10 +187,7 @@ bool AccountService::is_ready_for(const protocol::PlaceOrder& order) const {
   if (unauthorized_since_) return true;
   if (store_.is_blocked_id(order.client_order_id, status.height)) return false;
   // A gap in the updates would show that the name may belong to a lost order.
-  if (store_.get_lost_orders() == LostOrders::unchecked && status.state == client::ClientState::live &&
-      !is_synchronized()) {
-    return false;
-  }
+  if (store_.get_lost_orders() == LostOrders::unchecked && !is_synchronized()) return false;
   if (unsynced_order_heights_.size() >= max_unsynced_order_count) return false;
   if (!unsynced_order_heights_.empty() && status.height > unsynced_order_heights_.front() + max_unsynced_blocks)
     return false;
@@ -374,6 +370,9 @@ void AccountService::on_update(const protocol::ResultHeader& header, const proto
 }
 
 void AccountService::apply_update(UpdateSaved record) {
+  // A journal's history starts at its first snapshot, since earlier updates can name orders that it will never have.
+  last_update_height_ = record.update.height;
+  if (last_update_height_ <= store_.get_delivered_height().value_or(last_update_height_)) return;
   for (const protocol::TradingEvent& event : record.update.events) {
     if (const auto* fill = std::get_if<protocol::FillEvent>(&event)) {
       record.tick_lot_values.push_back(markets_->get_market(fill->market).parameters.tick_lot_value);

@@ -207,6 +207,7 @@ class AccountService final : private client::Listener {
   uint64_t invalidation_count_ = 0;
   std::optional<protocol::Height> first_head_height_;
   std::optional<protocol::Height> first_synchronized_height_;
+  protocol::Height last_update_height_;
   uint64_t head_time_ms_ = 0;
   Instant connected_time_;  // When the client last had a validator.
   std::shared_ptr<const HistoryRecovery> history_recovery_;

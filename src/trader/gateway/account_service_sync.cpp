@@ -76,7 +76,8 @@ void AccountService::synchronize() {
       apply(LostOrdersChecked{LostOrders::resolved});
     }
   }
-  environment_.streams.set_user_stream_error(unauthorized_since_ || store_.needs_reload()
+  environment_.streams.set_user_stream_error(unauthorized_since_ || store_.needs_reload() ||
+                                                     !store_.get_delivered_height()
                                                  ? std::optional(make_synchronization_error().value())
                                                  : std::nullopt);
   check_readiness();
@@ -165,7 +166,8 @@ void AccountService::load_account() {
     const auto has_known_market = [&](const auto& open) { return markets_->has_market(open.order.market); };
     // The next tick tries again.
     if (!held_events_.empty() || !std::ranges::all_of(snapshot->view.open_orders, has_known_market)) return;
-    if (invalidation_count == invalidation_count_ && snapshot->height >= store_.get_update_height() &&
+    if (invalidation_count == invalidation_count_ &&
+        snapshot->height >= std::max(store_.get_update_height(), last_update_height_) &&
         (!store_.needs_reload() || has_all_updates())) {
       apply_snapshot(*snapshot);
     }
@@ -182,8 +184,9 @@ void AccountService::apply_snapshot(const protocol::AccountSnapshot& snapshot) {
       return !is_derived_chain_order_id(run.first) && order != nullptr && order->timeline.submit_time_us != 0;
     });
   }
+  if (!store_.get_delivered_height()) apply(UpdatesMissed{snapshot.height, head_time_ms_});
   apply(std::move(used_ids));
-  apply(AccountLoaded{{snapshot.height, snapshot.view}, *client_->get_delivered_height(account_), get_time_us()});
+  apply(AccountLoaded{{snapshot.height, snapshot.view}, snapshot.height, get_time_us()});
   sync_journal();
   start_history_recovery();
 }

@@ -18,9 +18,12 @@ class FundingBackfill {
   bool is_done() const { return missing_times_ms_.empty(); }
   // Searches the latest missing hour. After a failure, that hour is still missing.
   [[nodiscard]] Result<std::vector<FundingRate>> read_next_hour(api::ApiClient& node);
+  // Makes the hours before the last node's first block missing again, for another node.
+  void restore_unavailable_hours() { missing_times_ms_.merge(unavailable_times_ms_); }
 
  private:
   std::set<uint64_t> missing_times_ms_;
+  std::set<uint64_t> unavailable_times_ms_;
 };
 
 }  // namespace tuvalo::gateway

@@ -33,5 +33,13 @@ TEST(FundingBackfillTest, FindsTheRatesOfTheMissingHoursThatTheNodeHolds) {
   EXPECT_THAT(rates, testing::ElementsAre(testing::Pair(4 * hour_ms, 40), testing::Pair(2 * hour_ms, 20)));
 }
 
+TEST(FundingBackfillTest, LeavesTheHoursBeforeANodesFirstBlockToAnotherNode) {
+  api::ApiClient node("node", serve_request);
+  FundingBackfill backfill({hour_ms});
+  ASSERT_THAT(backfill.read_next_hour(node).value(), testing::IsEmpty());
+  backfill.restore_unavailable_hours();
+  EXPECT_FALSE(backfill.is_done());
+}
+
 }  // namespace
 }  // namespace tuvalo::gateway

@@ -64,13 +64,15 @@ ApiResult<std::vector<Trade>> select_trades(const OrderStore& store, const Marke
                                             const Parameters& parameters) {
   const Page page = TUVALO_TRY(Page::parse(markets, parameters, 500, "fromId"));
   const uint64_t order_id = resolve_order_id(store, TUVALO_TRY(parameters.get_integer("orderId", UINT64_MAX, 0)));
+  const Order* order = store.find_order(order_id);
+  // A trade that the gateway saw before its order has the chain id.
+  const uint64_t chain_id = order != nullptr && !order->forced_fill_type ? order->terms.client_order_id : order_id;
   const std::deque<Trade>& trades = store.get_trades();
   const auto first = std::ranges::lower_bound(trades, page.first_id, {}, &Trade::id);
   std::vector<Trade> rows = page.select<Trade>(first, trades.end(), [&](const Trade& trade) {
-    const bool is_match = order_id == 0 || trade.order_id == order_id;
+    const bool is_match = order_id == 0 || trade.order_id == order_id || trade.order_id == chain_id;
     return is_match && page.contains(trade.fill.market, trade.id, trade.time_ms) ? &trade : nullptr;
   });
-  const Order* order = store.find_order(order_id);
   if (order != nullptr && order->is_filled_notional_known()) return rows;
   return check_completeness(std::move(rows), page, store, &HistoryGap::previous_trade_id);
 }

@@ -35,6 +35,10 @@ void MarketDataService::start_backfill(TaskRunner& runner, const std::vector<std
 }
 
 void MarketDataService::continue_backfill(TaskRunner& runner) {
+  if (backfill_->is_done() && !backfill_nodes_.empty()) {
+    backfill_nodes_.pop_front();
+    backfill_->restore_unavailable_hours();
+  }
   if (backfill_->is_done() || backfill_nodes_.empty()) return;
   if (Result<std::vector<FundingRate>> hour = backfill_->read_next_hour(backfill_nodes_.front())) {
     loop_.post([this, rates = std::move(*hour)] {

@@ -53,10 +53,9 @@ std::vector<MarketHistory::Record> MarketHistory::add_sample(const Market& marke
   std::vector<Record> records;
   if (price.value == 0 || status.oracle_time_ms > now_ms + max_time_lead_ms) return records;
   const std::deque<Candle>& minutes = series_[market.id].minutes;
-  if (!minutes.empty() && minutes.back().time_ms + minute_ms <= status.oracle_time_ms) {
-    records.emplace_back(CandleClosed{market.id, minutes.back()});
-  }
+  const Candle previous = minutes.empty() ? Candle() : minutes.back();
   apply(CandleClosed{market.id, {status.oracle_time_ms, price, price, price, price}});
+  if (minutes.back() != previous) records.emplace_back(CandleClosed{market.id, minutes.back()});
 
   const std::pair key(status.funding_time_ms, market.id);
   // An hour with a rate counts as complete, so the old rate of an inactive market is left to the backfill.

@@ -20,7 +20,7 @@ struct Candle {
 
 struct CandleClosed {
   protocol::MarketId market = 0;
-  Candle candle;  // Of one minute.
+  Candle candle;  // Of one minute, which a later record can extend.
   TUVALO_FIELDS(market, candle)
 };
 
@@ -43,7 +43,7 @@ class MarketHistory {
   static constexpr size_t max_minute_count = size_t{3} * 24 * 60;
   static constexpr size_t max_hour_count = size_t{60} * 24;
 
-  // Returns the records that make the change durable. The current minute's candle has none.
+  // Returns the records that make the change durable.
   std::vector<Record> add_sample(const Market& market, uint64_t now_ms);
   void apply(const Record& record);
 

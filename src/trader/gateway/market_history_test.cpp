@@ -16,7 +16,7 @@ Candle make_candle(uint64_t time_ms, int64_t open, int64_t high, int64_t low, in
   return {time_ms, Price(open), Price(high), Price(low), Price(close)};
 }
 
-TEST(MarketHistoryTest, BuildsCandlesAndRestoresTheClosedOnes) {
+TEST(MarketHistoryTest, BuildsCandlesAndRestoresThem) {
   MarketHistory history;
   MarketHistory restored;
   for (const auto& [time_ms, price] : {std::pair(1'000, 10), {2'000, 14}, {3'000, 9}, {59'999, 11}, {60'000, 20}}) {
@@ -27,7 +27,7 @@ TEST(MarketHistoryTest, BuildsCandlesAndRestoresTheClosedOnes) {
   EXPECT_THAT(history.list_candles(0, 3'600'000), ElementsAre(make_candle(0, 10, 20, 9, 20)));
   EXPECT_THAT(history.list_candles(0, 300'000, 1), ElementsAre());
   restored = MarketHistory::decode_checkpoint(restored.encode_checkpoint()).value();
-  EXPECT_THAT(restored.list_candles(0, 60'000), ElementsAre(first_minute));
+  EXPECT_EQ(restored.list_candles(0, 60'000), history.list_candles(0, 60'000));
 }
 
 TEST(MarketHistoryTest, StartsWeeksOnMondayAndDoesNotReadAMonthAsAMinute) {
@@ -48,6 +48,18 @@ TEST(MarketHistoryTest, RecordsEachFundingRateOnceAndForgetsTheOldest) {
   EXPECT_EQ(history.get_funding_rates().size(), MarketHistory::max_hour_count + 1);
   EXPECT_EQ(history.get_funding_rates().begin()->second.rate_ppb, 125);
   EXPECT_EQ(history.list_candles(0, 3'600'000).size(), MarketHistory::max_hour_count);
+}
+
+TEST(MarketHistoryRecordsTest, RestoreTheOpenMinute) {
+  MarketHistory history;
+  MarketHistory restored;
+  Market market;
+  for (const int64_t price : {100, 104, 96, 101}) {
+    market.status = {protocol::Price(price), market.status.oracle_time_ms + 500};
+    for (const MarketHistory::Record& record : history.add_sample(market, 0)) restored.apply(record);
+  }
+  const Candle expected{0, protocol::Price(100), protocol::Price(104), protocol::Price(96), protocol::Price(101)};
+  EXPECT_EQ(restored.list_candles(0, 60'000), std::vector{expected});
 }
 
 }  // namespace

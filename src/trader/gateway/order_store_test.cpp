@@ -164,6 +164,13 @@ TEST_F(OrderStoreTest, ReportsADroppedCancelOfAnOpenOrder) {
   EXPECT_EQ(event.at("X"), "NEW");
 }
 
+TEST_F(OrderStoreTest, ReportsAFailedCancelOfAStop) {
+  const Order stop{.terms = {.trigger = TriggerType::stop}, .status = OrderStatus::open};
+  const json::object event = describe_order_change({ChangeKind::change_failed, stop}, Market{}, 0).back();
+  ASSERT_EQ(event.at("e"), "ORDER_TRADE_UPDATE");
+  EXPECT_EQ(event.at("o").at("x"), "REJECTED");
+}
+
 TEST_F(OrderStoreTest, ReportsFundingApartFromTheFillThatSettlesIt) {
   const FillEvent fill{.client_order_id = 1, .realized_pnl = Money(50), .fee = Money(8), .amount = Money(42)};
   const std::vector<TradingEvent> events{FundingEvent{0, Money(-5)}, fill};

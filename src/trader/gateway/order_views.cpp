@@ -249,7 +249,9 @@ std::vector<json::object> describe_order_change(const OrderChange& change, const
   if (change.order.awaits_trigger() || change.kind == ChangeKind::triggered || has_finished) {
     add_event("ALGO_UPDATE", describe_algo_event(change.order, market));
   }
-  if (!change.order.awaits_trigger()) add_event("ORDER_TRADE_UPDATE", describe_trade_event(change, market));
+  if (!change.order.awaits_trigger() || change.kind == ChangeKind::change_failed) {
+    add_event("ORDER_TRADE_UPDATE", describe_trade_event(change, market));
+  }
   return events;
 }
 

@@ -56,7 +56,7 @@ class StreamHub {
   const Clock& clock_;
   mutable std::mutex mutex_;
   std::vector<ConnectionPtr> connections_;
-  std::optional<ApiError> user_stream_error_;
+  std::optional<ApiError> user_stream_error_ = ApiError{ErrorCode::unavailable, "The gateway is starting."};
 };
 
 }  // namespace tuvalo::gateway

@@ -1,0 +1,13 @@
+# G22: A restart took back a candle
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** The open, high and low of the last minute were lost.
+
+**Cause.** A minute was written only when the next began.
+
+**Fix.** Each change of the current candle is written.
+
+**Test.** `MarketHistoryRecordsTest.RestoreTheOpenMinute`, which was not run on release 0.4.0. The tester's script passes.
+
+**Cost.** Up to two small records per market and second.
