@@ -8,4 +8,4 @@
 
 **Test.** `PriceGap.UnpaidDeficitDoesNotPassToAnUnmovedMarket`, which shows the fault under version 2. The tester's script passes.
 
-**Cost.** That rest goes to the fund or becomes bad debt. The limit lasts for the account's turn: a position that closes in a later block, after a pause or when the block's steps ran out, can still bear it.
+**Cost.** That rest goes to the fund or becomes bad debt. The limit lasts for the account's turn: a position that closes in a later block, when the block's steps ran out, can still bear it.

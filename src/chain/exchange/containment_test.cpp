@@ -1,4 +1,6 @@
 // A paused market, an isolated position, a settlement and unfillable depth move no other money. In version 2 they do.
+#include <gtest/gtest-spi.h>
+
 #include "exchange/assertions_testing.hpp"
 
 namespace tuvalo::exchange {
@@ -87,6 +89,28 @@ TEST_P(Containment, ProfitFromBeforeAPauseBacksNothingButAClose) {
   EXPECT_EQ(apply(trader, make_order(1, 90, other_market)), version == 2 ? "ok" : "insufficient_margin");
   trade(maker, trader, 5, 99, other_market);
   EXPECT_EQ(get_position(trader, other_market), 5);
+}
+
+TEST_P(Containment, PausedLossComesAfterProfitThatWasGivenBack) {
+  for (const MarketId id : {market, other_market}) trade(trader, maker, 50, 100, id);
+  set_price(200, other_market);
+  ASSERT_EQ(describe(exchange.withdraw(trader, to_usd(4'000))), "ok");
+  set_price(95);
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
+  set_price(100, other_market);
+  advance_block();
+  EXPECT_EQ(get_view(trader).equity == Money(0), version > 2);
+}
+
+TEST_F(VenueTest, KnownIssueX31KeptWrongMarkHidesALoss) {
+  add_market(make_test_market(), 100);
+  const AccountIndex seller = add_account(to_usd(1'000));
+  trade(add_account(to_usd(10'000)), seller, 30, 100);
+  for (const int64_t price : {125, 1}) set_price(price);
+  ASSERT_TRUE(exchange.set_market_state(0, MarketState::paused));
+  std::ignore = exchange.set_oracle_price(0, Price(125));
+  const std::string_view result = describe(exchange.withdraw(seller, to_usd(900)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result, "ok") << "X31: lost money was withdrawn", "X31: ");
 }
 
 TEST_P(Containment, PausedPriceBacksNoWithdrawal) {

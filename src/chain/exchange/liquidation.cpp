@@ -6,6 +6,7 @@
 #include "exchange/matching.hpp"
 #include "exchange/prefetch.hpp"
 #include "exchange/review.hpp"
+#include "exchange/settlement.hpp"
 #include "exchange/triggers.hpp"
 
 namespace tuvalo::exchange {
@@ -46,13 +47,16 @@ class GroupValuation {
     const RecentLoss group_loss =
         state_.is_before_version_3() ? RecentLoss() : other_loss_ + compute_recent_loss(market, position);
     Margins margins = get_margins();
-    if (is_deficit_limited_)
-      margins.equity = std::max(margins.equity, -group_loss.beyond_entry - group_loss.before_entry);
+    if (unpaid_market_) margins.equity = std::max(margins.equity, -group_loss.compute_total());
     return compute_bankruptcy_price(market, position, margins, group_loss);
   }
 
   // From now on no position bears more than its recent loss, so what one market could not pay is written off.
-  void limit_deficit() { is_deficit_limited_ = !state_.is_before_version_3(); }
+  void limit_deficit(MarketId market) {
+    if (!state_.is_before_version_3()) unpaid_market_ = market;
+  }
+  std::optional<MarketId> get_unpaid_market() const { return unpaid_market_; }
+  Wide compute_unexplained_deficit() const { return -get_margins().equity - other_loss_.compute_total(); }
 
  private:
   const State& state_;
@@ -60,7 +64,7 @@ class GroupValuation {
   const Position& member_;
   RecentLoss other_loss_;  // Of all positions but the one being reduced.
   Wide settled_maintenance_ = 0;
-  bool is_deficit_limited_ = false;
+  std::optional<MarketId> unpaid_market_;
 };
 
 // Sends slices of `position` to the book until the group is healthy or a slice does not fill.
@@ -129,8 +133,14 @@ void liquidate_group(State& state, AccountIndex index, std::span<Position*> grou
     if (market.is_settled() && valuation.get_margins().equity >= 0) continue;
     valuation.reduce_position(*position, [&] {
       if (!deleverage_position(state, index, *position, valuation.get_bankruptcy_price(*position)))
-        valuation.limit_deficit();
+        valuation.limit_deficit(position->market);
     });
+  }
+  // Otherwise a paused or stale position would keep the unpaid deficit out of the bad debt.
+  if (const auto market = valuation.get_unpaid_market();
+      market && valuation.compute_unexplained_deficit() > 0 &&
+      std::ranges::all_of(group, [](const Position* position) { return position->size == 0; })) {
+    write_off_amount(state, state.markets[*market], index, valuation.compute_unexplained_deficit());
   }
   is_liquidating = valuation.get_margins().is_under_water();
   if (!state.budget.can_liquidate() && valuation.get_margins().needs_backstop() && !state.is_version_1()) {

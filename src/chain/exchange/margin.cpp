@@ -97,8 +97,8 @@ RecentLoss compute_recent_loss(const Market& market, const Position& position) {
     ticks = std::max(ticks, position.size > 0 ? range.high - market.get_mark() : market.get_mark() - range.low);
   }
   const Wide loss = market.get_notional(std::min(ticks, market.max_price), position.get_lots());
-  const Wide beyond_entry =
-      market.is_paused() ? 0 : std::clamp<Wide>(-compute_unrealized_pnl(market, position), 0, loss);
+  if (market.is_paused()) return {.paused = loss};
+  const Wide beyond_entry = std::clamp<Wide>(-compute_unrealized_pnl(market, position), 0, loss);
   return {beyond_entry, loss - beyond_entry};
 }
 
@@ -117,7 +117,7 @@ int64_t compute_bankruptcy_price(const Market& market, const Position& position,
   const RecentLoss loss = compute_recent_loss(market, position);
   Wide rest = group.equity;
   Wide equity = 0;
-  for (const auto part : {&RecentLoss::beyond_entry, &RecentLoss::before_entry}) {
+  for (const auto part : {&RecentLoss::beyond_entry, &RecentLoss::before_entry, &RecentLoss::paused}) {
     const Wide deficit = std::clamp<Wide>(-rest, 0, group_loss.*part);
     if (deficit > 0) equity += scale_down(-deficit, loss.*part, group_loss.*part);
     rest += deficit;

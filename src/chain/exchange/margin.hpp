@@ -49,14 +49,16 @@ inline Margins get_group_margins(const State& state, Account& account, const Pos
 
 // What positions have lost since the best of their markets' recent marks.
 struct RecentLoss {
-  Wide beyond_entry = 0;  // The part that is also a loss since entry, unless the market is paused.
+  Wide beyond_entry = 0;  // The part that is also a loss since entry.
   Wide before_entry = 0;  // The rest: profit that was given back, or a move from before the position opened.
+  Wide paused = 0;        // All of it, for a paused market.
 
+  Wide compute_total() const { return beyond_entry + before_entry + paused; }
   RecentLoss operator+(const RecentLoss& other) const {
-    return {beyond_entry + other.beyond_entry, before_entry + other.before_entry};
+    return {beyond_entry + other.beyond_entry, before_entry + other.before_entry, paused + other.paused};
   }
   RecentLoss operator-(const RecentLoss& other) const {
-    return {beyond_entry - other.beyond_entry, before_entry - other.before_entry};
+    return {beyond_entry - other.beyond_entry, before_entry - other.before_entry, paused - other.paused};
   }
 };
 RecentLoss compute_recent_loss(const Market& market, const Position& position);

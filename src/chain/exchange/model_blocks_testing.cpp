@@ -201,27 +201,30 @@ std::vector<MarketId> Model::list_fresh_markets(AccountIndex account, Group grou
   return markets;
 }
 
+// In the order in which the parts bear a deficit.
+std::array<Integer, 3> Model::get_recent_loss(AccountIndex account, MarketId market) const {
+  const Holding& holding = get_holding(account, market);
+  Integer loss;
+  for (const auto& [height, old_mark] : listings_[market].replaced_marks)
+    loss = std::max(loss, get_value(market, old_mark - listings_[market].mark, holding.size));
+  if (listings_[market].state == MarketState::paused) return {0, 0, loss};
+  const Integer part =
+      std::clamp<Integer>(holding.size.sign() * (holding.entry_notional - get_notional(account, market)), 0, loss);
+  return {part, loss - part, 0};
+}
+
 Integer Model::get_deficit_share(AccountIndex account, MarketId market) const {
   const Group group = get_group(account, market);
   Integer rest = -get_equity(account, group);
   Integer share;
-  for (const bool is_beyond_entry : {true, false}) {
-    const auto get_loss = [&](MarketId id) {
-      const Holding& holding = get_holding(account, id);
-      Integer loss;
-      for (const auto& [height, old_mark] : listings_[id].replaced_marks)
-        loss = std::max(loss, get_value(id, old_mark - listings_[id].mark, holding.size));
-      if (listings_[id].state == MarketState::paused) return is_beyond_entry ? Integer() : loss;
-      const Integer part =
-          std::clamp<Integer>(holding.size.sign() * (holding.entry_notional - get_notional(account, id)), 0, loss);
-      return is_beyond_entry ? part : loss - part;
-    };
+  for (const int part : {0, 1, 2}) {
+    const auto get_loss = [&](MarketId id) { return get_recent_loss(account, id)[part]; };
     Integer total_loss;
     for (const MarketId id : list_markets(account, group)) total_loss += get_loss(id);
     if (total_loss > 0) share += round_up(std::min(rest, total_loss) * get_loss(market), total_loss);
     rest -= std::min(rest, total_loss);
   }
-  if (has_unpaid_deficit_) return share;
+  if (unpaid_market_) return share;
   return share + round_up(rest * get_position_maintenance(account, market), get_maintenance(account, group));
 }
 
@@ -328,7 +331,7 @@ void Model::deleverage(AccountIndex account, MarketId market) {
   close_down_ranking(account, market, bankruptcy_price, covered_ticks);
   if (size != 0) rank(market, -sign);
   covered_ticks = 0;
-  has_unpaid_deficit_ |= size != 0;
+  if (size != 0 && version_ > 2) unpaid_market_ = market;
   close_down_ranking(account, market, mark, covered_ticks);
 }
 
@@ -351,7 +354,13 @@ void Model::liquidate(AccountIndex account, Group group) {
     if (is_settled(market) && get_equity(account, group) >= 0) continue;
     if (get_holding(account, market).size != 0 && needs_backstop(account, group)) deleverage(account, market);
   }
-  has_unpaid_deficit_ = false;
+  if (const auto unpaid = std::exchange(unpaid_market_, {}); unpaid && list_fresh_markets(account, group).empty()) {
+    Integer rest = -get_equity(account, group);
+    for (const MarketId market : list_markets(account, group)) {
+      for (const Integer& loss : get_recent_loss(account, market)) rest -= loss;
+    }
+    if (rest > 0) write_off(account, *unpaid, traders_[account].cash, rest);
+  }
   traders_[account].groups_in_liquidation.erase(group);
   if (get_equity(account, group) < get_required_equity(account, group))
     traders_[account].groups_in_liquidation.insert(group);

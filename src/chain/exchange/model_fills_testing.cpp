@@ -297,11 +297,15 @@ void Model::finish_position(AccountIndex account, MarketId market) {
   const Group group = get_group(account, market);
   Integer& balance = group ? traders_[account].holdings[market].margin : traders_[account].cash;
   if (balance >= 0 || !list_markets(account, group).empty()) return;
-  const Integer covered = std::min<Integer>(-balance, get_available_fund(market));
+  write_off(account, market, balance, -balance);
+}
+
+void Model::write_off(AccountIndex account, MarketId market, Integer& balance, const Integer& amount) {
+  const Integer covered = std::min<Integer>(amount, get_available_fund(market));
   move_fund(market, -covered);
-  bad_debt_ += -balance - covered;
-  events.push_back({account, WriteOffEvent{to_money(-balance)}});
-  balance = 0;
+  bad_debt_ += amount - covered;
+  events.push_back({account, WriteOffEvent{to_money(amount)}});
+  balance += amount;
 }
 
 // The best resting order for a taker of `sign`.

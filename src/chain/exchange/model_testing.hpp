@@ -143,6 +143,7 @@ class Model {
   void book_fill(const Leg& leg, MarketId market, int64_t price, int64_t size);
   bool would_allow_fill(const Leg& leg, MarketId market, int64_t price, int64_t size, bool is_resting) const;
   void execute_trade(const Leg& maker, const Leg& taker, MarketId market, int64_t price, int64_t size);
+  void write_off(AccountIndex account, MarketId market, Integer& balance, const Integer& amount);
   void finish_position(AccountIndex account, MarketId market);
   std::optional<OpenOrder> find_best(MarketId market, int sign, int64_t limit) const;
   std::optional<CancelReason> match(AccountIndex account, PlaceOrder& order, std::optional<int64_t> bankruptcy_price);
@@ -187,6 +188,7 @@ class Model {
   Integer get_required_equity(AccountIndex account, Group group) const;
   std::vector<Group> list_groups(AccountIndex account) const;
   std::vector<MarketId> list_fresh_markets(AccountIndex account, Group group) const;
+  std::array<Integer, 3> get_recent_loss(AccountIndex account, MarketId market) const;
   Integer get_deficit_share(AccountIndex account, MarketId market) const;
   int64_t get_bankruptcy_price(AccountIndex account, MarketId market) const;
   bool needs_backstop(AccountIndex account, Group group) const;
@@ -201,7 +203,7 @@ class Model {
   Bug bug_;
   protocol::ProtocolVersion version_ = 1;
   bool has_found_bankrupt_positions_ = false;  // At the current marks, in this block.
-  bool has_unpaid_deficit_ = false;            // In the liquidation of the current group.
+  std::optional<MarketId> unpaid_market_;      // In the liquidation of the current group.
   uint64_t height_ = 0;
   uint64_t time_ms_ = 0;
   uint64_t previous_block_time_ms_ = 0;

@@ -73,17 +73,7 @@ void write_off_deficit(State& state, Market& market, AccountIndex index) {
   Position& position = *account.positions.find(market.id);
   const bool is_group_flat = position.is_isolated() ? position.size == 0 : account.cross.maintenance == 0;
   const Wide deficit = -(position.is_isolated() ? position.isolated_margin : account.cash);
-  if (!is_group_flat || deficit <= 0) return;
-
-  const auto covered = static_cast<int64_t>(std::min<Wide>(deficit, get_available_insurance(state, market)));
-  transfer_to_insurance(state, market, -covered);
-  state.treasury.bad_debt += deficit - covered;
-  if (position.is_isolated()) {
-    account.set_isolated_margin(position, 0);
-  } else {
-    add_cash(account, deficit);
-  }
-  state.emit_amount(index, protocol::WriteOffEvent{}, deficit);
+  if (is_group_flat && deficit > 0) write_off_amount(state, market, index, deficit);
 }
 
 void finish_position(State& state, Market& market, AccountIndex account) {
@@ -100,6 +90,20 @@ void settle_trade(State& state, Market& market, const TradeParty& maker, const T
   const bool has_taker_ended = settle_fill(state, market, taker);
   if (has_maker_ended) finish_position(state, market, maker.account);
   if (has_taker_ended) finish_position(state, market, taker.account);
+}
+
+void write_off_amount(State& state, Market& market, AccountIndex index, Wide deficit) {
+  Account& account = state.accounts[index];
+  Position& position = *account.positions.find(market.id);
+  const auto covered = static_cast<int64_t>(std::min<Wide>(deficit, get_available_insurance(state, market)));
+  transfer_to_insurance(state, market, -covered);
+  state.treasury.bad_debt += deficit - covered;
+  if (position.is_isolated()) {
+    account.set_isolated_margin(position, 0);
+  } else {
+    add_cash(account, deficit);
+  }
+  state.emit_amount(index, protocol::WriteOffEvent{}, deficit);
 }
 
 int64_t get_available_insurance(const State& state, const Market& market) {

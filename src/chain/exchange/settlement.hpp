@@ -17,6 +17,9 @@ struct TradeParty {
 // or reversed loses its reduce-only orders, and one left flat with a negative balance has it written off.
 void settle_trade(State& state, Market& market, const TradeParty& maker, const TradeParty& taker);
 
+// Credits `deficit` to the account's margin group in `market`, from that market's insurance and then as bad debt.
+void write_off_amount(State& state, Market& market, AccountIndex index, Wide deficit);
+
 // What the insurance fund can still pay for `market`. Before version 3 it is negative if the budget is overdrawn.
 int64_t get_available_insurance(const State& state, const Market& market);
 

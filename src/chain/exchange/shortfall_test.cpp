@@ -65,6 +65,18 @@ TEST_P(PriceGap, UnpaidDeficitDoesNotPassToAnUnmovedMarket) {
   EXPECT_EQ(get_view(bystander).equity == to_usd(5'000), version > 2);
 }
 
+TEST_P(PriceGap, UnpaidDeficitIsBadDebtDespiteAPausedPosition) {
+  const MarketId paused_market = add_market(make_test_market("PAUSED"), 100);
+  for (const AccountIndex account : {winner, loser}) ASSERT_TRUE(exchange.deposit(account, to_usd(1'000)));
+  trade(add_account(to_usd(1'000)), winner, 100, 100, other_market);
+  trade(loser, add_account(to_usd(5'000)), 1, 100, paused_market);
+  ASSERT_TRUE(exchange.set_market_state(paused_market, MarketState::paused));
+  for (const MarketId id : {market, other_market}) set_price(150, id);
+  advance_block();
+  EXPECT_EQ(get_view(loser).equity == Money(0), version > 2);
+  EXPECT_EQ(exchange.get_bad_debt() > Money(0), version > 2);
+}
+
 TEST_P(PriceGap, PositionCannotPassToAThinAccount) {
   set_price(130);
   place(add_account(to_usd(1'300)), 100, 130);

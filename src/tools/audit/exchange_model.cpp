@@ -33,14 +33,14 @@ void add_open_size(const ExchangeModel& model, Account& account, const RestingOr
   position = exposure.position;
 }
 
-// The part that is also a loss since entry, and the rest.
-std::array<Int128, 2> compute_recent_loss(const Market& market, const Position& position) {
+// The part that is also a loss since entry, the rest, and all of it for a paused market.
+std::array<Int128, 3> compute_recent_loss(const Market& market, const Position& position) {
   Int128 loss = 0;
   for (const auto& [height, mark] : market.replaced_marks)
     loss = std::max(loss, market.compute_notional(mark - market.mark, position.size));
-  if (market.state == MarketState::paused) return {0, loss};
+  if (market.state == MarketState::paused) return {0, 0, loss};
   const Int128 part = std::clamp<Int128>(position.cost - market.compute_notional(market.mark, position.size), 0, loss);
-  return {part, loss - part};
+  return {part, loss - part, 0};
 }
 
 // Fills up to `size` lots of `order` on `exposure`, a copy of its owner's. Returns the lots that can fill.
@@ -157,7 +157,7 @@ int64_t ExchangeModel::compute_bankruptcy_price(const Account& account, MarketId
   const Position& position = account.positions.at(id);
   Int128 equity = margin.equity;
   Int128 equity_share = 0;
-  for (size_t part = 0; part < 2 && version > 2 && equity < 0; ++part) {
+  for (size_t part = 0; part < 3 && version > 2 && equity < 0; ++part) {
     Int128 total_loss = 0;
     for (const auto& [other_id, other] : account.positions)
       total_loss += compute_recent_loss(markets[other_id], other)[part];
@@ -169,6 +169,14 @@ int64_t ExchangeModel::compute_bankruptcy_price(const Account& account, MarketId
     equity_share += divide_floor(equity * market.compute_maintenance_margin(position.size), margin.maintenance);
   const Int128 distance = divide_floor(equity_share, market.compute_notional(1, std::abs(position.size)));
   return static_cast<int64_t>(std::max<Int128>(position.size > 0 ? market.mark - distance : market.mark + distance, 1));
+}
+
+Int128 ExchangeModel::compute_unexplained_deficit(Account& account) const {
+  Int128 deficit = -get_margin(account).equity;
+  for (const auto& [id, position] : account.positions) {
+    for (const Int128 loss : compute_recent_loss(markets[id], position)) deficit -= loss;
+  }
+  return deficit;
 }
 
 void ExchangeModel::value_accounts() {

@@ -118,6 +118,7 @@ struct ExchangeModel {
   // `omits_rest` leaves out the part of a deficit that no recent loss explains.
   int64_t compute_bankruptcy_price(const Account& account, MarketId id, const Margin& margin,
                                    bool omits_rest = false) const;
+  Int128 compute_unexplained_deficit(Account& account) const;
   // Brings every account's margin up to date.
   void value_accounts();
   // Recomputes each market's `deficits` from all accounts.

@@ -41,6 +41,7 @@ LiquidationChecker::Objection LiquidationChecker::apply_event(Account& account, 
     model_.cancel_orders(account, std::nullopt, CancelReason::liquidation);
     return {};
   }
+  if (std::holds_alternative<WriteOffEvent>(event)) return write_off_unpaid_deficit(account);
   const auto* fill = std::get_if<FillEvent>(&event);
   if (fill == nullptr || fill->type == FillType::taker) return "no order or liquidation causes it";
   if (fill->market >= model_.markets.size() || !model_.markets[fill->market].is_fresh(model_.time_ms))
@@ -51,6 +52,14 @@ LiquidationChecker::Objection LiquidationChecker::apply_event(Account& account, 
     return "the market is not settled at that price";
   count_trade_side(*fill);
   return fill->type == FillType::maker ? apply_maker_fill(account, *fill) : apply_forced_fill(account, *fill);
+}
+
+LiquidationChecker::Objection LiquidationChecker::write_off_unpaid_deficit(Account& account) {
+  const auto amount = static_cast<int64_t>(model_.compute_unexplained_deficit(account));
+  if (model_.version < 3 || !has_closed_at_mark_ || amount <= 0) return "no order or liquidation causes it";
+  model_.emit_event(account, WriteOffEvent{amount});
+  model_.add_cash(account, amount);
+  return {};
 }
 
 void LiquidationChecker::count_trade_side(const FillEvent& fill) {

@@ -39,6 +39,7 @@ class LiquidationChecker {
   };
 
   Objection apply_event(Account& account, const TradingEvent& event);
+  Objection write_off_unpaid_deficit(Account& account);
   void count_trade_side(const FillEvent& fill);
   Objection fire_trigger(Account& account, uint64_t id);
   // Returns whether `fired_order_` explains `event`.
