@@ -1,6 +1,7 @@
 #include "flow/slow_link_limiter.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tuvalo::flow {
 namespace {
@@ -9,7 +10,8 @@ namespace {
 constexpr Duration stall_age = 300ms;
 constexpr Duration sample_interval = 100ms;
 constexpr int min_delivery_sample_count = 4;
-// Once limited, a lane drains at these ages, and resumes below half of them.
+// Once limited, a lane drains at these ages, and resumes below half of them. Both are on top of what the path's delay
+// explains.
 constexpr Duration drain_order_age = 150ms;
 constexpr Duration drain_block_age = 300ms;
 constexpr double min_orders_per_second = 20;
@@ -34,6 +36,13 @@ bool SlowLinkLimiter::detect_slow_link(Duration elapsed, const LinkProgress& lin
   return stall_->delivery_sample_count >= min_delivery_sample_count;
 }
 
+Duration SlowLinkLimiter::measure_path_delay(const LinkProgress& link) {
+  const LinkProgress previous = std::exchange(previous_link_, link);
+  if (link.delivered_count > previous.delivered_count && previous.delivered_count >= first_limited_count_)
+    path_delay_ = std::min(path_delay_.value_or(Duration::max()), previous.oldest_age);
+  return path_delay_.value_or(0us);
+}
+
 std::optional<int64_t> SlowLinkLimiter::update_limit(Duration elapsed, const LinkProgress& link) {
   if (!orders_per_second_) {
     if (!detect_slow_link(elapsed, link)) return std::nullopt;
@@ -41,11 +50,15 @@ std::optional<int64_t> SlowLinkLimiter::update_limit(Duration elapsed, const Lin
         static_cast<double>(link.delivered_count - stall_->first_delivered_count) / (stall_->duration / 1.0s);
     stall_.reset();
     admission_limit_ = static_cast<double>(link.admitted_count);
+    first_limited_count_ = link.admitted_count;
+    previous_link_ = link;
+    path_delay_.reset();
   }
   double& rate = *orders_per_second_;
+  const Duration path_delay = measure_path_delay(link);
   const int divisor = is_draining_ ? 2 : 1;
-  const bool must_drain =
-      link.oldest_age >= drain_order_age / divisor || link.finalized_block_age >= drain_block_age / divisor;
+  const bool must_drain = link.oldest_age >= drain_order_age / divisor + 2 * path_delay ||
+                          link.finalized_block_age >= drain_block_age / divisor + 4 * path_delay;
   if (must_drain && !is_draining_) rate = std::max(rate / 2, min_orders_per_second);
   is_draining_ = must_drain;
   const auto admitted = static_cast<double>(link.admitted_count);

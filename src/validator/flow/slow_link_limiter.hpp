@@ -34,7 +34,13 @@ class SlowLinkLimiter {
   // Unlike a halt, a slow link keeps delivering. Unlike the end of a pause, it does so gradually.
   bool detect_slow_link(Duration elapsed, const LinkProgress& link);
 
+  // Returns `path_delay_`, or zero while it is unknown.
+  Duration measure_path_delay(const LinkProgress& link);
+
   std::optional<Stall> stall_;
+  LinkProgress previous_link_;
+  int64_t first_limited_count_ = 0;     // `admitted_count` when the limit started
+  std::optional<Duration> path_delay_;  // the least delivery time of the orders admitted since
   std::optional<double> orders_per_second_;
   double admission_limit_ = 0;
   bool is_draining_ = false;
