@@ -19,8 +19,8 @@ It stays listed, but counts only until it has been absent for `jail_after_blocks
 
 ## Tests
 
-"status is degraded by a voting validator..." in `tests/operator.test.js` checks both sides of the limit. It replaces the check of
-the exit code in `tests/key_rotation.test.js`, which would depend on timing. The tester's script passes.
+"status is degraded by a voting validator..." in `tests/operator.test.js` checks both sides of the limit. C20's test has epochs of
+150 blocks instead of 60, so that its check falls well within the limit. The tester's script passes.
 
 ## Cost
 

@@ -81,7 +81,8 @@ test("a validator names the key that its verifier does not accept", async (conte
 });
 
 test("a jailed validator degrades the status, and its node serves no old state", async (context) => {
-  const options = ["--validators", 5, "--epoch-blocks", 60, "--set-chain", "parameters.jail_after_blocks=200"];
+  // A jailed validator degrades the status for four epochs, which is 30 s or more here.
+  const options = ["--validators", 5, "--epoch-blocks", 150, "--set-chain", "parameters.jail_after_blocks=200"];
   const { devnet, validators, observers } = await startDevnet(context, ...options);
   await devnet.runCommand("down", "--validator", 4);
   await waitUntil(
@@ -91,7 +92,8 @@ test("a jailed validator degrades the status, and its node serves no old state",
 
   await context.test("status", async () => {
     for (const server of [validators[0], observers[0]]) {
-      const { output } = await runTuvaloToExit(["status", "--url", server.http_url, "--timeout-ms", 60_000]);
+      const { exitCode, output } = await runTuvaloToExit(["status", "--url", server.http_url, "--timeout-ms", 60_000]);
+      assert.notEqual(exitCode, 0);
       assert.match(output, /validator-004 .* jailed/);
     }
   });
