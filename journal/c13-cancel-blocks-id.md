@@ -26,3 +26,9 @@ The test "C13" of `tests/terminal-reports.test.js` failed with release 0.4.0 and
 ## Cost
 
 One more read after such a refusal. A script that took exit code 1 for an unknown id must read `cancelled_orders`.
+
+## Second attempt
+
+A second tester (a model) got `blocked_id` for an order that had filled 4,000 ids earlier, because the chain's list of
+used ids omits closed gaps. An unlisted id now counts as unused only above the highest one of its bit length. Otherwise
+the command exits with 3 and names both possibilities. The second "C13" test covers it.

@@ -25,4 +25,11 @@ The test "C17" of `tests/terminal-reports.test.js` failed with release 0.4.0 and
 
 ## Cost
 
-One account read before the cancel leaves.
+One account read, for which the cancel waits up to 100 ms.
+
+## Second attempt
+
+A second tester (a model) showed that waiting for the read delayed the cancel by seconds on a slow link. The
+cancel now waits 100 ms at most. If the read fails or comes too late, the command waits one more block, and exits with 3
+if any event was deferred. That fallback could miss deferred events while over 256 accounts have some. The tester's case
+covers the delay, and no test does.

@@ -44,6 +44,13 @@ test("C13: a cancel that blocks an unused id succeeds, and one of an ended order
   assert.equal(exitCode, 1);
 });
 
+test("C13: the cancel of an id below a used one does not claim that its order never arrived", async () => {
+  await readReport(0, `order place buy 0.01 BTCUSDC --price ${price} --time-in-force ioc --id 1010`);
+  const { exitCode, errors } = await runUntilSaved(0, "order cancel 1000 --market BTCUSDC");
+  assert.match(errors, /may have filled or ended earlier/);
+  assert.equal(exitCode, 3);
+});
+
 test("C24: the modification of a waiting stop is refused for its own reason", async () => {
   await readReport(0, `order place buy 0.01 BTCUSDC --price market --stop ${price + 1000} --id 9`);
   const { exitCode, errors } = await runUntilSaved(0, "order modify 9 --size 0.02");
@@ -55,18 +62,25 @@ test("C17: a cancel-all lists the orders whose removal is deferred", async (cont
   await devnet.runCommand("deposit", 1_000_000, "--trader", 1);
   const trader = await connectTrader(context, devnet, await readKeys(devnet, 1));
   const order = await makeOrder(trader, "buy");
-  const ids = [];
-  // A block removes 8,192 orders at once.
-  for (let nextId = 1n; ids.length < 9000;) {
-    const placeOrder = async (clientOrderId) => {
-      const { state, refusal } = await trader
-        .placeOrder({ ...order, clientOrderId }, expiryBlocks)
-        .waitUntilFinal(timeoutMs);
-      if (state === "saved" && refusal === undefined) ids.push(String(clientOrderId));
-    };
-    await Promise.all(Array.from({ length: 500 }, () => placeOrder(nextId++)));
-  }
-  const report = await readReport(1, "order cancel-all");
+  let nextId = 1n;
+  // On a loaded machine the cancel can overtake the read of the open orders, which the command then says.
+  const { ids, report } = await waitUntil("the read has preceded the cancel", async () => {
+    const ids = [];
+    // A block removes 8,192 orders at once.
+    while (ids.length < 9000) {
+      const placeOrder = async (clientOrderId) => {
+        const { state, refusal } = await trader
+          .placeOrder({ ...order, clientOrderId }, expiryBlocks)
+          .waitUntilFinal(timeoutMs);
+        if (state === "saved" && refusal === undefined) ids.push(String(clientOrderId));
+      };
+      await Promise.all(Array.from({ length: 500 }, () => placeOrder(nextId++)));
+    }
+    const { exitCode, output, errors } = await runUntilSaved(1, "order cancel-all");
+    if (exitCode === 3 && /could not be read before the cancel/.test(errors)) return undefined;
+    assert.equal(exitCode, 0, errors);
+    return { ids, report: JSON.parse(output) };
+  });
   assert.equal(report.cancelled_orders.length, ids.length);
   assert.deepEqual(report.cancelled_orders.map(({ id }) => id).sort(), ids.sort());
 });

@@ -24,6 +24,8 @@ export class ChainHead {
   isStalled = false;
   private timeMs = 0n;
   private shownAgeMs = 0;
+  /** When a validator last showed a lower result as its newest. */
+  private previousShownAtMs = -Infinity;
   private lowestDelayMs = Infinity;
   private resultLagMs = 0;
   private isPushed = false;
@@ -57,6 +59,7 @@ export class ChainHead {
     this.resultLagMs = Math.min(delayMs - this.lowestDelayMs, maxResultLagMs);
     this.height = header.height;
     this.timeMs = header.timeMs;
+    this.previousShownAtMs = this.shownAtMs;
     this.verifiedAtMs = this.shownAtMs = nowMs;
     this.shownAgeMs = 0;
     this.isStalled = false;
@@ -86,9 +89,11 @@ export class ChainHead {
 
   computeExpiry(expiryBlocks: number, blockIntervalMs: number, nowMs: number): Expiry {
     const unseenCount = Math.floor((nowMs - this.shownAtMs + this.resultLagMs) / blockIntervalMs) + unseenBlockMargin;
+    // A validator's age is only an upper bound, and an overstated one would extend the order's life.
+    const ageMs = Math.min(this.getShownAgeMs(nowMs), Math.round(nowMs - this.previousShownAtMs));
     return {
       height: this.height + BigInt(Math.min(unseenCount + expiryBlocks, maxExpiryBlocks)),
-      timeMs: this.timeMs + BigInt(this.getShownAgeMs(nowMs) + expiryBlocks * blockIntervalMs + expiryTimeMarginMs),
+      timeMs: this.timeMs + BigInt(ageMs + expiryBlocks * blockIntervalMs + expiryTimeMarginMs),
     };
   }
 

@@ -15,6 +15,7 @@ import {
   VerificationError,
 } from "@tuvalo/sdk";
 
+import { ChainHead } from "../dist/chain-head.js";
 import { struct } from "../dist/codec.js";
 import { Committee } from "../dist/committee.js";
 import { commitAction } from "../dist/crypto/envelope.js";
@@ -127,6 +128,14 @@ test("the session verifies, and proves three outcomes and a drop", () => {
     tracker.addDropProof(statement.height, statement.updateHeights[0]);
   }
   assert.deepEqual(getStates(), ["saved", "saved", "saved", "dropped"]);
+});
+
+test("C33: an overstated age does not extend an expiry", () => {
+  const head = new ChainHead();
+  head.addVerifiedHeader({ height: 1n, timeMs: 0n }, 0, false);
+  head.addVerifiedHeader({ height: 2n, timeMs: 50n }, 50, false);
+  head.addStatus(2n, 60_000n, 50);
+  assert.equal(head.computeExpiry(8, 50, 50).timeMs, 2500n);
 });
 
 test("an update after a gap resolves nothing", () => {

@@ -1,5 +1,7 @@
 #include "terminal/actions.hpp"
 
+#include <bit>
+
 #include "exchange/decimal.hpp"
 #include "exchange/limits.hpp"
 #include "wallet/order_id_counter.hpp"
@@ -45,6 +47,16 @@ Result<Report> describe_unmatched_cancel(Session& session, const CancelOrder& ca
   const auto is_order = [id](const OpenOrderView& open) { return open.order.client_order_id == id; };
   if (std::ranges::any_of(snapshot->used_id_runs, has_id) || std::ranges::any_of(snapshot->view.open_orders, is_order))
     return tl::unexpected(session.describe_refusal(cancel, *progress.outcome));
+  // The runs leave out used ids in old gaps, but never the highest of a bit length.
+  const auto is_later = [id](const auto& run) {
+    return run.second > id && std::bit_width(run.first) <= std::bit_width(id);
+  };
+  if (std::ranges::any_of(snapshot->used_id_runs, is_later)) {
+    session.mark_outcome_unknown();
+    return make_error(
+        "order {} was not open at height {}. It may have filled or ended earlier; if not, its id is now blocked", id,
+        progress.outcome->height);
+  }
   Report report = describe_cancellations(progress, session.get_markets());
   report.insert({{"blocked_id", std::to_string(id)},
                  {"blocked_until_height", progress.outcome->height.value + exchange::blocked_id_blocks}});
@@ -107,16 +119,28 @@ Result<Report> cancel_order(Session& session, ClientOrderId id, const std::optio
 
 Result<Report> cancel_all_orders(Session& session, const std::optional<std::string>& market_name) {
   const CancelAll action{TUVALO_TRY(find_market_filter(session, market_name))};
-  // Only the report needs the open orders, so a failed read does not stop the cancel.
-  const Result<AccountSnapshot> snapshot = session.read_account();
+  // Only the report needs the open orders, so the cancel waits for them only briefly.
+  std::future<Result<AccountSnapshot>> read = session.start_account_read();
+  read.wait_for(100ms);
   client::OrderProgress progress = TUVALO_TRY(session.execute(action));
   const auto fail_report = [&](std::string_view cause) {
     session.mark_outcome_unknown();
     return make_error("the orders were cancelled at height {}, but cannot be listed: {}", progress.outcome->height,
                       cause);
   };
-  if (!snapshot) return fail_report(snapshot.error().message);
+  Result<AccountSnapshot> snapshot = read.get();
   const SavedAction saved = session.get_saved_action();
+  if (!snapshot || snapshot->height >= saved.update.height) {
+    // Nothing names the orders that were open, so the list is complete only if no event was deferred.
+    bool is_deferred = false;
+    const auto find_deferred = [&](std::span<const AccountUpdate> updates) {
+      is_deferred = has_deferred_cancellation(updates, saved);
+      return true;
+    };
+    if (!session.synchronize() || !session.wait_for_updates(find_deferred) || is_deferred)
+      return fail_report("the open orders could not be read before the cancel");
+    snapshot = AccountSnapshot{saved.update.height - 1};
+  }
   std::optional<std::vector<TradingEvent>> events;
   const auto collect_events = [&](std::span<const AccountUpdate> updates) {
     events = collect_cancellations(*snapshot, updates, saved, action.market);

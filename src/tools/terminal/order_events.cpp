@@ -71,4 +71,17 @@ std::optional<std::vector<TradingEvent>> collect_cancellations(const AccountSnap
   return cancellations;
 }
 
+bool has_deferred_cancellation(std::span<const AccountUpdate> updates, const SavedAction& action) {
+  const auto is_bulk_cancel = [](const TradingEvent& event) {
+    const auto* cancelled = std::get_if<OrderCancelledEvent>(&event);
+    return cancelled != nullptr && cancelled->reason == CancelReason::cancel_all;
+  };
+  return std::ranges::any_of(updates, [&](const AccountUpdate& update) {
+    const size_t begin =
+        update.height == action.update.height ? action.outcome.first_event_index + action.outcome.event_count : 0;
+    return update.height >= action.update.height &&
+           std::ranges::any_of(std::span(update.events).subspan(begin), is_bulk_cancel);
+  });
+}
+
 }  // namespace tuvalo::terminal

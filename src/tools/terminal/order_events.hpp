@@ -21,4 +21,7 @@ std::optional<std::vector<protocol::TradingEvent>> collect_cancellations(
     const protocol::AccountSnapshot& snapshot, std::span<const protocol::AccountUpdate> updates,
     const SavedAction& action, std::optional<protocol::MarketId> market);
 
+// Whether `updates` holds the event of a CancelAll after the outcome of `action`.
+bool has_deferred_cancellation(std::span<const protocol::AccountUpdate> updates, const SavedAction& action);
+
 }  // namespace tuvalo::terminal

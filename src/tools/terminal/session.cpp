@@ -94,6 +94,10 @@ Result<protocol::AccountSnapshot> Session::read_account_summary() {
   return require_markets(TUVALO_TRY(trader_->read_account_summary()));
 }
 
+std::future<Result<protocol::AccountSnapshot>> Session::start_account_read() {
+  return std::async(std::launch::async, [this] { return trader_->read_account(); });
+}
+
 Result<> Session::require_live_chain() {
   const client::ClientStatus status = get_status();
   if (status.state != client::ClientState::stalled) return {};

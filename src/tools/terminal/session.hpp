@@ -2,6 +2,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <future>
 #include <mutex>
 
 #include "client/trader.hpp"
@@ -48,6 +49,10 @@ class Session : private client::Listener {
   const Markets& get_markets() const { return *markets_; }
   [[nodiscard]] Result<protocol::AccountSnapshot> read_account();
   [[nodiscard]] Result<protocol::AccountSnapshot> read_account_summary();
+  // Does not block, and does not check the snapshot's markets.
+  std::future<Result<protocol::AccountSnapshot>> start_account_read();
+  // Waits until every block that is final now has been seen. Returns false on timeout.
+  bool synchronize() { return trader_->synchronize(timeout_); }
   // Reads the markets again if `id` was listed after the last read.
   [[nodiscard]] Result<> require_market(protocol::MarketId id);
   // Fails if the chain is stalled.

@@ -25,6 +25,7 @@ bool HeadTracker::on_result(const protocol::ResultHeader& header, Instant now) {
   const Duration delay = now.time_since_epoch() - std::chrono::milliseconds(header.time_ms);
   lowest_delay_ = has_head() ? std::min(delay, lowest_delay_ + (now - advanced_at_) / drift_divisor) : delay;
   result_lag_ = std::min(delay - lowest_delay_, max_result_lag);
+  if (has_head()) previous_confirmed_at_ = confirmed_at_;
   height_ = header.height;
   time_ms_ = header.time_ms;
   finalized_at_ = advanced_at_ = confirmed_at_ = now;
@@ -54,8 +55,10 @@ protocol::Expiry HeadTracker::estimate_expiry(uint64_t expiry_blocks, Duration b
   const auto unseen_blocks =
       static_cast<uint64_t>((now - confirmed_at_ + result_lag_) / block_interval) + result_lag_blocks;
   const Duration lifetime = block_interval * static_cast<int64_t>(expiry_blocks) + time_expiry_slack;
+  // A validator's age is only an upper bound, and an overstated one would extend the order's life.
+  const Duration age = std::min(get_shown_age(now), now - previous_confirmed_at_.value_or(finalized_at_));
   return {height_ + std::min(unseen_blocks + expiry_blocks, protocol::max_expiry_blocks),
-          time_ms_ + static_cast<uint64_t>((get_shown_age(now) + lifetime) / 1ms)};
+          time_ms_ + static_cast<uint64_t>((age + lifetime) / 1ms)};
 }
 
 }  // namespace tuvalo::client

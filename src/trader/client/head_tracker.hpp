@@ -47,6 +47,7 @@ class HeadTracker {
   Instant finalized_at_;
   Instant advanced_at_;
   Instant confirmed_at_;
+  std::optional<Instant> previous_confirmed_at_;  // When a validator last showed a lower result as its newest.
   Duration lowest_delay_{};
   Duration result_lag_{};
   uint64_t sample_time_ms_ = 0;

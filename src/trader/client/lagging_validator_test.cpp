@@ -177,6 +177,25 @@ TEST_F(LaggingValidatorTest, TheAgeIncludesTheTimeForWhichTheHostWasSuspended) {
   EXPECT_GE(client->get_status().age, 1h);
 }
 
+bool overstate_age(protocol::Status& status) {
+  status.state = protocol::ChainState::stalled;
+  status.age_ms = 60'000;
+  return true;
+}
+
+TEST_F(LaggingValidatorTest, ValidatorsThatSayStalledWhileTheirHeightRisesShowNoHalt) {
+  intercept_messages<protocol::Status>(chain, 3, overstate_age);
+  TestClient trader(chain);
+  EXPECT_EQ(synchronize_client(trader).state, ClientState::live);
+}
+
+TEST_F(LaggingValidatorTest, AnOverstatedAgeDoesNotExtendAnExpiry) {
+  intercept_messages<protocol::Status>(chain, 4, overstate_age);
+  const TestClient trader(chain);
+  chain.loop.run_for(3s);
+  EXPECT_LT(trader.client->get_expiry().value().time_ms, chain.loop.get_wall_time_ms() + 4000);
+}
+
 TEST(SilentSeeds, DelayTheFirstConnectionByLessThanFiveSeconds) {
   ScriptedChain chain{16};
   ClientOptions options{.verifier = std::make_shared<ChainVerifier>(chain.chain_id), .preferred_validator = 0};

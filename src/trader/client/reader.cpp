@@ -4,6 +4,8 @@ namespace tuvalo::client {
 
 constexpr Duration read_timeout = 5s;
 constexpr Duration retry_delay = 20ms;
+// A reply that was abandoned in transit has this long to start arriving from the next validator.
+constexpr Duration transfer_retry_timeout = 2s;
 // The rest wait in the client, so that the validator's own limit is not reached.
 constexpr size_t max_outstanding_count = 32;
 
@@ -41,8 +43,10 @@ Error Reader::make_timeout_error(const Read& read) const {
 
 void Reader::poll(Link* link) {
   const Instant now = poll_time_ = context_.get_now();
-  const bool is_reply_arriving = is_busy() && link != nullptr && link->poll_transfer();
-  while (is_busy() && !is_reply_arriving && now >= reads_.begin()->second.deadline) {
+  if (is_busy() && link != nullptr && link->poll_transfer()) {
+    for (auto& [request_id, read] : reads_) read.deadline = std::max(read.deadline, now + transfer_retry_timeout);
+  }
+  while (is_busy() && now >= reads_.begin()->second.deadline) {
     fail(reads_.begin()->first, make_timeout_error(reads_.begin()->second));
   }
   if (link == nullptr) return;

@@ -247,12 +247,16 @@ void Session::poll_synchronizer() {
   const std::optional<Synchronizer::Target> target = synchronizer_.find_target();
   if (!target) return;
   const protocol::ValidatorIndex validator = *primary->get_validator();
-  if (std::min(primary->get_height(), context_.head.get_height()) >= target->height) {
+  const bool is_lagging = synchronizer_.is_lagging(validator);
+  const bool has_better_validator = is_lagging && !synchronizer_.is_lagging(target->validator);
+  if (std::min(primary->get_height(), context_.head.get_height()) >= target->height && !has_better_validator) {
     if (target->is_halted) context_.head.on_halt();
     report_status();
-    synchronizer_.finish();
-  } else if (synchronizer_.is_lagging(validator)) {
-    on_close(*primary, {fmt::format("leaving validator {}: it is below height {}", validator, target->height)});
+    // The previous validator's age lasts until the next result.
+    if (state_ != ClientState::stalled || is_lagging || target->is_halted) synchronizer_.finish();
+  } else if (is_lagging) {
+    on_close(*primary,
+             {fmt::format("leaving validator {}: validator {} shows a newer block", validator, target->validator)});
     connector_.set_next_target(target->validator);
     synchronizer_.clear_observations();
   }

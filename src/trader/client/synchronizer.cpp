@@ -6,6 +6,7 @@ constexpr Duration poll_interval = 20ms;
 // The other validators are asked after this long without a new block.
 constexpr Duration ask_all_delay = 1s;
 constexpr Duration reply_timeout = 3s;
+constexpr Duration min_stall_duration = 700ms;
 
 void Synchronizer::start(std::function<void()> on_synchronized) {
   handlers_.push_back(std::move(on_synchronized));
@@ -38,8 +39,13 @@ void Synchronizer::poll(Link* primary) {
 
 void Synchronizer::add_status(const Link& link, const protocol::Status& status) {
   if (!is_busy() || !link.get_validator() || !link.get_status_request_time()) return;
-  observations_[*link.get_validator()] = {status.certificate->header.height, *link.get_status_request_time(),
-                                          get_age(status), status.state != protocol::ChainState::live};
+  Observation& observation = observations_[*link.get_validator()];
+  const protocol::Height height = status.certificate->header.height;
+  const Instant time = *link.get_status_request_time();
+  const Instant first_time = observation.height == height ? observation.first_request_time : time;
+  // A validator that hears no quorum directly says `stalled` although its height rises.
+  const bool is_stalled = status.state != protocol::ChainState::live && time - first_time >= min_stall_duration;
+  observation = {height, time, get_age(status), is_stalled, first_time};
 }
 
 Result<> Synchronizer::on_message(Link& link, protocol::ValidatorMessage& message) {

@@ -38,6 +38,7 @@ class Synchronizer final : private LinkListener {
     Instant request_time;
     Duration age{};
     bool is_stalled = false;
+    Instant first_request_time;  // Of the first status with this height.
   };
 
   Result<> on_message(Link& link, protocol::ValidatorMessage& message) override;
