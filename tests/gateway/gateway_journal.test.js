@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { waitUntil } from "../harness/devnet.js";
 import { GatewayDevnet, stopProcess } from "./gateway_devnet.js";
-import { BID, callUntilAnswered, getOrder, placeOrder } from "./order_testing.js";
+import { BID, callUntilAnswered, getOrder, openSocket, placeOrder } from "./order_testing.js";
 
 let devnet;
 before(async () => (devnet = await GatewayDevnet.start()));
@@ -138,6 +138,27 @@ test("a gateway that has seen no new block since its start neither confirms nor 
   }
   assert.equal((await getOrder(gateway, "resting")).status, "NEW");
   assert.equal((await getOrder(gateway, "possibly-in-flight")).code, -2013);
+});
+
+test("after a kill, a cancel does not end an order that was sent after it", async () => {
+  await stopProcess(await devnet.startGateway(2), "SIGKILL");
+  const gateway = await devnet.startGateway(2);
+  const socket = await openSocket(gateway, "/ws-fapi/v1");
+  const requests = {
+    "order.cancel": { origClientOrderId: "later" },
+    "order.place": { ...BID, newClientOrderId: "later" },
+  };
+  for (const [method, parameters] of Object.entries(requests)) {
+    const fields = { ...parameters, apiKey: gateway.api_key, timestamp: Date.now(), recvWindow: 60_000 };
+    const query = new URLSearchParams(fields);
+    query.sort();
+    socket.send(JSON.stringify({ id: method, method, params: { ...fields, signature: gateway.sign(String(query)) } }));
+  }
+  const cancel = await waitUntil("the cancel is answered", () =>
+    socket.messages.find(({ id }) => id === "order.cancel"),
+  );
+  socket.close();
+  assert.ok([-2011, -1001].includes(cancel.error?.code), JSON.stringify(cancel));
 });
 
 test("an acknowledged order is synced, and a journal that lost it or its checkpoint is refused", async () => {

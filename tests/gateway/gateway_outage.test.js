@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
 import { waitUntil } from "../harness/devnet.js";
-import { assertFields } from "./ccxt_testing.js";
+import { assertFields, connectExchange } from "./ccxt_testing.js";
 import { GatewayDevnet, SNAPSHOT_BLOCKS, stopProcess } from "./gateway_devnet.js";
 import { callUntilAnswered, getOrder, openUserStream, placeOrder } from "./order_testing.js";
 
@@ -59,7 +59,16 @@ test("without the statement, what the gateway missed is an error and never a gue
   assert.ok(Array.isArray(await callUntilAnswered(paused, "GET", "userTrades")));
 });
 
-test("the statement gives the true fills of the outage", async () => {
+test("known issue G30: ccxt reads an unknown filled size in a list as zero", async () => {
+  const exchange = await connectExchange(paused);
+  const rows = await callUntilAnswered(paused, "GET", "allOrders");
+  const { filled } = exchange.parseOrder(rows.find(({ clientOrderId }) => clientOrderId === "filled"));
+  assert.throws(() => assert.notEqual(filled, 0, "G30: an order that filled has filled 0"), /G30: /);
+});
+
+test("the statement gives the true fills of the outage, after a restart too", async () => {
+  await stopProcess(paused);
+  paused = await devnet.startGateway(0);
   await devnet.startValidators();
   assertFields(await getOrder(paused, "ask"), { status: "FILLED", executedQty: "0.100", cumQuote: "10010.000000" });
   assertFields(await getOrder(paused, "bid"), { status: "PARTIALLY_FILLED", cumQuote: "6993.000000" });

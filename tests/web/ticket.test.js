@@ -66,6 +66,15 @@ test("a stop whose reply was lost can be cancelled and set again", async () => {
   assert.equal((await callUntilAnswered(gateway, "GET", "openAlgoOrders")).length, 1);
 });
 
+test("an earlier order with a typed id is not shown as the outcome of a later one", async () => {
+  const page = await openPage(gateway.page_url);
+  await submitOrder(page, { price: "96000", size: "0.01", "client-order-id": "reused" });
+  await waitForText(page, "ticket-message", /^Open/);
+  await loseOrderReply(page, { ...stop, "client-order-id": "reused" });
+  await waitForText(page, "order-notices", /\) had/);
+  assert.match(await page.textContent("#order-notices"), /had no effect/);
+});
+
 test("a close that fills in part says so, and its retry stays reduce-only", async () => {
   await cluster.runTerminal(1, "order place sell 0.1 BTCUSDC --price 100000");
   await cluster.runTerminal(0, "order place buy 0.1 BTCUSDC --price market");

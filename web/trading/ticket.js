@@ -74,7 +74,7 @@ export class Ticket {
     this.#unresolvedOrders = new UnresolvedOrders(gateway, (id, order) => {
       if (this.#shownOrder?.id !== id || this.#shownOrder.order) return;
       if (order) this.#showOrder(order);
-      else setContent("ticket-message", createSpan("bad", `Order ${id} never reached the gateway.`));
+      else setContent("ticket-message", createSpan("bad", `Order ${id} had no effect.`));
     });
     getElement("reduce-only").addEventListener("input", () => (this.#hasChosenReduceOnly = true));
     getElement("ticket").addEventListener("input", () => {
@@ -214,15 +214,13 @@ export class Ticket {
   async #sendOrder(parameters, typedId) {
     // The gateway refuses an id that may have executed, so a retry of the same terms reuses the id.
     const terms = formatTerms(parameters);
-    const unresolvedId = this.#unresolvedOrders.findOrderId(terms);
+    const { id: unresolvedId, minTimeMs: firstTimeMs = 0 } = this.#unresolvedOrders.findEntry(terms) ?? {};
     const id = typedId || unresolvedId || `web-${crypto.randomUUID().slice(-12)}`;
     const isRetry = id === unresolvedId;
-    this.#unresolvedOrders.addOrder(id, terms);
+    const minTimeMs = typedId && !isRetry ? Date.now() : firstTimeMs;
+    this.#unresolvedOrders.addOrder(id, terms, minTimeMs);
     try {
-      const { order, hadArrived } = await this.#postOrder(
-        { ...parameters, newClientOrderId: id },
-        typedId && !isRetry ? Date.now() : 0,
-      );
+      const { order, hadArrived } = await this.#postOrder({ ...parameters, newClientOrderId: id }, minTimeMs);
       if (order.stage === "dropped") this.#unresolvedOrders.keepOrder(id);
       else this.#unresolvedOrders.removeOrder(id);
       if (isRetry && !typedId && hadArrived && hasEndedUnfilled(order)) return this.#sendOrder(parameters, "");

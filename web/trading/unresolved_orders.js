@@ -7,7 +7,10 @@ import { hadNoEffect, hasEndedUnfilled } from "./gateway.js";
 import { createOutcome } from "./tables.js";
 
 /** @import { Gateway, Order } from "./gateway.js" */
-/** @typedef {{id: string, terms: string, sendTimeMs: number}} Entry */
+/**
+ * An order with this `id` from before `minTimeMs` is another order.
+ * @typedef {{id: string, terms: string, sendTimeMs: number, minTimeMs: number}} Entry
+ */
 
 const keyPrefix = "unresolved-order:";
 // The gateway refuses a request that is older than its default recvWindow of 5 s.
@@ -38,7 +41,7 @@ export class UnresolvedOrders {
   #onOutcome;
   /** Those whose request this tab still awaits. @type {Set<string>} */
   #sendingIds = new Set();
-  /** Null for an order that the gateway never received. @type {Map<string, {order: ?Order, shownMs: number}>} */
+  /** Null for an order that the gateway did not take. @type {Map<string, {order: ?Order, shownMs: number}>} */
   #outcomes = new Map();
 
   /**
@@ -54,13 +57,16 @@ export class UnresolvedOrders {
   }
 
   /** @param {string} terms */
-  findOrderId(terms) {
-    return readEntries().findLast((entry) => entry.terms === terms)?.id;
+  findEntry(terms) {
+    return readEntries().findLast((entry) => entry.terms === terms);
   }
 
-  /** Call it before the order is sent, and then `keepOrder` or `removeOrder`. @type {(id: string, terms: string) => void} */
-  addOrder(id, terms) {
-    localStorage.setItem(keyPrefix + id, JSON.stringify({ id, terms, sendTimeMs: Date.now() }));
+  /**
+   * Call it before the order is sent, and then `keepOrder` or `removeOrder`.
+   * @type {(id: string, terms: string, minTimeMs: number) => void}
+   */
+  addOrder(id, terms, minTimeMs) {
+    localStorage.setItem(keyPrefix + id, JSON.stringify({ id, terms, sendTimeMs: Date.now(), minTimeMs }));
     this.#sendingIds.add(id);
     this.#outcomes.delete(id);
   }
@@ -85,9 +91,10 @@ export class UnresolvedOrders {
   }
 
   /** @param {Entry} entry */
-  async #updateOutcome({ id, sendTimeMs }) {
+  async #updateOutcome({ id, sendTimeMs, minTimeMs }) {
     const mayStillArrive = Date.now() - sendTimeMs < maxRequestAgeMs;
-    const order = await this.#gateway.fetchOrder(id).catch(() => undefined);
+    const found = await this.#gateway.fetchOrder(id).catch(() => undefined);
+    const order = found && found.time < minTimeMs ? null : found;
     const isCurrent = readEntries().some((entry) => entry.id === id && entry.sendTimeMs === sendTimeMs);
     if (!isCurrent || order === undefined || (order === null && mayStillArrive)) {
       this.#outcomes.delete(id);
@@ -108,8 +115,7 @@ export class UnresolvedOrders {
     const advice = "Sending the same terms again will not repeat it. ";
     const button = createElement("button", { "data-action": "dismiss-order", "data-id": id }, "Dismiss");
     if (order === undefined) return createElement("p", {}, `${subject}has no outcome yet. ${advice}`, button);
-    if (order === null)
-      return createElement("p", {}, `${subject}had no effect: it never reached the gateway. `, button);
+    if (order === null) return createElement("p", {}, `${subject}had no effect: the gateway did not take it. `, button);
     const [verb, ending] = hadNoEffect(order) ? ["had no effect", ""] : ["had arrived", advice];
     return createElement("p", {}, `${subject}${verb}: `, createOutcome(order), ` ${ending}`, button);
   }

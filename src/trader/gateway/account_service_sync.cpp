@@ -69,7 +69,10 @@ void AccountService::synchronize() {
   // A validator that has just been cut off looks live, but shows no further block.
   if (has_all_updates() && !is_reloading() && status.height > first_head_height_ &&
       status.height >= store_.get_delivered_height()) {
-    if (!first_synchronized_height_) first_synchronized_height_ = status.height;
+    if (!first_synchronized_height_) {
+      first_synchronized_height_ = status.height;
+      if (!history_recovery_) start_history_recovery();
+    }
     // Every action of the previous run has expired by now.
     if (store_.get_lost_orders() == LostOrders::unchecked &&
         status.height > *first_synchronized_height_ + protocol::max_expiry_blocks) {

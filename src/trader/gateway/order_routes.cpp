@@ -65,11 +65,20 @@ bool may_name_lost_order(AccountService& account, const Parameters& parameters) 
   return (*order)->had_no_effect() && !parameters.find_any({"orderId", "algoId"});
 }
 
-// Runs `next` as soon as find_order() gives a final answer.
-ApiResult<> wait_for_lookup(AccountService& account, const Parameters& parameters, const Reply& reply,
+// Runs `next` as soon as find_order() gives a final answer. With `later_order_code`, an order that was requested
+// meanwhile gives that error instead.
+ApiResult<> wait_for_lookup(AccountService& account, const Parameters& parameters,
+                            std::optional<ErrorCode> later_order_code, const Reply& reply,
                             const std::function<ApiResult<>()>& next) {
   if (!may_name_lost_order(account, parameters)) return next();
-  account.wait_for_lost_orders(make_continuation(reply, next));
+  account.wait_for_lost_orders(
+      make_continuation(reply, [=, &account, next_id = account.get_store().get_next_order_id()]() -> ApiResult<> {
+        const Order* order = find_order(account, parameters, ErrorCode::no_such_order).value_or(nullptr);
+        const bool is_later_request =
+            order != nullptr && order->id >= next_id && (order->is_queued || order->timeline.submit_time_us != 0);
+        if (is_later_request && later_order_code) return make_api_error(*later_order_code, "Order does not exist.");
+        return next();
+      }));
   return {};
 }
 
@@ -245,7 +254,7 @@ ApiResult<> submit_cancel(AccountService& account, const Parameters& parameters,
 
 // Only a cancel whose order may still be in the queue waits there.
 ApiResult<> cancel_order(AccountService& account, const Parameters& parameters, Describe describe, const Reply& reply) {
-  return wait_for_lookup(account, parameters, reply, [=, &account]() -> ApiResult<> {
+  return wait_for_lookup(account, parameters, ErrorCode::cancel_rejected, reply, [=, &account]() -> ApiResult<> {
     const ApiResult<const Order*> order = find_open_order(account, parameters, ErrorCode::cancel_rejected);
     if (order && !(*order)->is_queued) return submit_cancel(account, parameters, describe, reply);
     account.enqueue({[=, &account] { return submit_cancel(account, parameters, describe, reply); }, reply});
@@ -268,7 +277,7 @@ ApiResult<> submit_modify(AccountService& account, const Parameters& parameters,
 }
 
 ApiResult<> modify_order(AccountService& account, const Parameters& parameters, Describe describe, const Reply& reply) {
-  return wait_for_lookup(account, parameters, reply, [=, &account] {
+  return wait_for_lookup(account, parameters, ErrorCode::no_such_order, reply, [=, &account] {
     account.enqueue({[=, &account] { return submit_modify(account, parameters, describe, reply); }, reply});
     return ApiResult<>();
   });
@@ -289,7 +298,7 @@ ApiResult<> get_order(AccountService& account, const Parameters& parameters, Des
     });
     return {};
   };
-  return wait_for_lookup(account, parameters, reply, [=, &account] {
+  return wait_for_lookup(account, parameters, std::nullopt, reply, [=, &account] {
     // Another attempt with the same name may still be in the queue.
     account.enqueue({start, reply});
     return ApiResult<>();
@@ -298,7 +307,7 @@ ApiResult<> get_order(AccountService& account, const Parameters& parameters, Des
 
 ApiResult<> get_open_order(AccountService& account, const Parameters& parameters, Describe describe,
                            const Reply& reply) {
-  return wait_for_lookup(account, parameters, reply, [=, &account]() -> ApiResult<> {
+  return wait_for_lookup(account, parameters, std::nullopt, reply, [=, &account]() -> ApiResult<> {
     const Order* order = TUVALO_TRY(find_open_order(account, parameters, ErrorCode::no_such_order));
     answer_query(account, order->id, describe, reply);
     return {};

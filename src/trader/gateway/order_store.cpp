@@ -90,18 +90,33 @@ void OrderStore::apply(const Record& record, std::vector<OrderChange>* changes) 
 
 void OrderStore::apply_record(const GatewayStarted& record) {
   skipped_ranges_[record.next_order_id] = identity_ ? identity_->next_order_id : min_order_id;
-  for (const LocalOrderId id : std::vector(unended_ids_.begin(), unended_ids_.end())) drop_queued_order(orders_.at(id));
   if (identity_ && is_running_ && has_started_numbering_ && lost_orders_ == LostOrders::resolved) {
     lost_orders_ = LostOrders::unchecked;
     first_lost_id_ = identity_->next_order_id;
   }
   is_running_ = true;
   identity_ = record;
+  end_orders_queued_before_run();
+}
+
+// Such an order may have been sent after its run's last durable record, so it shares the fate of the lost orders.
+void OrderStore::end_orders_queued_before_run() {
+  if (lost_orders_ == LostOrders::unchecked) return;
+  for (const LocalOrderId id : std::vector(unended_ids_.begin(), unended_ids_.lower_bound(get_first_id_of_run()))) {
+    Order& order = orders_.at(id);
+    if (lost_orders_ == LostOrders::resolved) drop_queued_order(order);
+    if (!std::exchange(order.is_queued, false)) continue;
+    order.is_acceptance_unknown = needs_reload_ = true;
+    end_order(order, OrderStatus::unknown, outcome_unavailable_reason);
+  }
 }
 
 void OrderStore::apply_record(const GatewayStopped& /*record*/) { is_running_ = false; }
 
-void OrderStore::apply_record(const LostOrdersChecked& record) { lost_orders_ = record.state; }
+void OrderStore::apply_record(const LostOrdersChecked& record) {
+  lost_orders_ = record.state;
+  end_orders_queued_before_run();
+}
 
 // Other clients' orders with ids above the gateway's own would move a paging cursor past all later orders.
 void OrderStore::apply_record(const NumberingStarted& /*record*/) {

@@ -333,6 +333,8 @@ class OrderStore {
   void resolve_acceptance(Order& order, const UsedIdsLoaded& record);
   void fill_history_gap(const HistoryGap& gap, const std::vector<HistoryRecovered::Entry>& entries);
   void set_order_fills(Order& order, const HistoryRecovered::OrderFills& fills);
+  LocalOrderId get_first_id_of_run() const { return skipped_ranges_.empty() ? 0 : skipped_ranges_.rbegin()->first; }
+  void end_orders_queued_before_run();
   void drop_queued_order(Order& order);
   void reopen_order(Order& order);
   Order* find_mutable_order(protocol::ClientOrderId chain_id);

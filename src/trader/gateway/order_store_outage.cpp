@@ -58,7 +58,13 @@ void OrderStore::apply_record(const UsedIdsLoaded& record) {
   for (const auto& [first, last] : record.runs) {
     // A derived id is a hash, and so a run of its own.
     const Order* known = find_order_by_chain_id(first);
-    if (first == last && (known == nullptr || known->had_no_effect())) unseen_chain_ids_.insert(first);
+    if (first != last || (known != nullptr && !known->had_no_effect()) || !unseen_chain_ids_.insert(first).second)
+      continue;
+    // A gateway sent this order in the gap, so the journal may be a backup, even if it ends with a clean stop.
+    if (is_derived_chain_order_id(first) && !history_gaps_.empty() && lost_orders_ == LostOrders::resolved) {
+      lost_orders_ = LostOrders::unprovable;
+      first_lost_id_ = get_first_id_of_run();
+    }
   }
   if (lost_orders_ == LostOrders::unprovable && includes_lost_orders(record, first_lost_id_))
     lost_orders_ = LostOrders::resolved;

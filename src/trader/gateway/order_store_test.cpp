@@ -1,6 +1,7 @@
 #include "gateway/order_store.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "exchange/used_ids.hpp"
 #include "gateway/refusals.hpp"
@@ -249,12 +250,46 @@ TEST_F(OrderStoreTest, FindsAnUnnamedOrderOfAnEarlierReleaseByItsName) {
   EXPECT_EQ(store.find_order_by_name("order_7"), nullptr);
 }
 
-TEST_F(OrderStoreTest, ARestartDropsTheOrdersThatWereQueued) {
+TEST_F(OrderStoreTest, AQueuedOrderIsDroppedAfterACrashOnlyOnceItCannotExecute) {
   for (const ClientOrderId id : {1, 2}) store.apply(OrderQueued{make_terms(id), fmt::format("name-{}", id)});
-  send(1);
   store.apply(GatewayStarted{.next_order_id = 100});
+  EXPECT_THAT(store.get_unended_ids(), ElementsAre(1, 2));
+  save({OrderAcceptedEvent{make_terms(1)}});
+  store.apply(LostOrdersChecked{LostOrders::resolved});
   EXPECT_THAT(store.get_unended_ids(), ElementsAre(1));
   EXPECT_TRUE(store.find_order(2)->had_no_effect());
+}
+
+TEST_F(OrderStoreTest, AGatewaysOrdersInAGapShowThatACleanlyStoppedJournalIsOld) {
+  store.apply(GatewayStopped{});
+  store.apply(GatewayStarted{.next_order_id = 100});
+  store.apply(UpdatesMissed{++height});
+  UsedIdsLoaded used_ids;
+  for (int index = 0; index < 100; ++index) {
+    const ClientOrderId id = derive_chain_order_id(std::to_string(index));
+    used_ids.runs.emplace_back(id, id);
+  }
+  store.apply(used_ids);
+  EXPECT_EQ(store.get_lost_orders(), LostOrders::unprovable);
+}
+
+// Another client reduced the order from 10 lots to 5 in the gap, and those filled.
+TEST_F(OrderStoreTest, KnownIssueG31AnOrderModifiedInAGapHasAWrongStatus) {
+  open(1);
+  store.apply(UpdatesMissed{++height});
+  store.apply(AccountLoaded{{height}, height});
+  store.apply(HistoryRecovered{{}, {{1, Size(5), Money(500'000)}}});
+  const bool is_shown_cancelled = get_field(1, "status") == "CANCELED";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_shown_cancelled) << "G31: a filled order is CANCELED", "G31: ");
+}
+
+TEST_F(OrderStoreTest, KnownIssueG32ARecoveredTradeOfAnotherClientHasNoOrder) {
+  store.apply(UpdatesMissed{++height});
+  const statement::Entry entry{.height = height, .note = {.price = Price(1000), .size = Size(5), .client_order_id = 7}};
+  store.apply(HistoryRecovered{{{entry, Money(500'000)}}, {}});
+  ASSERT_THAT(store.get_trades(), SizeIs(1));
+  const bool has_order = store.find_order(store.get_trades()[0].order_id) != nullptr;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_order) << "G32: the trade's order is not listed", "G32: ");
 }
 
 TEST_F(OrderStoreTest, ACheckpointRestoresNamesAndPendingActionsInOrder) {
