@@ -28,4 +28,5 @@ unbounded state. `StreamTable.KnownIssueK1AFullTableSkipsAnActionThatIsStillAwai
 
 **Tests.** `StreamsTest.AGapStaysOpenUntilItsActionExpires`, whose counterpart `Version2StreamsTest.AGapIsSkippedAfterThreeBlocks...` shows the old rule;
 `StreamsTest.AnActionGivesUpExactlyThoseThatItNames`;
-`ClientStreamTest.ALatePromiseIsReportedAndKept` and `AShortExpiryDoesNotEndTheWaitForAPredecessor`; three in `sdk-overload.test.js`. The tester's script passes: 0 of 5.
+`ClientStreamTest.ALatePromiseIsReportedAndKept` and `AShortExpiryDoesNotEndTheWaitForAPredecessor`; three in `sdk-overload.test.js`. The tester's script passed with this fix: 0 of 5.
+Since [O1's fix](o1-cancel-loses-to-earlier-leader.md) it stops in its set-up: a quiet leader answers only shortly before its round, so the script's pause fails that round and no promise is kept.
