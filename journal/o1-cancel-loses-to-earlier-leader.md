@@ -29,4 +29,10 @@ light path too long in 8 of 16 runs, against 0. An earlier leader that is late a
 
 ## Cost
 
-If the next leader does not answer, the pre-confirmation comes up to one block interval later.
+If the next leader does not answer, the pre-confirmation comes later. An independent tester (a model) measured its p99, in one run each on a busy machine:
+
+| Fault | With the fix | 0.4.0 |
+|---|---|---|
+| Links of 200 ms | 260 ms | 7 ms |
+| Links of 40 ms with 3% loss | 130 ms | 5 ms |
+| A pause and a kill | 24 ms | 8 ms |

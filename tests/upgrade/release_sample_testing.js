@@ -54,7 +54,8 @@ export function defineRestartTests(release) {
       const log = await readFile(validator.log_file, "utf8");
       assert.doesNotMatch(log, /\b(error|critical)\b/);
       assert.ok(!(await readMetric(validator, "result_mismatches_total")), log);
-      return (await readMetric(validator, "executed_height")) >= finalHeight;
+      const height = await readMetric(validator, "executed_height");
+      return expected.storedHeight === undefined ? height === finalHeight : height >= finalHeight;
     });
     assert.equal(await readMetric(validator, "result_mismatches_total"), 0);
   });

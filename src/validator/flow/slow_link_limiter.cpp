@@ -18,6 +18,8 @@ constexpr double min_orders_per_second = 20;
 constexpr double growth_per_second = 0.5;
 constexpr double burst_seconds = 0.05;
 constexpr Duration max_unused_duration = 2s;
+// Unequal path delays can pass for a queue for good. A link that is still slow is detected again.
+constexpr Duration max_limited_duration = 20s;
 
 }  // namespace
 
@@ -44,7 +46,10 @@ Duration SlowLinkLimiter::measure_path_delay(const LinkProgress& link) {
 }
 
 std::optional<int64_t> SlowLinkLimiter::update_limit(Duration elapsed, const LinkProgress& link) {
+  limited_duration_ += elapsed;
+  if (limited_duration_ >= max_limited_duration) orders_per_second_.reset();
   if (!orders_per_second_) {
+    limited_duration_ = {};
     if (!detect_slow_link(elapsed, link)) return std::nullopt;
     orders_per_second_ =
         static_cast<double>(link.delivered_count - stall_->first_delivered_count) / (stall_->duration / 1.0s);

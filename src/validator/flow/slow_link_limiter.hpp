@@ -44,6 +44,7 @@ class SlowLinkLimiter {
   std::optional<double> orders_per_second_;
   double admission_limit_ = 0;
   bool is_draining_ = false;
+  Duration limited_duration_{};
   Duration unused_duration_{};  // since the limit was last reached
 };
 

@@ -37,5 +37,14 @@ TEST(SlowLinkLimiter, EndsAfterTheLinkRecoversWhateverItsRoundTrip) {
   }
 }
 
+TEST(SlowLinkLimiter, EndsAlthoughOrdinaryDelaysKeepItDraining) {
+  SlowLinkLimiter limiter;
+  LinkProgress link{.admitted_count = 100, .oldest_age = 1s, .finalized_block_age = 1s};
+  while (!limiter.update_limit(100ms, link)) ASSERT_LT(++link.delivered_count, 10);
+  link.oldest_age = link.finalized_block_age = 200ms;
+  for (Duration now{}; now < 30s; now += 100ms) limiter.update_limit(100ms, link);
+  EXPECT_EQ(limiter.update_limit(100ms, link), std::nullopt);
+}
+
 }  // namespace
 }  // namespace tuvalo::flow
