@@ -8,40 +8,7 @@ namespace {
 using protocol::Height;
 using testing::HasSubstr;
 
-class CheckerTest : public ClusterTest {
- protected:
-  // For ten seconds, some of the light trader's orders reach its ingress five or more blocks after later ones.
-  void delay_orders() {
-    cluster->fabric.edit_conditions(33).filter = [this, held = protocol::Submit(), release_time = Instant()](
-                                                     HostId, uint16_t,
-                                                     net::SharedFrame frame) mutable -> net::SharedFrame {
-      auto message = decode<protocol::TraderMessage>(*frame).value();
-      auto* submit = std::get_if<protocol::Submit>(&message);
-      if (submit == nullptr || cluster->scheduler.get_now() < release_time) return frame;
-      std::swap(*submit, held);
-      release_time = cluster->scheduler.get_now() + 250ms;
-      return submit->envelopes.empty() ? nullptr : std::make_shared<const Bytes>(encode(message));
-    };
-    run_for(10s);
-    cluster->fabric.edit_conditions(33).filter = nullptr;
-  }
-};
-
-TEST_F(CheckerTest, Version2SkipsALateOrderWhosePromiseIsKept) {
-  start({.protocol_version = 2});
-  delay_orders();
-  traders[1].stop_trading();
-  ASSERT_TRUE(wait_until([&] { return traders[1].get_unresolved_count() == 0; }));
-  ASSERT_EQ(cluster->checker.get_violation(), "");
-  traders[1].check_history();
-  EXPECT_THAT(cluster->checker.get_violation(), HasSubstr("kept its promise"));
-}
-
-TEST_F(CheckerTest, Version3ExecutesALateOrderWhosePromiseIsKept) {
-  start();
-  delay_orders();
-  expect_clean_history();
-}
+using CheckerTest = ClusterTest;
 
 TEST_F(CheckerTest, AnEstimatedAgeMayBeTooLowOnlyByTheClockError) {
   start();

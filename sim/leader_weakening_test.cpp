@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/byzantine.hpp"
-#include "sim/trader.hpp"
+#include "sim/cluster_testing.hpp"
 #include "sim/weakening.hpp"
 
 namespace tuvalo::sim {
@@ -57,6 +57,49 @@ INSTANTIATE_TEST_SUITE_P(
                     Trigger{Weakening::altered_witness_counts, {Misbehavior::alter_witnesses}, {}},
                     Trigger{Weakening::old_key_counts, {Misbehavior::seal_with_old_key}, {}, protocol::Height(115)}),
     testing::PrintToStringParamName());
+
+class LateOrderTest : public ClusterTest {
+ protected:
+  // For ten seconds, some of the light trader's orders reach its ingress five or more blocks after later ones.
+  void delay_orders() {
+    cluster->fabric.edit_conditions(33).filter = [this, held = protocol::Submit(), release_time = Instant()](
+                                                     HostId, uint16_t,
+                                                     net::SharedFrame frame) mutable -> net::SharedFrame {
+      auto message = decode<protocol::TraderMessage>(*frame).value();
+      auto* submit = std::get_if<protocol::Submit>(&message);
+      if (submit == nullptr || cluster->scheduler.get_now() < release_time) return frame;
+      std::swap(*submit, held);
+      release_time = cluster->scheduler.get_now() + 250ms;
+      return submit->envelopes.empty() ? nullptr : std::make_shared<const Bytes>(encode(message));
+    };
+    run_for(10s);
+    cluster->fabric.edit_conditions(33).filter = nullptr;
+  }
+};
+
+TEST_F(LateOrderTest, ALeaderThatIgnoresStreamGapsPromisesOneThatIsSkipped) {
+  active_weakening = Weakening::stream_gaps_ignored;
+  start({.protocol_version = 2});
+  delay_orders();
+  active_weakening = Weakening::none;
+  traders[1].stop_trading();
+  ASSERT_TRUE(wait_until([&] { return traders[1].get_unresolved_count() == 0; }));
+  ASSERT_EQ(cluster->checker.get_violation(), "");
+  traders[1].check_history();
+  EXPECT_THAT(cluster->checker.get_violation(), testing::HasSubstr("kept its promise"));
+}
+
+TEST_F(LateOrderTest, Version2SkipsNoneWhosePromiseIsKept) {
+  start({.protocol_version = 2});
+  delay_orders();
+  expect_clean_history();
+}
+
+TEST_F(LateOrderTest, Version3SkipsNoneWhosePromiseIsKept) {
+  start();
+  delay_orders();
+  expect_clean_history();
+}
 
 }  // namespace
 }  // namespace tuvalo::sim

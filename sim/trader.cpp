@@ -104,7 +104,6 @@ void Trader::resolve(const client::OrderRef& order, OrderState state) {
 
 void Trader::on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& preconfirmed) {
   const Promise& promise = preconfirmed->message.promise.promise;
-  refused_ids_.erase(order.id);
   spdlog::debug("order {} is promised for round {} of epoch {}", format_id(order.id), promise.round, promise.epoch);
 }
 
@@ -164,8 +163,7 @@ void Trader::check_history() {
     if (state == OrderState::sent) checker_.fail("P3: order {} of trader {} never ended", format_id(id), host_);
   }
   for (const auto& [id, state] : orders_) {
-    // A client that reports a refusal in place of a promise has told later actions not to wait for the order.
-    if (is_faulty_ || refused_ids_.contains(id)) continue;
+    if (is_faulty_) continue;
     const Checker::Execution* execution = checker_.find_execution(id);
     const bool was_skipped = execution != nullptr && execution->outcome.refusal == Refusal(ActionRefusal::skipped);
     if (state != OrderState::dropped && !was_skipped) continue;

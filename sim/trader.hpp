@@ -42,9 +42,6 @@ class Trader final : client::Listener {
 
   void on_signed(const client::OrderRef& order, const crypto::SignedAction& action) override;
   void on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& preconfirmed) override;
-  void on_refused(const client::OrderRef& order, protocol::AdmissionRefusal /*reason*/) override {
-    refused_ids_.insert(order.id);
-  }
   void on_saved(const client::OrderRef& order, const client::Saved& saved) override;
   void on_dropped(const client::OrderRef& order) override;
   void on_unknown(const client::OrderRef& order, client::UnknownCause cause) override;
@@ -67,7 +64,6 @@ class Trader final : client::Listener {
   protocol::ClientOrderId next_client_order_id_ = 1;
   uint64_t faulty_sequence_ = 1;
   std::map<protocol::OrderId, OrderState> orders_;
-  std::set<protocol::OrderId> refused_ids_;
   std::map<protocol::OrderId, protocol::Height> expiry_heights_;
   protocol::Height last_update_height_;
   size_t saved_count_ = 0;

@@ -59,6 +59,10 @@ function(tuvalo_add_weakened_leader target)
   mutate("if (std::ranges::any_of(items," "if (!WEAK(altered_witness_counts) && std::ranges::any_of(items,")
   add_mutated_source(${target})
 
+  read_source(promises/stream_gaps.cpp)
+  mutate("if (streams == streams_.end())" "if (WEAK(stream_gaps_ignored) || streams == streams_.end())")
+  add_mutated_source(${target})
+
   read_source(promises/entry_tag.cpp)
   mutate("const crypto::OrderEntry& entry) {"
          "const crypto::OrderEntry& original) {

@@ -183,6 +183,7 @@ export class OrderSender {
     for (let start = 0; start < orders.length; start += maxSubmitEnvelopeCount) {
       const sealer = this.getSealer();
       yield orders.slice(start, start + maxSubmitEnvelopeCount).map((order) => {
+        ++order.copyCount;
         if (order.sealed?.keyEpoch === sealer.epoch) return order.sealed;
         const envelope = sealer.sealAction(order.action);
         order.witnessDigest ??= computeWitnessDigest(order.action, envelope);

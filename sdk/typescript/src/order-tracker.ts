@@ -25,6 +25,8 @@ export interface SignedOrder extends SequencedAction {
   /** Set when the order is first sealed. */
   witnessDigest: Uint8Array | undefined;
   sealed: SealedOrder | undefined;
+  /** Of the copies sent to ingresses and leaders. A refusal rules out a promise only if there is one copy. */
+  copyCount: number;
 }
 
 export class OrderTracker {
@@ -105,7 +107,7 @@ export class OrderTracker {
     const signed = this.unresolved.get(id);
     if (signed === undefined || !this.isUnanswered(signed)) return false;
     this.unconfirmedSendTimesMs.delete(id);
-    this.stream.stopWaitingFor(signed.sequence);
+    if (signed.copyCount <= 1) this.stream.stopWaitingFor(signed.sequence);
     signed.order.setAnswer({ state: "refused", reason });
     return true;
   }

@@ -125,6 +125,7 @@ export class SigningQueue {
         isNamedCancel: kind === "namedCancel",
         witnessDigest: undefined,
         sealed: undefined,
+        copyCount: 0,
       };
     });
     try {

@@ -142,6 +142,18 @@ test("an action after a refusal still awaits the one that a leader has promised"
   assert.ok(position.awaitedCount >= 2, `awaitedCount is ${position.awaitedCount}`);
 });
 
+test("a refusal releases later actions only if no other copy may get a promise", () => {
+  const getAwaitedCount = (copyCount) => {
+    const tracker = new OrderTracker(0n, () => {});
+    const sequence = Number(tracker.stream.takePosition(false).sequence);
+    const order = { progress: { state: "sent" }, setAnswer: () => {} };
+    tracker.addOrder({ order, sequence, copyCount, action: { commitment: Uint8Array.of(1) } }, 0);
+    assert.ok(tracker.addRefusal(Uint8Array.of(1), "overloaded"));
+    return tracker.stream.takePosition(false).awaitedCount;
+  };
+  assert.deepEqual([1, 2].map(getAwaitedCount), [0, 1]);
+});
+
 test("an unanswered order is no reason to leave a validator that refuses others", async (context) => {
   const { trader, refuseOrder } = await connectWithoutIngress(context, "light");
   trader.submitOperation(cancelAll, expiryBlocks);

@@ -56,13 +56,14 @@ class OrderApplier final : public ActionExecutor {
       if (state_.replay_window.insert(expiry, order.id, lookup.id_hash)) apply_order(order, lookup.account);
     }
     state_.streams.end_block(*this);
+    effects_.stream_gaps = state_.streams.take_new_gaps();
     state_.replay_window.end_block(height_);
   }
 
   void set_padding(OrderSequence orders) {
     const bool has_orders = !orders.empty() || effects_.block->order_count > 0;
     // From the block that carries an order to the one with its outcome. Its arrival rank may defer it by one.
-    const uint64_t max_outcome_delay_blocks = get_max_stream_wait_blocks(effects_.block->block->version) + 1;
+    constexpr uint64_t max_outcome_delay_blocks = max_stream_wait_blocks + 1;
     if (has_orders && !is_first_version_) state_.last_padded_height = height_ + max_outcome_delay_blocks;
     effects_.may_have_outcomes = has_orders || height_ <= state_.last_padded_height;
   }

@@ -4,6 +4,7 @@
 
 #include "exchange/exchange.hpp"
 #include "execution/opened_block.hpp"
+#include "execution/stream_gap.hpp"
 #include "protocol/account_update.hpp"
 #include "protocol/public_result.hpp"
 
@@ -67,6 +68,7 @@ struct Effects {
   std::vector<RawWithdrawal> withdrawals;
   std::vector<RevokedKey> revoked_keys;
   std::vector<AccountActivity> activities;
+  std::vector<StreamGap> stream_gaps;
   protocol::PublicResult public_result;
   std::optional<protocol::PendingEpoch> pending_epoch;
   std::optional<protocol::EpochInfo> next_epoch;

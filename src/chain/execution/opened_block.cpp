@@ -43,7 +43,7 @@ class BlockOpener {
   BlockOpener(KeyRing keys, std::vector<Epoch> key_epochs)
       : keys_(std::move(keys)), key_epochs_(std::move(key_epochs)) {}
 
-  std::vector<OpenedOrder> open_orders(const VerifiedBatch& entry, ProtocolVersion version) const {
+  std::vector<OpenedOrder> open_orders(const VerifiedBatch& entry) const {
     std::vector<OpenedOrder> orders(entry.batch->body.get_order_count());
     std::vector<bool> is_rejected(orders.size());
     for (const uint16_t index : entry.verdict.invalid_indexes) {
@@ -55,7 +55,7 @@ class BlockOpener {
       if (!decrypted) continue;
       key->forget_batch(entry.batch->header.hash);
       for (size_t i = 0; i < orders.size(); ++i) {
-        if ((*decrypted)[i] && !is_rejected[i]) open_order(*(*decrypted)[i], version, orders[i]);
+        if ((*decrypted)[i] && !is_rejected[i]) open_order(*(*decrypted)[i], orders[i]);
       }
     }
     return orders;
@@ -92,10 +92,8 @@ class BlockOpener {
  private:
   bool is_in_use(Epoch epoch) const { return std::ranges::find(key_epochs_, epoch) != key_epochs_.end(); }
 
-  static void open_order(const DecryptedOrder& decrypted, ProtocolVersion version, OpenedOrder& order) {
-    std::optional<Action> action = decode_action(decrypted.action);
-    const auto* body = action ? std::get_if<AccountAction>(&action->body) : nullptr;
-    if (version < 3 && body != nullptr && body->abandoned != AbandonedActions{}) action.reset();
+  static void open_order(const DecryptedOrder& decrypted, OpenedOrder& order) {
+    const std::optional<Action> action = decode_action(decrypted.action);
     order.is_valid = true;
     order.is_well_formed = action.has_value();
     order.action = action ? *action : Action{decode_expiry(decrypted.action)};
@@ -148,7 +146,7 @@ Result<OpenedBlockPtr, MissingKey> open_block(const FullBlock& block, const Epoc
   const size_t grain = std::max<size_t>(1, block.batches.size() * task_envelope_count / (opened->order_count + 1));
   std::vector<std::vector<OpenedOrder*>> batch_registrations(block.batches.size());
   pool.run_for_each(block.batches.size(), grain, [&](size_t i) {
-    opened->orders[i] = opener.open_orders(block.batches[i], block.block->version);
+    opened->orders[i] = opener.open_orders(block.batches[i]);
     for (OpenedOrder& order : opened->orders[i]) {
       if (std::holds_alternative<Register>(order.action.body)) batch_registrations[i].push_back(&order);
     }

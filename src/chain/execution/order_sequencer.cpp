@@ -45,9 +45,7 @@ SequencedOrders OrderSequencer::sequence_orders(const OpenedBlock& block) {
   for (const std::vector<OpenedOrder>& batch : block.orders) {
     for (const OpenedOrder& order : batch) {
       if (const ArrivalRank rank = *next_rank++; rank == deferred_rank) {
-        // A snapshot does not hold this field, so no node may use it.
-        if (auto* body = std::get_if<protocol::AccountAction>(&deferred_.emplace_back(order).action.body))
-          body->abandoned = {};
+        deferred_.push_back(order);
       } else {
         result.sequence[offsets[rank]++] = &order;
       }

@@ -290,6 +290,7 @@ BlockResultPtr Settler::settle(const Effects& effects, WorkerPool& pool) {
   result->is_snapshot_height = effects.is_snapshot_height;
   result->revoked_keys = effects.revoked_keys;
   result->activities = effects.activities;
+  result->stream_gaps = effects.stream_gaps;
   last_root_ = result->header.hash;
   history_.append(last_root_, &result->history_nodes);
   return result;

@@ -58,6 +58,7 @@ struct BlockResult {
   std::vector<protocol::AccountId> dummy_ids;  // empty in version 1
   std::vector<RevokedKey> revoked_keys;
   std::vector<AccountActivity> activities;  // of each account with an update or a deposit; empty if read from storage
+  std::vector<StreamGap> stream_gaps;       // that this block opened; empty if read from storage
 };
 using BlockResultPtr = std::shared_ptr<const BlockResult>;
 

@@ -128,6 +128,13 @@ Height State::get_latest_update_height(const AccountId& account) const {
   return entry != nullptr ? entry->update_height : Height();
 }
 
+std::vector<StreamGap> State::list_stream_gaps() const {
+  std::vector<StreamGap> gaps;
+  for (exchange::AccountIndex index = 0; index < data_->streams.get_account_count(); ++index)
+    data_->streams.list_gaps(index, data_->accounts[index].id, gaps);
+  return gaps;
+}
+
 std::vector<AccountActivity> State::list_funded_accounts() const {
   std::vector<AccountActivity> accounts;
   for (const AccountId& id : data_->accounts.list_ids()) {

@@ -54,6 +54,7 @@ class State {
   protocol::Height get_latest_update_height(const protocol::AccountId& account) const;
   // Every account that has collateral or was once funded, registered or not. The counts are zero.
   std::vector<AccountActivity> list_funded_accounts() const;
+  std::vector<StreamGap> list_stream_gaps() const;
   const DepositTracker& get_deposits() const;
   // False if `account` has certainly never been credited a deposit of `amount`.
   bool may_have_deposited(const protocol::AccountId& account, protocol::Money amount) const;

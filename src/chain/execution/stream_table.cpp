@@ -33,10 +33,6 @@ void refuse_unless_cancel(const ActionRef& action, ActionRefusal refusal, Action
 
 }  // namespace
 
-uint64_t get_max_stream_wait_blocks(ProtocolVersion version) {
-  return version > 2 ? max_expiry_blocks : max_stream_wait_blocks;
-}
-
 size_t compute_max_stream_count(bool is_account_key, bool is_funded) {
   return (is_funded ? funded_stream_count : unfunded_stream_count) * (is_account_key ? 2 : 1);
 }
@@ -105,7 +101,8 @@ void StreamTable::add_early_action(Stream& stream, const ActionRef& action, Acti
   if (position.awaited_count < UINT16_MAX) {
     advance_stream(action.account, stream, position.sequence - 1 - position.awaited_count, executor);
   }
-  if (action.body.abandoned.mask != 0) close_abandoned_gaps(stream, action, executor);
+  new_gaps_.push_back(
+      {action.body.account, stream.signer, stream.id, is_cancel ? stream.passed_sequence + 1 : position.sequence});
   if (stream.passed_sequence == position.sequence - 1) {
     execute_next(stream, action, false, executor);
     return advance_stream(action.account, stream, position.sequence, executor);
@@ -113,34 +110,15 @@ void StreamTable::add_early_action(Stream& stream, const ActionRef& action, Acti
 
   // Clients report an action as dropped once its expiry height has passed, so it never waits beyond that.
   WaitingAction entry{action.id, action.expiry, action.body,
-                      std::min(height_ + get_max_stream_wait_blocks(version_), action.expiry.height)};
+                      std::min(height_ + max_stream_wait_blocks, action.expiry.height)};
   if (is_cancel) {
     entry.cancel_result = executor.execute_action(action, false);
     entry.deadline = std::max(entry.deadline, height_ + default_expiry_blocks);
   }
   stream.last_height = height_;
-  add_waiting_action(action.account, stream, entry);
-}
-
-void StreamTable::add_waiting_action(AccountIndex account, Stream& stream, const WaitingAction& entry) {
-  stream.waiting.emplace(entry.body.stream.sequence, std::make_shared<const WaitingAction>(entry));
+  stream.waiting.emplace(position.sequence, std::make_shared<const WaitingAction>(entry));
   ++waiting_count_;
-  if (accounts_[account].waiting_count++ == 0) waiting_accounts_.insert(account);
-}
-
-// An abandoned action occupies its sequence like a named cancel that had no effect.
-void StreamTable::close_abandoned_gaps(Stream& stream, const ActionRef& action, ActionExecutor& executor) {
-  const uint64_t own_sequence = action.body.stream.sequence;
-  for (uint32_t mask = action.body.abandoned.mask; mask != 0; mask &= mask - 1) {
-    const uint64_t distance = uint64_t{1} + action.body.abandoned.offset + std::countr_zero(mask);
-    if (distance >= own_sequence - stream.passed_sequence) break;
-    if (stream.waiting.contains(own_sequence - distance)) continue;
-    add_waiting_action(action.account, stream,
-                       {.body = {.stream = {.sequence = own_sequence - distance}},
-                        .deadline = action.expiry.height,
-                        .cancel_result = false});
-  }
-  advance_stream(action.account, stream, stream.passed_sequence, executor);
+  if (accounts_[action.account].waiting_count++ == 0) waiting_accounts_.insert(action.account);
 }
 
 void StreamTable::advance_stream(AccountIndex account, Stream& stream, uint64_t sequence, ActionExecutor& executor) {
@@ -173,7 +151,15 @@ void StreamTable::release_due_actions(AccountIndex account, Height max_deadline,
   }
 }
 
-// Without room, a stream gives up the missing actions rather than those that have arrived.
+void StreamTable::forget_cancels(AccountIndex account) {
+  for (Stream& stream : accounts_[account].streams) {
+    subtract_waiting_count(account, absl::erase_if(stream.waiting, [](const auto& entry) {
+                             return entry.second->cancel_result.has_value();
+                           }));
+  }
+}
+
+// Without room, a stream of version 2 gives up the missing actions rather than those that have arrived.
 void StreamTable::release_excess_actions(ActionExecutor& executor) {
   std::vector<std::pair<size_t, AccountIndex>> loads;
   loads.reserve(waiting_accounts_.size());
@@ -182,8 +168,12 @@ void StreamTable::release_excess_actions(ActionExecutor& executor) {
                        account);
   }
   std::ranges::sort(loads, std::greater());
-  for (auto load = loads.begin(); waiting_count_ > max_waiting_action_count; ++load) {
-    release_due_actions(load->second, Height(UINT64_MAX), executor);
+  for (auto load = loads.begin(); load != loads.end() && waiting_count_ > max_waiting_action_count; ++load) {
+    if (version_ > 2) {
+      forget_cancels(load->second);
+    } else {
+      release_due_actions(load->second, Height(UINT64_MAX), executor);
+    }
   }
 }
 
@@ -199,6 +189,14 @@ void StreamTable::end_block(ActionExecutor& executor) {
   for (size_t account = height_.value % sweep_blocks; account < accounts_.size(); account += sweep_blocks) {
     erase_expired_streams(accounts_[account]);
     accounts_[account].streams.shrink_to_fit();
+  }
+}
+
+void StreamTable::list_gaps(AccountIndex index, const AccountId& account, std::vector<StreamGap>& gaps) const {
+  for (const Stream& stream : accounts_[index].streams) {
+    if (has_expired(stream)) continue;
+    gaps.push_back({account, stream.signer, stream.id,
+                    stream.waiting.empty() ? stream.passed_sequence + 1 : stream.waiting.rbegin()->first});
   }
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "exchange/exchange.hpp"
+#include "execution/stream_gap.hpp"
 #include "protocol/account_update.hpp"
 
 namespace tuvalo::execution {
@@ -16,12 +17,11 @@ namespace tuvalo::execution {
 // Under overload nearly every action follows a refused one, so it holds several full blocks.
 inline constexpr size_t max_waiting_action_count = 131'072;
 
-// From version 3 only its expiry height ends an action's wait, so a predecessor that expires no later is never skipped
-// while a leader can still keep a promise for it.
-uint64_t get_max_stream_wait_blocks(protocol::ProtocolVersion version);
 // The account key may open twice as many streams, so trade keys cannot keep it from revoking them.
 size_t compute_max_stream_count(bool is_account_key, bool is_funded);
 // Past max_waiting_action_count, the accounts with the most waiting actions per unit of weight skip their gaps.
+// From version 3 they only forget their executed cancels, because a skipped action may be promised. The other waiting
+// actions are those of the last max_stream_wait_blocks blocks.
 size_t compute_waiting_weight(bool is_funded, protocol::Money balance);
 
 // An action whose signer was authorized for `account` on arrival.
@@ -54,6 +54,10 @@ class StreamTable {
   void add_action(const ActionRef& action, ActionExecutor& executor);
   // Executes the actions whose wait ends with this block.
   void end_block(ActionExecutor& executor);
+  // The gaps that add_action() has met since the last call.
+  std::vector<StreamGap> take_new_gaps() { return std::exchange(new_gaps_, {}); }
+  // Appends one per stream of the account, which covers all its gaps.
+  void list_gaps(exchange::AccountIndex index, const protocol::AccountId& account, std::vector<StreamGap>& gaps) const;
 
   // Call the first some time before the second, which follows the pointer that the first loads.
   void prefetch_account(exchange::AccountIndex account) const {
@@ -100,18 +104,19 @@ class StreamTable {
   Stream* find_or_open_stream(const ActionRef& action, ActionExecutor& executor);
   void execute_next(Stream& stream, const ActionRef& action, bool has_waited, ActionExecutor& executor);
   void add_early_action(Stream& stream, const ActionRef& action, ActionExecutor& executor);
-  void add_waiting_action(exchange::AccountIndex account, Stream& stream, const WaitingAction& entry);
-  void close_abandoned_gaps(Stream& stream, const ActionRef& action, ActionExecutor& executor);
   // Skips the gaps up to `sequence`, and executes the waiting actions that then follow no gap.
   void advance_stream(exchange::AccountIndex account, Stream& stream, uint64_t sequence, ActionExecutor& executor);
   void release_due_actions(exchange::AccountIndex account, protocol::Height max_deadline, ActionExecutor& executor);
+  void forget_cancels(exchange::AccountIndex account);
   void release_excess_actions(ActionExecutor& executor);
   void subtract_waiting_count(exchange::AccountIndex account, size_t count);
 
   protocol::Height height_;
   std::vector<AccountStreams> accounts_;  // Up to the highest index that has had a stream.
 
-  protocol::ProtocolVersion version_ = 0;  // Of the current block, and not part of the state.
+  // Of the current block, and not part of the state.
+  protocol::ProtocolVersion version_ = 0;
+  std::vector<StreamGap> new_gaps_;
 
   // Derived from `accounts_`.
   std::set<exchange::AccountIndex> waiting_accounts_;

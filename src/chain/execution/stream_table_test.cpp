@@ -1,7 +1,6 @@
 #include "execution/stream_table.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -22,8 +21,6 @@ StreamPosition make_position(uint64_t sequence, bool requires_predecessor = fals
 
 class StreamsTest : public testing::Test {
  protected:
-  explicit StreamsTest(ProtocolVersion version = latest_protocol_version) : chain(make_test_genesis(), version) {}
-
   crypto::SignedAction sign(const AccountOperation& operation, const StreamPosition& position,
                             uint64_t expiry_blocks = max_expiry_blocks) {
     return chain.sign(signer, {{chain.state.get_height() + expiry_blocks, UINT64_MAX},
@@ -31,11 +28,6 @@ class StreamsTest : public testing::Test {
   }
   OrderId submit(const AccountOperation& operation, const StreamPosition& position) {
     return chain.submit(sign(operation, position));
-  }
-  OrderId submit_abandoning(uint64_t sequence, const AbandonedActions& abandoned) {
-    return chain.submit(chain.sign(
-        signer, {chain.get_expiry(),
-                 AccountAction{alice.get_account_id(), make_order(sequence), make_position(sequence), abandoned}}));
   }
   OrderId submit_order(uint64_t sequence) { return submit(make_order(sequence), make_position(sequence)); }
 
@@ -76,60 +68,7 @@ TEST_F(StreamsTest, ACancelAllWaitsForTheOrderThatItOvertook) {
   EXPECT_THAT(update.outcomes, ElementsAre(OrderOutcome{order, 0, {}, 0, 1}, OrderOutcome{cancel_all, 1, {}, 1, 1}));
 }
 
-TEST_F(StreamsTest, AGapStaysOpenUntilItsActionExpires) {
-  const crypto::SignedAction late = sign(make_order(1), make_position(1));
-  const OrderId cancel = submit(CancelOrder{9, 0}, make_position(2));
-  const OrderId successor = submit_order(3);
-  EXPECT_THAT(run_block(), ElementsAre(cancel));
-  while (chain.state.get_height() + 1 < decode_expiry(late.action).height) ASSERT_THAT(run_block(), IsEmpty());
-  chain.state = decode<State>(encode(chain.state)).value();
-  const OrderId order = chain.submit(late);
-  EXPECT_THAT(run_block(), ElementsAre(order, successor));
-  EXPECT_EQ(get_view().open_orders.size(), 2);
-}
-
-class Version2StreamsTest : public StreamsTest {
- protected:
-  Version2StreamsTest() : StreamsTest(2) {}
-};
-
-TEST_F(StreamsTest, KnownIssueO5AnActionBehindALostOneWaitsPastItsExpiryTime) {
-  const Expiry expiry{chain.state.get_height() + max_expiry_blocks, chain.time_ms + 1'000};
-  const OrderId order = chain.submit(
-      chain.sign(signer, {expiry, AccountAction{alice.get_account_id(), make_order(2), make_position(2)}}));
-  chain.run_blocks(max_expiry_blocks);
-  const std::string outcome = chain.get_outcomes(order);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "ok") << "O5: " << outcome, "O5: expired");
-}
-
-TEST_F(StreamsTest, AnActionGivesUpExactlyThoseThatItNames) {
-  const OrderId third = submit_order(3);
-  const OrderId sixth = submit_abandoning(6, {1, 0b101});
-  EXPECT_THAT(run_block(), IsEmpty());
-  chain.state = decode<State>(encode(chain.state)).value();
-  const OrderId first = submit_order(1);
-  EXPECT_THAT(run_block(), ElementsAre(first, third));
-  EXPECT_EQ(chain.run_order(submit_order(4)), "skipped");
-  const OrderId fifth = submit_order(5);
-  EXPECT_THAT(run_block(), ElementsAre(fifth, sixth));
-}
-
-TEST_F(StreamsTest, ADeferredActionContinuesIdenticallyFromASnapshot) {
-  submit_abandoning(2, {0, 1});
-  chain.arrival_ranks.carried.append(deferred_rank);
-  chain.run_block();
-  State loaded = decode<State>(encode(chain.state)).value();
-  chain.run_block();
-  loaded.apply(open_block(chain.blocks.back(), loaded.get_cursor(), chain.keys, chain.pool).value());
-  EXPECT_EQ(encode(loaded), encode(chain.state));
-}
-
-TEST_F(Version2StreamsTest, AnActionThatNamesAbandonedOnesIsMalformed) {
-  EXPECT_EQ(chain.run_order(submit_abandoning(2, {0, 1})), "malformed_action");
-  EXPECT_EQ(chain.run_order(submit_abandoning(1, {1, 0})), "malformed_action");
-}
-
-TEST_F(Version2StreamsTest, AGapIsSkippedAfterThreeBlocksAndStaysSkippedUntilItsActionExpires) {
+TEST_F(StreamsTest, AGapIsSkippedAfterThreeBlocksAndStaysSkippedUntilItsActionExpires) {
   const crypto::SignedAction late = sign(make_order(1), make_position(1));
   const OrderId cancel_all = submit(CancelAll{}, make_position(2));
   for (uint64_t block = 0; block < max_stream_wait_blocks; ++block) EXPECT_THAT(run_block(), IsEmpty());
@@ -207,7 +146,7 @@ TEST_F(StreamsTest, RevokingAKeyStopsItsWaitingActions) {
   use_trade_key();
   const OrderId waiting = submit_order(2);
   chain.submit(alice, RevokeKey{signer.get_public_key()});
-  chain.run_blocks(max_expiry_blocks);
+  chain.run_blocks(max_stream_wait_blocks + 1);
   EXPECT_EQ(chain.get_outcomes(waiting), "unauthorized_key");
 }
 
@@ -248,7 +187,7 @@ TEST_F(StreamsTest, OutputCountsDoNotShowWhetherAnActionWaited) {
   for (const uint64_t sequence : {1, 3}) {
     chain.run_blocks(10);
     submit_order(sequence);
-    for (uint64_t block = 0; block <= max_expiry_blocks; ++block) EXPECT_EQ(chain.run_block().outputs.size(), 32);
+    for (uint64_t block = 0; block <= max_stream_wait_blocks; ++block) EXPECT_EQ(chain.run_block().outputs.size(), 32);
   }
 }
 
@@ -282,14 +221,14 @@ class RecordingExecutor : public ActionExecutor {
   std::vector<ActionRefusal> refusals;
 };
 
-void check_full_table(ProtocolVersion version, Height release_height) {
+TEST(StreamTable, AFullTableSkipsTheGapsOfTheLeastBackedAccountAndLosesNoAction) {
   constexpr uint64_t last_sequence = max_waiting_action_count / 2 + 1;
   StreamTable table;
   RecordingExecutor executor;
   const auto add_action = [&](exchange::AccountIndex account, uint64_t sequence) {
     table.add_action({account, {}, {}, {Height(10), UINT64_MAX}, {{}, CancelAll{}, make_position(sequence)}}, executor);
   };
-  table.begin_block(Height(1), version);
+  table.begin_block(Height(1), 2);
   for (uint64_t sequence = 2; sequence <= last_sequence; ++sequence) {
     for (const exchange::AccountIndex account : {0, 1}) add_action(account, sequence);
   }
@@ -297,7 +236,7 @@ void check_full_table(ProtocolVersion version, Height release_height) {
   EXPECT_THAT(executor.sequences, IsEmpty());
 
   table = decode<StreamTable>(encode(table)).value();
-  table.begin_block(Height(2), version);
+  table.begin_block(Height(2), 2);
   for (uint64_t sequence = 2; sequence <= 6; ++sequence) add_action(2, sequence);
   add_action(3, 2);
   table.end_block(executor);
@@ -305,12 +244,12 @@ void check_full_table(ProtocolVersion version, Height release_height) {
   EXPECT_THAT(executor.sequences[3], IsEmpty());
   EXPECT_LE(table.get_waiting_count(), max_waiting_action_count);
 
-  table.begin_block(Height(3), version);
+  table.begin_block(Height(3), 2);
   add_action(2, 1);
   add_action(0, 1);
   EXPECT_THAT(executor.refusals, ElementsAre(ActionRefusal::skipped));
 
-  table.begin_block(release_height, version);
+  table.begin_block(Height(2 + max_stream_wait_blocks), 2);
   table.end_block(executor);
   EXPECT_THAT(executor.sequences[3], ElementsAre(2));
   EXPECT_EQ(executor.sequences[0].size(), last_sequence);
@@ -318,23 +257,45 @@ void check_full_table(ProtocolVersion version, Height release_height) {
   for (const auto& [account, sequences] : executor.sequences) EXPECT_TRUE(std::ranges::is_sorted(sequences));
 }
 
-TEST(StreamTable, AFullTableSkipsTheGapsOfTheLeastBackedAccountAndLosesNoAction) {
-  check_full_table(2, Height(2 + max_stream_wait_blocks));
-  check_full_table(3, Height(10));
-}
-
-TEST(StreamTable, KnownIssueK1AFullTableSkipsAnActionThatIsStillAwaited) {
+TEST(StreamTable, AFullTableOfVersion3ForgetsCancelsAndSkipsNoGap) {
   StreamTable table;
   RecordingExecutor executor;
-  const auto add_action = [&](uint64_t sequence) {
-    table.add_action({0, {}, {}, {Height(10), UINT64_MAX}, {{}, CancelAll{}, make_position(sequence)}}, executor);
+  const auto add_action = [&](exchange::AccountIndex account, const TradingAction& action, uint64_t sequence) {
+    table.add_action({account, {}, {}, {Height(10), UINT64_MAX}, {{}, action, make_position(sequence)}}, executor);
   };
-  table.begin_block(Height(1), latest_protocol_version);
-  for (uint64_t sequence = 2; sequence <= max_waiting_action_count + 2; ++sequence) add_action(sequence);
+  table.begin_block(Height(1), 3);
+  for (uint64_t sequence = 2; sequence <= max_waiting_action_count + 2; ++sequence)
+    add_action(0, CancelAll{}, sequence);
+  add_action(1, CancelOrder{}, 2);
   table.end_block(executor);
-  table.begin_block(Height(2), latest_protocol_version);
-  add_action(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(executor.refusals, IsEmpty()) << "K1: skipped before its expiry", "K1: ");
+  EXPECT_EQ(table.get_waiting_count(), max_waiting_action_count + 1);
+  table.begin_block(Height(2), 3);
+  add_action(0, CancelAll{}, 1);
+  EXPECT_THAT(executor.refusals, IsEmpty());
+  EXPECT_EQ(executor.sequences[0].size(), max_waiting_action_count + 2);
+}
+
+TEST_F(StreamsTest, AnActionBehindALostOneExecutesBeforeItsExpiryTime) {
+  const Expiry expiry{chain.state.get_height() + max_expiry_blocks, chain.time_ms + 1'000};
+  const OrderId order = chain.submit(
+      chain.sign(signer, {expiry, AccountAction{alice.get_account_id(), make_order(2), make_position(2)}}));
+  chain.run_blocks(max_expiry_blocks);
+  EXPECT_EQ(chain.get_outcomes(order), "ok");
+}
+
+TEST_F(StreamsTest, AResultAndTheStateListTheGaps) {
+  const auto make_gap = [&](uint64_t end_sequence) {
+    return StreamGap{alice.get_account_id(), signer.get_public_key(), make_position(1).id, end_sequence};
+  };
+  submit_order(1);
+  EXPECT_THAT(chain.run_block().stream_gaps, IsEmpty());
+  submit(CancelOrder{9, 0}, make_position(3));
+  EXPECT_THAT(chain.run_block().stream_gaps, ElementsAre(make_gap(2)));
+  submit_order(4);
+  EXPECT_THAT(chain.run_block().stream_gaps, ElementsAre(make_gap(4)));
+  EXPECT_THAT(decode<State>(encode(chain.state))->list_stream_gaps(), ElementsAre(make_gap(4)));
+  chain.run_blocks(max_stream_wait_blocks);
+  EXPECT_THAT(chain.state.list_stream_gaps(), ElementsAre(make_gap(5)));
 }
 
 // Copies of three streams' actions are lost, duplicated and delayed at random.

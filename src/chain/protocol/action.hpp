@@ -47,8 +47,7 @@ struct Withdraw {
 // Only the account key may sign anything but a TradingAction.
 using AccountOperation = std::variant<TradingAction, AuthorizeKey, RevokeKey, Withdraw>;
 
-// In protocol version 2, an action after a gap in its stream executes at most this many blocks after the one that
-// carries it. In later versions it waits until its expiry height.
+// An action after a gap in its stream executes at most this many blocks after the one that carries it.
 inline constexpr uint64_t max_stream_wait_blocks = 3;
 
 // A stream is an account, a signer and a random id that a client draws when it starts. Its actions execute in ascending
@@ -65,21 +64,10 @@ struct StreamPosition {
   bool operator==(const StreamPosition&) const = default;
 };
 
-// Earlier actions of a stream that its client has given up, although it still awaits older ones. Bit i of `mask` names
-// the action that lies `offset` + i + 1 before this one.
-struct AbandonedActions {
-  uint8_t offset = 0;
-  uint32_t mask = 0;
-  TUVALO_FIELDS(offset, mask)
-  bool operator==(const AbandonedActions&) const = default;
-};
-
 struct AccountAction {
   AccountId account{};
   AccountOperation operation;
   StreamPosition stream{};  // All zero in protocol version 1, where these bytes are padding.
-  // Padding before protocol version 3. Only encode_action() writes it, because no state keeps it.
-  AbandonedActions abandoned{};
   TUVALO_FIELDS(account, operation, stream)
   bool operator==(const AccountAction&) const = default;
 };

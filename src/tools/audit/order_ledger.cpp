@@ -100,7 +100,6 @@ void OrderLedger::check_update_link(const UpdateRecord& record) {
 void OrderLedger::add_block(const CertifiedBlock& block, const HeightRecords& records, BlockOrders& orders) {
   const Block& header = block.result.block;
   height_ = header.height;
-  version_ = header.get_version();
   preconfirmations_.add_block(header);
   add_orders(records);
   if (height_ % expired_generation_blocks == 0) {
@@ -126,7 +125,7 @@ void OrderLedger::add_block(const CertifiedBlock& block, const HeightRecords& re
     const OrderRecord& record = order->record;
     orders.executed.push_back({outcome->position, record.trader, record.id, record.expiry_time_ms, record.action,
                                outcome->refusal, records.run.last_height, order->arrival});
-    streams_.add_executed_order(record, height_, version_, orders.executed.back());
+    streams_.add_executed_order(record, height_, orders.executed.back());
     order->may_have_waited = orders.executed.back().may_have_waited;
   }
 }
@@ -135,7 +134,7 @@ void OrderLedger::check_resolution(const Order& order) {
   const OrderRecord& record = order.record;
   const Height executed_height = std::max(order.arrival.height, order.outcome_height);
   // Without the bodies, the outcome gives a lower bound. An order may be deferred by one block before it waits.
-  const Height max_execution_delay_blocks = (order.may_have_waited ? get_max_wait_blocks(version_) : 0) + 1;
+  const Height max_execution_delay_blocks = (order.may_have_waited ? max_wait_blocks : 0) + 1;
   const Height carried_height =
       order.carried_height != 0 || order.outcome_height == 0
           ? order.carried_height

@@ -54,7 +54,6 @@ class OrderLedger {
 
   Findings& findings_;
   Height height_ = 0;
-  int version_ = 0;
   Height pruned_height_ = 0;  // The last whose bodies no node holds.
   std::map<Height, std::deque<Order>> orders_by_expiry_;
   boost::unordered_flat_map<Hash, Order*, IdHash> orders_by_id_;

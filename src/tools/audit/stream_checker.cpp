@@ -17,8 +17,6 @@ uint64_t get_sequence(const OrderRecord& record) {
 
 }  // namespace
 
-Height get_max_wait_blocks(int version) { return version > 2 ? max_expiry_blocks : 3; }
-
 void StreamChecker::add_sent_order(const OrderRecord& record) {
   if (record.stream.sequence <= record.stream.awaited_count || record.stream.awaited_count == UINT16_MAX) return;
   uint64_t& sequence = get_stream(record).abandoned_sequence;
@@ -31,14 +29,12 @@ bool StreamChecker::can_skip(const OrderRecord& record) {
          record.stream.sequence <= std::max(stream.executed_sequence, stream.abandoned_sequence);
 }
 
-void StreamChecker::add_executed_order(const OrderRecord& record, Height height, int version, ExecutedOrder& order) {
+void StreamChecker::add_executed_order(const OrderRecord& record, Height height, ExecutedOrder& order) {
   const Arrival block_end{height, UINT32_MAX};
   const uint64_t sequence = get_sequence(record);
   order.deadline = order.arrival.height == 0 ? block_end : order.arrival;
   if (order.reported_refusal == Refusal(ActionRefusal::skipped)) {
-    const bool is_abandoned =
-        version > 2 && record.refusal && !record.preconfirmation && !is_named_cancel(record.action);
-    if (can_skip(record) || is_abandoned) return;
+    if (can_skip(record)) return;
     return findings_.add_violation(Promise::determinism,
                                    "action {} of trader {} was skipped at height {} without cause", sequence,
                                    record.trader, height);
@@ -62,7 +58,7 @@ void StreamChecker::add_executed_order(const OrderRecord& record, Height height,
   }
   if (is_ordered) stream.executed_sequence = std::max(stream.executed_sequence, sequence);
   if (order.arrival.height != 0 &&
-      (order.deadline.height < height || order.arrival.height + get_max_wait_blocks(version) < height)) {
+      (order.deadline.height < height || order.arrival.height + max_wait_blocks < height)) {
     findings_.add_violation(Promise::determinism,
                             "action {} of trader {} arrived at height {}, but waited until height {}", sequence,
                             record.trader, order.arrival.height, height);

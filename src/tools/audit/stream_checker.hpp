@@ -31,7 +31,7 @@ struct ExecutedOrder {
 };
 
 // Of an action after a gap. Its expiry height ends the wait too.
-Height get_max_wait_blocks(int version);
+inline constexpr Height max_wait_blocks = 3;
 
 // One object follows one history.
 class StreamChecker {
@@ -41,7 +41,7 @@ class StreamChecker {
   // Takes every order before the first height at which it may execute.
   void add_sent_order(const OrderRecord& record);
   // Takes the orders in execution order, and sets `order.deadline`.
-  void add_executed_order(const OrderRecord& record, Height height, int version, ExecutedOrder& order);
+  void add_executed_order(const OrderRecord& record, Height height, ExecutedOrder& order);
   // Whether the stream has gone on without the action, or its client has asked it to.
   bool can_skip(const OrderRecord& record);
 

@@ -14,7 +14,7 @@ struct Streams : testing::Test {
   }
   void execute_order(const OrderRecord& record, Arrival arrival, Height height, std::optional<Refusal> refusal = {}) {
     checker.add_sent_order(record);
-    checker.add_executed_order(record, height, 2,
+    checker.add_executed_order(record, height,
                                orders.emplace_back(ExecutedOrder{.reported_refusal = refusal, .arrival = arrival}));
   }
   std::vector<std::string> collect_messages() {

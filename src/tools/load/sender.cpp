@@ -16,7 +16,6 @@ constexpr size_t max_orders_per_task = 256;
 struct Sender::Chunk {
   struct Order {
     protocol::Expiry expiry;
-    protocol::AbandonedActions abandoned;
     protocol::StreamPosition stream;
     crypto::SignedAction signed_action;
     protocol::OrderId id{};
@@ -93,7 +92,6 @@ void Sender::start_signing(const std::shared_ptr<Chunk>& chunk) {
     protocol::AccountAction body{trader.account, chunk->actions[index].action};
     client.assign_stream_position(body, order.expiry);
     order.stream = body.stream;
-    order.abandoned = body.abandoned;
   }
   context_.signing_pool.post([this, chunk] { sign_chunk(*chunk); });
   chunks_.push_back(chunk);
@@ -107,8 +105,8 @@ void Sender::sign_chunk(Chunk& chunk) {
   for (size_t index = 0; index < chunk.actions.size(); ++index) {
     const auto& [trader, intended_time, action] = chunk.actions[index];
     Chunk::Order& order = chunk.orders[index];
-    const auto bytes = protocol::encode_action(
-        {order.expiry, protocol::AccountAction{trader->account, action, order.stream, order.abandoned}});
+    const auto bytes =
+        protocol::encode_action({order.expiry, protocol::AccountAction{trader->account, action, order.stream}});
     order.signed_action = {.action = bytes, .signer = trader->key.get_public_key(), .salt = salts.generate_bytes<16>()};
     order.id = crypto::compute_commitment(chain_id, order.signed_action);
     batch.add(trader->key, order.id, order.signed_action.signature);

@@ -1,7 +1,6 @@
 #include "client/action_stream.hpp"
 
 #include <algorithm>
-#include <ranges>
 
 namespace tuvalo::client {
 
@@ -13,25 +12,12 @@ protocol::StreamPosition ActionStream::take_position(bool requires_predecessor) 
   return {id_, sequence, is_conditional, awaited_count};
 }
 
-void ActionStream::assign_position(protocol::AccountAction& action, protocol::Expiry& expiry, bool requires_predecessor,
-                                   protocol::ProtocolVersion version) {
+void ActionStream::assign_position(protocol::AccountAction& action, protocol::Expiry& expiry,
+                                   bool requires_predecessor) {
   action.stream = take_position(requires_predecessor);
-  if (version > 2) action.abandoned = list_abandoned_actions();
   if (action.stream.awaited_count == 0) awaited_expiry_height_ = {};
   if (!protocol::is_named_cancel(action.operation))
     expiry.height = awaited_expiry_height_ = std::max(expiry.height, awaited_expiry_height_);
-}
-
-protocol::AbandonedActions ActionStream::list_abandoned_actions() const {
-  if (unawaited_sequences_.empty()) return {};
-  const uint64_t newest = *unawaited_sequences_.rbegin();
-  if (last_sequence_ - 1 - newest > UINT8_MAX) return {};
-  protocol::AbandonedActions abandoned{static_cast<uint8_t>(last_sequence_ - 1 - newest)};
-  for (const uint64_t sequence : std::views::reverse(unawaited_sequences_)) {
-    if (newest - sequence >= 8 * sizeof abandoned.mask) break;
-    abandoned.mask |= 1U << (newest - sequence);
-  }
-  return abandoned;
 }
 
 bool ActionStream::record_submission(uint64_t sequence) {

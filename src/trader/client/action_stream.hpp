@@ -15,8 +15,7 @@ class ActionStream {
   uint64_t get_id() const { return id_; }
   protocol::StreamPosition take_position(bool requires_predecessor);
   // As Client::assign_stream_position().
-  void assign_position(protocol::AccountAction& action, protocol::Expiry& expiry, bool requires_predecessor,
-                       protocol::ProtocolVersion version);
+  void assign_position(protocol::AccountAction& action, protocol::Expiry& expiry, bool requires_predecessor);
   // Returns false unless `sequence` was taken and is above every one submitted so far.
   bool record_submission(uint64_t sequence);
 
@@ -29,9 +28,6 @@ class ActionStream {
   bool is_skipped(uint64_t sequence) const { return sequence != 0 && sequence < passed_sequence_; }
 
  private:
-  // The newest that the action at `last_sequence_` can name.
-  protocol::AbandonedActions list_abandoned_actions() const;
-
   uint64_t id_ = 0;
   uint64_t last_sequence_ = 0;
   uint64_t submitted_sequence_ = 0;

@@ -83,18 +83,6 @@ TEST_F(ClientStreamTest, AnActionAwaitsAPreconfirmedOneThatPrecedesARefusedOne) 
   EXPECT_EQ(submit_and_get_position().awaited_count, 2);
 }
 
-TEST(ActionStream, NamesTheRefusedActionsBehindAnAwaitedOneFromVersion3) {
-  ActionStream stream(7);
-  for (int count = 0; count < 5; ++count) stream.take_position(false);
-  for (const uint64_t sequence : {2, 4}) stream.stop_waiting_for(sequence);
-  protocol::AccountAction action;
-  protocol::Expiry expiry;
-  stream.assign_position(action, expiry, false, 2);
-  EXPECT_EQ(action.abandoned, protocol::AbandonedActions{});
-  stream.assign_position(action, expiry, false, 3);
-  EXPECT_EQ(action.abandoned, (protocol::AbandonedActions{2, 0b101}));
-}
-
 TEST_F(ClientStreamTest, ALatePromiseIsReportedAndKept) {
   intercept_messages<protocol::Preconfirmation>(chain, 1, [](const auto& /*message*/) { return false; });
   const protocol::OrderId first = submit_and_lose(protocol::PlaceOrder{});

@@ -169,6 +169,21 @@ TEST_F(DirectPathTest, WithoutCreditTheClientGoesThroughItsValidator) {
   EXPECT_EQ(trader.measure_preconfirmation(account), 8ms);
 }
 
+TEST_F(DirectPathTest, ARefusedActionThatALeaderMayPromiseIsStillAwaited) {
+  become_direct();
+  ASSERT_TRUE(trader.wait_until_resolved());
+  chain.validators[0].free_counts = {};
+  chain.validators[0].send_grant();
+  for (size_t index = 0; index < chain.validators.size(); ++index)
+    chain.validators[index].ingress->set_reservation(std::nullopt);
+  trader.submit(account);
+  ASSERT_TRUE(chain.loop.run_until([&] { return !trader.refusals.empty(); }));
+  trader.submit(account);
+  chain.loop.run_for(5ms);
+  const protocol::Action action = protocol::decode_action(trader.signed_actions.back().action.action).value();
+  EXPECT_EQ(std::get<protocol::AccountAction>(action.body).stream.awaited_count, 1);
+}
+
 TEST_F(DirectPathTest, AMoveWorksAroundAnEpochChange) {
   become_direct();
   chain.is_epoch_ending = true;

@@ -32,6 +32,8 @@ struct Order {
   bool is_sent = false;
   bool is_on_old_connection = false;  // It was last sent before the client's latest move.
   bool has_left = false;
+  // It has gone to a leader, or left twice. So a refusal does not rule out a promise.
+  bool has_several_copies = false;
   bool is_preconfirmed = false;
   bool is_refused = false;
   bool is_resolved = false;

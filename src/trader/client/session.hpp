@@ -120,7 +120,6 @@ class Session final : public Client,
 
   bool is_poll_posted_ = false;
   Instant timer_deadline_ = Instant::max();
-  protocol::ProtocolVersion sealer_version_ = 0;  // Of the epoch whose key seals new orders.
   ClientState state_ = ClientState::connecting;
   Instant status_time_;
   std::optional<Duration> sample_clock_offset_;  // Context::get_wall_clock_offset() at the last age sample.

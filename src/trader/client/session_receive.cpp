@@ -159,7 +159,7 @@ Result<> Session::handle(Link& link, const protocol::Refusals& refusals) {
   for (const auto& [id, reason] : refusals.orders) {
     Order* order = orders_.find(id);
     if (order == nullptr || order->is_preconfirmed || std::exchange(order->is_refused, true)) continue;
-    context_.accounts[order->account].actions.stop_waiting_for(order->sequence);
+    if (!order->has_several_copies) context_.accounts[order->account].actions.stop_waiting_for(order->sequence);
     monitor_.on_refusal(context_.get_now());
     context_.get_listener().on_refused(make_ref(*order), reason);
   }

@@ -38,7 +38,6 @@ Result<> Session::prepare_sealer(protocol::Epoch epoch) {
   sealer_ = TUVALO_TRY(crypto::EnvelopeSealer::create(verifier.get_chain_id(), epoch.value, *keys,
                                                       verifier.get_genesis()->proof_iteration_count,
                                                       context_.environment.random));
-  sealer_version_ = verifier.find_committee(epoch)->get_version();
   sealer_start_height_ = context_.head.get_height();
   return {};
 }
@@ -102,6 +101,7 @@ void Session::send_orders() {
 void Session::seal_new_orders(OrderPacket& packet, std::vector<crypto::Envelope>& envelopes) {
   const protocol::Height height = context_.head.get_height();
   const Instant now = context_.get_now();
+  const bool is_direct = uses_direct_path();
   envelopes.reserve(std::min(orders_.get_unsent_count(), protocol::max_submit_envelope_count));
   packet.orders.reserve(envelopes.capacity());
   while (Order* order = orders_.find_next_to_send(height)) {
@@ -111,6 +111,7 @@ void Session::seal_new_orders(OrderPacket& packet, std::vector<crypto::Envelope>
     if (packet.accounts.empty() || packet.accounts.back() != order->account) packet.accounts.push_back(order->account);
     order->witness_digest = crypto::compute_witness_digest(order->id, order->action.signature, order->proof);
     const bool has_left = order->has_left;
+    order->has_several_copies = has_left || is_direct;
     orders_.mark_sent(protocol::Epoch(sealer_->get_key_epoch()), now);
     // The listener may submit, which moves the order.
     if (!has_left) context_.get_listener().on_signed(make_ref(*order), crypto::SignedAction(order->action));
@@ -142,7 +143,8 @@ void Session::request_promises(OrderPacket& new_orders, uint64_t first_new_numbe
 void Session::repeat_request(Link& link, const PromiseRouter::Request& request) {
   OrderPacket packet;
   for (uint64_t number = request.begin; number < request.end; ++number) {
-    if (const Order* order = orders_.find_unanswered(number, context_.head.get_height())) {
+    if (Order* order = orders_.find_unanswered(number, context_.head.get_height())) {
+      order->has_several_copies = true;
       packet.orders.emplace_back(order->action, order->proof);
       packet.accounts.push_back(order->account);
     }

@@ -91,7 +91,7 @@ std::optional<protocol::StreamPosition> Session::take_stream_position(const Acco
 bool Session::assign_stream_position(protocol::AccountAction& action, protocol::Expiry& expiry,
                                      bool requires_predecessor) {
   const std::optional<AccountIndex> index = context_.find_account_index(action.account);
-  if (index) context_.accounts[*index].actions.assign_position(action, expiry, requires_predecessor, sealer_version_);
+  if (index) context_.accounts[*index].actions.assign_position(action, expiry, requires_predecessor);
   return index.has_value();
 }
 
@@ -125,8 +125,7 @@ SubmitResult Session::submit_body(const AccountId& account, protocol::ActionBody
   const Duration wait = assumed_signing_time * static_cast<int64_t>(orders_.get_unsent_count());
   protocol::Action action{*get_expiry(options.expiry_blocks + wait / block_interval_), body};
   if (auto* account_action = std::get_if<protocol::AccountAction>(&action.body))
-    context_.accounts[*index].actions.assign_position(*account_action, action.expiry, options.requires_predecessor,
-                                                      sealer_version_);
+    context_.accounts[*index].actions.assign_position(*account_action, action.expiry, options.requires_predecessor);
   const crypto::SignedAction unsigned_action{
       .action = protocol::encode_action(action),
       .signer = context_.accounts[*index].key.get_public_key(),

@@ -57,9 +57,18 @@ void Auditor::check_single_signature(std::string_view type, ValidatorIndex signe
   }
 }
 
+void Auditor::limit_height(Epoch epoch, Round round, Height max_height) {
+  Height& lowest = max_heights_.try_emplace({epoch, round}, max_height).first->second;
+  lowest = std::min(lowest, max_height);
+}
+
 void Auditor::on_finalized(const BlockPtr& newest) {
   for (BlockPtr block = newest; block; block = find_block(block->get_parent_hash())) {
     if (block->is_epoch_tail) continue;
+    const auto max_height = max_heights_.find({block->epoch, block->round});
+    if (max_height != max_heights_.end() && block->height > max_height->second)
+      report(
+          fmt::format("block {} is above the height {} that its leader expected", block->height, max_height->second));
     const auto [entry, is_new] = finalized_.try_emplace(block->height, block);
     if (entry->second->hash != block->hash) report(fmt::format("fork at height {}", block->height));
     if (!is_new) return;

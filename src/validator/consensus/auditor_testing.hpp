@@ -14,6 +14,8 @@ class Auditor {
   void add_committee(const CommitteePtr& committee) { committees_.try_emplace(committee->get_epoch(), committee); }
   void add_block(const BlockPtr& block);
   void on_message(ValidatorIndex sender, bool is_honest, const Message& message);
+  // An honest leader relies on this bound for its promises.
+  void limit_height(Epoch epoch, Round round, Height max_height);
   void on_finalized(const BlockPtr& block);
   // Keeps the first violation.
   void report(std::string violation);
@@ -41,6 +43,7 @@ class Auditor {
   std::map<std::tuple<std::string_view, ValidatorIndex, Epoch, Round>, Hash> signed_hashes_;
   std::vector<QuorumCertificate> quorum_certificates_;
   std::map<Height, BlockPtr> finalized_;
+  std::map<std::pair<Epoch, Round>, Height> max_heights_;
   std::string violation_;
 };
 

@@ -86,6 +86,8 @@ std::vector<LeaderSlot> Consensus::get_upcoming_leaders(size_t count) const {
   return replica_->get_upcoming_leaders(count);
 }
 
+Height Consensus::compute_max_height(Round round) const { return replica_->compute_max_height(round); }
+
 std::optional<Round> Consensus::get_promise_round() const { return replica_->get_promise_round(); }
 
 std::optional<Instant> Consensus::get_next_proposal_time() const {
@@ -108,6 +110,16 @@ std::optional<ValidatorIndex> Consensus::get_own_index() const { return replica_
 LeaderSlot Consensus::get_current_slot() const {
   const Round round = replica_->get_round();
   return {round, replica_->get_committee().get_leader(round), replica_->pacemaker_.get_proposal_time()};
+}
+
+std::vector<BlockPtr> Consensus::list_certified_blocks() const {
+  std::vector<BlockPtr> blocks;
+  const BlockTree& tree = replica_->tree_;
+  for (BlockPtr block = tree.find(replica_->epoch_->highest.qc.statement.block_hash);
+       block && block->height > get_finalized_block()->height; block = tree.find(block->get_parent_hash())) {
+    blocks.push_back(block);
+  }
+  return blocks;
 }
 
 const BlockPtr& Consensus::get_finalized_block() const { return replica_->finalizer_.get_newest_block(); }

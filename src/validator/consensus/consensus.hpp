@@ -83,6 +83,8 @@ class Consensus {
   std::vector<LeaderSlot> get_upcoming_leaders(size_t count) const;
   // The round for which this validator may sign promises now: its next one, if it is among the next few live leaders.
   std::optional<Round> get_promise_round() const;
+  // No block of `round`, which must not have ended, can become final above this height.
+  Height compute_max_height(Round round) const;
   // When the current round's leader is expected to propose. Absent once it has.
   std::optional<Instant> get_next_proposal_time() const;
 
@@ -99,6 +101,8 @@ class Consensus {
   LeaderSlot get_current_slot() const;
   // The newest block known to be final. BlockFinalized may trail it while ancestors are fetched.
   const BlockPtr& get_finalized_block() const;
+  // The highest certified block and its ancestors above the finalized height, as far as they are held.
+  std::vector<BlockPtr> list_certified_blocks() const;
   // True for a member that has passed the restart rule and whose execution keeps up with finality.
   bool is_voting() const;
   // Whether a safety record that no peer has contradicted is synced, so that this validator could help to end a halt.

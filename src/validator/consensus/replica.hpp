@@ -133,6 +133,7 @@ class Replica {
   bool should_skip_leader() const;
   std::vector<LeaderSlot> get_upcoming_leaders(size_t count) const;
   std::optional<Round> get_promise_round() const;
+  Height compute_max_height(Round round) const;
   Progress get_progress() const;
   std::optional<Height> find_max_certified_height() const;
 

@@ -286,6 +286,19 @@ std::vector<LeaderSlot> Replica::get_upcoming_leaders(size_t count) const {
   return slots;
 }
 
+Height Replica::compute_max_height(Round round) const {
+  const auto& [qc, tc] = epoch_->highest;
+  const BlockPtr block = tree_.find(qc.statement.block_hash);
+  if (!block)
+    return finalizer_.get_newest_block()->height + (round.value - std::min(round, get_finalized_round()).value);
+  if (!tc) return block->height + (round.value - qc.statement.round.value);
+  // Above the highest QC that a timeout certificate names, a chain has at most one block up to that certificate's
+  // round. A second one would have shown a quorum the QC of the first.
+  const uint64_t unknown_count =
+      std::max(tc->get_highest_qc_round(), qc.statement.round).value - qc.statement.round.value;
+  return block->height + unknown_count + 1 + (round.value - tc->round.value);
+}
+
 std::optional<Round> Replica::get_promise_round() const {
   if (!may_sign()) return std::nullopt;
   // The restart rule covers the first rounds of an epoch without the record, so they need not wait for its sync.

@@ -139,6 +139,10 @@ void Swarm::tick(size_t node_index) {
   node.consensus->on_tick(now_, get_wall_time_ms() + node.clock_skew_ms);
   if (const std::optional<Round> round = node.consensus->get_promise_round()) {
     node.promise_incarnations.try_emplace({node.consensus->get_committee()->get_epoch(), *round}, node.incarnation);
+    if (node.is_honest) {
+      auditor.limit_height(node.consensus->get_committee()->get_epoch(), *round,
+                           node.consensus->compute_max_height(*round));
+    }
   }
   schedule(node_index, node.consensus->get_next_deadline().value_or(now_ + max_tick_interval) - now_,
            [this, node_index](Node&) { tick(node_index); });

@@ -13,6 +13,7 @@
 #include "ingress/options.hpp"
 #include "net/runtime.hpp"
 #include "promises/promise_signer.hpp"
+#include "promises/stream_gaps.hpp"
 
 namespace tuvalo::ingress {
 
@@ -58,12 +59,18 @@ class Ingress {
   // As in flow::CreditLedger.
   virtual void load_collateral(protocol::Height height, std::span<const execution::AccountActivity> accounts) = 0;
   virtual void charge_block(protocol::Height height, std::span<const execution::AccountActivity> activities) = 0;
+  // As promises::StreamGaps::load_state(), add_executed_block() and set_unexecuted_block().
+  virtual void load_stream_gaps(protocol::Height height, std::span<const execution::StreamGap> gaps) = 0;
+  virtual void add_stream_gaps(protocol::Height height, std::span<const execution::StreamGap> gaps) = 0;
+  virtual void set_possible_gaps(protocol::Height height, promises::GapTablePtr gaps) = 0;
 
   // See Batcher::set_cutoff_time().
   virtual void set_cutoff_time(Instant time) = 0;
   virtual void set_leader_view(const LeaderView& view) = 0;
   // Before it returns, Backend::track_promises() has had every order promised under the previous reservation.
   virtual void set_reservation(std::optional<promises::Reservation> reservation) = 0;
+  // Lowers Reservation::max_height.
+  virtual void limit_slot_height(const promises::Slot& slot, protocol::Height max_height) = 0;
   virtual void return_credits(std::span<const promises::CreditReturn> credits) = 0;
 
   // Closes the connections that sent an invalid envelope.

@@ -13,6 +13,7 @@
 #include "ingress/promise_forwarder.hpp"
 #include "ingress/recent_revocations.hpp"
 #include "ingress/sessions.hpp"
+#include "promises/reply_queue.hpp"
 
 namespace tuvalo::ingress {
 
@@ -41,9 +42,13 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void charge_block(protocol::Height height, std::span<const execution::AccountActivity> activities) override {
     credits_.charge_block(get_now(), height, activities);
   }
+  void load_stream_gaps(protocol::Height height, std::span<const execution::StreamGap> gaps) override;
+  void add_stream_gaps(protocol::Height height, std::span<const execution::StreamGap> gaps) override;
+  void set_possible_gaps(protocol::Height height, promises::GapTablePtr gaps) override;
   void set_cutoff_time(Instant time) override;
   void set_leader_view(const LeaderView& view) override;
   void set_reservation(std::optional<promises::Reservation> reservation) override;
+  void limit_slot_height(const promises::Slot& slot, protocol::Height max_height) override;
   void return_credits(std::span<const promises::CreditReturn> credits) override;
   void on_verdict(BatchToken token, const protocol::Verdict& verdict) override;
   void on_finalized(BatchToken token) override;
@@ -127,6 +132,8 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   bool promise_admitted_orders(promises::RequesterId requester, const promises::PayerId& payer,
                                std::vector<promises::PromisedOrder> orders, Instant now);
   void sign_promise(promises::PromiseDraft draft);
+  // No pre-confirmation leaves before it.
+  Instant get_release_time() const;
   void send_due_promises();
   void send_promise(promises::PromiseReply reply);
   void hand_over_promised_orders();
@@ -180,7 +187,8 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   Instant batch_deadline_ = Instant::max();
 
   std::optional<promises::PromiseSigner> signer_;
-  std::vector<promises::PromiseReply> signed_promises_;  // that wait for LeaderView::previous_cutoff_time
+  promises::StreamGaps stream_gaps_;
+  promises::ReplyQueue replies_{stream_gaps_};
   Instant promise_deadline_ = Instant::max();
   size_t reply_count_ = 0;  // Under the current reservation.
   size_t previous_reply_count_ = 0;

@@ -18,7 +18,9 @@ constexpr Duration rationed_duration = 200ms;
 // With more pre-confirmations per reservation, none waits for an earlier leader's cutoff. Their release would compete
 // with the new leader's own replies and batches (journal/o1-cancel-loses-to-earlier-leader.md).
 constexpr size_t max_waiting_reply_count = 64;
+// Waiting pre-confirmations leave in groups of this count, or of this fraction of a longer queue.
 constexpr size_t released_reply_count = 6;
+constexpr size_t release_divisor = 10;
 constexpr Duration release_interval = 2ms;
 
 }  // namespace
@@ -30,7 +32,29 @@ void Server::set_reservation(std::optional<promises::Reservation> reservation) {
     previous_reply_count_ = std::exchange(reply_count_, 0);
   }
   signer_.reset();
-  if (reservation) signer_.emplace(std::move(*reservation));
+  if (!reservation) return;
+  replies_.limit_height(reservation->slot, reservation->max_height);
+  signer_.emplace(std::move(*reservation));
+}
+
+void Server::limit_slot_height(const promises::Slot& slot, protocol::Height max_height) {
+  replies_.limit_height(slot, max_height);
+  send_due_promises();
+}
+
+void Server::load_stream_gaps(protocol::Height height, std::span<const execution::StreamGap> gaps) {
+  stream_gaps_.load_state(height, gaps);
+  send_due_promises();
+}
+
+void Server::add_stream_gaps(protocol::Height height, std::span<const execution::StreamGap> gaps) {
+  stream_gaps_.add_executed_block(height, gaps);
+  send_due_promises();
+}
+
+void Server::set_possible_gaps(protocol::Height height, promises::GapTablePtr gaps) {
+  stream_gaps_.set_unexecuted_block(height, std::move(gaps));
+  send_due_promises();
 }
 
 void Server::return_credits(std::span<const promises::CreditReturn> credits) {
@@ -121,8 +145,9 @@ void Server::promise_orders(promises::RequesterId requester, std::vector<promise
 // An order that the ingress would refuse by name gets no promise and no reply.
 bool Server::promise_admitted_orders(promises::RequesterId requester, const promises::PayerId& payer,
                                      std::vector<promises::PromisedOrder> orders, Instant now) {
-  std::erase_if(orders, [window = compute_promise_window()](const promises::PromisedOrder& promised) {
-    return window.check_expiry(protocol::decode_expiry(promised.order.signed_action.action)).has_value();
+  std::erase_if(orders, [this, window = compute_promise_window()](const promises::PromisedOrder& promised) {
+    const crypto::SignedAction& action = promised.order.signed_action;
+    return window.check_expiry(protocol::decode_expiry(action.action)).has_value() || stream_gaps_.is_overtaken(action);
   });
   auto end = orders.begin();
   for (; end != orders.end() && !credits_.hold_forwarded_promise(now, payer); ++end) end->payer = payer;
@@ -151,7 +176,7 @@ Server::Handled Server::handle(Session& session, const protocol::PromiseRequest&
   for (size_t index = 0; index < orders.size(); ++index) {
     const std::optional<ActionSummary>& action = prepared.actions[index];
     if (!action || !is_logged_in(session, action->account, orders[index].order.signed_action.signer) ||
-        window.check_expiry(action->expiry))
+        window.check_expiry(action->expiry) || stream_gaps_.is_overtaken(orders[index].order.signed_action))
       continue;
     if (credits_.hold_promise(now, action->account, action->kind)) {
       has_denial = true;
@@ -186,26 +211,30 @@ void Server::sign_promise(promises::PromiseDraft draft) {
   std::vector<promises::PromiseReply> replies;
   environment_.loop.run_unlocked([&] { replies = std::move(draft).sign_promise(chain_id_); });
   reply_count_ += replies.size();
-  if (!leader_view_ || get_now() >= leader_view_->previous_cutoff_time ||
-      std::max(reply_count_, previous_reply_count_) > max_waiting_reply_count) {
-    for (promises::PromiseReply& reply : replies) send_promise(std::move(reply));
-    return;
+  const bool is_due = get_now() >= get_release_time();
+  for (promises::PromiseReply& reply : replies) {
+    if (is_due && replies_.is_sendable(reply)) {
+      send_promise(std::move(reply));
+    } else {
+      replies_.add_reply(std::move(reply));
+    }
   }
-  std::ranges::move(replies, std::back_inserter(signed_promises_));
-  send_due_promises();
+  if (!is_due) send_due_promises();
+}
+
+Instant Server::get_release_time() const {
+  const bool is_busy = std::max(reply_count_, previous_reply_count_) > max_waiting_reply_count;
+  return leader_view_ && !is_busy ? leader_view_->previous_cutoff_time : Instant::min();
 }
 
 void Server::send_due_promises() {
-  if (signed_promises_.empty()) return;
+  if (replies_.get_reply_count() == 0) return;
   const Instant now = get_now();
-  if (now >= leader_view_->previous_cutoff_time) {
-    for (size_t count = released_reply_count; count > 0 && !signed_promises_.empty(); --count) {
-      send_promise(std::move(signed_promises_.back()));
-      signed_promises_.pop_back();
-    }
-  }
-  set_timer(promise_deadline_, std::max(now + release_interval, leader_view_->previous_cutoff_time),
-            &Server::send_due_promises);
+  if (now < get_release_time()) return set_timer(promise_deadline_, get_release_time(), &Server::send_due_promises);
+  const size_t max_count = std::max(released_reply_count, replies_.get_reply_count() / release_divisor);
+  std::vector<promises::PromiseReply> replies = replies_.take_replies(max_count);
+  if (replies.size() == max_count) set_timer(promise_deadline_, now + release_interval, &Server::send_due_promises);
+  for (promises::PromiseReply& reply : replies) send_promise(std::move(reply));
 }
 
 void Server::send_promise(promises::PromiseReply reply) {

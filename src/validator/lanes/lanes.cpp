@@ -106,6 +106,16 @@ std::vector<BatchPtr> Lanes::find_batches(const LaneTips& from, const LaneTips& 
   return batches;
 }
 
+std::optional<protocol::FullBlock> Lanes::find_full_block(const LaneTips& parent_tips,
+                                                          const protocol::BlockPtr& block) const {
+  protocol::FullBlock full_block{block};
+  for (const BatchPtr& batch : find_batches(parent_tips, block->payload.lane_tips))
+    full_block.batches.push_back({batch});
+  protocol::sort_for_execution(full_block.batches, block->height);
+  if (!protocol::check_batches(full_block, parent_tips)) return std::nullopt;
+  return full_block;
+}
+
 std::vector<BatchPtr> Lanes::on_block_finalized(const protocol::Block& block) {
   if (block.height <= finalized_height_) return {};
   finalized_height_ = block.height;

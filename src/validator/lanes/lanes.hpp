@@ -34,6 +34,9 @@ class Lanes {
   }
   // The batches after `from` and up to `to`, as far as the pool links them to `to`.
   std::vector<BatchPtr> find_batches(const LaneTips& from, const LaneTips& to) const;
+  // Without verdicts. Returns nothing while a batch of `block` is missing.
+  std::optional<protocol::FullBlock> find_full_block(const LaneTips& parent_tips,
+                                                     const protocol::BlockPtr& block) const;
   const LaneTips& get_finalized_tips() const { return context_.finalized_tips; }
   // While it is true no batch is deferred, so each reaches the voters with the proposal and not a hop after it.
   void set_proposal_due(bool is_due);

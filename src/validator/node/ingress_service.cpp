@@ -49,6 +49,15 @@ void IngressService::load_collateral() {
   });
 }
 
+void IngressService::load_stream_gaps() {
+  context_.ledger.read_state([this](const execution::State* state) {
+    if (state == nullptr) return;
+    post([height = state->get_height(), gaps = state->list_stream_gaps()](ingress::Ingress& ingress) {
+      ingress.load_stream_gaps(height, gaps);
+    });
+  });
+}
+
 void IngressService::read_trade_key_expiries(std::vector<ingress::TradeKeyQuery> queries,
                                              ingress::ReadHandler<std::optional<ingress::TradeKeyExpiries>> on_read) {
   read_state([queries = std::move(queries), on_read = std::move(on_read)](const execution::State* state) {

@@ -20,6 +20,7 @@ class IngressService final : private ingress::Backend {
   [[nodiscard]] Result<> start(WorkerPool& login_pool, size_t validator_count);
   // Gives the ingress every account's collateral. Call it whenever the state has been replaced.
   void load_collateral();
+  void load_stream_gaps();
 
   // Calls `function` with the ingress, on its loop.
   template <class Function>

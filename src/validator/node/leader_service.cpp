@@ -4,6 +4,7 @@
 
 #include "flow/credit_ledger.hpp"
 #include "promises/carry_wait.hpp"
+#include "promises/reply_queue.hpp"
 
 namespace tuvalo::node {
 namespace {
@@ -65,6 +66,15 @@ void LeaderService::update_view(const consensus::Consensus& consensus) {
     slots = consensus.get_upcoming_leaders(schedule_slot_count);
   update_reservation(consensus, slots.empty() ? nullptr : &slots.front());
   update_schedule(consensus.get_committee(), slots);
+  for (const protocol::BlockPtr& block : consensus.list_certified_blocks()) {
+    if (!block->is_epoch_tail) add_chain_block(block);
+  }
+  gap_scanner_.scan_blocks(promises::get_required_height(reserved_max_height_), keys_);
+}
+
+void LeaderService::add_chain_block(const protocol::BlockPtr& block) {
+  if (!gap_scanner_.add_block(block))
+    replaced_height_ = std::min(replaced_height_.value_or(block->height), block->height);
 }
 
 void LeaderService::update_reservation(const consensus::Consensus& consensus, const consensus::LeaderSlot* next_slot) {
@@ -84,9 +94,17 @@ void LeaderService::update_reservation(const consensus::Consensus& consensus, co
     }
   }
   if (cutoff_ && cutoff_->slot == slot) cutoff_.reset();
-  if (std::exchange(reserved_slot_, slot) == slot) return;
+  const protocol::Height max_height = slot ? consensus.compute_max_height(slot->round) : protocol::Height();
+  if (std::exchange(reserved_slot_, slot) == slot) {
+    if (slot && max_height < std::exchange(reserved_max_height_, max_height))
+      ingress_.post([slot, max_height](ingress::Ingress& ingress) { ingress.limit_slot_height(*slot, max_height); });
+    return;
+  }
+  if (slot) reserved_max_height_ = max_height;
+  if (slot && std::exchange(last_reserved_slot_, *slot) != *slot) replaced_height_.reset();
   std::optional<promises::Reservation> reservation;
-  if (slot) reservation = {*slot, find_identity(*consensus.get_committee(), context_.config.consensus_keys).key};
+  if (slot)
+    reservation = {*slot, find_identity(*consensus.get_committee(), context_.config.consensus_keys).key, max_height};
   ingress_.post([reservation](ingress::Ingress& ingress) { ingress.set_reservation(reservation); });
 }
 
@@ -138,9 +156,10 @@ void LeaderService::on_batch(const protocol::BatchPtr& batch) {
   if (pending_) build_task_.request();
 }
 
-void LeaderService::on_finalized(const protocol::Block& block, std::span<const protocol::BatchPtr> batches) {
-  const protocol::Height height = block.height;
-  finalized_tips_[height] = block.payload.lane_tips;
+void LeaderService::on_finalized(const protocol::BlockPtr& block, std::span<const protocol::BatchPtr> batches) {
+  const protocol::Height height = block->height;
+  add_chain_block(block);
+  finalized_tips_[height] = block->payload.lane_tips;
   if (finalized_tips_.size() > 2) finalized_tips_.erase(finalized_tips_.begin());
   finalized_height_ = std::max(finalized_height_, height);
   tracker_.on_finalized(context_.clock.get_now(), height, batches);
@@ -193,6 +212,9 @@ void LeaderService::try_build_payload() {
   if (!is_carrying_due(pending_->slot)) return;
   // The tracker counts every final batch as carried by an ancestor.
   if (pending_->request.parent->height < finalized_height_) return pending_.reset();
+  // A promised order may be overtaken in a block that the ingress did not know of.
+  if (replaced_height_ && *replaced_height_ <= promises::get_required_height(pending_->request.parent->height + 1))
+    return pending_.reset();
   const PendingPayload pending = *std::exchange(pending_, std::nullopt);
   // This charges them to their payers. A miss found below is a lane's fault.
   carry_missing_orders(*cutoff_->time);
@@ -237,11 +259,7 @@ std::optional<protocol::FullBlock> LeaderService::find_full_parent(const protoco
   // A failed round's proposal has been accepted since, or `parent` was certified without this validator.
   const auto base_tips = finalized_tips_.find(parent->height - 1);
   if (base_tips == finalized_tips_.end()) return std::nullopt;
-  protocol::FullBlock block{
-      parent,
-      sort_batches(lanes_.get_lanes().find_batches(base_tips->second, parent->payload.lane_tips), parent->height)};
-  if (!protocol::check_batches(block, base_tips->second)) return std::nullopt;
-  return block;
+  return lanes_.get_lanes().find_full_block(base_tips->second, parent);
 }
 
 protocol::ArrivalRanks LeaderService::rank_orders(const PendingPayload& pending, const protocol::LaneTips& tips) const {

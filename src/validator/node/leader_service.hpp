@@ -6,6 +6,7 @@
 // propose, which voids its promises instead of breaking them.
 #pragma once
 
+#include "node/gap_scanner.hpp"
 #include "node/lane_service.hpp"
 #include "promises/promise_tracker.hpp"
 
@@ -27,7 +28,8 @@ class LeaderService {
   void on_batch(const protocol::BatchPtr& batch);
   void on_witness_progress();
   void on_payload_accepted(const lanes::AcceptPayload& accepted) { last_accepted_ = accepted; }
-  void on_finalized(const protocol::Block& block, std::span<const protocol::BatchPtr> batches);
+  void on_finalized(const protocol::BlockPtr& block, std::span<const protocol::BatchPtr> batches);
+  void on_executed(protocol::Height height) { gap_scanner_.on_executed(height); }
   void on_tick(Instant now, bool is_network_busy);
   uint64_t get_carried_order_count() const { return carried_order_count_; }
 
@@ -44,6 +46,7 @@ class LeaderService {
     protocol::ProtocolVersion version = 0;
   };
 
+  void add_chain_block(const protocol::BlockPtr& block);
   void update_reservation(const consensus::Consensus& consensus, const consensus::LeaderSlot* next_slot);
   void update_schedule(const protocol::CommitteePtr& committee, std::span<const consensus::LeaderSlot> slots);
   void start_cutoff(const promises::Slot& slot);
@@ -70,11 +73,16 @@ class LeaderService {
   PayloadHandler on_payload_;
   execution::KeyRing keys_;
   promises::PromiseTracker tracker_;
+  GapScanner gap_scanner_{context_, ingress_, lanes_};
   net::CoalescedTask build_task_{context_.core, [this] { try_build_payload(); }};
 
   promises::Slot current_slot_;
   promises::Slot closed_slot_;  // nothing more may be promised up to it
   std::optional<promises::Slot> reserved_slot_;
+  promises::Slot last_reserved_slot_;
+  protocol::Height reserved_max_height_;  // of that slot's block
+  std::optional<protocol::Height>
+      replaced_height_;  // of the lowest scanned block that was abandoned since its reservation
   std::optional<ingress::LeaderView> sent_view_;
   std::optional<Cutoff> cutoff_;
   uint64_t cutoff_count_ = 0;

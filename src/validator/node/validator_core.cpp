@@ -171,7 +171,7 @@ void ValidatorCore::load_requested_tls_keys() {
 
 void ValidatorCore::on_finalized(const protocol::BlockPtr& block) {
   timeline_.finish_stage(block->height, Stage::consensus);
-  leader_->on_finalized(*block, lanes_->on_block_finalized(*block));
+  leader_->on_finalized(block, lanes_->on_block_finalized(*block));
   ledger_->on_block_finalized(block);
   if (environment_.on_block_finalized) environment_.on_block_finalized(block);
 }
@@ -253,6 +253,7 @@ const protocol::Verdict* ValidatorCore::find_verdict(const protocol::Batch& batc
 
 void ValidatorCore::advance_execution(const ledger::LoadedState& state) {
   lanes_->on_block_executed(state.block->height);
+  leader_->on_executed(state.block->height);
   keys_->on_pending_epoch(state.pending_epoch);
   consensus_->on_block_executed(state.block->height, state.next_epoch);
 }
@@ -261,14 +262,17 @@ void ValidatorCore::on_state_loaded(const ledger::LoadedState& state) {
   spdlog::info("loaded the state of height {}", state.block->height);
   advance_execution(state);
   ingress_->load_collateral();
+  ingress_->load_stream_gaps();
   load_requested_tls_keys();
 }
 
 void ValidatorCore::on_executed(const protocol::BlockPtr& block, const execution::BlockResultPtr& result) {
   timeline_.finish_stage(block->height, Stage::execution);
   advance_execution({block, result->next_epoch, result->pending_epoch});
-  ingress_->post(
-      [result](ingress::Ingress& ingress) { ingress.charge_block(result->header.height, result->activities); });
+  ingress_->post([result](ingress::Ingress& ingress) {
+    ingress.charge_block(result->header.height, result->activities);
+    ingress.add_stream_gaps(result->header.height, result->stream_gaps);
+  });
   if (status_.state == ChainState::live) feeds_->on_block_executed();
   if (result->public_result.is_epoch_start ||
       std::ranges::count(result->public_result.staking_events, protocol::StakingEventKind::descriptor_updated,

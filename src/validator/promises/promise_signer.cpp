@@ -11,6 +11,7 @@ void PromiseDraft::add_orders(RequesterId requester, std::span<const PromisedOrd
     const auto index = static_cast<uint32_t>(group.proof.leaf_count++);
     group.indexes[index] = index;
     group.orders[index] = promised.order.fingerprint;
+    replies_.back().actions.push_back(promised.order.signed_action);
   }
 }
 

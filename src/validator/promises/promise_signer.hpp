@@ -10,6 +10,7 @@ namespace tuvalo::promises {
 struct Reservation {
   Slot slot;
   crypto::SigningKey key;
+  protocol::Height max_height{};  // of the slot's block
 };
 
 using RequesterId = uint64_t;
@@ -17,6 +18,7 @@ using RequesterId = uint64_t;
 struct PromiseReply {
   RequesterId requester = 0;
   protocol::Preconfirmation preconfirmation;
+  std::vector<crypto::SignedAction> actions;
 };
 
 // The orders that one signature will cover. It needs nothing from its signer, so any thread may sign it.
