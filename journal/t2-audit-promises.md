@@ -6,8 +6,7 @@
 
 **Fix.** A carried order that was dropped or skipped violates P3, and a promise binds up to and including the expiry height.
 
-Without bodies, the audit dates an order by its outcome. The longer wait of [version 3](k1-stream-wait.md) first made that bound 41 blocks for every order, and the planted violation went unseen. Now only
-an order that had a missing predecessor gets the wait, and any other one block. The plant without bodies marks its order as awaiting nothing.
+Without bodies, the audit dates an order by its outcome. Only an order that had a missing predecessor gets the three blocks of the wait, and any other one block.
 
 **Tests.** `PreconfirmationCounter.*` plants both violations.
 

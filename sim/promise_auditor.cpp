@@ -133,7 +133,10 @@ void PromiseAuditor::judge_promise(const Block& block, const PromisedLeaves& pro
 }
 
 bool PromiseAuditor::lacks_batches(const Host& host, Height last_height) const {
-  if (!host.validator || host.validator->get_status().finalized_height < last_height) return false;
+  // A certified block is stored a moment later.
+  if (!host.validator ||
+      host.validator->get_result_store().get_heights(storage::ResultPart::block).get_last() < last_height.value)
+    return false;
   const uint64_t ancestor_count = std::min(max_promise_ancestor_count, last_height.value - 1);
   for (Height height = last_height - ancestor_count; height <= last_height; ++height) {
     const auto block = host.validator->get_result_store().get_full_block(height, host.validator->get_batch_log());

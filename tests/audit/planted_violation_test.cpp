@@ -259,8 +259,6 @@ void expect_promise_violations(const RecordedRun& run) {
   for (const bool has_bodies : {true, false}) {
     expect_violation(run, "P3 .*promised order", [&](Evidence& evidence) {
       evidence.has_bodies = has_bodies;
-      // Without bodies only the outcome dates an order, and a wait for a predecessor would explain a late one.
-      if (!has_bodies) evidence.get_saved_order().stream.awaited_count = 0;
       const auto results = run.get_node().read_range<PublishedResult>(
           "results", evidence.get_saved_order().saved_height - 12, 6, without_outputs);
       for (const PublishedResult& result : results) {

@@ -43,8 +43,8 @@ class Client {
   [[nodiscard]] virtual SubmitResult submit_signed(const protocol::AccountId& account,
                                                    const crypto::SignedAction& action, uint64_t tag = 0) = 0;
   // The account's next AccountAction::stream, for submit_signed(). Submit the actions in the order of their positions.
-  // A position that is never submitted delays the next action until its expiry height. Returns nothing if the account
-  // was not added.
+  // A position that is never submitted delays the next action by up to protocol::max_stream_wait_blocks. Returns
+  // nothing if the account was not added.
   [[nodiscard]] virtual std::optional<protocol::StreamPosition> take_stream_position(
       const protocol::AccountId& account, bool requires_predecessor = false) = 0;
   // Sets `action.stream` as take_stream_position() does, and raises `expiry.height` to that of the actions that it
