@@ -192,8 +192,8 @@ TEST_F(ShippedFault, OldCopyOfTheDiskSignsNothingTwice) {
 // cosmos/cosmos-sdk 16868
 TEST_F(ShippedFault, SnapshotTransferSurvivesTheDeathOfEitherSide) {
   start({.stakes_usd = std::vector<uint64_t>(7, 10'000)});
-  // A node that is less than one snapshot interval behind the newest snapshot replays blocks instead.
-  ASSERT_TRUE(wait_until([&] { return cluster->has_caught_up(protocol::Height(ClusterOptions().snapshot_blocks)); }));
+  // While peers hold the first epoch's key, an empty node can replay every block and request no snapshot.
+  ASSERT_TRUE(wait_for_epochs(2));
   for (const bool is_receiver_killed : {true, false}) {
     ASSERT_TRUE(wait_for_epochs(2));
     empty_disk(6);
