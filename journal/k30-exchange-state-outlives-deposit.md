@@ -1,11 +1,18 @@
-# K30, in the exchange: state outlives the deposit that paid for it (open)
+# K30: state and rights outlive the deposit that paid for them (open in part)
 
-**Found by** the project's review of [work and collateral](work-and-collateral.md). One deposit, withdrawn and deposited again, gives any number of accounts a permanent record and
-up to 16 trigger orders each.
+**Found by** the project's review of [work and collateral](work-and-collateral.md). One deposit, withdrawn and deposited again, gave any number of accounts a permanent record, 16 orders of each kind and the admission floor.
 
-**Cause.** Any positive collateral backs 16 entries of each kind, a withdrawal need not leave it, and no account is ever removed.
+**Cause.** Any positive collateral backed 16 entries, a withdrawal need not leave it, and the floor was for every account that ever had collateral.
 
-**No fix was tried.** Cancelling an empty account's orders would leave them to an account that keeps one micro-USD. Removing an account would let its used order ids and stealth addresses
-repeat. A fix needs a minimum balance or a fee. The fix of [X12](x12-client-order-id-reused.md) raised the runs of ids that an empty account keeps from 63 to 576.
+**Fix.** In version 3 the check of every 1,024 blocks cancels the orders of an account below 1 USD. On every version the floor needs 1 USD, and ends 12,000 blocks after the account last had it. A validator's
+restart begins that period again.
 
-**Test.** `Work.KnownIssueK30EmptyAccountKeepsItsOrders` is expected to fail.
+**Tests.** `RetainedState.OrdersDoNotOutliveTheirDeposit`, which shows the fault under version 2, and `CreditLedgerTest.FloorDoesNotOutliveItsDeposit`.
+
+**Cost.** Such an account loses its orders, and later shares the allowance of unfunded accounts.
+
+**The unfunded slots** can be used up, but that locks nobody out: an account with a deposit registers past the limit, and an unfunded one cannot trade. `deposit_required` says so.
+
+**The record is open.** The chain cannot tell a recycled deposit from a new trader's. If every depositor may register and withdraw everything, and an account's used ids stay refused for ever, the number of
+records has no bound. Only a fee or a locked balance would give one, and either takes honest traders' money. An emptied account also keeps its logins, streams and revocations, which its owner needs to
+revoke a stolen key. `Work.KnownIssueK30RecycledDepositLeavesAccountRecords` is expected to fail.

@@ -5,13 +5,13 @@ insurance fund and deleveraging were not checked.
 
 **Cause.** A difference after a missing input was only a note. One tolerance served both for clocks and for the age at which a node must stop saying `live`.
 
-**Fix.** Such a check exits with 1 and says `check inconclusive`. The default tolerance is 1 s, apart from the limit for `live`. From version 3, the fund's payments toward liquidations must stay
-within its income and each market's budget. Each deleveraging must close a group below two-thirds of its maintenance margin.
+**Fix.** Such a check exits with 1 and says `check inconclusive`. The default tolerance is 1 s, and `live` may exceed the nodes' own limit only by that. The auditor models amendments, leverage and isolated margin.
+From version 3 it recomputes the end of each block (`liquidator.cpp`): the order of accounts, slices, the fund, bad debt, rankings and the orders that fire meanwhile. `client_order_id_too_old` is accepted for fewer ids.
 
-**Still open.** The auditor has no `AmendOrder` or isolated margin. The load sends neither, and a history that holds one fails to decode, so it cannot pass. The deleveraging ranking and the
-fund's share of write-offs are unchecked too. The exchange's naive model covers all four, in unit tests only.
+**Still open.** Ties break by the order of registration, and a backlog by review levels and that order. No history holds it, so an exact copy of those rules is impossible. There the auditor follows the updates,
+checks only what holds in any order, and counts the fills as `liquidation_fills_not_recomputed`. `ScriptedChain.KnownIssueT8TiedLiquidationsAreNotRecomputed` is expected to fail.
 
-**Tests.** `AuditTest.OverdrawnFundOrBudgetIsFound`, `NeedlessDeleveragingIsFound`, `ChecksSeveralRunsOnOneChainAndSaysWhenAHistoryIsMissing`, and a planted age that is 2 s too low.
-`KnownIssueT8AmendmentsAndIsolatedMarginAreNotAudited` is expected to fail. The auditor agreed with the exchange on 1,500 seeds of 500 random blocks.
+**Tests.** `PlantedTrade.*` plants eight violations, each beside its honest run. Also `AuditTest.OverdrawnFundOrBudgetIsFound`, `NeedlessDeleveragingIsFound`, `ChecksSeveralRunsOnOneChainAndSaysWhenAHistoryIsMissing`,
+a planted age that is 2 s too low and a `live` at 3 s. The auditor agreed with the exchange on 2,000 seeds of 500 random blocks.
 
 **Cost.** A check of a chain on which unrecorded clients changed a result fails, where it used to pass in part.

@@ -4,8 +4,9 @@
 
 **Cause.** The moved market's hedged holders could not pay. With that position closed, no recent loss explained the deficit, so all of it was split by margin.
 
-**Fix.** After such a failure, each remaining position of the group bears at most its own recent loss, and the rest is written off.
+**Fix.** As soon as a part of a position has closed at the mark, the deficit that no recent loss explains is written off. Each remaining position then bears at most its own recent loss. The first fix only
+remembered the failure until the end of the account's turn, so a position that closed in a later block could still bear it all.
 
-**Test.** `PriceGap.UnpaidDeficitDoesNotPassToAnUnmovedMarket`, which shows the fault under version 2. The tester's script passes.
+**Tests.** `PriceGap.UnpaidDeficitDoesNotPassToAnUnmovedMarket` shows the fault under version 2. `UnpaidDeficitDoesNotPassToAnUnmovedMarketInALaterBlock` also failed with the first fix. The tester's script passes.
 
-**Cost.** That rest goes to the fund or becomes bad debt. The limit lasts for the account's turn: a position that closes in a later block, when the block's steps ran out, can still bear it.
+**Cost.** That rest goes to the fund or becomes bad debt.

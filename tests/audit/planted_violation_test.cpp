@@ -337,7 +337,7 @@ void expect_read_violations(const RecordedRun& run) {
     read.status = {"stalled", read.status.height, 0, read.status.request_time_ms + 2'000};
   });
   expect_in_read("P4 .*the state live", [](ReadRecord& read) {
-    read.status = {"live", read.status.height, read.status.age_ms + 10'000, read.status.request_time_ms + 10'000};
+    read.status = {"live", read.status.height, read.status.age_ms + 3'000, read.status.request_time_ms + 3'000};
   });
   expect_in_read("P4 .*block 0 .*the state live",
                  [](ReadRecord& read) { read.status = {"live", 0, 0, read.status.request_time_ms}; });

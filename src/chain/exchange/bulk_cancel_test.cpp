@@ -1,7 +1,11 @@
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "exchange/assertions_testing.hpp"
 #include "exchange/limits.hpp"
+#include "exchange/market_state.hpp"
+#include "exchange/order_entry.hpp"
 
 namespace tuvalo::exchange {
 namespace {
@@ -50,6 +54,25 @@ TEST_F(BulkCancel, AccountsShareTheBudgetEqually) {
   for (const AccountIndex maker : makers) {
     EXPECT_EQ(select_events<OrderCancelledEvent>(block_events, maker).size(), bulk_cancels_per_block / 2);
   }
+}
+
+TEST_F(BulkCancel, KnownIssueK20TakerSkipsAnyNumberOfCancelledOrders) {
+  State state{.version = latest_protocol_version};
+  state.add_market({.parameters = make_test_market()});
+  ASSERT_TRUE(set_mark(state, state.markets[0], Price(100)));
+  const AccountIndex account = state.accounts.add({.cash = to_usd(2'000'000).value});
+  for (int count = 0; count < 100'000; ++count) ASSERT_TRUE(apply_action(state, account, make_order(-1, 100)));
+  state.budget = {};
+  ASSERT_TRUE(apply_action(state, account, CancelAll{}));
+  const auto count_asks = [&] {
+    int64_t count = 0;
+    state.books.visit_orders(0, Side::sell, [&](const Order& /*order*/) { return ++count > 0; });
+    return count;
+  };
+  const int64_t old_count = count_asks();
+  std::ignore = apply_action(state, account, make_order(1, 100));
+  const int64_t skipped_count = old_count - count_asks();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(skipped_count, order_match_steps_per_block) << "K20: skips have no limit", "K20: ");
 }
 
 TradingAction draw_action(TestVenue& venue, std::mt19937_64& random, bool may_cancel_all) {

@@ -1,6 +1,4 @@
 // A resent order executes at most once, and the ids that clients will use next stay available.
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
 #include "exchange/assertions_testing.hpp"
@@ -37,6 +35,10 @@ class ClientOrderIds : public VenueTest {
     exchange = decode<Exchange>(encode(exchange)).value();
   }
 
+  bool has_marker() const {
+    return std::ranges::count(exchange.list_used_id_runs(0), std::pair(first_hashed_id, first_hashed_id)) > 0;
+  }
+
   void expect_refusals(const std::vector<ClientOrderId>& ids) {
     for (const ClientOrderId id : ids) {
       ASSERT_THAT(use_id(id), AnyOf("duplicate_client_order_id", "client_order_id_too_old")) << id;
@@ -56,12 +58,13 @@ std::vector<ClientOrderId> make_hashed_ids(uint64_t count) {
 }
 
 TEST_F(ClientOrderIds, CounterWithRefusedIdsIsNeverForgotten) {
-  const auto ids = make_ids(5'000, [](uint64_t index) { return 2 * index + 1; });
+  auto ids = make_ids(5'000, [](uint64_t index) { return 2 * index + 1; });
+  std::erase(ids, 5'001);
   use_ids(ids);
   expect_refusals(ids);
   EXPECT_EQ(use_id(ids.back()), "duplicate_client_order_id");
   EXPECT_EQ(use_id(ids.back() - 1), "ok");
-  EXPECT_EQ(use_id(5'000), "client_order_id_too_old");
+  EXPECT_EQ(use_id(5'001), "client_order_id_too_old");
   EXPECT_LT(exchange.list_used_id_runs(0).size(), 1'400);
 }
 
@@ -106,17 +109,55 @@ TEST_F(ClientOrderIds, HashedIdsAreAlwaysAcceptedAndOnlyTheyEvictEachOther) {
   }
 }
 
-TEST_F(ClientOrderIds, KnownIssueK4OldestHashedIdIsForgotten) {
-  const auto ids = make_hashed_ids(2'000);
-  use_ids(ids);
-  const std::string_view result = use_id(ids.front());
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result, "ok") << "K4: a resent hashed id was accepted", "K4: ");
+TEST_F(ClientOrderIds, MarkerShowsWhetherAHashedIdWasForgotten) {
+  size_t used_count = 0;
+  for (const ClientOrderId id : make_hashed_ids(4'000)) {
+    use_ids({id});
+    ASSERT_EQ(has_marker(), exchange.list_used_id_runs(0).size() < ++used_count);
+  }
+  EXPECT_TRUE(has_marker());
 }
 
-TEST_F(ClientOrderIds, KnownIssueX28SlowerOfTwoInterleavedCountersIsRefused) {
-  use_ids(make_ids(1'000, [](uint64_t index) { return 1'000'000 + 2 * index; }));
-  const std::string_view result = use_id(1'000'101);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result, "ok") << "X28: an unused id was refused", "X28: ");
+TEST_F(ClientOrderIds, UpgradeMarksAnAccountThatHasForgottenIds) {
+  for (const uint64_t id_count : {20, 500}) {
+    start_trading(2);
+    use_ids(make_hashed_ids(id_count));
+    version = 3;
+    advance_block();
+    EXPECT_EQ(has_marker(), id_count == 500);
+  }
+}
+
+TEST_F(ClientOrderIds, RecentHashedIdsNeedNoCollateral) {
+  const auto ids = make_hashed_ids(max_scattered_ids);
+  for (const ClientOrderId id : ids) ASSERT_EQ(use_id(id), "ok");
+  expect_refusals(ids);
+}
+
+TEST_F(ClientOrderIds, SlowerOfTwoInterleavedCountersKeepsItsIds) {
+  for (const ClientOrderId first_id : {1'000'000, 1'000'001})
+    use_ids(make_ids(50'000, [&](uint64_t index) { return first_id + 2 * index; }));
+  expect_refusals(make_ids(100'000, [](uint64_t index) { return 1'000'000 + index; }));
+  EXPECT_LT(encode(exchange).size(), 2'500);
+}
+
+// Each client is slower than the one before it, and skips the ids of its refused orders.
+TEST_F(ClientOrderIds, InterleavedCountersWithRefusedIdsKeepTheirIds) {
+  for (const auto& [step, client_count] : {std::pair(2U, 2U), {3, 3}, {4, 4}, {10, 3}, {17, 2}, {1'000, 5}}) {
+    for (uint64_t seed = 0; seed < get_property_seed_count(6); ++seed) {
+      SCOPED_TRACE(fmt::format("step {}, seed {}", step, seed));
+      start_trading(latest_protocol_version);
+      std::mt19937_64 random(seed);
+      std::vector<uint64_t> counts(client_count, seed % 2 * 1'000'000);
+      const auto ids = make_ids(10'000, [&](uint64_t /*index*/) {
+        const uint64_t client = std::min({random() % counts.size(), random() % counts.size()});
+        while (random() % 100 < seed % 3 * 10) ++counts[client];
+        return ++counts[client] * step + client;
+      });
+      use_ids(ids);
+      expect_refusals(ids);
+    }
+  }
 }
 
 TEST_F(ClientOrderIds, EachCancelBlocksAnUnusedIdFor40Blocks) {

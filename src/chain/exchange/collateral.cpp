@@ -24,6 +24,16 @@ int64_t compute_overdraft_work(int64_t overdraft_count) {
   return std::clamp<int64_t>(overdraft_count / overdrafts_per_work_unit, 0, max_account_steps);
 }
 
+// Cancels the resting orders if there are more than `limit`, and likewise the trigger orders.
+void cancel_orders_above(State& state, AccountIndex index, int64_t limit) {
+  if (state.accounts[index].resting_order_count > limit) {
+    cancel_orders(state, index, {.scope = protocol::CancelScope::resting}, CancelReason::insufficient_collateral);
+  }
+  if (state.accounts[index].trigger_count > limit) {
+    cancel_orders(state, index, {.scope = protocol::CancelScope::triggers}, CancelReason::insufficient_collateral);
+  }
+}
+
 }  // namespace
 
 // The shares sum to half of `shared_size`, so no set of accounts can take another account's.
@@ -36,14 +46,8 @@ int64_t compute_reserved_entries(const State& state, Account& account, size_t ta
 
 void cancel_unbacked_orders(State& state, AccountIndex index) {
   if (state.is_version_1()) return;
-  Account& account = state.accounts[index];
-  const int64_t limit = unbacked_entry_factor * (base_entries + get_collateral(state, account) / collateral_per_entry);
-  if (account.resting_order_count > limit) {
-    cancel_orders(state, index, {.scope = protocol::CancelScope::resting}, CancelReason::insufficient_collateral);
-  }
-  if (account.trigger_count > limit) {
-    cancel_orders(state, index, {.scope = protocol::CancelScope::triggers}, CancelReason::insufficient_collateral);
-  }
+  const int64_t backed_count = base_entries + get_collateral(state, state.accounts[index]) / collateral_per_entry;
+  cancel_orders_above(state, index, unbacked_entry_factor * backed_count);
 }
 
 void trim_used_ids(const State& state, Account& account) {
@@ -51,7 +55,10 @@ void trim_used_ids(const State& state, Account& account) {
   if (state.is_before_version_3()) return account.used_ids.trim_runs(remembered_count);
   const size_t backed_count =
       std::min(base_scattered_ids + get_collateral(state, account) / collateral_per_entry, max_scattered_ids);
-  account.used_ids.compact_runs({remembered_count, std::max(backed_count, remembered_count)});
+  const size_t recent_count =
+      std::min<size_t>(account.used_ids.get_recent_count(state.height / recent_period_blocks), max_scattered_ids);
+  account.used_ids.compact_runs(
+      {remembered_count, std::max(backed_count, remembered_count), std::max(backed_count, recent_count)});
 }
 
 void trim_unbacked_state(State& state) {
@@ -62,6 +69,8 @@ void trim_unbacked_state(State& state) {
     trim_used_ids(state, account);
     reset_idle_settings(state, index,
                         base_entries + unbacked_entry_factor * (get_collateral(state, account) / collateral_per_entry));
+    if (!state.is_before_version_3() && get_collateral(state, account) < collateral_per_entry)
+      cancel_orders_above(state, index, account.open_position_count > 0 ? unfunded_entries : 0);
     if (account.resting_order_count == 0) account.positions.release_memory();
   }
 }
@@ -75,7 +84,10 @@ WithdrawalLimit compute_withdrawal_limit(const State& state, AccountIndex index)
     const Market& market = state.markets[position.market];
     const Wide position_notional = multiply(position.get_lots(), market.lot_value);
     notional += position_notional;
-    if (!market.is_fresh(state.time_ms)) stale_notional += position_notional;
+    if (market.is_fresh(state.time_ms)) continue;
+    stale_notional += position_notional;
+    // A stale mark that is too low also understates the notional. The reserve of a kept mark includes this amount.
+    if (position.size < 0 && !market.reserves_profit) stale_notional += compute_daily_gain(market, position);
   }
   const Margins cross = compute_cross_margins(state, account);
   const Wide free_equity = std::max<Wide>(compute_free_equity(cross, notional) - stale_notional, 0);
@@ -97,6 +109,7 @@ int64_t compute_step_limit(const State& state, Account& account, StepKind kind) 
   if (state.is_version_1()) return std::max(budget.match_steps, version_1::guaranteed_match_steps_per_order);
   int64_t shared_steps =
       order_match_steps_per_block - budget.match_steps < shared_step_threshold ? budget.match_steps : 0;
+  if (!state.is_before_version_3()) shared_steps = std::min(shared_steps, shared_step_threshold);
   if (kind == StepKind::fill_or_kill_check)
     shared_steps = std::clamp<int64_t>(budget.fill_or_kill_steps, 0, shared_steps);
   return std::max(compute_account_steps_left(state, account) + shared_steps, guaranteed_match_steps_per_order);

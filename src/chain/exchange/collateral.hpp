@@ -44,7 +44,8 @@ inline size_t count_remembered_runs(const State& state, Account& account) {
 void trim_used_ids(const State& state, Account& account);
 
 inline void add_used_id(const State& state, Account& account, ClientOrderId id) {
-  if (!state.is_version_1()) account.used_ids.count_insert(state.height / recent_period_blocks);
+  const size_t max_count = state.is_before_version_3() ? remembered_id_runs : max_scattered_ids;
+  if (!state.is_version_1()) account.used_ids.count_insert(state.height / recent_period_blocks, max_count);
   if (state.is_before_version_3()) return account.used_ids.insert(id, count_remembered_runs(state, account));
   account.used_ids.insert(id, UsedIds::no_limit);
   if (account.used_ids.is_compaction_due()) trim_used_ids(state, account);
@@ -53,7 +54,7 @@ inline void add_used_id(const State& state, Account& account, ClientOrderId id) 
 // Cancels the orders of an account that has lost most of the collateral that backed them.
 void cancel_unbacked_orders(State& state, AccountIndex index);
 
-// For the accounts whose turn this block is, trims the ids and resets the settings that no collateral backs any more.
+// For the accounts whose turn this block is, removes the ids, settings and orders that no collateral backs any more.
 void trim_unbacked_state(State& state);
 
 struct WithdrawalLimit {

@@ -192,7 +192,6 @@ TEST_F(Work, SettingsAndSwitchesNeedCollateral) {
   }
 }
 
-// Version 3 keeps what it needs to refuse every used id.
 using RetainedState = VersionedVenueTest;
 INSTANTIATE_TEST_SUITE_P(Version, RetainedState, testing::Values(2, 3));
 
@@ -221,8 +220,9 @@ TEST_P(RetainedState, WithdrawnCollateralLeavesLittleState) {
   EXPECT_EQ(count_resets(), 103);
   EXPECT_EQ(get_view(account).positions.back().market, 119);
   EXPECT_GE(exchange.list_used_id_runs(account).size(), base_id_runs);
-  EXPECT_LE(exchange.list_used_id_runs(account).size(), version == 2 ? base_id_runs : base_scattered_ids);
-  EXPECT_LT(encode(exchange).size(), old_size + (version == 2 ? 1'500 : 2'500));
+  // Version 3 also keeps the highest id of each bit length.
+  EXPECT_LE(exchange.list_used_id_runs(account).size(), base_id_runs + (version == 2 ? 0 : std::bit_width(last_id)));
+  EXPECT_LT(encode(exchange).size(), old_size + 1'500);
 }
 
 TEST_P(RetainedState, IdsWithGapsKeepLittleStateAndTheLatestStayUsed) {
@@ -241,25 +241,29 @@ TEST_P(RetainedState, IdsWithGapsKeepLittleStateAndTheLatestStayUsed) {
   };
   use_ids(3'000, 1'024, false);
   use_ids(2'000, 64, true);
-  EXPECT_LT(encode(exchange).size(), old_size + (version == 2 ? 1'500 : 7'000));
+  EXPECT_LT(encode(exchange).size(), old_size + 1'500);
 }
 
-// A block's time suffices to settle about 16,000 fills.
-TEST_F(Work, KnownIssueK20OneOrderFillsMoreThanABlockCanSettle) {
-  for (int count = 0; count < 60'000; ++count) place(maker, -1, 100);
-  const AccountIndex taker = add_account(to_usd(1'000'000));
-  place(taker, 60'000, 100);
-  const int64_t fill_count = get_position(taker);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(fill_count, 20'000) << "K20: one order delays the block", "K20: ");
-}
-
-TEST_F(Work, KnownIssueK30EmptyAccountKeepsItsOrders) {
-  const AccountIndex account = add_account(to_usd(1));
-  for (int64_t count = 0; count < base_entries; ++count) ASSERT_EQ(apply(account, make_stop(-1, 50)), "ok");
-  ASSERT_EQ(describe(exchange.withdraw(account, to_usd(1))), "ok");
+TEST_P(RetainedState, OrdersDoNotOutliveTheirDeposit) {
+  add_market(make_test_market(), 100);
+  const std::array balances{Money(0), Money(1), to_usd(1)};
+  for (const Money balance : balances) {
+    const AccountIndex account = add_account(to_usd(2));
+    for (int64_t count = 0; count < base_entries; ++count) ASSERT_EQ(apply(account, make_stop(-1, 50)), "ok");
+    ASSERT_EQ(describe(exchange.withdraw(account, to_usd(2) - balance)), "ok");
+  }
   for (uint32_t block = 0; block <= trim_interval_blocks; ++block) advance_block();
-  const int64_t order_count = std::ssize(get_view(account).open_orders);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(order_count, 0) << "K30: state outlives its deposit", "K30: ");
+  for (AccountIndex account = 0; account < balances.size(); ++account)
+    EXPECT_EQ(get_view(account).open_orders.empty(), version > 2 && balances[account] < to_usd(1));
+}
+
+TEST_F(Work, KnownIssueK30RecycledDepositLeavesAccountRecords) {
+  const size_t old_size = encode(exchange).size();
+  for (int count = 0; count < 1'000; ++count)
+    ASSERT_EQ(describe(exchange.withdraw(add_account(to_usd(1)), to_usd(1))), "ok");
+  for (uint32_t block = 0; block <= trim_interval_blocks; ++block) advance_block();
+  const size_t added_size = encode(exchange).size() - old_size;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(added_size, 1'500) << "K30: state outlives its deposit", "K30: ");
 }
 
 TEST(Collateral, FullTableStillAdmitsEachAccountsShare) {

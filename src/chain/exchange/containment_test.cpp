@@ -1,7 +1,6 @@
 // A paused market, an isolated position, a settlement and unfillable depth move no other money. In version 2 they do.
-#include <gtest/gtest-spi.h>
-
 #include "exchange/assertions_testing.hpp"
+#include "exchange/limits.hpp"
 
 namespace tuvalo::exchange {
 namespace {
@@ -102,15 +101,49 @@ TEST_P(Containment, PausedLossComesAfterProfitThatWasGivenBack) {
   EXPECT_EQ(get_view(trader).equity == Money(0), version > 2);
 }
 
-TEST_F(VenueTest, KnownIssueX31KeptWrongMarkHidesALoss) {
-  add_market(make_test_market(), 100);
-  const AccountIndex seller = add_account(to_usd(1'000));
-  trade(add_account(to_usd(10'000)), seller, 30, 100);
+TEST_P(Containment, KeptWrongMarkHidesNoLoss) {
+  trade(maker, trader, 30, 100);
+  set_price(125);
+  advance_block(mark_day_ms - 1'000);
+  for (int block = 0; block < 200; ++block, advance_block()) set_price(1);
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
+  for (int day = 0; day < 3; ++day, advance_block(mark_day_ms)) set_price(1);
+  exchange = decode<Exchange>(encode(exchange)).value();
+  set_price(100, other_market);
+  EXPECT_EQ(apply(trader, make_order(30, 100, other_market)), version == 2 ? "ok" : "insufficient_margin");
+  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(251))), version == 2 ? "ok" : "stale_oracle");
+  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(200))), "ok");
+}
+
+TEST_P(Containment, KeptMarkIsDistrustedUntilAReportReplacesIt) {
+  trade(maker, trader, 50, 100);
+  set_price(10);
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
+  advance_block(60'000);
+  for (const MarketState state : {MarketState::trading, MarketState::delisted})
+    ASSERT_TRUE(exchange.set_market_state(market, state));
+  exchange = decode<Exchange>(encode(exchange)).value();
+  set_price(100, other_market);
+  EXPECT_EQ(apply(trader, make_order(50, 10)), version == 2 ? "ok" : "stale_oracle");
+  EXPECT_EQ(apply(trader, make_order(200, 100, other_market)), version == 2 ? "ok" : "insufficient_margin");
+  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(1'001))), version == 2 ? "ok" : "stale_oracle");
+  set_price(10);
+  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(1'001))), "ok");
+}
+
+TEST_P(Containment, StaleWrongMarkHidesNoLoss) {
+  trade(maker, trader, 30, 100);
   for (const int64_t price : {125, 1}) set_price(price);
-  ASSERT_TRUE(exchange.set_market_state(0, MarketState::paused));
-  std::ignore = exchange.set_oracle_price(0, Price(125));
-  const std::string_view result = describe(exchange.withdraw(seller, to_usd(900)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result, "ok") << "X31: lost money was withdrawn", "X31: ");
+  advance_block(60'000);
+  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(251))), version == 2 ? "ok" : "stale_oracle");
+}
+
+TEST_P(Containment, PauseReservesNoGainFromBeforeThePreviousDay) {
+  trade(maker, trader, 1, 100);
+  set_price(500);
+  for (int day = 0; day < 3; ++day, advance_block(mark_day_ms)) set_price(100);
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
+  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(890))), "ok");
 }
 
 TEST_P(Containment, PausedPriceBacksNoWithdrawal) {

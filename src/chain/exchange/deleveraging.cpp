@@ -4,13 +4,18 @@
 
 #include "exchange/collateral.hpp"
 #include "exchange/prefetch.hpp"
+#include "exchange/review.hpp"
 #include "exchange/settlement.hpp"
 
 namespace tuvalo::exchange {
 namespace {
 
-// The rebuild for one position from which it closes at the mark.
-constexpr uint8_t last_rebuild = 2;
+// What pays for a position's deficit. Each ranking that runs out after a rebuild leads to the next source.
+enum class PaymentSource : uint8_t {
+  equity,  // The holders' equity.
+  hedges,  // Also the recent losses of their other positions, which their own deleveraging then recovers.
+  none     // The rest closes at the mark, and the deficit stays with the account to be written off.
+};
 
 bool has_expired(const State& state, const DeleverageRanking& ranking) {
   return state.time_ms - ranking.time_ms >= deleverage_ranking_lifetime_ms;
@@ -60,18 +65,20 @@ class Deleverager {
     if (state_.is_version_1() || ranking_.requester != account_) ranking_.rebuild_count = 0;
     ranking_.requester = account_;
     while (score_holders()) {
-      // If a new ranking runs out too, nobody can absorb more loss. The rest closes at the mark, which costs the other
-      // side nothing, and the deficit stays with this account to be written off.
-      if (close_against_ranking(/*is_at_mark=*/ranking_.rebuild_count >= last_rebuild)) break;
+      if (close_against_ranking()) break;
       ranking_.next_holder = 0;
-      if (ranking_.rebuild_count < last_rebuild) ++ranking_.rebuild_count;
+      if (get_source() != PaymentSource::none) ++ranking_.rebuild_count;
     }
-    const bool is_paid = ranking_.rebuild_count < last_rebuild;
     if (position_.size == 0) ranking_.rebuild_count = 0;
-    return is_paid;
+    return is_paid_;
   }
 
  private:
+  PaymentSource get_source() const {
+    if (ranking_.rebuild_count < 2) return PaymentSource::equity;
+    return ranking_.rebuild_count == 2 && !state_.is_before_version_3() ? PaymentSource::hedges : PaymentSource::none;
+  }
+
   // Lowers `covered_ticks_` to what the fund can pay on every lot of the open position.
   void limit_cover() {
     const int64_t available = get_available_insurance(state_, market_);
@@ -100,17 +107,25 @@ class Deleverager {
     return true;
   }
 
-  // The lots that `holder` can close at `price` without falling below zero.
+  // The lots that `holder` can close at `price` and pay for.
   int64_t compute_capacity(Account& holder, int64_t price) {
     const Position* position = holder.positions.find(market_.id);
     const int64_t lots = position == nullptr ? 0 : position->get_closable_lots(side_);
     const int64_t loss_per_lot = get_sign(side_) * (price - market_.get_mark()) * market_.parameters.tick_lot_value;
     if (lots == 0 || loss_per_lot <= 0) return lots;
-    return clamp_to(get_group_margins(state_, holder, *position).equity / loss_per_lot, 0, lots);
+    Wide available = get_group_margins(state_, holder, *position).equity;
+    if (get_source() == PaymentSource::hedges && !position->is_isolated()) {
+      state_.budget.liquidation_work -= holder.open_position_count / positions_per_work_unit;
+      for (const Position& other : holder.positions) {
+        if (&other != position) available += multiply(compute_recoverable_loss(state_, other), other.get_lots());
+      }
+    }
+    return clamp_to(available / loss_per_lot, 0, lots);
   }
 
   // Returns false if the ranking ran out first.
-  bool close_against_ranking(bool is_at_mark) {
+  bool close_against_ranking() {
+    const bool is_at_mark = get_source() == PaymentSource::none;
     while (position_.size != 0 && state_.can_continue_liquidation()) {
       if (ranking_.heap.empty()) return false;
       // The write-off of the previous holder's deficit may have drawn on the fund.
@@ -149,6 +164,8 @@ class Deleverager {
                                              {get_opposite(side_), price, size, -cover_per_lot * size});
     settle_trade(state_, market_, {index, std::nullopt, protocol::FillType::auto_deleverage, 0, holder_outcome},
                  {account_, std::nullopt, protocol::FillType::liquidation, position_.get_lots() - size, outcome});
+    is_paid_ = get_source() != PaymentSource::none;
+    if (get_source() == PaymentSource::hedges) queue_if_under_water(state_, index);
   }
 
   State& state_;
@@ -159,6 +176,7 @@ class Deleverager {
   DeleverageRanking& ranking_;
   int64_t bankruptcy_price_;
   int64_t covered_ticks_;  // How far the fund moves the price from `bankruptcy_price_` toward the mark.
+  bool is_paid_ = true;
 };
 
 }  // namespace

@@ -6,7 +6,7 @@
 namespace tuvalo::exchange {
 
 // Closes `position`, or as much of it as the block's budget allows.
-// Returns false if the other side could not pay the price for all of it.
+// Returns false if a part closed at the mark, because the other side could not pay more.
 bool deleverage_position(State& state, AccountIndex account, Position& position, int64_t bankruptcy_price);
 
 // Discards old and unfinished rankings. Call it only while no account waits for deleveraging, so that a cascade ranks

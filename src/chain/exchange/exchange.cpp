@@ -36,6 +36,12 @@ void leave_version_1(State& state) {
   for (Market& market : state.markets) market.rankings = {};
 }
 
+void enter_version_3(State& state) {
+  repair_insurance(state);
+  for (AccountIndex index = 0; index < state.accounts.get_count(); ++index)
+    state.accounts[index].used_ids.mark_earlier_losses();
+}
+
 void set_height(State& state, uint64_t height) {
   const uint64_t period_count =
       height / recent_period_blocks - std::exchange(state.height, height) / recent_period_blocks;
@@ -106,7 +112,7 @@ Result<> Exchange::check_market_state(MarketId market, protocol::MarketState mar
 void Exchange::begin_block(uint64_t height, uint64_t time_ms, protocol::ProtocolVersion version) {
   TUVALO_ASSERT(height >= state_->height && time_ms >= state_->time_ms && version >= state_->version);
   if (state_->is_version_1() && version > state_->version) leave_version_1(*state_);
-  if (state_->is_before_version_3() && version >= 3) repair_insurance(*state_);
+  if (state_->is_before_version_3() && version >= 3) enter_version_3(*state_);
   state_->version = version;
   set_height(*state_, height);
   state_->time_ms = time_ms;

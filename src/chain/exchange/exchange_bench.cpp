@@ -6,6 +6,7 @@
 #include <random>
 
 #include "exchange/exchange_testing.hpp"
+#include "exchange/limits.hpp"
 
 namespace tuvalo::exchange {
 namespace {
@@ -169,7 +170,7 @@ BENCHMARK(measure_cascade)
     ->UseManualTime()
     ->Unit(benchmark::kMillisecond);
 
-// One order fills 40,000 resting orders of as many accounts.
+// One order fills as many as it may of 40,000 resting orders of as many accounts.
 void measure_sweep(benchmark::State& state) {
   while (state.KeepRunning()) {
     TestVenue venue;
@@ -182,15 +183,15 @@ void measure_sweep(benchmark::State& state) {
       venue.place(taker, 40'000, 105'000);
       venue.exchange.end_block();
     }));
-    TUVALO_ASSERT(venue.get_position(taker) == 40'000);
+    TUVALO_ASSERT(venue.get_position(taker) == shared_step_threshold + max_account_steps);
   }
 }
 BENCHMARK(measure_sweep)->Iterations(3)->UseManualTime()->Unit(benchmark::kMillisecond);
 
-// 1.1M orders of `accounts` makers fill one book, and then sweeps of 10,000 orders alternate with their replacement.
+// 1M orders of `accounts` makers fill one book, and then sweeps of 9,000 orders alternate with their replacement.
 void measure_large_book(benchmark::State& state) {
   constexpr int64_t mark = 1'000'000;
-  constexpr int64_t orders_per_block = 10'000;
+  constexpr int64_t orders_per_block = 9'000;
   TestVenue venue;
   venue.add_market(make_test_market(), mark);
   std::vector<protocol::ClientOrderId> last_ids(state.range(0));

@@ -114,9 +114,10 @@ TEST_F(Rules, BadDebtGatesWithdrawalsUntilRepaid) {
   const AccountIndex flat = add_account(to_usd(50));
   trade(bankrupt, winner, 10, 100);
   trade(add_account(to_usd(1'000)), winner, 10, 100, other);
-  // The only short gains 500 here and loses 700 elsewhere, so it has no equity to absorb the long's deficit of 400.
+  // The only short gains 500 here and loses 700 in a paused market, so it cannot absorb the long's deficit of 400.
   set_price(50);
   set_price(170, other);
+  ASSERT_TRUE(exchange.set_market_state(other, MarketState::paused));
   EXPECT_THAT(finish_block<WriteOffEvent>(), testing::ElementsAre(WriteOffEvent{to_usd(400)}));
   EXPECT_EQ(exchange.get_balance(flat), to_usd(50));
   EXPECT_EQ(describe(exchange.withdraw(flat, to_usd(50))), "withdrawals_gated");
@@ -158,7 +159,20 @@ TEST_F(Limits, LargestActionHasTheDeclaredSize) {
   EXPECT_EQ(encode(TradingAction(PlaceOrder{})).size(), max_trading_action_bytes);
 }
 
+TEST_F(Limits, OneOrderFillsNoMoreThanABlockCanSettle) {
+  add_market(make_test_market(), 100);
+  const AccountIndex maker = add_account(to_usd(100'000'000));
+  const AccountIndex taker = add_account(to_usd(100'000'000));
+  for (int count = 0; count < 60'000; ++count) place(maker, -1, 100);
+  EXPECT_EQ(apply(taker, make_fill_or_kill(9'217, 100)), "work_limit");
+  advance_block();
+  for (int count = 0; count < 2; ++count) place(taker, 60'000, 100);
+  EXPECT_EQ(get_position(taker), 9'216 + guaranteed_match_steps_per_order);
+  EXPECT_EQ(finish_block<OrderCancelledEvent>().at(0).reason, CancelReason::match_limit);
+}
+
 TEST_F(Limits, MatchStepsAreBoundedPerBlock) {
+  start_on_version(2);
   add_market(make_test_market(), 100);
   const AccountIndex maker = add_account(to_usd(100'000'000));
   const AccountIndex taker = add_account(to_usd(100'000'000));

@@ -3,6 +3,8 @@
 #include <bit>
 #include <numeric>
 
+#include "exchange/id_series.hpp"
+
 namespace tuvalo::exchange {
 namespace {
 
@@ -13,6 +15,7 @@ constexpr size_t hashed_bit_length = 63;
 // Random ids do that once in 16! gaps.
 constexpr size_t min_ascending_run_count = 8;
 constexpr uint64_t max_counter_step = 256;
+constexpr size_t closing_factor = 3;  // Skipped gaps close at this multiple of those that are kept.
 
 // Each gap is the index of the run above it.
 using Gaps = std::vector<size_t>;
@@ -49,7 +52,7 @@ void close_narrowest_gaps(IdRuns& runs, Gaps gaps, size_t closed_count) {
   runs.resize(count);
 }
 
-void close_skipped_gaps(IdRuns& runs, size_t kept_count) {
+Gaps list_skipped_gaps(const IdRuns& runs) {
   Gaps gaps;
   size_t ascending_count = 1;
   for (size_t index = 1; index < runs.size(); ++index) {
@@ -57,7 +60,12 @@ void close_skipped_gaps(IdRuns& runs, size_t kept_count) {
     if (ascending_count >= 2 * min_ascending_run_count) gaps.push_back(index + 1 - min_ascending_run_count);
   }
   std::erase_if(gaps, [&](size_t gap) { return follows_counter(runs, gap); });
-  if (gaps.size() < 3 * kept_count) return;
+  return gaps;
+}
+
+void close_skipped_gaps(IdRuns& runs, size_t kept_count) {
+  Gaps gaps = list_skipped_gaps(runs);
+  if (gaps.size() < closing_factor * kept_count) return;
   select_lowest(gaps, gaps.size() - kept_count, [&](size_t gap) { return runs[gap].last_insert; });
   close_narrowest_gaps(runs, gaps, gaps.size() - kept_count);
 }
@@ -71,27 +79,54 @@ void close_older_gaps(IdRuns& runs) {
   close_narrowest_gaps(runs, gaps, (gaps.size() + 1) / 2);
 }
 
-}  // namespace
-
-void forget_older_runs(IdRuns& runs, size_t kept_count) {
-  std::vector<uint64_t> inserts(runs.size());
-  std::ranges::transform(runs, inserts.begin(), &IdRun::last_insert);
-  const auto newest_forgotten = inserts.end() - static_cast<ptrdiff_t>(kept_count) - 1;
-  std::nth_element(inserts.begin(), newest_forgotten, inserts.end());
-  const auto is_older = [&](const IdRun& run) { return run.last_insert <= *newest_forgotten; };
-  runs.erase(std::remove_if(runs.begin(), runs.end(), is_older), runs.end());
-  if (runs.capacity() > 4 * kept_count) runs.shrink_to_fit();
-}
-
-void compact_id_runs(IdRuns& runs, IdRunLimits limits) {
-  // A gap closes only between ids of one bit length, so that scattered ids cannot crowd out a counter elsewhere.
+// A gap closes only between ids of one bit length, so that scattered ids cannot crowd out a counter elsewhere.
+std::array<IdRuns, bit_length_count> group_by_bit_length(const IdRuns& runs) {
   std::array<IdRuns, bit_length_count> groups;
   for (const IdRun& run : runs) {
     const size_t bit_length = std::bit_width(run.first);
     groups[bit_length == hashed_bit_length ? std::bit_width(run.last) : bit_length].push_back(run);
   }
-  IdRuns hashed = std::exchange(groups[hashed_bit_length], {});
-  if (hashed.size() > limits.run_count + limits.run_count / 4) forget_older_runs(hashed, limits.run_count);
+  return groups;
+}
+
+}  // namespace
+
+uint64_t find_last_old_insert(const IdRuns& runs, size_t kept_count) {
+  std::vector<uint64_t> inserts(runs.size());
+  std::ranges::transform(runs, inserts.begin(), &IdRun::last_insert);
+  const auto newest_forgotten = inserts.end() - static_cast<ptrdiff_t>(kept_count) - 1;
+  std::nth_element(inserts.begin(), newest_forgotten, inserts.end());
+  return *newest_forgotten;
+}
+
+void forget_older_runs(IdRuns& runs, size_t kept_count) {
+  const uint64_t last_old_insert = find_last_old_insert(runs, kept_count);
+  const auto is_older = [&](const IdRun& run) { return run.last_insert <= last_old_insert; };
+  runs.erase(std::remove_if(runs.begin(), runs.end(), is_older), runs.end());
+  if (runs.capacity() > 4 * kept_count) runs.shrink_to_fit();
+}
+
+bool compact_id_runs(IdRuns& runs, std::vector<IdSeries>& series, IdRunLimits limits) {
+  IdRuns hashed;
+  IdRuns others;
+  for (const IdRun& run : runs) {
+    const bool is_hashed =
+        std::bit_width(run.first) == hashed_bit_length && std::bit_width(run.last) == hashed_bit_length;
+    (is_hashed ? hashed : others).push_back(run);
+  }
+  const bool must_forget = hashed.size() > limits.hashed_run_count + limits.hashed_run_count / 4;
+  // One of the runs may be `forgotten_ids_marker`.
+  if (must_forget) forget_older_runs(hashed, limits.hashed_run_count + 1);
+
+  extend_id_series(others, series, limits.skipped_gap_count);
+  auto groups = group_by_bit_length(others);
+  const auto must_close = [&](const IdRuns& group) {
+    return list_skipped_gaps(group).size() >= closing_factor * limits.skipped_gap_count;
+  };
+  if (others.size() > limits.run_count || std::ranges::any_of(groups, must_close)) {
+    start_id_series(others, series, limits.skipped_gap_count);
+    groups = group_by_bit_length(others);
+  }
 
   size_t run_count = 0;
   for (IdRuns& group : groups) {
@@ -109,6 +144,7 @@ void compact_id_runs(IdRuns& runs, IdRunLimits limits) {
   runs.clear();
   for (const IdRuns& group : groups) runs.insert(runs.end(), group.begin(), group.end());
   if (runs.capacity() > 4 * runs.size()) runs.shrink_to_fit();
+  return must_forget;
 }
 
 }  // namespace tuvalo::exchange

@@ -28,6 +28,7 @@ inline constexpr uint32_t min_dead_man_timeout_ms = 100;
 inline constexpr uint64_t blocked_id_blocks = 40;
 inline constexpr uint64_t fired_switch_blocks = 40;
 inline constexpr uint64_t recent_period_blocks = 64;  // Marks and ids are recent in their period and the next.
+inline constexpr uint64_t mark_day_ms = 86'400'000;   // The period of Market::daily_marks.
 
 // What collateral backs. Amounts are micro-USD.
 inline constexpr int64_t unfunded_entries = 2;
@@ -51,7 +52,7 @@ inline constexpr uint32_t trim_interval_blocks = 1'024;  // Between two checks o
 // Work per block. A match step is one resting order or one deleveraged account that a taker visits.
 inline constexpr int64_t order_match_steps_per_block = 1 << 16;
 // No order gets shared steps once this many are used, because settling a fill costs several times more than matching
-// it.
+// it. From version 3 it is also the most that one order gets.
 inline constexpr int64_t shared_step_threshold = 8'192;
 // Once all accounts have matched this many of their own steps, each keeps only its reserved steps.
 inline constexpr int64_t account_steps_per_block = 4'096;

@@ -46,16 +46,9 @@ class GroupValuation {
     const Market& market = state_.markets[position.market];
     const RecentLoss group_loss =
         state_.is_before_version_3() ? RecentLoss() : other_loss_ + compute_recent_loss(market, position);
-    Margins margins = get_margins();
-    if (unpaid_market_) margins.equity = std::max(margins.equity, -group_loss.compute_total());
-    return compute_bankruptcy_price(market, position, margins, group_loss);
+    return compute_bankruptcy_price(market, position, get_margins(), group_loss);
   }
 
-  // From now on no position bears more than its recent loss, so what one market could not pay is written off.
-  void limit_deficit(MarketId market) {
-    if (!state_.is_before_version_3()) unpaid_market_ = market;
-  }
-  std::optional<MarketId> get_unpaid_market() const { return unpaid_market_; }
   Wide compute_unexplained_deficit() const { return -get_margins().equity - other_loss_.compute_total(); }
 
  private:
@@ -64,7 +57,6 @@ class GroupValuation {
   const Position& member_;
   RecentLoss other_loss_;  // Of all positions but the one being reduced.
   Wide settled_maintenance_ = 0;
-  std::optional<MarketId> unpaid_market_;
 };
 
 // Sends slices of `position` to the book until the group is healthy or a slice does not fill.
@@ -128,19 +120,17 @@ void liquidate_group(State& state, AccountIndex index, std::span<Position*> grou
   state.budget.liquidation_work += kept_work;
   for (Position* position : group) {
     if (position->size == 0 || !state.can_continue_liquidation() || !valuation.get_margins().needs_backstop()) continue;
-    const Market& market = state.markets[position->market];
+    Market& market = state.markets[position->market];
     // Final settlement closes a solvent group's position at a better price.
     if (market.is_settled() && valuation.get_margins().equity >= 0) continue;
+    bool is_paid = true;
     valuation.reduce_position(*position, [&] {
-      if (!deleverage_position(state, index, *position, valuation.get_bankruptcy_price(*position)))
-        valuation.limit_deficit(position->market);
+      is_paid = deleverage_position(state, index, *position, valuation.get_bankruptcy_price(*position));
     });
-  }
-  // Otherwise a paused or stale position would keep the unpaid deficit out of the bad debt.
-  if (const auto market = valuation.get_unpaid_market();
-      market && valuation.compute_unexplained_deficit() > 0 &&
-      std::ranges::all_of(group, [](const Position* position) { return position->size == 0; })) {
-    write_off_amount(state, state.markets[*market], index, valuation.compute_unexplained_deficit());
+    // At once, so that no other position bears more than its recent loss, in this block or a later one.
+    if (!is_paid && !state.is_before_version_3() && !position->is_isolated() &&
+        valuation.compute_unexplained_deficit() > 0)
+      write_off_amount(state, market, index, valuation.compute_unexplained_deficit());
   }
   is_liquidating = valuation.get_margins().is_under_water();
   if (!state.budget.can_liquidate() && valuation.get_margins().needs_backstop() && !state.is_version_1()) {

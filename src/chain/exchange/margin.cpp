@@ -92,14 +92,17 @@ Margins compute_cross_margins(const State& state, const Account& account) {
 }
 
 RecentLoss compute_recent_loss(const Market& market, const Position& position) {
-  int64_t ticks = 0;
-  for (const MarkRange& range : market.recent_marks) {
-    ticks = std::max(ticks, position.size > 0 ? range.high - market.get_mark() : market.get_mark() - range.low);
-  }
-  const Wide loss = market.get_notional(std::min(ticks, market.max_price), position.get_lots());
+  const Wide loss =
+      market.get_notional(market.compute_adverse_ticks(position.get_side(), market.recent_marks), position.get_lots());
   if (market.is_paused()) return {.paused = loss};
   const Wide beyond_entry = std::clamp<Wide>(-compute_unrealized_pnl(market, position), 0, loss);
   return {beyond_entry, loss - beyond_entry};
+}
+
+int64_t compute_recoverable_loss(const State& state, const Position& position) {
+  const Market& market = state.markets[position.market];
+  if (position.size == 0 || position.is_isolated() || !market.is_fresh(state.time_ms)) return 0;
+  return market.compute_adverse_ticks(position.get_side(), market.recent_marks) * market.parameters.tick_lot_value;
 }
 
 RecentLoss compute_group_loss(const State& state, const Account& account, const Position& member) {

@@ -19,10 +19,17 @@ inline Wide compute_unsettled_funding(const Market& market, const Position& posi
   return divide_up(compute_exact_funding(market, position), ppb_scale);
 }
 
+// What the open `position` has gained since the worst of its market's `daily_marks`.
+inline Wide compute_daily_gain(const Market& market, const Position& position) {
+  return market.get_notional(market.compute_adverse_ticks(get_opposite(position.get_side()), market.daily_marks),
+                             position.get_lots());
+}
+
 inline Wide compute_reserve(const Market& market, const Position& position) {
   if (position.size == 0) return 0;
   const Wide reserve = market.shortfalls[position.get_side()].compute_reserve(position.get_lots());
-  return market.reserves_profit ? std::max(reserve, compute_unrealized_pnl(market, position)) : reserve;
+  if (!market.reserves_profit) return reserve;
+  return std::max({reserve, compute_unrealized_pnl(market, position), compute_daily_gain(market, position)});
 }
 
 inline Wide compute_fee(Wide notional, uint32_t fee_ppm) { return divide_up(notional * fee_ppm, ppm_scale); }
@@ -62,6 +69,8 @@ struct RecentLoss {
   }
 };
 RecentLoss compute_recent_loss(const Market& market, const Position& position);
+// Per lot, the recent loss that deleveraging `position` can recover for its cross group. Zero without a fresh mark.
+int64_t compute_recoverable_loss(const State& state, const Position& position);
 
 // The price at which closing `position` uses up its share of the group's equity, rounded in the account's favor.
 // `group_loss` is the sum of the recent losses of the group's positions.

@@ -48,11 +48,13 @@ struct DeleverageRanking {
   TUVALO_FIELDS(heap, time_ms, next_holder, requester, rebuild_count)
 };
 
-// The extremes of the marks that were replaced within one period of `recent_period_blocks`. Empty by default.
+// The extremes of the marks that were replaced within one period. Empty by default.
 struct MarkRange {
   int64_t low = INT64_MAX;
   int64_t high = 0;
   TUVALO_FIELDS(low, high)
+
+  void add_mark(int64_t mark) { *this = {std::min(low, mark), std::max(high, mark)}; }
 };
 
 // What auto-deleveraging may take from the positions on one side, to close the bankrupt positions on the other.
@@ -61,6 +63,10 @@ struct Shortfall {
   int64_t max_per_lot = 0;
   bool operator==(const Shortfall&) const = default;
 
+  void add_position(int64_t lots, int64_t per_lot) {
+    total += multiply(per_lot, lots);
+    max_per_lot = std::max(max_per_lot, per_lot);
+  }
   Wide compute_reserve(int64_t lots) const { return std::min(multiply(lots, max_per_lot), total); }
 };
 
@@ -87,6 +93,8 @@ struct Market {
   // The encoding of these and of `status.state` depends on the version.
   BySide<DeleverageRanking> rankings;
   std::array<MarkRange, 2> recent_marks;  // Of the current period, then the previous.
+  std::array<MarkRange, 2> daily_marks;   // Of the last two days with a report outside a pause, the later first.
+  bool has_kept_mark = false;             // From the end of a pause until the next report.
 
   // Derived from the accounts. `Side::buy` holds the longs.
   MarketId id = 0;
@@ -94,7 +102,7 @@ struct Market {
   BySide<AccountSet> holders;
   BySide<RankedAccountSet<std::greater<>>> review_index;
   BySide<Shortfall> shortfalls;  // See shortfall.hpp.
-  bool reserves_profit = false;  // In a pause, whose kept mark may be the wrong price that caused it.
+  bool reserves_profit = false;  // Follows is_mark_distrusted().
 
   void derive_values();
 
@@ -105,12 +113,21 @@ struct Market {
   // Whether positions may be liquidated at the mark, and their profit withdrawn.
   bool is_fresh(uint64_t time_ms) const { return !is_mark_stale(time_ms) && !is_paused(); }
   bool is_paused() const { return status.state == protocol::MarketState::paused; }
+  // The mark that a pause kept may be the wrong price that caused it.
+  bool is_mark_distrusted() const { return is_paused() || has_kept_mark; }
   bool is_settled() const { return status.state == protocol::MarketState::settled; }
   // Whether trigger orders fire and funding accrues.
   bool is_active(uint64_t time_ms) const { return is_fresh(time_ms) && !is_settled(); }
   bool has_shortfall() const { return shortfalls[Side::buy].total + shortfalls[Side::sell].total > 0; }
   // Whether orders must wait for the liquidation of a bankrupt position before they match.
   bool is_matching_suspended(uint64_t time_ms) const { return has_shortfall() && is_active(time_ms); }
+  // The most ticks by which a mark of `ranges` was better than the current one for a position on `side`.
+  int64_t compute_adverse_ticks(Side side, const std::array<MarkRange, 2>& ranges) const {
+    int64_t ticks = 0;
+    for (const MarkRange& range : ranges)
+      ticks = std::max(ticks, side == Side::buy ? range.high - get_mark() : get_mark() - range.low);
+    return std::min(ticks, max_price);
+  }
   int64_t get_worst_price(Side side) const { return side == Side::buy ? 1 : max_price; }
   // Requires `price` <= `max_price`.
   Wide get_notional(int64_t price, int64_t size) const { return multiply(price * parameters.tick_lot_value, size); }

@@ -58,11 +58,14 @@ void close_next_pair(State& state, Market& market) {
 
 TradingResult set_mark(State& state, Market& market, Price price) {
   TUVALO_TRY(check_mark(market, price));
+  if (state.time_ms / mark_day_ms != market.status.oracle_time_ms / mark_day_ms && !market.is_paused())
+    market.daily_marks = {MarkRange(), market.daily_marks.front()};
   market.status.oracle_time_ms = state.time_ms;
+  if (std::exchange(market.has_kept_mark, false)) state.invalidate_valuations();
   if (price == market.status.oracle_price) return {};
   if (market.get_mark() > 0 && !state.is_version_1()) {
-    MarkRange& range = market.recent_marks.front();
-    range = {std::min(range.low, market.get_mark()), std::max(range.high, market.get_mark())};
+    market.recent_marks.front().add_mark(market.get_mark());
+    if (!state.is_before_version_3()) market.daily_marks.front().add_mark(market.get_mark());
   }
   market.status.oracle_price = price;
   market.derive_values();
@@ -91,6 +94,8 @@ void change_state(State& state, Market& market, MarketState market_state, Price 
     const TradingResult result = set_mark(state, market, settlement_price);
     TUVALO_ASSERT(result);
   }
+  market.has_kept_mark =
+      market.is_mark_distrusted() && market_state != MarketState::settled && !state.is_before_version_3();
   market.status.state = market_state;
   state.invalidate_valuations();
   if (!market.is_settled()) return;

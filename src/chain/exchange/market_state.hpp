@@ -13,6 +13,7 @@ using protocol::MarketState;
   if (market.is_settled()) return refuse(TradingRefusal::market_settled);
   const bool is_delisted = market.status.state == MarketState::delisted;
   if (!is_delisted && !market.is_mark_stale(state.time_ms)) return {};
+  if (market.has_kept_mark && market.is_mark_stale(state.time_ms)) return refuse(TradingRefusal::stale_oracle);
   if (is_closing && !state.is_version_1()) return {};
   return refuse(is_delisted ? TradingRefusal::market_delisted : TradingRefusal::stale_oracle);
 }

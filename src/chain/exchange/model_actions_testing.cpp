@@ -18,7 +18,14 @@ Refusal Model::set_oracle_price(MarketId market, int64_t price) {
   }
   if (version_ > 1 && listings_[market].mark != 0)
     listings_[market].replaced_marks.emplace(height_, listings_[market].mark);
+  auto& daily_marks = listings_[market].daily_marks;
+  if (time_ms_ / 86'400'000 > listings_[market].mark_time_ms / 86'400'000 &&
+      listings_[market].state != MarketState::paused)
+    daily_marks[1] = std::exchange(daily_marks[0], {});
+  if (version_ > 2 && listings_[market].mark != 0 && price != listings_[market].mark)
+    daily_marks[0].insert(listings_[market].mark);
   if (price != listings_[market].mark) has_found_bankrupt_positions_ = false;
+  if (std::exchange(listings_[market].awaits_report, false)) has_found_bankrupt_positions_ = false;
   listings_[market].mark = price;
   listings_[market].mark_time_ms = time_ms_;
   return std::nullopt;
@@ -30,6 +37,8 @@ bool Model::set_market_state(MarketId market, MarketState state, int64_t price) 
   const bool is_valid = price == 0 || (state == MarketState::settled && !set_oracle_price(market, price));
   listings_[market].state = is_valid ? state : old_state;
   if (!is_valid) return false;
+  if (old_state == MarketState::paused && version_ > 2) listings_[market].awaits_report = true;
+  if (state == MarketState::settled) listings_[market].awaits_report = false;
   has_found_bankrupt_positions_ = false;
   if (state == MarketState::settled) listings_[market].premiums.clear();
   return true;
@@ -132,6 +141,7 @@ Refusal Model::check_market(AccountIndex account, const PlaceOrder& order) const
   const MarketState state = listings_[order.market].state;
   if (state == MarketState::paused) return TradingRefusal::market_paused;
   if (state == MarketState::settled) return TradingRefusal::market_settled;
+  if (listings_[order.market].awaits_report && !is_fresh(order.market)) return TradingRefusal::stale_oracle;
   if (version_ > 1 && is_closing(account, order)) return std::nullopt;
   if (state == MarketState::delisted) return TradingRefusal::market_delisted;
   return is_fresh(order.market) ? Refusal() : TradingRefusal::stale_oracle;

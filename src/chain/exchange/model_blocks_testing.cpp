@@ -46,6 +46,16 @@ void Model::end_block() {
     find_bankrupt_positions();
     run_triggers();
   }
+  if (const AccountIndex account = height_ % 1'024;
+      version_ > 2 && account < traders_.size() && get_collateral(account) < 1'000'000) {
+    const bool has_position =
+        std::ranges::any_of(traders_[account].holdings, [](const Holding& holding) { return holding.size != 0; });
+    for (const bool is_trigger : {false, true}) {
+      if (count_orders(account, is_trigger) <= (has_position ? 2 : 0)) continue;
+      cancel_where(account, CancelReason::insufficient_collateral,
+                   [&](const PlaceOrder& order) { return (order.trigger != TriggerType::none) == is_trigger; });
+    }
+  }
   previous_block_time_ms_ = time_ms_;
 }
 
@@ -104,13 +114,36 @@ void Model::find_bankrupt_positions() {
   if (std::exchange(has_found_bankrupt_positions_, true) || version_ < 3) return;
   for (size_t market = 0; market < listings_.size(); ++market) {
     listings_[market].bankrupt_positions.clear();
-    listings_[market].reserves_profit = listings_[market].state == MarketState::paused;
+    listings_[market].reserves_profit =
+        listings_[market].state == MarketState::paused || listings_[market].awaits_report;
     for (AccountIndex account = 0; account < traders_.size(); ++account) {
       const Integer& size = get_holding(account, market).size;
       if (size == 0 || get_equity(account, get_group(account, market)) >= 0) continue;
       const Integer deficit =
           get_value(market, get_bankruptcy_price(account, market) - listings_[market].mark, size.sign());
       listings_[market].bankrupt_positions.emplace(size.sign(), std::pair(abs(size), std::max<Integer>(deficit, 0)));
+    }
+  }
+  add_hedges();
+}
+
+Integer Model::get_recoverable_loss(AccountIndex account, MarketId market) const {
+  const auto loss = get_recent_loss(account, market);
+  return loss[0] + loss[1];
+}
+
+void Model::add_hedges() {
+  std::set<AccountIndex> added;
+  for (size_t turn = 0; turn < traders_.size() * (added.size() + 1); ++turn) {
+    const AccountIndex account = turn % traders_.size();
+    const std::vector<MarketId> markets = list_fresh_markets(account, Group());
+    Integer reserve;
+    for (const MarketId market : markets) reserve += get_deficit_reserve(account, market);
+    if (reserve == 0 || reserve <= get_equity(account, Group()) || !added.insert(account).second) continue;
+    for (const MarketId market : markets) {
+      const Integer& size = get_holding(account, market).size;
+      listings_[market].bankrupt_positions.emplace(
+          size.sign(), std::pair(abs(size), get_recoverable_loss(account, market) / abs(size)));
     }
   }
 }
@@ -167,12 +200,16 @@ void Model::run_triggers() {
 void Model::run_account_triggers(AccountIndex account) {
   std::map<ClientOrderId, OpenOrder> due;
   for (const OpenOrder& open : orders_) {
-    if (open.owner != account || !is_due(open.order)) continue;
-    const Group group = get_group(account, open.order.market);
-    if (get_reserve(account, open.order.market) == 0 || get_equity(account, group) < get_maintenance(account, group))
-      due.emplace(open.order.client_order_id, open);
+    if (open.owner == account && is_due(open.order)) due.emplace(open.order.client_order_id, open);
   }
-  for (const auto& [id, open] : due) fire_trigger(open);
+  for (const auto& [id, open] : due) {
+    const PlaceOrder& order = open.order;
+    const Group group = get_group(account, order.market);
+    const Integer opposing = -to_sign(order.side) * get_holding(account, order.market).size;
+    const bool only_reduces = opposing > 0 && (order.reduce_only || order.size.value <= opposing);
+    if (!is_suspended(order.market) || (only_reduces && get_equity(account, group) < get_maintenance(account, group)))
+      fire_trigger(open);
+  }
 }
 
 // The group is liquidated below it.
@@ -224,7 +261,6 @@ Integer Model::get_deficit_share(AccountIndex account, MarketId market) const {
     if (total_loss > 0) share += round_up(std::min(rest, total_loss) * get_loss(market), total_loss);
     rest -= std::min(rest, total_loss);
   }
-  if (unpaid_market_) return share;
   return share + round_up(rest * get_position_maintenance(account, market), get_maintenance(account, group));
 }
 
@@ -290,7 +326,8 @@ void Model::rank(MarketId market, int sign) {
   for (const auto& key : keys) accounts.push_back(std::get<2>(key));
 }
 
-void Model::close_down_ranking(AccountIndex account, MarketId market, int64_t base_price, int64_t& covered_ticks) {
+void Model::close_down_ranking(AccountIndex account, MarketId market, int64_t base_price, int64_t& covered_ticks,
+                               bool uses_hedges) {
   const Integer& size = get_holding(account, market).size;
   const int sign = size.sign();
   if (sign == 0) return;
@@ -302,8 +339,11 @@ void Model::close_down_ranking(AccountIndex account, MarketId market, int64_t ba
     const Integer loss_per_lot = get_value(market, sign * (price - listings_[market].mark), 1);
     const AccountIndex other = ranking.front();
     Integer lots = std::min(abs(size), -sign * get_holding(other, market).size);
-    if (loss_per_lot > 0 && bug_ != Bug::deleverage_below_zero)
-      lots = std::min(lots, get_equity(other, get_group(other, market)) / loss_per_lot);
+    Integer available = get_equity(other, get_group(other, market));
+    for (const MarketId hedge : list_fresh_markets(other, get_group(other, market))) {
+      if (uses_hedges && hedge != market) available += get_recoverable_loss(other, hedge);
+    }
+    if (loss_per_lot > 0 && bug_ != Bug::deleverage_below_zero) lots = std::min(lots, available / loss_per_lot);
     if (lots < abs(size)) ranking.erase(ranking.begin());
     if (lots <= 0) continue;
     execute_trade({other, {}, FillType::auto_deleverage, sign, 0, 0},
@@ -314,6 +354,7 @@ void Model::close_down_ranking(AccountIndex account, MarketId market, int64_t ba
                    -get_value(market, covered_ticks, lots),
                    static_cast<int64_t>(abs(size) - lots)},
                   market, price, static_cast<int64_t>(lots));
+    if (uses_hedges) queue_liquidation(other);
   }
 }
 
@@ -330,9 +371,19 @@ void Model::deleverage(AccountIndex account, MarketId market) {
   if (size != 0) rank(market, -sign);
   close_down_ranking(account, market, bankruptcy_price, covered_ticks);
   if (size != 0) rank(market, -sign);
+  if (version_ > 2) {
+    close_down_ranking(account, market, bankruptcy_price, covered_ticks, /*uses_hedges=*/true);
+    if (size != 0) rank(market, -sign);
+  }
+  if (size == 0) return;
   covered_ticks = 0;
-  if (size != 0 && version_ > 2) unpaid_market_ = market;
   close_down_ranking(account, market, mark, covered_ticks);
+  if (version_ < 3 || get_group(account, market)) return;
+  Integer rest = -get_equity(account, Group());
+  for (const MarketId other : list_markets(account, Group())) {
+    for (const Integer& loss : get_recent_loss(account, other)) rest -= loss;
+  }
+  if (rest > 0) write_off(account, market, traders_[account].cash, rest);
 }
 
 void Model::liquidate(AccountIndex account, Group group) {
@@ -354,37 +405,33 @@ void Model::liquidate(AccountIndex account, Group group) {
     if (is_settled(market) && get_equity(account, group) >= 0) continue;
     if (get_holding(account, market).size != 0 && needs_backstop(account, group)) deleverage(account, market);
   }
-  if (const auto unpaid = std::exchange(unpaid_market_, {}); unpaid && list_fresh_markets(account, group).empty()) {
-    Integer rest = -get_equity(account, group);
-    for (const MarketId market : list_markets(account, group)) {
-      for (const Integer& loss : get_recent_loss(account, market)) rest -= loss;
-    }
-    if (rest > 0) write_off(account, *unpaid, traders_[account].cash, rest);
-  }
   traders_[account].groups_in_liquidation.erase(group);
   if (get_equity(account, group) < get_required_equity(account, group))
     traders_[account].groups_in_liquidation.insert(group);
 }
 
-void Model::run_liquidations() {
-  std::set<std::pair<Integer, AccountIndex>> queue;
-  for (AccountIndex account = 0; account < traders_.size(); ++account) {
-    std::set<Integer> priorities;
-    for (const Group group : list_groups(account)) {
-      std::set<Group>& in_liquidation = traders_[account].groups_in_liquidation;
-      if (get_equity(account, group) >= get_required_equity(account, group)) {
-        in_liquidation.erase(group);
-      } else if (!list_fresh_markets(account, group).empty()) {
-        const Integer ratio =
-            round_down(get_equity(account, group) * raise_two(20), get_required_equity(account, group));
-        const bool is_waiting = in_liquidation.contains(group) && !needs_backstop(account, group);
-        priorities.insert(std::max(ratio, -raise_two(62)) + (is_waiting ? raise_two(20) : 0));
-      }
+void Model::queue_liquidation(AccountIndex account) {
+  std::set<Integer> priorities;
+  for (const Group group : list_groups(account)) {
+    std::set<Group>& in_liquidation = traders_[account].groups_in_liquidation;
+    if (get_equity(account, group) >= get_required_equity(account, group)) {
+      in_liquidation.erase(group);
+    } else if (!list_fresh_markets(account, group).empty()) {
+      const Integer ratio = round_down(get_equity(account, group) * raise_two(20), get_required_equity(account, group));
+      const bool is_waiting = in_liquidation.contains(group) && !needs_backstop(account, group);
+      priorities.insert(std::max(ratio, -raise_two(62)) + (is_waiting ? raise_two(20) : 0));
     }
-    if (!priorities.empty())
-      queue.emplace(*priorities.begin() * (bug_ == Bug::best_account_liquidated_first ? -1 : 1), account);
   }
-  for (const auto& [priority, account] : queue) {
+  if (!priorities.empty())
+    liquidation_priorities_[account] = *priorities.begin() * (bug_ == Bug::best_account_liquidated_first ? -1 : 1);
+}
+
+void Model::run_liquidations() {
+  for (AccountIndex account = 0; account < traders_.size(); ++account) queue_liquidation(account);
+  while (!liquidation_priorities_.empty()) {
+    const auto first =
+        std::ranges::min_element(liquidation_priorities_, {}, [](const auto& entry) { return entry.second; });
+    const AccountIndex account = liquidation_priorities_.extract(first).key();
     run_account_triggers(account);
     for (const Group group : list_groups(account)) liquidate(account, group);
   }

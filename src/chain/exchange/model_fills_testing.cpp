@@ -113,7 +113,16 @@ Integer Model::get_maintenance(AccountIndex account, Group group) const {
   return margin;
 }
 
-Integer Model::get_reserve(AccountIndex account, MarketId market) const {
+Integer Model::get_daily_gain(AccountIndex account, MarketId market) const {
+  Integer gain;
+  for (const std::set<int64_t>& marks : listings_[market].daily_marks) {
+    for (const int64_t mark : marks)
+      gain = std::max(gain, get_value(market, listings_[market].mark - mark, get_holding(account, market).size));
+  }
+  return gain;
+}
+
+Integer Model::get_deficit_reserve(AccountIndex account, MarketId market) const {
   const Integer& size = get_holding(account, market).size;
   Integer total;
   Integer worst;
@@ -122,8 +131,14 @@ Integer Model::get_reserve(AccountIndex account, MarketId market) const {
     total += deficit.first * deficit.second;
     worst = std::max(worst, abs(size) * deficit.second);
   }
+  return std::min(total, worst);
+}
+
+Integer Model::get_reserve(AccountIndex account, MarketId market) const {
+  const Integer& size = get_holding(account, market).size;
   const Integer profit = size.sign() * (get_notional(account, market) - get_holding(account, market).entry_notional);
-  return std::max(std::min(total, worst), listings_[market].reserves_profit ? profit : Integer());
+  return std::max(get_deficit_reserve(account, market),
+                  listings_[market].reserves_profit ? std::max(profit, get_daily_gain(account, market)) : Integer());
 }
 
 Integer Model::get_usable_equity(AccountIndex account, Group group) const {
@@ -138,6 +153,8 @@ std::pair<Integer, TradingRefusal> Model::get_free_equity(AccountIndex account, 
   for (const MarketId market : list_markets(account, group)) {
     if (!is_fresh(market) && (group || version_ == 1)) return {0, TradingRefusal::stale_oracle};
     if (!is_fresh(market)) reserve += get_notional(account, market);
+    if (!is_fresh(market) && !listings_[market].reserves_profit && get_holding(account, market).size < 0)
+      reserve += get_daily_gain(account, market);
     notional += get_notional(account, market);
   }
   const Integer amount = std::max<Integer>(

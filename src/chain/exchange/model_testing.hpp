@@ -57,8 +57,10 @@ struct Listing {
   uint64_t mark_time_ms = 0;
   protocol::MarketState state = protocol::MarketState::trading;
   std::multimap<uint64_t, int64_t> replaced_marks;  // By the height that replaced them.
+  std::array<std::set<int64_t>, 2> daily_marks;
   Integer funding_index, drawn;
   std::vector<Integer> premiums;
+  bool awaits_report = false;  // Since the end of a pause.
   bool reserves_profit = false;
   std::multimap<int, std::pair<Integer, Integer>> bankrupt_positions;      // Lots and deficit per lot, by their sign.
   std::map<int, std::pair<uint64_t, std::vector<AccountIndex>>> rankings;  // By the sign of the positions.
@@ -125,6 +127,8 @@ class Model {
   Integer get_equity(AccountIndex account, Group group) const;
   Integer get_initial(AccountIndex account, Group group) const;
   Integer get_maintenance(AccountIndex account, Group group) const;
+  Integer get_daily_gain(AccountIndex account, MarketId market) const;
+  Integer get_deficit_reserve(AccountIndex account, MarketId market) const;
   Integer get_reserve(AccountIndex account, MarketId market) const;
   Integer get_usable_equity(AccountIndex account, Group group) const;
   // What may leave the group, and the refusal for more.
@@ -177,6 +181,8 @@ class Model {
   // The end of a block.
   Integer get_impact_excess(MarketId market, int sign, Integer lots) const;
   void run_funding();
+  Integer get_recoverable_loss(AccountIndex account, MarketId market) const;
+  void add_hedges();
   void find_bankrupt_positions();
   bool has_deficit(MarketId market) const;
   bool has_pending_bankruptcy() const;
@@ -194,16 +200,18 @@ class Model {
   bool needs_backstop(AccountIndex account, Group group) const;
   void sell_slices(AccountIndex account, MarketId market);
   void rank(MarketId market, int sign);
-  void close_down_ranking(AccountIndex account, MarketId market, int64_t base_price, int64_t& covered_ticks);
+  void close_down_ranking(AccountIndex account, MarketId market, int64_t base_price, int64_t& covered_ticks,
+                          bool uses_hedges = false);
   void deleverage(AccountIndex account, MarketId market);
   void liquidate(AccountIndex account, Group group);
+  void queue_liquidation(AccountIndex account);
   void run_liquidations();
   void close_settled_market(MarketId market);
 
   Bug bug_;
   protocol::ProtocolVersion version_ = 1;
   bool has_found_bankrupt_positions_ = false;  // At the current marks, in this block.
-  std::optional<MarketId> unpaid_market_;      // In the liquidation of the current group.
+  std::map<AccountIndex, Integer> liquidation_priorities_;
   uint64_t height_ = 0;
   uint64_t time_ms_ = 0;
   uint64_t previous_block_time_ms_ = 0;

@@ -155,12 +155,14 @@ std::vector<AccountIndex> list_accounts_at_risk(const State& state) {
   return accounts;
 }
 
+void queue_if_under_water(State& state, AccountIndex index) {
+  if (const auto priority = assess_account(state, state.accounts[index]).priority)
+    queue_liquidation(state, index, *priority);
+}
+
 bool review_accounts(State& state) {
   // Matching waits for these, so neither a backlog of reviews nor the priority from an earlier mark may delay them.
-  for (const AccountIndex index : state.bankrupt_accounts) {
-    if (const auto priority = assess_account(state, state.accounts[index]).priority)
-      queue_liquidation(state, index, *priority);
-  }
+  for (const AccountIndex index : state.bankrupt_accounts) queue_if_under_water(state, index);
   int64_t work = discovery_work_per_block;
   bool is_complete = true;
   // The first market rotates, so that one market's backlog cannot starve another.

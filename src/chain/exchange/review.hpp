@@ -13,6 +13,9 @@ namespace tuvalo::exchange {
 // Every account that may be under water, ascending.
 std::vector<AccountIndex> list_accounts_at_risk(const State& state);
 
+// Puts the account in the liquidation queue at its current priority, if it can be liquidated.
+void queue_if_under_water(State& state, AccountIndex index);
+
 // Moves accounts under water to the liquidation queue, within the block's work. Returns false if crossed levels remain.
 bool review_accounts(State& state);
 

@@ -21,6 +21,12 @@ class PriceGap : public VersionedVenueTest {
     EXPECT_EQ(exchange.get_bad_debt() > Money(0), version == 2);
   }
 
+  // The winner's loss in `other_market` then cancels its gain, and cannot be recovered.
+  void raise_prices_and_pause_other_market() {
+    for (const MarketId id : {market, other_market}) set_price(150, id);
+    ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::paused));
+  }
+
   const MarketId market = add_market(make_test_market(), 100);
   const MarketId other_market = add_market(make_test_market("OTHER"), 100);
   const AccountIndex winner = add_account(to_usd(1'000));
@@ -54,13 +60,50 @@ TEST_P(PriceGap, ProfitCannotLeaveThroughAHedgedWinner) {
   EXPECT_EQ(describe(exchange.withdraw(outer_winner, to_usd(4'000))), version == 2 ? "ok" : "liquidation_pending");
 }
 
+TEST_P(PriceGap, DeleveragingReachesTheWinnerBehindHedgedAccounts) {
+  const MarketId third_market = add_market(make_test_market("THIRD"), 100);
+  const AccountIndex outer_winner = add_account(to_usd(1'000));
+  const AccountIndex hedged = add_account(to_usd(2'000));
+  ASSERT_TRUE(exchange.deposit(winner, to_usd(1'000)));
+  trade(hedged, winner, 100, 100, other_market);
+  trade(outer_winner, hedged, 100, 100, third_market);
+  for (const MarketId id : {market, other_market, third_market}) set_price(200, id);
+  place(add_account(to_usd(2'000)), 100, 200, third_market);
+  EXPECT_EQ(apply(outer_winner, make_order(-100, 200, third_market)), version == 2 ? "ok" : "liquidation_pending");
+  advance_block();
+  EXPECT_EQ(get_view(outer_winner).withdrawable, to_usd(version == 2 ? 0 : 6'000));
+  for (const AccountIndex account : {loser, winner}) EXPECT_GE(get_view(account).equity, Money(0));
+  expect_bad_debt_only_in_version_2();
+}
+
+TEST_P(PriceGap, UnpaidDeficitDoesNotPassToAnUnmovedMarketInALaterBlock) {
+  constexpr int64_t holder_count = 2 * liquidation_match_steps_per_block;
+  const MarketId unmoved_market = add_market(make_test_market("UNMOVED"), 100);
+  const AccountIndex bystander = add_account(to_usd(5'000));
+  const AccountIndex outer_winner = add_account(to_usd(1'000'000));
+  ASSERT_TRUE(exchange.deposit(loser, to_usd(10 * holder_count + 10)));
+  for (int64_t count = 0; count < holder_count; ++count) {
+    const AccountIndex holder = add_account(to_usd(20));
+    trade(holder, loser, 1, 100);
+    trade(outer_winner, holder, 1, 100, other_market);
+  }
+  trade(loser, bystander, 1, 100, unmoved_market);
+  ASSERT_TRUE(exchange.deposit(bystander, to_usd(995'000)));
+  // The last trade in `market` then takes the last step of its block.
+  trade(loser, winner, 100, 100);
+  raise_prices_and_pause_other_market();
+  for (int block = 0; block < 10; ++block) advance_block();
+  EXPECT_EQ(get_position(loser), 0);
+  EXPECT_EQ(get_view(bystander).equity == to_usd(1'000'000), version > 2);
+}
+
 TEST_P(PriceGap, UnpaidDeficitDoesNotPassToAnUnmovedMarket) {
   const MarketId unmoved_market = add_market(make_test_market("UNMOVED"), 100);
   const AccountIndex bystander = add_account(to_usd(5'000));
   for (const AccountIndex account : {winner, loser}) ASSERT_TRUE(exchange.deposit(account, to_usd(1'000)));
   trade(add_account(to_usd(1'000)), winner, 100, 100, other_market);
   trade(loser, bystander, 1, 100, unmoved_market);
-  for (const MarketId id : {market, other_market}) set_price(150, id);
+  raise_prices_and_pause_other_market();
   advance_block();
   EXPECT_EQ(get_view(bystander).equity == to_usd(5'000), version > 2);
 }
@@ -71,7 +114,7 @@ TEST_P(PriceGap, UnpaidDeficitIsBadDebtDespiteAPausedPosition) {
   trade(add_account(to_usd(1'000)), winner, 100, 100, other_market);
   trade(loser, add_account(to_usd(5'000)), 1, 100, paused_market);
   ASSERT_TRUE(exchange.set_market_state(paused_market, MarketState::paused));
-  for (const MarketId id : {market, other_market}) set_price(150, id);
+  raise_prices_and_pause_other_market();
   advance_block();
   EXPECT_EQ(get_view(loser).equity == Money(0), version > 2);
   EXPECT_EQ(exchange.get_bad_debt() > Money(0), version > 2);
@@ -96,6 +139,21 @@ TEST_P(PriceGap, TriggerOrdersFireAfterTheDeleveraging) {
   set_price(130);
   EXPECT_EQ(finish_block<OrderTriggeredEvent>(buyer).size(), 1);
   expect_bad_debt_only_in_version_2();
+}
+
+TEST_P(PriceGap, LiquidationFiresNoEntryStopBeforeTheDeleveraging) {
+  const AccountIndex buyer = add_account(to_usd(1'400));
+  ASSERT_EQ(apply(buyer, SetMarginMode{other_market, MarginMode::isolated}), "ok");
+  trade(add_account(to_usd(100)), buyer, 1, 100, other_market);
+  PlaceOrder bid = make_order(30, 130);
+  bid.trigger = TriggerType::stop;
+  bid.trigger_price = Price(120);
+  ASSERT_EQ(apply(buyer, bid), "ok");
+  place(winner, -100, 130);
+  set_price(130);
+  set_price(200, other_market);
+  advance_block();
+  EXPECT_EQ(get_view(buyer).equity == to_usd(1'390), version > 2);
 }
 
 TEST_P(PriceGap, ProfitCannotPassThroughAnotherMarket) {

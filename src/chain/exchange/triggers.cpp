@@ -25,10 +25,11 @@ int64_t fire_market_triggers(State& state, const Market& market, int64_t max_cou
   return count;
 }
 
-// Whether the account's position in `market` is safe from liquidation, but may have to pay for a bankrupt one.
-bool may_evade_deleveraging(const State& state, Account& account, const Market& market) {
-  const Position* position = account.positions.find(market.id);
-  return position != nullptr && compute_reserve(market, *position) > 0 &&
+// Whether `order` must wait for a deleveraging, because it does more than reduce a position that is under water.
+bool must_wait(const State& state, Account& account, const protocol::PlaceOrder& order) {
+  if (!state.markets[order.market].is_matching_suspended(state.time_ms)) return false;
+  const Position* position = account.positions.find(order.market);
+  return position == nullptr || position->get_closable_lots(order.side) < (order.reduce_only ? 1 : order.size.value) ||
          !get_group_margins(state, account, *position).is_under_water();
 }
 
@@ -59,8 +60,7 @@ void fire_account_triggers(State& state, AccountIndex account) {
   std::vector<OrderKey> keys;
   visit_trigger_orders(state, account, [&](const TriggerOrder& trigger) {
     const Market& market = state.markets[trigger.order.market];
-    if (!trigger.cancel_reason && market.is_active(state.time_ms) && is_trigger_due(trigger.order, market.get_mark()) &&
-        !may_evade_deleveraging(state, state.accounts[account], market)) {
+    if (!trigger.cancel_reason && market.is_active(state.time_ms) && is_trigger_due(trigger.order, market.get_mark())) {
       keys.push_back({account, trigger.order.client_order_id});
     }
   });
@@ -70,7 +70,9 @@ void fire_account_triggers(State& state, AccountIndex account) {
   budget.trigger_steps = std::exchange(budget.match_steps, order_match_steps_per_block);
   for (const OrderKey& key : keys) {
     // An earlier order may have closed the position, which cancels the reduce-only ones.
-    if (state.triggers.contains(key)) fire_trigger(state, key);
+    const auto entry = state.triggers.find(key);
+    if (entry != state.triggers.end() && !must_wait(state, state.accounts[account], entry->second.order))
+      fire_trigger(state, key);
   }
   budget.match_steps = budget.trigger_steps;
 }

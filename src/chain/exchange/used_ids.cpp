@@ -2,6 +2,8 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "exchange/id_series.hpp"
+
 namespace tuvalo::exchange {
 namespace {
 
@@ -42,7 +44,8 @@ UsedIds::UsedIds(const UsedIds& other)
       buffered_count_(other.buffered_count_),
       recent_period_(other.recent_period_),
       recent_counts_(other.recent_counts_),
-      insert_count_(other.insert_count_) {}
+      insert_count_(other.insert_count_),
+      series_(other.series_) {}
 
 void UsedIds::insert(protocol::ClientOrderId id, size_t remembered_count) {
   ++insert_count_;
@@ -72,7 +75,18 @@ void UsedIds::trim_runs(size_t remembered_count) {
 
 void UsedIds::compact_runs(IdRunLimits limits) {
   if (buffer_) merge_buffer();
-  if (runs_.size() > limits.skipped_gap_count) compact_id_runs(runs_, limits);
+  if (runs_.size() > limits.skipped_gap_count && compact_id_runs(runs_, series_, limits)) insert_marker();
+}
+
+void UsedIds::mark_earlier_losses() {
+  if (buffer_) merge_buffer();
+  uint64_t id_count = 0;
+  for (const Run& run : runs_) id_count += run.last - run.first + 1;
+  if (id_count < insert_count_) insert_marker();
+}
+
+void UsedIds::insert_marker() {
+  if (!contains(forgotten_ids_marker)) insert_into_runs(forgotten_ids_marker);
 }
 
 void UsedIds::merge_buffer() {
@@ -137,6 +151,7 @@ void UsedIds::encode_to(Encoder& encoder, protocol::ProtocolVersion version) con
     }
     encoder.write_bytes({bytes.data(), bytes.size()});
     encoder.write(recent_period_, recent_counts_);
+    if (version >= 3) encoder.write(series_);
   };
   buffer_ ? write_runs(compute_merged_runs()) : write_runs(runs_);
 }
@@ -154,6 +169,10 @@ void UsedIds::decode_from(Decoder& decoder, protocol::ProtocolVersion version) {
     if (version >= 3) runs_.back().uncertain_count = read_varint(decoder);
   }
   if (version > 1) decoder.read(recent_period_, recent_counts_);
+  if (version >= 3) decoder.read(series_);
+  const auto is_invalid = [](const IdSeries& series) { return series.step < 2 || !series.contains(series.last); };
+  if (series_.size() > (runs_.empty() ? 0 : max_id_series_count) || std::ranges::any_of(series_, is_invalid))
+    decoder.fail("an account's id series are invalid");
   if (runs_.size() >= get_max_run_count(version)) decoder.fail("an account has too many id runs");
   for (size_t index = 0; index < runs_.size(); ++index) {
     const Run& run = runs_[index];

@@ -33,7 +33,9 @@ class UsedIds {
     if (id - run.first <= run.last - run.first) {
       return id - run.first < run.uncertain_count ? IdStatus::uncertain : IdStatus::used;
     }
-    return buffer_ && is_buffered(id) ? IdStatus::used : IdStatus::unused;
+    if (buffer_ && is_buffered(id)) return IdStatus::used;
+    const bool is_in_series = std::ranges::any_of(series_, [&](const IdSeries& series) { return series.contains(id); });
+    return is_in_series ? IdStatus::uncertain : IdStatus::unused;
   }
   bool contains(protocol::ClientOrderId id) const { return get_status(id) != IdStatus::unused; }
   // Requires that `id` is unused. At twice `remembered_count` runs, all but the latest `remembered_count` are
@@ -43,10 +45,12 @@ class UsedIds {
   void trim_runs(size_t remembered_count);
   bool is_compaction_due() const { return insert_count_ % inserts_per_compaction == 0; }
   void compact_runs(IdRunLimits limits);
-  void count_insert(uint64_t period) {
+  // Adds `forgotten_ids_marker` if versions 1 and 2 have forgotten an id.
+  void mark_earlier_losses();
+  void count_insert(uint64_t period, size_t max_count) {
     const auto distance = static_cast<uint16_t>(period - std::exchange(recent_period_, static_cast<uint16_t>(period)));
     if (distance != 0) recent_counts_ = {0, distance == 1 ? recent_counts_[0] : uint16_t{0}};
-    if (recent_counts_[0] < remembered_id_runs) ++recent_counts_[0];
+    if (recent_counts_[0] < max_count) ++recent_counts_[0];
   }
   // The inserts counted in `period` and in the previous period.
   size_t get_recent_count(uint64_t period) const {
@@ -116,6 +120,7 @@ class UsedIds {
     return index;
   }
 
+  void insert_marker();
   void insert_into_runs(protocol::ClientOrderId id);
   Runs compute_merged_runs() const;
   void merge_buffer();
@@ -126,6 +131,7 @@ class UsedIds {
   uint16_t recent_period_ = 0;
   std::array<uint16_t, 2> recent_counts_{};  // Of `recent_period_`, then the previous period.
   uint64_t insert_count_ = 0;
+  std::vector<IdSeries> series_;  // Empty while `runs_` is.
 };
 
 }  // namespace tuvalo::exchange

@@ -56,6 +56,24 @@ TEST(UsedIds, BatchedMergesEqualSingleMerges) {
   }
 }
 
+TEST(UsedIds, CountersOfAnyStepAreNeverForgottenInBoundedState) {
+  std::mt19937_64 random(1);
+  std::vector<uint64_t> history;
+  UsedIds ids;
+  while (history.size() < 200'000) {
+    const uint64_t step = 1 + random() % (2 << random() % 12);
+    const uint64_t max_skip = 1 << random() % 8;
+    for (uint64_t id = random() >> (24 + random() % 30); random() % 500 != 0; id += step * (1 + random() % max_skip)) {
+      if (ids.contains(id)) continue;
+      ids.insert(history.emplace_back(id), UsedIds::no_limit);
+      if (ids.is_compaction_due()) ids.compact_runs({base_id_runs, base_scattered_ids});
+    }
+    ids = decode<UsedIds>(encode(ids)).value();
+    ASSERT_LE(ids.list_runs().size(), base_scattered_ids + 64);
+  }
+  for (const uint64_t id : history) ASSERT_TRUE(ids.contains(id));
+}
+
 TEST(UsedIds, DecodingChangesNoStatus) {
   constexpr uint64_t first_id = 10'000;
   constexpr uint64_t id_count = 3'000;

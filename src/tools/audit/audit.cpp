@@ -89,7 +89,8 @@ class Auditor {
     survey.get();
     cluster_.compare_nodes();
     for (const std::vector<ReadRecord>& reads : {options_.reads, cluster_.get_status_reads()}) {
-      for (const ReadRecord& read : reads) check_read(read, chain, options_.clock_tolerance_ms, findings_);
+      for (const ReadRecord& read : reads)
+        check_read(read, chain, cluster_.get_genesis().block_interval_ms, options_.clock_tolerance_ms, findings_);
     }
   }
 

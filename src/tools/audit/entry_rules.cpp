@@ -13,6 +13,7 @@ constexpr size_t max_account_trigger_count = 256;
 Decision check_market(const ExchangeModel& model, const Market& market, bool is_closing) {
   if (market.state == MarketState::paused) return TradingRefusal::market_paused;
   if (market.is_settled()) return TradingRefusal::market_settled;
+  if (market.awaits_report && !market.is_fresh(model.time_ms)) return TradingRefusal::stale_oracle;
   if (is_closing && model.version > 1) return {};
   if (market.state == MarketState::delisted) return TradingRefusal::market_delisted;
   return market.is_fresh(model.time_ms) ? Decision() : TradingRefusal::stale_oracle;
@@ -107,21 +108,30 @@ Decision check_trigger(const ExchangeModel& model, Account& account, const Place
 Decision check_withdrawal(const ExchangeModel& model, Account& account, int64_t amount) {
   const auto is_pending = [&](const Market& market) { return market.has_deficit() && market.is_fresh(model.time_ms); };
   if (std::ranges::any_of(model.markets, is_pending)) return TradingRefusal::liquidation_pending;
+  return check_removal(model, account, amount);
+}
+
+Decision check_removal(const ExchangeModel& model, Account& account, int64_t amount) {
   const Margin margin = model.get_margin(account);
   Int128 notional = 0;
   Int128 stale_notional = 0;
   for (const auto& [id, position] : account.positions) {
+    if (position.is_isolated) continue;
     const Market& market = model.markets[id];
     const Int128 position_notional = market.compute_notional(market.mark, std::abs(position.size));
     notional += position_notional;
-    if (!market.is_fresh(model.time_ms)) stale_notional += position_notional;
+    if (market.is_fresh(model.time_ms)) continue;
+    stale_notional += position_notional;
+    if (position.size < 0 && !market.reserves_profit) stale_notional += market.compute_daily_gain(position.size);
   }
   if (stale_notional > 0 && model.version == 1) return TradingRefusal::stale_oracle;
   const Int128 required_margin =
       std::max(margin.initial, divide_ceiling(notional, 10)) + stale_notional + margin.reserve;
+  const Int128 isolated_collateral = model.get_collateral(account) - std::max<Int128>(margin.equity, 0);
   const Int128 required_collateral =
       (Int128{std::max({account.orders.size(), account.triggers.size(), account.switch_count})} - free_entry_count) *
-      one_usd;
+          one_usd -
+      isolated_collateral;
   if (model.version > 1 && std::min(required_collateral, margin.equity) > required_margin)
     return margin.equity - amount >= required_collateral ? Decision() : TradingRefusal::insufficient_collateral;
   if (margin.equity - amount >= required_margin) return {};

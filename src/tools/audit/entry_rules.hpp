@@ -22,6 +22,8 @@ Decision check_fields(const ExchangeModel& model, const PlaceOrder& order);
 // `replaced_size` is the open size that a modify gives back.
 Decision check_entry(const ExchangeModel& model, Account& account, const RestingOrder& order, int64_t replaced_size);
 Decision check_trigger(const ExchangeModel& model, Account& account, const PlaceOrder& order);
+// Whether `amount` may leave the cross group.
+Decision check_removal(const ExchangeModel& model, Account& account, int64_t amount);
 Decision check_withdrawal(const ExchangeModel& model, Account& account, int64_t amount);
 
 }  // namespace tuvalo::audit

@@ -10,6 +10,7 @@ namespace {
 
 constexpr uint64_t sample_interval_ms = 5'000;
 constexpr uint64_t funding_interval_ms = 3'600'000;
+constexpr uint64_t day_ms = 86'400'000;
 constexpr Height recent_mark_period_blocks = 64;
 constexpr int64_t block_removal_count = 8'192;
 constexpr int64_t max_undeferred_cancel_count = 4;
@@ -47,9 +48,8 @@ std::array<Int128, 3> compute_recent_loss(const Market& market, const Position& 
 int64_t simulate_fill(const ExchangeModel& model, Exposure& exposure, const RestingOrder& order, int64_t size) {
   if (order.is_reduce_only) size = std::min(size, exposure.position.get_closable_size(order.side));
   if (size == 0) return 0;
-  const Exposure after = model.plan_maker_fill(exposure, order, size).exposure;
-  if (exposure.margin.allows_change(after.margin)) {
-    exposure = after;
+  if (const PlannedFill planned = model.plan_maker_fill(exposure, order, size); planned.is_allowed) {
+    exposure = planned.exposure;
     return size;
   }
   if (!order.is_reduce_only) exposure.add_open_size(model.markets[order.market], order.side, -order.size);
@@ -86,7 +86,102 @@ int64_t settle_funding_rate(Market& market) {
   return static_cast<int64_t>(rate);
 }
 
+// Returns whether the account has any.
+bool add_bankrupt_positions(ExchangeModel& model, Account& account) {
+  if (account.margin.equity >= 0 && !account.has_used_isolation) return false;
+  bool is_bankrupt = false;
+  for (const auto& [id, position] : account.positions) {
+    if (position.size == 0 || model.get_group_margin(account, position.get_group(id)).equity >= 0) continue;
+    is_bankrupt = true;
+    Market& market = model.markets[id];
+    const Side side = position.size > 0 ? Side::buy : Side::sell;
+    market.deficits[get_index(side)].add_position(
+        position.size,
+        market.compute_notional(model.compute_bankruptcy_price(account, id) - market.mark, get_sign(side)));
+  }
+  return is_bankrupt;
+}
+
+// Adds the recent losses of each cross group whose reserves exceed its equity.
+void add_hedges(ExchangeModel& model) {
+  std::vector<bool> is_added(model.accounts.size());
+  for (bool has_grown = true; std::exchange(has_grown, false);) {
+    for (Account& account : model.accounts) {
+      const std::vector<MarketId> ids = model.list_fresh_markets(account, {});
+      Int128 reserve = 0;
+      for (const MarketId id : ids) {
+        reserve += model.markets[id].compute_deficit_reserve(account.positions.at(id).size);
+      }
+      if (reserve == 0 || reserve <= account.margin.equity || is_added[account.trader]) continue;
+      is_added[account.trader] = has_grown = true;
+      for (const MarketId id : ids) {
+        const Position& position = account.positions.at(id);
+        const auto loss = compute_recent_loss(model.markets[id], position);
+        model.markets[id].deficits[position.size > 0 ? 0 : 1].add_position(
+            position.size, (loss[0] + loss[1]) / std::abs(position.size));
+      }
+    }
+  }
+}
+
+// Returns whether the position closed or reversed.
+bool store_fill(ExchangeModel& model, Account& account, const PlannedFill& planned) {
+  const FillEvent& fill = planned.fill;
+  if (fill.type == FillType::maker) {
+    account.orders.at(*fill.client_order_id).filled_size += fill.size;
+    model.reduce_order(account, *fill.client_order_id, fill.size);
+  }
+  if (const auto funding = static_cast<int64_t>(divide_ceiling(planned.exact_funding, ppb_scale)); funding != 0)
+    model.emit_event(account, FundingEvent{fill.market, -funding});
+  model.emit_event(account, fill);
+  model.treasury.collect_fee(fill);
+  account.cash += planned.cash_change;
+  account.margin = planned.exposure.margin;
+  const int64_t old_size = std::exchange(account.positions[fill.market], planned.exposure.position).size;
+  return old_size != 0 && Int128{old_size} * fill.position_size <= 0;
+}
+
+void finish_position(ExchangeModel& model, Account& account, MarketId market) {
+  model.cancel_orders(account, market, CancelReason::reduce_only);
+  Position& position = account.positions[market];
+  position.is_liquidating = false;
+  const bool is_flat = position.is_isolated ? position.size == 0 : account.margin.maintenance == 0;
+  const int64_t balance = position.is_isolated ? position.isolated_margin : account.cash;
+  if (is_flat && balance < 0) model.write_off_amount(account, market, -balance);
+}
+
 }  // namespace
+
+boost::container::small_vector<Group, 2> Account::list_groups() const {
+  boost::container::small_vector<Group, 2> groups;
+  for (auto entry = positions.begin(); has_used_isolation && entry != positions.end(); ++entry) {
+    if (entry->second.is_isolated && entry->second.size != 0) groups.emplace_back(entry->first);
+  }
+  groups.emplace_back();
+  return groups;
+}
+
+int64_t Account::count_open_positions() const {
+  return std::ranges::count_if(positions, [](const auto& entry) { return entry.second.size != 0; });
+}
+
+int64_t Account::compute_balance() const {
+  int64_t balance = cash;
+  for (const Group group : list_groups()) balance += group ? positions.at(*group).isolated_margin : 0;
+  return balance;
+}
+
+int64_t ExchangeModel::get_collateral(Account& account) const {
+  auto collateral = static_cast<int64_t>(std::max<Int128>(get_margin(account).equity, 0));
+  for (const Group group : account.list_groups())
+    collateral += group ? std::max<int64_t>(account.positions.at(*group).isolated_margin, 0) : 0;
+  return collateral;
+}
+
+Int128 ExchangeModel::get_available_insurance(MarketId market) {
+  return std::max<Int128>(
+      std::min(treasury.fund, markets[market].parameters.insurance_budget - treasury.drawn_amounts[market]), 0);
+}
 
 void ExchangeModel::begin_block(const Block& block) {
   version = block.get_version();
@@ -100,8 +195,15 @@ void ExchangeModel::begin_block(const Block& block) {
 }
 
 void ExchangeModel::set_mark(Market& market, int64_t price) {
-  market.mark_time_ms = time_ms;
+  market.awaits_report = false;
+  auto& [today, yesterday] = market.daily_marks;
+  if (std::exchange(market.mark_time_ms, time_ms) / day_ms != time_ms / day_ms && market.state != MarketState::paused)
+    yesterday = std::exchange(today, {});
   if (market.mark == price) return;
+  if (market.mark > 0 && version > 2) {
+    const auto [low, high] = today.value_or(std::pair(market.mark, market.mark));
+    today = {std::min(low, market.mark), std::max(high, market.mark)};
+  }
   if (market.mark > 0 && version > 1) market.replaced_marks.emplace_back(height, market.mark);
   market.mark = price;
   ++mark_version;
@@ -132,7 +234,7 @@ const Margin& ExchangeModel::get_margin(Account& account) const {
   account.margin = {.equity = account.cash};
   for (auto entry = account.positions.begin(); entry != account.positions.end();) {
     const auto& [market, position] = *entry;
-    if (position.size == 0 && position.open_sizes[0] == 0 && position.open_sizes[1] == 0) {
+    if (position.size == 0 && position.open_sizes[0] == 0 && position.open_sizes[1] == 0 && !position.has_settings()) {
       entry = account.positions.erase(entry);
     } else {
       account.margin.add_share(markets[market].compute_share(position), 1);
@@ -142,31 +244,54 @@ const Margin& ExchangeModel::get_margin(Account& account) const {
   return account.margin;
 }
 
-Margin ExchangeModel::compute_liquidation_margin(Account& account) const {
-  Margin margin = get_margin(account);
+Margin ExchangeModel::get_group_margin(Account& account, Group group) const {
+  return group ? markets[*group].compute_own_margin(account.positions.at(*group)) : get_margin(account);
+}
+
+Margin ExchangeModel::compute_liquidation_margin(Account& account, Group group) const {
+  Margin margin = get_group_margin(account, group);
   if (version < 3 || margin.equity < 0) return margin;
   for (const auto& [id, position] : account.positions) {
-    if (markets[id].is_settled()) margin.maintenance -= markets[id].compute_maintenance_margin(position.size);
+    if (markets[id].is_settled() && position.get_group(id) == group)
+      margin.maintenance -= markets[id].compute_maintenance_margin(position.size);
   }
   return margin;
 }
 
-int64_t ExchangeModel::compute_bankruptcy_price(const Account& account, MarketId id, const Margin& margin,
-                                                bool omits_rest) const {
+std::vector<MarketId> ExchangeModel::list_fresh_markets(const Account& account, Group group) const {
+  std::vector<MarketId> ids;
+  for (const auto& [id, position] : account.positions) {
+    if (position.size != 0 && position.get_group(id) == group && markets[id].is_fresh(time_ms)) ids.push_back(id);
+  }
+  return ids;
+}
+
+Int128 ExchangeModel::compute_recoverable_loss(const Account& account, MarketId id) const {
+  Int128 total = 0;
+  for (const MarketId other_id : list_fresh_markets(account, account.get_group(id))) {
+    const auto loss = compute_recent_loss(markets[other_id], account.positions.at(other_id));
+    if (other_id != id && version > 2) total += loss[0] + loss[1];
+  }
+  return total;
+}
+
+int64_t ExchangeModel::compute_bankruptcy_price(Account& account, MarketId id) const {
+  const Group group = account.get_group(id);
+  const Margin margin = compute_liquidation_margin(account, group);
   const Market& market = markets[id];
   const Position& position = account.positions.at(id);
   Int128 equity = margin.equity;
   Int128 equity_share = 0;
   for (size_t part = 0; part < 3 && version > 2 && equity < 0; ++part) {
     Int128 total_loss = 0;
-    for (const auto& [other_id, other] : account.positions)
-      total_loss += compute_recent_loss(markets[other_id], other)[part];
+    for (const auto& [other_id, other] : account.positions) {
+      if (other.get_group(other_id) == group) total_loss += compute_recent_loss(markets[other_id], other)[part];
+    }
     const Int128 deficit = std::min(-equity, total_loss);
     if (deficit > 0) equity_share -= divide_ceiling(deficit * compute_recent_loss(market, position)[part], total_loss);
     equity += deficit;
   }
-  if (!omits_rest)
-    equity_share += divide_floor(equity * market.compute_maintenance_margin(position.size), margin.maintenance);
+  equity_share += divide_floor(equity * market.compute_maintenance_margin(position.size), margin.maintenance);
   const Int128 distance = divide_floor(equity_share, market.compute_notional(1, std::abs(position.size)));
   return static_cast<int64_t>(std::max<Int128>(position.size > 0 ? market.mark - distance : market.mark + distance, 1));
 }
@@ -192,27 +317,16 @@ void ExchangeModel::value_accounts() {
 void ExchangeModel::update_deficits() {
   if (version < 3) return;
   for (Market& market : markets) {
-    const bool is_paused = market.state == MarketState::paused;
-    if (std::exchange(market.reserves_profit, is_paused) != is_paused) ++mark_version;
+    const bool is_kept = market.state == MarketState::paused || market.awaits_report;
+    if (std::exchange(market.reserves_profit, is_kept) != is_kept) ++mark_version;
   }
   if (solvent_mark_version == mark_version) return;
   clear_deficits();
   value_accounts();
-  bool has_bankrupt_position = false;
-  for (const Account& account : accounts) {
-    if (account.margin.equity >= 0) continue;
-    for (const auto& [id, position] : account.positions) {
-      if (position.size == 0) continue;
-      has_bankrupt_position = true;
-      Market& market = markets[id];
-      const Side side = position.size > 0 ? Side::buy : Side::sell;
-      const Int128 per_lot =
-          market.compute_notional(compute_bankruptcy_price(account, id, account.margin) - market.mark, get_sign(side));
-      Deficit& deficit = market.deficits[get_index(side)];
-      deficit = {deficit.total + per_lot * std::abs(position.size), std::max(deficit.max_per_lot, per_lot)};
-    }
-  }
-  if (has_bankrupt_position) {
+  bool is_any_bankrupt = false;
+  for (Account& account : accounts) is_any_bankrupt |= add_bankrupt_positions(*this, account);
+  if (is_any_bankrupt) {
+    add_hedges(*this);
     ++mark_version;
   } else {
     solvent_mark_version = mark_version;
@@ -282,6 +396,17 @@ void ExchangeModel::cancel_orders(Account& account, std::optional<MarketId> mark
   }
 }
 
+bool ExchangeModel::cancel_unbacked_orders(Account& account, uint64_t id) {
+  const bool is_trigger = account.triggers.contains(id);
+  const int64_t collateral_usd = get_collateral(account) / one_usd;
+  int64_t limit = 4 * (free_entry_count + collateral_usd);
+  if (version > 2 && collateral_usd == 0) limit = account.count_open_positions() > 0 ? unfunded_entry_count : 0;
+  if (std::cmp_less_equal(is_trigger ? account.triggers.size() : account.orders.size(), limit)) return false;
+  cancel_orders(account, std::nullopt, CancelReason::insufficient_collateral,
+                is_trigger ? CancelScope::triggers : CancelScope::resting);
+  return true;
+}
+
 bool ExchangeModel::take_deferred_cancel(Account& account, const TradingEvent& event) {
   const auto* cancel = std::get_if<OrderCancelledEvent>(&event);
   if (cancel == nullptr) return false;
@@ -317,32 +442,35 @@ void ExchangeModel::cancel_trigger(Account& account, uint64_t id, CancelReason r
   emit_event(account, OrderCancelledEvent{id, order.market, reason, order.size});
 }
 
-PlannedFill ExchangeModel::plan_fill(Exposure exposure, FillEvent terms) const {
-  const std::optional<FundingEvent> funding = exposure.apply_fill(markets[terms.market], terms);
-  return {exposure, terms, funding};
-}
-
-PlannedFill ExchangeModel::plan_maker_fill(Exposure exposure, const RestingOrder& order, int64_t size) const {
+PlannedFill ExchangeModel::plan_maker_fill(const Exposure& exposure, const RestingOrder& order, int64_t size) const {
   const Market& market = markets[order.market];
-  if (!order.is_reduce_only) exposure.add_open_size(market, order.side, -size);
   FillEvent terms{order.id, order.market, order.side, FillType::maker, order.price, size, order.size - size};
   terms.fee = market.compute_fee(order.price, size, market.parameters.maker_fee_ppm);
-  return plan_fill(exposure, terms);
+  return plan_fill(market, exposure, terms, order.is_reduce_only ? 0 : size);
 }
 
 void ExchangeModel::apply_fill(Account& account, const PlannedFill& planned) {
-  const FillEvent& fill = planned.fill;
-  if (fill.type == FillType::maker) reduce_order(account, *fill.client_order_id, fill.size);
-  if (planned.funding) emit_event(account, *planned.funding);
-  emit_event(account, fill);
-  account.cash += fill.amount + (planned.funding ? planned.funding->amount : 0);
-  account.margin = planned.exposure.margin;
-  const int64_t old_size = std::exchange(account.positions[fill.market], planned.exposure.position).size;
-  if (old_size == 0 || Int128{old_size} * fill.position_size > 0) return;
-  cancel_orders(account, fill.market, CancelReason::reduce_only);
-  if (account.margin.maintenance != 0 || account.cash >= 0) return;
-  emit_event(account, WriteOffEvent{-account.cash});
-  add_cash(account, -account.cash);
+  treasury.round_funding(planned.exact_funding);
+  if (store_fill(*this, account, planned)) finish_position(*this, account, planned.fill.market);
+}
+
+void ExchangeModel::apply_trade(Account& maker, const PlannedFill& maker_fill, Account& taker,
+                                const PlannedFill& taker_fill) {
+  treasury.round_funding(maker_fill.exact_funding);
+  treasury.round_funding(taker_fill.exact_funding);
+  const bool has_maker_ended = store_fill(*this, maker, maker_fill);
+  const bool has_taker_ended = store_fill(*this, taker, taker_fill);
+  if (has_maker_ended) finish_position(*this, maker, maker_fill.fill.market);
+  if (has_taker_ended) finish_position(*this, taker, taker_fill.fill.market);
+}
+
+void ExchangeModel::write_off_amount(Account& account, MarketId market, int64_t amount) {
+  const Int128 covered_amount = std::min<Int128>(amount, get_available_insurance(market));
+  treasury.add_to_fund(market, -covered_amount);
+  treasury.bad_debt += amount - covered_amount;
+  emit_event(account, WriteOffEvent{amount});
+  if (!account.get_group(market)) return add_cash(account, amount);
+  account.positions.at(market).isolated_margin += amount;
 }
 
 std::vector<FundingRate> ExchangeModel::update_funding(uint64_t previous_time_ms) {

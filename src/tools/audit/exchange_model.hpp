@@ -5,10 +5,11 @@
 #include <absl/container/btree_map.h>
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
-#include "audit/margin_model.hpp"
+#include "audit/treasury.hpp"
 
 namespace tuvalo::audit {
 
@@ -26,6 +27,7 @@ struct RestingOrder {
   int64_t price = 0;
   int64_t size = 0;
   uint64_t sequence = 0;
+  int64_t filled_size = 0;
 
   Priority get_priority() const { return {-get_sign(side) * price, sequence}; }
 };
@@ -48,8 +50,8 @@ struct DeferredCancel {
 
 struct Account {
   TraderIndex trader = 0;
-  int64_t cash = 0;
-  Margin margin;  // Valid while `mark_version` is the model's.
+  int64_t cash = 0;  // Without isolated margin.
+  Margin margin;     // Of the cross group. Valid while `mark_version` is the model's.
   uint64_t mark_version = 0;
   boost::container::flat_map<MarketId, Position> positions;
   boost::unordered_flat_map<uint64_t, RestingOrder> orders;
@@ -59,9 +61,13 @@ struct Account {
   absl::btree_map<uint64_t, uint64_t> used_id_runs;         // From the first id of a run to its last.
   boost::unordered_flat_map<uint64_t, Height> blocked_ids;  // With the height of the cancel that counts.
   boost::unordered_flat_map<uint64_t, DeferredCancel> deferred_cancels;
-  Height update_height = 0;    // Of the last block that touched it.
-  Height received_height = 0;  // Of the last update in a history.
-  Height covered_height = 0;   // A history must hold its updates up to this height. Zero before it appears in one.
+  std::array<uint64_t, 16> highest_ids{};  // Outside the hashed range, as of each of the last orders. A ring buffer.
+  uint64_t accepted_count = 0;
+  bool has_used_isolation = false;
+  bool is_liquidating = false;  // For the cross positions.
+  Height update_height = 0;     // Of the last block that touched it.
+  Height received_height = 0;   // Of the last update in a history.
+  Height covered_height = 0;    // A history must hold its updates up to this height. Zero before it appears in one.
 
   // Of the current block.
   bool is_touched = false;
@@ -69,6 +75,15 @@ struct Account {
   std::vector<OrderOutcome> outcomes;
   std::vector<TradingEvent> events;
   std::vector<Withdraw> withdrawals;
+
+  Group get_group(MarketId market) const {
+    return positions.contains(market) ? positions.at(market).get_group(market) : std::nullopt;
+  }
+  // The open isolated positions, then the cross group.
+  boost::container::small_vector<Group, 2> list_groups() const;
+  bool& get_liquidation_flag(Group group) { return group ? positions[*group].is_liquidating : is_liquidating; }
+  int64_t count_open_positions() const;
+  int64_t compute_balance() const;
 };
 
 struct Market : MarketRisk {
@@ -79,13 +94,6 @@ struct Market : MarketRisk {
   Int128 premium_sum_ppb = 0;
   int64_t premium_count = 0;
   std::deque<std::pair<Height, int64_t>> replaced_marks{};  // Recent ones, each with the height that replaced it.
-};
-
-// One side of a trade, computed but not yet applied.
-struct PlannedFill {
-  Exposure exposure;
-  FillEvent fill{};
-  std::optional<FundingEvent> funding;
 };
 
 struct ExchangeModel {
@@ -99,12 +107,12 @@ struct ExchangeModel {
   uint64_t solvent_mark_version = 0;  // The last `mark_version` at which no account was bankrupt.
   uint64_t next_sequence = 0;
   int64_t removal_budget = 0;  // Bulk cancels beyond this many orders are deferred.
+  Treasury treasury{};
 
   void begin_block(const Block& block);
   void set_mark(Market& market, int64_t price);
-  int64_t get_collateral(Account& account) const {
-    return static_cast<int64_t>(std::max<Int128>(get_margin(account).equity, 0));
-  }
+  int64_t get_collateral(Account& account) const;
+  Int128 get_available_insurance(MarketId market);
   // Whether the account may add an entry of a kind of which it holds `entry_count`.
   bool can_back_entry(Account& account, size_t entry_count) const;
 
@@ -113,16 +121,20 @@ struct ExchangeModel {
   void add_cash(Account& account, int64_t amount);
   // It may erase the account's empty positions.
   const Margin& get_margin(Account& account) const;
+  Margin get_group_margin(Account& account, Group group) const;
   // Without the maintenance margin that final settlements will release.
-  Margin compute_liquidation_margin(Account& account) const;
-  // `omits_rest` leaves out the part of a deficit that no recent loss explains.
-  int64_t compute_bankruptcy_price(const Account& account, MarketId id, const Margin& margin,
-                                   bool omits_rest = false) const;
+  Margin compute_liquidation_margin(Account& account, Group group) const;
+  // The markets of the group's open positions that have a fresh mark.
+  std::vector<MarketId> list_fresh_markets(const Account& account, Group group) const;
+  int64_t compute_bankruptcy_price(Account& account, MarketId id) const;
+  // The recent losses that deleveraging can recover from the other positions of the group of `id`.
+  Int128 compute_recoverable_loss(const Account& account, MarketId id) const;
   Int128 compute_unexplained_deficit(Account& account) const;
   // Brings every account's margin up to date.
   void value_accounts();
   // Recomputes each market's `deficits` from all accounts.
   void update_deficits();
+  bool has_bankrupt_position() const { return solvent_mark_version != mark_version; }  // As of update_deficits().
   void clear_deficits();
   Exposure get_exposure(Account& account, MarketId market) const;
 
@@ -133,6 +145,8 @@ struct ExchangeModel {
   // Resting orders and then trigger orders, each in ascending order of id.
   void cancel_orders(Account& account, std::optional<MarketId> market, CancelReason reason,
                      CancelScope scope = CancelScope::all);
+  // Cancels the orders of the kind of order `id`. Returns false if there are none, or collateral backs them.
+  bool cancel_unbacked_orders(Account& account, uint64_t id);
   // Returns whether `event` reports a deferred cancel, which is then no longer awaited.
   static bool take_deferred_cancel(Account& account, const TradingEvent& event);
   void insert_trigger(Account& account, const PlaceOrder& order);
@@ -141,10 +155,11 @@ struct ExchangeModel {
   PlaceOrder fire_trigger(Account& account, uint64_t id);
   void cancel_trigger(Account& account, uint64_t id, CancelReason reason);
 
-  PlannedFill plan_fill(Exposure exposure, FillEvent terms) const;
-  PlannedFill plan_maker_fill(Exposure exposure, const RestingOrder& order, int64_t size) const;
+  PlannedFill plan_maker_fill(const Exposure& exposure, const RestingOrder& order, int64_t size) const;
   // Also cancels reduce-only orders and writes off a deficit if the position ends.
   void apply_fill(Account& account, const PlannedFill& planned);
+  void apply_trade(Account& maker, const PlannedFill& maker_fill, Account& taker, const PlannedFill& taker_fill);
+  void write_off_amount(Account& account, MarketId market, int64_t amount);
 
   // Samples the premiums if a new 5 s interval began, and returns the rates that a new hour settles.
   std::vector<FundingRate> update_funding(uint64_t previous_time_ms);

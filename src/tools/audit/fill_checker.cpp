@@ -84,6 +84,7 @@ FillChecker::FillChecker(const Genesis& genesis, InitialAccounts accounts, Findi
   for (const MarketParameters& parameters : genesis.markets) model_.markets.push_back({{parameters}});
   for (TraderIndex trader = 0; trader < accounts.trader_count; ++trader)
     model_.accounts.push_back({trader, accounts.balance});
+  model_.treasury.min_net_deposits = Int128{accounts.balance} * accounts.trader_count;
 }
 
 Account& FillChecker::get_account(TraderIndex trader) {
@@ -95,15 +96,22 @@ void FillChecker::apply_public_result(const PublishedResult& result) {
   for (const auto& [market, parameters] : result.public_result.market_changes) {
     if (market == model_.markets.size()) model_.markets.emplace_back();
     model_.markets.at(market).parameters = parameters;
+    model_.treasury.drawn_amounts.erase(market);
     ++model_.mark_version;
   }
   for (const auto& [id, state, settlement_price] : result.public_result.market_states) {
     Market& market = model_.markets.at(id);
     if (settlement_price != 0) model_.set_mark(market, settlement_price);
+    market.awaits_report = (market.awaits_report || market.state == MarketState::paused) &&
+                           state != MarketState::settled && model_.version > 2;
     market.state = state;
     if (market.is_settled()) market.premium_sum_ppb = market.premium_count = 0;
   }
   for (const auto& [id, price] : result.public_result.oracle_prices) model_.set_mark(model_.markets.at(id), price);
+  for (Market& market : model_.markets) market.isolates_losses = model_.version > 2;
+  Treasury& treasury = model_.treasury;
+  treasury.fund += treasury.repay_debt(result.public_result.insurance_deposit);
+  treasury.min_net_deposits += result.public_result.insurance_deposit;
 }
 
 // Attestations are encrypted, so only the updates show in which block a deposit is credited.
@@ -115,20 +123,25 @@ FillChecker::Objection FillChecker::apply_deposits(std::span<const UpdateRecord*
       if (requested_deposits_.extract({record->trader, deposit->amount}).empty())
         return fmt::format("trader {} was credited {}, which no history deposited", record->trader, deposit->amount);
       model_.add_cash(get_account(record->trader), deposit->amount);
+      model_.treasury.min_net_deposits += deposit->amount;
       model_.emit_event(get_account(record->trader), event);
     }
   }
   return {};
 }
 
-// Bad debt and the queue of withdrawals are not modelled, so those two refusals are taken from the update.
+// The queue of withdrawals is not modelled, so that refusal is taken from the update.
 std::optional<Refusal> FillChecker::apply_withdrawal(Account& account, const Withdraw& request,
                                                      std::optional<Refusal> reported_refusal) {
   if (request.amount < min_withdrawal) return ActionRefusal::below_min_withdrawal;
-  if (reported_refusal == Refusal(ActionRefusal::withdrawal_queue_full) ||
-      reported_refusal == Refusal(TradingRefusal::withdrawals_gated))
-    return reported_refusal;
+  if (reported_refusal == Refusal(ActionRefusal::withdrawal_queue_full)) return reported_refusal;
+  Treasury& treasury = model_.treasury;
+  const bool may_be_gated = treasury.max_error > 0 || request.amount > treasury.min_net_deposits;
+  if (treasury.bad_debt > treasury.max_error ||
+      (may_be_gated && reported_refusal == Refusal(TradingRefusal::withdrawals_gated)))
+    return TradingRefusal::withdrawals_gated;
   if (const Decision refusal = check_withdrawal(model_, account, request.amount)) return refusal;
+  treasury.min_net_deposits -= request.amount;
   model_.add_cash(account, -request.amount);
   model_.emit_event(account, WithdrawalEvent{-request.amount});
   account.withdrawals.push_back(request);
@@ -169,14 +182,18 @@ FillChecker::Objection FillChecker::compare_update(Account& account, const Accou
                                                    LiquidationChecker& liquidations) {
   if (Objection difference = find_difference("outcome", account.outcomes, update.outcomes)) return difference;
   if (std::ranges::mismatch(account.events, update.events).in1 == account.events.end()) {
+    reported_fill_count_ +=
+        std::ranges::count_if(std::span(update.events).subspan(account.events.size()), [](const TradingEvent& event) {
+          return std::holds_alternative<FillEvent>(event) && std::get<FillEvent>(event).type == FillType::liquidation;
+        });
     if (Objection objection = liquidations.apply_events(account, update.events)) return objection;
   }
   if (Objection difference = find_difference("event", account.events, update.events)) return difference;
   std::vector<Withdraw> withdrawals;
   std::ranges::transform(update.withdrawals, std::back_inserter(withdrawals), &WithdrawalAuthorization::request);
   if (Objection difference = find_difference("withdrawal", account.withdrawals, withdrawals)) return difference;
-  if (account.cash != update.balance)
-    return fmt::format("expected the balance {}, got {}", account.cash, update.balance);
+  if (account.compute_balance() != update.balance)
+    return fmt::format("expected the balance {}, got {}", account.compute_balance(), update.balance);
 
   boost::container::flat_map<MarketId, PositionUpdate> changes;
   for (const TradingEvent& event : account.events) {
@@ -202,17 +219,63 @@ FillChecker::Objection FillChecker::find_neglected_account() {
         return fmt::format("trader {} was never told that its order {} ended at height {}", account.trader, id,
                            cancel.height);
     }
-    const Margin margin = model_.compute_liquidation_margin(account);
-    const auto is_tradable = [&](const auto& entry) {
-      return entry.second.size != 0 && model_.markets[entry.first].is_fresh(model_.time_ms);
+    const auto is_due = [&](Group group) {
+      return model_.compute_liquidation_margin(account, group).needs_backstop() &&
+             !model_.list_fresh_markets(account, group).empty();
     };
-    if (3 * margin.equity >= 2 * margin.maintenance || std::ranges::none_of(account.positions, is_tradable)) continue;
+    if (std::ranges::none_of(account.list_groups(), is_due)) continue;
     const Height since = insolvent_since_.try_emplace(account.trader, model_.height).first->second;
     if (model_.height > since + max_insolvent_blocks)
       return fmt::format("trader {} has been due for auto-deleveraging since height {}", account.trader, since);
     insolvent_since.emplace(account.trader, since);
   }
   insolvent_since_ = std::move(insolvent_since);
+  return {};
+}
+
+const AccountUpdate& FillChecker::get_update(Account& account) {
+  const AccountUpdate*& update = updates_[account.trader];
+  if (account.deferred_cancels.empty()) return *update;
+  ReducedUpdate& reduced = reduced_updates_[account.trader];
+  if (reduced.awaited_cancel_count != account.deferred_cancels.size()) {
+    reduced.update = remove_deferred_cancels(account, *update);
+    reduced.awaited_cancel_count = account.deferred_cancels.size();
+    update = &reduced.update;
+  }
+  return *update;
+}
+
+std::span<const TradingEvent> FillChecker::get_further_events(Account& account) {
+  if (updates_[account.trader] == nullptr) return {};
+  const std::span events(get_update(account).events);
+  return events.subspan(std::min(account.events.size(), events.size()));
+}
+
+FillChecker::Objection FillChecker::check_block_end(std::span<const UpdateRecord* const> updates) {
+  updates_.assign(model_.accounts.size(), nullptr);
+  reduced_updates_.clear();
+  for (const UpdateRecord* record : updates) {
+    model_.touch_account(get_account(record->trader));
+    updates_[record->trader] = &record->update;
+  }
+  // No update shows in which order the liquidations use up this budget.
+  model_.removal_budget = 0;
+  const std::optional<Slice> slice = liquidator_.recompute_block();
+  // No update shows which deficits remain at a later fill of this block.
+  model_.clear_deficits();
+  LiquidationChecker liquidations(model_, slice);
+  for (const UpdateRecord* record : updates) {
+    Account& account = get_account(record->trader);
+    if (const Objection objection = compare_update(account, get_update(account), liquidations))
+      return fmt::format("for trader {}, {}", record->trader, *objection);
+  }
+  if (Objection objection = liquidations.check_counterparties()) {
+    if (missing_input_.empty() && !is_every_account_covered()) missing_input_ = "a run had ended for some traders";
+    return objection;
+  }
+  if (Objection objection = liquidations.check_priority()) return objection;
+  liquidations.sequence_fired_orders();
+  model_.treasury.max_error += liquidations.get_treasury_error();
   return {};
 }
 
@@ -234,25 +297,7 @@ FillChecker::Objection FillChecker::recompute_block(const PublishedResult& resul
 
   if (!rates.empty()) model_.update_deficits();
   matcher_.fire_triggers();
-  // No update shows which deficits remain at a later fill of this block.
-  model_.clear_deficits();
-  // No update shows in which order the liquidations use up this budget.
-  model_.removal_budget = 0;
-  LiquidationChecker liquidations(model_);
-  for (const UpdateRecord* record : updates) {
-    Account& account = get_account(record->trader);
-    model_.touch_account(account);
-    std::optional<AccountUpdate> reduced;
-    if (!account.deferred_cancels.empty()) reduced = remove_deferred_cancels(account, record->update);
-    if (const Objection objection = compare_update(account, reduced ? *reduced : record->update, liquidations))
-      return fmt::format("for trader {}, {}", record->trader, *objection);
-  }
-  if (Objection objection = liquidations.check_counterparties()) {
-    if (missing_input_.empty() && !is_every_account_covered()) missing_input_ = "a run had ended for some traders";
-    return objection;
-  }
-  if (Objection objection = liquidations.check_priority()) return objection;
-  liquidations.sequence_fired_orders();
+  if (Objection objection = check_block_end(updates)) return objection;
   if (Objection objection = insurance_.check_block(model_, result.public_result, updates)) return objection;
   const bool is_scan_due = model_.height % solvency_scan_blocks == 0 && is_every_account_covered();
   return is_scan_due ? find_neglected_account() : Objection();
@@ -349,6 +394,7 @@ void FillChecker::finish(bool is_strict) {
       findings_.add_note(text);
     }
   }
+  if (reported_fill_count_ > 0) findings_.add_count("liquidation_fills_not_recomputed", reported_fill_count_);
   findings_.add_count("updates_recomputed", update_count_);
   findings_.add_count("funding_rates_recomputed", funding_rate_count_);
   findings_.add_count("triggers_fired", fired_trigger_count_);

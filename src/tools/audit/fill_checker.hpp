@@ -6,8 +6,7 @@
 #include <set>
 
 #include "audit/insurance_checker.hpp"
-#include "audit/liquidation_checker.hpp"
-#include "audit/matcher.hpp"
+#include "audit/liquidator.hpp"
 #include "audit/order_ledger.hpp"
 
 namespace tuvalo::audit {
@@ -29,6 +28,15 @@ class FillChecker {
  private:
   using Objection = std::optional<std::string>;
 
+  // An update without the events of deferred cancels.
+  struct ReducedUpdate {
+    AccountUpdate update{};
+    size_t awaited_cancel_count = 0;
+  };
+
+  const AccountUpdate& get_update(Account& account);
+  std::span<const TradingEvent> get_further_events(Account& account);
+  Objection check_block_end(std::span<const UpdateRecord* const> updates);
   Account& get_account(TraderIndex trader);
   void apply_public_result(const PublishedResult& result);
   Objection apply_deposits(std::span<const UpdateRecord* const> updates);
@@ -49,6 +57,10 @@ class FillChecker {
   Findings& findings_;
   ExchangeModel model_;
   Matcher matcher_{model_};
+  Liquidator liquidator_{model_, matcher_, [this](Account& account) { return get_further_events(account); }};
+  // Of the current block, by trader.
+  std::vector<const AccountUpdate*> updates_;
+  std::map<TraderIndex, ReducedUpdate> reduced_updates_;
   InsuranceChecker insurance_;
   std::multiset<std::pair<TraderIndex, int64_t>> requested_deposits_;
   std::map<TraderIndex, Height> insolvent_since_;
@@ -58,6 +70,7 @@ class FillChecker {
   std::string stop_cause_;
   uint64_t update_count_ = 0;
   uint64_t skipped_update_count_ = 0;
+  uint64_t reported_fill_count_ = 0;  // Liquidation fills whose size and price were taken from the updates.
   uint64_t funding_rate_count_ = 0;
   uint64_t fired_trigger_count_ = 0;
   uint64_t withdrawal_count_ = 0;

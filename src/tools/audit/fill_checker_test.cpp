@@ -2,50 +2,20 @@
 // fill-or-kill and reduce-only orders, stale marks, market states and funding hours, in all protocol
 // versions. Values cross over as encoded bytes only.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
-#include "audit/fill_checker.hpp"
-#include "exchange/exchange.hpp"
-#include "protocol/action.hpp"
-#include "protocol/genesis.hpp"
-#include "storage/storage_testing.hpp"
+#include "audit/exchange_chain_testing.hpp"
+#include "exchange/exchange_testing.hpp"
 
 namespace tuvalo::audit {
 namespace {
 
-using storage::require_value;
-
-constexpr uint32_t trader_count = 60;
-constexpr MarketId market_count = 3;
-constexpr int64_t initial_balance = 1'000'000'000;
-
-template <class Target, class Source>
-Target convert_to_audit(const Source& value) {
-  return decode_value<Target>(to_text(encode(value)));
-}
-
-// Makes random blocks, and the updates that the node's exchange gives for them.
-class RandomChain {
+class RandomChain : public ExchangeChain {
  public:
   using ActionSource = std::function<AccountOperation(uint32_t position)>;
 
-  RandomChain(uint64_t seed, Height upgrade_height) : random_(seed), upgrade_height_(upgrade_height) {
-    for (MarketId market = 0; market < market_count; ++market) {
-      genesis_.markets.push_back(
-          {.name = fmt::format("M{}", market),
-           .tiers = {{protocol::Money(0), 500, 250}, {protocol::Money(5'000'000'000), 1000, 500}},
-           .impact_notional = protocol::Money(100'000'000),
-           .liquidation_slice_notional = protocol::Money(1'000'000'000)});
-      require_value(exchange_.add_market(genesis_.markets.back()));
-    }
-    EXPECT_TRUE(exchange_.deposit_to_insurance_fund(protocol::Money(initial_balance / 10)));
-    for (uint32_t trader = 0; trader < trader_count; ++trader)
-      EXPECT_TRUE(exchange_.deposit(exchange_.add_account(), protocol::Money(initial_balance)));
-  }
-
-  Genesis get_genesis() const { return convert_to_audit<Genesis>(genesis_); }
+  RandomChain(uint64_t seed, Height upgrade_height) : random_(seed), upgrade_height_(upgrade_height) {}
 
   void crash_prices() {
     for (int64_t& price : prices_) price -= price / 8;
@@ -53,32 +23,18 @@ class RandomChain {
 
   // By default the actions are random.
   void check_next_block(FillChecker& checker, size_t order_count = 50, const ActionSource& make_action = {}) {
-    ++result_.block.height;
-    result_.block.time_ms += draw(0, 20) == 0 ? 600'000 : 1'000;
-    result_.public_result = {};
-    if (result_.block.height == 1) result_.public_result.insurance_deposit = initial_balance / 10;
-    updates_.clear();
-    collected_count_ = 0;
-    result_.block.flags = result_.block.height < upgrade_height_           ? 0
-                          : result_.block.height < upgrade_height_ * 3 / 2 ? 2
-                                                                           : 4;
-    exchange_.begin_block(result_.block.height, result_.block.time_ms, result_.block.get_version());
+    const Height height = result_.block.height + 1;
+    begin_block(draw(0, 20) == 0 ? 600'000 : 1'000, height < upgrade_height_           ? 1
+                                                    : height < upgrade_height_ * 3 / 2 ? 2
+                                                                                       : 3);
     if (result_.block.get_version() > 1 && draw(0, 30) == 0) change_market_state();
     move_prices();
-    collect_events();
-    std::vector<ExecutedOrder> orders(order_count);
-    for (uint32_t position = 0; position < orders.size(); ++position)
-      orders[position] = apply_order(position, make_action);
-    exchange_.end_block();
-    collect_events();
-    for (MarketId market = 0; market < market_count; ++market) {
-      const protocol::MarketStatus status = exchange_.get_market_status(market);
-      if (std::exchange(funding_times_ms_[market], status.funding_time_ms) != status.funding_time_ms)
-        result_.public_result.funding_rates.push_back({market, status.funding_rate_ppb});
+    for (uint32_t position = 0; position < order_count; ++position) {
+      const auto trader = static_cast<TraderIndex>(draw(0, trader_count - 1));
+      apply_order(trader, make_action ? make_action(position) : draw_action(trader));
     }
-    HeightRecords history;
-    for (auto& [trader, update] : updates_) history.updates.push_back({trader, complete_update(trader, update)});
-    checker.check_block(result_, {orders}, {&history, 1});
+    end_block();
+    check_block(checker);
   }
 
  private:
@@ -115,8 +71,15 @@ class RandomChain {
     if (draw(0, 100) == 0) return Withdraw{draw(1, 100) * one_usd};
     if (draw(0, 100) == 0)
       return SetDeadManSwitch{scope, static_cast<uint32_t>(std::max<int64_t>(draw(-100, 100), 0) * 60)};
+    if (draw(0, 100) == 0) return SetLeverage{market, static_cast<uint16_t>(draw(10, 21))};
+    if (trader % 3 == 0 && draw(0, 10) == 0)
+      return SetMarginMode{market, draw(0, 3) == 0 ? MarginMode::cross : MarginMode::isolated};
+    if (trader % 3 == 0 && draw(0, 20) == 0) return TransferIsolatedMargin{market, draw(-50, 50) * one_usd};
     if (kind == 0) return CancelAll{scope, static_cast<CancelScope>(draw(0, 2))};
     if (kind < 6) return CancelOrder{recent_id, market};
+    if (kind < 10 && result_.block.get_version() > 1)
+      return AmendOrder{recent_id, market, draw(0, 2) == 0 ? std::nullopt : std::optional(price),
+                        draw(0, 2) == 0 ? std::nullopt : std::optional(size)};
     if (kind < 14) return ModifyOrder{recent_id, market, price, size};
     PlaceOrder order{kind == 14 ? recent_id : ++next_ids_[trader],
                      market,
@@ -138,57 +101,15 @@ class RandomChain {
     return order;
   }
 
-  ExecutedOrder apply_order(uint32_t position, const ActionSource& make_action) {
-    const auto trader = static_cast<TraderIndex>(draw(0, trader_count - 1));
-    const ExecutedOrder record{
-        position, trader, {}, UINT64_MAX, make_action ? make_action(position) : draw_action(trader)};
-    AccountUpdate& update = updates_[trader];
-    OrderOutcome outcome{record.id, position, std::nullopt, static_cast<uint32_t>(update.events.size())};
-    const auto action = require_value(decode<protocol::AccountOperation>(to_bytes(encode_values(*record.action))));
-    const auto* withdrawal = std::get_if<Withdraw>(&*record.action);
-    const auto applied = withdrawal != nullptr ? exchange_.withdraw(trader, protocol::Money(withdrawal->amount))
-                                               : exchange_.apply(trader, std::get<protocol::TradingAction>(action));
-    if (applied && withdrawal != nullptr) update.withdrawals.push_back({{}, *withdrawal});
-    if (!applied) outcome.refusal = convert_to_audit<TradingRefusal>(applied.error());
-    collect_events();
-    outcome.event_count = update.events.size() - outcome.first_event_index;
-    update.outcomes.push_back(outcome);
-    return record;
-  }
-
-  void collect_events() {
-    for (const auto& [trader, event] : exchange_.get_events().subspan(collected_count_))
-      updates_[trader].events.push_back(convert_to_audit<TradingEvent>(event));
-    collected_count_ = exchange_.get_events().size();
-  }
-
-  AccountUpdate complete_update(TraderIndex trader, AccountUpdate update) const {
-    update.previous_height = 1;
-    update.balance = exchange_.get_balance(trader).value;
-    std::map<MarketId, PositionUpdate> positions;
-    for (const TradingEvent& event : update.events) {
-      if (const auto* fill = std::get_if<FillEvent>(&event))
-        positions[fill->market] = {fill->market, fill->position_size, fill->entry_notional};
-    }
-    for (const auto& [market, position] : positions) update.positions.push_back(position);
-    return update;
-  }
-
   std::mt19937_64 random_;
   Height upgrade_height_;  // The first of protocol version 2, which lasts half as long as version 1.
-  protocol::Genesis genesis_;
-  exchange::Exchange exchange_;
-  PublishedResult result_{};
-  std::map<TraderIndex, AccountUpdate> updates_;
-  size_t collected_count_ = 0;
   std::vector<int64_t> prices_ = std::vector<int64_t>(market_count, 20'000);
-  std::array<uint64_t, market_count> funding_times_ms_{};
   std::vector<uint64_t> next_ids_ = std::vector<uint64_t>(trader_count, 10);
 };
 
 TEST(AuditTest, TradingRulesAgreeWithExchangeOnRandomBlocks) {
   Findings findings;
-  for (uint64_t seed = 0; seed < 40; ++seed) {
+  for (uint64_t seed = 0; seed < exchange::get_property_seed_count(40); ++seed) {
     RandomChain chain(seed, seed % 4 == 0 ? 250 : 0);
     FillChecker checker(chain.get_genesis(), {trader_count, initial_balance}, findings);
     for (int count = 0; count < 500; ++count) chain.check_next_block(checker);
@@ -271,12 +192,6 @@ TEST(AuditTest, NeedlessDeleveragingIsFound) {
     apply_fill(model.accounts[1], Side::buy, FillType::auto_deleverage);
     EXPECT_EQ(checker.check_counterparties().has_value(), equity == 1'700);
   }
-}
-
-TEST(AuditTest, KnownIssueT8AmendmentsAndIsolatedMarginAreNotAudited) {
-  const std::vector<protocol::TradingAction> actions{protocol::AmendOrder{}, protocol::SetMarginMode{}};
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_NO_THROW(convert_to_audit<std::vector<TradingAction>>(actions)) << "T8: unknown action", "T8: ");
 }
 
 // Two asks at different prices, and a liquidation that buys from the worse one.

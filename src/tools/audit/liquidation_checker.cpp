@@ -1,16 +1,13 @@
 #include "audit/liquidation_checker.hpp"
 
+#include "audit/margin_settings.hpp"
+
 namespace tuvalo::audit {
-namespace {
-
-constexpr uint32_t liquidation_fee_ppm = 10'000;
-
-bool needs_backstop(const Margin& margin) { return 3 * margin.equity < 2 * margin.maintenance; }
-
-}  // namespace
 
 LiquidationChecker::Objection LiquidationChecker::apply_events(Account& account, std::span<const TradingEvent> events) {
-  slice_ = {};
+  const size_t first_index = account.events.size();
+  const Slice first_slice = slice_;
+  if (slice_.trader != account.trader) slice_ = {};
   has_closed_at_mark_ = false;
   fired_order_.reset();
   while (account.events.size() < events.size()) {
@@ -20,7 +17,26 @@ LiquidationChecker::Objection LiquidationChecker::apply_events(Account& account,
     if (const Objection objection = apply_event(account, events[index]))
       return fmt::format("event {} is {}, but {}", index, format_value(events[index]), *objection);
   }
+  slice_ = first_slice;
+  for (const TradingEvent& event : std::span(account.events).subspan(first_index)) {
+    const auto* fill = std::get_if<FillEvent>(&event);
+    const auto* write_off = std::get_if<WriteOffEvent>(&event);
+    if (fill != nullptr) treasury_turnover_ += std::abs(fill->fee) + 1;
+    if (write_off != nullptr) treasury_turnover_ += write_off->amount;
+    depends_on_order_ |= write_off != nullptr || (fill != nullptr && fill->fee < 0);
+  }
   return end_fired_order(account);
+}
+
+LiquidationChecker::Objection LiquidationChecker::begin_liquidation(Account& account, Group group) {
+  if (group && account.get_group(*group) != group) return "that position is not isolated";
+  const Margin margin = model_.compute_liquidation_margin(account, group);
+  if (!margin.is_under_water()) return "the account has its maintenance margin";
+  account.get_liquidation_flag(group) = true;
+  model_.emit_event(
+      account, LiquidationEvent{group, static_cast<int64_t>(margin.equity), static_cast<int64_t>(margin.maintenance)});
+  model_.cancel_orders(account, group, CancelReason::liquidation);
+  return {};
 }
 
 LiquidationChecker::Objection LiquidationChecker::apply_event(Account& account, const TradingEvent& event) {
@@ -28,19 +44,23 @@ LiquidationChecker::Objection LiquidationChecker::apply_event(Account& account, 
     model_.emit_event(account, event);
     return {};
   }
+  if (const auto* settings = std::get_if<MarginSettingsEvent>(&event))
+    return reset_settings(model_, account, settings->market) ? Objection() : "the collateral backs those settings";
+  if (const auto* cancel = std::get_if<OrderCancelledEvent>(&event);
+      cancel != nullptr && cancel->reason == CancelReason::insufficient_collateral) {
+    if (Objection objection = end_fired_order(account)) return objection;
+    return model_.cancel_unbacked_orders(account, cancel->client_order_id)
+               ? Objection()
+               : "the collateral backs the account's orders";
+  }
+  if (!allows_trades_) return "no order or liquidation causes it";
   if (fired_order_ && apply_fired_order_event(account, event)) return {};
   if (Objection objection = end_fired_order(account)) return objection;
   if (const auto* triggered = std::get_if<OrderTriggeredEvent>(&event))
     return fire_trigger(account, triggered->client_order_id);
   if (const auto* cancelled = std::get_if<OrderCancelledEvent>(&event)) return apply_cancel(account, *cancelled);
-  if (std::holds_alternative<LiquidationEvent>(event)) {
-    const Margin margin = model_.compute_liquidation_margin(account);
-    if (margin.equity >= margin.maintenance) return "the account has its maintenance margin";
-    model_.emit_event(account, LiquidationEvent{std::nullopt, static_cast<int64_t>(margin.equity),
-                                                static_cast<int64_t>(margin.maintenance)});
-    model_.cancel_orders(account, std::nullopt, CancelReason::liquidation);
-    return {};
-  }
+  if (const auto* liquidation = std::get_if<LiquidationEvent>(&event))
+    return begin_liquidation(account, liquidation->isolated_market);
   if (std::holds_alternative<WriteOffEvent>(event)) return write_off_unpaid_deficit(account);
   const auto* fill = std::get_if<FillEvent>(&event);
   if (fill == nullptr || fill->type == FillType::taker) return "no order or liquidation causes it";
@@ -57,8 +77,7 @@ LiquidationChecker::Objection LiquidationChecker::apply_event(Account& account, 
 LiquidationChecker::Objection LiquidationChecker::write_off_unpaid_deficit(Account& account) {
   const auto amount = static_cast<int64_t>(model_.compute_unexplained_deficit(account));
   if (model_.version < 3 || !has_closed_at_mark_ || amount <= 0) return "no order or liquidation causes it";
-  model_.emit_event(account, WriteOffEvent{amount});
-  model_.add_cash(account, amount);
+  model_.write_off_amount(account, slice_.market, amount);
   return {};
 }
 
@@ -76,6 +95,7 @@ LiquidationChecker::Objection LiquidationChecker::fire_trigger(Account& account,
   if (!market.is_active(model_.time_ms) || !entry->second.is_reached(market.mark)) return "that order is not due";
   fired_orders_[{entry->second.get_direction(), entry->second.get_priority()}] = {account.trader, id};
   fired_order_ = model_.fire_trigger(account, id);
+  fired_size_ = fired_order_->size;
   return {};
 }
 
@@ -101,7 +121,7 @@ bool LiquidationChecker::apply_fired_order_event(Account& account, const Trading
   FillEvent terms{order.id, order.market, order.side, fill->type, fill->price, fill->size, fired_order_->size};
   terms.fee = market.compute_fee(fill->price, fill->size, market.parameters.taker_fee_ppm);
   count_trade_side(terms);
-  model_.apply_fill(account, model_.plan_fill(model_.get_exposure(account, order.market), terms));
+  model_.apply_fill(account, plan_fill(market, model_.get_exposure(account, order.market), terms));
   return true;
 }
 
@@ -109,30 +129,27 @@ LiquidationChecker::Objection LiquidationChecker::end_fired_order(Account& accou
   const std::optional<PlaceOrder> order = std::exchange(fired_order_, {});
   if (!order || order->size == 0) return {};
   if (!can_rest(*order)) return fmt::format("the fired order {} has neither filled nor ended", order->client_order_id);
-  model_.insert_order(account, make_entering_order(model_, *order));
-  return {};
-}
-
-LiquidationChecker::Objection LiquidationChecker::cancel_unbacked_orders(Account& account, uint64_t id) {
-  const bool is_trigger = account.triggers.contains(id);
-  const size_t order_count = is_trigger ? account.triggers.size() : account.orders.size();
-  if (std::cmp_less_equal(order_count, 4 * (free_entry_count + model_.get_collateral(account) / one_usd)))
-    return "the collateral backs the account's orders";
-  model_.cancel_orders(account, std::nullopt, CancelReason::insufficient_collateral,
-                       is_trigger ? CancelScope::triggers : CancelScope::resting);
+  RestingOrder resting = make_entering_order(model_, *order);
+  resting.filled_size = fired_size_ - order->size;
+  model_.insert_order(account, resting);
   return {};
 }
 
 LiquidationChecker::Objection LiquidationChecker::apply_cancel(Account& account, const OrderCancelledEvent& event) {
   if (event.reason == CancelReason::liquidation) {
-    const Margin margin = model_.compute_liquidation_margin(account);
-    if (margin.equity >= margin.maintenance) return "the account has its maintenance margin";
-    if (account.orders.empty() && account.triggers.empty()) return "the account has no order";
-    model_.cancel_orders(account, std::nullopt, event.reason);
-    return {};
+    if (!account.orders.contains(event.client_order_id) && !account.triggers.contains(event.client_order_id))
+      return "the account has no such order";
+    // An isolated position has its turn before the cross group.
+    for (const Group group : {account.get_group(event.market), Group()}) {
+      if (!model_.compute_liquidation_margin(account, group).is_under_water() ||
+          model_.list_fresh_markets(account, group).empty())
+        continue;
+      const size_t order_count = account.orders.size() + account.triggers.size();
+      model_.cancel_orders(account, group, event.reason);
+      if (account.orders.size() + account.triggers.size() < order_count) return {};
+    }
+    return "the account has its maintenance margin";
   }
-  if (event.reason == CancelReason::insufficient_collateral)
-    return cancel_unbacked_orders(account, event.client_order_id);
   const bool is_settlement = event.reason == CancelReason::market_settled && event.market < model_.markets.size() &&
                              model_.markets[event.market].is_settled();
   if (is_settlement && account.triggers.contains(event.client_order_id)) {
@@ -159,7 +176,7 @@ LiquidationChecker::Objection LiquidationChecker::apply_maker_fill(Account& acco
   if (fill.size > order.size || (order.is_reduce_only && fill.size > exposure.position.get_closable_size(order.side)))
     return "the order cannot trade that size";
   const PlannedFill planned = model_.plan_maker_fill(exposure, order, fill.size);
-  if (!exposure.margin.allows_change(planned.exposure.margin)) return "the maker lacks the margin";
+  if (!planned.is_allowed) return "the maker lacks the margin";
   Priority& last = last_filled_priorities_.try_emplace({order.market, order.side}, order.get_priority()).first->second;
   last = std::max(last, order.get_priority());
   model_.apply_fill(account, planned);
@@ -172,26 +189,26 @@ LiquidationChecker::Objection LiquidationChecker::check_liquidation_terms(Accoun
     const Int128 surplus = get_sign(fill.side) * market.compute_notional(bankruptcy_price - fill.price, fill.size);
     return fill.fee == std::min<Int128>(market.compute_fee(fill.price, fill.size, liquidation_fee_ppm), surplus);
   };
-  const Margin margin = model_.compute_liquidation_margin(account);
+  const Margin margin = model_.compute_liquidation_margin(account, account.get_group(fill.market));
   const bool is_unabsorbed = fill.price == market.mark && fill.fee == 0;
-  const Slice previous = std::exchange(slice_, {fill.market, fill.remaining_size, slice_.bankruptcy_price,
-                                                slice_.needs_backstop || needs_backstop(margin)});
+  const Slice previous =
+      std::exchange(slice_, {account.trader, fill.market, fill.remaining_size, slice_.bankruptcy_price,
+                             slice_.needs_backstop || margin.needs_backstop()});
   if (previous.market == fill.market && previous.remaining_size == fill.size + fill.remaining_size &&
       (has_fee_for(previous.bankruptcy_price) || is_unabsorbed)) {
     return {};
   }
   if (margin.equity >= margin.maintenance) return "the account has its maintenance margin";
-  slice_.needs_backstop = needs_backstop(margin);
-  slice_.bankruptcy_price = model_.compute_bankruptcy_price(account, fill.market, margin);
-  if (has_closed_at_mark_ && margin.equity < 0 && model_.version > 2 && !has_fee_for(slice_.bankruptcy_price))
-    slice_.bankruptcy_price = model_.compute_bankruptcy_price(account, fill.market, margin, /*omits_rest=*/true);
-  if (fill.fee < 0 && !needs_backstop(margin)) return "the fund pays only below two-thirds of that margin";
-  if (has_fee_for(slice_.bankruptcy_price) || (is_unabsorbed && needs_backstop(margin))) return {};
+  slice_.needs_backstop = margin.needs_backstop();
+  slice_.bankruptcy_price = model_.compute_bankruptcy_price(account, fill.market);
+  if (fill.fee < 0 && !margin.needs_backstop()) return "the fund pays only below two-thirds of that margin";
+  if (has_fee_for(slice_.bankruptcy_price) || (is_unabsorbed && margin.needs_backstop())) return {};
   return fmt::format("its fee does not follow from the bankruptcy price {}", slice_.bankruptcy_price);
 }
 
 LiquidationChecker::Objection LiquidationChecker::apply_forced_fill(Account& account, const FillEvent& fill) {
-  if (fill.type == FillType::liquidation) model_.cancel_orders(account, std::nullopt, CancelReason::liquidation);
+  if (fill.type == FillType::liquidation)
+    model_.cancel_orders(account, account.get_group(fill.market), CancelReason::liquidation);
   const Exposure exposure = model_.get_exposure(account, fill.market);
   if (fill.size > exposure.position.get_closable_size(fill.side)) return "it does not only close a position";
   FillEvent terms{std::nullopt, fill.market, fill.side, fill.type, fill.price, fill.size};
@@ -204,11 +221,19 @@ LiquidationChecker::Objection LiquidationChecker::apply_forced_fill(Account& acc
   }
   if (fill.type == FillType::auto_deleverage)
     --backstop_counts_[{fill.market, get_opposite(fill.side), fill.price, fill.size}];
-  const PlannedFill planned = model_.plan_fill(exposure, terms);
-  const Int128 equity = planned.exposure.margin.equity;
-  if (fill.type == FillType::auto_deleverage && equity < 0 && equity < exposure.margin.equity)
+  const Market& market = model_.markets[fill.market];
+  const PlannedFill planned = plan_fill(market, exposure, terms);
+  const Int128 equity = planned.exposure.get_group_margin(market).equity;
+  if (fill.type == FillType::auto_deleverage &&
+      equity < std::min<Int128>(exposure.get_group_margin(market).equity, 0) &&
+      equity + model_.compute_recoverable_loss(account, fill.market) < 0)
     return "it takes the account's equity below zero";
   model_.apply_fill(account, planned);
+  if (fill.type == FillType::liquidation) {
+    const bool is_under_water =
+        model_.compute_liquidation_margin(account, account.get_group(fill.market)).is_under_water();
+    account.get_liquidation_flag(account.get_group(fill.market)) = is_under_water;
+  }
   return {};
 }
 

@@ -3,6 +3,40 @@
 #include <boost/multiprecision/cpp_int.hpp>
 
 namespace tuvalo::audit {
+namespace {
+
+int64_t compute_missing_margin(const MarketRisk& market, const Position& position) {
+  const Margin margin = market.compute_own_margin(position);
+  return static_cast<int64_t>(std::max<Int128>(margin.initial - margin.equity, 0));
+}
+
+void trade_position(const MarketRisk& market, Position& position, FillEvent& fill) {
+  const int64_t sign = get_sign(fill.side);
+  const int64_t closed_size = std::min(fill.size, position.get_closable_size(fill.side));
+  const Int128 closed_cost =
+      closed_size == 0 ? 0 : divide_ceiling(Int128{position.cost} * closed_size, std::abs(position.size));
+  position.cost +=
+      static_cast<int64_t>(sign * market.compute_notional(fill.price, fill.size - closed_size) - closed_cost);
+  position.size += sign * fill.size;
+  position.funding_index = market.funding_index;
+  fill.realized_pnl = static_cast<int64_t>(-sign * market.compute_notional(fill.price, closed_size) - closed_cost);
+  fill.amount = fill.realized_pnl - fill.fee;
+  fill.position_size = position.size;
+  fill.entry_notional = std::abs(position.cost);
+}
+
+// Whether `planned` may open, enlarge or reverse the isolated position `before`.
+bool allows_isolated_growth(const MarketRisk& market, const Position& before, const PlannedFill& planned) {
+  const auto& [cross, after] = planned.exposure;
+  const Margin own = market.compute_own_margin(after);
+  if (own.equity < own.reserve || cross.equity - cross.reserve < cross.initial) return false;
+  if (!market.isolates_losses) return true;
+  if (before.get_closable_size(planned.fill.side) == 0) return !market.compute_own_margin(before).is_under_water();
+  return before.isolated_margin + planned.fill.realized_pnl - divide_ceiling(planned.exact_funding, ppb_scale) >=
+         divide_ceiling(Int128{planned.fill.fee} * std::abs(before.size), planned.fill.size);
+}
+
+}  // namespace
 
 void Margin::add_share(const Margin& share, int sign) {
   equity += sign * share.equity;
@@ -39,19 +73,42 @@ Int128 MarketRisk::compute_maintenance_margin(int64_t size) const {
   return divide_ceiling(scaled_margin, bps_scale);
 }
 
-Margin MarketRisk::compute_share(const Position& position) const {
-  const int64_t largest_size = std::max(position.size + position.open_sizes[0], position.open_sizes[1] - position.size);
-  const Int128 notional = compute_notional(mark, largest_size);
+Int128 MarketRisk::compute_initial_margin(int64_t size, uint16_t leverage) const {
+  const Int128 notional = compute_notional(mark, std::abs(size));
   uint16_t initial_bps = 0;
   for (const MarginTier& tier : parameters.tiers) {
     if (notional >= tier.notional_floor) initial_bps = tier.initial_margin_bps;
   }
+  return std::max(divide_ceiling(notional * initial_bps, bps_scale),
+                  leverage == 0 ? 0 : divide_ceiling(notional, leverage));
+}
+
+Int128 MarketRisk::compute_daily_gain(int64_t size) const {
+  Int128 gain = 0;
+  for (const auto& range : daily_marks) {
+    if (range) gain = std::max(gain, compute_notional(mark - (size > 0 ? range->first : range->second), size));
+  }
+  return gain;
+}
+
+Margin MarketRisk::compute_own_margin(const Position& position) const {
   const Int128 funding = divide_ceiling(position.size * (funding_index - position.funding_index), ppb_scale);
-  const Deficit& deficit = deficits[position.size > 0 ? 1 : 0];
   const Int128 profit = compute_notional(mark, position.size) - position.cost;
-  return {
-      profit - funding, divide_ceiling(notional * initial_bps, bps_scale), compute_maintenance_margin(position.size),
-      std::max(std::min(deficit.total, deficit.max_per_lot * std::abs(position.size)), reserves_profit ? profit : 0)};
+  Int128 reserve = compute_deficit_reserve(position.size);
+  if (reserves_profit) reserve = std::max({reserve, profit, compute_daily_gain(position.size)});
+  return {position.isolated_margin + profit - funding, compute_initial_margin(position.size, position.leverage),
+          compute_maintenance_margin(position.size), reserve};
+}
+
+Margin MarketRisk::compute_share(const Position& position) const {
+  Margin share = compute_own_margin(position);
+  const int64_t largest_size = std::max(position.size + position.open_sizes[0], position.open_sizes[1] - position.size);
+  const Int128 order_margin = largest_size == std::abs(position.size)
+                                  ? 0
+                                  : compute_initial_margin(largest_size, position.leverage) - share.initial;
+  if (position.is_isolated) share = {};
+  share.initial += order_margin;
+  return share;
 }
 
 void Exposure::add_open_size(const MarketRisk& market, Side side, int64_t size) {
@@ -60,26 +117,29 @@ void Exposure::add_open_size(const MarketRisk& market, Side side, int64_t size) 
   margin.add_share(market.compute_share(position), 1);
 }
 
-std::optional<FundingEvent> Exposure::apply_fill(const MarketRisk& market, FillEvent& fill) {
-  margin.add_share(market.compute_share(position), -1);
-  const auto funding =
-      static_cast<int64_t>(divide_ceiling(position.size * (market.funding_index - position.funding_index), ppb_scale));
-  const int64_t sign = get_sign(fill.side);
-  const int64_t closed_size = std::min(fill.size, position.get_closable_size(fill.side));
-  const Int128 closed_cost =
-      closed_size == 0 ? 0 : divide_ceiling(Int128{position.cost} * closed_size, std::abs(position.size));
-  position.cost +=
-      static_cast<int64_t>(sign * market.compute_notional(fill.price, fill.size - closed_size) - closed_cost);
-  position.size += sign * fill.size;
-  position.funding_index = market.funding_index;
-  fill.realized_pnl = static_cast<int64_t>(-sign * market.compute_notional(fill.price, closed_size) - closed_cost);
-  fill.amount = fill.realized_pnl - fill.fee;
-  fill.position_size = position.size;
-  fill.entry_notional = std::abs(position.cost);
-  margin.equity += fill.amount - funding;
+PlannedFill plan_fill(const MarketRisk& market, const Exposure& before, const FillEvent& terms, int64_t released_size) {
+  PlannedFill planned{before, terms, before.position.size * (market.funding_index - before.position.funding_index)};
+  auto& [margin, position] = planned.exposure;
+  position.open_sizes[get_index(terms.side)] -= released_size;
+  trade_position(market, position, planned.fill);
+  planned.cash_change = planned.fill.amount - static_cast<int64_t>(divide_ceiling(planned.exact_funding, ppb_scale));
+  const int64_t closable_size = before.position.get_closable_size(terms.side);
+  const bool has_grown = terms.size > closable_size;
+  if (position.is_isolated) {
+    position.isolated_margin += planned.cash_change;
+    planned.cash_change = position.size == 0 ? std::max<int64_t>(position.isolated_margin, 0) : 0;
+    const int64_t kept_loss =
+        market.isolates_losses && closable_size == 0 ? compute_missing_margin(market, before.position) : 0;
+    if (has_grown) planned.cash_change = std::min<int64_t>(kept_loss - compute_missing_margin(market, position), 0);
+    position.isolated_margin -= planned.cash_change;
+  }
+  margin.add_share(market.compute_share(before.position), -1);
   margin.add_share(market.compute_share(position), 1);
-  if (funding == 0) return std::nullopt;
-  return FundingEvent{fill.market, -funding};
+  margin.equity += planned.cash_change;
+  planned.is_allowed = position.is_isolated && has_grown
+                           ? allows_isolated_growth(market, before.position, planned)
+                           : before.get_group_margin(market).allows_change(planned.exposure.get_group_margin(market));
+  return planned;
 }
 
 }  // namespace tuvalo::audit

@@ -1,4 +1,4 @@
-// The arithmetic of docs/trading-rules.md for cross-margin accounts: marks, margin, funding and the effect of a fill.
+// The arithmetic of docs/trading-rules.md: marks, margin, funding and the effect of a fill.
 #pragma once
 
 #include "audit/chain_types.hpp"
@@ -10,6 +10,7 @@ using Int128 = __int128;
 inline constexpr int64_t one_usd = 1'000'000;
 inline constexpr int64_t bps_scale = 10'000;
 inline constexpr int64_t ppb_scale = 1'000'000'000;
+inline constexpr uint32_t liquidation_fee_ppm = 10'000;
 
 // Both take a positive `divisor`.
 inline Int128 divide_floor(Int128 value, Int128 divisor) { return value / divisor - (value % divisor < 0 ? 1 : 0); }
@@ -19,12 +20,21 @@ inline int64_t get_sign(Side side) { return side == Side::buy ? 1 : -1; }
 inline Side get_opposite(Side side) { return side == Side::buy ? Side::sell : Side::buy; }
 inline size_t get_index(Side side) { return static_cast<size_t>(side); }
 
+// A margin group: one isolated market, or none for the cross positions.
+using Group = std::optional<MarketId>;
+
 struct Position {
   int64_t size = 0;
   int64_t cost = 0;  // With the sign of `size`.
   Int128 funding_index = 0;
   std::array<int64_t, 2> open_sizes{};  // By side, without reduce-only orders.
+  int64_t isolated_margin = 0;
+  uint16_t leverage = 0;  // Zero for the highest.
+  bool is_isolated = false;
+  bool is_liquidating = false;  // For an isolated position.
 
+  bool has_settings() const { return leverage != 0 || is_isolated; }
+  Group get_group(MarketId market) const { return is_isolated ? Group(market) : std::nullopt; }
   int64_t get_closable_size(Side side) const { return std::max<int64_t>(-get_sign(side) * size, 0); }
 };
 
@@ -34,6 +44,8 @@ struct Margin {
   Int128 maintenance = 0;
   Int128 reserve = 0;  // What a bankruptcy or the end of a pause may take.
 
+  bool is_under_water() const { return equity < maintenance; }
+  bool needs_backstop() const { return 3 * equity < 2 * maintenance; }
   void add_share(const Margin& share, int sign);
   // Whether a fill may take an account from this margin to `after`.
   bool allows_change(const Margin& after) const;
@@ -44,6 +56,10 @@ struct Deficit {
   Int128 total = 0;
   Int128 max_per_lot = 0;
   bool operator==(const Deficit&) const = default;
+
+  void add_position(int64_t size, Int128 per_lot) {
+    *this = {total + per_lot * std::abs(size), std::max(max_per_lot, per_lot)};
+  }
 };
 
 struct MarketRisk {
@@ -52,8 +68,12 @@ struct MarketRisk {
   uint64_t mark_time_ms = 0;
   Int128 funding_index = 0;  // What one long lot has paid, in 10^-9 micro-USD.
   MarketState state = MarketState::trading;
+  bool awaits_report = false;  // Since the end of a pause.
   bool reserves_profit = false;
+  bool isolates_losses = false;       // From version 3, no fill refills an isolated position.
   std::array<Deficit, 2> deficits{};  // Of the longs, then the shorts.
+  // The lowest and highest replaced mark of each of the last two days with a report.
+  std::array<std::optional<std::pair<int64_t, int64_t>>, 2> daily_marks{};
 
   bool is_settled() const { return state == MarketState::settled; }
   // Whether the mark may value a position that is closed by force.
@@ -73,18 +93,41 @@ struct MarketRisk {
   }
   int64_t compute_fee(int64_t price, int64_t size, uint32_t fee_ppm) const;
   Int128 compute_maintenance_margin(int64_t size) const;
-  // What `position` adds to its account's margin, cash aside.
+  Int128 compute_initial_margin(int64_t size, uint16_t leverage) const;
+  uint16_t get_max_leverage() const { return bps_scale / parameters.tiers.front().initial_margin_bps; }
+  Int128 compute_deficit_reserve(int64_t size) const {
+    const Deficit& deficit = deficits[size > 0 ? 1 : 0];
+    return std::min(deficit.total, deficit.max_per_lot * std::abs(size));
+  }
+  Int128 compute_daily_gain(int64_t size) const;
+  // `position` as a margin group of its own, without its orders.
+  Margin compute_own_margin(const Position& position) const;
+  // What `position` adds to its account's cross margin, cash aside.
   Margin compute_share(const Position& position) const;
 };
 
-// One account's margin with its position in one market: all that a fill depends on.
+// One account's cross margin with its position in one market: all that a fill depends on.
 struct Exposure {
   Margin margin;
   Position position;
 
+  Margin get_group_margin(const MarketRisk& market) const {
+    return position.is_isolated ? market.compute_own_margin(position) : margin;
+  }
   void add_open_size(const MarketRisk& market, Side side, int64_t size);
-  // Takes the terms from `fill` and completes its other fields. Returns the funding event that precedes it, if any.
-  std::optional<FundingEvent> apply_fill(const MarketRisk& market, FillEvent& fill);
 };
+
+// One side of a trade, computed but not yet applied.
+struct PlannedFill {
+  Exposure exposure;
+  FillEvent fill{};
+  Int128 exact_funding = 0;  // What the fill settles, in 10^-9 micro-USD.
+  int64_t cash_change = 0;   // Of the cross balance.
+  bool is_allowed = false;   // Whether an order has the margin for it.
+};
+
+// Completes the fields of `terms`. `released_size` is the open size that the fill ends.
+PlannedFill plan_fill(const MarketRisk& market, const Exposure& before, const FillEvent& terms,
+                      int64_t released_size = 0);
 
 }  // namespace tuvalo::audit

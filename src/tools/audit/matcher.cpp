@@ -1,6 +1,7 @@
 #include "audit/matcher.hpp"
 
 #include <map>
+#include <numeric>
 
 namespace tuvalo::audit {
 namespace {
@@ -12,13 +13,33 @@ constexpr int64_t max_block_trigger_count = 4'096;
 constexpr int64_t triggers_per_turn = 64;
 constexpr Height blocked_id_blocks = 40;
 constexpr size_t min_exact_run_count = 96;
+constexpr size_t min_counter_run_count = 64;
+constexpr uint64_t max_counter_step = 65'536;
 
 bool is_id_used(const Account& account, uint64_t id) {
   const auto next = account.used_id_runs.upper_bound(id);
   return next != account.used_id_runs.begin() && std::prev(next)->second >= id;
 }
 
+bool is_hashed(uint64_t id) { return id >> 62 == 1; }
+
+// Whether `id` lies between the ids of a counter with a step above 1.
+bool is_off_counter(const Account& account, uint64_t id) {
+  const auto first = account.used_id_runs.upper_bound(id);
+  uint64_t step = 0;
+  auto run = first;
+  for (size_t count = 0; count < min_counter_run_count; ++count, ++run) {
+    if (run == account.used_id_runs.end() || run->first != run->second) return false;
+    step = std::gcd(step, run->first - first->first);
+  }
+  return step <= max_counter_step && first->first - id < step && is_id_used(account, first->first - step) &&
+         !is_id_used(account, id);
+}
+
 void add_used_id(Account& account, uint64_t id) {
+  if (!is_hashed(id))
+    account.highest_ids[account.accepted_count++ % account.highest_ids.size()] =
+        std::max(id, std::ranges::max(account.highest_ids));
   const auto next = account.used_id_runs.upper_bound(id);
   if (next != account.used_id_runs.begin() && std::prev(next)->second + 1 == id) {
     std::prev(next)->second = id;
@@ -36,7 +57,8 @@ bool must_wait_for_liquidation(const ExchangeModel& model, const RestingOrder& o
 bool Matcher::may_be_too_old(const Account& account, uint64_t id) const {
   const auto& runs = account.used_id_runs;
   return model_.version > 2 && runs.size() > min_exact_run_count && id >= runs.begin()->first &&
-         id < runs.rbegin()->first;
+         id <= std::ranges::min(account.highest_ids) && !is_hashed(id) && !account.orders.contains(id) &&
+         !account.triggers.contains(id) && !is_off_counter(account, id);
 }
 
 void Matcher::begin_block() {
@@ -72,10 +94,10 @@ Matcher::Step Matcher::plan_step(const RestingOrder& taker, const Exposure& take
   FillEvent terms{taker.id, taker.market, taker.side, FillType::taker, maker.price, size, taker.size - size};
   terms.fee = market.compute_fee(maker.price, size, market.parameters.taker_fee_ppm);
   Step step{.maker = model_.plan_maker_fill(maker_exposure, maker, size),
-            .taker = model_.plan_fill(taker_exposure, terms)};
-  if (!maker_exposure.margin.allows_change(step.maker.exposure.margin)) {
+            .taker = plan_fill(market, taker_exposure, terms)};
+  if (!step.maker.is_allowed) {
     step.maker_end = CancelReason::insufficient_margin;
-  } else if (!taker_exposure.margin.allows_change(step.taker.exposure.margin)) {
+  } else if (!step.taker.is_allowed) {
     step.taker_end = CancelReason::insufficient_margin;
   }
   return step;
@@ -116,8 +138,8 @@ std::optional<CancelReason> Matcher::match_order(Account& account, RestingOrder&
       model_.cancel_order(owner, id, *step.maker_end);
       continue;
     }
-    model_.apply_fill(owner, step.maker);
-    model_.apply_fill(account, step.taker);
+    model_.apply_trade(owner, step.maker, account, step.taker);
+    order.filled_size += step.taker.fill.size;
     order.size -= step.taker.fill.size;
     if (order.size == 0) break;
     if (order.is_reduce_only && step.taker.fill.position_size == 0) return CancelReason::reduce_only;
@@ -203,6 +225,22 @@ Decision Matcher::apply(Account& account, const ModifyOrder& action) {
   return {};
 }
 
+Decision Matcher::apply(Account& account, const AmendOrder& action) {
+  const auto entry = account.orders.find(action.client_order_id);
+  if (entry == account.orders.end() || entry->second.market != action.market) return TradingRefusal::unknown_order;
+  const RestingOrder order = entry->second;
+  const int64_t total_size = action.total_size.value_or(order.filled_size + order.size);
+  if (total_size <= 0) return TradingRefusal::invalid_size;
+  const ModifyOrder change{order.id, order.market, action.price.value_or(order.price), total_size - order.filled_size};
+  if (change.size <= 0) {
+    model_.cancel_order(account, order.id, CancelReason::total_size_filled);
+    return {};
+  }
+  if (change.price != order.price || change.size != order.size) return apply(account, change);
+  model_.emit_event(account, OrderModifiedEvent{order.id, order.market, order.price, order.size});
+  return {};
+}
+
 Decision Matcher::apply(Account& account, const CancelOrder& action) {
   const uint64_t id = action.client_order_id;
   if (const auto entry = account.orders.find(id); entry != account.orders.end()) {
@@ -234,6 +272,30 @@ Decision Matcher::apply(Account& account, const SetDeadManSwitch& action) {
   return switches_.set_switch(account, action);
 }
 
+void Matcher::fire_trigger(Account& account, uint64_t id) {
+  const PlaceOrder order = model_.fire_trigger(account, id);
+  if (const Decision refusal = enter_order(account, order))
+    model_.emit_event(account,
+                      OrderCancelledEvent{id, order.market, CancelReason::trigger_refused, order.size, refusal});
+}
+
+int64_t Matcher::fire_account_triggers(Account& account) {
+  steps_.refill_shared_steps();
+  const int64_t old_step_count = steps_.get_trigger_step_count();
+  const auto triggers = account.triggers;
+  for (const auto& [id, trigger] : triggers) {
+    const PlaceOrder& order = trigger.order;
+    const Market& market = model_.markets[order.market];
+    if (!account.triggers.contains(id) || !market.is_active(model_.time_ms) || !trigger.is_reached(market.mark))
+      continue;
+    const Exposure exposure = model_.get_exposure(account, order.market);
+    const bool only_reduces = exposure.position.get_closable_size(order.side) >= (order.reduce_only ? 1 : order.size);
+    if (!market.is_suspended(model_.time_ms) || (only_reduces && exposure.get_group_margin(market).is_under_water()))
+      fire_trigger(account, id);
+  }
+  return old_step_count - steps_.get_trigger_step_count();
+}
+
 int64_t Matcher::fire_market_triggers(const Market& market, int64_t max_count) {
   if (!market.is_active(model_.time_ms) || market.is_suspended(model_.time_ms)) return 0;
   int64_t fired_count = 0;
@@ -242,11 +304,7 @@ int64_t Matcher::fire_market_triggers(const Market& market, int64_t max_count) {
     for (; !queue.empty() && queue.begin()->first.first <= get_sign(direction) * market.mark; ++fired_count) {
       if (fired_count == max_count || !steps_.can_fire_trigger(model_)) return fired_count;
       const auto [trader, id] = queue.begin()->second;
-      Account& account = model_.accounts[trader];
-      const PlaceOrder order = model_.fire_trigger(account, id);
-      if (const Decision refusal = enter_order(account, order))
-        model_.emit_event(account,
-                          OrderCancelledEvent{id, order.market, CancelReason::trigger_refused, order.size, refusal});
+      fire_trigger(model_.accounts[trader], id);
     }
   }
   return fired_count;

@@ -1,9 +1,10 @@
-// Recomputes what an action does: limit, market and trigger orders, modify, cancel, cancel-all and the dead-man switch.
+// Recomputes what an action does: limit, market and trigger orders, changes, cancels and the dead-man switch.
 #pragma once
 
 #include <deque>
 
 #include "audit/dead_man_switches.hpp"
+#include "audit/margin_settings.hpp"
 #include "audit/step_budget.hpp"
 
 namespace tuvalo::audit {
@@ -15,7 +16,9 @@ class Matcher {
   void begin_block();
   Decision apply_action(Account& account, const TradingAction& action);
   void fire_triggers();
-  // Whether `id` lies below the highest of many runs of used ids.
+  // At the account's turn to be liquidated. Returns the match steps taken.
+  int64_t fire_account_triggers(Account& account);
+  // Whether the chain may have closed a gap that holds `id`.
   bool may_be_too_old(const Account& account, uint64_t id) const;
 
  private:
@@ -34,9 +37,12 @@ class Matcher {
 
   Decision apply(Account& account, const PlaceOrder& action);
   Decision apply(Account& account, const ModifyOrder& action);
+  Decision apply(Account& account, const AmendOrder& action);
   Decision apply(Account& account, const CancelOrder& action);
   Decision apply(Account& account, const CancelAll& action);
   Decision apply(Account& account, const SetDeadManSwitch& action);
+  Decision apply(Account& account, const auto& action) { return change_settings(model_, account, action); }
+  void fire_trigger(Account& account, uint64_t id);
   Decision place_trigger(Account& account, const PlaceOrder& action);
   Decision enter_order(Account& account, const PlaceOrder& action);
   // Returns the number of orders fired.

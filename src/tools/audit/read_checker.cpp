@@ -2,8 +2,8 @@
 
 namespace tuvalo::audit {
 
-void check_read(const ReadRecord& read, const std::vector<ChainEntry>& chain, uint64_t clock_tolerance_ms,
-                Findings& findings) {
+void check_read(const ReadRecord& read, const std::vector<ChainEntry>& chain, uint64_t block_interval_ms,
+                uint64_t clock_tolerance_ms, Findings& findings) {
   const NodeStatus& status = read.status;
   findings.add_count("reads_" + status.state, 1);
   if (status.height >= chain.size()) {
@@ -24,7 +24,8 @@ void check_read(const ReadRecord& read, const std::vector<ChainEntry>& chain, ui
   const uint64_t block_time_ms = chain[std::max<Height>(status.height, 1)].time_ms;
   if (status.request_time_ms <= block_time_ms + clock_tolerance_ms) return;
   const uint64_t age_ms = status.request_time_ms - block_time_ms;
-  constexpr uint64_t max_live_age_ms = 4'000;
+  // The larger of a validator's limit and an observer's.
+  const uint64_t max_live_age_ms = std::max<uint64_t>(1'500, 4 * block_interval_ms);
   const bool is_falsely_live = status.is_live() && age_ms > max_live_age_ms + clock_tolerance_ms;
   if (is_falsely_live || (status.height > 0 && status.age_ms + clock_tolerance_ms < age_ms)) {
     findings.add_violation(Promise::safe_halt, "block {} was {} ms old, but {} reported {} ms and the state {}",

@@ -7,7 +7,7 @@
 
 namespace tuvalo::audit {
 
-void check_read(const ReadRecord& read, const std::vector<ChainEntry>& chain, uint64_t clock_tolerance_ms,
-                Findings& findings);
+void check_read(const ReadRecord& read, const std::vector<ChainEntry>& chain, uint64_t block_interval_ms,
+                uint64_t clock_tolerance_ms, Findings& findings);
 
 }  // namespace tuvalo::audit

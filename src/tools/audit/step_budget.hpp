@@ -10,6 +10,7 @@ class StepBudget {
   int64_t compute_limit(const ExchangeModel& model, Account& account, bool is_fill_or_kill_check = false) const {
     if (model.version == 1) return std::max<int64_t>(match_count_, 64);
     int64_t shared_count = match_count_ > 65'536 - 8'192 ? match_count_ : 0;
+    if (model.version > 2) shared_count = std::min<int64_t>(shared_count, 8'192);
     if (is_fill_or_kill_check) shared_count = std::min(shared_count, std::max<int64_t>(check_count_, 0));
     return std::max<int64_t>(count_own_steps(model, account) + shared_count, 1);
   }
@@ -23,6 +24,9 @@ class StepBudget {
     (is_fill_or_kill_check && model.version > 1 ? check_count_ : match_count_) -= step_count - own_count;
     trigger_count_ -= step_count;
   }
+
+  void refill_shared_steps() { match_count_ = 65'536; }
+  int64_t get_trigger_step_count() const { return trigger_count_; }
 
   bool can_fire_trigger(const ExchangeModel& model) const {
     return (model.version == 1 ? match_count_ : trigger_count_) > 0;

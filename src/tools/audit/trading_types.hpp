@@ -20,6 +20,7 @@ enum class FillType : uint8_t { maker, taker, liquidation, auto_deleverage, sett
 enum class OrderType : uint8_t { limit, market };
 enum class TriggerType : uint8_t { none, stop, take_profit };
 enum class MarketState : uint8_t { trading, paused, delisted, settled };
+enum class MarginMode : uint8_t { cross, isolated };
 enum class CancelScope : uint8_t { all, resting, triggers };
 enum class ActionRefusal : uint8_t {
   expired,
@@ -64,7 +65,9 @@ enum class TradingRefusal : uint8_t {
   fill_or_kill_unfilled,
   would_trigger_immediately,
   too_many_orders,
-  withdrawals_gated = 23,
+  position_or_orders_open,
+  no_isolated_position,
+  withdrawals_gated,
   market_paused,
   market_delisted,
   market_settled,
@@ -112,8 +115,30 @@ struct SetDeadManSwitch {
   uint32_t timeout_ms;
 };
 
-// The actions that a trace can hold.
-using TradingAction = std::variant<PlaceOrder, CancelOrder, ModifyOrder, CancelAll, SetDeadManSwitch>;
+struct SetLeverage {
+  MarketId market;
+  uint16_t leverage;
+};
+
+struct SetMarginMode {
+  MarketId market;
+  MarginMode mode;
+};
+
+struct TransferIsolatedMargin {
+  MarketId market;
+  int64_t amount;
+};
+
+struct AmendOrder {
+  uint64_t client_order_id;
+  MarketId market;
+  std::optional<int64_t> price;
+  std::optional<int64_t> total_size;
+};
+
+using TradingAction = std::variant<PlaceOrder, CancelOrder, ModifyOrder, CancelAll, SetDeadManSwitch, SetLeverage,
+                                   SetMarginMode, TransferIsolatedMargin, AmendOrder>;
 
 struct AuthorizeKey {
   Hash key;
@@ -211,9 +236,17 @@ struct WriteOffEvent {
   bool operator==(const WriteOffEvent&) const = default;
 };
 
+struct MarginSettingsEvent {
+  MarketId market;
+  uint16_t leverage;
+  MarginMode mode;
+  int64_t isolated_margin;
+  bool operator==(const MarginSettingsEvent&) const = default;
+};
+
 using TradingEvent =
     std::variant<OrderAcceptedEvent, OrderModifiedEvent, OrderCancelledEvent, OrderTriggeredEvent, FillEvent,
-                 LiquidationEvent, FundingEvent, DepositEvent, WithdrawalEvent, WriteOffEvent>;
+                 LiquidationEvent, FundingEvent, DepositEvent, WithdrawalEvent, WriteOffEvent, MarginSettingsEvent>;
 
 // Empty for an event that does not settle.
 inline std::optional<int64_t> get_cash_change(const TradingEvent& event) {

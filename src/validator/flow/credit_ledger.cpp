@@ -18,7 +18,9 @@ constexpr double cancel_quota_factor = 2;
 // one of its blocks. Otherwise a few expensive actions would set the price of thousands of cheap ones.
 constexpr double max_surcharge_factor = 2;
 
-// For each account that has ever had collateral. A cascade leaves thousands without any, and they must still cancel.
+// For each account that has 1 USD, and for `floor_grace_blocks` after that. A cascade leaves thousands without any
+// collateral, and they must still cancel.
+constexpr uint64_t floor_grace_blocks = 12'000;
 constexpr Quota floor_quota{.per_second = 2, .burst = 20};
 // For the whole committee. Verifying a burst of 2,000 delayed one result by 60 ms on a small cluster.
 constexpr Quota shared_quota{.per_second = 500, .burst = 600};
@@ -120,11 +122,25 @@ CreditLedger::Account& CreditLedger::store_account(const AccountId& id, const Ac
   return accounts_[entry->second].second = account;
 }
 
+void CreditLedger::Collateral::set_amount(protocol::Money amount, protocol::Height new_height) {
+  usd = convert_to_usd(amount);
+  height = new_height;
+  floor_end_height = usd >= 1 ? UINT64_MAX : std::min(floor_end_height, height.value + floor_grace_blocks);
+}
+
+bool CreditLedger::has_floor(const AccountId& id) const {
+  const auto found = collateral_.find(id);
+  return found != collateral_.end() && height_.value < found->second.floor_end_height;
+}
+
 void CreditLedger::load_collateral(protocol::Height height,
                                    std::span<const execution::AccountActivity> funded_accounts) {
   erase_if(collateral_, [height](const auto& entry) { return entry.second.height <= height; });
-  for (const execution::AccountActivity& funded : funded_accounts)
-    collateral_.try_emplace(funded.account, Collateral{convert_to_usd(funded.collateral), height});
+  for (const execution::AccountActivity& funded : funded_accounts) {
+    // The state does not say when an account lost its collateral, so its grace period starts anew.
+    const auto [entry, is_new] = collateral_.try_emplace(funded.account, Collateral{.floor_end_height = UINT64_MAX});
+    if (is_new) entry->second.set_amount(funded.collateral, height);
+  }
   for (auto& [id, account] : accounts_) {
     const auto funded = collateral_.find(id);
     account.collateral_usd = funded != collateral_.end() ? funded->second.usd : 0;
@@ -133,11 +149,12 @@ void CreditLedger::load_collateral(protocol::Height height,
 
 void CreditLedger::charge_block(Instant now, protocol::Height height,
                                 std::span<const execution::AccountActivity> activities) {
+  height_ = std::max(height_, height);
   for (const auto& [id, collateral, action_count, work] : activities) {
     // Keys cost nothing, so one that never had collateral must take no memory.
     if (collateral.value == 0 && !collateral_.contains(id)) continue;
     Collateral& known = collateral_[id];
-    if (known.height <= height) known = {convert_to_usd(collateral), height};
+    if (known.height <= height) known.set_amount(collateral, height);
     if (work == 0 && !account_indexes_.contains(id)) continue;
 
     Account& account = edit_account(now, id);
@@ -233,7 +250,7 @@ std::optional<Denial> CreditLedger::admit_action(Instant now, const AccountId& i
   }
   Account account = load_account(now, id);
   const bool is_past_quota = !account.is_within_quota(kind);
-  const bool is_shared = is_past_quota && (!collateral_.contains(id) || account.floor.is_empty(floor_quota, now));
+  const bool is_shared = is_past_quota && (!has_floor(id) || account.floor.is_empty(floor_quota, now));
   if (is_shared && !has_shared_allowance(now, kind)) return Denial::quota;
   const bool is_paced = grant_.pace && !(is_direct && grant_.pace->is_new);
   const int64_t overdraft_count = is_paced ? admitted_count_ - grant_.pace->admission_limit : -1;

@@ -68,6 +68,9 @@ class CreditLedger {
   struct Collateral {
     double usd = 0;
     protocol::Height height;
+    uint64_t floor_end_height = 0;
+
+    void set_amount(protocol::Money amount, protocol::Height new_height);
   };
   struct Account {
     double collateral_usd = 0;
@@ -93,6 +96,7 @@ class CreditLedger {
   Account& edit_account(Instant now, const protocol::AccountId& id);
   Account& store_account(const protocol::AccountId& id, const Account& account);
   bool admit_revocation(Instant now, const protocol::AccountId& id);
+  bool has_floor(const protocol::AccountId& id) const;
   bool has_shared_allowance(Instant now, ActionKind kind) const;
   void take_shared_allowance(Instant now, const Account& account);
   bool has_lane_credit(ActionKind kind, bool is_fair) const;
@@ -103,6 +107,7 @@ class CreditLedger {
   bool can_hold_promise(const Account& account) const;
 
   Grant grant_;
+  protocol::Height height_;
   int64_t admitted_count_ = 0;
   int64_t held_count_ = 0;
   TokenBucket shared_allowance_;

@@ -117,6 +117,17 @@ TEST_F(CreditLedgerTest, LiquidatedAccountsKeepAFloorOfTheirOwn) {
   }
 }
 
+TEST_F(CreditLedgerTest, FloorDoesNotOutliveItsDeposit) {
+  while (!ledger.admit_action(now, make_id(0), ActionKind::cancel)) continue;
+  charge_block({{make_id(1), make_usd(1)}});
+  charge_block({{make_id(1), protocol::Money(1)}, {make_id(2), protocol::Money(1)}});
+  EXPECT_EQ(ledger.admit_action(now, make_id(1), ActionKind::cancel), std::nullopt);
+  EXPECT_EQ(ledger.admit_action(now, make_id(2), ActionKind::cancel), Denial::quota);
+  ledger.charge_block(now, Height(13'000), {});
+  EXPECT_EQ(ledger.admit_action(now, make_id(1), ActionKind::cancel), Denial::quota);
+  EXPECT_EQ(ledger.admit_action(now, make_id(1), ActionKind::revocation), std::nullopt);
+}
+
 TEST_F(CreditLedgerTest, QuotaFollowsCollateralAndWorkOverAllValidators) {
   const std::vector<double> rates = run_senders({{1'000, 100'000, ActionKind::order, 1, 1},
                                                  {1'000, 100'000, ActionKind::order, 1, 4},

@@ -1,0 +1,117 @@
+// Runs blocks on the node's exchange, and gives their updates to the auditor. Values cross over as encoded bytes only.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "audit/fill_checker.hpp"
+#include "exchange/exchange.hpp"
+#include "protocol/action.hpp"
+#include "protocol/genesis.hpp"
+#include "storage/storage_testing.hpp"
+
+namespace tuvalo::audit {
+
+inline constexpr uint32_t trader_count = 60;
+inline constexpr MarketId market_count = 3;
+inline constexpr int64_t initial_balance = 1'000'000'000;
+
+template <class Target, class Source>
+Target convert_to_audit(const Source& value) {
+  return decode_value<Target>(to_text(encode(value)));
+}
+
+class ExchangeChain {
+ public:
+  ExchangeChain() {
+    for (MarketId market = 0; market < market_count; ++market) {
+      genesis_.markets.push_back(
+          {.name = fmt::format("M{}", market),
+           .tiers = {{protocol::Money(0), 500, 250}, {protocol::Money(5'000'000'000), 1000, 500}},
+           .impact_notional = protocol::Money(100'000'000),
+           .liquidation_slice_notional = protocol::Money(1'000'000'000)});
+      storage::require_value(exchange_.add_market(genesis_.markets.back()));
+    }
+    EXPECT_TRUE(exchange_.deposit_to_insurance_fund(protocol::Money(initial_balance / 10)));
+    for (uint32_t trader = 0; trader < trader_count; ++trader)
+      EXPECT_TRUE(exchange_.deposit(exchange_.add_account(), protocol::Money(initial_balance)));
+  }
+
+  Genesis get_genesis() const { return convert_to_audit<Genesis>(genesis_); }
+
+ protected:
+  void begin_block(uint64_t elapsed_ms, int version) {
+    ++result_.block.height;
+    result_.block.time_ms += elapsed_ms;
+    result_.block.flags = 2 * (version - 1);
+    result_.public_result = {};
+    if (result_.block.height == 1) result_.public_result.insurance_deposit = initial_balance / 10;
+    updates_.clear();
+    orders_.clear();
+    collected_count_ = 0;
+    exchange_.begin_block(result_.block.height, result_.block.time_ms, version);
+    collect_events();
+  }
+
+  void apply_order(TraderIndex trader, const AccountOperation& operation) {
+    const auto position = static_cast<uint32_t>(orders_.size());
+    const ExecutedOrder& record = orders_.emplace_back(ExecutedOrder{position, trader, {}, UINT64_MAX, operation});
+    AccountUpdate& update = updates_[trader];
+    OrderOutcome outcome{record.id, position, std::nullopt, static_cast<uint32_t>(update.events.size())};
+    const auto action =
+        storage::require_value(decode<protocol::AccountOperation>(to_bytes(encode_values(*record.action))));
+    const auto* withdrawal = std::get_if<Withdraw>(&*record.action);
+    const auto applied = withdrawal != nullptr ? exchange_.withdraw(trader, protocol::Money(withdrawal->amount))
+                                               : exchange_.apply(trader, std::get<protocol::TradingAction>(action));
+    if (applied && withdrawal != nullptr) update.withdrawals.push_back({{}, *withdrawal});
+    if (!applied) outcome.refusal = convert_to_audit<TradingRefusal>(applied.error());
+    collect_events();
+    outcome.event_count = update.events.size() - outcome.first_event_index;
+    update.outcomes.push_back(outcome);
+  }
+
+  void end_block() {
+    exchange_.end_block();
+    collect_events();
+    for (MarketId market = 0; market < market_count; ++market) {
+      const protocol::MarketStatus status = exchange_.get_market_status(market);
+      if (std::exchange(funding_times_ms_[market], status.funding_time_ms) != status.funding_time_ms)
+        result_.public_result.funding_rates.push_back({market, status.funding_rate_ppb});
+    }
+  }
+
+  void check_block(FillChecker& checker) {
+    HeightRecords history;
+    for (auto& [trader, update] : updates_) history.updates.push_back({trader, complete_update(trader, update)});
+    checker.check_block(result_, {orders_}, {&history, 1});
+  }
+
+  void collect_events() {
+    for (const auto& [trader, event] : exchange_.get_events().subspan(collected_count_))
+      updates_[trader].events.push_back(convert_to_audit<TradingEvent>(event));
+    collected_count_ = exchange_.get_events().size();
+  }
+
+  AccountUpdate complete_update(TraderIndex trader, AccountUpdate update) const {
+    update.previous_height = 1;
+    update.balance =
+        reported_balances_.contains(trader) ? reported_balances_.at(trader) : exchange_.get_balance(trader).value;
+    std::map<MarketId, PositionUpdate> positions;
+    for (const TradingEvent& event : update.events) {
+      if (const auto* fill = std::get_if<FillEvent>(&event))
+        positions[fill->market] = {fill->market, fill->position_size, fill->entry_notional};
+    }
+    for (const auto& [market, position] : positions) update.positions.push_back(position);
+    return update;
+  }
+
+  protocol::Genesis genesis_;
+  exchange::Exchange exchange_;
+  PublishedResult result_{};
+  std::map<TraderIndex, AccountUpdate> updates_;
+  size_t collected_count_ = 0;
+  std::array<uint64_t, market_count> funding_times_ms_{};
+  std::map<TraderIndex, int64_t> reported_balances_;  // In place of the true ones.
+  std::vector<ExecutedOrder> orders_;
+};
+
+}  // namespace tuvalo::audit

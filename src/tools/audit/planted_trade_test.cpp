@@ -1,0 +1,176 @@
+// Each PlantedTrade test runs once honestly and once with a planted violation, which the auditor must name.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "audit/exchange_chain_testing.hpp"
+
+namespace tuvalo::audit {
+namespace {
+
+// A lot at 10,000 is worth 1 USD. Each trader has 1,000 USD, and the fund 100.
+class ScriptedChain : public testing::Test, public ExchangeChain {
+ protected:
+  ScriptedChain() {
+    begin_block(50, 3);
+    for (MarketId market = 0; market < market_count; ++market) set_price(10'000, market);
+  }
+
+  void set_price(int64_t price, MarketId market = 0) {
+    EXPECT_TRUE(exchange_.set_oracle_price(market, protocol::Price(price)));
+    result_.public_result.oracle_prices.push_back({market, price});
+  }
+
+  // A positive `size` buys.
+  PlaceOrder make_order(int64_t size, int64_t price, MarketId market = 0) {
+    return {++last_id_, market, size > 0 ? Side::buy : Side::sell, price, std::abs(size)};
+  }
+
+  void execute_trade(TraderIndex buyer, TraderIndex seller, int64_t size, MarketId market = 0) {
+    apply_order(seller, make_order(-size, 10'000, market));
+    apply_order(buyer, make_order(size, 10'000, market));
+  }
+
+  void use_odd_ids() {
+    for (uint64_t id = 1; id < 400; id += 2) apply_order(0, PlaceOrder{id, 0, Side::buy, 9'000, 20, TimeInForce::ioc});
+  }
+
+  void advance_block() {
+    end_block();
+    check_block(checker_);
+    begin_block(50, 3);
+  }
+
+  // Reports `refusal` for an action that the exchange never sees.
+  void refuse_order(TraderIndex trader, const AccountOperation& operation, TradingRefusal refusal) {
+    apply_order(trader, CancelOrder{0, market_count});
+    orders_.back().action = operation;
+    orders_.back().reported_refusal = updates_[trader].outcomes.back().refusal = refusal;
+  }
+
+  Findings findings_;
+  FillChecker checker_{get_genesis(), {trader_count, initial_balance}, findings_};
+  uint64_t last_id_ = 0;
+};
+
+// Traders 0 and 1 are equal, so swapping their updates gives the chain on which trader 1 registered first.
+TEST_F(ScriptedChain, KnownIssueT8TiedLiquidationsAreNotRecomputed) {
+  for (const TraderIndex trader : {0, 1}) execute_trade(trader, trader + 2, 9'000);
+  apply_order(4, make_order(100, 9'200));
+  advance_block();
+  set_price(9'200);
+  end_block();
+  for (const TraderIndex trader : {0, 1}) reported_balances_[trader] = exchange_.get_balance(1 - trader).value;
+  std::swap(updates_[0], updates_[1]);
+  check_block(checker_);
+  checker_.finish(true);
+  ASSERT_THAT(findings_.get_messages(), testing::IsEmpty());
+  const uint64_t fill_count = findings_.get_count("liquidation_fills_not_recomputed");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fill_count, 0) << "T8: fills were taken from the updates", "T8: ");
+}
+
+class PlantedTrade : public ScriptedChain, public testing::WithParamInterface<bool> {
+ protected:
+  static bool is_planted() { return GetParam(); }
+
+  // Call it after end_block().
+  void expect_violation_if_planted(const std::string& expected_text) {
+    ASSERT_THAT(findings_.get_messages(), testing::IsEmpty());
+    check_block(checker_);
+    if (is_planted()) {
+      EXPECT_THAT(findings_.get_messages(), testing::ElementsAre(testing::HasSubstr(expected_text)));
+    } else {
+      EXPECT_THAT(findings_.get_messages(), testing::IsEmpty());
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Audit, PlantedTrade, testing::Bool());
+
+TEST_P(PlantedTrade, AmendmentThatIgnoresTheFilledSize) {
+  apply_order(0, make_order(100, 10'000));
+  apply_order(1, make_order(-60, 10'000));
+  const AmendOrder amendment{1, 0, 9'999, 100};
+  apply_order(0, is_planted() ? TradingAction(ModifyOrder{1, 0, 9'999, 100}) : amendment);
+  orders_.back().action = amendment;
+  end_block();
+  expect_violation_if_planted("for trader 0, expected event 2");
+}
+
+TEST_P(PlantedTrade, IsolatedLossThatTheCrossBalancePays) {
+  apply_order(0, SetMarginMode{0, MarginMode::isolated});
+  if (is_planted()) {
+    ASSERT_TRUE(exchange_.apply(0, protocol::SetMarginMode{0, protocol::MarginMode::cross}));
+    ++collected_count_;
+  }
+  execute_trade(0, 1, 1'000);
+  advance_block();
+  set_price(9'000);
+  apply_order(0, CancelAll{});
+  end_block();
+  expect_violation_if_planted("for trader 0, expected event 0 to be 5:(0 ");
+}
+
+TEST_P(PlantedTrade, DeleveragingForWhichTheFundShouldPay) {
+  if (is_planted()) result_.public_result.insurance_deposit *= 2;
+  execute_trade(0, 1, 9'000);
+  advance_block();
+  set_price(8'000);
+  end_block();
+  expect_violation_if_planted("for trader 0, expected event 1");
+}
+
+TEST_P(PlantedTrade, DeleveragingOutOfRank) {
+  execute_trade(0, 1, 4'000);
+  execute_trade(3, 2, 4'000);
+  execute_trade(0, 4, 4'000, 1);
+  apply_order(1, Withdraw{100 * one_usd});
+  advance_block();
+  for (const MarketId market : {0, 1}) set_price(8'800, market);
+  // Unreported equity lowers the rank of trader 1 below that of trader 2.
+  const protocol::Money amount(is_planted() ? 200 * one_usd : 1);
+  ASSERT_TRUE(exchange_.deposit(1, amount));
+  ++collected_count_;
+  end_block();
+  ASSERT_TRUE(exchange_.withdraw(1, amount));
+  expect_violation_if_planted("for trader 2, event 0");
+}
+
+TEST_P(PlantedTrade, FiredOrderThatLosesItsPriority) {
+  execute_trade(0, 1, 9'000);
+  for (const TraderIndex trader : {2, 3, 4}) {
+    PlaceOrder order = make_order(trader == 4 ? 100 : -100, 8'000);
+    order.trigger = trader == 4 ? TriggerType::take_profit : TriggerType::stop;
+    order.trigger_price = 9'000;
+    order.client_order_id = 1;
+    apply_order(trader, order);
+  }
+  advance_block();
+  set_price(8'000);
+  end_block();
+  if (is_planted()) std::swap(updates_[2], updates_[3]);
+  expect_violation_if_planted("for trader 2, expected event 1");
+}
+
+TEST_P(PlantedTrade, WithdrawalGatedWithoutBadDebt) {
+  if (is_planted()) refuse_order(0, Withdraw{one_usd}, TradingRefusal::withdrawals_gated);
+  end_block();
+  expect_violation_if_planted("for trader 0, expected outcome 0");
+}
+
+TEST_P(PlantedTrade, IdBetweenThoseOfACounterCalledTooOld) {
+  use_odd_ids();
+  refuse_order(0, PlaceOrder{is_planted() ? 10U : 11U, 0, Side::buy, 9'000, 20},
+               TradingRefusal::client_order_id_too_old);
+  end_block();
+  expect_violation_if_planted("for trader 0, expected outcome 200");
+}
+
+TEST_P(PlantedTrade, RecentIdCalledTooOld) {
+  use_odd_ids();
+  refuse_order(0, PlaceOrder{is_planted() ? 390U : 11U, 0, Side::buy, 9'000, 20},
+               TradingRefusal::client_order_id_too_old);
+  end_block();
+  expect_violation_if_planted("for trader 0, expected outcome 200");
+}
+
+}  // namespace
+}  // namespace tuvalo::audit
