@@ -7,9 +7,8 @@
 **Cause.** The gateway had no source for pruned updates.
 
 **Fix.** The journal records each gap. The gateway reads its trades and incomes, and each order's true fills, from the
-statement. Until then, queries and pages that depend on them get -1007, and rows have null. The statement does not say why an
-order ended, so an unfilled rest is `CANCELED` with `ended_in_outage`. Gaps that release 0.4.0 passed were not recorded, and
-their trades stay missing.
+statement. Until then, queries and pages that depend on them get -1007. The statement does not say how an order ended: see
+[G31](g31-recovery-guesses-status.md). Gaps that release 0.4.0 passed were not recorded, and their trades stay missing.
 
 **Test.** `tests/gateway/gateway_outage.test.js`, the first two tests. It fails on release 0.4.0 and passes with the fix. The
 tester's script passes.

@@ -2,16 +2,33 @@
 
 **Found by** reading the documented limit, and seen as [X12](x12-client-order-id-reused.md) by an independent tester (a model).
 
-**Cause.** An account remembered as few as 32 ids with gaps, and any client's orders evicted them.
+**Cause.** An account remembered as few as 32 ids with gaps, and any client's orders evicted them. The gateway forgot a name
+after 100,000 later orders, and a new journal took every name for unused.
 
-**Fix.** In version 3 no id outside 2^62 to 2^63 - 1 is ever accepted twice. Within that range, which the gateway's hashes use, the chain remembers the latest
-256 plus one per USD of collateral, up to 16,384, and only ids of that range evict them. The gateway's journal refuses older names.
+**Fix in the chain.** In version 3 no id outside 2^62 to 2^63 - 1 is ever accepted twice. Within that range, which the gateway's
+hashes use, the chain remembers the latest 256 plus one per USD of collateral, up to 16,384, and only ids of that range evict
+them. No bounded state can refuse unboundedly many hashes and also accept new ones. So an account that has forgotten one shows
+the id 2^62 as used, for good, which needs no new field.
 
-**Still open.** A hashed id that both have forgotten executes again. No bounded state can refuse every one of unboundedly many hashes and also accept new ones.
-The first design closed gaps in this range too. A busy gateway would then have had nearly every new order refused, for good. Ascending ids for the gateway
-would have lost the chain's refusal of a name after a restored backup, and would still forget old names. Ids that versions 1 and 2 forgot stay forgotten.
+**Fix in the gateway.** It keeps the id of every accepted order. Ids leave the checkpoint in batches of 8,192, once a RocksDB
+database in `journal/` has synced them, and the journal counts the batches, so a damaged archive stops the start. A journal that
+is new or has missed updates trusts an unused name only if the chain has forgotten nothing, or still has one of the gateway's
+ids from before the gap. Otherwise named orders get -1007 until `acknowledgeOutage`. They also wait while missed updates are
+fetched.
 
-**Tests.** `ClientOrderIds.HashedIdsAreAlwaysAcceptedAndOnlyTheyEvictEachOther` and `RandomIdsAreRefusedRatherThanForgotten`.
-`KnownIssueK4OldestHashedIdIsForgotten` is expected to fail.
+**Rejected designs.** Closing gaps in the hashed range would refuse nearly every new order of a busy gateway, for good.
+Ascending ids would lose the chain's refusal of a name after a restored backup. Keeping all ids in the checkpoint would rewrite
+gigabytes at each compaction. The guard of [G27](g27-cold-backup-executes-twice.md) looked for ids that the journal lacks, and
+found none if orders after the gap had evicted them.
 
-**Cost.** Up to 20,480 hashed runs per account: 640 KiB of memory, and 320 KiB in a full account read.
+**What nobody can tell.** `acknowledgeOutage` is the trader's word that no earlier order will be sent again: after it, a name
+that both the chain and the journal lack is new. So is a name that release 0.4.0 had already dropped from a journal that is
+still in use, once the chain has forgotten it. Refusing all names at each busy gateway's upgrade seemed worse.
+
+**Tests.** `tests/gateway/gateway_names.test.js` resends an order after 109,000 later ones, and then with a new journal. Also
+`OutageTest` (its last three), `UsedIdArchiveTest`, `ClientOrderIds.HashedIdsAreAlwaysAcceptedAndOnlyTheyEvictEachOther` and
+`RandomIdsAreRefusedRatherThanForgotten`.
+
+**Cost.** Up to 20,480 hashed runs per account: 640 KiB of memory, and 320 KiB in a full account read. The gateway's disk grows
+by an estimated 25 bytes per accepted order, for good, and each order takes a lookup in a Bloom filter; neither was measured. A
+new journal of a busy account needs one acknowledgement. Under version 2 that is any account with 32 ids.

@@ -28,6 +28,19 @@ async function findJournalFile(gateway, suffix) {
   );
 }
 
+async function runInHalt(action) {
+  await devnet.waitForHeight((await devnet.getHeight()) + 5);
+  devnet.signalValidators("SIGSTOP", 2);
+  try {
+    for (const { http_url: url } of devnet.validators.slice(2)) {
+      await waitUntil("the halt shows", async () => (await (await fetch(`${url}/v1/status`)).json()).age_ms > 1000);
+    }
+    await action();
+  } finally {
+    devnet.signalValidators("SIGCONT", 2);
+  }
+}
+
 test("a restored backup gives no earlier orderId to another order", async () => {
   let gateway = await devnet.startGateway(0);
   const journal = getJournalDirectory(gateway);
@@ -114,12 +127,7 @@ test("a gateway that has seen no new block since its start neither confirms nor 
   let gateway = await devnet.startGateway(2);
   await placeOrder(gateway, "resting");
   await stopProcess(gateway, "SIGKILL");
-  await devnet.waitForHeight((await devnet.getHeight()) + 5);
-  devnet.signalValidators("SIGSTOP", 2);
-  try {
-    for (const { http_url: url } of devnet.validators.slice(2)) {
-      await waitUntil("the halt shows", async () => (await (await fetch(`${url}/v1/status`)).json()).age_ms > 1000);
-    }
+  await runInHalt(async () => {
     gateway = await devnet.startGateway(2);
     const replies = await Promise.all([
       gateway.call("GET", "/fapi/v1/order", { origClientOrderId: "resting" }),
@@ -133,11 +141,33 @@ test("a gateway that has seen no new block since its start neither confirms nor 
       replies.map(({ code }) => code),
       Array(replies.length).fill(-1001),
     );
-  } finally {
-    devnet.signalValidators("SIGCONT", 2);
-  }
+  });
   assert.equal((await getOrder(gateway, "resting")).status, "NEW");
   assert.equal((await getOrder(gateway, "possibly-in-flight")).code, -2013);
+});
+
+test("an order does not execute after the change of leverage before it timed out in the queue", async () => {
+  await stopProcess(await devnet.startGateway(2), "SIGKILL");
+  let replies;
+  await runInHalt(async () => {
+    const gateway = await devnet.startGateway(2);
+    // After a kill, such an order holds the queue until the gateway has seen a new block.
+    const blockingOrder = { ...BID, reduceOnly: true };
+    // An attempt fails if the change is sent, or if the batch may have reached the queue after the change left it.
+    await waitUntil("a change of leverage times out in the queue, before a batch", async () => {
+      const blocker = gateway.call("POST", "/fapi/v1/order", blockingOrder);
+      const change = gateway.call("POST", "/fapi/v1/leverage", { symbol: "BTCUSDC", leverage: 2 });
+      await sleep(3500);
+      const batchOrders = JSON.stringify([blockingOrder, BID]);
+      replies = gateway.call("POST", "/fapi/v1/batchOrders", { batchOrders, newOrderRespType: "RESULT" });
+      const status = sleep(200).then(() => gateway.send("GET", "/tuvalo/v1/status"));
+      const firstReply = await Promise.race([change, status]);
+      await blocker;
+      return (await change).code === -1001 && firstReply === (await status);
+    });
+  });
+  const [, order] = (await replies).data ?? (await replies);
+  assert.match(order.msg ?? "no error", /Nothing was sent/);
 });
 
 test("after a kill, a cancel does not end an order that was sent after it", async () => {

@@ -6,7 +6,7 @@ import { after, before, describe, it } from "node:test";
 
 import { connectTrader, makeOrder, readKeys, timeoutMs } from "../../sdk/typescript/test/support.js";
 import { waitUntil } from "../harness/devnet.js";
-import { GatewayDevnet, SNAPSHOT_BLOCKS } from "./gateway_devnet.js";
+import { GatewayDevnet, SNAPSHOT_BLOCKS, stopProcess } from "./gateway_devnet.js";
 
 const ORDER = { symbol: "BTCUSDC", side: "BUY", type: "MARKET", quantity: "0.001" };
 const ORDER_COUNT = 200;
@@ -138,6 +138,8 @@ async function retryAfterTheChainForgotTheId() {
     return (await other.readAccount()).usedIdRuns.every(({ last }) => last < 2n ** 62n);
   }).finally(() => other.close());
   await devnet.pruneUpdates();
+  // The statement would reveal the order, since it filled.
+  await stopProcess((await devnet.devnet.readNodes()).observers[0]);
   await rm(journal, { recursive: true });
   await rename(`${journal}.old`, journal);
 

@@ -42,6 +42,29 @@ test("an order executes once through a reload, a retyped size and a reload while
   assert.equal(await countOpenOrders(98_100), 1);
 });
 
+test("a retry with other options says that the earlier order lacks them", async () => {
+  const page = await openPage(gateway.page_url);
+  await loseOrderReply(page, { price: "98200", size: "0.01" });
+  await page.check("#reduce-only");
+  await submitOrder(page, { price: "98200", size: "0.01" });
+  await waitForText(page, "ticket-message", "is not reduce-only. The order with your other options was not placed.");
+  assert.equal(await countOpenOrders(98_200), 1);
+});
+
+test("orders that the page could not read are not shown as none", async () => {
+  const page = await openPage(gateway.page_url);
+  await waitForText(page, "market-name", "BTCUSDC");
+  await page.route(/orders\?/i, (route) =>
+    route.fulfill({ status: 503, json: { code: -1001, msg: "Not synchronized." } }),
+  );
+  await page.reload();
+  await waitForText(page, "market-name", "BTCUSDC");
+  for (const tab of ["statement", "open", "orders"]) {
+    await page.locator(`#tabs input[value=${tab}]`).check({ force: true });
+    assert.doesNotMatch(await page.textContent("#activity"), /No (open )?orders/);
+  }
+});
+
 test("the error of a request that the browser repeated is not shown as a refusal", async () => {
   const page = await openPage(gateway.page_url);
   const repeats = new Map([

@@ -10,9 +10,9 @@ import { fetchJson, ReplyError } from "../common/polling.js";
  * @typedef {{totalWalletBalance: string, totalUnrealizedProfit: string, totalMarginBalance: string,
  *   totalInitialMargin: string, totalMaintMargin: string, availableBalance: string, positions: Position[],
  *   assets: {maxWithdrawAmount: string}[]}} Account
- * @typedef {{clientOrderId: string, symbol: string, side: string, type: string, status: string, price: string,
- *   stopPrice: string, origQty: string, executedQty: ?string, origType: string, reduceOnly: boolean, time: number,
- *   updateTime: number, stage: string, reason: ?string, reasonText?: ?string,
+ * @typedef {{clientOrderId: string, symbol: string, side: string, type: ?string, status: string, price: ?string,
+ *   stopPrice: ?string, origQty: ?string, executedQty: ?string, origType: ?string, reduceOnly: ?boolean, time: number,
+ *   timeInForce: ?string, updateTime: number, stage: string, reason: ?string, reasonText?: ?string,
  *   submitTimeUs: ?number, preconfirmedTimeUs: ?number, savedTimeUs: ?number, height: ?number}} Order
  */
 

@@ -1,7 +1,7 @@
 // The table of open orders, and the fate of each cancel that was sent from it.
 import { createElement, createSpan, getElement, isHovered, onAction, setContent, setTable } from "../common/dom.js";
 import { hasOutcome } from "./gateway.js";
-import { maxRowCount, orderTermColumns } from "./tables.js";
+import { maxRowCount, orderTermColumns, unreadOrdersText } from "./tables.js";
 
 /** @import { ChainStatus } from "../common/chain_status.js" */
 /** @import { Column } from "../common/dom.js" */
@@ -22,6 +22,7 @@ const createCancelButton = ({ symbol, clientOrderId }) =>
 export class OpenOrders {
   /** Newest first. @type {Order[]} */
   orders = [];
+  #hasReadOrders = false;
   /** @type {Order[]} */
   #rows = [];
   /** By client order id, until the order ends. @type {Map<string, Cancel>} */
@@ -46,6 +47,7 @@ export class OpenOrders {
   /** `status` is from before the request for `orders`. @type {(orders: Order[], status?: ChainStatus) => void} */
   setOrders(orders, status) {
     this.orders = orders;
+    this.#hasReadOrders = true;
     const notices = [];
     for (const [id, cancel] of this.#cancels) {
       const order = orders.find(({ clientOrderId }) => clientOrderId === id);
@@ -82,6 +84,6 @@ export class OpenOrders {
       ["", createControl, "number control"],
     ];
     setContent("activity-note", this.orders.length > maxRowCount ? `The newest ${maxRowCount}` : "");
-    setTable("activity", columns, this.#rows, "No open orders.");
+    setTable("activity", columns, this.#rows, this.#hasReadOrders ? "No open orders." : unreadOrdersText);
   }
 }

@@ -95,7 +95,11 @@ export function createStatus({ stage, status, reason, reasonText }) {
 /** The status, with the filled size unless that is zero or the whole. @param {Order} order */
 export function createOutcome(order) {
   const isPartial = Number(order.executedQty) > 0 && order.status !== "FILLED";
-  return createSpan("", isPartial ? `${order.executedQty} filled of ${order.origQty}. ` : "", createStatus(order));
+  return createSpan(
+    "",
+    isPartial ? `${order.executedQty} filled of ${order.origQty ?? "an unknown size"}. ` : "",
+    createStatus(order),
+  );
 }
 
 /** An order that another program placed has no times. @type {(order: Order, timeUs: ?number) => string} */
@@ -112,14 +116,24 @@ export const orderTermColumns = [
   ],
   ["Market", (order) => order.symbol],
   ["Side", (order) => createSide(order.side)],
-  ["Price", (order) => (order.type.endsWith("MARKET") ? "Market" : formatPrice(order.price)), "number"],
-  ["Size", (order) => (Number(order.origQty) > 0 ? formatDecimal(order.origQty) : "Position"), "number"],
+  [
+    "Price",
+    (order) => (order.type?.endsWith("MARKET") ? "Market" : order.price ? formatPrice(order.price) : "Unknown"),
+    "number",
+  ],
+  [
+    "Size",
+    (order) => (order.origQty && Number(order.origQty) === 0 ? "Position" : formatDecimal(order.origQty ?? "Unknown")),
+    "number",
+  ],
   ["Filled", (order) => formatDecimal(order.executedQty ?? "Unknown"), "number"],
-  ["Type", (order) => formatName(order.origType) + (order.reduceOnly ? ", reduce only" : "")],
-  ["Trigger", (order) => formatPrice(order.stopPrice), "number"],
+  ["Type", (order) => formatName(order.origType ?? "Unknown") + (order.reduceOnly ? ", reduce only" : "")],
+  ["Trigger", (order) => formatPrice(order.stopPrice ?? "0"), "number"],
 ];
 
-/** @param {Order[]} orders */
+export const unreadOrdersText = "The gateway has not given the orders yet.";
+
+/** @param {Order[] | undefined} orders */
 export function renderRecentOrders(orders) {
   /** @type {Column<Order>[]} */
   const columns = [
@@ -130,5 +144,5 @@ export function renderRecentOrders(orders) {
     ["Block", (order) => formatDecimal(order.height ?? "–"), "number muted"],
   ];
   setContent("activity-note", "Pre-confirmed: a leader promised to include it. Saved: it executed in a final block.");
-  setTable("activity", columns, orders, "No orders yet.");
+  setTable("activity", columns, orders ?? [], orders ? "No orders yet." : unreadOrdersText);
 }

@@ -48,6 +48,19 @@ function setFieldUsed(id, isUsed) {
   getInput(id).closest("label")?.toggleAttribute("hidden", !isUsed);
 }
 
+/**
+ * A retry is matched without the options that a reload resets, so the order that had arrived can have others.
+ * @type {(order: Order, parameters: Record<string, string>) => string}
+ */
+function describeArrival({ reduceOnly, timeInForce }, parameters) {
+  const differences = [];
+  if (reduceOnly === (parameters.reduceOnly !== "true"))
+    differences.push(reduceOnly ? "reduce-only" : "not reduce-only");
+  if (timeInForce && parameters.timeInForce && timeInForce !== parameters.timeInForce) differences.push(timeInForce);
+  if (differences.length === 0) return " had arrived, and was not duplicated.";
+  return ` had arrived, and is ${differences.join(" and ")}. The order with your other options was not placed.`;
+}
+
 export class Ticket {
   #gateway;
   #onAccountChange;
@@ -224,7 +237,7 @@ export class Ticket {
       if (order.stage === "dropped") this.#unresolvedOrders.keepOrder(id);
       else this.#unresolvedOrders.removeOrder(id);
       if (isRetry && !typedId && hadArrived && hasEndedUnfilled(order)) return this.#sendOrder(parameters, "");
-      this.#showOrder(order, hadArrived ? " had arrived, and was not duplicated." : "");
+      this.#showOrder(order, hadArrived ? describeArrival(order, parameters) : "");
       return order;
     } catch (error) {
       const isUnknown = showFailure(error) === "unknown";

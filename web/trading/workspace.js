@@ -29,8 +29,8 @@ export class Workspace {
   #quotes = [];
   /** @type {Account | undefined} */
   #account;
-  /** @type {Order[]} */
-  #recentOrders = [];
+  /** @type {Order[] | undefined} */
+  #recentOrders;
   #openOrders;
   #statement;
   /** @type {ChainStatus | undefined} */
@@ -148,7 +148,7 @@ export class Workspace {
       .filter((order) => order.symbol === market.symbol && hasOutcome(order))
       .slice(0, maxChartOrderCount)
       .map(({ side, type, origQty, price, stopPrice }) => ({
-        label: `${formatName(type)} ${side.toLowerCase()} ${origQty}`,
+        label: `${formatName(type ?? "")} ${side.toLowerCase()} ${origQty}`,
         price: Number(type === "LIMIT" ? price : stopPrice),
         className: side === "BUY" ? "good" : "bad",
       }));
@@ -173,7 +173,7 @@ export class Workspace {
 
   async #updateRecentOrders() {
     this.#recentOrders = await this.#gateway.sendRequest("GET", "tuvalo/v1/orders", { limit: String(maxRowCount) });
-    this.ticket.setRecentOrders(this.#recentOrders);
+    this.ticket.setRecentOrders(this.#recentOrders ?? []);
     this.#renderActivity();
   }
 

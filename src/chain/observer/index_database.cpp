@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "storage/rocksdb_options.hpp"
+
 namespace tuvalo::observer {
 namespace {
 
@@ -10,13 +12,6 @@ using storage::StorageResult;
 
 constexpr const char* first_write_key = "v";
 constexpr const char* write_key_prefix = "s";
-
-// RocksDB's own text log aborts the process at the line after one that it failed to write.
-class SilentLogger final : public rocksdb::Logger {
- public:
-  using Logger::Logv;
-  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
-};
 
 std::string make_write_key(uint64_t number) {
   std::string key = write_key_prefix;
@@ -60,15 +55,8 @@ IndexDatabase::~IndexDatabase() {
 }
 
 StorageResult<> IndexDatabase::open_database() {
-  rocksdb::Options options;
-  options.create_if_missing = true;
-  options.compression = rocksdb::kNoCompression;  // tags are random
-  options.write_buffer_size = 32 << 20;
-  options.max_open_files = 512;
-  options.info_log = std::make_shared<SilentLogger>();
-  options.level_compaction_dynamic_level_bytes = true;
   rocksdb::DB* database = nullptr;
-  TUVALO_TRY(check_status(rocksdb::DB::Open(options, directory_.string(), &database)));
+  TUVALO_TRY(check_status(rocksdb::DB::Open(storage::make_rocksdb_options(), directory_.string(), &database)));
   database_.reset(database);
   return {};
 }

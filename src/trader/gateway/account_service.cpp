@@ -75,6 +75,11 @@ Result<> AccountService::open_journal(const Path& directory, const crypto::Secre
   if (previous.chain_id != verifier_->get_chain_id() || previous.account != account_) {
     return make_error("{} belongs to another chain or account; use another data_directory", directory.string());
   }
+  open_archive_ = std::bind_front(UsedIdArchive::open, directory / "used-ids", key);
+  if (const uint64_t batch_count = store_.get_archived_batch_count(); batch_count > 0) {
+    const auto add_advice = [&](const Error& error) { return make_damaged_journal_error(error.message, directory); };
+    archive_ = TUVALO_TRY(open_archive_(batch_count).map_error(add_advice));
+  }
   apply(GatewayStarted{previous.chain_id, account_, choose_first_order_id(previous.next_order_id, get_time_us())});
   if (!store_.has_started_numbering()) apply(NumberingStarted{});
   store_.reserve_indexes();
@@ -114,6 +119,7 @@ void AccountService::tick() {
   }
   if (++tick_count_ % market_refresh_ticks == 0 || !markets_ || !held_events_.empty()) refresh_markets();
   requests_.poll(now);
+  archive_used_ids();
   sync_journal();
 }
 
@@ -139,32 +145,6 @@ void AccountService::wait_until_durable(LocalOrderId id, CompletionHandler on_do
                      });
 }
 
-ApiResult<const Order*> AccountService::resolve_order_name(const std::string& name) {
-  if (store_.is_unseen_name(name)) {
-    return make_api_error(ErrorCode::outcome_unknown,
-                          "An order with this client order id was accepted and has ended, but its updates are not "
-                          "available. The statement has its fills.");
-  }
-  const Order* order = store_.find_order_by_name(name);
-  if (order == nullptr || order->name == name) return order;
-  apply(OrderNamed{order->id, name});
-  return store_.find_order_by_name(name);
-}
-
-ApiResult<> AccountService::check_unused_names() const {
-  if (store_.get_lost_orders() != LostOrders::unprovable) return {};
-  return make_api_error(ErrorCode::outcome_unknown,
-                        "Execution status unknown: the gateway stopped abruptly, and the chain no longer shows which "
-                        "client order ids it used last. No order with a client order id is sent. Check the statement, "
-                        "stop retrying earlier orders, then POST /tuvalo/v1/acknowledgeOutage.");
-}
-
-void AccountService::acknowledge_outage() {
-  if (store_.get_lost_orders() == LostOrders::unprovable) apply(LostOrdersChecked{LostOrders::resolved});
-  apply(HistoryGapsAcknowledged{});
-  journal_.flush();
-}
-
 void AccountService::enqueue(QueuedRequest request) {
   requests_.add(std::move(request), environment_.clock.get_now() + request_timeout_);
 }
@@ -181,13 +161,17 @@ void AccountService::fail_queued_order(LocalOrderId id) {
   if (order != nullptr && order->is_queued) apply(QueuedOrderFailed{id, get_time_us()});
 }
 
-bool AccountService::is_ready_for(const protocol::PlaceOrder& order) const {
+bool AccountService::is_ready_for(const protocol::PlaceOrder& order, bool is_name_generated) const {
   const client::ClientStatus status = get_status();
   if (status.state == client::ClientState::stalled && !order.reduce_only) return true;  // submit() refuses it.
   if (unauthorized_since_) return true;
   if (store_.is_blocked_id(order.client_order_id, status.height)) return false;
   // A gap in the updates would show that the name may belong to a lost order.
   if (store_.get_lost_orders() == LostOrders::unchecked && !is_synchronized()) return false;
+  // The chain refuses a name of the last few blocks. An older one must be in the store.
+  const bool may_lack_name =
+      store_.needs_reload() || (is_fetching_updates() && status.height > fetched_height_ + max_unsynced_blocks);
+  if (may_lack_name && !is_name_generated) return false;
   if (unsynced_order_heights_.size() >= max_unsynced_order_count) return false;
   if (!unsynced_order_heights_.empty() && status.height > unsynced_order_heights_.front() + max_unsynced_blocks)
     return false;

@@ -6,7 +6,8 @@
 // records are lost.
 //
 // account_service.cpp holds the actions and their outcomes, account_service_sync.cpp keeps the store up to date with
-// the chain, and account_service_reads.cpp holds the reads and the stream events that need them.
+// the chain, account_service_reads.cpp holds the reads and the stream events that need them, and
+// account_service_names.cpp decides whether a name is taken.
 #pragma once
 
 #include "client/client.hpp"
@@ -18,6 +19,7 @@
 #include "gateway/shared_read.hpp"
 #include "gateway/statement_service.hpp"
 #include "gateway/stream_hub.hpp"
+#include "gateway/used_id_archive.hpp"
 
 namespace tuvalo::gateway {
 
@@ -30,6 +32,8 @@ using AccountViewPtr = std::shared_ptr<const protocol::AccountView>;
 using AccountHandler = std::function<void(const ApiResult<AccountViewPtr>&)>;
 
 using CompletionHandler = std::function<void(const ApiResult<>&)>;
+
+tl::unexpected<ApiError> make_unknown_acceptance_error();
 
 struct Submission {
   protocol::TradingAction action;
@@ -76,10 +80,14 @@ class AccountService final : private client::Listener {
   uint64_t get_time_ms() const { return environment_.clock.get_wall_time_ms(); }
 
   // Also restores the name of an order that the gateway knew only from the chain. Returns null for an unused name, and
-  // fails for a name whose order the gateway has not seen.
-  [[nodiscard]] ApiResult<const Order*> resolve_order_name(const std::string& name);
-  // Fails while a name that the journal shows as unused may belong to an order that a power loss took from it.
+  // fails with `unseen_code` for the name of an accepted order that the store lacks.
+  [[nodiscard]] ApiResult<const Order*> resolve_order_name(const std::string& name,
+                                                           ErrorCode unseen_code = ErrorCode::outcome_unknown);
+  // Fails if the chain may have accepted an order with `id`, which the store lacks.
+  [[nodiscard]] ApiResult<> check_unused_chain_id(protocol::ClientOrderId id);
+  // Fails while a name that the journal shows as unused may belong to an order that it lacks.
   [[nodiscard]] ApiResult<> check_unused_names() const;
+  bool needs_outage_acknowledgement() const;
   // The trader's word that no order from before the outage will be sent again, and that lists may lack its trades.
   void acknowledge_outage();
 
@@ -88,7 +96,7 @@ class AccountService final : private client::Listener {
   LocalOrderId add_queued_order(const protocol::PlaceOrder& order, const std::string& name);
   void fail_queued_order(LocalOrderId id);
   // Whether `order` may be passed to submit() now.
-  bool is_ready_for(const protocol::PlaceOrder& order) const;
+  bool is_ready_for(const protocol::PlaceOrder& order, bool is_name_generated) const;
   PendingSettings& get_pending_settings() { return pending_settings_; }
   // Call it from an enqueued request, except to cancel a known order. Unless it fails, it calls `on_progress` once.
   [[nodiscard]] ApiResult<> submit(Submission submission, ProgressHandler on_progress);
@@ -143,6 +151,8 @@ class AccountService final : private client::Listener {
   void on_connection_error(const Error& error) override;
 
   Result<> open_journal(const Path& directory, const crypto::SecretKey& key);
+  ApiResult<bool> is_archived_id(protocol::ClientOrderId id);
+  void archive_used_ids();
   void add_account();
   void refresh_markets();
   void load_account();
@@ -156,6 +166,7 @@ class AccountService final : private client::Listener {
   // Starts whatever the store needs to become current, and releases the requests that waited for it.
   void synchronize();
   bool has_all_updates() const;
+  bool is_fetching_updates() const;
   bool is_reloading() const;
   bool is_synchronized() const;
   tl::unexpected<ApiError> make_synchronization_error() const;
@@ -191,6 +202,8 @@ class AccountService final : private client::Listener {
   std::shared_ptr<client::Client> client_;
   Journal journal_;
   OrderStore store_;
+  std::function<Result<UsedIdArchive>(uint64_t batch_count)> open_archive_;
+  std::optional<UsedIdArchive> archive_;  // Present once it has a batch.
   MarketsPtr markets_;
   protocol::Height markets_height_;
   PendingSettings pending_settings_;
@@ -201,6 +214,7 @@ class AccountService final : private client::Listener {
   bool is_ready_ = false;
   bool has_failed_ = false;
   bool is_loading_account_ = false;
+  bool is_archiving_ = false;
   bool is_confirming_connection_ = false;
   bool is_connection_confirmed_ = false;
   uint64_t status_change_count_ = 0;
@@ -208,8 +222,9 @@ class AccountService final : private client::Listener {
   std::optional<protocol::Height> first_head_height_;
   std::optional<protocol::Height> first_synchronized_height_;
   protocol::Height last_update_height_;
+  protocol::Height fetched_height_;  // The head at `connected_time_`.
   uint64_t head_time_ms_ = 0;
-  Instant connected_time_;  // When the client last had a validator.
+  Instant connected_time_;  // When the client last had a validator, and no update to fetch.
   std::shared_ptr<const HistoryRecovery> history_recovery_;
   std::deque<HeldEvent> held_events_;
   LocalOrderId first_unsynced_order_id_ = 0;

@@ -10,7 +10,6 @@ constexpr Duration load_retry_delay = 1s;
 constexpr Duration recovery_wait_timeout = 3s;
 constexpr Duration urgent_recovery_retry_delay = 100ms;
 constexpr Duration recovery_retry_delay = 2s;
-constexpr protocol::ProtocolVersion derived_id_window_version = 3;
 
 }  // namespace
 
@@ -44,7 +43,6 @@ void AccountService::on_status(const client::ClientStatus& status) {
 void AccountService::on_updates_missed(const protocol::AccountId& /*account*/, protocol::Height height) {
   handle_in_order([this, height] {
     spdlog::warn("validators no longer hold some updates up to height {}; reading the open orders afresh", height);
-    if (store_.get_lost_orders() == LostOrders::unchecked) apply(LostOrdersChecked{LostOrders::unprovable});
     apply(UpdatesMissed{height, head_time_ms_});
     invalidate_account();
   });
@@ -60,8 +58,11 @@ void AccountService::invalidate_account() {
 
 void AccountService::synchronize() {
   const client::ClientStatus status = get_status();
-  if (status.validator) connected_time_ = environment_.clock.get_now();
   if (has_logged_in_ && !unauthorized_since_) {
+    if (status.validator && !is_fetching_updates()) {
+      fetched_height_ = status.height;
+      connected_time_ = environment_.clock.get_now();
+    }
     if (status.state == client::ClientState::live && !is_connection_confirmed_) confirm_connection();
     const bool needs_load = store_.needs_reload() ? has_all_updates() : !store_.get_delivered_height();
     if (needs_load) load_account();
@@ -97,8 +98,11 @@ void AccountService::confirm_connection() {
 }
 
 bool AccountService::has_all_updates() const {
-  return is_connection_confirmed_ && !unauthorized_since_ && held_events_.empty() &&
-         !client_->is_fetching_updates(account_);
+  return is_connection_confirmed_ && !unauthorized_since_ && !is_fetching_updates();
+}
+
+bool AccountService::is_fetching_updates() const {
+  return !held_events_.empty() || client_->is_fetching_updates(account_);
 }
 
 bool AccountService::is_reloading() const {
@@ -108,9 +112,11 @@ bool AccountService::is_reloading() const {
 
 bool AccountService::is_synchronized() const {
   if (!first_synchronized_height_ || unauthorized_since_ || is_reloading()) return false;
-  if (get_status().state == client::ClientState::live) return has_all_updates();
+  const client::ClientStatus status = get_status();
+  if (status.state == client::ClientState::live) return has_all_updates();
+  if (status.validator && !is_fetching_updates()) return true;
   // Nothing changes in a halt, but without a validator the gateway cannot tell that there is one.
-  return environment_.clock.get_now() - connected_time_ < request_timeout_;
+  return status.height <= fetched_height_ && environment_.clock.get_now() - connected_time_ < request_timeout_;
 }
 
 std::string_view AccountService::get_state_name() const {
@@ -179,16 +185,9 @@ void AccountService::load_account() {
 }
 
 void AccountService::apply_snapshot(const protocol::AccountSnapshot& snapshot) {
-  UsedIdsLoaded used_ids{snapshot.used_id_runs};
-  // There the chain forgets derived ids apart from all others, so the gateway's other ids prove nothing about them.
-  if (verifier_->get_latest_committee()->get_info().get_version() >= derived_id_window_version) {
-    std::erase_if(used_ids.runs, [&](const auto& run) {
-      const Order* order = store_.find_order_by_chain_id(run.first);
-      return !is_derived_chain_order_id(run.first) && order != nullptr && order->timeline.submit_time_us != 0;
-    });
-  }
   if (!store_.get_delivered_height()) apply(UpdatesMissed{snapshot.height, head_time_ms_});
-  apply(std::move(used_ids));
+  apply(ProtocolVersionRead{verifier_->get_latest_committee()->get_info().get_version()});
+  apply(UsedIdsLoaded{snapshot.used_id_runs});
   apply(AccountLoaded{{snapshot.height, snapshot.view}, snapshot.height, get_time_us()});
   sync_journal();
   start_history_recovery();

@@ -81,6 +81,28 @@ MarginSettingsEvent find_settings(MarketId market, std::span<const TradingEvent>
   return {market, store.find_leverage(market).value_or(0), store.get_margin_mode(market)};
 }
 
+// The market's position after the last fill among `events`, or else the one in `store`.
+std::optional<PositionUpdate> find_position(MarketId market, std::span<const TradingEvent> events,
+                                            const OrderStore& store) {
+  for (const TradingEvent& event : std::views::reverse(events)) {
+    const auto* fill = std::get_if<FillEvent>(&event);
+    if (fill != nullptr && fill->market == market)
+      return PositionUpdate{market, fill->position_size, fill->entry_notional};
+  }
+  return store.find_position(market);
+}
+
+// The gateway's action that caused `event`, an element of `update.events`.
+std::optional<TradingAction> find_own_action(const AccountUpdate& update, const TradingEvent& event,
+                                             const OrderStore& store) {
+  for (const OrderOutcome& outcome : update.outcomes) {
+    const std::span<const TradingEvent> events = update.get_events(outcome);
+    if (!events.empty() && &event >= &events.front() && &event <= &events.back())
+      return store.find_pending_action(outcome.order_id);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::vector<AccountChange> list_account_changes(const UpdateSaved& record, const OrderStore& store) {
@@ -91,15 +113,20 @@ std::vector<AccountChange> list_account_changes(const UpdateSaved& record, const
   for (size_t index = events.size(); index-- > 0;) {
     const TradingEvent& event = events[index];
     if (const auto* settings = std::get_if<MarginSettingsEvent>(&event)) {
-      // The event does not name its action. With an isolated position, it is a transfer unless the leverage differs.
+      // Only the gateway's own actions are known. Another client's is a transfer if the position is isolated and the
+      // leverage stays.
+      const std::optional<TradingAction> action = find_own_action(record.update, event, store);
       const uint16_t previous_leverage = find_settings(settings->market, events.first(index), store).leverage;
-      const bool may_be_transfer = settings->isolated_margin != Money();
-      if (!may_be_transfer || settings->leverage != previous_leverage)
+      const bool may_be_transfer =
+          action ? std::holds_alternative<TransferIsolatedMargin>(*action) : settings->isolated_margin != Money();
+      if (!may_be_transfer || (!action && settings->leverage != previous_leverage))
         changes.push_back({record.block_time_ms, *settings});
       if (may_be_transfer && (settings->leverage == previous_leverage || previous_leverage == 0)) {
-        changes.push_back({record.block_time_ms, BalanceChange{.cause = "MARGIN_TRANSFER",
-                                                               .balance = balance,
-                                                               .margin_transfer_market = settings->market}});
+        BalanceChange change{
+            .cause = "MARGIN_TRANSFER", .balance = balance, .margin_transfer_market = settings->market};
+        if (const auto position = find_position(settings->market, events.first(index), store))
+          change.positions.emplace_back(*position, settings->mode);
+        changes.push_back({record.block_time_ms, std::move(change)});
       }
     }
     const std::optional<Money> amount = get_cash_change(event);
@@ -133,7 +160,8 @@ void set_account_details(AccountChange& change, const AccountView* account) {
   for (const PositionView& position : account->positions) {
     margins[position.market] = position.isolated_margin;
     balance->mark_prices[position.market] = position.mark_price;
-    if (position.market != balance->margin_transfer_market) continue;
+    // A checkpoint of format 2 has no positions.
+    if (position.market != balance->margin_transfer_market || !balance->positions.empty()) continue;
     balance->positions.emplace_back(PositionUpdate{position.market, position.size, position.entry_notional},
                                     position.mode);
   }

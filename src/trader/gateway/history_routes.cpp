@@ -35,15 +35,27 @@ Route make_list_route(json::object (*describe)(const Row&, const Market&), Selec
   return require_synchronization({Access::signature, handler});
 }
 
-// Fails if rows of a history gap could belong among `rows`. `previous_id` is the id that a gap's rows follow.
+// Whether some of the `missing` rows could belong among `rows`.
+template <class Row>
+bool may_lack_rows(const std::vector<Row>& rows, const Page& page, const MissingRows& missing) {
+  if (page.start_time_ms > missing.end_time_ms || page.end_time_ms < missing.start_time_ms) return false;
+  if (page.first_id > missing.max_id) return false;
+  const bool is_full = !rows.empty() && rows.size() == page.row_count;
+  return !is_full || (page.has_start ? rows.back().id > missing.previous_id : rows.front().id < missing.max_id);
+}
+
+// Fails if rows of a history gap could belong among `rows`. `previous_id` is the id that a gap's rows follow, and null
+// for orders, which get their ids when they are recovered.
 template <class Row>
 ApiResult<std::vector<Row>> check_completeness(std::vector<Row> rows, const Page& page, const OrderStore& store,
                                                uint64_t HistoryGap::* previous_id) {
   for (const HistoryGap& gap : store.get_history_gaps()) {
-    if (gap.is_acknowledged || page.start_time_ms > gap.end_time_ms || page.end_time_ms < gap.start_time_ms) continue;
-    if (page.first_id > compute_max_row_id(gap.last_height)) continue;
-    const bool is_full = !rows.empty() && rows.size() == page.row_count;
-    if (is_full && (page.has_start ? rows.back().id <= gap.*previous_id : rows.front().id > gap.*previous_id)) continue;
+    MissingRows missing{gap.start_time_ms, gap.end_time_ms};
+    if (previous_id != nullptr) {
+      missing.previous_id = gap.*previous_id;
+      missing.max_id = compute_max_row_id(gap.last_height);
+    }
+    if (gap.is_acknowledged || !may_lack_rows(rows, page, missing)) continue;
     return make_api_error(
         ErrorCode::outcome_unknown,
         "The rows from time {} to {} are unknown: validators no longer hold those updates. The gateway "
@@ -63,6 +75,12 @@ LocalOrderId resolve_order_id(const OrderStore& store, uint64_t local_or_chain_i
 ApiResult<std::vector<Trade>> select_trades(const OrderStore& store, const Markets& markets,
                                             const Parameters& parameters) {
   const Page page = TUVALO_TRY(Page::parse(markets, parameters, 500, "fromId"));
+  if (page.first_id > 0 && store.is_lost_trade_id(page.first_id - 1)) {
+    return make_api_error(ErrorCode::outcome_unknown,
+                          "fromId {} is from a lost part of the journal, and its trades have lower ids here. Continue "
+                          "from a startTime, and match trades by stealthAddress.",
+                          page.first_id);
+  }
   const uint64_t order_id = resolve_order_id(store, TUVALO_TRY(parameters.get_integer("orderId", UINT64_MAX, 0)));
   const Order* order = store.find_order(order_id);
   // A trade that the gateway saw before its order has the chain id.
@@ -94,24 +112,44 @@ std::vector<Order> select_orders(const OrderStore& store, Page page, const Predi
   // Bots start paging from a small number such as 1, which can also be the chain id of another client's order.
   if (page.first_id >= OrderStore::min_order_id) page.first_id = resolve_order_id(store, page.first_id);
   const auto& orders = store.get_orders();
-  return page.select<Order>(orders.lower_bound(page.first_id), orders.end(), [&](const auto& entry) {
+  return page.select<Order>(orders.lower_bound(page.first_id), orders.end(), [&](const auto& entry) -> const Order* {
     const Order& order = entry.second;
+    if (order.is_outage_acknowledged && !order.is_filled_size_known()) return nullptr;
     return is_match(order) && page.contains(order.terms.market, order.id, order.create_time_ms) ? &order : nullptr;
   });
 }
 
-// It omits no order, since a cursor that has passed an id never returns to it.
+// Clients read a null filled size as zero, so no page has such an order.
+ApiResult<std::vector<Order>> check_order_page(std::vector<Order> rows, const Page& page, const OrderStore& store) {
+  if (const auto row = std::ranges::find(rows, false, &Order::is_filled_size_known); row != rows.end()) {
+    return make_api_error(ErrorCode::outcome_unknown,
+                          "The fills of order {} are unknown: validators no longer hold its updates. The gateway reads "
+                          "them from the statement if it has observer_url and the viewer key. To do without such "
+                          "orders, use a later startTime or POST /tuvalo/v1/acknowledgeOutage.",
+                          row->id);
+  }
+  if (const auto missing = store.find_unlisted_orders(); missing && may_lack_rows(rows, page, *missing)) {
+    return make_api_error(ErrorCode::outcome_unknown,
+                          "Some orders that other clients placed from time {} to {} are unknown: they have ended, and "
+                          "validators no longer hold their updates. To do without them, use a later startTime or POST "
+                          "/tuvalo/v1/acknowledgeOutage.",
+                          missing->start_time_ms, missing->end_time_ms);
+  }
+  return rows;
+}
+
+// It includes orders without an outcome, since a cursor that has passed an id never returns to it.
 ApiResult<std::vector<Order>> select_all_orders(const OrderStore& store, const Markets& markets,
                                                 const Parameters& parameters) {
   const Page page = TUVALO_TRY(Page::parse(markets, parameters, 500, "orderId"));
-  return select_orders(store, page, [](const Order&) { return true; });
+  return check_order_page(select_orders(store, page, [](const Order&) { return true; }), page, store);
 }
 
 ApiResult<std::vector<Order>> select_trigger_orders(const OrderStore& store, const Markets& markets,
                                                     const Parameters& parameters) {
   const Page page = TUVALO_TRY(Page::parse(markets, parameters, 500, "algoId"));
-  return select_orders(store, page,
-                       [](const Order& order) { return order.terms.trigger != protocol::TriggerType::none; });
+  const auto has_trigger = [](const Order& order) { return order.terms.trigger != protocol::TriggerType::none; };
+  return check_order_page(select_orders(store, page, has_trigger), page, store);
 }
 
 ApiResult<std::vector<Order>> select_forced_orders(const OrderStore& store, const Markets& markets,
@@ -122,9 +160,10 @@ ApiResult<std::vector<Order>> select_forced_orders(const OrderStore& store, cons
     type = TUVALO_TRY(parameters.get_choice<FillType>(
         "autoCloseType", {{"LIQUIDATION", FillType::liquidation}, {"ADL", FillType::auto_deleverage}}));
   }
-  return select_orders(store, page, [&](const Order& order) {
+  const auto is_match = [&](const Order& order) {
     return order.forced_fill_type && (!type || order.forced_fill_type == type);
-  });
+  };
+  return check_completeness(select_orders(store, page, is_match), page, store, nullptr);
 }
 
 // An order that has no outcome yet is listed, because a bot takes its absence as proof that it did not execute.

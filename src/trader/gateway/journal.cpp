@@ -45,6 +45,11 @@ storage::JournalReader make_decrypting_reader(const storage::JournalReader& read
   return {on_checkpoint, on_record};
 }
 
+Error make_damaged_journal_error(std::string_view cause, const storage::Path& directory) {
+  return {fmt::format("{}; restore {} from a backup, or move it away to start without its history", cause,
+                      directory.string())};
+}
+
 storage::JournalReader Journal::add_decryption(const storage::JournalReader& reader) const {
   storage::JournalReader result = key_ ? make_decrypting_reader(reader, *key_) : reader;
   result.tolerates_loss = loss_policy_ == LossPolicy::skip;
@@ -58,8 +63,7 @@ Bytes Journal::encrypt_checkpoint(Bytes checkpoint) const {
 Result<> Journal::open_files(const storage::Path& directory, const storage::JournalReader& reader) {
   auto files = storage::RecordJournal::open(environment_.file_system, directory, reader);
   if (storage::has_error(files, storage::ErrorKind::damaged)) {
-    return make_error("{}; restore {} from a backup, or move it away to start without its history",
-                      files.error().message, directory.string());
+    return tl::unexpected(make_damaged_journal_error(files.error().message, directory));
   }
   if (!files) return make_error("{}", files.error().message);
   files_ = std::move(*files);

@@ -27,6 +27,8 @@ storage::JournalReader make_journal_reader(State& state) {
 // Decrypts what is encrypted, and passes the rest on unchanged. No encoding of a State may start with the byte 0xff.
 storage::JournalReader make_decrypting_reader(const storage::JournalReader& reader, const crypto::SecretKey& key);
 
+Error make_damaged_journal_error(std::string_view cause, const storage::Path& directory);
+
 struct JournalEnvironment {
   storage::FileSystem& file_system;
   TaskRunner& sync_runner;

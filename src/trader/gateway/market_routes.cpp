@@ -105,7 +105,7 @@ ApiResult<json::value> get_chain_status(Services& services, const Parameters& /*
   return json::object{{"state", services.account.get_state_name()},
                       {"finalized_height", status.height.value},
                       {"age_ms", status.age / 1ms},
-                      {"needs_outage_acknowledgement", !services.account.check_unused_names()},
+                      {"needs_outage_acknowledgement", services.account.needs_outage_acknowledgement()},
                       {"validator", status.validator ? json::value(*status.validator) : json::value()}};
 }
 

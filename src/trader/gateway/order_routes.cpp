@@ -33,7 +33,13 @@ void reply_with_order(AccountService& account, LocalOrderId id, Describe describ
   const auto build = [describe, copy = *order, markets = account.get_markets()] {
     return describe(copy, markets->get_market(copy.terms.market));
   };
-  reply_when_durable(account, id, ReplyBody::defer(build), reply);
+  if (order->status != OrderStatus::unknown || order->is_outage_acknowledged)
+    return reply_when_durable(account, id, ReplyBody::defer(build), reply);
+  ApiError error{ErrorCode::outcome_unknown,
+                 "Execution status unknown: the order has ended, and its fills do not show how. 'data' has the order "
+                 "with all its fills. After POST /tuvalo/v1/acknowledgeOutage, that is the reply."};
+  error.data = build();
+  reply_when_durable(account, id, tl::unexpected(std::move(error)), reply);
 }
 
 // `missing_code` is the error for an order that the gateway does not know.
@@ -53,6 +59,7 @@ ApiResult<const Order*> find_order(AccountService& account, const Parameters& pa
                             "The journal has no record of order {} from before a restart. Use its client order id.",
                             id);
     }
+    if (order == nullptr) TUVALO_TRY(account.check_unused_chain_id(id));
   }
   if (order != nullptr && (market == nullptr || market->id == order->terms.market)) return order;
   return make_api_error(missing_code, "Order does not exist.");
@@ -95,10 +102,7 @@ void refuse_duplicate(AccountService& account, LocalOrderId earlier_id, const Re
           earlier->reason));
     }
     if (earlier != nullptr && earlier->is_acceptance_unknown) {
-      return reply(
-          make_api_error(ErrorCode::outcome_unknown,
-                         "Execution status unknown: the earlier order with this client order id is not open, and "
-                         "the chain no longer shows whether it was accepted. Nothing was sent."));
+      return reply(make_unknown_acceptance_error());
     }
     reply_when_durable(account, earlier_id,
                        make_api_error(ErrorCode::duplicate_client_order_id,
@@ -120,8 +124,8 @@ std::string generate_order_name() { return "order_" + to_hex(crypto::get_system_
 ApiResult<> submit_order(AccountService& account, OrderRequest request, std::optional<LocalOrderId> queued_id,
                          Describe describe, const Reply& reply) {
   const protocol::PlaceOrder& order = request.order;
-  const ApiResult<const Order*> named = account.resolve_order_name(request.name);
-  if (!named) return tl::unexpected(ApiError{ErrorCode::duplicate_client_order_id, named.error().message});
+  const ApiResult<const Order*> named = account.resolve_order_name(request.name, ErrorCode::duplicate_client_order_id);
+  if (!named) return tl::unexpected(named.error());
   const bool is_listed = *named != nullptr && (*named)->id == queued_id && (*named)->is_queued;
   if (*named != nullptr && !is_listed && !(*named)->had_no_effect()) {
     refuse_duplicate(account, (*named)->id, reply);
@@ -157,7 +161,10 @@ void enqueue_order(AccountService& account, const OrderRequest& request, Describ
     if (entry->order_id) account.fail_queued_order(*entry->order_id);
     reply(std::move(error));
   };
-  account.enqueue({start, on_failure, [&account, order = request.order] { return account.is_ready_for(order); }});
+  const auto is_ready = [&account, order = request.order, is_name_generated = request.is_name_generated] {
+    return account.is_ready_for(order, is_name_generated);
+  };
+  account.enqueue({start, on_failure, is_ready});
   if (!entry->is_waiting) return;
   // A bot takes an order's absence from the lists as proof that it will not execute.
   const ApiResult<const Order*> earlier = account.resolve_order_name(request.name);
@@ -240,7 +247,7 @@ ApiResult<> change_order(AccountService& account, const OrderChangeRequest& requ
 // Fails for an order that is known to have ended.
 ApiResult<const Order*> find_open_order(AccountService& account, const Parameters& parameters, ErrorCode missing_code) {
   const Order* order = TUVALO_TRY(find_order(account, parameters, missing_code));
-  if (!order->has_ended() || order->status == OrderStatus::unknown) return order;
+  if (!order->has_ended() || (order->status == OrderStatus::unknown && !order->has_recovered_fills)) return order;
   return make_api_error(missing_code, "The order has ended: {}.", get_name(order->status));
 }
 

@@ -59,6 +59,14 @@ uint64_t clamp_creation_time(const std::map<LocalOrderId, Order>& orders, uint64
   return orders.empty() ? time_ms : std::max(time_ms, orders.rbegin()->second.create_time_ms);
 }
 
+// An event's remaining size gives the size of an order that may have been modified in a gap, once the fills are known.
+void update_unknown_size(Order& order, Size remaining_size) {
+  if (!order.is_size_unknown) return;
+  order.remaining_size = remaining_size;
+  order.terms.size = order.filled_size + remaining_size;
+  order.is_size_unknown = order.missed_after_height.has_value();
+}
+
 template <class Index>
 void erase_entry(Index& index, const typename Index::key_type& key, LocalOrderId id) {
   if (const auto found = index.find(key); found != index.end() && found->second == id) index.erase(found);
@@ -207,6 +215,7 @@ void OrderStore::apply_record(const UpdateSaved& record) {
   update_height_ = update.height;
   update_time_ms_ = record.block_time_ms;
   for (const OrderOutcome& outcome : update.outcomes) apply_outcome(outcome, record);
+  for (const PositionUpdate& position : update.positions) positions_[position.market] = position;
   size_t address_index = 0;
   size_t fill_index = 0;
   for (const TradingEvent& event : update.events) {
@@ -274,18 +283,23 @@ void OrderStore::apply_event(const TradingEvent& event, const UpdateSaved& recor
   const auto on_modified = [&](const OrderModifiedEvent& modified) {
     if (Order* order = touch_order(modified.client_order_id, record)) {
       order->terms.price = modified.price;
+      order->is_price_unknown = false;
       order->terms.size = order->filled_size + modified.remaining_size;
+      update_unknown_size(*order, modified.remaining_size);
       report_change(ChangeKind::modified, *order);
     }
   };
   const auto on_triggered = [&](const OrderTriggeredEvent& triggered) {
     if (Order* order = touch_order(triggered.client_order_id, record)) {
       order->is_triggered = true;
+      // An order cannot be modified before it fires.
+      order->is_price_unknown = order->is_size_unknown = false;
       report_change(ChangeKind::triggered, *order);
     }
   };
   const auto on_cancelled = [&](const OrderCancelledEvent& cancelled) {
     if (Order* order = touch_order(cancelled.client_order_id, record)) {
+      update_unknown_size(*order, cancelled.remaining_size);
       end_order(*order, is_requested(cancelled.reason) ? OrderStatus::cancelled : OrderStatus::expired,
                 cancelled.refusal ? get_name(*cancelled.refusal) : get_name(cancelled.reason));
     }
@@ -309,6 +323,8 @@ void OrderStore::apply_trade(const Trade& new_trade, const UpdateSaved& record) 
   order->filled_size += fill.size;
   order->filled_notional += trade.notional;
   if (order->closes_position) order->terms.size = order->filled_size + fill.remaining_size;
+  update_unknown_size(*order, fill.remaining_size);
+  if (fill.type == FillType::maker && std::exchange(order->is_price_unknown, false)) order->terms.price = fill.price;
   if (fill.remaining_size.value == 0) return end_order(*order, OrderStatus::filled, "", &trade);
   report_change(ChangeKind::traded, *order, &trade);
 }
@@ -316,6 +332,7 @@ void OrderStore::apply_trade(const Trade& new_trade, const UpdateSaved& record) 
 void OrderStore::link_trade(Trade& trade) {
   if (const std::optional<ClientOrderId> chain_id = trade.fill.client_order_id) {
     const Order* known = find_order_by_chain_id(*chain_id);
+    if ((known == nullptr || known->had_no_effect()) && !history_gaps_.empty()) known = &add_order_of_trade(trade);
     trade.order_id = known != nullptr ? known->id : *chain_id;
   } else if (has_started_numbering_) {
     add_forced_order(trade);
@@ -347,11 +364,12 @@ Order& OrderStore::adopt_order(const PlaceOrder& terms, uint64_t time_ms) {
   if (known->has_ended() && known->status != OrderStatus::unknown) return add_order(terms, known->name, time_ms);
   Order& order = orders_.at(known->id);
   // The accepted order can be an earlier one of the same name, with other terms.
-  if (order.status == OrderStatus::pending || order.reason == get_name(TradingRefusal::duplicate_client_order_id)) {
+  if (order.status == OrderStatus::pending || order.is_type_unknown ||
+      order.reason == get_name(TradingRefusal::duplicate_client_order_id)) {
     order.terms = terms;
   }
   if (order.status == OrderStatus::unknown) reopen_order(order);
-  order.is_queued = false;
+  order.is_queued = order.is_price_unknown = order.is_size_unknown = order.is_type_unknown = false;
   order.missed_after_height.reset();
   return order;
 }
@@ -360,7 +378,7 @@ void OrderStore::reopen_order(Order& order) {
   ended_ids_.erase(std::prev(std::find(ended_ids_.rbegin(), ended_ids_.rend(), order.id).base()));
   unended_ids_.insert(order.id);
   order.status = OrderStatus::open;
-  order.is_acceptance_unknown = false;
+  order.is_acceptance_unknown = order.has_recovered_fills = false;
   order.reason.clear();
 }
 
@@ -368,6 +386,7 @@ Order& OrderStore::add_order(const PlaceOrder& terms, std::string name, uint64_t
   const LocalOrderId id = has_started_numbering_ ? identity_->next_order_id++ : terms.client_order_id;
   if (!has_started_numbering_ && orders_.erase(id) > 0) std::erase(ended_ids_, id);
   const Order* earlier = find_order_by_chain_id(terms.client_order_id);
+  unlisted_chain_ids_.erase(terms.client_order_id);
   ids_by_name_[name] = id;
   ids_by_chain_id_[terms.client_order_id] = id;
   unended_ids_.insert(unended_ids_.end(), id);
@@ -423,6 +442,7 @@ void OrderStore::report_change(ChangeKind kind, const Order& order, const Trade*
 void OrderStore::forget_old_orders(size_t order_count) {
   for (; order_count > 0; --order_count, ended_ids_.pop_front()) {
     const auto node = orders_.extract(ended_ids_.front());
+    keep_name_taken(node.mapped());
     erase_name(node.mapped());
     erase_entry(ids_by_chain_id_, node.mapped().terms.client_order_id, node.key());
   }
@@ -460,6 +480,16 @@ std::vector<PendingAction> OrderStore::get_pending_actions() const {
 
 MarginMode OrderStore::get_margin_mode(MarketId market) const {
   return isolated_markets_.contains(market) ? MarginMode::isolated : MarginMode::cross;
+}
+
+std::optional<TradingAction> OrderStore::find_pending_action(const OrderId& id) const {
+  const auto found = pending_actions_.find(id);
+  return found != pending_actions_.end() ? decode_trading_action(found->second.action) : std::nullopt;
+}
+
+std::optional<PositionUpdate> OrderStore::find_position(MarketId market) const {
+  const auto found = positions_.find(market);
+  return found != positions_.end() ? std::optional(found->second) : std::nullopt;
 }
 
 std::optional<uint16_t> OrderStore::find_leverage(MarketId market) const {
@@ -526,7 +556,8 @@ void OrderStore::encode_to(Encoder& encoder) const {
   encoder.write(identity_, first_height_, update_height_, last_sequence_, last_trade_id_, pending_actions_,
                 isolated_markets_, orders_, ended_ids_, trades_, has_started_numbering_, skipped_ranges_, incomes_,
                 unseen_chain_ids_, is_running_, lost_orders_, first_lost_id_, last_income_id_, update_time_ms_,
-                needs_reload_, history_gaps_, leverages_);
+                needs_reload_, history_gaps_, leverages_, protocol_version_, lost_after_height_, used_id_runs_,
+                uncertain_chain_ids_, archived_batch_count_, unlisted_chain_ids_, unlisted_orders_, positions_);
 }
 
 void OrderStore::decode_from(Decoder& decoder) {
@@ -545,7 +576,9 @@ void OrderStore::decode_from(Decoder& decoder) {
     }
   }
   if (decoder.get_format_version() >= 3) {
-    decoder.read(last_income_id_, update_time_ms_, needs_reload_, history_gaps_, leverages_);
+    decoder.read(last_income_id_, update_time_ms_, needs_reload_, history_gaps_, leverages_, protocol_version_,
+                 lost_after_height_, used_id_runs_, uncertain_chain_ids_, archived_batch_count_, unlisted_chain_ids_,
+                 unlisted_orders_, positions_);
   } else {
     migrate_to_format_3();
   }

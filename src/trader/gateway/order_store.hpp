@@ -29,7 +29,7 @@ std::optional<protocol::TradingAction> decode_trading_action(const crypto::Signe
 // `unknown`: it has ended, but the updates that say how are no longer available.
 TUVALO_NAMED_ENUM(OrderStatus, pending, open, filled, cancelled, expired, rejected, dropped, unknown)
 
-// The reason of an order whose fills are known from the statement, which does not say why the rest ended.
+// The reason of an order whose fills are known from the statement, which shows neither modifies nor cancels.
 inline constexpr std::string_view ended_in_outage_reason = "ended_in_outage";
 inline constexpr std::string_view outcome_unavailable_reason = "outcome_unavailable";
 
@@ -65,10 +65,18 @@ struct Order {
   bool is_queued = false;              // The status is `pending`, and the order has not been sent.
   uint32_t pending_cancel_count = 0;
   protocol::Height blocked_height{};  // Up to it, a refused cancel would cancel another order with the same chain id.
+  // Each is set while a modify in a history gap may have changed that value of `terms`.
+  bool is_price_unknown = false;
+  bool is_size_unknown = false;
+  std::optional<protocol::Size> remaining_size{};  // From an event after the gap, while `is_size_unknown`.
+  bool is_type_unknown = false;         // It is known only from its fills, which give the market and the side.
+  bool has_recovered_fills = false;     // The status is `unknown`, and the statement has given the fills.
+  bool is_outage_acknowledged = false;  // The trader does without what the gateway lacks of this order.
   TUVALO_FIELDS(terms, name, status, reason, is_triggered, filled_size, filled_notional, create_time_ms, update_time_ms,
                 snapshot_height, timeline, since_format<2>, id, forced_fill_type, closes_position,
                 is_notional_estimated, since_format<3>, missed_after_height, is_acceptance_unknown, is_queued,
-                pending_cancel_count, blocked_height)
+                pending_cancel_count, blocked_height, is_price_unknown, is_size_unknown, remaining_size,
+                is_type_unknown, has_recovered_fills, is_outage_acknowledged)
 
   bool is_cancelled_before_arrival() const {
     return reason == get_name(protocol::TradingRefusal::cancelled_before_arrival);
@@ -76,7 +84,15 @@ struct Order {
   bool had_no_effect() const {
     return status == OrderStatus::rejected || status == OrderStatus::dropped || is_cancelled_before_arrival();
   }
-  bool is_filled_size_known() const { return status != OrderStatus::unknown && !missed_after_height; }
+  bool was_accepted() const { return status != OrderStatus::pending && !had_no_effect() && !is_acceptance_unknown; }
+  // Only such an order can be modified.
+  bool can_rest() const {
+    return terms.type == protocol::OrderType::limit && (terms.time_in_force == protocol::TimeInForce::gtc ||
+                                                        terms.time_in_force == protocol::TimeInForce::post_only);
+  }
+  bool is_filled_size_known() const {
+    return (status != OrderStatus::unknown || has_recovered_fills) && !missed_after_height;
+  }
   bool is_filled_notional_known() const { return is_filled_size_known() && !is_notional_estimated; }
   bool has_ended() const { return status > OrderStatus::open; }
   bool awaits_trigger() const { return terms.trigger != protocol::TriggerType::none && !is_triggered; }
@@ -112,6 +128,18 @@ struct HistoryGap {
 
   bool contains(protocol::Height height) const { return height > after_height && height <= last_height; }
 };
+
+// The position of rows that a list lacks. They would have ids above `previous_id` and up to `max_id`.
+struct MissingRows {
+  uint64_t start_time_ms = 0;
+  uint64_t end_time_ms = 0;
+  uint64_t previous_id = 0;
+  uint64_t max_id = UINT64_MAX;
+  TUVALO_FIELDS(start_time_ms, end_time_ms, previous_id, max_id)
+};
+
+// The first and the last id.
+using UsedIdRun = std::pair<protocol::ClientOrderId, protocol::ClientOrderId>;
 
 struct ActionSent {
   protocol::OrderId id{};
@@ -178,7 +206,7 @@ struct OrderNamed {
 };
 // The chain has accepted orders with these ids, and the gateway may never see their updates.
 struct UsedIdsLoaded {
-  std::vector<std::pair<protocol::ClientOrderId, protocol::ClientOrderId>> runs;
+  std::vector<UsedIdRun> runs;  // Ascending.
   TUVALO_FIELDS(runs)
 };
 // The last record of a run that lost none.
@@ -186,13 +214,14 @@ struct GatewayStopped {
   TUVALO_FIELDS()
 };
 // What is known of the orders that a run may have sent after its last durable record. `unchecked`: their updates have
-// not been fetched yet. `unprovable`: those are no longer available, so any unused name may be theirs.
+// not been fetched yet. `unprovable`: the journal lacks some updates, and the chain is not known to remember the ids of
+// their orders, so any unused name may be taken.
 TUVALO_NAMED_ENUM(LostOrders, resolved, unchecked, unprovable)
 struct LostOrdersChecked {
   LostOrders state = LostOrders::resolved;
   TUVALO_FIELDS(state)
 };
-// The updates up to `height` will not be delivered. Before the first AccountLoaded it only sets the next trade id.
+// The updates up to `height` will not be delivered. Before the first AccountLoaded it adds no history gap.
 struct UpdatesMissed {
   protocol::Height height;
   uint64_t max_block_time_ms = 0;
@@ -232,10 +261,20 @@ struct QueuedOrderFailed {
   uint64_t time_us = 0;
   TUVALO_FIELDS(id, time_us)
 };
-using Record =
-    std::variant<GatewayStarted, ActionSent, ActionPreconfirmed, ActionRefused, ActionExpired, UpdateSaved,
-                 AccountLoaded, NumberingStarted, OrderNamed, UsedIdsLoaded, GatewayStopped, LostOrdersChecked,
-                 UpdatesMissed, HistoryRecovered, HistoryGapsAcknowledged, OrderQueued, QueuedOrderFailed>;
+// Precedes UsedIdsLoaded, whose ids follow the rules of this version.
+struct ProtocolVersionRead {
+  protocol::ProtocolVersion version = protocol::first_protocol_version;
+  TUVALO_FIELDS(version)
+};
+// The next batch of the UsedIdArchive is durable.
+struct UsedIdsArchived {
+  std::vector<protocol::ClientOrderId> ids;
+  TUVALO_FIELDS(ids)
+};
+using Record = std::variant<GatewayStarted, ActionSent, ActionPreconfirmed, ActionRefused, ActionExpired, UpdateSaved,
+                            AccountLoaded, NumberingStarted, OrderNamed, UsedIdsLoaded, GatewayStopped,
+                            LostOrdersChecked, UpdatesMissed, HistoryRecovered, HistoryGapsAcknowledged, OrderQueued,
+                            QueuedOrderFailed, ProtocolVersionRead, UsedIdsArchived>;
 
 struct PendingAction {
   uint64_t sequence = 0;
@@ -260,7 +299,7 @@ class OrderStore {
 
   // No gateway has given out a lower id.
   static constexpr LocalOrderId min_order_id = uint64_t{1} << 48;
-  // Older ones are forgotten.
+  // Older ones are forgotten, except for the ids of accepted orders.
   static constexpr size_t max_ended_order_count = 100'000;
   static constexpr size_t max_trade_count = 100'000;
   static constexpr size_t max_income_count = 2 * max_trade_count;
@@ -280,7 +319,9 @@ class OrderStore {
   // In the order sent.
   std::vector<PendingAction> get_pending_actions() const;
   protocol::MarginMode get_margin_mode(protocol::MarketId market) const;
-  // Empty if the gateway has not seen it.
+  // Each is empty if the gateway has not seen it.
+  std::optional<protocol::TradingAction> find_pending_action(const protocol::OrderId& id) const;
+  std::optional<protocol::PositionUpdate> find_position(protocol::MarketId market) const;
   std::optional<uint16_t> find_leverage(protocol::MarketId market) const;
   bool has_isolated_markets() const { return !isolated_markets_.empty(); }
 
@@ -289,11 +330,20 @@ class OrderStore {
   const Order* find_order_by_any_id(uint64_t local_or_chain_id) const;
   const Order* find_order_by_chain_id(protocol::ClientOrderId id) const;
   const Order* find_order_by_name(const std::string& name) const;
-  // Whether the chain is known to have accepted an order of this name that the store did not have.
+  // Whether the chain is known to have accepted an order of this name that the store lacks. The UsedIdArchive has more.
   bool is_unseen_name(std::string_view name) const;
+  bool is_unseen_chain_id(protocol::ClientOrderId id) const;
+  // Whether the store has forgotten an order of this name whose acceptance was unknown.
+  bool is_uncertain_name(std::string_view name) const;
+  const std::set<protocol::ClientOrderId>& get_unseen_chain_ids() const { return unseen_chain_ids_; }
+  uint64_t get_archived_batch_count() const { return archived_batch_count_; }
+  // Present if orders began and ended in a history gap, and only their ids are known.
+  std::optional<MissingRows> find_unlisted_orders() const;
   LostOrders get_lost_orders() const { return lost_orders_; }
   // Whether a start passed over `id`. If a bot holds such an id, the journal has lost the order's record.
   bool is_skipped_id(LocalOrderId id) const;
+  // Whether only a lost part of the journal, in which the ids jumped, can have given `id` to one of the store's trades.
+  bool is_lost_trade_id(uint64_t id) const;
   // Whether a cancel of an earlier order with this chain id could cancel one that is sent at `height`.
   bool is_blocked_id(protocol::ClientOrderId id, protocol::Height height) const;
   // Whether the orders may be out of date until the next UsedIdsLoaded and AccountLoaded.
@@ -327,9 +377,17 @@ class OrderStore {
   void apply_record(const HistoryGapsAcknowledged& record);
   void apply_record(const OrderQueued& record);
   void apply_record(const QueuedOrderFailed& record);
+  void apply_record(const ProtocolVersionRead& record);
+  void apply_record(const UsedIdsArchived& record);
 
-  // Whether `record` lists every accepted order that was sent after those below `first_lost_id`.
-  bool includes_lost_orders(const UsedIdsLoaded& record, LocalOrderId first_lost_id) const;
+  // Whether `record` lists every accepted order that was sent after those below `first_lost_id`, or that executed above
+  // `lost_after_height`.
+  bool includes_lost_orders(const UsedIdsLoaded& record, LocalOrderId first_lost_id,
+                            std::optional<protocol::Height> lost_after_height = std::nullopt) const;
+  void add_unlisted_ids(const UsedIdsLoaded& record);
+  void keep_name_taken(const Order& forgotten);
+  // For a trade of an order that began in a history gap.
+  const Order& add_order_of_trade(const Trade& trade);
   void resolve_acceptance(Order& order, const UsedIdsLoaded& record);
   void fill_history_gap(const HistoryGap& gap, const std::vector<HistoryRecovered::Entry>& entries);
   void set_order_fills(Order& order, const HistoryRecovered::OrderFills& fills);
@@ -381,6 +439,14 @@ class OrderStore {
   bool needs_reload_ = false;
   std::vector<HistoryGap> history_gaps_;
   std::map<protocol::MarketId, uint16_t> leverages_;
+  protocol::ProtocolVersion protocol_version_ = protocol::first_protocol_version;
+  std::optional<protocol::Height> lost_after_height_;  // No lost order executed up to it.
+  std::vector<UsedIdRun> used_id_runs_;                // Of the last UsedIdsLoaded.
+  std::set<protocol::ClientOrderId> uncertain_chain_ids_;
+  uint64_t archived_batch_count_ = 0;
+  std::set<protocol::ClientOrderId> unlisted_chain_ids_;
+  MissingRows unlisted_orders_;
+  std::map<protocol::MarketId, protocol::PositionUpdate> positions_;
 
   std::set<LocalOrderId> unended_ids_;
   std::unordered_map<std::string, LocalOrderId> ids_by_name_;

@@ -1,5 +1,4 @@
 // The records that stand in for updates which the gateway never received.
-#include "exchange/limits.hpp"
 #include "gateway/order_store.hpp"
 
 namespace tuvalo::gateway {
@@ -24,6 +23,13 @@ TradingEvent make_event(const Note& note) {
                    .position_size = note.position_size};
 }
 
+// Fills do not show how a resting order ended: a modify may have lowered its size to them, or raised it above them.
+OrderStatus deduce_status(const Order& order, bool has_closed_position) {
+  if (order.can_rest() || order.awaits_trigger()) return OrderStatus::unknown;
+  if (order.closes_position ? has_closed_position : order.filled_size == order.terms.size) return OrderStatus::filled;
+  return OrderStatus::expired;
+}
+
 template <class Row>
 void insert_rows(std::deque<Row>& rows, const std::vector<Row>& new_rows, size_t max_row_count) {
   if (new_rows.empty()) return;
@@ -39,69 +45,25 @@ std::optional<ClientOrderId> find_filled_order_id(const Note& note) {
 }
 
 void OrderStore::apply_record(const UpdatesMissed& record) {
+  // Even after a clean stop, the journal may be a backup, or another gateway may have sent orders.
+  if (lost_orders_ == LostOrders::resolved) first_lost_id_ = get_next_order_id();
+  if (lost_orders_ != LostOrders::unprovable) lost_after_height_ = get_delivered_height().value_or(Height());
+  apply_record(LostOrdersChecked{LostOrders::unprovable});
   if (const std::optional<Height> delivered_height = get_delivered_height()) {
     history_gaps_.push_back(
         {*delivered_height, record.height, update_time_ms_, record.max_block_time_ms, last_trade_id_, last_income_id_});
     update_height_ = std::max(update_height_, record.height);
     needs_reload_ = true;
     for (auto& [id, order] : orders_) {
-      if (order.missed_after_height || order.is_queued || (order.has_ended() && !order.is_acceptance_unknown)) continue;
-      order.missed_after_height = std::max(*delivered_height, order.snapshot_height);
+      if (order.is_queued || (order.has_ended() && !order.is_acceptance_unknown)) continue;
+      order.is_price_unknown = order.is_size_unknown = order.can_rest();
+      order.remaining_size.reset();
+      order.is_outage_acknowledged &= order.has_ended();
+      if (!order.missed_after_height) order.missed_after_height = std::max(*delivered_height, order.snapshot_height);
     }
   }
   last_trade_id_ = std::max(last_trade_id_, compute_max_row_id(record.height));
   last_income_id_ = std::max(last_income_id_, compute_max_row_id(record.height));
-}
-
-void OrderStore::apply_record(const UsedIdsLoaded& record) {
-  if (unseen_chain_ids_.size() > max_ended_order_count) unseen_chain_ids_.clear();
-  for (const auto& [first, last] : record.runs) {
-    // A derived id is a hash, and so a run of its own.
-    const Order* known = find_order_by_chain_id(first);
-    if (first != last || (known != nullptr && !known->had_no_effect()) || !unseen_chain_ids_.insert(first).second)
-      continue;
-    // A gateway sent this order in the gap, so the journal may be a backup, even if it ends with a clean stop.
-    if (is_derived_chain_order_id(first) && !history_gaps_.empty() && lost_orders_ == LostOrders::resolved) {
-      lost_orders_ = LostOrders::unprovable;
-      first_lost_id_ = get_first_id_of_run();
-    }
-  }
-  if (lost_orders_ == LostOrders::unprovable && includes_lost_orders(record, first_lost_id_))
-    lost_orders_ = LostOrders::resolved;
-  for (auto& [id, order] : orders_) {
-    if (order.is_acceptance_unknown) resolve_acceptance(order, record);
-  }
-}
-
-// The order expired before `record` was read.
-void OrderStore::resolve_acceptance(Order& order, const UsedIdsLoaded& record) {
-  const ClientOrderId id = order.terms.client_order_id;
-  if (std::ranges::any_of(record.runs, [&](const auto& run) { return run.first <= id && id <= run.second; })) {
-    order.is_acceptance_unknown = false;
-  } else if (is_derived_chain_order_id(id) && includes_lost_orders(record, order.id)) {
-    reopen_order(order);
-    end_order(order, OrderStatus::dropped, "dropped");
-  }
-}
-
-// The chain forgets the least recently extended runs first, and keeps at least base_id_runs. So it remembers every lost
-// order if it still has a run that was complete before them, or if too few ids can have followed them.
-bool OrderStore::includes_lost_orders(const UsedIdsLoaded& record, LocalOrderId first_lost_id) const {
-  const auto is_earlier = [&](ClientOrderId id) {
-    const Order* order = find_order_by_chain_id(id);
-    // Only the gateway's own orders have a height. Another client may have reused an id that the chain forgot.
-    return order != nullptr && order->id < first_lost_id && order->timeline.height != Height() &&
-           !order->had_no_effect();
-  };
-  constexpr auto min_run_count = static_cast<uint64_t>(exchange::base_id_runs);
-  uint64_t later_count = 0;
-  for (const auto& [first, last] : record.runs) {
-    ClientOrderId id = first;
-    while (id < last && is_earlier(id)) ++id;
-    if (is_earlier(id)) return true;
-    later_count += std::min(last - id, min_run_count) + 1;
-  }
-  return later_count < min_run_count;
 }
 
 void OrderStore::apply_record(const AccountLoaded& record) {
@@ -111,8 +73,10 @@ void OrderStore::apply_record(const AccountLoaded& record) {
   needs_reload_ = false;
   isolated_markets_.clear();
   leverages_.clear();
+  positions_.clear();
   for (const PositionView& position : view.positions) {
     leverages_[position.market] = position.leverage;
+    positions_[position.market] = {position.market, position.size, position.entry_notional};
     if (position.mode == MarginMode::isolated) isolated_markets_.insert(position.market);
   }
   for (const auto& [terms, filled_size] : view.open_orders) {
@@ -135,10 +99,36 @@ void OrderStore::apply_record(const AccountLoaded& record) {
 
 void OrderStore::apply_record(const HistoryGapsAcknowledged& /*record*/) {
   for (HistoryGap& gap : history_gaps_) gap.is_acknowledged = true;
+  for (auto& [id, order] : orders_)
+    order.is_outage_acknowledged = order.status == OrderStatus::unknown || order.missed_after_height;
+  unlisted_chain_ids_.clear();
+}
+
+const Order& OrderStore::add_order_of_trade(const Trade& trade) {
+  const FillEvent& fill = trade.fill;
+  Order& order = adopt_order({*fill.client_order_id, fill.market, fill.side}, trade.time_ms);
+  order.is_price_unknown = order.is_size_unknown = order.is_type_unknown = true;
+  order.missed_after_height = history_gaps_.front().after_height;
+  // A later event or a snapshot reopens it. No change is reported, since the order may still be open.
+  order.status = OrderStatus::unknown;
+  order.reason = outcome_unavailable_reason;
+  unended_ids_.erase(order.id);
+  ended_ids_.push_back(order.id);
+  return order;
 }
 
 void OrderStore::apply_record(const HistoryRecovered& record) {
-  for (const HistoryGap& gap : std::exchange(history_gaps_, {})) fill_history_gap(gap, record.entries);
+  const LocalOrderId first_new_id = get_next_order_id();
+  for (const HistoryGap& gap : history_gaps_) fill_history_gap(gap, record.entries);
+  history_gaps_.clear();
+  // The orders that were just added have all their fills in the gaps.
+  for (const auto& [entry, notional] : record.entries) {
+    const std::optional<ClientOrderId> chain_id = find_filled_order_id(entry.note);
+    Order* order = chain_id ? find_mutable_order(*chain_id) : nullptr;
+    if (order == nullptr || order->id < first_new_id) continue;
+    order->update_time_ms = entry.time_ms;
+    set_order_fills(*order, {order->id, order->filled_size + entry.note.size, order->filled_notional + notional});
+  }
   for (const HistoryRecovered::OrderFills& fills : record.orders) {
     if (const auto found = orders_.find(fills.id); found != orders_.end()) set_order_fills(found->second, fills);
   }
@@ -166,18 +156,34 @@ void OrderStore::fill_history_gap(const HistoryGap& gap, const std::vector<Histo
   insert_rows(incomes_, incomes, max_income_count);
 }
 
+// A jump goes to compute_max_row_id() of some height, and the trades above that height follow it.
+bool OrderStore::is_lost_trade_id(uint64_t id) const {
+  const auto next = std::ranges::upper_bound(trades_, id, {}, &Trade::id);
+  if (next == trades_.begin()) return false;
+  const Height jump_height(id / compute_max_row_id(Height(1)));
+  return std::prev(next)->id <= compute_max_row_id(jump_height) && std::prev(next)->id != id &&
+         std::prev(next)->height > jump_height;
+}
+
 void OrderStore::set_order_fills(Order& order, const HistoryRecovered::OrderFills& fills) {
   order.filled_size = fills.size;
   order.filled_notional = fills.notional;
   order.missed_after_height.reset();
   order.is_notional_estimated = false;
   order.is_triggered |= order.terms.trigger != TriggerType::none && fills.size > Size();
-  order.terms.size = std::max(order.terms.size, fills.size);
-  if (order.status == OrderStatus::filled) order.terms.size = fills.size;
-  if (order.status != OrderStatus::unknown || (order.is_acceptance_unknown && fills.size == Size())) return;
-  const bool is_filled = order.closes_position ? fills.has_closed_position : fills.size == order.terms.size;
+  if (order.remaining_size && std::exchange(order.is_size_unknown, false))
+    order.terms.size = fills.size + *order.remaining_size;
+  if (order.status != OrderStatus::unknown) return;
+  order.has_recovered_fills = true;
+  order.is_acceptance_unknown &= fills.size == Size();
+  if (order.is_acceptance_unknown) return;
+  order.reason = ended_in_outage_reason;
+  const OrderStatus status = deduce_status(order, fills.has_closed_position);
+  if (status == OrderStatus::unknown) return;
+  if (status == OrderStatus::filled) order.terms.size = fills.size;
+  order.is_size_unknown = order.closes_position && status != OrderStatus::filled;
   reopen_order(order);
-  end_order(order, is_filled ? OrderStatus::filled : OrderStatus::cancelled, is_filled ? "" : ended_in_outage_reason);
+  end_order(order, status, status == OrderStatus::filled ? "" : ended_in_outage_reason);
 }
 
 }  // namespace tuvalo::gateway

@@ -1,61 +1,19 @@
 #include "gateway/order_store.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "exchange/used_ids.hpp"
+#include "gateway/order_store_testing.hpp"
 #include "gateway/refusals.hpp"
 #include "gateway/views.hpp"
 
 namespace tuvalo::gateway {
 namespace {
 
-using namespace protocol;
+using namespace store_testing;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
-
-PlaceOrder make_terms(ClientOrderId id) { return {id, 0, Side::buy, Price(1000), Size(10)}; }
-OrderId make_action_id(ClientOrderId id) { return crypto::hash_encoded("test/action", id); }
-
-FillEvent make_fill(std::optional<ClientOrderId> id, int64_t price, int64_t size, int64_t remaining_size) {
-  return {.client_order_id = id, .price = Price(price), .size = Size(size), .remaining_size = Size(remaining_size)};
-}
-
-struct OrderStoreTest : testing::Test {
-  OrderStore store;
-  std::vector<OrderChange> changes;
-  Height height{100};
-
-  OrderStoreTest() {
-    store.apply(GatewayStarted{.next_order_id = 1});
-    store.apply(NumberingStarted{});
-    store.apply(AccountLoaded{{height}, height});
-  }
-
-  void send(ClientOrderId id) {
-    const crypto::SignedAction action{encode_action({{}, AccountAction{{}, make_terms(id)}})};
-    store.apply(ActionSent{make_action_id(id), action, fmt::format("name-{}", id)});
-  }
-
-  void save(std::vector<TradingEvent> events, std::vector<OrderOutcome> outcomes = {}) {
-    const size_t event_count = events.size();
-    const AccountUpdate update{.height = ++height,
-                               .outcomes = std::move(outcomes),
-                               .events = std::move(events),
-                               .stealth_addresses = std::vector<crypto::StealthAddress>(event_count)};
-    store.apply(UpdateSaved{update, 1, 1, std::vector<int64_t>(event_count, 100)}, &changes);
-  }
-
-  void open(ClientOrderId id) {
-    send(id);
-    save({OrderAcceptedEvent{make_terms(id)}}, {{make_action_id(id)}});
-  }
-
-  std::string get_field(ClientOrderId id, std::string_view name) const {
-    return std::string(describe_order(*store.find_order(id), Market{}).at(name).as_string());
-  }
-};
 
 // The exchange's own set of ids is the reference, with other clients whose ids are scattered or fill each other's gaps.
 TEST_F(OrderStoreTest, ResolvesLostOrdersOnlyIfTheChainRemembersThem) {
@@ -199,7 +157,7 @@ TEST_F(OrderStoreTest, ASnapshotReplacesMissedUpdatesWithoutCountingAFillTwice) 
   EXPECT_EQ(get_field(2, "executedQty"), "0.004");
   save({make_fill(2, 1000, 6, 0)});
   EXPECT_EQ(get_field(2, "executedQty"), "0.010");
-  EXPECT_TRUE(describe_order(*store.find_order(2), Market{}).at("avgPrice").is_null());
+  EXPECT_EQ(get_field(2, "avgPrice"), "NaN");
   EXPECT_TRUE(store.find_order(2)->is_notional_estimated);
   EXPECT_FALSE(store.find_order(1)->is_notional_estimated);
 }
@@ -273,23 +231,25 @@ TEST_F(OrderStoreTest, AGatewaysOrdersInAGapShowThatACleanlyStoppedJournalIsOld)
   EXPECT_EQ(store.get_lost_orders(), LostOrders::unprovable);
 }
 
-// Another client reduced the order from 10 lots to 5 in the gap, and those filled.
-TEST_F(OrderStoreTest, KnownIssueG31AnOrderModifiedInAGapHasAWrongStatus) {
-  open(1);
-  store.apply(UpdatesMissed{++height});
-  store.apply(AccountLoaded{{height}, height});
-  store.apply(HistoryRecovered{{}, {{1, Size(5), Money(500'000)}}});
-  const bool is_shown_cancelled = get_field(1, "status") == "CANCELED";
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_shown_cancelled) << "G31: a filled order is CANCELED", "G31: ");
+TEST_F(OrderStoreTest, AMarginTransferHasThePositionOfItsOwnBlock) {
+  store.apply(UpdateSaved{{.height = ++height, .positions = {{0, Size(3), Money(300)}}}});
+  std::vector<AccountChange> updates =
+      list_account_changes({{.events = {MarginSettingsEvent{0, 0, MarginMode::isolated, Money(50)}}}}, store);
+  ASSERT_THAT(updates, SizeIs(1));
+  const AccountView later_view{.positions = {{.size = Size(9)}}};
+  set_account_details(updates[0], &later_view);
+  EXPECT_THAT(std::get<BalanceChange>(updates[0].change).positions,
+              ElementsAre(std::pair(PositionUpdate{0, Size(3), Money(300)}, MarginMode::isolated)));
 }
 
-TEST_F(OrderStoreTest, KnownIssueG32ARecoveredTradeOfAnotherClientHasNoOrder) {
-  store.apply(UpdatesMissed{++height});
-  const statement::Entry entry{.height = height, .note = {.price = Price(1000), .size = Size(5), .client_order_id = 7}};
-  store.apply(HistoryRecovered{{{entry, Money(500'000)}}, {}});
-  ASSERT_THAT(store.get_trades(), SizeIs(1));
-  const bool has_order = store.find_order(store.get_trades()[0].order_id) != nullptr;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_order) << "G32: the trade's order is not listed", "G32: ");
+TEST_F(OrderStoreTest, SettingTheSameLeverageIsNoMarginTransfer) {
+  const MarginSettingsEvent settings{0, 10, MarginMode::isolated, Money(50)};
+  save({settings});
+  store.apply(ActionSent{make_action_id(1), {encode_action({{}, AccountAction{{}, SetLeverage{0, 10}}})}});
+  const auto updates = list_account_changes(
+      {{.outcomes = {{.order_id = make_action_id(1), .event_count = 1}}, .events = {settings}}}, store);
+  ASSERT_THAT(updates, SizeIs(1));
+  EXPECT_TRUE(std::holds_alternative<MarginSettingsEvent>(updates[0].change));
 }
 
 TEST_F(OrderStoreTest, ACheckpointRestoresNamesAndPendingActionsInOrder) {

@@ -59,19 +59,36 @@ const char* format_stage(const Order& order) {
   return order.reason.empty() ? "sent" : "refused";
 }
 
-// These three are null while the gateway lacks some of the order's fills.
+// Each of these is null while an outage leaves its value unknown.
 json::value describe_filled_size(const Order& order, const Market& market) {
   return order.is_filled_size_known() ? json::value(format_size(order.filled_size, market)) : json::value();
 }
 
-json::value describe_filled_notional(const Order& order) {
-  return order.is_filled_notional_known() ? json::value(format_money(order.filled_notional)) : json::value();
+json::value describe_price(const Order& order, const Market& market) {
+  const bool is_known = !order.is_price_unknown || order.had_no_effect();
+  return is_known ? json::value(format_price(order.terms.price, market)) : json::value();
 }
 
-json::value describe_average_price(const Order& order, const Market& market) {
-  return order.is_filled_notional_known()
-             ? json::value(format_average_price(order.filled_notional, order.filled_size, market))
-             : json::value();
+json::value describe_size(const Order& order, const Market& market) {
+  const bool is_known = !order.is_size_unknown || order.had_no_effect();
+  return is_known ? json::value(format_size(order.terms.size, market)) : json::value();
+}
+
+void clear_unknown_terms(json::object& object, const Order& order, std::initializer_list<std::string_view> keys) {
+  if (!order.is_type_unknown) return;
+  for (const std::string_view key : keys) object[key] = nullptr;
+}
+
+// Clients replace a null cost with the filled size times the limit price.
+constexpr const char* unknown_cost = "NaN";
+
+std::string describe_filled_notional(const Order& order) {
+  return order.is_filled_notional_known() ? format_money(order.filled_notional) : unknown_cost;
+}
+
+std::string describe_average_price(const Order& order, const Market& market) {
+  return order.is_filled_notional_known() ? format_average_price(order.filled_notional, order.filled_size, market)
+                                          : unknown_cost;
 }
 
 // The fields that Binance does not have.
@@ -107,8 +124,8 @@ json::object describe_event_terms(const Order& order, const Market& market) {
           {"S", format_side(terms.side)},
           {"ps", "BOTH"},
           {"f", format_time_in_force(terms.time_in_force)},
-          {"q", format_size(terms.size, market)},
-          {"p", format_price(terms.price, market)},
+          {"q", describe_size(order, market)},
+          {"p", describe_price(order, market)},
           {"ap", describe_average_price(order, market)},
           {"R", terms.reduce_only},
           {"wt", "MARK_PRICE"},
@@ -155,6 +172,7 @@ json::object describe_trade_event(const OrderChange& change, const Market& marke
                  {"t", trade.id},
                  {"m", trade.fill.type == FillType::maker},
                  {"rp", format_money(trade.fill.realized_pnl)}});
+  clear_unknown_terms(fields, order, {"o", "ot", "f", "sp", "R", "cp"});
   return fields;
 }
 
@@ -167,7 +185,7 @@ json::object describe_terms(const Order& order, const Market& market) {
                  {"side", format_side(terms.side)},
                  {"positionSide", "BOTH"},
                  {"timeInForce", format_time_in_force(terms.time_in_force)},
-                 {"price", format_price(terms.price, market)},
+                 {"price", describe_price(order, market)},
                  {"executedQty", describe_filled_size(order, market)},
                  {"reduceOnly", terms.reduce_only},
                  {"closePosition", order.closes_position},
@@ -192,11 +210,12 @@ json::object describe_order(const Order& order, const Market& market) {
                  {"type", format_current_type(order)},
                  {"origType", format_type(terms.type, terms.trigger)},
                  {"stopPrice", format_price(terms.trigger_price, market)},
-                 {"origQty", format_size(terms.size, market)},
+                 {"origQty", describe_size(order, market)},
                  {"cumQty", describe_filled_size(order, market)},
                  {"cumQuote", describe_filled_notional(order)},
                  {"avgPrice", describe_average_price(order, market)},
                  {"time", order.create_time_ms}});
+  clear_unknown_terms(object, order, {"type", "origType", "timeInForce", "stopPrice", "reduceOnly", "closePosition"});
   return object;
 }
 
@@ -209,11 +228,13 @@ json::object describe_algo_order(const Order& order, const Market& market) {
                  {"algoStatus", format_algo_status(order)},
                  {"orderType", format_type(terms.type, terms.trigger)},
                  {"triggerPrice", format_price(terms.trigger_price, market)},
-                 {"quantity", format_size(terms.size, market)},
+                 {"quantity", describe_size(order, market)},
                  {"actualOrderId", order.is_triggered ? std::to_string(order.id) : ""},
                  {"actualQty", describe_filled_size(order, market)},
                  {"actualPrice", describe_average_price(order, market)},
                  {"createTime", order.create_time_ms}});
+  if (order.is_triggered)
+    object.insert({{"cumQuote", describe_filled_notional(order)}, {"avgPrice", describe_average_price(order, market)}});
   return object;
 }
 
@@ -242,6 +263,7 @@ json::object describe_trade(const Trade& trade, const Market& market) {
 std::vector<json::object> describe_order_change(const OrderChange& change, const Market& market, uint64_t now_ms) {
   std::vector<json::object> events;
   const auto add_event = [&](const char* type, json::object fields) {
+    if (!change.order.is_filled_notional_known()) fields["Z"] = unknown_cost;
     events.push_back({{"e", type}, {"E", now_ms}, {"T", change.order.update_time_ms}});
     events.back().emplace("o", std::move(fields));
   };

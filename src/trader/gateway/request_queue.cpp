@@ -15,9 +15,9 @@ void RequestQueue::poll(Instant now) {
     const QueuedRequest request = std::move(first);
     requests_.pop_front();
     if (is_expired) {
-      request.reply(make_api_error(
-          ErrorCode::unavailable,
-          "The request timed out behind a change of settings or a sync of the journal. Nothing was sent."));
+      request.reply(make_api_error(ErrorCode::unavailable,
+                                   "The request timed out behind a change of settings, a sync of the journal or a "
+                                   "fetch of missed updates. Nothing was sent."));
     } else if (const ApiResult<> started = request.start(); !started) {
       request.reply(tl::unexpected(started.error()));
     }

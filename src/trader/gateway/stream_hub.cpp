@@ -39,19 +39,49 @@ std::optional<StreamRequest> parse_stream_request(const net::HttpRequest& reques
   return stream;
 }
 
+void StreamHub::Connection::set_socket(std::shared_ptr<net::WebSocket> opened) {
+  const std::lock_guard lock(socket_mutex);
+  socket = std::move(opened);
+  for (std::string& message : std::exchange(unsent_messages, {})) socket->send(std::move(message));
+  if (is_closed) socket->close();
+}
+
+void StreamHub::Connection::send(std::string message) {
+  const std::lock_guard lock(socket_mutex);
+  if (is_closed) return;
+  socket ? socket->send(std::move(message)) : unsent_messages.push_back(std::move(message));
+}
+
+void StreamHub::Connection::close() {
+  const std::lock_guard lock(socket_mutex);
+  is_closed = true;
+  if (socket) socket->close();
+}
+
 StreamHub::StreamHub(std::string_view api_secret, TaskRunner& runner, const Clock& clock)
     : listen_key_(to_hex(crypto::compute_tagged_hash("tuvalo/listen-key", to_bytes(api_secret)))),
       runner_(runner),
       clock_(clock) {}
 
 ApiResult<> StreamHub::accept(const StreamRequest& request, net::HttpResponder& responder) {
-  const auto connection = std::make_shared<Connection>(Connection{request});
-  TUVALO_TRY(subscribe(*connection, request.topics));
-  const auto on_open = [this, connection](std::shared_ptr<net::WebSocket> socket) {
+  const auto connection = std::make_shared<Connection>();
+  connection->request = request;
+  // The client can see the end of the handshake before on_open runs, so events are collected from here on.
+  {
     const std::lock_guard lock(mutex_);
-    connection->socket = std::move(socket);
     connections_.push_back(connection);
-    if (user_stream_error_) runner_.post([this] { close_user_connections(); });
+  }
+  const auto on_close = [this, connection] {
+    const std::lock_guard lock(mutex_);
+    std::erase(connections_, connection);
+  };
+  // If the handshake fails, the handlers are destroyed without a call.
+  const std::shared_ptr<void> registration(nullptr, [connection, on_close](void* /*unused*/) {
+    if (!connection->socket) on_close();
+  });
+  TUVALO_TRY(subscribe(*connection, request.topics));
+  const auto on_open = [connection, registration](std::shared_ptr<net::WebSocket> socket) {
+    connection->set_socket(std::move(socket));
   };
   const auto on_message = [this, connection](std::string_view message) {
     const SocketRequest command = parse_socket_request(message);
@@ -59,11 +89,7 @@ ApiResult<> StreamHub::accept(const StreamRequest& request, net::HttpResponder& 
     json::object reply;
     reply[result ? "result" : "error"] = result ? *result : describe_error(result.error());
     reply["id"] = command.id;
-    connection->socket->send(json::serialize(reply));
-  };
-  const auto on_close = [this, connection] {
-    const std::lock_guard lock(mutex_);
-    std::erase(connections_, connection);
+    connection->send(json::serialize(reply));
   };
   return accept_websocket(responder, {on_open, on_message, on_close});
 }
@@ -126,7 +152,7 @@ std::set<std::string> StreamHub::list_market_topics() const {
 }
 
 void StreamHub::close_user_connections() {
-  for (const ConnectionPtr& connection : list_subscribers(listen_key_)) connection->socket->close();
+  for (const ConnectionPtr& connection : list_subscribers(listen_key_)) connection->close();
 }
 
 bool StreamHub::has_user_connections() const {
@@ -136,9 +162,11 @@ bool StreamHub::has_user_connections() const {
 }
 
 void StreamHub::set_user_stream_error(std::optional<ApiError> error) {
-  const std::lock_guard lock(mutex_);
-  if (error && !user_stream_error_) runner_.post([this] { close_user_connections(); });
+  std::unique_lock lock(mutex_);
+  const bool is_new_error = error && !user_stream_error_;
   user_stream_error_ = std::move(error);
+  lock.unlock();
+  if (is_new_error) runner_.post([this] { close_user_connections(); });
 }
 
 void StreamHub::publish(const std::string& topic, const json::value& event) {
@@ -149,10 +177,9 @@ void StreamHub::publish(const std::string& topic, const json::value& event) {
         std::ranges::count(types, std::string_view(event.at("e").get_string())) == 0) {
       continue;
     }
-    connection->socket->send(
-        connection->request.is_combined
-            ? fmt::format(R"({{"stream":{},"data":{}}})", json::serialize(json::string_view(topic)), text)
-            : text);
+    connection->send(connection->request.is_combined
+                         ? fmt::format(R"({{"stream":{},"data":{}}})", json::serialize(json::string_view(topic)), text)
+                         : text);
   }
 }
 

@@ -41,9 +41,17 @@ class StreamHub {
 
  private:
   struct Connection {
+    // Calls of send() and close() that precede set_socket() take effect then.
+    void set_socket(std::shared_ptr<net::WebSocket> opened);
+    void send(std::string message);
+    void close();
+
     StreamRequest request;
-    std::shared_ptr<net::WebSocket> socket{};
-    std::set<std::string> topics{};  // Guarded by `mutex_`.
+    std::set<std::string> topics;  // Guarded by `mutex_`.
+    std::mutex socket_mutex;       // Guards the rest.
+    std::shared_ptr<net::WebSocket> socket;
+    std::vector<std::string> unsent_messages;
+    bool is_closed = false;
   };
   using ConnectionPtr = std::shared_ptr<Connection>;
 

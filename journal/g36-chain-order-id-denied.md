@@ -1,0 +1,13 @@
+# G36: A filled order was denied by its `chainOrderId`
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** With a new or restored journal, it answered -1007 by name, and -2013 by `chainOrderId`.
+
+**Cause.** Only lookups by name consulted the chain's used ids.
+
+**Fix.** Lookups by id do too.
+
+**Test.** `tests/gateway/gateway_outage.test.js`, "another client's order that began and ended in the outage is not denied".
+
+**Cost.** None.

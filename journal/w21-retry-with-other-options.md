@@ -1,0 +1,15 @@
+# W21: A reduce-only order was confirmed by an earlier plain one
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** After a lost reply, the trader ticked *Reduce only* and sent the order again. The ticket said that it had arrived.
+
+**Cause.** A retry is matched without its options, which a reload resets, and nothing compared them afterwards.
+
+**Fix.** The ticket says what the earlier order has, and that the new one was not placed. Placing it would execute twice
+whenever a reload or a changed position resets the option. The tester's script expects that second order, and so still reports
+the bug. The gateway does not show an order's slippage, so that is not compared.
+
+**Test.** `tests/web/ticket.test.js`, "a retry with other options says that the earlier order lacks them".
+
+**Cost.** None.

@@ -1,0 +1,164 @@
+#include <gtest/gtest-spi.h>
+
+#include "gateway/order_store_testing.hpp"
+
+namespace tuvalo::gateway {
+namespace {
+
+using namespace store_testing;
+
+constexpr ClientOrderId forgotten_ids_marker = uint64_t{1} << 62;
+
+struct OutageTest : OrderStoreTest {
+  void load_used_ids(const std::set<ClientOrderId>& ids) {
+    UsedIdsLoaded record;
+    for (const ClientOrderId id : ids) record.runs.emplace_back(id, id);
+    store.apply(ProtocolVersionRead{3});
+    store.apply(record);
+    store.apply(AccountLoaded{{height}, height});
+    store = OrderStore::decode_checkpoint(store.encode_checkpoint()).value();
+  }
+
+  // The status, price, origQty and executedQty.
+  json::array describe_outcome(LocalOrderId id) const {
+    const json::object row = describe_order(store.get_orders().at(id), Market{});
+    return {row.at("status"), row.at("price"), row.at("origQty"), row.at("executedQty")};
+  }
+};
+
+// A modify may have lowered the first order's size to 5 lots, or raised the second's above 10.
+TEST_F(OutageTest, FillsDoNotShowHowARestingOrderEnded) {
+  open(1);
+  open(2);
+  store.apply(UpdatesMissed{++height});
+  load_used_ids({1, 2});
+  store.apply(HistoryRecovered{{}, {{1, Size(5), Money(500'000)}, {2, Size(10), Money(1'000'000)}}});
+  EXPECT_EQ(describe_outcome(1), (json::array{"UNKNOWN", nullptr, nullptr, "0.005"}));
+  EXPECT_EQ(describe_outcome(2), (json::array{"UNKNOWN", nullptr, nullptr, "0.010"}));
+}
+
+TEST_F(OutageTest, FillsShowHowAnImmediateOrderEnded) {
+  for (const ClientOrderId id : {1, 2, 3}) {
+    PlaceOrder stop = make_terms(id);
+    stop.time_in_force = TimeInForce::ioc;
+    stop.trigger = TriggerType::stop;
+    save({OrderAcceptedEvent{stop}});
+  }
+  store.apply(UpdatesMissed{++height});
+  load_used_ids({1, 2, 3});
+  store.apply(HistoryRecovered{{}, {{1, Size(10)}, {2, Size(4)}, {3}}});
+  EXPECT_EQ(describe_outcome(1), (json::array{"FILLED", "100.0", "0.010", "0.010"}));
+  EXPECT_EQ(describe_outcome(2), (json::array{"EXPIRED", "100.0", "0.010", "0.004"}));
+  EXPECT_EQ(describe_outcome(3), (json::array{"UNKNOWN", "100.0", "0.010", "0.000"}));
+}
+
+TEST_F(OutageTest, EventsAfterAGapGiveTheTermsOfAModifiedOrder) {
+  open(1);
+  open(2);
+  store.apply(UpdatesMissed{++height});
+  FillEvent maker_fill = make_fill(2, 1'005, 2, 0);
+  maker_fill.type = FillType::maker;
+  save({OrderCancelledEvent{1, 0, CancelReason::requested, Size(13)}, maker_fill});
+  load_used_ids({1, 2});
+  store.apply(HistoryRecovered{{}, {{1, Size(7)}, {2, Size(5)}}});
+  EXPECT_EQ(describe_outcome(1), (json::array{"CANCELED", nullptr, "0.020", "0.007"}));
+  EXPECT_EQ(describe_outcome(2), (json::array{"FILLED", "100.5", "0.005", "0.005"}));
+}
+
+TEST_F(OutageTest, EveryTradeOfAnOrderThatBeganInAGapHasThatOrder) {
+  store.apply(UpdatesMissed{++height});
+  const statement::Entry entry{.height = height, .note = {.price = Price(1000), .size = Size(5), .client_order_id = 7}};
+  save({make_fill(9, 1'000, 2, 0)});
+  load_used_ids({7, 9});
+  EXPECT_TRUE(store.find_unlisted_orders());
+  store.apply(HistoryRecovered{{{entry, Money(500'000)}, {entry, Money(500'000)}}, {{1, Size(2)}}});
+  EXPECT_FALSE(store.find_unlisted_orders());
+  const std::deque<Trade>& trades = store.get_trades();
+  EXPECT_EQ(trades.at(0).order_id, trades.at(1).order_id);
+  EXPECT_EQ(describe_outcome(trades.at(0).order_id), (json::array{"UNKNOWN", nullptr, nullptr, "0.010"}));
+  EXPECT_EQ(describe_outcome(trades.at(2).order_id), (json::array{"FILLED", nullptr, "0.002", "0.002"}));
+}
+
+TEST_F(OutageTest, AnOrderOfAGapWithoutFillsIsMissingUntilAcknowledged) {
+  load_used_ids({5});
+  store.apply(UpdatesMissed{++height});
+  load_used_ids({5});
+  EXPECT_FALSE(store.find_unlisted_orders());
+  store.apply(UpdatesMissed{++height});
+  load_used_ids({5, 7});
+  EXPECT_TRUE(store.find_unlisted_orders());
+  store.apply(HistoryGapsAcknowledged{});
+  EXPECT_FALSE(store.find_unlisted_orders());
+  EXPECT_TRUE(store.is_unseen_chain_id(7));
+}
+
+// The lost journal missed one block and saw the next. The restored one recovers both from the statement.
+struct RestoredJournalTest : OutageTest {
+  RestoredJournalTest() {
+    store.apply(UpdatesMissed{++height});
+    save({make_fill(std::nullopt, 1'000, 2, 0)});
+    restored.apply(UpdatesMissed{height});
+    restored.apply(HistoryRecovered{{{{.height = height, .note = {.fill_type = FillType::liquidation}}}}, {}});
+  }
+
+  OrderStore restored = store;
+};
+
+TEST_F(RestoredJournalTest, RecognizesATradeIdOfTheLostJournal) {
+  EXPECT_TRUE(restored.is_lost_trade_id(store.get_trades().at(0).id));
+  EXPECT_FALSE(restored.is_lost_trade_id(restored.get_trades().at(0).id));
+  EXPECT_FALSE(restored.is_lost_trade_id(restored.get_trades().at(0).id + 1'000));
+  EXPECT_FALSE(restored.is_lost_trade_id(compute_max_row_id(height)));
+}
+
+TEST_F(RestoredJournalTest, KnownIssueG35ATradeGetsAnotherId) {
+  const uint64_t lost_id = store.get_trades().at(0).id;
+  const uint64_t restored_id = restored.get_trades().at(0).id;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restored_id, lost_id) << "G35: the trade has another id", "G35: ");
+}
+
+TEST_F(OutageTest, ANewJournalTrustsUnusedNamesOnlyIfTheChainHasForgottenNoId) {
+  for (const bool has_forgotten : {false, true}) {
+    store = {};
+    store.apply(GatewayStarted{.next_order_id = 1});
+    store.apply(UpdatesMissed{height});
+    load_used_ids({has_forgotten ? forgotten_ids_marker : 1, derive_chain_order_id("earlier")});
+    EXPECT_EQ(store.get_lost_orders(), has_forgotten ? LostOrders::unprovable : LostOrders::resolved);
+  }
+}
+
+// The store knows every id that the chain has, since orders after the gap have evicted those of the gap.
+TEST_F(OutageTest, OnlyADerivedIdFromBeforeAGapProvesThatTheChainRemembersTheGap) {
+  const ClientOrderId earlier_id = derive_chain_order_id("earlier");
+  const ClientOrderId later_id = derive_chain_order_id("later");
+  open(1);
+  open(earlier_id);
+  send(later_id);
+  store.apply(UpdatesMissed{++height});
+  save({OrderAcceptedEvent{make_terms(later_id)}}, {{make_action_id(later_id)}});
+  load_used_ids({1, forgotten_ids_marker, later_id});
+  EXPECT_EQ(store.get_lost_orders(), LostOrders::unprovable);
+  load_used_ids({1, forgotten_ids_marker, earlier_id, later_id});
+  EXPECT_EQ(store.get_lost_orders(), LostOrders::resolved);
+}
+
+TEST_F(OutageTest, TheNameOfAForgottenOrderStaysTakenUnlessItHadNoEffect) {
+  const ClientOrderId filled_id = derive_chain_order_id("filled");
+  open(filled_id);
+  save({make_fill(filled_id, 1'000, 10, 0)});
+  for (const std::string_view name : {"dropped", "unknown"}) {
+    send(derive_chain_order_id(name));
+    store.apply(ActionExpired{make_action_id(derive_chain_order_id(name)), name == "dropped"});
+  }
+  for (ClientOrderId id = 1; id < OrderStore::max_ended_order_count + 10; ++id) {
+    send(id);
+    store.apply(ActionExpired{make_action_id(id), true});
+  }
+  ASSERT_EQ(store.find_order_by_name("filled"), nullptr);
+  EXPECT_THAT(store.get_unseen_chain_ids(), testing::ElementsAre(filled_id));
+  EXPECT_TRUE(store.is_uncertain_name("unknown"));
+  EXPECT_FALSE(store.is_uncertain_name("dropped"));
+}
+
+}  // namespace
+}  // namespace tuvalo::gateway

@@ -1,0 +1,125 @@
+// The ids that the chain has accepted for orders which the store lacks, and whether the store knows all of them.
+#include "exchange/limits.hpp"
+#include "gateway/order_store.hpp"
+
+namespace tuvalo::gateway {
+namespace {
+
+using namespace protocol;
+
+// From it on, the chain forgets only derived ids, and then marks the account with forgotten_ids_marker.
+constexpr ProtocolVersion derived_id_window_version = 3;
+constexpr ClientOrderId forgotten_ids_marker = uint64_t{1} << 62;
+
+const UsedIdRun* find_run(const std::vector<UsedIdRun>& runs, ClientOrderId id) {
+  const auto run = std::ranges::lower_bound(runs, id, {}, &UsedIdRun::second);
+  return run != runs.end() && run->first <= id ? &*run : nullptr;
+}
+
+}  // namespace
+
+void OrderStore::apply_record(const ProtocolVersionRead& record) { protocol_version_ = record.version; }
+
+void OrderStore::apply_record(const UsedIdsLoaded& record) {
+  if (needs_reload_ && !history_gaps_.empty()) add_unlisted_ids(record);
+  used_id_runs_ = record.runs;
+  for (const auto& [first, last] : record.runs) {
+    // A derived id is a hash, and so a run of its own.
+    const Order* known = find_order_by_chain_id(first);
+    if (first == last && (known == nullptr || !known->was_accepted())) unseen_chain_ids_.insert(first);
+  }
+  if (lost_orders_ == LostOrders::unprovable && includes_lost_orders(record, first_lost_id_, lost_after_height_))
+    lost_orders_ = LostOrders::resolved;
+  for (auto& [id, order] : orders_) {
+    if (order.is_acceptance_unknown) resolve_acceptance(order, record);
+  }
+}
+
+// An id that was used since the previous load, and that has no order, belongs to an order that began in a gap.
+void OrderStore::add_unlisted_ids(const UsedIdsLoaded& record) {
+  if (unlisted_chain_ids_.empty()) {
+    unlisted_orders_.start_time_ms = history_gaps_.front().start_time_ms;
+    unlisted_orders_.previous_id = get_next_order_id() - 1;
+  }
+  unlisted_orders_.end_time_ms = history_gaps_.back().end_time_ms;
+  unlisted_orders_.max_id = get_next_order_id();
+  for (const auto& [first, last] : record.runs) {
+    for (ClientOrderId id = first; unlisted_chain_ids_.size() < max_ended_order_count; ++id) {
+      const Order* known = find_order_by_chain_id(id);
+      if (const UsedIdRun* earlier = find_run(used_id_runs_, id)) {
+        id = earlier->second;
+      } else if ((known == nullptr || known->had_no_effect()) && !unseen_chain_ids_.contains(id)) {
+        unlisted_chain_ids_.insert(id);
+      }
+      if (id >= last) break;
+    }
+  }
+  unlisted_chain_ids_.erase(forgotten_ids_marker);
+}
+
+// The order expired before `record` was read.
+void OrderStore::resolve_acceptance(Order& order, const UsedIdsLoaded& record) {
+  const ClientOrderId id = order.terms.client_order_id;
+  if (find_run(record.runs, id) != nullptr) {
+    order.is_acceptance_unknown = false;
+  } else if (is_derived_chain_order_id(id) && includes_lost_orders(record, order.id)) {
+    reopen_order(order);
+    end_order(order, OrderStatus::dropped, "dropped");
+  }
+}
+
+// The chain forgets the least recently extended runs first. So it remembers every lost order if it still has a run that
+// was complete before them, or if it has forgotten nothing. Versions 1 and 2 show that only by having fewer ids than
+// base_id_runs.
+bool OrderStore::includes_lost_orders(const UsedIdsLoaded& record, LocalOrderId first_lost_id,
+                                      std::optional<Height> lost_after_height) const {
+  const auto is_earlier = [&](ClientOrderId id) {
+    const Order* order = find_order_by_chain_id(id);
+    // Only the gateway's own orders have a height. Another client may have reused an id that the chain forgot.
+    return order != nullptr && order->id < first_lost_id && order->timeline.height != Height() &&
+           !order->had_no_effect() && (!lost_after_height || order->timeline.height <= *lost_after_height);
+  };
+  if (protocol_version_ >= derived_id_window_version) {
+    return find_run(record.runs, forgotten_ids_marker) == nullptr ||
+           std::ranges::any_of(record.runs, [&](const UsedIdRun& run) {
+             return is_derived_chain_order_id(run.first) && is_earlier(run.first);
+           });
+  }
+  constexpr auto min_run_count = static_cast<uint64_t>(exchange::base_id_runs);
+  uint64_t later_count = 0;
+  for (const auto& [first, last] : record.runs) {
+    ClientOrderId id = first;
+    while (id < last && is_earlier(id)) ++id;
+    if (is_earlier(id)) return true;
+    later_count += std::min(last - id, min_run_count) + 1;
+  }
+  return later_count < min_run_count;
+}
+
+void OrderStore::keep_name_taken(const Order& forgotten) {
+  const ClientOrderId id = forgotten.terms.client_order_id;
+  // An order's id did not follow from its name in release 0.3.0.
+  const bool is_derived = is_derived_chain_order_id(id);
+  if (forgotten.had_no_effect() || (!is_derived && forgotten.timeline.submit_time_us == 0)) return;
+  (forgotten.is_acceptance_unknown ? uncertain_chain_ids_ : unseen_chain_ids_)
+      .insert(is_derived ? id : derive_chain_order_id(forgotten.name));
+}
+
+void OrderStore::apply_record(const UsedIdsArchived& record) {
+  for (const ClientOrderId id : record.ids) unseen_chain_ids_.erase(id);
+  ++archived_batch_count_;
+}
+
+bool OrderStore::is_unseen_chain_id(ClientOrderId id) const {
+  return unseen_chain_ids_.contains(id) || find_run(used_id_runs_, id) != nullptr;
+}
+
+bool OrderStore::is_uncertain_name(std::string_view name) const {
+  return !uncertain_chain_ids_.empty() && uncertain_chain_ids_.contains(derive_chain_order_id(name));
+}
+
+std::optional<MissingRows> OrderStore::find_unlisted_orders() const {
+  return unlisted_chain_ids_.empty() ? std::nullopt : std::optional(unlisted_orders_);
+}
+
+}  // namespace tuvalo::gateway

@@ -1,0 +1,57 @@
+#include "gateway/stream_hub.hpp"
+
+#include <gmock/gmock.h>
+
+#include "gateway/journal_testing.hpp"
+#include "net/system_runtime.hpp"
+
+namespace tuvalo::gateway {
+namespace {
+
+struct RecordingSocket final : net::WebSocket {
+  void send(std::string message) override { calls.push_back(std::move(message)); }
+  void close() override { calls.emplace_back("close"); }
+
+  std::vector<std::string> calls;
+};
+
+struct UpgradeResponder final : net::HttpResponder {
+  void reply(net::HttpResponse /*response*/) override {}
+  bool is_websocket_upgrade() const override { return true; }
+  void accept_websocket(net::WebSocketHandlers accepted) override { handlers = std::move(accepted); }
+  void post(Task task) override { task(); }
+
+  net::WebSocketHandlers handlers;
+};
+
+// The server has answered the handshake of a user stream, and has yet to call on_open.
+struct StreamHubTest : testing::Test {
+  StreamHubTest() {
+    hub.set_user_stream_error(std::nullopt);
+    EXPECT_TRUE(hub.accept({.topics = {hub.get_listen_key()}}, responder));
+  }
+
+  InlineRunner runner;
+  net::SystemRuntime runtime;
+  StreamHub hub{"secret", runner, runtime.get_clock()};
+  UpgradeResponder responder;
+};
+
+TEST_F(StreamHubTest, AStreamMissesNeitherAnEventNorACloseDuringItsHandshake) {
+  EXPECT_TRUE(hub.has_user_connections());
+  hub.publish(hub.get_listen_key(), 1);
+  hub.set_user_stream_error(ApiError{ErrorCode::unavailable, "reloading"});
+  hub.set_user_stream_error(std::nullopt);
+  hub.publish(hub.get_listen_key(), 2);
+  const auto socket = std::make_shared<RecordingSocket>();
+  responder.handlers.on_open(socket);
+  EXPECT_THAT(socket->calls, testing::ElementsAre("1", "close"));
+}
+
+TEST_F(StreamHubTest, AFailedHandshakeLeavesNoSubscriber) {
+  responder.handlers = {};
+  EXPECT_FALSE(hub.has_user_connections());
+}
+
+}  // namespace
+}  // namespace tuvalo::gateway
