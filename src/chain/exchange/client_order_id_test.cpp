@@ -1,4 +1,6 @@
 // A resent order executes at most once, and the ids that clients will use next stay available.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "exchange/assertions_testing.hpp"
@@ -107,6 +109,13 @@ TEST_F(ClientOrderIds, HashedIdsAreAlwaysAcceptedAndOnlyTheyEvictEachOther) {
   for (const ClientOrderId id : std::span(ids).last(base_scattered_ids + 1'000)) {
     ASSERT_EQ(use_id(id), "duplicate_client_order_id");
   }
+}
+
+TEST_F(ClientOrderIds, KnownIssueK4OldestHashedIdIsForgotten) {
+  const auto ids = make_hashed_ids(2'000);
+  use_ids(ids);
+  const std::string_view result = use_id(ids.front());
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result, "ok") << "K4: a resent hashed id was accepted", "K4: ");
 }
 
 TEST_F(ClientOrderIds, MarkerShowsWhetherAHashedIdWasForgotten) {

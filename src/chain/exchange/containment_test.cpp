@@ -131,6 +131,20 @@ TEST_P(Containment, KeptMarkIsDistrustedUntilAReportReplacesIt) {
   EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(1'001))), "ok");
 }
 
+TEST_P(Containment, LossThatAKeptMarkHidFallsOnItsOwnMarket) {
+  const AccountIndex bystander = add_account(to_usd(2'000));
+  trade(maker, trader, 70, 100, other_market);
+  trade(trader, bystander, 30, 100);
+  set_price(140);
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
+  for (uint64_t block = 0; block < 2 * recent_period_blocks; ++block, advance_block()) set_price(120, other_market);
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::trading));
+  set_price(100);
+  exchange = decode<Exchange>(encode(exchange)).value();
+  EXPECT_EQ(finish_block<LiquidationEvent>(trader).at(0).equity, to_usd(-400));
+  EXPECT_EQ(get_view(bystander).equity >= to_usd(2'000), version > 2);
+}
+
 TEST_P(Containment, StaleWrongMarkHidesNoLoss) {
   trade(maker, trader, 30, 100);
   for (const int64_t price : {125, 1}) set_price(price);

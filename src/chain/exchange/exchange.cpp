@@ -48,6 +48,7 @@ void set_height(State& state, uint64_t height) {
   if (period_count == 0) return;
   for (Market& market : state.markets) {
     market.recent_marks = {MarkRange(), period_count == 1 ? market.recent_marks.front() : MarkRange()};
+    market.correction_period_count -= std::min<uint64_t>(market.correction_period_count, period_count);
   }
 }
 

@@ -95,8 +95,12 @@ RecentLoss compute_recent_loss(const Market& market, const Position& position) {
   const Wide loss =
       market.get_notional(market.compute_adverse_ticks(position.get_side(), market.recent_marks), position.get_lots());
   if (market.is_paused()) return {.paused = loss};
-  const Wide beyond_entry = std::clamp<Wide>(-compute_unrealized_pnl(market, position), 0, loss);
-  return {beyond_entry, loss - beyond_entry};
+  const Wide entry_loss = std::max<Wide>(-compute_unrealized_pnl(market, position), 0);
+  const Wide beyond_entry = std::min(entry_loss, loss);
+  return {.beyond_entry = beyond_entry,
+          .before_entry = loss - beyond_entry,
+          .older = entry_loss - beyond_entry,
+          .corrected = market.correction_period_count > 0 ? loss - beyond_entry : 0};
 }
 
 int64_t compute_recoverable_loss(const State& state, const Position& position) {
@@ -120,11 +124,18 @@ int64_t compute_bankruptcy_price(const Market& market, const Position& position,
   const RecentLoss loss = compute_recent_loss(market, position);
   Wide rest = group.equity;
   Wide equity = 0;
-  for (const auto part : {&RecentLoss::beyond_entry, &RecentLoss::before_entry, &RecentLoss::paused}) {
-    const Wide deficit = std::clamp<Wide>(-rest, 0, group_loss.*part);
+  const auto assign_deficit = [&](Wide RecentLoss::* part, Wide limit) {
+    const Wide deficit = std::clamp<Wide>(-rest, 0, limit);
     if (deficit > 0) equity += scale_down(-deficit, loss.*part, group_loss.*part);
     rest += deficit;
-  }
+  };
+  // What profit at a kept mark may have saved from liquidation.
+  const Wide hidden_loss = std::min(group_loss.older, group_loss.corrected);
+  assign_deficit(&RecentLoss::beyond_entry, group_loss.beyond_entry);
+  assign_deficit(&RecentLoss::older, hidden_loss);
+  assign_deficit(&RecentLoss::before_entry, group_loss.before_entry);
+  assign_deficit(&RecentLoss::paused, group_loss.paused);
+  assign_deficit(&RecentLoss::older, group_loss.older - hidden_loss);
   equity += scale_down(rest, market.compute_maintenance_margin(position.get_lots()), group.maintenance);
   const Wide ticks = divide_down(equity, multiply(position.get_lots(), market.parameters.tick_lot_value));
   // The cap keeps a fill's amounts within 64 bits. What it leaves unpaid is written off.

@@ -59,13 +59,17 @@ struct RecentLoss {
   Wide beyond_entry = 0;  // The part that is also a loss since entry.
   Wide before_entry = 0;  // The rest: profit that was given back, or a move from before the position opened.
   Wide paused = 0;        // All of it, for a paused market.
+  Wide older = 0;         // The loss since entry that is not recent. Zero for a paused market.
+  Wide corrected = 0;     // `before_entry`, if the market has just replaced a kept mark.
 
   Wide compute_total() const { return beyond_entry + before_entry + paused; }
   RecentLoss operator+(const RecentLoss& other) const {
-    return {beyond_entry + other.beyond_entry, before_entry + other.before_entry, paused + other.paused};
+    return {beyond_entry + other.beyond_entry, before_entry + other.before_entry, paused + other.paused,
+            older + other.older, corrected + other.corrected};
   }
   RecentLoss operator-(const RecentLoss& other) const {
-    return {beyond_entry - other.beyond_entry, before_entry - other.before_entry, paused - other.paused};
+    return {beyond_entry - other.beyond_entry, before_entry - other.before_entry, paused - other.paused,
+            older - other.older, corrected - other.corrected};
   }
 };
 RecentLoss compute_recent_loss(const Market& market, const Position& position);

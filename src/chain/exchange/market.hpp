@@ -94,6 +94,7 @@ struct Market {
   BySide<DeleverageRanking> rankings;
   std::array<MarkRange, 2> recent_marks;  // Of the current period, then the previous.
   std::array<MarkRange, 2> daily_marks;   // Of the last two days with a report outside a pause, the later first.
+  uint8_t correction_period_count = 0;    // For which `recent_marks` still hold a mark that a pause kept.
   bool has_kept_mark = false;             // From the end of a pause until the next report.
 
   // Derived from the accounts. `Side::buy` holds the longs.

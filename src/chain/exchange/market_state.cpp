@@ -61,7 +61,10 @@ TradingResult set_mark(State& state, Market& market, Price price) {
   if (state.time_ms / mark_day_ms != market.status.oracle_time_ms / mark_day_ms && !market.is_paused())
     market.daily_marks = {MarkRange(), market.daily_marks.front()};
   market.status.oracle_time_ms = state.time_ms;
-  if (std::exchange(market.has_kept_mark, false)) state.invalidate_valuations();
+  if (std::exchange(market.has_kept_mark, false)) {
+    market.correction_period_count = market.recent_marks.size();
+    state.invalidate_valuations();
+  }
   if (price == market.status.oracle_price) return {};
   if (market.get_mark() > 0 && !state.is_version_1()) {
     market.recent_marks.front().add_mark(market.get_mark());

@@ -25,7 +25,10 @@ Refusal Model::set_oracle_price(MarketId market, int64_t price) {
   if (version_ > 2 && listings_[market].mark != 0 && price != listings_[market].mark)
     daily_marks[0].insert(listings_[market].mark);
   if (price != listings_[market].mark) has_found_bankrupt_positions_ = false;
-  if (std::exchange(listings_[market].awaits_report, false)) has_found_bankrupt_positions_ = false;
+  if (std::exchange(listings_[market].awaits_report, false)) {
+    listings_[market].correction_height = height_;
+    has_found_bankrupt_positions_ = false;
+  }
   listings_[market].mark = price;
   listings_[market].mark_time_ms = time_ms_;
   return std::nullopt;

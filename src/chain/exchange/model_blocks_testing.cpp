@@ -238,28 +238,36 @@ std::vector<MarketId> Model::list_fresh_markets(AccountIndex account, Group grou
   return markets;
 }
 
-// In the order in which the parts bear a deficit.
-std::array<Integer, 3> Model::get_recent_loss(AccountIndex account, MarketId market) const {
+// Beyond entry, before entry and paused. Then the loss since entry that is not recent.
+std::array<Integer, 4> Model::get_recent_loss(AccountIndex account, MarketId market) const {
   const Holding& holding = get_holding(account, market);
   Integer loss;
   for (const auto& [height, old_mark] : listings_[market].replaced_marks)
     loss = std::max(loss, get_value(market, old_mark - listings_[market].mark, holding.size));
-  if (listings_[market].state == MarketState::paused) return {0, 0, loss};
-  const Integer part =
-      std::clamp<Integer>(holding.size.sign() * (holding.entry_notional - get_notional(account, market)), 0, loss);
-  return {part, loss - part, 0};
+  if (listings_[market].state == MarketState::paused) return {0, 0, loss, 0};
+  const Integer entry_loss =
+      std::max<Integer>(holding.size.sign() * (holding.entry_notional - get_notional(account, market)), 0);
+  const Integer part = std::min(entry_loss, loss);
+  return {part, loss - part, 0, entry_loss - part};
 }
 
 Integer Model::get_deficit_share(AccountIndex account, MarketId market) const {
   const Group group = get_group(account, market);
   Integer rest = -get_equity(account, group);
   Integer share;
-  for (const int part : {0, 1, 2}) {
-    const auto get_loss = [&](MarketId id) { return get_recent_loss(account, id)[part]; };
-    Integer total_loss;
-    for (const MarketId id : list_markets(account, group)) total_loss += get_loss(id);
-    if (total_loss > 0) share += round_up(std::min(rest, total_loss) * get_loss(market), total_loss);
-    rest -= std::min(rest, total_loss);
+  std::array<Integer, 4> totals;
+  Integer corrected;
+  for (const MarketId id : list_markets(account, group)) {
+    const auto loss = get_recent_loss(account, id);
+    std::ranges::transform(totals, loss, totals.begin(), std::plus());
+    if (const auto height = listings_[id].correction_height; height && *height / 64 + 1 >= height_ / 64)
+      corrected += loss[1];
+  }
+  const Integer hidden = std::min(corrected, totals[3]);
+  for (const auto& [part, limit] :
+       {std::pair(0, totals[0]), {3, hidden}, {1, totals[1]}, {2, totals[2]}, {3, totals[3] - hidden}}) {
+    if (limit > 0) share += round_up(std::min(rest, limit) * get_recent_loss(account, market)[part], totals[part]);
+    rest -= std::min(rest, limit);
   }
   return share + round_up(rest * get_position_maintenance(account, market), get_maintenance(account, group));
 }
@@ -381,7 +389,8 @@ void Model::deleverage(AccountIndex account, MarketId market) {
   if (version_ < 3 || get_group(account, market)) return;
   Integer rest = -get_equity(account, Group());
   for (const MarketId other : list_markets(account, Group())) {
-    for (const Integer& loss : get_recent_loss(account, other)) rest -= loss;
+    const auto loss = get_recent_loss(account, other);
+    rest -= loss[0] + loss[1] + loss[2];
   }
   if (rest > 0) write_off(account, market, traders_[account].cash, rest);
 }

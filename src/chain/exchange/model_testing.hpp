@@ -60,7 +60,8 @@ struct Listing {
   std::array<std::set<int64_t>, 2> daily_marks;
   Integer funding_index, drawn;
   std::vector<Integer> premiums;
-  bool awaits_report = false;  // Since the end of a pause.
+  std::optional<uint64_t> correction_height;  // Of the first report after a pause.
+  bool awaits_report = false;                 // Since the end of a pause.
   bool reserves_profit = false;
   std::multimap<int, std::pair<Integer, Integer>> bankrupt_positions;      // Lots and deficit per lot, by their sign.
   std::map<int, std::pair<uint64_t, std::vector<AccountIndex>>> rankings;  // By the sign of the positions.
@@ -194,7 +195,7 @@ class Model {
   Integer get_required_equity(AccountIndex account, Group group) const;
   std::vector<Group> list_groups(AccountIndex account) const;
   std::vector<MarketId> list_fresh_markets(AccountIndex account, Group group) const;
-  std::array<Integer, 3> get_recent_loss(AccountIndex account, MarketId market) const;
+  std::array<Integer, 4> get_recent_loss(AccountIndex account, MarketId market) const;
   Integer get_deficit_share(AccountIndex account, MarketId market) const;
   int64_t get_bankruptcy_price(AccountIndex account, MarketId market) const;
   bool needs_backstop(AccountIndex account, Group group) const;

@@ -36,7 +36,8 @@ void encode_market(Encoder& encoder, const State& state, const Market& market) {
     }
   }
   if (!state.is_version_1()) encoder.write(market.status.state, market.recent_marks);
-  if (!state.is_before_version_3()) encoder.write(market.daily_marks, market.has_kept_mark);
+  if (!state.is_before_version_3())
+    encoder.write(market.daily_marks, market.has_kept_mark, market.correction_period_count);
 }
 
 // Calls `visit(account, position, list)` for each list of open orders whose order must be encoded.
@@ -200,7 +201,8 @@ class StateDecoder {
     auto market = decoder_.read<Market>();
     for (DeleverageRanking& ranking : market.rankings.values) decode_ranking(ranking);
     if (!state_.is_version_1()) decoder_.read(market.status.state, market.recent_marks);
-    if (!state_.is_before_version_3()) decoder_.read(market.daily_marks, market.has_kept_mark);
+    if (!state_.is_before_version_3())
+      decoder_.read(market.daily_marks, market.has_kept_mark, market.correction_period_count);
     for (const auto& ranges : {market.recent_marks, market.daily_marks}) {
       for (const MarkRange& range : ranges) check(range.low > 0 && range.high >= 0, "a recent mark is negative");
     }

@@ -34,14 +34,16 @@ void add_open_size(const ExchangeModel& model, Account& account, const RestingOr
   position = exposure.position;
 }
 
-// The part that is also a loss since entry, the rest, and all of it for a paused market.
-std::array<Int128, 3> compute_recent_loss(const Market& market, const Position& position) {
+// The part that is also a loss since entry, the rest, and all of it for a paused market. Then the older loss since
+// entry.
+std::array<Int128, 4> compute_recent_loss(const Market& market, const Position& position) {
   Int128 loss = 0;
   for (const auto& [height, mark] : market.replaced_marks)
     loss = std::max(loss, market.compute_notional(mark - market.mark, position.size));
   if (market.state == MarketState::paused) return {0, 0, loss};
-  const Int128 part = std::clamp<Int128>(position.cost - market.compute_notional(market.mark, position.size), 0, loss);
-  return {part, loss - part, 0};
+  const Int128 entry_loss = std::max<Int128>(position.cost - market.compute_notional(market.mark, position.size), 0);
+  const Int128 part = std::min(entry_loss, loss);
+  return {part, loss - part, 0, entry_loss - part};
 }
 
 // Fills up to `size` lots of `order` on `exposure`, a copy of its owner's. Returns the lots that can fill.
@@ -195,7 +197,8 @@ void ExchangeModel::begin_block(const Block& block) {
 }
 
 void ExchangeModel::set_mark(Market& market, int64_t price) {
-  market.awaits_report = false;
+  if (std::exchange(market.awaits_report, false))
+    market.correction_end_height = (height / recent_mark_period_blocks + 2) * recent_mark_period_blocks;
   auto& [today, yesterday] = market.daily_marks;
   if (std::exchange(market.mark_time_ms, time_ms) / day_ms != time_ms / day_ms && market.state != MarketState::paused)
     yesterday = std::exchange(today, {});
@@ -282,13 +285,20 @@ int64_t ExchangeModel::compute_bankruptcy_price(Account& account, MarketId id) c
   const Position& position = account.positions.at(id);
   Int128 equity = margin.equity;
   Int128 equity_share = 0;
-  for (size_t part = 0; part < 3 && version > 2 && equity < 0; ++part) {
-    Int128 total_loss = 0;
-    for (const auto& [other_id, other] : account.positions) {
-      if (other.get_group(other_id) == group) total_loss += compute_recent_loss(markets[other_id], other)[part];
-    }
-    const Int128 deficit = std::min(-equity, total_loss);
-    if (deficit > 0) equity_share -= divide_ceiling(deficit * compute_recent_loss(market, position)[part], total_loss);
+  std::array<Int128, 4> totals{};
+  Int128 corrected_profit = 0;
+  for (const auto& [other_id, other] : account.positions) {
+    if (other.get_group(other_id) != group || version < 3 || equity >= 0) continue;
+    const auto loss = compute_recent_loss(markets[other_id], other);
+    std::ranges::transform(totals, loss, totals.begin(), std::plus());
+    if (height < markets[other_id].correction_end_height) corrected_profit += loss[1];
+  }
+  const Int128 hidden_loss = std::min(corrected_profit, totals[3]);
+  for (const auto& [part, limit] :
+       {std::pair(0, totals[0]), {3, hidden_loss}, {1, totals[1]}, {2, totals[2]}, {3, totals[3] - hidden_loss}}) {
+    const Int128 deficit = std::clamp<Int128>(-equity, 0, limit);
+    if (deficit > 0)
+      equity_share -= divide_ceiling(deficit * compute_recent_loss(market, position)[part], totals[part]);
     equity += deficit;
   }
   equity_share += divide_floor(equity * market.compute_maintenance_margin(position.size), margin.maintenance);
@@ -299,7 +309,8 @@ int64_t ExchangeModel::compute_bankruptcy_price(Account& account, MarketId id) c
 Int128 ExchangeModel::compute_unexplained_deficit(Account& account) const {
   Int128 deficit = -get_margin(account).equity;
   for (const auto& [id, position] : account.positions) {
-    for (const Int128 loss : compute_recent_loss(markets[id], position)) deficit -= loss;
+    const auto loss = compute_recent_loss(markets[id], position);
+    deficit -= loss[0] + loss[1] + loss[2];
   }
   return deficit;
 }

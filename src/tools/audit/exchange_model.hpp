@@ -94,6 +94,7 @@ struct Market : MarketRisk {
   Int128 premium_sum_ppb = 0;
   int64_t premium_count = 0;
   std::deque<std::pair<Height, int64_t>> replaced_marks{};  // Recent ones, each with the height that replaced it.
+  Height correction_end_height = 0;  // From which `replaced_marks` hold no mark that a pause kept.
 };
 
 struct ExchangeModel {
