@@ -8,6 +8,6 @@
 
 **Fix.** An order's creation time is never below that of the order before it.
 
-**Test.** `OrderStoreTest.CreationTimesRiseWithIds`, which was not run on release 0.4.0. The tester's script passes.
+**Test.** `OrderStoreTest.CreationTimesRiseWithIds`, which fails with the fix taken out. The tester's script passes.
 
 **Cost.** Another client's order can be dated later than its block.

@@ -8,6 +8,6 @@
 
 **Fix.** A failed change always has an `ORDER_TRADE_UPDATE`.
 
-**Test.** `OrderStoreTest.ReportsAFailedCancelOfAStop`, which was not run on release 0.4.0. The tester's script passes.
+**Test.** `OrderStoreTest.ReportsAFailedCancelOfAStop`, which fails with the fix taken out. The tester's script passes.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Each change of the current candle is written.
 
-**Test.** `MarketHistoryRecordsTest.RestoreTheOpenMinute`, which was not run on release 0.4.0. The tester's script passes.
+**Test.** `MarketHistoryRecordsTest.RestoreTheOpenMinute`, which fails with the fix taken out. The tester's script passes.
 
 **Cost.** Up to two small records per market and second.

@@ -8,7 +8,7 @@
 
 **Fix.** Those hours go to the next node.
 
-**Test.** `FundingBackfillTest.LeavesTheHoursBeforeANodesFirstBlockToAnotherNode`. It uses the new interface, so it was not
-run on release 0.4.0. The tester's script passes.
+**Test.** `FundingBackfillTest.LeavesTheHoursBeforeANodesFirstBlockToAnotherNode`. It fails with the fix taken out. The tester's
+script passes.
 
 **Cost.** One search per node, if all have pruned.

@@ -2,7 +2,7 @@
 
 Found by an independent tester (a model).
 
-The fix of G16 dropped every queued order at the start, although its `ActionSent` record could be the one that was lost. Such
-an order stays pending until the lost orders are checked, and keeps its id. Test:
-`OrderStoreTest.AQueuedOrderIsDroppedAfterACrashOnlyOnceItCannotExecute`. It was not run without the fix. Cost: its outcome
+The fix of G16 dropped every queued order at the start, although its `ActionSent` record could be the one that was lost. Such an
+order stays pending until the lost orders are checked, and keeps its id. Test:
+`OrderStoreTest.AQueuedOrderIsDroppedAfterACrashOnlyOnceItCannotExecute`. It fails with the fix taken out. Cost: its outcome
 waits 40 blocks.

@@ -10,6 +10,7 @@ the balance of its own block and the position of a later read, so the next fill'
 **Fix.** The gateway looks up its own action, and keeps each position as of the last update. Another client's unchanged leverage
 still gives that event, with true values, since the update does not tell it from a transfer.
 
-**Tests.** `OrderStoreTest.SettingTheSameLeverageIsNoMarginTransfer` and `AMarginTransferHasThePositionOfItsOwnBlock`.
+**Tests.** `OrderStoreTest.SettingTheSameLeverageIsNoMarginTransfer` and `AMarginTransferHasThePositionOfItsOwnBlock`. Both fail
+with the fix taken out.
 
 **Cost.** One position per market in the checkpoint.

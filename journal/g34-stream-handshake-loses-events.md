@@ -7,6 +7,6 @@ reply, read its orders, and miss a fill before the server's thread ran again.
 
 **Fix.** It subscribes before the reply, and its events wait for the socket.
 
-**Test.** `StreamHubTest.AStreamMissesNeitherAnEventNorACloseDuringItsHandshake`.
+**Test.** `StreamHubTest.AStreamMissesNeitherAnEventNorACloseDuringItsHandshake`. It fails with the fix taken out.
 
 **Cost.** One uncontended lock per event.

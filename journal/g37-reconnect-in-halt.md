@@ -7,5 +7,6 @@
 **Fix.** It counts only once no update is being fetched.
 
 **Test.** `tests/gateway/gateway_outage.test.js`, "a gateway that reconnects in a halt does not answer from before its outage".
+It fails with the fix taken out.
 
 **Cost.** After a long outage, reads get -1001 until blocks resume.

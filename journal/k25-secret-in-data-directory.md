@@ -8,6 +8,6 @@
 
 **Fix.** It is an error that says how to link the file by hand.
 
-**Test.** `ConfigTest.RefusesToKeepTheSecretInTheDataDirectory`, which was not run on release 0.4.0.
+**Test.** `ConfigTest.RefusesToKeepTheSecretInTheDataDirectory`, which fails with the fix taken out.
 
 **Cost.** Such an installation needs that step once.

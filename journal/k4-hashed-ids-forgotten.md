@@ -25,8 +25,9 @@ found none if orders after the gap had evicted them.
 that both the chain and the journal lack is new. So is a name that release 0.4.0 had already dropped from a journal that is
 still in use, once the chain has forgotten it. Refusing all names at each busy gateway's upgrade seemed worse.
 
-**Tests.** `tests/gateway/gateway_names.test.js` resends an order after 109,000 later ones, and then with a new journal. Also
-`OutageTest` (its last three), `UsedIdArchiveTest`, `ClientOrderIds.HashedIdsAreAlwaysAcceptedAndOnlyTheyEvictEachOther` and
+**Tests.** `tests/gateway/gateway_names.test.js` resends an order after 109,000 later ones, and then with a new journal. Without
+the kept ids, and without the chain's marker, the order was accepted again. Also `OutageTest` (its last three),
+`UsedIdArchiveTest`, `ClientOrderIds.HashedIdsAreAlwaysAcceptedAndOnlyTheyEvictEachOther` and
 `RandomIdsAreRefusedRatherThanForgotten`.
 
 **Cost.** Up to 20,480 hashed runs per account: 640 KiB of memory, and 320 KiB in a full account read. The gateway's disk grows

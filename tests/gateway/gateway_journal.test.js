@@ -148,26 +148,22 @@ test("a gateway that has seen no new block since its start neither confirms nor 
 
 test("an order does not execute after the change of leverage before it timed out in the queue", async () => {
   await stopProcess(await devnet.startGateway(2), "SIGKILL");
-  let replies;
   await runInHalt(async () => {
     const gateway = await devnet.startGateway(2);
-    // After a kill, such an order holds the queue until the gateway has seen a new block.
-    const blockingOrder = { ...BID, reduceOnly: true };
-    // An attempt fails if the change is sent, or if the batch may have reached the queue after the change left it.
-    await waitUntil("a change of leverage times out in the queue, before a batch", async () => {
-      const blocker = gateway.call("POST", "/fapi/v1/order", blockingOrder);
+    // An attempt fails if the change is sent, or if the order may have reached the queue after the change left it.
+    const reply = await waitUntil("a change of leverage times out in the queue, before an order", async () => {
+      // After a kill, such an order holds the queue until the gateway has seen a new block.
+      const blocker = gateway.call("POST", "/fapi/v1/order", { ...BID, reduceOnly: true });
       const change = gateway.call("POST", "/fapi/v1/leverage", { symbol: "BTCUSDC", leverage: 2 });
-      await sleep(3500);
-      const batchOrders = JSON.stringify([blockingOrder, BID]);
-      replies = gateway.call("POST", "/fapi/v1/batchOrders", { batchOrders, newOrderRespType: "RESULT" });
+      await sleep(2500);
+      const order = gateway.call("POST", "/fapi/v1/order", BID);
       const status = sleep(200).then(() => gateway.send("GET", "/tuvalo/v1/status"));
       const firstReply = await Promise.race([change, status]);
-      await blocker;
-      return (await change).code === -1001 && firstReply === (await status);
+      await Promise.all([blocker, order]);
+      return (await change).code === -1001 && firstReply === (await status) && order;
     });
+    assert.match(reply.msg, /The change of leverage or margin type before the order failed/);
   });
-  const [, order] = (await replies).data ?? (await replies);
-  assert.match(order.msg ?? "no error", /Nothing was sent/);
 });
 
 test("after a kill, a cancel does not end an order that was sent after it", async () => {

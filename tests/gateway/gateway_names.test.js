@@ -1,6 +1,7 @@
 // A client order id executes at most once, after both the chain and the gateway's list of orders have forgotten it.
 import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
+import { rm } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { after, before, test } from "node:test";
 
@@ -41,4 +42,19 @@ test("the name of a forgotten order stays taken, after a restart too", async () 
   gateway = await devnet.startGateway(0);
   assert.equal((await callUntilAnswered(gateway, "POST", "order", ENTRY)).code, -4116);
   assert.equal((await placeOrder(gateway, "unused")).status, "NEW");
+});
+
+test("a new journal sends no named order until the trader acknowledges that the chain has forgotten ids", async () => {
+  await stopProcess(gateway);
+  await rm(journalDirectory, { recursive: true });
+  gateway = await devnet.startGateway(0);
+  const reply = await waitUntil("the order is answered", async () => {
+    const body = await gateway.call("POST", "/fapi/v1/order", ENTRY);
+    return body.code !== -1001 && body;
+  });
+  assert.equal(reply.code, -1007);
+  assert.match(reply.msg, /acknowledgeOutage/);
+  assert.equal((await devnet.runTerminal(0, "positions")).positions[0].size, "0.010");
+  await gateway.call("POST", "/tuvalo/v1/acknowledgeOutage");
+  assert.equal((await placeOrder(gateway, "later")).status, "NEW");
 });

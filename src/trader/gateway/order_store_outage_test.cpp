@@ -1,13 +1,13 @@
 #include <gtest/gtest-spi.h>
 
+#include "exchange/id_runs.hpp"
 #include "gateway/order_store_testing.hpp"
 
 namespace tuvalo::gateway {
 namespace {
 
 using namespace store_testing;
-
-constexpr ClientOrderId forgotten_ids_marker = uint64_t{1} << 62;
+using exchange::forgotten_ids_marker;
 
 struct OutageTest : OrderStoreTest {
   void load_used_ids(const std::set<ClientOrderId>& ids) {

@@ -1,4 +1,5 @@
 // The ids that the chain has accepted for orders which the store lacks, and whether the store knows all of them.
+#include "exchange/id_runs.hpp"
 #include "exchange/limits.hpp"
 #include "gateway/order_store.hpp"
 
@@ -6,10 +7,10 @@ namespace tuvalo::gateway {
 namespace {
 
 using namespace protocol;
+using exchange::forgotten_ids_marker;
 
 // From it on, the chain forgets only derived ids, and then marks the account with forgotten_ids_marker.
 constexpr ProtocolVersion derived_id_window_version = 3;
-constexpr ClientOrderId forgotten_ids_marker = uint64_t{1} << 62;
 
 const UsedIdRun* find_run(const std::vector<UsedIdRun>& runs, ClientOrderId id) {
   const auto run = std::ranges::lower_bound(runs, id, {}, &UsedIdRun::second);

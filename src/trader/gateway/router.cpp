@@ -3,6 +3,13 @@
 #include "gateway/page_routes.hpp"
 
 namespace tuvalo::gateway {
+namespace {
+
+constexpr Duration height_report_lifetime = 30s;
+
+bool reports_height(std::string_view error) { return error.find("finalized height is") != std::string_view::npos; }
+
+}  // namespace
 
 Router::Router(Services services, TaskRunner& loop, const Clock& clock)
     : services_(services), loop_(loop), clock_(clock) {
@@ -20,6 +27,11 @@ const Route* Router::find_route(std::string_view name) const {
 
 void Router::set_connection_error(const Error& error) {
   const std::lock_guard lock(mutex_);
+  // In a halt, the errors of dead validators would otherwise hide the height and age that the others report.
+  if (reports_height(connection_error_) && !reports_height(error.message) &&
+      clock_.get_now() - connection_error_time_ < height_report_lifetime) {
+    return;
+  }
   connection_error_ = error.message;
   connection_error_time_ = clock_.get_now();
 }
@@ -27,7 +39,7 @@ void Router::set_connection_error(const Error& error) {
 std::string Router::describe_connection_error() {
   const std::lock_guard lock(mutex_);
   if (connection_error_.empty()) return "";
-  return fmt::format(" Its last error, {} ms ago: {}.", (clock_.get_now() - connection_error_time_) / 1ms,
+  return fmt::format(" A connection failed {} ms ago: {}.", (clock_.get_now() - connection_error_time_) / 1ms,
                      connection_error_);
 }
 
