@@ -14,13 +14,18 @@ A leader knew its parent's batches only if that was the last proposal that it ha
 
 ## Fix
 
-It finds them in the batch pool, from the final tips before the parent. A leader that lacks one of those batches, or has not seen
-that earlier block become final, still cannot rank them.
+The first fix found them in the batch pool, from the final tips before the parent. That left a leader that lacks one of those batches, or has not
+seen that earlier block become final.
+
+Now the leader also remembers certified blocks, fetches the missing batches, and does not propose without them. If its round fails and its next
+turn still builds on that parent, it proposes without those ranks, because batches that no leader can get must not halt the chain. So does a leader whose process is younger
+than the parent, which saw none of its orders arrive.
 
 ## Tests
 
-`Overload.DeferredOrdersKeepTheirRanksAcrossAFailedRound`, which fails without the fix.
+`DeferredOrders.KeepTheirRanksAcrossAFailedRound` and `KeepTheirRanksWhenTheLeaderLacksABatchOfItsParent`. Each fails without its fix. A first form of the second,
+which withheld batches for only 70 ms at a time, passed without the fix.
 
 ## Cost
 
-None.
+Such a leader proposes a round trip later, or loses its round.

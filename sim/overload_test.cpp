@@ -8,6 +8,7 @@
 #include "flow/grant.hpp"
 #include "protocol/supported_version.hpp"
 #include "sim/byzantine.hpp"
+#include "sim/cluster_testing.hpp"
 #include "sim/load_generator.hpp"
 #include "sim/processor_time.hpp"
 #include "transport/peer_transport.hpp"
@@ -428,9 +429,32 @@ TEST_F(Overload, KnownIssueK31AFaultyLaneFailsTheRoundsOfHonestLeaders) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_count, 0) << "K31: honest leaders' rounds failed", "K31: ");
 }
 
-TEST_F(Overload, DeferredOrdersKeepTheirRanksAcrossAFailedRound) {
-  limited_stage = Stage::execution;
-  start();
+class DeferredOrders : public Overload {
+ protected:
+  DeferredOrders() {
+    limited_stage = Stage::execution;
+    start();
+  }
+
+  // Returns the count of orders that the selected blocks inherit.
+  size_t check_inherited_ranks(bool (*is_selected)(const protocol::Block& block, const protocol::Block& parent)) {
+    size_t checked_count = 0;
+    protocol::BlockPtr parent;
+    for (protocol::Round round(1); round.value < 1'000; ++round) {
+      const protocol::BlockPtr block = cluster->checker.find_block(protocol::Epoch(1), round);
+      if (!block) continue;
+      if (parent) {
+        const size_t deferred_count = parent->payload.arrival_ranks.carried.count_orders(protocol::deferred_rank);
+        EXPECT_EQ(block->payload.arrival_ranks.inherited.count_orders(), deferred_count) << "round " << round.value;
+        checked_count += is_selected(*block, *parent) ? deferred_count : 0;
+      }
+      parent = block;
+    }
+    return checked_count;
+  }
+};
+
+TEST_F(DeferredOrders, KeepTheirRanksAcrossAFailedRound) {
   // Every fifth proposal is accepted everywhere and then gets no votes.
   for (const Host& host : cluster->hosts) {
     cluster->fabric.edit_conditions(host.id).filter = [](HostId, uint16_t server_port, net::SharedFrame frame) {
@@ -441,19 +465,23 @@ TEST_F(Overload, DeferredOrdersKeepTheirRanksAcrossAFailedRound) {
     };
   }
   offer_load(0.3, 10s);
-  size_t checked_count = 0;
-  protocol::BlockPtr parent;
-  for (protocol::Round round(1); round.value < 1'000; ++round) {
-    const protocol::BlockPtr block = cluster->checker.find_block(protocol::Epoch(1), round);
-    if (!block) continue;
-    if (parent) {
-      const size_t deferred_count = parent->payload.arrival_ranks.carried.count_orders(protocol::deferred_rank);
-      EXPECT_EQ(block->payload.arrival_ranks.inherited.count_orders(), deferred_count) << "round " << round.value;
-      checked_count += round != parent->round + 1 ? deferred_count : 0;
-    }
-    parent = block;
+  EXPECT_GT(
+      check_inherited_ranks([](const auto& block, const auto& parent) { return block.round != parent.round + 1; }), 0);
+}
+
+TEST_F(DeferredOrders, KeepTheirRanksWhenTheLeaderLacksABatchOfItsParent) {
+  // Validator 0 gets no batch for 250 ms of every 470.
+  for (const Host& host : cluster->hosts) {
+    cluster->fabric.edit_conditions(host.id).filter = [this](HostId receiver, uint16_t server_port,
+                                                             net::SharedFrame frame) {
+      const bool is_lost = receiver == 0 && cluster->scheduler.get_now().time_since_epoch() % 470ms < 250ms &&
+                           (holds_message<lanes::Message, lanes::BatchMessage>(*frame, server_port) ||
+                            holds_message<lanes::Message, lanes::BatchReply>(*frame, server_port));
+      return is_lost ? nullptr : frame;
+    };
   }
-  EXPECT_GT(checked_count, 0);
+  offer_load(0.3, 10s);
+  EXPECT_GT(check_inherited_ranks([](const auto& block, const auto& /*parent*/) { return block.proposer == 0; }), 0);
 }
 
 TEST_P(LimitedLinks, PausesAndADeadValidatorCauseNoRefusal) {

@@ -23,6 +23,7 @@ constexpr Duration batch_sealing_time = 700us;
 // The next leader carries a promised order that has been in no lane for this long, ahead of its cutoff.
 constexpr Duration carry_age = 25ms;
 constexpr Duration build_retry_interval = 4ms;
+constexpr size_t recent_block_count = 8;
 
 // Lanes fill during a halt. If leaders went on promising what they cannot carry, none would ever propose again.
 bool can_carry_orders(const lanes::LaneRoom& room) {
@@ -50,6 +51,7 @@ LeaderService::LeaderService(ValidatorContext& context, IngressService& ingress,
       verification_(verification),
       on_payload_(std::move(on_payload)),
       tracker_(finalized_height),
+      start_height_(finalized_height),
       finalized_height_(finalized_height) {}
 
 void LeaderService::set_keys(const execution::KeyRing& keys) {
@@ -66,6 +68,7 @@ void LeaderService::update_view(const consensus::Consensus& consensus) {
     slots = consensus.get_upcoming_leaders(schedule_slot_count);
   update_reservation(consensus, slots.empty() ? nullptr : &slots.front());
   update_schedule(consensus.get_committee(), slots);
+  if (recent_blocks_.empty()) add_chain_block(consensus.get_finalized_block());
   for (const protocol::BlockPtr& block : consensus.list_certified_blocks()) {
     if (!block->is_epoch_tail) add_chain_block(block);
   }
@@ -73,6 +76,8 @@ void LeaderService::update_view(const consensus::Consensus& consensus) {
 }
 
 void LeaderService::add_chain_block(const protocol::BlockPtr& block) {
+  recent_blocks_[block->height] = block;
+  if (recent_blocks_.size() > recent_block_count) recent_blocks_.erase(recent_blocks_.begin());
   if (!gap_scanner_.add_block(block))
     replaced_height_ = std::min(replaced_height_.value_or(block->height), block->height);
 }
@@ -159,8 +164,6 @@ void LeaderService::on_batch(const protocol::BatchPtr& batch) {
 void LeaderService::on_finalized(const protocol::BlockPtr& block, std::span<const protocol::BatchPtr> batches) {
   const protocol::Height height = block->height;
   add_chain_block(block);
-  finalized_tips_[height] = block->payload.lane_tips;
-  if (finalized_tips_.size() > 2) finalized_tips_.erase(finalized_tips_.begin());
   finalized_height_ = std::max(finalized_height_, height);
   tracker_.on_finalized(context_.clock.get_now(), height, batches);
 }
@@ -215,6 +218,7 @@ void LeaderService::try_build_payload() {
   // A promised order may be overtaken in a block that the ingress did not know of.
   if (replaced_height_ && *replaced_height_ <= promises::get_required_height(pending_->request.parent->height + 1))
     return pending_.reset();
+  if (!collect_parent(*pending_)) return;
   const PendingPayload pending = *std::exchange(pending_, std::nullopt);
   // This charges them to their payers. A miss found below is a lane's fault.
   carry_missing_orders(*cutoff_->time);
@@ -253,22 +257,35 @@ protocol::LaneTips LeaderService::select_tips(const PendingPayload& pending) {
       std::bind_front(&verification::WitnessPool::is_proposable, &verification_.get_witnesses()), is_timely);
 }
 
-std::optional<protocol::FullBlock> LeaderService::find_full_parent(const protocol::BlockPtr& parent) const {
-  if (last_accepted_ && last_accepted_->block->hash == parent->hash)
-    return protocol::FullBlock{parent, sort_batches(last_accepted_->batches, parent->height)};
-  // A failed round's proposal has been accepted since, or `parent` was certified without this validator.
-  const auto base_tips = finalized_tips_.find(parent->height - 1);
-  if (base_tips == finalized_tips_.end()) return std::nullopt;
-  return lanes_.get_lanes().find_full_block(base_tips->second, parent);
+protocol::BlockPtr LeaderService::find_parent(const protocol::Block& block) const {
+  const auto found = recent_blocks_.find(block.height - 1);
+  return found != recent_blocks_.end() && found->second->hash == block.get_parent_hash() ? found->second : nullptr;
+}
+
+bool LeaderService::collect_parent(PendingPayload& pending) {
+  const protocol::BlockPtr& parent = pending.request.parent;
+  if (pending.full_parent || parent->payload.arrival_ranks.carried.count_orders(protocol::deferred_rank) == 0)
+    return true;
+  std::optional<std::vector<protocol::BatchPtr>> batches;
+  if (last_accepted_ && last_accepted_->block->hash == parent->hash) {
+    batches = last_accepted_->batches;
+  } else if (const protocol::BlockPtr base = find_parent(*parent)) {
+    // A failed round's proposal has been accepted since, or `parent` was certified without this validator.
+    batches = lanes_.edit_lanes().collect_batches(context_.clock.get_now(), base->payload.lane_tips, *parent);
+  } else if (parent->height <= start_height_) {
+    // `parent` is older than this process, so none of its orders has an arrival time.
+    return true;
+  }
+  if (batches) pending.full_parent = {parent, sort_batches(*batches, parent->height)};
+  if (awaited_parent_.first != parent->hash) awaited_parent_ = {parent->hash, pending.slot};
+  // If no leader could get the batches, waiting again would halt the chain.
+  return batches || awaited_parent_.second != pending.slot;
 }
 
 protocol::ArrivalRanks LeaderService::rank_orders(const PendingPayload& pending, const protocol::LaneTips& tips) const {
   const protocol::BlockPtr& parent = pending.request.parent;
-  std::optional<protocol::FullBlock> full_parent;
-  if (parent->payload.arrival_ranks.carried.count_orders(protocol::deferred_rank) > 0)
-    full_parent = find_full_parent(parent);
   return tracker_.rank_orders(
-      pending.slot, *cutoff_->time, full_parent ? &*full_parent : nullptr,
+      pending.slot, *cutoff_->time, pending.full_parent ? &*pending.full_parent : nullptr,
       sort_batches(lanes_.get_lanes().find_batches(parent->payload.lane_tips, tips), parent->height + 1),
       pending.version);
 }

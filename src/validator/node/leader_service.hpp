@@ -44,6 +44,7 @@ class LeaderService {
     promises::Slot slot;
     consensus::BuildPayload request;
     protocol::ProtocolVersion version = 0;
+    std::optional<protocol::FullBlock> full_parent;
   };
 
   void add_chain_block(const protocol::BlockPtr& block);
@@ -57,8 +58,10 @@ class LeaderService {
   void request_build_at(Instant time);
   void try_build_payload();
   protocol::LaneTips select_tips(const PendingPayload& pending);
-  // Returns nothing while a batch of `parent` is missing.
-  std::optional<protocol::FullBlock> find_full_parent(const protocol::BlockPtr& parent) const;
+  // Null unless it is among the recent blocks.
+  protocol::BlockPtr find_parent(const protocol::Block& block) const;
+  // Fetches the batches of a parent that has deferred orders. Returns false while the proposal must wait for them.
+  bool collect_parent(PendingPayload& pending);
   protocol::ArrivalRanks rank_orders(const PendingPayload& pending, const protocol::LaneTips& tips) const;
   // How long `order_count` promised orders are awaited before this validator carries them.
   Duration compute_carry_wait(const promises::Slot& slot, size_t order_count) const;
@@ -90,8 +93,10 @@ class LeaderService {
   Instant build_timer_time_ = Instant::max();
   std::optional<PendingPayload> pending_;
   std::optional<lanes::AcceptPayload> last_accepted_;
+  protocol::Height start_height_;
   protocol::Height finalized_height_;
-  std::map<protocol::Height, protocol::LaneTips> finalized_tips_;  // of the last two heights
+  std::map<protocol::Height, protocol::BlockPtr> recent_blocks_;  // final or certified
+  std::pair<protocol::Hash, promises::Slot> awaited_parent_{};    // with the first slot that built on it
   bool is_network_busy_ = false;
   uint64_t carried_order_count_ = 0;
 };
