@@ -1,4 +1,4 @@
-# K13 (open): reads are one validator's word
+# K13: one validator decided a read, and could withhold a fill
 
 ## Found by
 
@@ -6,19 +6,38 @@ A model that read the documentation.
 
 ## How it showed
 
-A faulty validator can give false balances, positions and orders, and withhold a maker's fill until the account's next
+A faulty validator could give false balances, positions and orders, and withhold a maker's fill until the account's next
 update.
 
 ## Cause
 
-A result commits to its block's updates, but to no account state. Validators serve only their newest state, so the
-replies of several differ in height and marks, and cannot be compared.
+A result commits to its block's updates, but to no account state, and nothing marks the absence of an update.
 
 ## Fix
 
-None for a faulty validator; that needs a state commitment or reads at a given height, which was not attempted. A
-validator that only lags no longer decides a read ([C2](c2-stop-default.md), [C5](c5-stale-read.md)).
+Both SDKs accept a read once more than a third of stake has sent the same bytes, height included. Validators serve only
+their newest state, so the requests of a round leave together. After a disagreement the client asks more validators,
+and delays the requests to those that were behind. It keeps those offsets, and the validators that agreed, for the next
+read. Markets are confirmed too, since their units scale every size. Only they fall back to one validator when too little
+stake answers, so that a cancel can still be sent.
+
+Every 2 s the client gathers drop statements for each account, which name its latest update. It asks at the highest height
+that any validator has certified, because a faulty one could otherwise show old blocks as new. It also passes over a validator
+that closes a gap in short pages. No message changed, so this works against release 0.4.0.
+
+| Not built | Why |
+|---|---|
+| A state commitment, or reads at a given height | Release 0.4.0 has neither, so the comparison is needed anyway |
+| Comparing contents without the height | The gateway and `cancel-all` apply updates above that height, so a false one is a false state |
+| Rolling snapshots forward with verified updates | Margins depend on marks, which updates lack |
 
 ## Test
 
-`FaultyValidator.KnownIssueK13AForgedBalanceIsReturned`, expected to fail.
+`FaultyValidatorTest.*` at 4 and 22 validators, which replaces the expected failure, and
+`sdk/typescript/test/sdk-faulty-validator.test.js`.
+
+## Cost
+
+A read is transferred once per validator of a third of stake, and again after a disagreement. The first needs their handshakes.
+With two thirds of stake unreachable, an account cannot be read. A light client keeps connections to a third of stake, and
+costs each of them a signature every 2 s. The load generator's light clients turn that check off.

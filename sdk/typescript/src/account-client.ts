@@ -15,12 +15,17 @@ import { Session } from "./session.js";
 import type { SessionHandler } from "./session.js";
 import type { SigningPool } from "./signing-pool.js";
 import { SigningQueue } from "./signing-queue.js";
+import { UpdateChecker } from "./update-checker.js";
 import { notAuthorizedReason } from "./validator-link.js";
 import type { LinkContext, ValidatorLink } from "./validator-link.js";
+import { WitnessLinks } from "./witness-links.js";
 
 const requestTimeoutMs = 1000;
 const retryDelayMs = 50;
 const maxEmptyReplyCount = 10;
+// A validator that answers with short pages could keep the client behind for ever.
+const fullPageBlockCount = 32;
+const maxShortPageCount = 4;
 
 export interface AccountListener {
   onUpdate(update: AccountUpdate): void;
@@ -34,8 +39,10 @@ export class AccountClient implements SessionHandler {
   readonly session: Session;
   readonly queue: SigningQueue;
   readonly tracker: OrderTracker;
+  readonly witnesses: WitnessLinks;
   private readonly sender: OrderSender;
   private readonly dropProver: DropProver;
+  private readonly updateChecker: UpdateChecker;
   private readonly refusingValidators = new Set<number>();
   private readonly validatorsWithoutUpdates = new Set<number>();
   private hasDeliveredHeight: boolean;
@@ -56,7 +63,17 @@ export class AccountClient implements SessionHandler {
     );
     this.queue = new SigningQueue(context, this.session, pool, this.tracker.stream, (orders) => this.addOrders(orders));
     this.hasDeliveredHeight = resumeAfter !== undefined;
-    this.dropProver = new DropProver(context, (cause, validator) => listener.onFailure(cause, validator));
+    this.witnesses = new WitnessLinks(context);
+    this.dropProver = new DropProver(context, this.witnesses, (cause, validator) =>
+      listener.onFailure(cause, validator),
+    );
+    this.updateChecker = new UpdateChecker(
+      context.verifier,
+      this.session,
+      this.tracker,
+      this.witnesses,
+      this.dropProver,
+    );
     this.sender = new OrderSender(context, this.session, this.tracker, promisePath, {
       onMessage: (message, leader) => {
         this.session.onLeaderReply(leader);
@@ -71,7 +88,7 @@ export class AccountClient implements SessionHandler {
   stop(reason: string): void {
     this.session.stop();
     this.sender.close();
-    this.dropProver.close();
+    this.witnesses.close();
     this.queue.discardOrders(reason);
     this.tracker.abandonOrders(reason);
   }
@@ -106,6 +123,7 @@ export class AccountClient implements SessionHandler {
     }
     if (!this.isProvingDrop && !this.tracker.hasGap && this.tracker.hasOrderExpiredAt(head.height))
       void this.proveDrop();
+    if (link !== undefined) this.updateChecker.onTick();
     this.sender.onTick();
     this.queue.scheduleSigning();
     this.listener.onTick();
@@ -113,6 +131,10 @@ export class AccountClient implements SessionHandler {
 
   hasUnresolvedOrders(): boolean {
     return this.tracker.unresolvedCount > 0;
+  }
+
+  isWitnessSending(): boolean {
+    return this.witnesses.isReceiving;
   }
 
   probeLeaders(): void {
@@ -184,12 +206,16 @@ export class AccountClient implements SessionHandler {
     this.isFetchingUpdates = true;
     this.mayMissUpdates = false;
     try {
-      for (let emptyReplyCount = 0; ;) {
+      for (let emptyReplyCount = 0, shortPageCount = 0; ;) {
         const after = this.tracker.deliveredHeight;
         const request = { kind: "updatesRequest", account: this.context.signer.accountId, after } as const;
         const reply = await link.requestReply(request, "updatesReply", this.session.scaleTimeout(requestTimeoutMs));
         for (const proven of reply.blocks) this.handleUpdates(proven);
-        if (reply.blocks.length > 0 && this.tracker.deliveredHeight > after) continue;
+        if (reply.blocks.length > 0 && this.tracker.deliveredHeight > after) {
+          const isShort = reply.blocks.length < fullPageBlockCount && this.tracker.hasGap;
+          if (isShort && ++shortPageCount === maxShortPageCount) throw new Error("the pages of updates are short");
+          continue;
+        }
         if (!this.tracker.hasGap && reply.failure !== "unavailable") break;
         if (++emptyReplyCount === maxEmptyReplyCount) this.reportMissingUpdates(after);
         await sleep(retryDelayMs);
@@ -216,9 +242,9 @@ export class AccountClient implements SessionHandler {
     this.isProvingDrop = true;
     const { height } = this.session.head;
     const timeoutMs = this.session.scaleTimeout(requestTimeoutMs);
-    const updateHeight = await this.dropProver.proveLatestUpdate(height, this.tracker.deliveredHeight, timeoutMs);
-    if (updateHeight === undefined) await sleep(retryDelayMs);
-    else this.tracker.addDropProof(height, updateHeight);
+    const proof = await this.dropProver.proveLatestUpdate(height, this.tracker.deliveredHeight, timeoutMs);
+    if (proof === undefined) await sleep(retryDelayMs);
+    else this.tracker.addDropProof(height, proof.updateHeight);
     this.isProvingDrop = false;
   }
 }

@@ -3,47 +3,46 @@ import { equalBytes } from "@noble/curves/utils.js";
 
 import { toError, VerificationError } from "./errors.js";
 import type { ValidatorInfo } from "./schema/chain.js";
-import { checkLogin, ValidatorLink } from "./validator-link.js";
 import type { LinkContext } from "./validator-link.js";
+import type { WitnessLinks } from "./witness-links.js";
 
 export class DropProver {
-  // Kept for the next drop, until the validator closes an idle one or ends its login.
-  private readonly links = new Map<number, { link: ValidatorLink; ready: Promise<void> }>();
-
   constructor(
     private readonly context: LinkContext,
+    private readonly witnesses: WitnessLinks,
     private readonly onForgery: (cause: Error, validator: number) => void,
   ) {}
 
   /**
    * Returns the height of the account's latest update up to `height`, as soon as more than a third of stake has signed
-   * the same one, or nothing if too few validators answer. Every height up to `deliveredHeight` counts as the same.
+   * the same one, or nothing if too few `validators` answer. Every height up to `deliveredHeight` counts as the same.
    */
-  proveLatestUpdate(height: bigint, deliveredHeight: bigint, timeoutMs: number): Promise<bigint | undefined> {
+  proveLatestUpdate(
+    height: bigint,
+    deliveredHeight: bigint,
+    timeoutMs: number,
+    validators = this.context.verifier.getCommittee().validators,
+  ): Promise<{ updateHeight: bigint; signers: ReadonlySet<number> } | undefined> {
     const committee = this.context.verifier.getCommittee();
     const signersByHeight = new Map<bigint, Set<number>>();
     return new Promise((resolve) => {
-      const requests = committee.validators.map(async (validator) => {
+      const requests = validators.map(async (validator) => {
         const stated = await this.requestStatement(validator, committee.epoch, height, timeoutMs);
         if (stated === undefined) return;
         const updateHeight = stated > deliveredHeight ? stated : deliveredHeight;
         const signers = (signersByHeight.get(updateHeight) ?? new Set<number>()).add(validator.index);
         signersByHeight.set(updateHeight, signers);
-        if (committee.exceedsThirds(signers, 1)) resolve(updateHeight);
+        if (committee.exceedsThirds(signers, 1)) resolve({ updateHeight, signers });
       });
       void Promise.all(requests).then(() => resolve(undefined));
     });
   }
 
-  close(): void {
-    for (const { link } of this.links.values()) link.close();
-  }
-
   private async requestStatement(validator: ValidatorInfo, epoch: number, height: bigint, timeoutMs: number) {
     const { verifier, signer } = this.context;
-    const { link, ready } = this.getLink(validator, timeoutMs);
+    const { link, settled } = this.witnesses.getWitness(validator, timeoutMs);
     try {
-      await ready;
+      await settled;
       const requestId = link.allocateRequestId();
       const request = { kind: "dropRequest", requestId, epoch, height, accounts: [signer.accountId] } as const;
       const { statement, signature } = await link.requestReply(request, "dropReply", timeoutMs);
@@ -59,17 +58,5 @@ export class DropProver {
       if (error instanceof VerificationError) this.onForgery(error, validator.index);
       return undefined;
     }
-  }
-
-  private getLink(validator: ValidatorInfo, timeoutMs: number) {
-    let entry = this.links.get(validator.index);
-    if (entry === undefined || entry.link.isClosed) {
-      const link = new ValidatorLink(this.context, checkLogin);
-      const ready = link
-        .open(validator.addresses.client, validator.tlsKey, timeoutMs)
-        .then(() => link.logIn(timeoutMs));
-      this.links.set(validator.index, (entry = { link, ready }));
-    }
-    return entry;
   }
 }

@@ -42,6 +42,8 @@ export interface SessionHandler {
   onFailure(cause: Error, validator: number | undefined): void;
   onTick(): void;
   hasUnresolvedOrders(): boolean;
+  /** Whether a long reply is arriving from another validator, and so may fill the network link. */
+  isWitnessSending(): boolean;
   probeLeaders(): void;
   /** Whether orders go straight to the leaders, which works without a link too. */
   usesDirectPath(): boolean;
@@ -271,7 +273,7 @@ export class Session {
   private handleTick(): void {
     this.activeTimeMs += tickMs;
     this.timeoutFactor = Math.max(1, this.timeoutFactor * 0.5 ** (tickMs / timeoutFactorHalfLifeMs));
-    if (this.link?.isReceiving === true) this.restartTimeouts();
+    if (this.link?.isReceiving === true || this.handler.isWitnessSending()) this.restartTimeouts();
     if (this.link !== undefined) this.checkLink(this.link);
     this.handler.onTick();
   }

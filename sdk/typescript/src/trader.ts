@@ -1,4 +1,4 @@
-// The SDK's interface for one account. Everything that it reports is verified from the chain id, except the two reads.
+// The SDK's interface for one account. Everything that it reports is verified from the chain id.
 import { EventEmitter } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -15,18 +15,14 @@ import { promisePaths } from "./order-sender.js";
 import type { PromisePath } from "./order-sender.js";
 import { Order } from "./order.js";
 import type { OrderHandle } from "./order.js";
+import { RequestOffsets } from "./request-offsets.js";
 import type { Genesis } from "./schema/chain.js";
-import { ActionBody } from "./schema/trading.js";
-import type {
-  AccountOperation,
-  AccountSnapshot,
-  AccountUpdate,
-  MarketsSnapshot,
-  PlaceOrder,
-  TradingAction,
-} from "./schema/trading.js";
+import { AccountSnapshot, ActionBody, MarketsSnapshot } from "./schema/trading.js";
+import type { AccountOperation, AccountUpdate, PlaceOrder, TradingAction } from "./schema/trading.js";
 import { SigningPool } from "./signing-pool.js";
 import type { QueuedOrder } from "./signing-queue.js";
+import { SnapshotRead } from "./snapshot-read.js";
+import type { ReadContext, ReadQuery } from "./snapshot-read.js";
 import { openTlsTransport, parseAddress } from "./transport.js";
 import type { OpenTransport } from "./transport.js";
 import type { LinkContext, ValidatorLink } from "./validator-link.js";
@@ -121,12 +117,12 @@ export class Trader extends EventEmitter<TraderEvents> {
   private readonly context: LinkContext;
   private readonly pool: SigningPool;
   private readonly client: AccountClient;
+  private readonly readContext: ReadContext;
   private closeReason: string | undefined;
   private lastFailure = "no validator has answered";
   private reportedState: TraderStatus["state"] = "connecting";
   /** Verified and not yet emitted, in height order. */
   private readonly pendingUpdates: AccountUpdate[] = [];
-  private lastReadHeight = 0n;
 
   /** Creates a trader that is not connected, so that listeners can be added first. */
   constructor(private readonly options: TraderOptions) {
@@ -159,6 +155,9 @@ export class Trader extends EventEmitter<TraderEvents> {
       onFatalError: (reason) => this.close(reason),
       onTick: () => this.reportState(),
     });
+    const { session, witnesses } = this.client;
+    const offsets = new RequestOffsets();
+    this.readContext = { verifier, session, witnesses, offsets, lastConfirmers: undefined, lastReadHeight: 0n };
   }
 
   /** Call it once. Resolves when the account is logged in. If it rejects, the trader is closed. */
@@ -245,7 +244,7 @@ export class Trader extends EventEmitter<TraderEvents> {
     return this.enqueueAction({ kind: "register", ...keys, possessionProof }, { expiryBlocks });
   }
 
-  /** One validator's word: no proof covers it. */
+  /** More than a third of stake has given this answer. */
   readAccount(): Promise<AccountSnapshot> {
     return this.requestAccount("accountRequest");
   }
@@ -255,17 +254,26 @@ export class Trader extends EventEmitter<TraderEvents> {
     return this.requestAccount("accountSummaryRequest");
   }
 
-  /** One validator's word: no proof covers it. A market's id is its index. */
+  /**
+   * Like `readAccount`, except that one validator's answer is taken after 1 s if the chain is stalled or too little
+   * stake answers. A market's id is its index.
+   */
   readMarkets(): Promise<MarketsSnapshot> {
-    return this.readSnapshot("markets", (link, timeoutMs) =>
-      link.requestReply({ kind: "marketsRequest", requestId: link.allocateRequestId() }, "marketsReply", timeoutMs),
-    );
+    return this.readSnapshot({
+      subject: "markets",
+      codec: MarketsSnapshot,
+      sendRequest: (link, timeoutMs) =>
+        link.requestReply({ kind: "marketsRequest", requestId: link.allocateRequestId() }, "marketsReply", timeoutMs),
+    });
   }
 
   private requestAccount(kind: "accountRequest" | "accountSummaryRequest"): Promise<AccountSnapshot> {
-    return this.readSnapshot("account", (link, timeoutMs) => {
-      const request = { kind, requestId: link.allocateRequestId(), account: this.context.signer.accountId };
-      return link.requestReply(request, "accountReply", timeoutMs);
+    const account = this.context.signer.accountId;
+    return this.readSnapshot({
+      subject: "account",
+      codec: AccountSnapshot,
+      sendRequest: (link, timeoutMs) =>
+        link.requestReply({ kind, requestId: link.allocateRequestId(), account }, "accountReply", timeoutMs),
     });
   }
 
@@ -295,40 +303,23 @@ export class Trader extends EventEmitter<TraderEvents> {
   }
 
   /** Never returns state from below a height that this trader has reported or was resumed from. */
-  private async readSnapshot<T extends { height: bigint }>(
-    subject: string,
-    request: (link: ValidatorLink, timeoutMs: number) => Promise<{ result: { snapshot: T } | { reason: string } }>,
-  ): Promise<T> {
-    const timeoutMs = this.options.timeoutMs ?? defaultTimeoutMs;
-    const deadlineMs = performance.now() + timeoutMs;
-    const stallDeadlineMs = performance.now() + Math.min(timeoutMs, defaultTimeoutMs) / 2;
+  private async readSnapshot<T extends { height: bigint }>(query: ReadQuery<T>): Promise<T> {
+    const stallDeadlineMs = performance.now() + Math.min(this.options.timeoutMs ?? Infinity, defaultTimeoutMs) / 2;
     const { session, tracker } = this.client;
-    let minHeight: bigint | undefined;
-    const readOnce = () =>
-      this.useLink(`reading the ${subject}`, async (link) => {
-        // In a halt, too few validators may be left to show it.
-        if (!session.isSynchronized && !(link.isStalled && performance.now() > stallDeadlineMs))
-          await this.retryWithNewStatus(link, "the validator has shown no new block");
-        minHeight ??= getMaxHeight(session.head.height, tracker.deliveredHeight, this.lastReadHeight);
-        const validatorHeight = link.height;
-        const { result } = await request(link, session.scaleTimeout(1000));
-        if ("reason" in result && result.reason === "unavailable") throw new Error("the state is unavailable");
-        if ("reason" in result && result.reason === "over_quota") return result;
-        const height = "reason" in result ? validatorHeight : result.snapshot.height;
-        if (height >= minHeight) return result;
-        return this.retryWithNewStatus(
-          link,
-          `the validator is at height ${height}, below the known height ${minHeight}`,
-        );
-      });
-    let result = await readOnce();
-    // The validator holds each of these reads for a while before it refuses it.
-    while ("reason" in result && result.reason === "over_quota" && performance.now() < deadlineMs)
-      result = await readOnce();
-    if ("reason" in result) throw new Error(`cannot read the ${subject}: ${result.reason}`);
-    // The snapshot's height is unproven, so an implausible one must not block later reads.
-    if (result.snapshot.height <= session.head.height + BigInt(maxExpiryBlocks))
-      this.lastReadHeight = getMaxHeight(this.lastReadHeight, result.snapshot.height);
+    let read: SnapshotRead<T> | undefined;
+    const runRound = async (link: ValidatorLink) => {
+      // In a halt, too few validators may be left to show it.
+      if (!session.isSynchronized && !(link.isStalled && performance.now() > stallDeadlineMs))
+        await this.retryWithNewStatus(link, "the validator has shown no new block");
+      const minHeight = getMaxHeight(session.head.height, tracker.deliveredHeight, this.readContext.lastReadHeight);
+      read ??= new SnapshotRead(this.readContext, query, minHeight);
+      const answer = await read.runRound();
+      if (answer !== undefined) return answer;
+      if (read.isOverQuota) throw new Error("over_quota");
+      throw new Error(`more than a third of stake did not confirm an answer at height ${read.minHeight} or above`);
+    };
+    const result = await this.useLink(`reading the ${query.subject}`, runRound, () => read?.transferMs ?? 0);
+    if ("reason" in result) throw new Error(`cannot read the ${query.subject}: ${result.reason}`);
     return result.snapshot;
   }
 
@@ -340,10 +331,14 @@ export class Trader extends EventEmitter<TraderEvents> {
   }
 
   /** Calls `use` with the current link, and again after each failure, until `timeoutMs` has passed. */
-  private async useLink<T>(activity: string, use: (link: ValidatorLink) => Promise<T>): Promise<T> {
+  private async useLink<T>(
+    activity: string,
+    use: (link: ValidatorLink) => Promise<T>,
+    getExtensionMs = () => 0,
+  ): Promise<T> {
     const timeoutMs = this.options.timeoutMs ?? defaultTimeoutMs;
     const deadlineMs = performance.now() + timeoutMs;
-    while (performance.now() < deadlineMs) {
+    while (performance.now() < deadlineMs + getExtensionMs()) {
       if (this.closeReason !== undefined) throw new Error(this.closeReason);
       const { link } = this.client.session;
       try {

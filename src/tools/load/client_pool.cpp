@@ -59,6 +59,8 @@ Result<> ClientPool::connect(const devnet::Devnet& devnet, std::span<const uint6
     options.promise_path = planned.is_light ? client::PromisePath::light : client::PromisePath::direct;
     if (planned.is_light) {
       options.shared_activity = shared_activity;
+      // The check would multiply the planned number of connections.
+      options.update_check_interval.reset();
     } else {
       // A verifier caches checked signatures, which clients in separate processes could not share.
       options.verifier = TUVALO_TRY(client::ChainVerifier::create(devnet.genesis));

@@ -59,9 +59,10 @@ class Client {
   // validators have shown that the chain is halted. The state is then `stalled`. It has no timeout.
   virtual void synchronize(std::function<void()> on_synchronized) = 0;
 
-  // These are one validator's word, at a height no lower than the client's when the call was made, than an earlier
-  // read's, or than any AccountOptions::resume_after. A read moves along with the client, and fails after 5 s
-  // unless a reply is arriving.
+  // More than a third of stake has given each answer, at one height no lower than the client's when the call was made,
+  // than an earlier read's, or than any AccountOptions::resume_after. A read fails after 5 s unless a reply is
+  // arriving. Only the markets are taken from one validator, after 1 s, if the chain is stalled or too little stake
+  // answers.
   virtual void read_account(const protocol::AccountId& account,
                             std::function<void(Result<protocol::AccountSnapshot>)> on_read) = 0;
   // The same without AccountView::open_orders: use it for balances and positions.

@@ -162,7 +162,10 @@ TEST(DistantClient, StaysWithItsValidator) {
   EXPECT_THAT(trader.errors, IsEmpty());
 }
 
-TEST_F(ClientTest, IdleClientSendsLittleAndStillKnowsTheHeight) {
+TEST(ClientWithoutUpdateChecks, SendsLittleWhileIdleAndStillKnowsTheHeight) {
+  ScriptedChain chain{7};
+  TestClient trader(chain, 1, nullptr, nullptr, PromisePath::automatic, std::nullopt);
+  trader.add_account({make_test_key(0)});
   const size_t frame_count = chain.loop.frame_count;
   for (int step = 0; step < 100; ++step) {
     chain.loop.run_for(97ms);
@@ -172,6 +175,14 @@ TEST_F(ClientTest, IdleClientSendsLittleAndStillKnowsTheHeight) {
     EXPECT_EQ(trader.client->get_status().state, ClientState::live);
   }
   EXPECT_LE(chain.loop.frame_count - frame_count, 20);
+}
+
+TEST_F(ClientTest, AnIdleClientsUpdateChecksAskOnlyAThirdOfStake) {
+  chain.loop.run_for(2500ms);
+  const size_t frame_count = chain.loop.frame_count;
+  chain.loop.run_for(10s);
+  // Ten probes, and five checks with two requests to each of three validators.
+  EXPECT_LE(chain.loop.frame_count - frame_count, 2 * (10 + 5 * 2 * 3));
 }
 
 TEST_F(ClientTest, KeepsItsHeightCurrentWhileOnlyOtherRepliesFlow) {

@@ -30,14 +30,16 @@ struct TestClient final : Listener {
   // Connects to validator 0, knowing only the chain id and that address.
   explicit TestClient(ScriptedChain& test_chain, uint64_t seed = 1, WorkerPool* signing_pool = nullptr,
                       std::shared_ptr<SharedActivity> shared_activity = nullptr,
-                      PromisePath promise_path = PromisePath::automatic)
+                      PromisePath promise_path = PromisePath::automatic,
+                      std::optional<Duration> update_check_interval = ClientOptions().update_check_interval)
       : chain(test_chain), random(seed) {
     const ClientOptions options{.verifier = std::make_shared<ChainVerifier>(chain.chain_id),
                                 .seeds = {{"127.0.0.1", ScriptedChain::get_port(0)}},
                                 .preferred_validator = 0,
                                 .signing_pool = signing_pool,
                                 .shared_activity = std::move(shared_activity),
-                                .promise_path = promise_path};
+                                .promise_path = promise_path,
+                                .update_check_interval = update_check_interval};
     client = start_client(options, {chain.loop, chain.loop, random, *this}).value();
   }
 

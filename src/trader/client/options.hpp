@@ -27,7 +27,7 @@ struct Timeouts {
 };
 
 // How a client gets its pre-confirmations. A `direct` one connects to every validator and asks the next leaders itself,
-// in one round trip. A `light` one keeps one connection, and its validator asks for it, in two. An `automatic` one is
+// in one round trip. A `light` one has its own validator ask for it, in two. An `automatic` one is
 // direct while it sends 20 orders a second or more.
 TUVALO_NAMED_ENUM(PromisePath, automatic, direct, light)
 
@@ -47,6 +47,9 @@ struct ClientOptions {
   // then notices the failure of its own connection alone only after up to 10 s. See journal/many-connections.md.
   std::shared_ptr<SharedActivity> shared_activity{};
   PromisePath promise_path = PromisePath::automatic;
+  // How often more than a third of stake is asked whether the client's validator withholds an update. Without a value a
+  // light client that does not read needs one connection only, and notices that at the account's next update or expired order.
+  std::optional<Duration> update_check_interval = 2s;
 };
 
 struct ResumedAction {

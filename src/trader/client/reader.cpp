@@ -1,9 +1,19 @@
 #include "client/reader.hpp"
 
+#include <ranges>
+
 namespace tuvalo::client {
+
+using protocol::ValidatorIndex;
 
 constexpr Duration read_timeout = 5s;
 constexpr Duration retry_delay = 20ms;
+// More validators are asked once a handshake or a reply has taken this much longer than its round trips. For replies
+// it doubles with each round, up to `max_backoff_exponent` times.
+constexpr Duration hedge_delay = 100ms;
+constexpr size_t max_backoff_exponent = 3;
+constexpr int64_t handshake_round_trip_count = 4;
+constexpr Duration markets_confirmation_timeout = 1s;
 // A reply that was abandoned in transit has this long to start arriving from the next validator.
 constexpr Duration transfer_retry_timeout = 2s;
 // The rest wait in the client, so that the validator's own limit is not reached.
@@ -11,21 +21,131 @@ constexpr size_t max_outstanding_count = 32;
 
 void Reader::read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
                           Handler<protocol::AccountSnapshot> on_read) {
-  add({.account = account, .on_read = std::move(on_read), .detail = detail});
+  add({account, std::move(on_read), detail});
 }
 
 void Reader::read_markets(Handler<protocol::MarketsSnapshot> on_read) { add({std::nullopt, std::move(on_read)}); }
 
 void Reader::add(Read read) {
   read.min_height = std::max(context_.get_known_height(), last_read_height_);
-  read.deadline = context_.get_now() + read_timeout;
+  read.start_time = context_.get_now();
+  read.deadline = read.start_time + read_timeout;
   reads_.emplace(++last_request_id_, std::move(read));
 }
 
-Instant Reader::get_next_deadline() const { return is_busy() ? poll_time_ + retry_delay : Instant::max(); }
+bool Reader::is_receiving() const {
+  return is_busy() && std::ranges::any_of(reads_.begin()->second.requests, [](const auto& entry) {
+           const LinkPtr link = entry.second.link.lock();
+           return link && link->poll_transfer();
+         });
+}
 
-void Reader::on_new_link() {
-  for (auto& [request_id, read] : reads_) read.next_request_time = {};
+bool Reader::has_honest_validator(const Validators& validators) const {
+  const protocol::CommitteePtr committee = context_.get_verifier().get_latest_committee();
+  protocol::Stake stake;
+  for (const ValidatorIndex validator : validators) stake += committee->get_stake(validator);
+  return committee->is_reached(protocol::Threshold::one_honest, stake);
+}
+
+// A program needs the markets to send a cancel or to report a halt, also when too little stake is left to confirm them.
+bool Reader::accepts_primary_alone(const Read& read) const {
+  const Instant now = context_.get_now();
+  const Duration timeout = markets_confirmation_timeout + 2 * handshake_round_trip_count * round_trip_;
+  if (read.account || now - read.start_time < timeout) return false;
+  return !has_honest_validator(read.voters) || context_.head.is_stalled(now, context_.options.timeouts.stall);
+}
+
+void Reader::poll(Duration reply_timeout) {
+  if (!is_busy()) return;
+  const Instant now = context_.get_now();
+  next_poll_time_ = now + retry_delay;
+  if (is_receiving()) {
+    for (auto& [request_id, read] : reads_) {
+      read.deadline = std::max(read.deadline, now + transfer_retry_timeout);
+      // The round's other replies get twice as long as its first, so one that never ends cannot hold it.
+      if (read.samples.empty())
+        read.round_deadline = std::max(read.round_deadline, now + (now - read.round_start_time));
+    }
+  }
+  while (is_busy() && now >= reads_.begin()->second.deadline) {
+    fail(reads_.begin()->first, make_timeout_error(reads_.begin()->second));
+  }
+  const Link* primary = connector_.get_primary();
+  if (primary == nullptr) return;
+  round_trip_ = primary->get_round_trip();
+  size_t count = 0;
+  for (auto entry = reads_.begin(); entry != reads_.end() && count < max_outstanding_count; ++count) {
+    auto& [request_id, read] = *entry++;
+    if (read.account && !context_.find_account_index(*read.account)) {
+      fail(request_id, {fmt::format("account {} was not added to this client", to_hex(*read.account))});
+      continue;
+    }
+    std::erase_if(read.requests, [](const auto& request) { return request.second.link.expired(); });
+    if (has_round_ended(read)) start_round(read, reply_timeout);
+    for (auto& [validator, request] : read.requests) {
+      if (now >= request.send_time) {
+        request.send_time = Instant::max();
+        send_request(*request.link.lock(), request_id, read);
+      }
+      next_poll_time_ = std::min(next_poll_time_, request.send_time);
+    }
+  }
+}
+
+bool Reader::has_round_ended(const Read& read) const {
+  const Instant now = context_.get_now();
+  if (read.round_number == 0 || now >= read.round_deadline) return true;
+  const auto is_of_round = [&](const auto& entry) { return entry.second.round_number == read.round_number; };
+  return now - read.round_start_time >= retry_delay && std::ranges::none_of(read.requests, is_of_round);
+}
+
+// The first round asks as little stake as can confirm, and later ones 2, 6, 14, ... more validators. Returns no request
+// while too few links are ready, because replies agree only if they are asked for together.
+std::map<ValidatorIndex, Reader::Request> Reader::choose_requests(const Read& read, Duration reply_timeout) {
+  std::vector<protocol::ValidatorInfo> targets = links_.get_targets();
+  std::ranges::stable_partition(targets, [&](const auto& target) { return last_confirmers_.contains(target.index); });
+  const bool awaits_handshakes =
+      context_.get_now() - read.start_time < hedge_delay + handshake_round_trip_count * round_trip_;
+  size_t extra_count = (size_t{2} << std::min<size_t>(read.round_number, std::bit_width(targets.size()))) - 2;
+  std::map<ValidatorIndex, Request> requests;
+  Validators ready;
+  Validators expected;
+  for (const protocol::ValidatorInfo& target : targets) {
+    if (read.requests.contains(target.index)) continue;
+    if (has_honest_validator(expected) && extra_count-- == 0) break;
+    Link* link = links_.find_ready_link(target, reply_timeout);
+    if (link != nullptr || (awaits_handshakes && !links_.is_unreachable(target.index))) expected.insert(target.index);
+    if (link == nullptr) continue;
+    ready.insert(target.index);
+    requests[target.index] = {link->weak_from_this(), offsets_.get_offset(target.index), read.round_number + 1};
+  }
+  if (!has_honest_validator(ready) && !accepts_primary_alone(read)) requests.clear();
+  return requests;
+}
+
+void Reader::start_round(Read& read, Duration reply_timeout) {
+  const std::chrono::milliseconds block_interval(context_.get_verifier().get_genesis()->block_interval_ms);
+  offsets_.adjust_offsets(std::exchange(read.samples, {}), block_interval);
+  std::map<ValidatorIndex, Request> requests = choose_requests(read, reply_timeout);
+  if (requests.empty()) return;
+  const auto [min_offset, max_offset] =
+      std::ranges::minmax(requests | std::views::values | std::views::transform(&Request::offset));
+  const Instant now = read.round_start_time = context_.get_now();
+  for (auto& [validator, request] : requests) request.send_time = now + (request.offset - min_offset);
+  const int64_t backoff_factor = int64_t{1} << std::min(read.round_number++, max_backoff_exponent);
+  read.round_deadline = now + (max_offset - min_offset) + 2 * round_trip_ + backoff_factor * hedge_delay;
+  read.requests.merge(requests);
+}
+
+void Reader::send_request(Link& link, uint64_t request_id, const Read& read) const {
+  if (!read.account) return link.send(protocol::MarketsRequest{request_id});
+  const AccountIndex account = *context_.find_account_index(*read.account);
+  link.log_in({&account, 1});
+  if (read.detail == protocol::AccountDetail::summary) {
+    link.send(protocol::AccountSummaryRequest{request_id, *read.account});
+  } else {
+    link.send(protocol::AccountRequest{request_id, *read.account});
+  }
 }
 
 Error Reader::make_timeout_error(const Read& read) const {
@@ -35,39 +155,12 @@ Error Reader::make_timeout_error(const Read& read) const {
                     "without the open orders",
                     read_timeout / 1s)};
   }
-  return {fmt::format(
-      "no validator answered the read within {} s at height {} or above; the last verified height is {}, with age {} "
-      "ms",
-      read_timeout / 1s, read.min_height, context_.head.get_height(), context_.head.get_age(poll_time_) / 1ms)};
-}
-
-void Reader::poll(Link* link) {
-  const Instant now = poll_time_ = context_.get_now();
-  if (is_busy() && link != nullptr && link->poll_transfer()) {
-    for (auto& [request_id, read] : reads_) read.deadline = std::max(read.deadline, now + transfer_retry_timeout);
-  }
-  while (is_busy() && now >= reads_.begin()->second.deadline) {
-    fail(reads_.begin()->first, make_timeout_error(reads_.begin()->second));
-  }
-  if (link == nullptr) return;
-  size_t count = 0;
-  for (auto entry = reads_.begin(); entry != reads_.end() && count < max_outstanding_count; ++count) {
-    auto& [request_id, read] = *entry++;
-    if (now < read.next_request_time) continue;
-    read.next_request_time = Instant::max();
-    if (!read.account) {
-      link->send(protocol::MarketsRequest{request_id});
-    } else if (const std::optional<AccountIndex> account = context_.find_account_index(*read.account)) {
-      link->log_in({&*account, 1});
-      if (read.detail == protocol::AccountDetail::summary) {
-        link->send(protocol::AccountSummaryRequest{request_id, *read.account});
-      } else {
-        link->send(protocol::AccountRequest{request_id, *read.account});
-      }
-    } else {
-      fail(request_id, {fmt::format("account {} was not added to this client", to_hex(*read.account))});
-    }
-  }
+  return {fmt::format("{} the read within {} s at height {} or above; the last verified height is {}, with age {} ms",
+                      read.voters.empty() && connector_.get_primary() == nullptr
+                          ? "no validator answered"
+                          : "validators with more than a third of stake did not confirm",
+                      read_timeout / 1s, read.min_height, context_.head.get_height(),
+                      context_.head.get_age(context_.get_now()) / 1ms)};
 }
 
 void Reader::fail(uint64_t request_id, const Error& error) {
@@ -86,32 +179,41 @@ std::optional<Error> Reader::find_final_error(const Link& link, const Read& read
 }
 
 template <class Snapshot>
-void Reader::complete(const Link& link, uint64_t request_id, std::variant<Snapshot, protocol::ReadFailure>& result) {
+void Reader::add_reply(Link& link, uint64_t request_id, std::variant<Snapshot, protocol::ReadFailure>& result) {
   const auto found = reads_.find(request_id);
-  if (found == reads_.end() || !std::holds_alternative<Handler<Snapshot>>(found->second.on_read)) return;
-  const auto* failure = std::get_if<protocol::ReadFailure>(&result);
-  if (failure != nullptr) {
-    if (const auto error = find_final_error(link, found->second, *failure)) return fail(request_id, *error);
+  if (found == reads_.end() || !link.get_validator()) return;
+  Read& read = found->second;
+  const ValidatorIndex validator = *link.get_validator();
+  const auto request = read.requests.extract(validator);
+  if (!request || !std::holds_alternative<Handler<Snapshot>>(read.on_read)) return;
+
+  std::optional<Error> error;
+  if (const auto* failure = std::get_if<protocol::ReadFailure>(&result)) {
     if (*failure == protocol::ReadFailure::over_quota) quota_refusal_time_ = context_.get_now();
+    if (!link.is_current(read.min_height)) link.request_certified_status();
+    error = find_final_error(link, read, *failure);
+    if (!error) return;
+  } else {
+    const protocol::Height height = std::get<Snapshot>(result).height;
+    if (height < read.min_height) return;
+    if (request.mapped().round_number == read.round_number)
+      read.samples.push_back({validator, request.mapped().offset, height});
   }
-  if (failure != nullptr || std::get<Snapshot>(result).height < found->second.min_height) {
-    found->second.next_request_time = context_.get_now() + retry_delay;
-    return;
-  }
-  // The snapshot's height is unproven, so an implausible one must not block later reads.
-  const protocol::Height height = std::get<Snapshot>(result).height;
-  if (height <= context_.head.get_height() + protocol::max_expiry_blocks)
-    last_read_height_ = std::max(last_read_height_, height);
+  read.voters.insert(validator);
+  Validators& confirmers = read.votes[crypto::hash_encoded("tuvalo/read-answer", result)];
+  confirmers.insert(validator);
+  if (!has_honest_validator(confirmers) && (&link != connector_.get_primary() || !accepts_primary_alone(read))) return;
+
+  last_confirmers_ = confirmers;
+  if (error) return fail(request_id, *error);
+  if (has_honest_validator(confirmers))
+    last_read_height_ = std::max(last_read_height_, std::get<Snapshot>(result).height);
   const auto node = reads_.extract(found);
   std::get<Handler<Snapshot>>(node.mapped().on_read)(std::move(std::get<Snapshot>(result)));
 }
 
-void Reader::on_reply(const Link& link, protocol::AccountReply& reply) {
-  complete(link, reply.request_id, reply.result);
-}
+void Reader::on_reply(Link& link, protocol::AccountReply& reply) { add_reply(link, reply.request_id, reply.result); }
 
-void Reader::on_reply(const Link& link, protocol::MarketsReply& reply) {
-  complete(link, reply.request_id, reply.result);
-}
+void Reader::on_reply(Link& link, protocol::MarketsReply& reply) { add_reply(link, reply.request_id, reply.result); }
 
 }  // namespace tuvalo::client

@@ -1,53 +1,84 @@
-// A client's reads of an account or of the markets. Each is repeated, on whichever validator the client has, until it
-// gets an answer that is not older than what the client has already seen, read or been resumed from.
+// A client's reads of an account or of the markets. No proof covers a reply, so a read asks several validators, in
+// rounds, until more than a third of stake has given the same answer at the same height. That height is not below what
+// the client has already seen, read or been resumed from. See journal/k13-unproven-reads.md.
 #pragma once
 
-#include "client/link.hpp"
+#include "client/request_offsets.hpp"
+#include "client/witness_links.hpp"
 
 namespace tuvalo::client {
 
 class Reader {
  public:
-  explicit Reader(Context& context) : context_(context) {}
+  Reader(Context& context, const Connector& connector, WitnessLinks& links)
+      : context_(context), connector_(connector), links_(links) {}
 
   void read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
                     std::function<void(Result<protocol::AccountSnapshot>)> on_read);
   void read_markets(std::function<void(Result<protocol::MarketsSnapshot>)> on_read);
   bool is_busy() const { return !reads_.empty(); }
+  // Whether a long frame is arriving from a validator that owes a reply.
+  bool is_receiving() const;
 
-  // `link` is null between connections.
-  void poll(Link* link);
-  Instant get_next_deadline() const;
-  void on_new_link();
-  void on_reply(const Link& link, protocol::AccountReply& reply);
-  void on_reply(const Link& link, protocol::MarketsReply& reply);
+  void poll(Duration reply_timeout);
+  Instant get_next_deadline() const { return is_busy() ? next_poll_time_ : Instant::max(); }
+  void on_reply(Link& link, protocol::AccountReply& reply);
+  void on_reply(Link& link, protocol::MarketsReply& reply);
 
  private:
   template <class Snapshot>
   using Handler = std::function<void(Result<Snapshot>)>;
+  using Validators = std::set<protocol::ValidatorIndex>;
+
+  struct Request {
+    std::weak_ptr<Link> link;
+    Duration offset{};
+    size_t round_number = 0;
+    Instant send_time;  // Instant::max() once it has left.
+  };
 
   struct Read {
     std::optional<protocol::AccountId> account;
     std::variant<Handler<protocol::AccountSnapshot>, Handler<protocol::MarketsSnapshot>> on_read;
-    protocol::Height min_height;
-    Instant deadline;
-    Instant next_request_time;  // Instant::max() while a request is outstanding.
     protocol::AccountDetail detail = protocol::AccountDetail::summary;
+    protocol::Height min_height;
+    Instant start_time;
+    Instant deadline;
+    std::map<protocol::ValidatorIndex, Request> requests;  // The unanswered ones, of any round.
+    std::map<protocol::Hash, Validators> votes;            // By the hash of the answer.
+    Validators voters;
+
+    // The current round. The first has number 1.
+    size_t round_number = 0;
+    Instant round_start_time;
+    Instant round_deadline;
+    std::vector<HeightSample> samples;
   };
 
   void add(Read read);
+  bool has_honest_validator(const Validators& validators) const;
+  bool accepts_primary_alone(const Read& read) const;
+  bool has_round_ended(const Read& read) const;
+  std::map<protocol::ValidatorIndex, Request> choose_requests(const Read& read, Duration reply_timeout);
+  void start_round(Read& read, Duration reply_timeout);
+  void send_request(Link& link, uint64_t request_id, const Read& read) const;
   Error make_timeout_error(const Read& read) const;
   void fail(uint64_t request_id, const Error& error);
   // Nothing if the read must be repeated.
   std::optional<Error> find_final_error(const Link& link, const Read& read, protocol::ReadFailure failure) const;
   template <class Snapshot>
-  void complete(const Link& link, uint64_t request_id, std::variant<Snapshot, protocol::ReadFailure>& result);
+  void add_reply(Link& link, uint64_t request_id, std::variant<Snapshot, protocol::ReadFailure>& result);
 
   Context& context_;
+  const Connector& connector_;
+  WitnessLinks& links_;
+  RequestOffsets offsets_;
+  Validators last_confirmers_;  // They are asked first, so a faulty or silent validator delays only one read.
   std::map<uint64_t, Read> reads_;
   uint64_t last_request_id_ = 0;
   protocol::Height last_read_height_;
-  Instant poll_time_;
+  Duration round_trip_{};  // To the latest primary.
+  Instant next_poll_time_;
   Instant quota_refusal_time_ = Instant::min();
 };
 

@@ -6,24 +6,23 @@ using protocol::ValidatorInfo;
 
 constexpr Duration poll_interval = 10ms;
 constexpr Duration retry_delay = 20ms;
-constexpr Duration reconnect_delay = 250ms;
-constexpr Duration witness_idle_timeout = 10s;
 
 // Per validator, and so also per poll_interval. It keeps a link within the validator's work quota and limit of reads.
 constexpr size_t max_fetch_count = 64;
 // A validator can announce an update a moment before its archive holds it.
 constexpr size_t max_empty_reply_count = 3;
 constexpr Duration min_fetch_duration = 5s;
+constexpr size_t full_page_block_count = 32;
 
 constexpr size_t max_drop_round_count = 16;
+// Periodic checks leave the other rounds to expired orders.
+constexpr size_t max_check_round_count = 4;
 // A round first asks only as much stake as it needs, and all validators by this many reply timeouts. Asking all at once
 // would triple the handshakes just when overload makes them slow.
 constexpr int64_t ask_all_timeout_factor = 2;
 constexpr int64_t drop_round_timeout_factor = 4;
 // A direct client needs no handshake to ask the rest.
 constexpr Duration direct_ask_all_delay = 100ms;
-// Requests move on to other validators by themselves, so a short timeout would only discard slow handshakes.
-constexpr int64_t witness_timeout_factor = 6;
 
 void Recovery::fill_gap(AccountIndex account) {
   if (fetches_.contains(account)) return;
@@ -56,7 +55,7 @@ void Recovery::start_fetches(const std::vector<ValidatorInfo>& targets) {
     if (fetch.asked) ++request_counts_[*fetch.asked];
   }
   for (size_t index = 0; index < targets.size(); ++index) {
-    if (index > 0 && find_shared_link(targets[index].index) == nullptr) continue;
+    if (index > 0 && links_.find_shared_link(targets[index].index) == nullptr) continue;
     while (fetch_counts[index]++ < max_fetch_count && fetches_.size() < max_fetch_count * targets.size()) {
       const std::optional<AccountIndex> account = take_queued_gap();
       if (!account) return;
@@ -69,19 +68,36 @@ void Recovery::prove_drops(AccountIndex account) {
   if (proving_accounts_.insert(account).second) drop_queue_.push_back(account);
 }
 
+void Recovery::on_certified_height(protocol::Height height) {
+  const std::optional<Duration>& interval = context_.options.update_check_interval;
+  if (interval && next_check_time_ == Instant::max()) next_check_time_ = context_.get_now() + *interval;
+  certified_height_ = std::max(certified_height_, height);
+}
+
+// Nothing shows that the primary withholds an account's newest update, so other validators are asked for its height.
+void Recovery::queue_update_checks() {
+  if (drop_rounds_.size() >= max_check_round_count) return;
+  if (next_checked_account_ == 0) check_height_ = certified_height_;
+  for (; next_checked_account_ < context_.accounts.size(); ++next_checked_account_) {
+    if (drop_queue_.size() >= protocol::max_request_account_count) return;
+    const Account& account = context_.accounts[next_checked_account_];
+    if (account.stream && account.is_authorized != false && !account.stream->has_proven_gap())
+      prove_drops(next_checked_account_);
+  }
+  next_checked_account_ = 0;
+  next_check_time_ = poll_time_ + *context_.options.update_check_interval;
+}
+
 Instant Recovery::get_next_deadline() const {
-  if (is_busy()) return poll_time_ + poll_interval;
-  return witnesses_.empty() ? Instant::max() : poll_time_ + witness_idle_timeout;
+  return std::max(poll_time_ + poll_interval, is_busy() ? Instant::min() : next_check_time_);
 }
 
 void Recovery::poll(Duration reply_timeout) {
   const Instant previous_poll_time = std::exchange(poll_time_, context_.get_now());
   const Instant now = poll_time_;
-  std::erase_if(witnesses_, [&](const auto& entry) {
-    return now - entry.second.use_time >= witness_idle_timeout && !is_receiving_from(entry.first);
-  });
+  if (now >= next_check_time_) queue_update_checks();
   if (!is_busy()) return;
-  const std::vector<ValidatorInfo> targets = get_targets();
+  const std::vector<ValidatorInfo> targets = links_.get_targets();
 
   start_fetches(targets);
   for (auto entry = fetches_.begin(); entry != fetches_.end();) {
@@ -100,59 +116,11 @@ void Recovery::poll(Duration reply_timeout) {
     }
     return true;
   });
-  if (!are_handshakes_slow()) {
+  if (!links_.are_handshakes_slow()) {
     for (auto& [request_id, round] : drop_rounds_) round.wait += now - previous_poll_time;
   }
   start_drop_rounds();
   for (auto& [request_id, round] : drop_rounds_) poll_drop_round(request_id, round, targets, reply_timeout);
-}
-
-std::vector<ValidatorInfo> Recovery::get_targets() {
-  std::vector<ValidatorInfo> targets = connector_.get_ranked_validators();
-  if (const Link* primary = connector_.get_primary()) {
-    std::ranges::rotate(targets, std::ranges::find(targets, *primary->get_validator(), &ValidatorInfo::index));
-  }
-  return targets;
-}
-
-Link* Recovery::find_shared_link(protocol::ValidatorIndex validator) const {
-  Link* primary = connector_.get_primary();
-  return primary != nullptr && primary->get_validator() == validator ? primary : leader_links_.find_link(validator);
-}
-
-bool Recovery::is_unreachable(protocol::ValidatorIndex validator) const {
-  if (find_shared_link(validator) != nullptr) return false;
-  const auto witness = witnesses_.find(validator);
-  return leader_links_.is_enabled() || (witness != witnesses_.end() && !witness->second.link);
-}
-
-Link* Recovery::find_ready_link(const ValidatorInfo& validator, Duration timeout) {
-  if (Link* link = find_shared_link(validator.index); link != nullptr || leader_links_.is_enabled()) return link;
-  const auto [entry, is_new] = witnesses_.try_emplace(validator.index);
-  Witness& witness = entry->second;
-  if (!witness.link) {
-    if (!is_new && poll_time_ - witness.use_time < reconnect_delay) return nullptr;
-    witness.link = Link::open(context_, link_listener_, validator, false, witness_timeout_factor * timeout);
-  }
-  witness.use_time = poll_time_;
-  return witness.link->is_ready() ? witness.link.get() : nullptr;
-}
-
-bool Recovery::is_receiving_from(protocol::ValidatorIndex validator) const {
-  Link* link = find_shared_link(validator);
-  if (const auto witness = witnesses_.find(validator); link == nullptr && witness != witnesses_.end())
-    link = witness->second.link.get();
-  return link != nullptr && link->is_ready() && link->poll_transfer();
-}
-
-// Then an honest validator is among those connecting, and more handshakes would not finish sooner.
-bool Recovery::are_handshakes_slow() const {
-  const protocol::CommitteePtr committee = context_.get_verifier().get_latest_committee();
-  protocol::Stake stake;
-  for (const auto& [validator, witness] : witnesses_) {
-    if (witness.link && !witness.link->is_ready()) stake += committee->get_stake(validator);
-  }
-  return committee->is_reached(protocol::Threshold::one_honest, stake);
 }
 
 void Recovery::on_close(const Link& link) {
@@ -162,13 +130,11 @@ void Recovery::on_close(const Link& link) {
   for (auto& [account, fetch] : fetches_) {
     if (fetch.asked == validator) fetch.deadline = Instant::min();
   }
-  const auto found = witnesses_.find(validator);
-  if (found != witnesses_.end() && found->second.link.get() == &link) found->second = {nullptr, context_.get_now()};
 }
 
 bool Recovery::poll_fetch(AccountIndex account, Fetch& fetch, const std::vector<ValidatorInfo>& targets,
                           Duration timeout) {
-  if (fetch.deadline && poll_time_ >= *fetch.deadline && !(fetch.asked && is_receiving_from(*fetch.asked))) {
+  if (fetch.deadline && poll_time_ >= *fetch.deadline && !(fetch.asked && links_.is_receiving_from(*fetch.asked))) {
     fetch.deadline.reset();
     fetch.asked.reset();
     ++fetch.attempt_index;
@@ -188,14 +154,14 @@ bool Recovery::poll_fetch(AccountIndex account, Fetch& fetch, const std::vector<
   // has asked them all.
   const auto pass_count = static_cast<int64_t>(1 + fetch.attempt_index / targets.size());
   const Duration direct_timeout = std::min(timeout, pass_count * context_.options.timeouts.connect);
-  if (!fetch.deadline) fetch.deadline = poll_time_ + (leader_links_.is_enabled() ? direct_timeout : timeout);
-  if (Link* link = find_ready_link(target, timeout)) {
+  if (!fetch.deadline) fetch.deadline = poll_time_ + (links_.uses_leader_links() ? direct_timeout : timeout);
+  if (Link* link = links_.find_ready_link(target, timeout)) {
     const Account& state = context_.accounts[account];
     link->log_in({&account, 1});
     link->send(protocol::UpdatesRequest{state.id, state.stream->get_delivered_height()});
     fetch.asked = target.index;
     ++request_counts_[target.index];
-  } else if (leader_links_.is_enabled()) {
+  } else if (links_.uses_leader_links()) {
     fetch.deadline = Instant::min();
   }
   return false;
@@ -207,14 +173,16 @@ void Recovery::on_updates_reply(Link& link, AccountIndex account, const protocol
   if (found == fetches_.end() || found->second.asked != link.get_validator()) return;
   Fetch& fetch = found->second;
   const Instant now = context_.get_now();
+  UpdateStream& stream = *context_.accounts[account].stream;
   if (has_advanced) {
-    fetch = {.start_time = now, .attempt_index = fetch.attempt_index};
+    // A validator that answers with short pages could keep the client behind for ever.
+    const bool is_page_short = reply.blocks.size() < full_page_block_count && stream.has_proven_gap();
+    fetch = {.start_time = now, .attempt_index = fetch.attempt_index + (is_page_short ? 1 : 0)};
     return;
   }
   fetch.asked.reset();
   fetch.deadline.reset();
   fetch.next_request_time = now + retry_delay;
-  UpdateStream& stream = *context_.accounts[account].stream;
   if (reply.failure || stream.has_proven_gap()) {
     // During a halt, validators also fail reads of an account whose latest update is executed but not yet certified.
     if (!context_.head.is_stalled(now, context_.options.timeouts.stall)) fetch.lacking.insert(*link.get_validator());
@@ -237,7 +205,8 @@ void Recovery::start_drop_rounds() {
       const Account& account = context_.accounts[drop_queue_.front()];
       queries.push_back({account.id, account.stream->get_delivered_height()});
     }
-    DropTally tally(context_.get_verifier().get_latest_committee(), context_.head.get_height(), queries);
+    const protocol::Height height = std::max(context_.head.get_height(), check_height_);
+    DropTally tally(context_.get_verifier().get_latest_committee(), height, queries);
     drop_rounds_.try_emplace(++last_request_id_, DropRound{std::move(tally), poll_time_});
   }
 }
@@ -246,14 +215,14 @@ void Recovery::poll_drop_round(uint64_t request_id, DropRound& round, const std:
                                Duration timeout) {
   const protocol::Committee& committee = round.tally.get_committee();
   int64_t extra_count = round.wait * std::ssize(targets) / (ask_all_timeout_factor * timeout);
-  if (leader_links_.is_enabled() && round.wait >= direct_ask_all_delay) extra_count = std::ssize(targets);
+  if (links_.uses_leader_links() && round.wait >= direct_ask_all_delay) extra_count = std::ssize(targets);
   protocol::Stake asked_stake;
   for (const ValidatorInfo& target : targets) {
     if (committee.find_validator(target.index) == nullptr) continue;
     if (committee.is_reached(protocol::Threshold::one_honest, asked_stake) && extra_count-- == 0) return;
     Instant& next_request_time = round.next_request_times[target.index];
-    Link* link = poll_time_ >= next_request_time ? find_ready_link(target, timeout) : nullptr;
-    if (!is_unreachable(target.index)) asked_stake += committee.get_stake(target.index);
+    Link* link = poll_time_ >= next_request_time ? links_.find_ready_link(target, timeout) : nullptr;
+    if (!links_.is_unreachable(target.index)) asked_stake += committee.get_stake(target.index);
     if (link == nullptr) continue;
 
     // A leader link can be replaced without on_close(), which loses the reply.
@@ -265,6 +234,7 @@ void Recovery::poll_drop_round(uint64_t request_id, DropRound& round, const std:
     for (const auto& account : request.accounts) accounts.push_back(*context_.find_account_index(account));
     link->log_in(accounts);
     link->send(std::move(request));
+    if (check_height_ > protocol::Height(0)) link->request_certified_status();
   }
 }
 

@@ -1,11 +1,9 @@
 // What a client does not take on its validator's word: it fetches missed updates, from other validators if need be, and
-// gathers drop statements from more than a third of stake. A direct client uses its leader links for both. A light one
-// opens links to those other validators, which close when idle.
+// gathers drop statements from more than a third of stake, for expired orders and periodically for withheld updates.
 #pragma once
 
-#include "client/connector.hpp"
 #include "client/drop_tally.hpp"
-#include "client/leader_links.hpp"
+#include "client/witness_links.hpp"
 
 namespace tuvalo::client {
 
@@ -19,13 +17,8 @@ class RecoveryListener {
 
 class Recovery {
  public:
-  Recovery(Context& context, Connector& connector, const LeaderLinks& leader_links, LinkListener& link_listener,
-           RecoveryListener& listener)
-      : context_(context),
-        connector_(connector),
-        leader_links_(leader_links),
-        link_listener_(link_listener),
-        listener_(listener) {}
+  Recovery(Context& context, WitnessLinks& links, RecoveryListener& listener)
+      : context_(context), links_(links), listener_(listener) {}
 
   // Both do nothing if that work is under way for the account.
   void fill_gap(AccountIndex account);
@@ -41,6 +34,8 @@ class Recovery {
   [[nodiscard]] Result<> on_drop_reply(const Link& link, const protocol::DropReply& reply);
   void on_login_refused(const Link& link, AccountIndex account);
   void on_close(const Link& link);
+  // Any validator has shown a certified result of `height`.
+  void on_certified_height(protocol::Height height);
 
  private:
   struct Fetch {
@@ -58,37 +53,22 @@ class Recovery {
     Duration wait{};  // Since the start, without the time in which handshakes were slow.
     std::map<protocol::ValidatorIndex, Instant> next_request_times;
   };
-  struct Witness {
-    LinkPtr link;
-    Instant use_time;
-  };
 
-  // The ranked validators, the primary's first.
-  std::vector<protocol::ValidatorInfo> get_targets();
-  // Null unless the primary or a leader link to `validator` is ready.
-  Link* find_shared_link(protocol::ValidatorIndex validator) const;
-  // A light client opens a link if there is none. Null until it is ready.
-  Link* find_ready_link(const protocol::ValidatorInfo& validator, Duration timeout);
-  bool is_receiving_from(protocol::ValidatorIndex validator) const;
-  bool are_handshakes_slow() const;
-  bool is_unreachable(protocol::ValidatorIndex validator) const;
   std::optional<AccountIndex> take_queued_gap();
   void start_fetches(const std::vector<protocol::ValidatorInfo>& targets);
   // Returns true when the fetch has ended.
   bool poll_fetch(AccountIndex account, Fetch& fetch, const std::vector<protocol::ValidatorInfo>& targets,
                   Duration timeout);
+  void queue_update_checks();
   void start_drop_rounds();
   void poll_drop_round(uint64_t request_id, DropRound& round, const std::vector<protocol::ValidatorInfo>& targets,
                        Duration timeout);
   void apply_decision(const DropDecision& decision);
 
   Context& context_;
-  Connector& connector_;
-  const LeaderLinks& leader_links_;
-  LinkListener& link_listener_;
+  WitnessLinks& links_;
   RecoveryListener& listener_;
   Instant poll_time_;
-  std::map<protocol::ValidatorIndex, Witness> witnesses_;
 
   std::map<AccountIndex, bool> queued_gaps_;  // Whether each is proven. The queues may also hold other accounts.
   std::deque<AccountIndex> proven_gap_queue_;
@@ -100,6 +80,12 @@ class Recovery {
   std::deque<AccountIndex> drop_queue_;
   std::map<uint64_t, DropRound> drop_rounds_;
   uint64_t last_request_id_ = 0;
+
+  Instant next_check_time_ = Instant::max();
+  AccountIndex next_checked_account_ = 0;
+  protocol::Height certified_height_;
+  // Its value when the latest check began. A faulty primary can hold back the client's head, but not this height.
+  protocol::Height check_height_;
 };
 
 }  // namespace tuvalo::client

@@ -33,6 +33,8 @@ Result<std::shared_ptr<Client>> start_client(ClientOptions options, Environment 
   if (options.seeds.empty() && !options.verifier->get_genesis()) {
     return make_error("ClientOptions::seeds is empty and the verifier holds no genesis, so no validator is known");
   }
+  if (options.update_check_interval.value_or(1ms) <= Duration::zero())
+    return make_error("ClientOptions::update_check_interval is not positive");
   if (options.shared_activity) {
     options.timeouts.idle_probe_delay = options.shared_activity->stagger_delay(options.timeouts.idle_probe_delay);
   }
@@ -45,8 +47,8 @@ Session::Session(ClientOptions options, Environment environment)
     : context_{std::move(options), environment},
       monitor_(context_.options.timeouts),
       connector_(context_, *this),
-      recovery_(context_, connector_, leader_links_, *this, *this),
-      reader_(context_) {}
+      recovery_(context_, witness_links_, *this),
+      reader_(context_, connector_, witness_links_) {}
 
 void Session::start() {
   context_.owner = weak_from_this();
@@ -103,15 +105,16 @@ void Session::poll() {
     send_remaining_logins(*primary);
   }
   leader_links_.poll(connector_.get_primary(), orders_.get_unresolved_count() > 0, monitor_.get_connect_timeout());
-  reader_.poll(connector_.get_primary());
+  witness_links_.poll();
+  reader_.poll(monitor_.get_connect_timeout());
   if (context_.get_now() >= recovery_.get_next_deadline()) recovery_.poll(monitor_.get_connect_timeout());
   const bool is_urgent = orders_.get_unresolved_count() > 0 || reader_.is_busy();
   connector_.poll(is_urgent, monitor_.get_connect_timeout());
   report_status();
 
-  Instant deadline =
-      std::min({connector_.get_next_deadline(is_urgent), recovery_.get_next_deadline(), reader_.get_next_deadline(),
-                leader_links_.get_next_deadline(), synchronizer_.get_next_deadline()});
+  Instant deadline = std::min({connector_.get_next_deadline(is_urgent), recovery_.get_next_deadline(),
+                               reader_.get_next_deadline(), leader_links_.get_next_deadline(),
+                               witness_links_.get_next_deadline(), synchronizer_.get_next_deadline()});
   if (connector_.get_primary() != nullptr) {
     deadline = std::min(deadline, monitor_.get_next_deadline(get_demand()));
     if (!login_retries_.empty()) deadline = std::min(deadline, login_retries_.front().first);
@@ -125,7 +128,8 @@ void Session::watch_primary() {
   Link* primary = connector_.get_primary();
   if (primary == nullptr) return;
   // Timeouts count from the end of a requested transfer, as they do from a new connection.
-  if ((reader_.is_busy() || recovery_.is_busy()) && primary->poll_transfer()) monitor_.on_transfer(context_.get_now());
+  if (reader_.is_receiving() || (recovery_.is_busy() && primary->poll_transfer()))
+    monitor_.on_transfer(context_.get_now());
   if (primary_activity_ != nullptr && can_skip_probe(context_.get_now())) use_shared_activity(*primary);
   const MonitorAction action = monitor_.poll(get_demand(), context_.get_now());
   if (action == MonitorAction::send_probe || action == MonitorAction::probe_all_validators) {
@@ -173,7 +177,6 @@ void Session::adopt_primary(Link& link) {
   orders_.record_move();
   ++primary_count_;
   is_primary_new_ = true;
-  reader_.on_new_link();
   login_retries_.clear();
 }
 
@@ -183,6 +186,7 @@ void Session::on_close(Link& link, const Error& error) {
   recovery_.on_close(link);
   is_review_due_ = is_review_due_ || context_.has_unsupported_epoch;
   leader_links_.release(link);
+  witness_links_.release(link);
   if (link.get_validator()) router_.on_declined(context_.get_now(), *link.get_validator());
   request_poll();
   if (!connector_.release(link)) return;

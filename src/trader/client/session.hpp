@@ -109,6 +109,7 @@ class Session final : public Client,
   ConnectionMonitor monitor_;
   Connector connector_;
   LeaderLinks leader_links_{context_, *this};
+  WitnessLinks witness_links_{context_, connector_, leader_links_, *this};
   Recovery recovery_;
   Reader reader_;
   Synchronizer synchronizer_{context_};

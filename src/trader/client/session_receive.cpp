@@ -23,7 +23,7 @@ Result<> Session::on_message(Link& link, protocol::ValidatorMessage& message) {
     leader_links_.on_frame();
   }
   const auto read = [&](auto& reply) -> Result<> {
-    if (&link == connector_.get_primary()) reader_.on_reply(link, reply);
+    reader_.on_reply(link, reply);
     return {};
   };
   return std::visit(Overloaded{[&](protocol::DropReply& reply) { return recovery_.on_drop_reply(link, reply); },
@@ -49,6 +49,7 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
       advance_head(status.certificate->header, context_.get_now());
     }
     synchronizer_.add_status(link, status);
+    recovery_.on_certified_height(status.certificate->header.height);
   }
   if (!context_.head.has_head()) return make_error("its status holds no result");
   if (connector_.on_status(link)) adopt_primary(link);
@@ -224,7 +225,7 @@ OrderRef Session::resolve(Order& order) {
 
 void Session::on_drop_decision(AccountIndex account, const DropDecision& decision) {
   UpdateStream& stream = *context_.accounts[account].stream;
-  if (decision.finding == DropFinding::complete) stream.advance(decision.height);
+  if (decision.finding == DropFinding::complete) stream.advance(std::min(decision.height, context_.head.get_height()));
   if (decision.finding == DropFinding::gap) stream.add_proven_gap(decision.height);
   if (decision.finding == DropFinding::not_authorized) unreadable_accounts_[account] = decision.height;
   deliver_kept_updates(account);

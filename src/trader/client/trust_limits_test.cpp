@@ -1,4 +1,4 @@
-// How far a client trusts one validator, and a validator set whose epoch has ended.
+// How far a client trusts a validator set whose epoch has ended.
 #include <gtest/gtest-spi.h>
 
 #include "client/client_testing.hpp"
@@ -34,20 +34,6 @@ TEST_F(EndedEpochTest, ItsSetCannotCertifyAboveAResultOfTheNextEpoch) {
 TEST_F(EndedEpochTest, KnownIssueK28ItsSetIsTrustedUntilAResultOfTheNextEpochIsSeen) {
   const bool is_accepted = verifier->verify_certificate(forged).has_value();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted) << "K28: the departed set is trusted", "K28: ");
-}
-
-TEST(FaultyValidator, KnownIssueK13AForgedBalanceIsReturned) {
-  ScriptedChain chain;
-  TestClient trader(chain);
-  const protocol::AccountId account = trader.add_account({make_test_key(0)});
-  intercept_messages<protocol::AccountReply>(chain, 1, [](protocol::AccountReply& reply) {
-    std::get<protocol::AccountSnapshot>(reply.result).view.balance = protocol::Money(1000);
-    return true;
-  });
-  std::optional<protocol::Money> balance;
-  trader.client->read_account(account, [&](const auto& snapshot) { balance = snapshot.value().view.balance; });
-  ASSERT_TRUE(chain.loop.run_until([&] { return balance.has_value(); }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(balance, protocol::Money(7)) << "K13: the read is one validator's word", "K13: ");
 }
 
 }  // namespace

@@ -1,0 +1,79 @@
+// Nothing shows that the client's validator withholds the account's newest update, so this asks other validators for
+// its height at intervals.
+import type { ChainVerifier } from "./chain-verifier.js";
+import type { DropProver } from "./drop-prover.js";
+import { VerificationError } from "./errors.js";
+import type { OrderTracker } from "./order-tracker.js";
+import type { ResultCertificate, ValidatorInfo } from "./schema/chain.js";
+import type { Session } from "./session.js";
+import type { WitnessLinks } from "./witness-links.js";
+
+const checkIntervalMs = 2000;
+const requestTimeoutMs = 1000;
+
+export class UpdateChecker {
+  private nextCheckTimeMs = performance.now() + checkIntervalMs;
+  /** Those that gave the last proof. They are asked first. */
+  private signers: ReadonlySet<number> = new Set();
+  /** Not verified yet. A faulty validator can hold back the client's head, but not these. */
+  private certificates: ResultCertificate[] = [];
+
+  constructor(
+    private readonly verifier: ChainVerifier,
+    private readonly session: Session,
+    private readonly tracker: OrderTracker,
+    private readonly witnesses: WitnessLinks,
+    private readonly prover: DropProver,
+  ) {}
+
+  onTick(): void {
+    if (performance.now() >= this.nextCheckTimeMs && !this.tracker.hasGap) void this.checkUpdates();
+  }
+
+  private async checkUpdates(): Promise<void> {
+    const startTimeMs = performance.now();
+    this.nextCheckTimeMs = Infinity;
+    const height = this.findCertifiedHeight();
+    const committee = this.verifier.getCommittee();
+    const indexes = new Set<number>();
+    const firstValidators = this.witnesses
+      .rankValidators(this.signers)
+      .filter(({ index }) => !committee.exceedsThirds(indexes, 1) && indexes.add(index));
+    const proof =
+      (await this.requestProof(height, firstValidators)) ?? (await this.requestProof(height, committee.validators));
+    if (proof !== undefined) {
+      const { height: headHeight } = this.session.head;
+      this.signers = proof.signers;
+      this.tracker.addDropProof(height < headHeight ? height : headHeight, proof.updateHeight);
+    }
+    this.nextCheckTimeMs = startTimeMs + checkIntervalMs;
+  }
+
+  private requestProof(height: bigint, validators: readonly ValidatorInfo[]) {
+    const timeoutMs = this.session.scaleTimeout(requestTimeoutMs);
+    // A failure closes the link.
+    for (const validator of validators) this.requestCertificate(validator, height, timeoutMs).catch(() => {});
+    return this.prover.proveLatestUpdate(height, this.tracker.deliveredHeight, timeoutMs, validators);
+  }
+
+  private async requestCertificate(validator: ValidatorInfo, knownHeight: bigint, timeoutMs: number): Promise<void> {
+    const { link, settled } = this.witnesses.getWitness(validator, timeoutMs);
+    await settled;
+    const { certificate } = await link.requestReply({ kind: "statusRequest", knownHeight }, "status", timeoutMs);
+    if (certificate !== undefined) this.certificates.push(certificate);
+  }
+
+  private findCertifiedHeight(): bigint {
+    let { height } = this.session.head;
+    for (const certificate of this.certificates.splice(0)) {
+      if (certificate.header.height <= height) continue;
+      try {
+        this.verifier.verifyCertificate(certificate);
+        height = certificate.header.height;
+      } catch (error) {
+        if (!(error instanceof VerificationError)) throw error;
+      }
+    }
+    return height;
+  }
+}

@@ -1,0 +1,63 @@
+// The client's own validator lies about the account, or withholds its updates.
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+
+import { Devnet, waitUntil } from "../../../tests/harness/devnet.js";
+import { connectTrader, expiryBlocks, interceptMessages, makeOrder, readKeys, submitUntilSaved } from "./support.js";
+
+let devnet;
+let keys;
+let addresses;
+
+before(async () => {
+  devnet = await Devnet.start("--traders", 1, "--markets", 1, "--observers", 0, "--proof-profile", "none");
+  keys = await readKeys(devnet, 0);
+  addresses = (await devnet.readNodes()).validators.map((validator) => validator.client_address);
+});
+after(() => devnet.stop());
+
+const forgeries = {
+  balance: ({ snapshot }) => ({ kind: "success", snapshot: { ...snapshot, balance: 1n } }),
+  height: ({ snapshot }) => ({ kind: "success", snapshot: { ...snapshot, height: 2n ** 40n } }),
+  unknown_account: () => ({ kind: "failure", reason: "unknown_account" }),
+};
+for (const [name, forgeResult] of Object.entries(forgeries)) {
+  test(`K13: a forged ${name} is outvoted while another validator is silent`, async (context) => {
+    const { balance } = await (await connectTrader(context, devnet, keys)).readAccount();
+    const openTransport = interceptMessages((message, address) => {
+      if (address === addresses[1]) return undefined;
+      if (address !== addresses[0] || message.kind !== "accountReply" || !message.result.snapshot) return message;
+      return { ...message, result: forgeResult(message.result) };
+    });
+    const trader = await connectTrader(context, devnet, keys, { openTransport, preferredValidator: 0 });
+    for (const snapshot of [await trader.readAccount(), await trader.readAccountSummary()]) {
+      assert.equal(snapshot.balance, balance);
+      assert.ok(snapshot.height < 2n ** 40n);
+    }
+  });
+}
+
+test("K13: validators that are never at one height together confirm reads", async (context) => {
+  const openTransport = interceptMessages((message, address) => {
+    if (message.kind !== "accountReply" || !message.result.snapshot) return message;
+    const { snapshot } = message.result;
+    const height = snapshot.height + BigInt(3 * addresses.indexOf(address));
+    return { ...message, result: { ...message.result, snapshot: { ...snapshot, height } } };
+  });
+  const trader = await connectTrader(context, devnet, keys, { openTransport });
+  for (let count = 0; count < 5; ++count) assert.ok((await trader.readAccount()).balance > 0n);
+});
+
+test("K13: an update that is never pushed is delivered to an idle trader", async (context) => {
+  const openTransport = interceptMessages((message, address) => {
+    if (message.kind === "provenUpdates") return undefined;
+    if (address !== addresses[0]) return message;
+    if (message.kind === "dropReply") return undefined;
+    return message.kind === "updatesReply" ? { ...message, blocks: [] } : message;
+  });
+  const idle = await connectTrader(context, devnet, keys, { openTransport, preferredValidator: 0 });
+  const sender = await connectTrader(context, devnet, keys);
+  const order = await makeOrder(sender, "buy", { timeInForce: "ioc" });
+  const { height } = await submitUntilSaved(() => sender.placeOrder(order, expiryBlocks));
+  await waitUntil("the withheld update is delivered", () => idle.updates.some((update) => update.height === height));
+});

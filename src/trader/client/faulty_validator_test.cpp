@@ -1,0 +1,148 @@
+// The client's own validator, number 0, lies about the account or withholds its updates.
+#include "client/client_testing.hpp"
+
+namespace tuvalo::client {
+namespace {
+
+using protocol::AccountReply;
+using protocol::AccountSnapshot;
+using protocol::Height;
+using protocol::Money;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+bool forge_balance(AccountReply& reply) {
+  std::get<AccountSnapshot>(reply.result).view.balance = Money(1000);
+  return true;
+}
+
+struct FaultyValidatorTest : testing::TestWithParam<size_t> {
+  ScriptedChain chain{GetParam()};
+  const size_t max_faulty_count = (GetParam() - 1) / 3;
+  TestClient trader{chain};
+  const protocol::AccountId account = trader.add_account({make_test_key(0)});
+
+  Result<AccountSnapshot> read_account() {
+    std::optional<Result<AccountSnapshot>> snapshot;
+    trader.client->read_account(account, [&](const auto& result) { snapshot = result; });
+    EXPECT_TRUE(chain.loop.run_until([&] { return snapshot.has_value(); }, 10s));
+    return snapshot.value();
+  }
+
+  Result<protocol::MarketsSnapshot> read_markets() {
+    std::optional<Result<protocol::MarketsSnapshot>> snapshot;
+    trader.client->read_markets([&](const auto& result) { snapshot = result; });
+    EXPECT_TRUE(chain.loop.run_until([&] { return snapshot.has_value(); }, 10s));
+    return snapshot.value();
+  }
+
+  void silence_last_validators(size_t count) {
+    for (size_t index = GetParam() - count; index < GetParam(); ++index)
+      chain.loop.silent_ports.insert(ScriptedChain::get_port(index));
+  }
+
+  Height make_update() {
+    chain.deposits = {account};
+    chain.make_block();
+    return chain.get_height();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(ValidatorCounts, FaultyValidatorTest, testing::Values(4, 22));
+
+TEST_P(FaultyValidatorTest, AForgedBalanceIsOutvotedWhileAnotherThirdIsSilent) {
+  intercept_messages<AccountReply>(chain, max_faulty_count, forge_balance);
+  silence_last_validators(max_faulty_count);
+  EXPECT_EQ(read_account().value().view.balance, Money(7));
+}
+
+TEST_P(FaultyValidatorTest, AForgedHeightIsOutvoted) {
+  intercept_messages<AccountReply>(chain, max_faulty_count, [](AccountReply& reply) {
+    std::get<AccountSnapshot>(reply.result).height.value += 30;
+    return true;
+  });
+  const Height height = read_account().value().height;
+  EXPECT_LE(height, chain.get_height());
+}
+
+TEST_P(FaultyValidatorTest, OnlyMoreThanAThirdOfStakeCanCallTheAccountUnknown) {
+  intercept_messages<AccountReply>(chain, max_faulty_count, [](AccountReply& reply) {
+    reply.result = protocol::ReadFailure::unknown_account;
+    return true;
+  });
+  EXPECT_TRUE(read_account());
+  chain.account_read_failure = protocol::ReadFailure::unknown_account;
+  chain.loop.run_for(1500ms);
+  EXPECT_THAT(read_account().error().message, HasSubstr("unknown_account"));
+}
+
+TEST_P(FaultyValidatorTest, AForgedMarketIsOutvoted) {
+  intercept_messages<protocol::MarketsReply>(chain, max_faulty_count, [](protocol::MarketsReply& reply) {
+    std::get<protocol::MarketsSnapshot>(reply.result).markets.clear();
+    return true;
+  });
+  EXPECT_EQ(read_markets().value().markets.size(), 1);
+}
+
+TEST_P(FaultyValidatorTest, OneValidatorAloneGivesTheMarketsButNotTheAccount) {
+  silence_last_validators(GetParam() - 1);
+  EXPECT_TRUE(read_markets());
+  const Result<AccountSnapshot> snapshot = read_account();
+  ASSERT_FALSE(snapshot);
+  EXPECT_THAT(snapshot.error().message, HasSubstr("more than a third of stake did not confirm"));
+}
+
+TEST_P(FaultyValidatorTest, ValidatorsThatAreNeverAtOneHeightTogetherConfirmReads) {
+  chain.loop.run_for(500ms);
+  chain.loop.filter_server_frame = [](uint16_t port, Bytes& frame) {
+    auto message = decode<protocol::ValidatorMessage>(frame).value();
+    if (auto* reply = std::get_if<AccountReply>(&message))
+      std::get<AccountSnapshot>(reply->result).height.value -= uint64_t{2} * (port % 4);
+    frame = encode(message);
+    return true;
+  };
+  for (int count = 0; count < 10; ++count) ASSERT_TRUE(read_account());
+}
+
+TEST_P(FaultyValidatorTest, AWithheldUpdateArrivesWithinFiveSecondsWhileAnotherThirdIsSilent) {
+  chain.validators[0].is_denying_updates = true;
+  intercept_messages<protocol::ProvenUpdates>(chain, 1, [](const auto& /*updates*/) { return false; });
+  silence_last_validators(max_faulty_count);
+  const Height height = make_update();
+  chain.loop.run_for(5s);
+  EXPECT_THAT(trader.update_heights, ElementsAre(height));
+}
+
+TEST_P(FaultyValidatorTest, AnUpdateArrivesAlthoughTheValidatorShowsOldResultsAsNew) {
+  std::deque<protocol::ResultCertificate> certificates;
+  {
+    TestClient recorder(chain, 2);
+    const protocol::AccountId other = recorder.add_account({make_test_key(1)});
+    intercept_messages<protocol::ProvenUpdates>(chain, 1, [&](const protocol::ProvenUpdates& updates) {
+      certificates.push_back(updates.certificate);
+      return true;
+    });
+    while (certificates.size() < 40) {
+      chain.deposits = {other};
+      chain.make_block();
+      chain.loop.run_for(2ms);
+    }
+  }
+  chain.validators[0].is_denying_updates = true;
+  chain.loop.filter_server_frame = [&](uint16_t port, Bytes& frame) {
+    if (port != ScriptedChain::get_port(0)) return true;
+    auto message = decode<protocol::ValidatorMessage>(frame).value();
+    if (auto* status = std::get_if<protocol::Status>(&message)) {
+      *status = {protocol::ChainState::live, status->epoch, certificates.at(0).header.height, 0, certificates.at(0)};
+      certificates.pop_front();
+    }
+    frame = encode(message);
+    return !std::holds_alternative<protocol::ProvenUpdates>(message);
+  };
+  const Height height = make_update();
+  chain.loop.run_for(7s);
+  EXPECT_THAT(trader.update_heights, ElementsAre(height));
+}
+
+}  // namespace
+}  // namespace tuvalo::client
