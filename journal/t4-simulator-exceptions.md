@@ -9,8 +9,9 @@
 | An estimated age was not checked | It may be low by 1.5 s plus the spread of the clocks in the run, much as before the exception | `CheckerTest.AnEstimatedAgeMayBeTooLowOnlyByTheClockError` |
 | An old disk excused its validator for the whole run | It does so from then until the validator votes and has 19 more blocks. A slash may follow 50 blocks later | `CheckerTest.AnOldDiskExcusesNoPromiseThatIsBrokenAfterRecovery` |
 
-Two exceptions stay. A faulty trader that has not registered stops misusing the direct path when the faults end: no promise covers a
-registration that is never sent to an ingress. `Checker::check_drop` accepts a drop for a refused action of an unregistered account, which is K14.
+`Checker::check_drop` also accepted a drop for a refused action of an unregistered account. That went with the fix of
+[K14](k14-unregistered-refusal.md). And a faulty trader that had not registered stopped misusing the direct path when the faults ended. It
+keeps its misuse, and must register within the usual timeout of the first submission that it sends intact.
 
 **What the checks then found.** Nothing, in 1,104 `cluster` seeds from 0 on and 400 `epoch-changes` seeds, each run once.
 

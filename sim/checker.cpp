@@ -59,7 +59,7 @@ void Checker::record_effects(const execution::BlockResult& result) {
   const Height height = result.header.height;
   for (const protocol::AccountUpdate& update : result.updates.get_updates()) {
     for (const protocol::OrderOutcome& outcome : update.outcomes) {
-      if (!executions_.try_emplace(outcome.order_id, height, outcome, update.is_registered).second) {
+      if (!executions_.try_emplace(outcome.order_id, height, outcome).second) {
         fail("P3: an order executed at heights {} and {}", executions_.at(outcome.order_id).height, height);
       }
       check_stream_order(executions_.at(outcome.order_id));
@@ -104,8 +104,7 @@ void Checker::on_dropped(const protocol::OrderId& order_id) {
 
 void Checker::check_drop(const Execution& execution) {
   const std::optional<protocol::Refusal>& refusal = execution.outcome.refusal;
-  // The chain keeps no trace of refusing an unregistered account, so a trader who misses the refusal is told of a drop.
-  if (refusal && (!execution.is_registered || *refusal == protocol::Refusal(protocol::ActionRefusal::skipped))) return;
+  if (refusal == protocol::Refusal(protocol::ActionRefusal::skipped)) return;
   if (dropped_ids_.contains(execution.outcome.order_id)) {
     fail("P3: an order was reported dropped, but executed at height {}", execution.height);
   }

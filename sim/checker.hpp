@@ -14,7 +14,6 @@ class Checker {
   struct Execution {
     protocol::Height height;
     protocol::OrderOutcome outcome;
-    bool is_registered = true;
   };
 
   Checker(Scheduler& scheduler, const protocol::Genesis& genesis);

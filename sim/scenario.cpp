@@ -329,18 +329,32 @@ class Scenario {
     checker_.fail("liveness: timeout waiting until {}", expectation);
   }
 
+  // The faulty trader discards or corrupts most of its own submissions, and no leader carries a registration. So the
+  // chain's time to register it starts with the first that leaves intact.
+  void wait_for_intact_registration() {
+    const auto is_sent = std::make_shared<bool>(false);
+    auto& filter = cluster_.fabric.edit_conditions(first_trader_host + trader_count - 1).filter;
+    if (!filter) return;
+    filter = [is_sent, misuse = filter](HostId host, uint16_t port, const net::SharedFrame& frame) {
+      net::SharedFrame sent = misuse(host, port, frame);
+      *is_sent |= sent && *sent == *frame &&
+                  std::holds_alternative<protocol::Submit>(decode<protocol::TraderMessage>(*frame).value());
+      return sent;
+    };
+    scheduler_.run_until([&] { return *is_sent; }, 10 * recovery_timeout);
+  }
+
   void check_recovery() {
     spdlog::info("healing for good");
     heal();
     if (scheduler_.draw_chance(30)) remove_faulty_hosts();
-    // No leader promises a registration, so with its misuse the faulty trader would register only by chance.
-    if (traders_.back().get_saved_count() == 0) set_path_misuse(cluster_, first_trader_host + trader_count - 1, {});
     const Height height = checker_.get_finalized_height() + 5;
     expect_within_timeout("blocks resume", [&] { return checker_.get_executed_height() >= height; });
     expect_within_timeout("every honest member votes", [&] { return cluster_.has_caught_up(height); });
     // Traders would hide a dead lane by moving to another validator.
     const protocol::LaneTips tips = checker_.get_finalized_tips();
     expect_within_timeout("every honest lane advances", [&] { return cluster_.have_lanes_advanced(tips); });
+    if (traders_.back().get_saved_count() == 0) wait_for_intact_registration();
     for (Trader& trader : traders_) {
       const size_t saved_count = trader.get_saved_count();
       expect_within_timeout("each trader saves an order", [&] { return trader.get_saved_count() > saved_count; });

@@ -9,6 +9,7 @@ import { OrderSender } from "./order-sender.js";
 import type { PromisePath } from "./order-sender.js";
 import { OrderTracker } from "./order-tracker.js";
 import type { SignedOrder } from "./order-tracker.js";
+import { RefusalSearch } from "./refusal-search.js";
 import type { MessageOf, Preconfirmation, ProvenUpdates, ValidatorMessage } from "./schema/messages.js";
 import type { AccountUpdate } from "./schema/trading.js";
 import { Session } from "./session.js";
@@ -43,6 +44,7 @@ export class AccountClient implements SessionHandler {
   private readonly sender: OrderSender;
   private readonly dropProver: DropProver;
   private readonly updateChecker: UpdateChecker;
+  private readonly refusalSearch: RefusalSearch;
   private readonly refusingValidators = new Set<number>();
   private readonly validatorsWithoutUpdates = new Set<number>();
   private hasDeliveredHeight: boolean;
@@ -74,6 +76,7 @@ export class AccountClient implements SessionHandler {
       this.witnesses,
       this.dropProver,
     );
+    this.refusalSearch = new RefusalSearch(context, this.witnesses, (proven) => this.handleUpdates(proven));
     this.sender = new OrderSender(context, this.session, this.tracker, promisePath, {
       onMessage: (message, leader) => {
         this.session.onLeaderReply(leader);
@@ -124,6 +127,7 @@ export class AccountClient implements SessionHandler {
     if (!this.isProvingDrop && !this.tracker.hasGap && this.tracker.hasOrderExpiredAt(head.height))
       void this.proveDrop();
     if (link !== undefined) this.updateChecker.onTick();
+    this.searchForRefusals();
     this.sender.onTick();
     this.queue.scheduleSigning();
     this.listener.onTick();
@@ -238,13 +242,21 @@ export class AccountClient implements SessionHandler {
     throw new Error(reason);
   }
 
+  private searchForRefusals(): void {
+    const { unsearchedExpiryHeight, deliveredHeight } = this.tracker;
+    if (unsearchedExpiryHeight === undefined) return;
+    const timeoutMs = this.session.scaleTimeout(requestTimeoutMs);
+    if (this.refusalSearch.pollSearch(unsearchedExpiryHeight, deliveredHeight, timeoutMs))
+      this.tracker.endRefusalSearch();
+  }
+
   private async proveDrop(): Promise<void> {
     this.isProvingDrop = true;
     const { height } = this.session.head;
     const timeoutMs = this.session.scaleTimeout(requestTimeoutMs);
     const proof = await this.dropProver.proveLatestUpdate(height, this.tracker.deliveredHeight, timeoutMs);
     if (proof === undefined) await sleep(retryDelayMs);
-    else this.tracker.addDropProof(height, proof.updateHeight);
+    else this.tracker.addDropProof(height, proof.updateHeight, proof.mayBeUnregistered);
     this.isProvingDrop = false;
   }
 }

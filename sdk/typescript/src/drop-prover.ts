@@ -22,17 +22,19 @@ export class DropProver {
     deliveredHeight: bigint,
     timeoutMs: number,
     validators = this.context.verifier.getCommittee().validators,
-  ): Promise<{ updateHeight: bigint; signers: ReadonlySet<number> } | undefined> {
+  ): Promise<{ updateHeight: bigint; signers: ReadonlySet<number>; mayBeUnregistered: boolean } | undefined> {
     const committee = this.context.verifier.getCommittee();
     const signersByHeight = new Map<bigint, Set<number>>();
+    let mayBeUnregistered = false;
     return new Promise((resolve) => {
       const requests = validators.map(async (validator) => {
         const stated = await this.requestStatement(validator, committee.epoch, height, timeoutMs);
         if (stated === undefined) return;
+        mayBeUnregistered ||= stated === 0n;
         const updateHeight = stated > deliveredHeight ? stated : deliveredHeight;
         const signers = (signersByHeight.get(updateHeight) ?? new Set<number>()).add(validator.index);
         signersByHeight.set(updateHeight, signers);
-        if (committee.exceedsThirds(signers, 1)) resolve({ updateHeight, signers });
+        if (committee.exceedsThirds(signers, 1)) resolve({ updateHeight, signers, mayBeUnregistered });
       });
       void Promise.all(requests).then(() => resolve(undefined));
     });

@@ -5,6 +5,7 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { ActionStream } from "./action-stream.js";
 import type { SequencedAction } from "./action-stream.js";
 import { formatHex } from "./bytes.js";
+import { maxExpiryBlocks } from "./chain-head.js";
 import type { SignedAction } from "./crypto/envelope.js";
 import type { AnsweredProgress, Order } from "./order.js";
 import type { AdmissionRefusal, OrderFingerprint } from "./schema/messages.js";
@@ -33,6 +34,10 @@ export class OrderTracker {
   /** The highest update that is proven to exist. Above `deliveredHeight`, it marks a gap. */
   knownUpdateHeight = 0n;
   readonly stream = new ActionStream();
+  /** The account may have been unregistered up to it, and no update links to its refusals of that time. */
+  private unregisteredHeight: bigint | undefined;
+  /** Of an order that would be dropped, were it not for such a refusal. */
+  unsearchedExpiryHeight: bigint | undefined;
   // By order id, in the order of signing.
   private readonly unresolved = new Map<string, SignedOrder>();
   private readonly unconfirmedSendTimesMs = new Map<string, number>();
@@ -56,7 +61,9 @@ export class OrderTracker {
   }
 
   hasOrderExpiredAt(height: bigint): boolean {
-    for (const { expiryHeight } of this.unresolved.values()) if (expiryHeight <= height) return true;
+    for (const { expiryHeight } of this.unresolved.values()) {
+      if (expiryHeight <= height && expiryHeight > this.deliveredHeight) return true;
+    }
     return false;
   }
 
@@ -114,11 +121,21 @@ export class OrderTracker {
 
   /** Returns true if `update` is the account's next one. Otherwise it is old, or reveals a gap. */
   addUpdate(update: AccountUpdate, timeMs: bigint): boolean {
-    if (update.height <= this.deliveredHeight) return false;
+    if (update.height <= this.deliveredHeight) {
+      if (!update.isRegistered) this.addOutcomes(update, timeMs);
+      return false;
+    }
     if (update.previousHeight > this.deliveredHeight) {
       this.addKnownUpdate(update.isRegistered ? update.height : update.previousHeight);
       return false;
     }
+    if (update.previousHeight === 0n) this.unregisteredHeight = update.height;
+    this.addOutcomes(update, timeMs);
+    this.advanceTo(update.height);
+    return true;
+  }
+
+  private addOutcomes(update: AccountUpdate, timeMs: bigint): void {
     let settledCount = 0;
     const addresses = update.events.map((event) =>
       "amount" in event ? update.stealthAddresses[settledCount++] : undefined,
@@ -139,14 +156,19 @@ export class OrderTracker {
         stealthAddresses: addresses.slice(...range).filter((address) => address !== undefined),
       });
     }
-    this.advanceTo(update.height);
-    return true;
   }
 
   /** More than a third of stake says that the account's latest update up to `height` is at `updateHeight`. */
-  addDropProof(height: bigint, updateHeight: bigint): void {
-    if (updateHeight > this.deliveredHeight) this.addKnownUpdate(updateHeight);
-    else if (height > this.deliveredHeight) this.advanceTo(height);
+  addDropProof(height: bigint, updateHeight: bigint, mayBeUnregistered = false): void {
+    if (updateHeight > this.deliveredHeight) return this.addKnownUpdate(updateHeight);
+    if (height <= this.deliveredHeight) return;
+    if (mayBeUnregistered) this.unregisteredHeight = height;
+    this.advanceTo(height);
+  }
+
+  /** No block has refused the unresolved orders with `unsearchedExpiryHeight`. */
+  endRefusalSearch(): void {
+    this.advanceTo(this.deliveredHeight, this.unsearchedExpiryHeight);
   }
 
   abandonOrders(reason: string): void {
@@ -157,10 +179,16 @@ export class OrderTracker {
     if (height > this.knownUpdateHeight) this.knownUpdateHeight = height;
   }
 
-  private advanceTo(height: bigint): void {
+  private advanceTo(height: bigint, searchedExpiryHeight?: bigint): void {
     this.deliveredHeight = height;
+    this.unsearchedExpiryHeight = undefined;
     for (const [id, signed] of this.unresolved) {
       if (signed.expiryHeight > height && !this.stream.isSkipped(signed)) continue;
+      const mayBeRefused = signed.expiryHeight - BigInt(maxExpiryBlocks) <= (this.unregisteredHeight ?? -Infinity);
+      if (mayBeRefused && signed.expiryHeight !== searchedExpiryHeight) {
+        this.unsearchedExpiryHeight ??= signed.expiryHeight;
+        continue;
+      }
       this.stream.stopWaitingFor(signed.sequence);
       if (signed.order.progress.state !== "refused") this.onEnd("dropped");
       this.removeOrder(id)?.setFinal({ state: "dropped" });

@@ -44,7 +44,7 @@ export class UpdateChecker {
     if (proof !== undefined) {
       const { height: headHeight } = this.session.head;
       this.signers = proof.signers;
-      this.tracker.addDropProof(height < headHeight ? height : headHeight, proof.updateHeight);
+      this.tracker.addDropProof(height < headHeight ? height : headHeight, proof.updateHeight, proof.mayBeUnregistered);
     }
     this.nextCheckTimeMs = startTimeMs + checkIntervalMs;
   }

@@ -127,6 +127,8 @@ test("the session verifies, and proves three outcomes and a drop", () => {
     verifier.verifyDropStatement(verifier.getCommittee().findValidator(validator), statement, signature);
     tracker.addDropProof(statement.height, statement.updateHeights[0]);
   }
+  // The order could lie before the account's first update.
+  tracker.endRefusalSearch();
   assert.deepEqual(getStates(), ["saved", "saved", "saved", "dropped"]);
 });
 

@@ -246,7 +246,7 @@ test("K12: the age includes the time for which the host was suspended", async (c
   assert.ok(ageMs > 3_500_000);
 });
 
-test("known issue K14: a refusal for an unregistered account is reported as a drop if its push is lost", async (context) => {
+test("K14: a refusal for an unregistered account is reported although its push is lost", async (context) => {
   const refusedIds = new Set();
   const openTransport = interceptMessages((message) => {
     if (message.kind !== "provenUpdates") return message;
@@ -255,10 +255,10 @@ test("known issue K14: a refusal for an unregistered account is reported as a dr
     return undefined;
   });
   const trader = await connectTrader(context, devnet, deriveKeys(generatePhrase()), { openTransport });
-  const state = await waitUntil("a block has refused an action", async () => {
+  const { state, refusal } = await waitUntil("a block has refused an action", async () => {
     const handle = trader.submitOperation({ kind: "setLeverage", market: 0, leverage: 2 }, expiryBlocks);
     const progress = await handle.waitUntilFinal(timeoutMs);
-    return refusedIds.has(handle.id) && progress.state;
+    return refusedIds.has(handle.id) && progress;
   });
-  assert.throws(() => assert.equal(state, "saved", "K14: the refusal is reported as a drop"), /K14: /);
+  assert.deepEqual([state, refusal], ["saved", "not_registered"]);
 });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "client/action_stream.hpp"
 #include "client/client.hpp"
@@ -45,6 +46,14 @@ struct Context {
   }
   ChainVerifier& get_verifier() const { return *options.verifier; }
   Listener& get_listener() const { return environment.listener; }
+
+  // By the latest validator set.
+  bool has_stake(const std::set<protocol::ValidatorIndex>& validators, protocol::Threshold threshold) const {
+    const protocol::CommitteePtr committee = get_verifier().get_latest_committee();
+    protocol::Stake stake;
+    for (const protocol::ValidatorIndex validator : validators) stake += committee->get_stake(validator);
+    return committee->is_reached(threshold, stake);
+  }
 
   std::optional<AccountIndex> find_account_index(const protocol::AccountId& account) const {
     const auto found = account_indexes.find(account);

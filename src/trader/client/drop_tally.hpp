@@ -24,6 +24,7 @@ struct DropDecision {
   DropFinding finding = DropFinding::complete;
   // For `complete`, the request's height. For `gap`, a lower bound of the undelivered update's height.
   protocol::Height height;
+  bool may_be_unregistered = false;  // A validator has named no update at all.
 };
 
 class DropTally {
@@ -48,6 +49,7 @@ class DropTally {
     protocol::Height lowest_gap_height{UINT64_MAX};
     std::set<protocol::ValidatorIndex> voters;
     std::array<protocol::Stake, 3> stakes;  // By DropFinding.
+    bool may_be_unregistered = false;
   };
 
   // An empty `update_height` is a refused login.

@@ -63,7 +63,8 @@ class Listener {
   virtual void on_unknown(const OrderRef& /*order*/, UnknownCause /*cause*/) {}
 
   // Every update of every account, in height order, once, also across reconnections. It precedes on_saved() for the
-  // orders in it, and holds maker fills, triggers, liquidations, funding and deposits too.
+  // orders in it, and holds maker fills, triggers, liquidations, funding and deposits too. One of an unregistered
+  // account holds only refusals, and can be left out.
   virtual void on_update(const protocol::ResultHeader& /*header*/, const protocol::AccountUpdate& /*update*/) {}
   // Validators no longer hold some of the account's updates up to `height`. Read the account afresh.
   virtual void on_updates_missed(const protocol::AccountId& /*account*/, protocol::Height /*height*/) {}

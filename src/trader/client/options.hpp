@@ -48,7 +48,8 @@ struct ClientOptions {
   std::shared_ptr<SharedActivity> shared_activity{};
   PromisePath promise_path = PromisePath::automatic;
   // How often more than a third of stake is asked whether the client's validator withholds an update. Without a value a
-  // light client that does not read needs one connection only, and notices that at the account's next update or expired order.
+  // light client that does not read needs one connection only, and notices that at the account's next update or expired
+  // order.
   std::optional<Duration> update_check_interval = 2s;
 };
 

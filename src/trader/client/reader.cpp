@@ -41,10 +41,7 @@ bool Reader::is_receiving() const {
 }
 
 bool Reader::has_honest_validator(const Validators& validators) const {
-  const protocol::CommitteePtr committee = context_.get_verifier().get_latest_committee();
-  protocol::Stake stake;
-  for (const ValidatorIndex validator : validators) stake += committee->get_stake(validator);
-  return committee->is_reached(protocol::Threshold::one_honest, stake);
+  return context_.has_stake(validators, protocol::Threshold::one_honest);
 }
 
 // A program needs the markets to send a cancel or to report a halt, also when too little stake is left to confirm them.

@@ -141,11 +141,9 @@ bool Recovery::poll_fetch(AccountIndex account, Fetch& fetch, const std::vector<
   }
   if (fetch.asked || poll_time_ < fetch.next_request_time) return false;
 
-  if (poll_time_ - fetch.start_time >= min_fetch_duration) {
-    const protocol::CommitteePtr committee = context_.get_verifier().get_latest_committee();
-    protocol::Stake stake;
-    for (const protocol::ValidatorIndex validator : fetch.lacking) stake += committee->get_stake(validator);
-    if (committee->is_reached(protocol::Threshold::quorum, stake)) return true;
+  if (poll_time_ - fetch.start_time >= min_fetch_duration &&
+      context_.has_stake(fetch.lacking, protocol::Threshold::quorum)) {
+    return true;
   }
 
   const ValidatorInfo& target = targets[fetch.attempt_index % targets.size()];

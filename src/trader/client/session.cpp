@@ -97,7 +97,8 @@ void Session::poll() {
     // Its last status may name an earlier epoch.
     promoted->send(protocol::StatusRequest{context_.head.get_height()});
   }
-  if (std::exchange(is_review_due_, false)) review_orders();
+  refusal_search_.poll(monitor_.get_connect_timeout());
+  if (std::exchange(is_review_due_, false) || refusal_search_.has_finished_keys()) review_orders();
   sign_orders();
   send_orders();
   if (Link* primary = connector_.get_primary()) {
@@ -112,9 +113,10 @@ void Session::poll() {
   connector_.poll(is_urgent, monitor_.get_connect_timeout());
   report_status();
 
-  Instant deadline = std::min({connector_.get_next_deadline(is_urgent), recovery_.get_next_deadline(),
-                               reader_.get_next_deadline(), leader_links_.get_next_deadline(),
-                               witness_links_.get_next_deadline(), synchronizer_.get_next_deadline()});
+  Instant deadline =
+      std::min({connector_.get_next_deadline(is_urgent), recovery_.get_next_deadline(), reader_.get_next_deadline(),
+                leader_links_.get_next_deadline(), witness_links_.get_next_deadline(),
+                refusal_search_.get_next_deadline(), synchronizer_.get_next_deadline()});
   if (connector_.get_primary() != nullptr) {
     deadline = std::min(deadline, monitor_.get_next_deadline(get_demand()));
     if (!login_retries_.empty()) deadline = std::min(deadline, login_retries_.front().first);

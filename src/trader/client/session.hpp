@@ -5,6 +5,7 @@
 #include "client/connection_monitor.hpp"
 #include "client/reader.hpp"
 #include "client/recovery.hpp"
+#include "client/refusal_search.hpp"
 #include "client/synchronizer.hpp"
 
 namespace tuvalo::client {
@@ -99,6 +100,8 @@ class Session final : public Client,
   bool is_known_epoch(protocol::Epoch epoch) const { return context_.get_verifier().find_committee(epoch) != nullptr; }
   void advance_head(const protocol::Hashed<protocol::ResultHeader>& header, Instant time);
   void deliver(AccountIndex account, const protocol::ResultHeader& header, const protocol::AccountUpdate& update);
+  void report_outcomes(AccountIndex account, const protocol::ResultHeader& header,
+                       const protocol::AccountUpdate& update);
   void deliver_kept_updates(AccountIndex account);
   void review_orders();
   void drop_order(Order& order);
@@ -111,6 +114,7 @@ class Session final : public Client,
   LeaderLinks leader_links_{context_, *this};
   WitnessLinks witness_links_{context_, connector_, leader_links_, *this};
   Recovery recovery_;
+  RefusalSearch refusal_search_{context_, witness_links_};
   Reader reader_;
   Synchronizer synchronizer_{context_};
   OrderQueue orders_;

@@ -180,7 +180,11 @@ Result<> Session::handle(Link& link, const protocol::ProvenUpdates& updates) {
   for (const protocol::AccountUpdate& update : updates.updates) {
     const std::optional<AccountIndex> account = context_.find_account_index(update.account);
     if (!account) continue;
-    if (context_.accounts[*account].stream->accept(header, update)) deliver(*account, header, update);
+    if (context_.accounts[*account].stream->accept(header, update)) {
+      deliver(*account, header, update);
+    } else if (!update.is_registered) {
+      report_outcomes(*account, header, update);
+    }
     deliver_kept_updates(*account);
   }
   is_review_due_ = true;
@@ -194,13 +198,19 @@ Result<> Session::handle(Link& link, const protocol::UpdatesReply& reply) {
   const Height old_height = stream.get_delivered_height();
   for (const protocol::ProvenUpdates& block : reply.blocks) TUVALO_TRY(handle(link, block));
   recovery_.on_updates_reply(link, *account, reply, stream.get_delivered_height() > old_height);
+  refusal_search_.on_updates_reply(link, *account, reply);
   return {};
 }
 
 void Session::deliver(AccountIndex account, const protocol::ResultHeader& header,
                       const protocol::AccountUpdate& update) {
+  context_.get_listener().on_update(header, update);
+  report_outcomes(account, header, update);
+}
+
+void Session::report_outcomes(AccountIndex account, const protocol::ResultHeader& header,
+                              const protocol::AccountUpdate& update) {
   Listener& listener = context_.get_listener();
-  listener.on_update(header, update);
   for (const protocol::OrderOutcome& outcome : update.outcomes) {
     Order* order = orders_.find(outcome.order_id);
     if (order == nullptr || order->account != account) continue;
@@ -226,6 +236,7 @@ OrderRef Session::resolve(Order& order) {
 void Session::on_drop_decision(AccountIndex account, const DropDecision& decision) {
   UpdateStream& stream = *context_.accounts[account].stream;
   if (decision.finding == DropFinding::complete) stream.advance(std::min(decision.height, context_.head.get_height()));
+  if (decision.may_be_unregistered) stream.add_unregistered_height(decision.height);
   if (decision.finding == DropFinding::gap) stream.add_proven_gap(decision.height);
   if (decision.finding == DropFinding::not_authorized) unreadable_accounts_[account] = decision.height;
   deliver_kept_updates(account);
@@ -248,6 +259,13 @@ void Session::review_orders() {
   const bool is_old_key_ending = sealer_ && height >= sealer_start_height_ + reseal_after_blocks;
   const std::map<AccountIndex, Height> unreadable_accounts = std::exchange(unreadable_accounts_, {});
   Listener& listener = context_.get_listener();
+  const auto drop_unless_refused = [this, searched_keys = refusal_search_.take_finished_keys()](Order& order) {
+    const RefusalSearch::Key key{order.account, order.expiry_height};
+    const bool may_be_refused =
+        order.has_left && context_.accounts[order.account].stream->may_lack_refusal(order.expiry_height);
+    if (may_be_refused && !searched_keys.contains(key)) return refusal_search_.start_search(key);
+    drop_order(order);
+  };
   std::optional<OrderNumber> first_to_reseal;
   for (OrderNumber number = orders_.get_begin(), end = orders_.get_end(); number < end; ++number) {
     Order* order = orders_.find(number);
@@ -260,7 +278,7 @@ void Session::review_orders() {
     const UpdateStream& stream = *account.stream;
     if (account.actions.is_skipped(order->sequence) && !order->is_named_cancel &&
         !stream.may_have_missed(order->expiry_height)) {
-      drop_order(*order);
+      drop_unless_refused(*order);
       continue;
     }
     if (order->expiry_height > height) {
@@ -273,7 +291,7 @@ void Session::review_orders() {
       if (order->has_left && stream.may_have_missed(order->expiry_height)) {
         listener.on_unknown(resolve(*order), UnknownCause::history_unavailable);
       } else {
-        drop_order(*order);
+        drop_unless_refused(*order);
       }
     } else if (unreadable != unreadable_accounts.end() && order->expiry_height <= unreadable->second) {
       listener.on_unknown(resolve(*order), UnknownCause::not_authorized);

@@ -8,6 +8,7 @@ namespace tuvalo::client {
 constexpr size_t max_kept_update_count = 64;
 
 bool UpdateStream::accept(const protocol::ResultHeader& header, const protocol::AccountUpdate& update) {
+  if (update.previous_height == protocol::Height(0)) add_unregistered_height(update.height);
   if (update.height <= delivered_height_) return false;
   if (update.previous_height <= delivered_height_) {
     delivered_height_ = update.height;
@@ -35,6 +36,10 @@ void UpdateStream::skip_gap(protocol::Height max_height) {
 
 bool UpdateStream::may_have_missed(protocol::Height expiry_height) const {
   return skipped_height_ && expiry_height <= *skipped_height_ + protocol::max_expiry_blocks;
+}
+
+bool UpdateStream::may_lack_refusal(protocol::Height expiry_height) const {
+  return unregistered_height_ && expiry_height <= *unregistered_height_ + protocol::max_expiry_blocks;
 }
 
 }  // namespace tuvalo::client

@@ -42,11 +42,19 @@ class UpdateStream {
   // Whether a skipped gap may hold an order with this expiry.
   bool may_have_missed(protocol::Height expiry_height) const;
 
+  // The account may have been unregistered up to `height`, and no update links to its refusals of that time.
+  void add_unregistered_height(protocol::Height height) {
+    unregistered_height_ = std::max(unregistered_height_, {height});
+  }
+  // Whether an order with this expiry may have had such a refusal.
+  bool may_lack_refusal(protocol::Height expiry_height) const;
+
  private:
   protocol::Height delivered_height_;
   protocol::Height proven_height_;
   protocol::Height suspected_height_;
   std::optional<protocol::Height> skipped_height_;
+  std::optional<protocol::Height> unregistered_height_;
   std::map<protocol::Height, HeaderAndUpdate> kept_;
 };
 

@@ -139,6 +139,7 @@ class ScriptedChain : public protocol::TestChain {
   std::deque<Validator> validators;
 
   bool is_halted = false;
+  bool are_accounts_registered = true;  // If not, nothing links to the next updates.
   std::optional<protocol::AccountDetail> last_account_detail;
   std::optional<protocol::ReadFailure> account_read_failure;
   bool is_losing_batches = false;  // After pre-confirming them.
@@ -335,7 +336,8 @@ class ScriptedChain : public protocol::TestChain {
       update.account = account;
       update.height = get_height() + 1;
       update.previous_height = find_update_height(account, get_height());
-      update_heights_[account].insert(update.height);
+      update.is_registered = are_accounts_registered;
+      if (update.is_registered) update_heights_[account].insert(update.height);
       leaves.push_back(update.compute_leaf_hash());
       updates.push_back(update);
     }

@@ -27,6 +27,10 @@ void RecentResults::add_entry(Entry entry) {
   }
 }
 
+std::optional<Height> RecentResults::get_last_height() const {
+  return entries_.empty() ? std::nullopt : std::optional(entries_.back().result->header.height);
+}
+
 const RecentResults::Entry* RecentResults::find_entry(Height height) const {
   if (entries_.empty()) return nullptr;
   const uint64_t index = (height - entries_.front().result->header.height).value;
@@ -39,9 +43,29 @@ std::optional<Height> UpdateFinder::find_update_height(const AccountId& account,
   return found;
 }
 
+std::optional<std::vector<CertifiedUpdate>> UpdateFinder::find_page(PageSearch& search) {
+  std::optional<std::vector<CertifiedUpdate>> linked = find_linked_page(search);
+  if (!linked) return std::nullopt;
+  const AccountUpdate* first = linked->empty() ? nullptr : &linked->front().update.update;
+  if ((first != nullptr ? first->previous_height : search.upper_bound) > Height(0)) return linked;
+
+  // Nothing links to the updates of an unregistered account, so the blocks of one action's life are scanned.
+  Height end = search.after + (max_expiry_blocks + 2);
+  if (first != nullptr) end = std::min(end, first->height);
+  if (const std::optional<Height> last = recent_.get_last_height()) end = std::min(end, *last + 1);
+  page_.clear();
+  store_read_count_ = 0;
+  for (Height height = search.after + 1; height < end && page_.size() < search.max_count; ++height) {
+    std::optional<Update> update = read_update(search.account, height);
+    const bool is_read = update && (!*update || add_to_page(std::move(**update)));
+    if (!is_read && first == nullptr) return std::nullopt;
+  }
+  return page_.empty() ? std::move(*linked) : std::move(page_);
+}
+
 // Links lead backwards, which is slow for a busy account, and scanning forwards is slow for a quiet one. So it
 // alternates between both until the page is full or they meet.
-std::optional<std::vector<CertifiedUpdate>> UpdateFinder::find_page(PageSearch& search) {
+std::optional<std::vector<CertifiedUpdate>> UpdateFinder::find_linked_page(PageSearch& search) {
   const AccountId& account = search.account;
   const auto has_room = [&] { return page_.size() < search.max_count && page_item_count_ < max_page_item_count; };
   const auto take_partial_page = [&] { return page_.empty() ? std::nullopt : std::optional(std::move(page_)); };

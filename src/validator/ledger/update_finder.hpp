@@ -19,6 +19,7 @@ class RecentResults {
 
   // An entry that does not follow the last one replaces all.
   void add_entry(Entry entry);
+  std::optional<protocol::Height> get_last_height() const;
   // Null if the height is not held.
   const Entry* find_entry(protocol::Height height) const;
 
@@ -45,7 +46,8 @@ class UpdateFinder {
   // Follows the links from the account's update at `latest` down to `height`.
   std::optional<protocol::Height> find_update_height(const protocol::AccountId& account, protocol::Height latest,
                                                      protocol::Height height);
-  // Returns nothing if the first update is not stored, or is not found before is_exhausted(). Call it once.
+  // Returns nothing if the first update is not stored, or is not found before is_exhausted(). Call it once. If the
+  // account was not registered at `after`, the page starts with its refusals of the next max_expiry_blocks + 1 heights.
   std::optional<std::vector<CertifiedUpdate>> find_page(PageSearch& search);
   bool is_exhausted() const;
 
@@ -53,6 +55,7 @@ class UpdateFinder {
   // Empty if the height did not touch the account.
   using Update = std::optional<protocol::ProvenUpdate>;
 
+  std::optional<std::vector<CertifiedUpdate>> find_linked_page(PageSearch& search);
   std::optional<Update> read_update(const protocol::AccountId& account, protocol::Height height);
   std::optional<protocol::Height> read_previous_height(const protocol::AccountId& account, protocol::Height height);
   // Fails if `update` does not follow the page's last one.
