@@ -22,8 +22,10 @@ export interface StatementOptions {
   readonly fromEpoch?: number;
   /** Hides each lookup among half as many to this many other outputs. From 1 to 1,024; the default is 4. */
   readonly bucketSize?: number;
-  /** Also proves that the newest entries were not withheld, at a cost of about 1 KB per block. */
+  /** Proves that no entry at all was withheld, at a cost of about 1 KB per block of the chain. */
   readonly provesCompleteness?: boolean;
+  /** Leaves out the proof that no entry follows the last, which costs as much per block since that one's epoch began. */
+  readonly trustsObserver?: boolean;
 }
 
 export type StatementEntry = Omit<Note, "detail"> &
@@ -124,10 +126,10 @@ class EpochScan {
   }
 
   /** Proves that the epoch has no further note from `startHeight` on, and returns the height after the epoch. */
-  async proveCompleteness(startHeight: bigint): Promise<bigint> {
+  async proveAbsence(startHeight: bigint): Promise<bigint> {
     const tag = this.channel.deriveTag(this.entries.length);
     const prefix = getTagPrefix(tag, completenessBitCount);
-    let height = this.entries.at(-1)?.height ?? startHeight;
+    let height = startHeight;
     for (let count = 16; height <= this.tip.height; count = Math.min(2 * count, maxRangeCount)) {
       const range = `from=${height}&count=${Math.min(count, Number(this.tip.height - height) + 1)}`;
       const path = `buckets?${range}&bit_count=${completenessBitCount}&prefix=${prefix}`;
@@ -207,7 +209,9 @@ async function scanEpochs(observer: ObserverClient, options: StatementOptions): 
   await observer.verifyCertificate(summary.tip);
   const entries: StatementEntry[] = [];
   const positionSizes = new Map<number, bigint>();
-  let unprovenHeight = (observer.verifier.getAnnouncementHeight(fromEpoch) ?? 0n) + 1n;
+  const getStartHeight = (epoch: number) => (observer.verifier.getAnnouncementHeight(epoch) ?? 0n) + 1n;
+  let unprovenHeight = getStartHeight(fromEpoch);
+  let unprovenScans: EpochScan[] = [];
   for (let epoch = fromEpoch; epoch <= summary.tip.header.epoch; ++epoch) {
     const scan = new EpochScan(observer, summary, epoch, options);
     await scan.checkBucketSize();
@@ -228,8 +232,15 @@ async function scanEpochs(observer: ObserverClient, options: StatementOptions): 
       }
       entries.push(entry);
     }
-    if (options.provesCompleteness === true) unprovenHeight = await scan.proveCompleteness(unprovenHeight);
+    if (options.provesCompleteness === true) {
+      unprovenHeight = await scan.proveAbsence(scan.entries.at(-1)?.height ?? unprovenHeight);
+    } else if (options.trustsObserver !== true) {
+      // A start at the last entry's height would show the observer its output.
+      if (scan.entries.length > 0) [unprovenHeight, unprovenScans] = [getStartHeight(epoch), []];
+      unprovenScans.push(scan);
+    }
   }
+  for (const scan of unprovenScans) unprovenHeight = await scan.proveAbsence(unprovenHeight);
   return { height: summary.tip.header.height, timeMs: summary.tip.header.timeMs, entries };
 }
 

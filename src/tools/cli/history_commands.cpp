@@ -15,6 +15,7 @@ using launch::Path;
 
 constexpr auto save_interval = 5s;
 constexpr auto request_timeout = 30s;
+constexpr auto max_block_age = 60s;
 
 struct StatementOptions {
   std::string url;
@@ -78,6 +79,7 @@ Result<> print_history(const HistoryOptions& options) {
       TUVALO_TRY(launch::read_text_file(options.viewer_key_file, launch::FileAccess::owner_only)));
   if (!key) return make_error("{}: {}", options.viewer_key_file.string(), key.error().message);
   api::ApiClient observer(options.statement.url, request_timeout);
+  const auto start_time = std::chrono::system_clock::now();
   const statement::Statement result = TUVALO_TRY(fetch_statement(options.statement, *key, observer));
   const auto entries = statement::select_entries(result.entries, {options.from.first_ms, options.to.last_ms});
   std::cout << statement::format_entries(entries, result.markets, options.format) << std::flush;
@@ -90,8 +92,14 @@ Result<> print_history(const HistoryOptions& options) {
              observer.get_tip().age_ms, to_hex(result.genesis->compute_chain_id()));
   if (entries.size() < result.entries.size()) fmt::print(stderr, "{} of them lie in the date range.\n", entries.size());
   if (!result.is_proven_complete) {
-    fmt::print(stderr,
-               "Not proven complete: the observer could have withheld entries. --prove-complete rules that out.\n");
+    fmt::print(stderr, "Not proven complete: the observer could have withheld {}. --prove-complete rules that out.\n",
+               result.has_newest_entries ? "earlier entries that cancel out" : "entries");
+  }
+  // The observer's age is its own word, and the block's time is certified.
+  const auto block_age = start_time.time_since_epoch() - std::chrono::milliseconds(result.time_ms);
+  if (block_age > max_block_age) {
+    fmt::print(stderr, "warning: height {} is {} s old. Unless the chain has halted, later entries are missing.\n",
+               result.height, block_age / 1s);
   }
   return {};
 }
@@ -148,6 +156,8 @@ void add_disclosure_commands(Command& group) {
   create.add_option("--message", disclose.message, "Text from the recipient, which the proof signs").require();
   create.add_option("--output", disclose.output, "The file to create").require();
   add_statement_options(create, disclose.statement);
+  // A missing entry is an error here in any case.
+  disclose.statement.update.trusts_observer = true;
   create.run = [&disclose] { return write_disclosure(disclose); };
 
   Command& verify = group.add_command("verify", "Check a proof against the chain and print its fill");
@@ -171,7 +181,9 @@ void add_history_commands(Command& root) {
   history.add_option("--to", "DATE", options.to, statement::parse_time_range,
                      "The last day to print; both also take a time");
   history.add_option("--prove-complete", options.statement.update.proves_completeness,
-                     "Also prove that the newest entries were not withheld; reads about 1 KB per block");
+                     "Prove that no entry at all was withheld; reads about 1 KB per block of the chain");
+  history.add_option("--trust-observer", options.statement.update.trusts_observer,
+                     "Do not prove that the newest entries are there, which reads 1 KB per block since the last");
   history.run = [&options] { return print_history(options); };
 
   add_disclosure_commands(root.add_command("disclosure", "Prove one trade to a third party"));

@@ -22,6 +22,9 @@ constexpr double min_significant_output_count = 64;
 // A completeness proof is per height, where a short prefix already leaves few outputs.
 constexpr uint8_t completeness_bit_count = 8;
 
+// What a saved statement has proven.
+TUVALO_NAMED_ENUM(SavedProof, none, completeness, newest_entries)
+
 struct EpochScan {
   protocol::CommitteePtr committee;
   crypto::StealthChannel channel;
@@ -69,12 +72,18 @@ class Updater {
       TUVALO_TRY(commit_entries());
       if (options_.on_progress) options_.on_progress();
     }
-    if (options_.proves_completeness) TUVALO_TRY(prove_completeness(start_epoch));
+    if (options_.proves_completeness) {
+      TUVALO_TRY(prove_completeness(start_epoch));
+    } else if (!options_.trusts_observer) {
+      TUVALO_TRY(prove_newest_entries(start_epoch));
+    }
     if (statement_.markets.get_height() == Height(0)) statement_.markets = api::MarketDirectory(*statement_.genesis);
     TUVALO_TRY(update_markets(statement_.markets, observer_, summary_.tip.header));
     statement_.epoch_info = TUVALO_TRY(chain_.get_committee(tip.epoch))->get_info();
     statement_.height = tip.height;
+    statement_.time_ms = tip.time_ms;
     statement_.is_proven_complete = options_.proves_completeness;
+    statement_.has_newest_entries = options_.proves_completeness || !options_.trusts_observer;
     return {};
   }
 
@@ -224,6 +233,22 @@ class Updater {
     return {};
   }
 
+  // The proof starts with the last entry's epoch, because a start at its height would show the observer its output.
+  Result<> prove_newest_entries(Epoch epoch) {
+    if (!statement_.entries.empty()) epoch = std::max(epoch, statement_.entries.back().epoch);
+    const Height proven_height = statement_.has_newest_entries ? statement_.height : Height(0);
+    Height height = std::max(proven_height, chain_.get_announcement_height(epoch)) + 1;
+    if (const Entry* last = find_last_entry(epoch); last != nullptr && height == Height(1)) {
+      // An earlier call verified this proof. Any height up to the last entry's is a sound start.
+      const auto proofs = TUVALO_TRY(observer_.get_epoch_proofs(epoch, 1));
+      if (!proofs.empty() && proofs.front().certificate.header.height < last->height)
+        height = proofs.front().certificate.header.height + 1;
+    }
+    const protocol::ResultHeader& tip = summary_.tip.header;
+    for (; epoch <= tip.epoch && height <= tip.height; ++epoch) height = TUVALO_TRY(prove_absence(epoch, height));
+    return {};
+  }
+
   // Proves that the epoch's next note is at no height from `height` on, and returns the height after the epoch.
   Result<Height> prove_absence(Epoch epoch, Height height) {
     const crypto::StealthChannel channel = TUVALO_TRY(derive_channel(*TUVALO_TRY(chain_.get_committee(epoch))));
@@ -262,12 +287,19 @@ class Updater {
   std::map<protocol::MarketId, protocol::Size> positions_;
 };
 
+// Whether a proof needs blocks of epochs before the statement's own.
+bool needs_restart(const Statement& statement, const UpdateOptions& options) {
+  if (options.proves_completeness) return !statement.is_proven_complete;
+  if (options.trusts_observer || statement.has_newest_entries) return false;
+  return statement.epoch_info.epoch > (statement.entries.empty() ? Epoch(0) : statement.entries.back().epoch);
+}
+
 Result<> update_from_observer(Statement& statement, const crypto::ViewerKey& key, api::ApiClient& observer,
                               const UpdateOptions& options) {
   protocol::Genesis genesis =
       TUVALO_TRY(fetch_genesis(observer, statement.genesis ? statement.genesis->compute_chain_id() : options.chain_id));
   const protocol::ChainId chain_id = genesis.compute_chain_id();
-  if (!statement.genesis || (options.proves_completeness && !statement.is_proven_complete)) {
+  if (!statement.genesis || needs_restart(statement, options)) {
     const protocol::EpochInfo first_info = TUVALO_TRY(protocol::create_genesis_committee(genesis))->get_info();
     statement = {std::move(genesis), std::max(statement.first_epoch, Epoch(1)), first_info};
   }
@@ -288,6 +320,19 @@ void Entry::decode_from(Decoder& decoder) {
   note = *decoded;
 }
 
+void Statement::encode_to(Encoder& encoder) const {
+  const SavedProof partial_proof = has_newest_entries ? SavedProof::newest_entries : SavedProof::none;
+  encoder.write(genesis, first_epoch, epoch_info, height, is_proven_complete ? SavedProof::completeness : partial_proof,
+                entries);
+}
+
+void Statement::decode_from(Decoder& decoder) {
+  SavedProof proof = SavedProof::none;
+  decoder.read(genesis, first_epoch, epoch_info, height, proof, entries);
+  is_proven_complete = proof == SavedProof::completeness;
+  has_newest_entries = proof != SavedProof::none;
+}
+
 Result<> update_statement(Statement& statement, const crypto::ViewerKey& key, api::ApiClient& observer,
                           const UpdateOptions& options) {
   if (options.bucket_size == 0 || options.bucket_size > max_bucket_size) {
@@ -299,7 +344,7 @@ Result<> update_statement(Statement& statement, const crypto::ViewerKey& key, ap
   // A proof starts again from nothing unless the statement is proven already, so a failure must not replace either
   // kind.
   std::optional<Statement> copy;
-  if (options.proves_completeness && statement.genesis) copy = statement;
+  if (statement.genesis && (options.proves_completeness || needs_restart(statement, options))) copy = statement;
   const Result<> updated = update_from_observer(copy ? *copy : statement, key, observer, options);
   if (!updated) return make_error("observer {}: {}", observer.get_url(), updated.error().message);
   if (copy) statement = std::move(*copy);

@@ -1,6 +1,7 @@
 // Rebuilds an account's statement from its viewer key and an untrusted observer. Every entry is proven against a
 // certified root, an omitted note shows as a gap in the note indexes or in the running balance or position, and the
-// observer sees tag prefixes only. The cost follows the account's own notes, plus a constant per epoch.
+// observer sees tag prefixes only. The cost follows the account's own notes and the blocks since the last one's epoch
+// began, plus a constant per epoch.
 #pragma once
 
 #include "api/api_client.hpp"
@@ -31,7 +32,11 @@ struct Statement {
   bool is_proven_complete = false;           // up to `height`
   std::vector<Entry> entries;                // in the order of settlement
   api::MarketDirectory markets{};            // at `height`; not saved
-  TUVALO_FIELDS(genesis, first_epoch, epoch_info, height, is_proven_complete, entries)
+  uint64_t time_ms = 0;                      // of `height`; not saved
+  bool has_newest_entries = false;           // proven: up to `height`, no note follows the last entry
+
+  void encode_to(Encoder& encoder) const;
+  void decode_from(Decoder& decoder);
 };
 
 struct UpdateOptions {
@@ -43,6 +48,8 @@ struct UpdateOptions {
   bool proves_completeness = false;
   // Called whenever the statement has advanced and could be saved.
   std::function<void()> on_progress;
+  // Leaves out the proof that no note follows the last entry, so the observer can withhold the newest entries.
+  bool trusts_observer = false;
 };
 inline constexpr uint32_t max_bucket_size = 1024;
 

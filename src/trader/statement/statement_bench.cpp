@@ -73,7 +73,7 @@ void build_statement(benchmark::State& state) {
   for ([[maybe_unused]] const auto iteration : state) {
     Statement statement;
     require_value(update_statement(statement, filled.account.keys.viewer_key, client,
-                                   {.bucket_size = static_cast<uint32_t>(state.range(1))}));
+                                   {.bucket_size = static_cast<uint32_t>(state.range(1)), .trusts_observer = true}));
     if (!std::ranges::equal(statement.entries, filled.account.notes, {}, &Entry::note))
       state.SkipWithError("wrong notes");
   }

@@ -1,7 +1,6 @@
 #include "statement/statement.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <boost/json.hpp>
 
@@ -162,9 +161,7 @@ TEST_F(StatementTest, NamesAnObserverThatOmitsAnyNote) {
   const std::vector<Entry> entries = fetch_statement().entries;
   ASSERT_EQ(entries.size(), 18);
   for (const Entry& entry : entries) {
-    // Only the proof of completeness can show that the very last note exists.
-    EXPECT_THAT(get_error(omit_output(entry.address), {.proves_completeness = entry == entries.back()}),
-                HasSubstr("omitted"));
+    EXPECT_THAT(get_error(omit_output(entry.address)), HasSubstr("omitted"));
   }
   const auto omit_all = make_filter<LookupReply>("/v1/raw/lookup", [](LookupReply& reply) { reply.clear(); });
   const auto omit_own = [&](const net::HttpRequest& request, net::HttpResponse& response) {
@@ -175,9 +172,30 @@ TEST_F(StatementTest, NamesAnObserverThatOmitsAnyNote) {
   EXPECT_THAT(get_error(omit_all, {.proves_completeness = true}), HasSubstr("it omitted"));
 }
 
-TEST_F(StatementTest, KnownIssueK10TheNewestEntryCanBeWithheldWithoutAProofOfCompleteness) {
-  const std::string error = get_error(omit_output(fetch_statement().entries.back().address));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error, "no error") << "K10: the omission is not noticed", "K10: ");
+TEST_F(StatementTest, NoticesByDefaultThatTheNewestEntryIsWithheld) {
+  const auto omit_last = omit_output(fetch_statement().entries.back().address);
+  for (int later_epoch_count = 0; later_epoch_count < 3; ++later_epoch_count) {
+    EXPECT_THAT(get_error(omit_last), HasSubstr("omitted note 5 of epoch 4"));
+    Statement unproven;
+    require_value(update(unproven, omit_last, {.trusts_observer = true}));
+    EXPECT_FALSE(update(unproven, omit_last));
+    EXPECT_EQ(unproven.entries.size(), 17);
+    require_value(update(unproven));
+    EXPECT_EQ(get_notes(unproven), account.notes);
+    chain.add_block({{&other}, 8, {}, true});
+    chain.add_block({{&other}});
+    observer.poll_upstream();
+  }
+}
+
+TEST_F(StatementTest, ASavedStatementProvesOnlyNewBlocks) {
+  auto statement = require_value(decode<Statement>(encode(fetch_statement())));
+  chain.add_block({{&other}});
+  observer.poll_upstream();
+  size_t block_count = 0;
+  require_value(update(statement, make_filter<api::CompleteBuckets>(
+                                      "/v1/raw/buckets", [&](auto& reply) { block_count += reply.buckets.size(); })));
+  EXPECT_EQ(block_count, 1);
 }
 
 TEST_F(StatementTest, NoticesAnOmittedFillThatLeftTheBalanceUnchanged) {
