@@ -18,8 +18,8 @@ The report read only the events of the action's own step. Triggers and maker fil
 
 ## Test
 
-`OrderEvents.IncludeALaterFillOfTheBlockWithItsOwnAddress` tests the new function, so it does not compile with the old
-code. A process-level test would depend on the block in which a price arrives. The tester's case passes.
+"C16" of `tests/terminal-reports.test.js` fails with release 0.4.0, which reports `open` with no fills.
+`OrderEvents.IncludeALaterFillOfTheBlockWithItsOwnAddress` covers the addresses. The tester's case passes.
 
 ## Cost
 

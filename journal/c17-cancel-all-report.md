@@ -30,6 +30,11 @@ One account read, for which the cancel waits up to 100 ms.
 ## Second attempt
 
 A second tester (a model) showed that waiting for the read delayed the cancel by seconds on a slow link. The
-cancel now waits 100 ms at most. If the read fails or comes too late, the command waits one more block, and exits with 3
-if any event was deferred. That fallback could miss deferred events while over 256 accounts have some. The tester's case
-covers the delay, and no test does.
+cancel now waits 100 ms at most. The tester's case covers the delay, and no test does.
+
+## Third attempt
+
+If the read failed or came too late, the command waited one block for deferred events. That missed them while over 256 accounts had some.
+A cancel is deferred as a whole, so an outcome with events is complete. One without is now never listed as empty in that case: the command
+exits with 3. `OrderEvents.OnlyAnOutcomeWithEventsIsCompleteWithoutAnEarlierSnapshot` covers the rule. The cost is exit code 3 for an account
+without orders whose read is late.

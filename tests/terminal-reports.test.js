@@ -58,6 +58,19 @@ test("C24: the modification of a waiting stop is refused for its own reason", as
   assert.equal(exitCode, 1);
 });
 
+test("C16: a stop that fills in its own block is reported as filled", async (context) => {
+  const watcher = await connectTrader(context, devnet, await readKeys(devnet, 0));
+  const findFill = (minHeight) =>
+    watcher.updates.find(({ height, events }) => height >= minHeight && events.some(({ kind }) => kind === "fill"));
+  const report = await waitUntil("a stop has filled in its own block", async () => {
+    await readReport(1, `order place buy 0.001 BTCUSDC --price ${price}`);
+    const report = await readReport(0, `order place sell 0.001 BTCUSDC --price market --stop ${price + 500}`);
+    const { height } = await waitUntil("the stop has filled", () => findFill(report.height));
+    return Number(height) === report.height && report;
+  });
+  assert.deepEqual([report.status, report.fills.length], ["filled", 1]);
+});
+
 test("C17: a cancel-all lists the orders whose removal is deferred", async (context) => {
   await devnet.runCommand("deposit", 1_000_000, "--trader", 1);
   const trader = await connectTrader(context, devnet, await readKeys(devnet, 1));
@@ -85,8 +98,9 @@ test("C17: a cancel-all lists the orders whose removal is deferred", async (cont
   assert.deepEqual(report.cancelled_orders.map(({ id }) => id).sort(), ids.sort());
 });
 
-test("C14: a key command sends nothing during a halt", async () => {
+test("C14: during a halt a key command sends nothing, and a cancel or reduction is sent", async () => {
   const { account } = await readReport(0, "balance");
+  await readReport(0, `order place buy 0.02 BTCUSDC --price ${price - 100} --id 5000`);
   const keyFile = join(devnet.scratchDirectory, "trade.key");
   const publicKey = await runTuvalo("key", "create-trade-key", "--account", account, "--output", keyFile);
   for (const index of [2, 3]) await devnet.runCommand("down", "--validator", index);
@@ -95,5 +109,16 @@ test("C14: a key command sends nothing during a halt", async () => {
     const { exitCode, errors } = await runAsTrader(0, `key ${command} --public-key ${publicKey.trim()}`);
     assert.match(errors, /nothing was sent: the chain is stalled/);
     assert.equal(exitCode, 1);
+  }
+  const commands = [
+    "cancel 5000",
+    "cancel-all",
+    "modify 5000 --size 0.01",
+    "place buy 0.001 BTCUSDC --price market --reduce-only",
+  ];
+  const runCommand = (command) => runAsTrader(0, `order ${command} --timeout 10`);
+  for (const { exitCode, errors } of await Promise.all(commands.map(runCommand))) {
+    assert.match(errors, /may yet execute; the chain is stalled/);
+    assert.equal(exitCode, 3);
   }
 });

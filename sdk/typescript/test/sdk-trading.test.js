@@ -265,9 +265,9 @@ test("an observer that alters or omits notes is detected", async (context) => {
   alterOutputs = omitEntry(entries[0]);
   await assert.rejects(readAltered(), /was omitted/);
   alterOutputs = omitEntry(entries[2]);
-  assert.deepEqual((await readAltered()).entries, entries.slice(0, 2));
+  assert.deepEqual((await readAltered({ trustsObserver: true })).entries, entries.slice(0, 2));
   await assert.rejects(readAltered({ provesCompleteness: true }), /was omitted, at height/);
-  await assert.rejects(readAltered({}), /was omitted, at height/);
+  await assert.rejects(readAltered(), /was omitted, at height/);
   await assert.rejects(readAltered({ chainId: "00".repeat(32) }), /the genesis is of chain/);
 
   let matchedCount = 0;

@@ -11,12 +11,12 @@ namespace {
 
 using namespace protocol;
 
-Result<PlaceOrder> find_open_order(Session& session, ClientOrderId id) {
-  TUVALO_TRY(session.require_live_chain());
+Result<OpenOrderView> find_open_order(Session& session, ClientOrderId id) {
   const AccountSnapshot snapshot = TUVALO_TRY(session.read_account());
   for (const OpenOrderView& open : snapshot.view.open_orders) {
-    if (open.order.client_order_id == id) return open.order;
+    if (open.order.client_order_id == id) return open;
   }
+  TUVALO_TRY(session.require_live_chain());
   return make_error("order {} is not open at height {}", id, snapshot.height);
 }
 
@@ -83,7 +83,8 @@ Result<Report> place_order(Session& session, const OrderRequest& request) {
     order.reduce_only = TUVALO_TRY(reduces_position(session, order));
   }
   if (!request.id) order.client_order_id = wallet::reserve_order_id(session.get_chain_id(), session.get_account_id());
-  const Result<client::OrderProgress> progress = session.execute(order);
+  const Result<client::OrderProgress> progress =
+      session.execute(order, order.reduce_only ? HaltPolicy::send : HaltPolicy::refuse);
   if (progress) {
     return describe_placed_order(order, include_block_events(session, *progress, order.client_order_id),
                                  session.get_markets());
@@ -94,22 +95,25 @@ Result<Report> place_order(Session& session, const OrderRequest& request) {
 }
 
 Result<Report> modify_order(Session& session, const ModifyRequest& request) {
-  const PlaceOrder order = TUVALO_TRY(find_open_order(session, request.id));
+  const OpenOrderView open = TUVALO_TRY(find_open_order(session, request.id));
+  const PlaceOrder& order = open.order;
   if (order.trigger != TriggerType::none) {
     return make_error(
         "order {} waits for its trigger, and only a resting order can be modified; cancel it and place another",
         request.id);
   }
   const AmendOrder amendment = TUVALO_TRY(make_amendment(request, session.get_markets().get_market(order.market)));
-  const client::OrderProgress progress = TUVALO_TRY(session.execute(amendment));
+  const bool is_reduction = !amendment.price && amendment.total_size <= open.order.size + open.filled_size;
+  const client::OrderProgress progress =
+      TUVALO_TRY(session.execute(amendment, is_reduction ? HaltPolicy::send : HaltPolicy::refuse));
   return describe_amendment(amendment, include_block_events(session, progress, request.id), session.get_markets());
 }
 
 Result<Report> cancel_order(Session& session, ClientOrderId id, const std::optional<std::string>& market_name) {
   std::optional<MarketId> market = TUVALO_TRY(find_market_filter(session, market_name));
-  if (!market) market = TUVALO_TRY(find_open_order(session, id)).market;
+  if (!market) market = TUVALO_TRY(find_open_order(session, id)).order.market;
   const CancelOrder cancel{id, *market};
-  const client::OrderProgress progress = TUVALO_TRY(session.save_operation(cancel));
+  const client::OrderProgress progress = TUVALO_TRY(session.save_operation(cancel, HaltPolicy::send));
   const std::optional<Refusal>& refusal = progress.outcome->refusal;
   if (!refusal) return describe_cancellations(progress, session.get_markets());
   if (market_name && refusal == Refusal(TradingRefusal::unknown_order))
@@ -122,25 +126,15 @@ Result<Report> cancel_all_orders(Session& session, const std::optional<std::stri
   // Only the report needs the open orders, so the cancel waits for them only briefly.
   std::future<Result<AccountSnapshot>> read = session.start_account_read();
   read.wait_for(100ms);
-  client::OrderProgress progress = TUVALO_TRY(session.execute(action));
+  client::OrderProgress progress = TUVALO_TRY(session.execute(action, HaltPolicy::send));
   const auto fail_report = [&](std::string_view cause) {
     session.mark_outcome_unknown();
     return make_error("the orders were cancelled at height {}, but cannot be listed: {}", progress.outcome->height,
                       cause);
   };
-  Result<AccountSnapshot> snapshot = read.get();
   const SavedAction saved = session.get_saved_action();
-  if (!snapshot || snapshot->height >= saved.update.height) {
-    // Nothing names the orders that were open, so the list is complete only if no event was deferred.
-    bool is_deferred = false;
-    const auto find_deferred = [&](std::span<const AccountUpdate> updates) {
-      is_deferred = has_deferred_cancellation(updates, saved);
-      return true;
-    };
-    if (!session.synchronize() || !session.wait_for_updates(find_deferred) || is_deferred)
-      return fail_report("the open orders could not be read before the cancel");
-    snapshot = AccountSnapshot{saved.update.height - 1};
-  }
+  const std::optional<AccountSnapshot> snapshot = choose_initial_snapshot(read.get(), saved);
+  if (!snapshot) return fail_report("the open orders could not be read before the cancel");
   std::optional<std::vector<TradingEvent>> events;
   const auto collect_events = [&](std::span<const AccountUpdate> updates) {
     events = collect_cancellations(*snapshot, updates, saved, action.market);

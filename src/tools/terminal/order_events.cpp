@@ -71,17 +71,11 @@ std::optional<std::vector<TradingEvent>> collect_cancellations(const AccountSnap
   return cancellations;
 }
 
-bool has_deferred_cancellation(std::span<const AccountUpdate> updates, const SavedAction& action) {
-  const auto is_bulk_cancel = [](const TradingEvent& event) {
-    const auto* cancelled = std::get_if<OrderCancelledEvent>(&event);
-    return cancelled != nullptr && cancelled->reason == CancelReason::cancel_all;
-  };
-  return std::ranges::any_of(updates, [&](const AccountUpdate& update) {
-    const size_t begin =
-        update.height == action.update.height ? action.outcome.first_event_index + action.outcome.event_count : 0;
-    return update.height >= action.update.height &&
-           std::ranges::any_of(std::span(update.events).subspan(begin), is_bulk_cancel);
-  });
+std::optional<AccountSnapshot> choose_initial_snapshot(Result<AccountSnapshot> read, const SavedAction& action) {
+  if (read && read->height < action.update.height) return std::move(*read);
+  // A cancel is deferred as a whole, so an outcome with an event has them all.
+  if (action.outcome.event_count == 0) return std::nullopt;
+  return AccountSnapshot{action.update.height - 1};
 }
 
 }  // namespace tuvalo::terminal

@@ -21,7 +21,9 @@ std::optional<std::vector<protocol::TradingEvent>> collect_cancellations(
     const protocol::AccountSnapshot& snapshot, std::span<const protocol::AccountUpdate> updates,
     const SavedAction& action, std::optional<protocol::MarketId> market);
 
-// Whether `updates` holds the event of a CancelAll after the outcome of `action`.
-bool has_deferred_cancellation(std::span<const protocol::AccountUpdate> updates, const SavedAction& action);
+// The snapshot from which collect_cancellations() finds every event of the CancelAll `action`. Nothing if `read` does
+// not precede the action, and its events may have been deferred.
+std::optional<protocol::AccountSnapshot> choose_initial_snapshot(Result<protocol::AccountSnapshot> read,
+                                                                 const SavedAction& action);
 
 }  // namespace tuvalo::terminal

@@ -33,5 +33,15 @@ TEST(OrderEvents, ACancelAllAwaitsExactlyTheOrdersThatWereOpenWhenItExecuted) {
   EXPECT_EQ(collect_cancellations(snapshot, updates, action, 0), (Events{make_cancelled(2), make_cancelled(4)}));
 }
 
+TEST(OrderEvents, OnlyAnOutcomeWithEventsIsCompleteWithoutAnEarlierSnapshot) {
+  SavedAction action{{.height = Height(2)}, {}};
+  EXPECT_TRUE(choose_initial_snapshot(AccountSnapshot{Height(1)}, action));
+  EXPECT_FALSE(choose_initial_snapshot(AccountSnapshot{Height(2)}, action));
+  EXPECT_FALSE(choose_initial_snapshot(make_error("timeout"), action));
+  action = {{.height = Height(2), .events = {make_cancelled(1)}}, {.event_count = 1}};
+  const AccountSnapshot snapshot = choose_initial_snapshot(make_error("timeout"), action).value();
+  EXPECT_EQ(collect_cancellations(snapshot, std::vector{action.update}, action, 0), action.update.events);
+}
+
 }  // namespace
 }  // namespace tuvalo::terminal

@@ -123,13 +123,13 @@ Result<client::OrderProgress> Session::wait_until_saved(const client::OrderHandl
                     progress.admission_refusal ? fmt::format(": {}", get_name(*progress.admission_refusal)) : "");
 }
 
-Result<client::OrderProgress> Session::save_operation(const protocol::AccountOperation& operation) {
-  TUVALO_TRY(require_live_chain());
+Result<client::OrderProgress> Session::save_operation(const protocol::AccountOperation& operation, HaltPolicy policy) {
+  if (policy == HaltPolicy::refuse) TUVALO_TRY(require_live_chain());
   return wait_until_saved(trader_->submit(operation));
 }
 
-Result<client::OrderProgress> Session::execute(const protocol::AccountOperation& operation) {
-  client::OrderProgress progress = TUVALO_TRY(save_operation(operation));
+Result<client::OrderProgress> Session::execute(const protocol::AccountOperation& operation, HaltPolicy policy) {
+  client::OrderProgress progress = TUVALO_TRY(save_operation(operation, policy));
   if (progress.outcome->refusal) return tl::unexpected(describe_refusal(operation, *progress.outcome));
   return progress;
 }

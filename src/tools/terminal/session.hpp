@@ -17,6 +17,9 @@ using gateway::Market;
 using gateway::Markets;
 using launch::Path;
 
+// Whether an action is sent while the chain is stalled. Only those that lower the account's risk are.
+enum class HaltPolicy : uint8_t { refuse, send };
+
 // Either a devnet with a trader's index, or a key file with a genesis file or with a chain id and a validator.
 struct SessionOptions {
   std::optional<Path> devnet_directory;
@@ -51,8 +54,6 @@ class Session : private client::Listener {
   [[nodiscard]] Result<protocol::AccountSnapshot> read_account_summary();
   // Does not block, and does not check the snapshot's markets.
   std::future<Result<protocol::AccountSnapshot>> start_account_read();
-  // Waits until every block that is final now has been seen. Returns false on timeout.
-  bool synchronize() { return trader_->synchronize(timeout_); }
   // Reads the markets again if `id` was listed after the last read.
   [[nodiscard]] Result<> require_market(protocol::MarketId id);
   // Fails if the chain is stalled.
@@ -60,10 +61,12 @@ class Session : private client::Listener {
 
   // Returns once a final block has applied `operation`; the outcome is then present and holds no refusal. After an
   // error the operation never takes effect, unless is_outcome_unknown().
-  [[nodiscard]] Result<client::OrderProgress> execute(const protocol::AccountOperation& operation);
+  [[nodiscard]] Result<client::OrderProgress> execute(const protocol::AccountOperation& operation,
+                                                      HaltPolicy policy = HaltPolicy::refuse);
   [[nodiscard]] Result<client::OrderProgress> register_account(const crypto::TraderKeys& keys);
   // Like execute(), but the outcome may hold a refusal.
-  [[nodiscard]] Result<client::OrderProgress> save_operation(const protocol::AccountOperation& operation);
+  [[nodiscard]] Result<client::OrderProgress> save_operation(const protocol::AccountOperation& operation,
+                                                             HaltPolicy policy);
   // Requires that the outcome holds a refusal.
   Error describe_refusal(const protocol::AccountOperation& operation, const client::Outcome& outcome);
 
