@@ -15,15 +15,18 @@ The time of the last change was in memory, and the source's timestamp was only c
 ## Fix
 
 The feeder keeps each price's last change in `state_file`, and compares a timestamp with the clock. Without a usable
-file it waits for a change. Always waiting for one was rejected, because `--once` could then feed nothing. A source with
-no timestamp that froze while no feeder ran is still fed for `max_unchanged_ms`: nothing dates that price.
+file it waits for a change. So it does for a price without a timestamp that changed while no feeder ran, and `--once` then
+waits too. A feeder without any price posts an empty list, which ends the prices that a test chain holds. Those had hidden a dead feed.
+
+**Still open:** a price without a timestamp that a feeder sees for the very first time is fed for `max_unchanged_ms`. Nothing dates it. Waiting
+for a change there too would close this, and was not built: a first start, or `--once`, with a constant source would then feed nothing, which
+the manual and `OutsideInputsTest.FeedersSetTheMarkToTheMedianOfTheirSources` promise.
 
 ## Test
 
-The test "C19" of `tests/command-files.test.js` failed with release 0.4.0 and passes. The tester's case no longer gets
-through its set-up, because the day-old price is never fed and the devnet's own price keeps the mark fresh. It passes
-with a timestamp that freezes at the first request.
+The three tests "C19" of `tests/command-files.test.js` fail with release 0.4.0 and pass. "known issue C19" is expected to fail. The tester's
+case passes unchanged.
 
 ## Cost
 
-A small file, written at most every 5 s.
+A small file, written at most every 5 s. After a downtime, a price without a timestamp is fed from its next change.

@@ -176,3 +176,29 @@ test("C19: a new feeder leaves out a price that an earlier one saw, or that has 
   await assertFailure(await configureFeeder("stateless.toml", url, "", 'state_file = "keys/tls.key"'), /may be frozen/);
   assert.equal(await readFile(getPath("keys/tls.key"), "utf8"), keyText);
 });
+
+test("C19: a price that changed while no feeder ran counts only once it changes again", async (context) => {
+  let prices = [100_000];
+  const url = await startServer(context, (_, response) =>
+    response.end(JSON.stringify({ price: prices.length > 1 ? prices.shift() : prices[0] })),
+  );
+  const feeder = await configureFeeder("undated.toml", url, "max_unchanged_ms = 1");
+  await runTuvalo(...feeder);
+  prices = [100_001];
+  await assertFailure(feeder, /frozen: no change/);
+  prices = [100_002, 100_003];
+  assert.match(await runTuvalo(...feeder), /100003/);
+});
+
+test("known issue C19: a price without a timestamp counts as new when a feeder first sees it", async (context) => {
+  const url = await startServer(context, (_, response) => response.end(JSON.stringify({ price: 100_000 })));
+  const output = await runTuvalo(...(await configureFeeder("first.toml", url, "max_unchanged_ms = 1"))).catch(() => "");
+  assert.throws(() => assert.equal(output, "", "C19: a price of unknown age is fed"), /C19: /);
+});
+
+test("C19: feeders whose only source is frozen leave the mark stale", async (context) => {
+  const url = await startServer(context, (_, response) => response.end(JSON.stringify({ price: 1, time: 1.1e12 })));
+  await assertFailure(await configureFeeder("stale.toml", url, 'time_pointer = "/time"'), /frozen: its timestamp/);
+  const marketsUrl = `${(await devnet.readNodes()).validators[0].http_url}/v1/markets`;
+  await waitUntil("the mark is stale", async () => (await (await fetch(marketsUrl)).json()).markets[0].is_mark_stale);
+});

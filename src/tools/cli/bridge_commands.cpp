@@ -124,7 +124,7 @@ void add_feeder_command(Command& root) {
       operator_tools::run_feeder(config);
       return {};
     }
-    const operator_tools::FeedRound round = TUVALO_TRY(operator_tools::OracleFeeder(config).run_round());
+    const operator_tools::FeedRound round = TUVALO_TRY(operator_tools::feed_once(config));
     for (const std::string& price : round.prices) std::cout << price << '\n';
     if (!round.problems.empty()) return make_error("{}", fmt::join(round.problems, "\n"));
     return {};

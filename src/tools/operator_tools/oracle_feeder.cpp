@@ -7,6 +7,7 @@
 #include <charconv>
 #include <cmath>
 #include <future>
+#include <thread>
 
 #include "exchange/decimal.hpp"
 #include "execution/oracle_reporter.hpp"
@@ -198,6 +199,8 @@ Result<FeedRound> OracleFeeder::run_round() {
     prices.push_back({market, compute_median(market_samples)});
     round.prices.push_back(parameters.name + " " + exchange::format_price(prices.back().price, parameters));
   }
+  round.is_change_awaited = freshness_.take_awaited_change();
+  // Also without a price, so that a test chain does not hide that behind a held one.
   Result<> posted = post_prices(prices);
   if (const Result<> saved = freshness_.save_changes(); !saved) round.problems.push_back(saved.error().message);
   TUVALO_TRY(posted);
@@ -205,7 +208,6 @@ Result<FeedRound> OracleFeeder::run_round() {
 }
 
 Result<> OracleFeeder::post_prices(std::span<const OraclePrice> prices) {
-  if (prices.empty()) return {};
   json::array entries;
   for (const auto& [market, price] : prices)
     entries.push_back(json::object{{"market", market}, {"price_ticks", price.value}});
@@ -215,6 +217,14 @@ Result<> OracleFeeder::post_prices(std::span<const OraclePrice> prices) {
   return make_error("cannot give prices to {}: {}", config_.operator_url,
                     response ? fmt::format("status {}: {}", response->status, api::get_error_cause(*response))
                              : response.error().message);
+}
+
+Result<FeedRound> feed_once(const FeederConfig& config) {
+  OracleFeeder feeder(config);
+  for (;; std::this_thread::sleep_for(config.interval)) {
+    Result<FeedRound> round = feeder.run_round();
+    if (!round || !round->is_change_awaited) return round;
+  }
 }
 
 void run_feeder(const FeederConfig& config) {

@@ -40,6 +40,7 @@ struct FeederConfig {
 struct FeedRound {
   std::vector<std::string> prices;    // "NAME PRICE" for each market that the validator took
   std::vector<std::string> problems;  // one per failed source, field or market
+  bool is_change_awaited = false;  // A price of unknown age was left out. It counts as frozen after max_unchanged_ms.
 };
 
 // Not thread-safe.
@@ -62,5 +63,7 @@ class OracleFeeder {
 
 // Runs rounds until SIGINT or SIGTERM, and logs each problem when it begins.
 void run_feeder(const FeederConfig& config);
+// Returns the first round that awaits no change.
+[[nodiscard]] Result<FeedRound> feed_once(const FeederConfig& config);
 
 }  // namespace tuvalo::operator_tools

@@ -77,8 +77,10 @@ Result<> PriceFreshness::read_state() {
 Result<> PriceFreshness::write_state() const {
   std::vector<StoredChange> stored;
   stored.reserve(changes_.size());
-  for (const auto& [key, change] : changes_)
-    stored.push_back({key, change.text, get_wall_time_ms() - (steady_clock::now() - change.time) / 1ms});
+  for (const auto& [key, change] : changes_) {
+    const int64_t time_ms = get_wall_time_ms() - (steady_clock::now() - change.time) / 1ms;
+    stored.push_back({key, change.text, change.is_undated ? 0 : time_ms});
+  }
   return launch::replace_text_file(
       state_file_, launch::format_toml([&](launch::TomlSchema& schema) { bind_changes(schema, stored); }));
 }
@@ -99,7 +101,8 @@ Result<> PriceFreshness::check_price(const std::string& key, const json::value& 
   const SteadyTime now = steady_clock::now();
   Change& change = changes_[key];
   if (text != change.text) {
-    change = {text, now, !change.text.empty() && !change.is_loaded};
+    change = {text, now, !change.text.empty() && !change.is_loaded, false,
+              change.is_loaded && now - change.time > max_age};
     has_unsaved_changes_ = true;
   }
   change.is_loaded = false;
@@ -110,6 +113,11 @@ Result<> PriceFreshness::check_price(const std::string& key, const json::value& 
   const std::optional<milliseconds> age = time != nullptr ? compute_timestamp_age(*time) : std::nullopt;
   if (age && *age > max_age && (!change.is_observed || *age <= max_feed_delay))
     return make_error("frozen: its timestamp is older than max_unchanged_ms {}", max_age / 1ms);
+  change.is_undated = change.is_undated && !age;
+  if (change.is_undated) {
+    is_change_awaited_ = true;
+    return make_error("it may be frozen: it changed while no feeder ran, and has not changed since");
+  }
   if (state_status_ || change.is_observed || age) return {};
   return make_error("it may be frozen: it has not changed yet, and state_file is unusable: {}",
                     state_status_.error().message);

@@ -4,6 +4,7 @@
 
 #include <boost/json/value.hpp>
 #include <map>
+#include <utility>
 
 #include "launch/text_file.hpp"
 #include "util/time.hpp"
@@ -18,6 +19,8 @@ class PriceFreshness {
   // Fails if the price named `key` is older than `max_age`. `time` is its timestamp or sequence number, or null.
   [[nodiscard]] Result<> check_price(const std::string& key, const boost::json::value& price,
                                      const boost::json::value* time, Duration max_age);
+  // Whether a check since the last call has failed only because the price has yet to change in this process.
+  bool take_awaited_change() { return std::exchange(is_change_awaited_, false); }
   // Writes the file, unless it was written in the last few seconds or nothing has changed.
   [[nodiscard]] Result<> save_changes();
 
@@ -29,6 +32,7 @@ class PriceFreshness {
     SteadyTime time;
     bool is_observed = false;  // This process has seen the value change.
     bool is_loaded = false;    // This process has not read the value from its source yet.
+    bool is_undated = false;   // It changed while no feeder ran, perhaps too long ago.
   };
 
   Result<> read_state();
@@ -38,6 +42,7 @@ class PriceFreshness {
   std::map<std::string, Change> changes_;
   Result<> state_status_;
   bool has_unsaved_changes_ = false;
+  bool is_change_awaited_ = false;
   SteadyTime next_save_time_;
 };
 

@@ -39,6 +39,7 @@ void FeedService::set_key(const crypto::SigningKey& key) {
 
 Result<> FeedService::set_prices(const std::vector<protocol::OraclePrice>& prices, bool is_held) {
   TUVALO_TRY(reporter_->set_prices(prices, context_.clock.get_now()));
+  if (prices.empty()) held_prices_.clear();
   for (const protocol::OraclePrice& price : prices) {
     held_prices_.erase(price.market);
     if (is_held) held_prices_.emplace(price.market, price);
