@@ -19,8 +19,8 @@ They add at most the time since a validator last showed a lower height. A client
 
 ## Test
 
-`LaggingValidatorTest.AnOverstatedAgeDoesNotExtendAnExpiry`, which was not run without the fix, and "C33" of
-`sdk/typescript/test/sdk-protocol.test.js`, which fails without it.
+`LaggingValidatorTest.AnOverstatedAgeDoesNotExtendAnExpiry` and "C33" of
+`sdk/typescript/test/sdk-protocol.test.js`. Both fail without the fix.
 
 ## Cost
 

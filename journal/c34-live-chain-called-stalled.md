@@ -15,11 +15,16 @@ Those two say `stalled` while they finalize blocks, and hold over a third of sta
 ## Fix
 
 While it synchronizes, the C++ client counts a validator as stalled only once its height has stood still for 700 ms, and
-moves to one that shows a new block. A running client of such a validator still says `stalled` until it has moved.
+moves to one that shows a new block.
+
+A running client of either SDK stays `live` while results keep arriving in step with their block times, for at most 6 s after a status with a
+low age, and moves meanwhile. The TypeScript SDK had never left such a validator. The reported age stays the validator's upper bound.
 
 ## Test
 
-`LaggingValidatorTest.ValidatorsThatSayStalledWhileTheirHeightRisesShowNoHalt`, which was not run without the fix.
+`LaggingValidatorTest.ValidatorsThatSayStalledWhileTheirHeightRisesShowNoHalt`, which fails without the 700 ms, and
+`ARunningClientLeavesValidatorsThatOverstateAgesWithoutSayingStalled`, which fails without the rule for running clients. The tests "C34" of
+`sdk-protocol.test.js` and `sdk-faulty-validator.test.js` fail without theirs.
 
 ## Cost
 

@@ -14,6 +14,8 @@ const minRealTimeRatio = 0.95;
 // An overloaded chain's updates are old but keep coming, so a recent one raises the age that counts as a stall.
 const recentPushMs = 250;
 const pushedStallAgeMs = 1500;
+// Long enough to pass a few validators that overstate ages.
+const maxUnconfirmedAdvanceMs = 6000;
 
 export class ChainHead {
   height = 0n;
@@ -22,6 +24,9 @@ export class ChainHead {
   shownAtMs = -Infinity;
   /** As of the last status or result. */
   isStalled = false;
+  /** The last status gave a high age for a result that came in step with its block time. */
+  isAgeOverstated = false;
+  private liveStatusAtMs = -Infinity;
   private timeMs = 0n;
   private shownAgeMs = 0;
   /** When a validator last showed a lower result as its newest. */
@@ -84,7 +89,12 @@ export class ChainHead {
       this.shownAgeMs = Math.max(Number(BigInt.asUintN(32, ageMs)), nowMs - this.verifiedAtMs);
     }
     const hasRecentPush = this.isPushed && nowMs - this.verifiedAtMs <= recentPushMs;
-    this.isStalled = this.getShownAgeMs(nowMs) > (hasRecentPush ? pushedStallAgeMs : stallAgeMs);
+    const isOld = this.getShownAgeMs(nowMs) > (hasRecentPush ? pushedStallAgeMs : stallAgeMs);
+    if (!isOld) this.liveStatusAtMs = nowMs;
+    // A validator that hears no quorum directly gives such ages.
+    const isNew = this.previousShownAtMs > -Infinity && this.verifiedAtMs > this.liveStatusAtMs;
+    this.isAgeOverstated = isOld && isNew && nowMs - this.verifiedAtMs + this.resultLagMs <= recentPushMs;
+    this.isStalled = isOld && !(this.isAgeOverstated && nowMs - this.liveStatusAtMs < maxUnconfirmedAdvanceMs);
   }
 
   computeExpiry(expiryBlocks: number, blockIntervalMs: number, nowMs: number): Expiry {

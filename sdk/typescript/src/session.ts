@@ -253,6 +253,8 @@ export class Session {
       if (nowMs - Math.max(this.head.verifiedAtMs, this.connectedAtMs, this.transferAtMs) > timeoutMs) {
         this.stallHeight = this.head.height;
         this.link?.close(new Error(`no result above height ${this.head.height} for ${timeoutMs} ms`));
+      } else if (this.head.isAgeOverstated && nowMs - this.connectedAtMs > this.scaleTimeout(stallAgeMs)) {
+        this.link?.close(new TimeoutError(`it gives an age of ${status.ageMs} ms for a new block`));
       }
     }
   }
@@ -317,7 +319,8 @@ export class Session {
     checkStreak(this.answers.dropStreakMs, maxDropStreakMs, "dropped");
     if (this.probeTimeMs !== undefined) return;
 
-    let delayMs = this.handler.hasUnresolvedOrders() ? unresolvedProbeDelayMs : idleProbeDelayMs;
+    let delayMs =
+      this.handler.hasUnresolvedOrders() || this.head.isAgeOverstated ? unresolvedProbeDelayMs : idleProbeDelayMs;
     if (unconfirmedTimeMs !== undefined) delayMs = unconfirmedProbeDelayMs;
     const quietMs = this.activeTimeMs - Math.max(this.lastReplyTimeMs, unconfirmedTimeMs ?? 0);
     const isHeadOld = performance.now() - this.head.shownAtMs > idleProbeDelayMs;

@@ -61,3 +61,14 @@ test("K13: an update that is never pushed is delivered to an idle trader", async
   const { height } = await submitUntilSaved(() => sender.placeOrder(order, expiryBlocks));
   await waitUntil("the withheld update is delivered", () => idle.updates.some((update) => update.height === height));
 });
+
+test("C34: a trader leaves a validator that gives high ages for new blocks", async (context) => {
+  const openTransport = interceptMessages((message, address) =>
+    message.kind === "status" && address !== addresses[3] ? { ...message, state: "stalled", ageMs: 60_000n } : message,
+  );
+  const trader = await connectTrader(context, devnet, keys, { openTransport, preferredValidator: 0 });
+  await waitUntil("the trader is live at validator 3", () => {
+    const { state, validator } = trader.getStatus();
+    return state === "live" && validator === 3;
+  });
+});

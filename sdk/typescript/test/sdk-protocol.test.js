@@ -140,6 +140,18 @@ test("C33: an overstated age does not extend an expiry", () => {
   assert.equal(head.computeExpiry(8, 50, 50).timeMs, 2500n);
 });
 
+test("C34: a high age shows a stall unless results have kept coming in step for under 6 s", () => {
+  const isStalledAt = (nowMs, blockTimeMs) => {
+    const head = new ChainHead();
+    head.addVerifiedHeader({ height: 1n, timeMs: 0n }, 0, false);
+    head.addStatus(1n, 10n, 0);
+    head.addVerifiedHeader({ height: 2n, timeMs: blockTimeMs }, nowMs, false);
+    head.addStatus(2n, 900n, nowMs);
+    return head.isStalled;
+  };
+  assert.deepEqual([isStalledAt(1000, 1000n), isStalledAt(1000, 100n), isStalledAt(7000, 7000n)], [false, true, true]);
+});
+
 test("an update after a gap resolves nothing", () => {
   const tracker = new OrderTracker(5n, () => {});
   const order = new Order(() => "");

@@ -9,6 +9,8 @@ constexpr uint64_t result_lag_blocks = 2;
 // The height decides while blocks flow. The time decides after a halt, so that stale orders do not trade.
 constexpr Duration time_expiry_slack = 2s;
 constexpr Duration max_result_lag = 1400ms;
+// Long enough to pass a few validators.
+constexpr Duration max_unconfirmed_advance = 6s;
 constexpr int64_t drift_divisor = 100;
 // While validators correct their clocks, block time runs up to 5% faster than real time.
 constexpr int64_t block_time_drift_divisor = 20;
@@ -49,6 +51,16 @@ Duration HeadTracker::get_age(Instant now) const {
   const Duration extrapolation = get_extrapolation();
   const Instant final_time = *sample_final_time_ + extrapolation - extrapolation / block_time_drift_divisor;
   return std::max(get_shown_age(now), now - final_time);
+}
+
+void HeadTracker::classify_status(Duration stall_timeout, Instant now) {
+  if (get_shown_age(now) <= stall_timeout) live_status_time_ = now;
+  is_age_overstated_ = is_stalled(now, stall_timeout) && is_advancing(now, stall_timeout / 2);
+}
+
+bool HeadTracker::is_advancing(Instant now, Duration timeout) const {
+  return !is_halted_ && live_status_time_ > now - max_unconfirmed_advance && advanced_at_ > live_status_time_ &&
+         now - advanced_at_ + result_lag_ <= timeout;
 }
 
 protocol::Expiry HeadTracker::estimate_expiry(uint64_t expiry_blocks, Duration block_interval, Instant now) const {

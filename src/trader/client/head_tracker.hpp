@@ -19,6 +19,8 @@ class HeadTracker {
   void on_status(protocol::Height height, Duration age, Instant now);
   // A validator's status shows that the block of `header` became final no earlier than `final_time`.
   void on_age_sample(const protocol::ResultHeader& header, Instant final_time);
+  // After on_status() for the head.
+  void classify_status(Duration stall_timeout, Instant now);
   // The validators have shown that no higher result exists or can be reached.
   void on_halt() { is_halted_ = true; }
 
@@ -38,6 +40,11 @@ class HeadTracker {
     const Duration age = get_shown_age(now);
     return is_halted_ || (age > timeout && (now - advanced_at_ > timeout / 2 || age > 4 * timeout));
   }
+  // A validator that hears no quorum directly gives high ages for new blocks. True while results keep arriving in step
+  // with their block times, for a few seconds after a status with a low age.
+  bool is_advancing(Instant now, Duration timeout) const;
+  // Whether the latest status showed a stall during such an advance.
+  bool is_age_overstated() const { return is_age_overstated_; }
   // Never more than max_expiry_blocks above the verified height, so no block can skip the order as too early.
   protocol::Expiry estimate_expiry(uint64_t expiry_blocks, Duration block_interval, Instant now) const;
 
@@ -48,11 +55,13 @@ class HeadTracker {
   Instant advanced_at_;
   Instant confirmed_at_;
   std::optional<Instant> previous_confirmed_at_;  // When a validator last showed a lower result as its newest.
+  Instant live_status_time_ = Instant::min();
   Duration lowest_delay_{};
   Duration result_lag_{};
   uint64_t sample_time_ms_ = 0;
   std::optional<Instant> sample_final_time_;
   bool is_halted_ = false;
+  bool is_age_overstated_ = false;
 };
 
 }  // namespace tuvalo::client

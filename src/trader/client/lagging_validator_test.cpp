@@ -189,6 +189,22 @@ TEST_F(LaggingValidatorTest, ValidatorsThatSayStalledWhileTheirHeightRisesShowNo
   EXPECT_EQ(synchronize_client(trader).state, ClientState::live);
 }
 
+TEST_F(LaggingValidatorTest, ARunningClientLeavesValidatorsThatOverstateAgesWithoutSayingStalled) {
+  for (const bool is_busy : {false, true}) {
+    chain.loop.filter_server_frame = nullptr;
+    TestClient trader(chain);
+    trader.add_account({make_test_key(0)});
+    chain.loop.run_for(1500ms);
+    intercept_messages<protocol::Status>(chain, 3, overstate_age);
+    for (int step = 0; step < 200; ++step) {
+      if (is_busy) chain.deposits = {account};
+      chain.loop.run_for(50ms);
+    }
+    EXPECT_EQ(std::ranges::count(trader.statuses, ClientState::stalled, &ClientStatus::state), 0) << is_busy;
+    EXPECT_EQ(trader.client->get_status().validator, 3) << is_busy;
+  }
+}
+
 TEST_F(LaggingValidatorTest, AnOverstatedAgeDoesNotExtendAnExpiry) {
   intercept_messages<protocol::Status>(chain, 4, overstate_age);
   const TestClient trader(chain);

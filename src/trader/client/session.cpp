@@ -81,8 +81,9 @@ void Session::set_timer(Instant deadline) {
 Demand Session::get_demand() {
   const auto oldest = orders_.find_oldest_unanswered(context_.head.get_height());
   return {oldest ? std::optional(oldest->send_time) : std::nullopt,
-          orders_.get_unresolved_count() > 0 || reader_.is_busy() || state_ == ClientState::connecting,
-          state_ == ClientState::stalled || state_ == ClientState::connecting,
+          orders_.get_unresolved_count() > 0 || reader_.is_busy() || state_ == ClientState::connecting ||
+              is_stall_doubtful(),
+          is_primary_stalled_ || state_ == ClientState::connecting,
           status_time_,
           stall_time_,
           leader_links_.is_enabled() ? std::optional(block_interval_) : std::nullopt,
@@ -109,7 +110,7 @@ void Session::poll() {
   witness_links_.poll();
   reader_.poll(monitor_.get_connect_timeout());
   if (context_.get_now() >= recovery_.get_next_deadline()) recovery_.poll(monitor_.get_connect_timeout());
-  const bool is_urgent = orders_.get_unresolved_count() > 0 || reader_.is_busy();
+  const bool is_urgent = orders_.get_unresolved_count() > 0 || reader_.is_busy() || is_stall_doubtful();
   connector_.poll(is_urgent, monitor_.get_connect_timeout());
   report_status();
 
@@ -205,9 +206,10 @@ void Session::report_status() {
     const Duration slack = connector_.get_primary() != nullptr ? connected_status_slack : Duration::zero();
     const bool is_status_overdue = now - status_time_ > timeouts.idle_probe_delay + timeouts.stall + slack;
     const bool is_stalled = head.is_stalled(is_status_overdue ? now : status_time_, timeouts.stall);
-    if (state_ == ClientState::stalled && !is_stalled) monitor_.reset_backoff();
-    if (state_ != ClientState::stalled) stall_time_ = now;
-    state_ = is_stalled ? ClientState::stalled : ClientState::live;
+    const bool was_primary_stalled = std::exchange(is_primary_stalled_, is_stalled || head.is_age_overstated());
+    if (was_primary_stalled && !is_primary_stalled_) monitor_.reset_backoff();
+    if (!was_primary_stalled) stall_time_ = now;
+    state_ = is_stalled && !head.is_advancing(now, timeouts.stall) ? ClientState::stalled : ClientState::live;
   }
 
   const ClientStatus status = get_status();

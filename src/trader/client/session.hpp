@@ -63,6 +63,7 @@ class Session final : public Client,
   void use_shared_activity(const Link& primary);
   void share_head(const Link& primary, const protocol::Hashed<protocol::ResultHeader>& header);
   void adopt_primary(Link& link);
+  bool is_stall_doubtful() const { return is_primary_stalled_ && state_ == ClientState::live; }
   void report_status();
   void poll_synchronizer();
 
@@ -132,6 +133,7 @@ class Session final : public Client,
   bool is_primary_new_ = false;                  // It has sent no status since the move.
   // A validator that was left in a halt keeps its pre-confirmed orders, so those are not sent again before this height.
   std::optional<protocol::Height> resend_height_;
+  bool is_primary_stalled_ = false;  // By its own ages. The client moves then, even while the state stays `live`.
   Instant stall_time_;
   ClientStatus reported_status_;
   Instant report_time_;
