@@ -1,4 +1,4 @@
-# C28, C29: both SDKs abandoned a reply that was arriving
+# C28: the SDKs abandoned missed updates that were arriving
 
 ## Found by
 
@@ -6,7 +6,7 @@ An independent tester (a model).
 
 ## How it showed
 
-At 2 Mbit/s, TypeScript never got 9,000 missed outcomes (C28), and `order list` never got 9,000 open orders (C29).
+At 2 Mbit/s, TypeScript never got 9,000 missed outcomes.
 
 ## Cause
 
@@ -21,8 +21,7 @@ was rejected: one update or account can exceed any limit.
 
 ## Test
 
-`SlowLinkTest.AReadWaitsForAReplyThatIsArriving`, and "C28" of `sdk/typescript/test/sdk-state.test.js`, fail without the
-fix. Both of the tester's cases pass.
+"C28" of `sdk/typescript/test/sdk-state.test.js` fails without the fix. The tester's case passes.
 
 ## Cost
 

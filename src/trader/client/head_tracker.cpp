@@ -53,9 +53,9 @@ Duration HeadTracker::get_age(Instant now) const {
   return std::max(get_shown_age(now), now - final_time);
 }
 
-void HeadTracker::classify_status(Duration stall_timeout, Instant now) {
+void HeadTracker::classify_status(Duration age, Duration stall_timeout, Instant now) {
   if (get_shown_age(now) <= stall_timeout) live_status_time_ = now;
-  is_age_overstated_ = is_stalled(now, stall_timeout) && is_advancing(now, stall_timeout / 2);
+  is_age_overstated_ = age > stall_timeout && is_stalled(now, stall_timeout) && is_advancing(now, stall_timeout / 2);
 }
 
 bool HeadTracker::is_advancing(Instant now, Duration timeout) const {

@@ -20,7 +20,7 @@ class HeadTracker {
   // A validator's status shows that the block of `header` became final no earlier than `final_time`.
   void on_age_sample(const protocol::ResultHeader& header, Instant final_time);
   // After on_status() for the head.
-  void classify_status(Duration stall_timeout, Instant now);
+  void classify_status(Duration age, Duration stall_timeout, Instant now);
   // The validators have shown that no higher result exists or can be reached.
   void on_halt() { is_halted_ = true; }
 

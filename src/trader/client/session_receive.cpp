@@ -60,7 +60,7 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
   if (status.height <= context_.head.get_height()) status_time_ = context_.get_now();
   context_.head.on_status(status.height, get_age(status), status_time_);
   if (status.height == context_.head.get_height())
-    context_.head.classify_status(context_.options.timeouts.stall, status_time_);
+    context_.head.classify_status(get_age(status), context_.options.timeouts.stall, status_time_);
   if (status.certificate && is_known_epoch(status.certificate->header.epoch))
     share_head(link, status.certificate->header);
   if (std::exchange(is_primary_new_, false)) orders_.resend_old_orders(!resend_height_);

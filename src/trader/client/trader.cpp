@@ -18,6 +18,9 @@ struct SharedStatus {
   std::string connection_error;
 };
 
+// A longer wait would overflow its deadline.
+Duration limit_timeout(Duration timeout) { return std::min<Duration>(timeout, std::chrono::years(100)); }
+
 std::string describe_stall(const ClientStatus& status) {
   if (status.state != ClientState::stalled) return "";
   return fmt::format("; the chain is stalled at height {}, with age {} ms", status.height, status.age / 1ms);
@@ -41,7 +44,8 @@ struct OrderHandle::State {
 
   Result<OrderProgress> wait_until(OrderState min_state, Duration timeout) {
     std::unique_lock lock(mutex);
-    if (changed.wait_for(lock, timeout, [&] { return !progress || progress->state >= min_state; })) return progress;
+    if (changed.wait_for(lock, limit_timeout(timeout), [&] { return !progress || progress->state >= min_state; }))
+      return progress;
     const std::lock_guard status_lock(shared->mutex);
     return make_error("the order is still {} after {} ms and may yet execute{}", get_name(progress->state),
                       timeout / 1ms, describe_stall(shared->status));
@@ -91,7 +95,7 @@ class ThreadedTrader final : public Trader, public Listener {
     }
     client_ =
         TUVALO_TRY(start_client(options.client, {loop_, runtime_.get_clock(), crypto::get_system_random(), *this}));
-    const auto deadline = std::chrono::steady_clock::now() + options.connect_timeout;
+    const auto deadline = std::chrono::steady_clock::now() + limit_timeout(options.connect_timeout);
     // The login comes second, so that its validator has the block that authorized the key.
     if (synchronize(options.connect_timeout)) {
       account_id_ = TUVALO_TRY(
@@ -119,7 +123,7 @@ class ThreadedTrader final : public Trader, public Listener {
     const auto promise = std::make_shared<std::promise<void>>();
     const std::future<void> future = promise->get_future();
     loop_.post([this, promise] { client_->synchronize([promise] { promise->set_value(); }); });
-    return future.wait_for(timeout) == std::future_status::ready;
+    return future.wait_for(limit_timeout(timeout)) == std::future_status::ready;
   }
 
   OrderHandle submit(const protocol::AccountOperation& operation, uint64_t expiry_blocks) override {
