@@ -25,6 +25,9 @@ Every 2 s the client gathers drop statements for each account, which name its la
 that any validator has certified, because a faulty one could otherwise show old blocks as new. It also passes over a validator
 that closes a gap in short pages. No message changed, so this works against release 0.4.0.
 
+Later updates can now overtake a read. The gateway discards such a load, so it holds updates during the next one. It also keeps running
+when its first load is not confirmed; a shared case showed that it exited.
+
 | Not built | Why |
 |---|---|
 | A state commitment, or reads at a given height | Release 0.4.0 has neither, so the comparison is needed anyway |
@@ -33,8 +36,8 @@ that closes a gap in short pages. No message changed, so this works against rele
 
 ## Test
 
-`FaultyValidatorTest.*` at 4 and 22 validators, which replaces the expected failure, and
-`sdk/typescript/test/sdk-faulty-validator.test.js`.
+`FaultyValidatorTest.*` at 4 and 22 validators, which replaces the expected failure,
+`sdk/typescript/test/sdk-faulty-validator.test.js` and `tests/gateway/gateway_confirmation.test.js`.
 
 ## Cost
 

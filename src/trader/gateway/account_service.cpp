@@ -190,6 +190,10 @@ ApiResult<> AccountService::submit(Submission submission, ProgressHandler on_pro
   if (unauthorized_since_) {
     return make_api_error(ErrorCode::not_authorized, "The gateway's key is revoked or expired. Nothing was sent.");
   }
+  if (!store_.get_delivered_height()) {
+    return make_api_error(ErrorCode::unavailable,
+                          "The gateway reaches too few validators to load the account. Nothing was sent.");
+  }
   if (has_failed_) return make_api_error(ErrorCode::unavailable, "The gateway is stopping. Nothing was sent.");
   if (client_->get_unresolved_count() >= max_unresolved_action_count) {
     return make_api_error(ErrorCode::overloaded, "{} actions await their outcome. Nothing was sent.",
@@ -302,10 +306,19 @@ void AccountService::on_refused(const client::OrderRef& order, protocol::Admissi
   if (const auto found = waiters_.find(order.tag); found != waiters_.end()) found->second.admission_refusal = reason;
 }
 
-void AccountService::handle_in_order(Task handle, protocol::MarketId market) {
-  if (held_events_.empty() && (market == 0 || markets_->has_market(market))) return handle();
-  held_events_.push_back({market, std::move(handle)});
-  refresh_markets();
+void AccountService::handle_in_order(Task handle, protocol::MarketId market, protocol::Height height) {
+  const bool has_market = market == 0 || markets_->has_market(market);
+  if (held_events_.empty() && has_market && !is_holding_updates_) return handle();
+  held_events_.push_back({market, std::move(handle), height});
+  if (!has_market) refresh_markets();
+}
+
+void AccountService::release_held_events(protocol::Height max_height) {
+  while (!held_events_.empty() && markets_->has_market(held_events_.front().market) &&
+         held_events_.front().height <= max_height) {
+    held_events_.front().handle();
+    held_events_.pop_front();
+  }
 }
 
 void AccountService::on_saved(const client::OrderRef& order, const client::Saved& saved) {
@@ -350,7 +363,7 @@ void AccountService::resolve_action(const client::OrderRef& order, const ApiResu
 void AccountService::on_update(const protocol::ResultHeader& header, const protocol::AccountUpdate& update) {
   handle_in_order([this, record = UpdateSaved{update, header.time_ms,
                                               get_time_us()}]() mutable { apply_update(std::move(record)); },
-                  find_highest_market(update));
+                  find_highest_market(update), update.height);
 }
 
 void AccountService::apply_update(UpdateSaved record) {

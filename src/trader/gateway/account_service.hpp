@@ -132,6 +132,7 @@ class AccountService final : private client::Listener {
   struct HeldEvent {
     protocol::MarketId market = 0;
     Task handle;
+    protocol::Height height;  // Zero unless it is an update.
   };
   struct HistoryRecovery {
     RecoveryQuery query;
@@ -156,6 +157,7 @@ class AccountService final : private client::Listener {
   void add_account();
   void refresh_markets();
   void load_account();
+  void finish_load(const Result<protocol::AccountSnapshot>& snapshot, uint64_t invalidation_count);
   void apply_snapshot(const protocol::AccountSnapshot& snapshot);
   void invalidate_account();
   void confirm_connection();
@@ -176,7 +178,8 @@ class AccountService final : private client::Listener {
   void complete(uint64_t tag, const ApiResult<Progress>& progress);
   void wait_for_condition(std::function<bool()> is_satisfied, std::function<void(bool)> on_end);
   void complete_condition_waiters();
-  void handle_in_order(Task handle, protocol::MarketId market = 0);
+  void handle_in_order(Task handle, protocol::MarketId market = 0, protocol::Height height = {});
+  void release_held_events(protocol::Height max_height = protocol::Height(UINT64_MAX));
   void apply_update(UpdateSaved record);
   void resolve_saved_action(const client::OrderRef& order, const std::optional<protocol::Refusal>& refusal);
   tl::unexpected<ApiError> make_timeout_error() const;
@@ -214,6 +217,10 @@ class AccountService final : private client::Listener {
   bool is_ready_ = false;
   bool has_failed_ = false;
   bool is_loading_account_ = false;
+  // Other validators confirm a read, so later updates can overtake it. The next load then holds them until it ends.
+  bool was_load_overtaken_ = false;
+  bool is_holding_updates_ = false;
+  bool has_unconfirmed_load_ = false;
   bool is_archiving_ = false;
   bool is_confirming_connection_ = false;
   bool is_connection_confirmed_ = false;

@@ -21,10 +21,7 @@ void AccountService::start_markets_read(const CompletionHandler& on_read) {
     }
     markets_ = std::move(*markets);
     if (std::exchange(markets_height_, snapshot->height) != snapshot->height) environment_.on_markets(markets_);
-    while (!held_events_.empty() && markets_->has_market(held_events_.front().market)) {
-      held_events_.front().handle();
-      held_events_.pop_front();
-    }
+    if (!is_holding_updates_) release_held_events();
     on_read({});
   });
 }

@@ -6,6 +6,7 @@ namespace tuvalo::gateway {
 namespace {
 
 constexpr Duration load_retry_delay = 1s;
+constexpr Duration market_retry_delay = 100ms;
 // How long requests wait for the statement after a reload, and how often it is read within and after that time.
 constexpr Duration recovery_wait_timeout = 3s;
 constexpr Duration urgent_recovery_retry_delay = 100ms;
@@ -154,10 +155,12 @@ void AccountService::wait_for_lost_orders(CompletionHandler on_done) {
   });
 }
 
-// In a halt the gateway starts unsynchronized, so that it can report the halt and send cancels.
+// In a halt the gateway starts unsynchronized, so that it can report the halt and send cancels. It also does if too few
+// validators confirm the account, and then serves market data and its status.
 void AccountService::check_readiness() {
-  if (is_ready_ || !has_logged_in_ || has_failed_ || !store_.get_delivered_height()) return;
-  if (!is_synchronized() && get_status().state != client::ClientState::stalled) return;
+  if (is_ready_ || !has_logged_in_ || has_failed_) return;
+  const bool is_halted = store_.get_delivered_height() && get_status().state == client::ClientState::stalled;
+  if (!is_synchronized() && !is_halted && !has_unconfirmed_load_) return;
   if (const ApiResult<> checked = check_unused_names(); !checked) spdlog::warn("{}", checked.error().message);
   is_ready_ = true;
   environment_.on_ready();
@@ -166,22 +169,38 @@ void AccountService::check_readiness() {
 void AccountService::load_account() {
   if (std::exchange(is_loading_account_, true)) return;
   const uint64_t invalidation_count = invalidation_count_;
+  is_holding_updates_ = std::exchange(was_load_overtaken_, false);
   client_->read_account(account_, [this, invalidation_count](const Result<protocol::AccountSnapshot>& snapshot) {
-    if (!snapshot) {
-      if (!store_.get_delivered_height()) return fail({"cannot read the account: " + snapshot.error().message});
-      return environment_.loop.post_after(load_retry_delay, [this] { is_loading_account_ = false; });
-    }
-    is_loading_account_ = false;
-    const auto has_known_market = [&](const auto& open) { return markets_->has_market(open.order.market); };
-    // The next tick tries again.
-    if (!held_events_.empty() || !std::ranges::all_of(snapshot->view.open_orders, has_known_market)) return;
-    if (invalidation_count == invalidation_count_ &&
-        snapshot->height >= std::max(store_.get_update_height(), last_update_height_) &&
-        (!store_.needs_reload() || has_all_updates())) {
-      apply_snapshot(*snapshot);
-    }
+    const protocol::Height height = snapshot ? snapshot->height : protocol::Height(UINT64_MAX);
+    is_holding_updates_ = false;
+    release_held_events(height);
+    std::deque<HeldEvent> later_events;
+    if (!held_events_.empty() && held_events_.front().height > height) later_events.swap(held_events_);
+    finish_load(snapshot, invalidation_count);
+    for (HeldEvent& event : later_events) handle_in_order(std::move(event.handle), event.market, event.height);
     synchronize();
   });
+}
+
+void AccountService::finish_load(const Result<protocol::AccountSnapshot>& snapshot, uint64_t invalidation_count) {
+  if (!snapshot) {
+    const std::string& cause = snapshot.error().message;
+    const bool is_final = cause.starts_with(get_name(protocol::ReadFailure::unknown_account)) ||
+                          cause.starts_with(get_name(protocol::ReadFailure::not_authorized));
+    if (is_final && !store_.get_delivered_height()) return fail({"cannot read the account: " + cause});
+    spdlog::warn("cannot read the account: {}", cause);
+    has_unconfirmed_load_ = !is_final;
+    return environment_.loop.post_after(load_retry_delay, [this] { is_loading_account_ = false; });
+  }
+  const auto has_known_market = [&](const auto& open) { return markets_->has_market(open.order.market); };
+  was_load_overtaken_ = snapshot->height < std::max(store_.get_update_height(), last_update_height_);
+  if (!held_events_.empty() || !std::ranges::all_of(snapshot->view.open_orders, has_known_market)) {
+    return environment_.loop.post_after(market_retry_delay, [this] { is_loading_account_ = false; });
+  }
+  is_loading_account_ = false;
+  if (invalidation_count == invalidation_count_ && !was_load_overtaken_ &&
+      (!store_.needs_reload() || has_all_updates()))
+    apply_snapshot(*snapshot);
 }
 
 void AccountService::apply_snapshot(const protocol::AccountSnapshot& snapshot) {
