@@ -77,7 +77,8 @@ void Connector::open_next_attempt(Duration connect_timeout) {
     const auto address = net::parse_address(validator.addresses.client);
     if (address && rejecting_validators_.contains(validator.index) && !has_open_attempt) seeds.push_back(*address);
   }
-  const size_t index = next_target_index_++ % (validators.size() + seeds.size());
+  const size_t index = next_target_index_ < validators.size() + seeds.size() ? next_target_index_ : 0;
+  next_target_index_ = index + 1;
   attempt_time_ = context_.get_now();
   attempts_.push_back(index < validators.size()
                           ? Link::open(context_, listener_, validators[index], true, connect_timeout)
@@ -87,10 +88,10 @@ void Connector::open_next_attempt(Duration connect_timeout) {
 Link* Connector::promote_link(LeaderLinks& links) {
   if (primary_ || !links.is_enabled() || !attempts_.empty()) return nullptr;
   const std::vector<protocol::ValidatorInfo> validators = get_ranked_validators();
-  const size_t target_count = validators.size() + context_.options.seeds.size();
-  for (size_t count = 0; count < target_count && !primary_; ++count) {
-    const size_t index = next_target_index_++ % target_count;
-    if (index < validators.size()) primary_ = links.take_link(validators[index].index);
+  for (size_t offset = 0; offset < validators.size() && !primary_; ++offset) {
+    const size_t index = (next_target_index_ + offset) % validators.size();
+    primary_ = links.take_link(validators[index].index);
+    if (primary_) next_target_index_ = index + 1;
   }
   if (primary_) primary_->subscribe_to_updates();
   return primary_.get();

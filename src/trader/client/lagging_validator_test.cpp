@@ -212,6 +212,23 @@ TEST_F(LaggingValidatorTest, AnOverstatedAgeDoesNotExtendAnExpiry) {
   EXPECT_LT(trader.client->get_expiry().value().time_ms, chain.loop.get_wall_time_ms() + 4000);
 }
 
+TEST(DeadFirstChoice, DoesNotKeepADirectClientFromConnecting) {
+  for (const size_t seed_count : {0, 1, 4}) {
+    ScriptedChain chain;
+    chain.validators[0].ingress.reset();
+    ClientOptions options{.verifier = ChainVerifier::create(chain.genesis).value(),
+                          .preferred_validator = 0,
+                          .promise_path = PromisePath::direct};
+    for (size_t index = 0; index < seed_count; ++index)
+      options.seeds.push_back({"127.0.0.1", ScriptedChain::get_port(3 - index)});
+    crypto::SeededRandom random(1);
+    Listener listener;
+    const auto client = start_client(options, {chain.loop, chain.loop, random, listener}).value();
+    EXPECT_TRUE(chain.loop.run_until([&] { return client->get_status().state == ClientState::live; }, 1s))
+        << seed_count;
+  }
+}
+
 TEST(SilentSeeds, DelayTheFirstConnectionByLessThanFiveSeconds) {
   ScriptedChain chain{16};
   ClientOptions options{.verifier = std::make_shared<ChainVerifier>(chain.chain_id), .preferred_validator = 0};
