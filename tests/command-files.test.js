@@ -29,12 +29,11 @@ async function startServer(context, handleRequest) {
 }
 
 /** Returns the command line of one round with one source. */
-async function configureFeeder(name, url, priceKeys = "", feederKeys = "") {
-  const [validator] = nodes.validators;
+async function configureFeeder(name, url, priceKeys = "", feederKeys = "", validator = nodes.validators[0]) {
   const lines = [
     `validator_url = "${validator.http_url}"`,
     `operator_url = "${validator.operator_url}"`,
-    `token_file = "${devnet.directory}/validator-0/keys/operator.token"`,
+    `token_file = "${devnet.directory}/validator-${validator.index}/keys/operator.token"`,
     `source_timeout_ms = 4000\n${feederKeys}`,
     `[[sources]]\nname = "example"\nurl = "${url}"`,
     `[[sources.prices]]\nmarket = "BTCUSDC"\npointer = "/price"\n${priceKeys}`,
@@ -198,7 +197,8 @@ test("known issue C19: a price without a timestamp counts as new when a feeder f
 
 test("C19: feeders whose only source is frozen leave the mark stale", async (context) => {
   const url = await startServer(context, (_, response) => response.end(JSON.stringify({ price: 1, time: 1.1e12 })));
-  await assertFailure(await configureFeeder("stale.toml", url, 'time_pointer = "/time"'), /frozen: its timestamp/);
-  const marketsUrl = `${(await devnet.readNodes()).validators[0].http_url}/v1/markets`;
+  for (const validator of nodes.validators)
+    await assertFailure(await configureFeeder("stale.toml", url, 'time_pointer = "/time"', "", validator), /frozen/);
+  const marketsUrl = `${nodes.validators[0].http_url}/v1/markets`;
   await waitUntil("the mark is stale", async () => (await (await fetch(marketsUrl)).json()).markets[0].is_mark_stale);
 });

@@ -5,6 +5,7 @@ import { after, before, test } from "node:test";
 
 import { connectTrader, expiryBlocks, makeOrder, readKeys, timeoutMs } from "../sdk/typescript/test/support.js";
 import { Devnet, runTuvalo, runTuvaloToExit, waitUntil } from "./harness/devnet.js";
+import { callOperator } from "./harness/observations.js";
 
 let devnet;
 let price;
@@ -25,6 +26,12 @@ async function readReport(trader, commandLine) {
   const { exitCode, output, errors } = await runUntilSaved(trader, commandLine);
   assert.equal(exitCode, 0, errors);
   return JSON.parse(output);
+}
+
+async function holdPrice(usd) {
+  const body = { prices: [{ market: 0, price_ticks: 10 * usd }], hold: true };
+  for (const validator of (await devnet.readNodes()).validators)
+    await callOperator(devnet, validator, "/v1/oracle", body);
 }
 
 before(async () => {
@@ -63,8 +70,19 @@ test("C16: a stop that fills in its own block is reported as filled", async (con
   const findFill = (minHeight) =>
     watcher.updates.find(({ height, events }) => height >= minHeight && events.some(({ kind }) => kind === "fill"));
   const report = await waitUntil("a stop has filled in its own block", async () => {
-    await readReport(1, `order place buy 0.001 BTCUSDC --price ${price}`);
-    const report = await readReport(0, `order place sell 0.001 BTCUSDC --price market --stop ${price + 500}`);
+    if ((await readReport(1, "order list")).orders.length === 0)
+      await readReport(1, `order place buy 0.001 BTCUSDC --price ${price}`);
+    await holdPrice((price -= 2));
+    await waitUntil(
+      "the mark has fallen",
+      async () => (await watcher.readMarkets()).markets[0].oraclePrice === BigInt(10 * price),
+    );
+    const { output, errors } = await runUntilSaved(
+      0,
+      `order place sell 0.001 BTCUSDC --price market --stop ${price + 1}`,
+    );
+    if (/would_trigger_immediately/.test(errors)) return undefined;
+    const report = JSON.parse(output);
     const { height } = await waitUntil("the stop has filled", () => findFill(report.height));
     return Number(height) === report.height && report;
   });

@@ -37,13 +37,13 @@ test("K13: a gateway waits for its account's confirmation, which a busy account'
   const gateway = new Gateway(JSON.parse(await devnet.runCommand("gateway", "--trader", 0)));
   const symbol = "BTCUSDC";
   const replies = await Promise.all([
-    gateway.request("GET", "/fapi/v1/openOrders"),
-    gateway.request("GET", "/fapi/v1/allOrders", { symbol }),
-    gateway.request("GET", "/fapi/v1/userTrades", { symbol }),
-    gateway.request("GET", "/fapi/v2/balance"),
-    gateway.request("GET", "/fapi/v1/order", { symbol, origClientOrderId: "earlier" }),
-    gateway.request("DELETE", "/fapi/v1/order", { symbol, origClientOrderId: "earlier" }),
-    gateway.request("POST", "/fapi/v1/order", { symbol, side: "BUY", type: "MARKET", quantity: "0.001" }),
+    gateway.call("GET", "/fapi/v1/openOrders"),
+    gateway.call("GET", "/fapi/v1/allOrders", { symbol }),
+    gateway.call("GET", "/fapi/v1/userTrades", { symbol }),
+    gateway.call("GET", "/fapi/v2/balance"),
+    gateway.call("GET", "/fapi/v1/order", { symbol, origClientOrderId: "earlier" }),
+    gateway.call("DELETE", "/fapi/v1/order", { symbol, origClientOrderId: "earlier" }),
+    gateway.call("POST", "/fapi/v1/order", { symbol, side: "BUY", type: "MARKET", quantity: "0.001" }),
   ]);
   for (const reply of replies) assert.equal(reply.code, -1001, JSON.stringify(replies));
 
@@ -51,7 +51,7 @@ test("K13: a gateway waits for its account's confirmation, which a busy account'
   try {
     for (const port of ports) await startDelayingRelay(context, port);
     await waitUntil("the account is loaded", async () =>
-      Array.isArray(await gateway.request("GET", "/fapi/v1/openOrders")),
+      Array.isArray(await gateway.call("GET", "/fapi/v1/openOrders")),
     );
   } finally {
     clearInterval(timer);
