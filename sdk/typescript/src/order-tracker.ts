@@ -160,7 +160,10 @@ export class OrderTracker {
 
   /** More than a third of stake says that the account's latest update up to `height` is at `updateHeight`. */
   addDropProof(height: bigint, updateHeight: bigint, mayBeUnregistered = false): void {
-    if (updateHeight > this.deliveredHeight) return this.addKnownUpdate(updateHeight);
+    if (updateHeight > this.deliveredHeight) {
+      this.addKnownUpdate(updateHeight);
+      return;
+    }
     if (height <= this.deliveredHeight) return;
     if (mayBeUnregistered) this.unregisteredHeight = height;
     this.advanceTo(height);

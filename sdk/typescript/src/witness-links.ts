@@ -45,7 +45,10 @@ export class WitnessLinks {
     }
     const link = new ValidatorLink(this.context, checkLogin);
     const logIn = async () => {
-      if (this.isClosed) return link.close();
+      if (this.isClosed) {
+        link.close();
+        return;
+      }
       await link.open(addresses.client, tlsKey, timeoutMs);
       await link.logIn(timeoutMs);
       witness.isLoggedIn = true;
