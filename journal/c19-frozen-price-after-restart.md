@@ -18,13 +18,15 @@ The feeder keeps each price's last change in `state_file`, and compares a timest
 file it waits for a change. So it does for a price without a timestamp that changed while no feeder ran, and `--once` then
 waits too. A feeder without any price posts an empty list, which ends the prices that a test chain holds. Those had hidden a dead feed.
 
+A tester (a model) then saw that `--once` took a sequence number above 10^9 for an old timestamp. It now waits for that number to change.
+
 **Still open:** a price without a timestamp that a feeder sees for the very first time is fed for `max_unchanged_ms`. Nothing dates it. Waiting
 for a change there too would close this, and was not built: a first start, or `--once`, with a constant source would then feed nothing, which
 the manual and `OutsideInputsTest.FeedersSetTheMarkToTheMedianOfTheirSources` promise.
 
 ## Test
 
-The three tests "C19" of `tests/command-files.test.js` fail with release 0.4.0 and pass. "known issue C19" is expected to fail. The tester's
+Three tests "C19" of `tests/command-files.test.js` fail with release 0.4.0, and the one of sequence numbers fails with the first fix alone. "known issue C19" is expected to fail. The tester's
 case passes unchanged.
 
 ## Cost

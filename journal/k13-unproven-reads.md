@@ -38,6 +38,8 @@ when its first load is not confirmed; a shared case showed that it exited.
 
 `FaultyValidatorTest.*` at 4 and 22 validators, which replaces the expected failure,
 `sdk/typescript/test/sdk-faulty-validator.test.js` and `tests/gateway/gateway_confirmation.test.js`.
+The TypeScript tests of forged and withheld answers fail with the earlier SDK. Without the hold, the gateway's test took 30 s longer, until the
+account happened to pause, and so did not fail.
 
 ## Cost
 

@@ -189,6 +189,14 @@ test("C19: a price that changed while no feeder ran counts only once it changes 
   assert.match(await runTuvalo(...feeder), /100003/);
 });
 
+test("C19: one round accepts a rising sequence number that could be an old timestamp", async (context) => {
+  let time = 1_200_000_000;
+  const url = await startServer(context, (_, response) =>
+    response.end(JSON.stringify({ price: 100_000, time: ++time })),
+  );
+  assert.match(await runTuvalo(...(await configureFeeder("sequence.toml", url, 'time_pointer = "/time"'))), /100000/);
+});
+
 test("known issue C19: a price without a timestamp counts as new when a feeder first sees it", async (context) => {
   const url = await startServer(context, (_, response) => response.end(JSON.stringify({ price: 100_000 })));
   const output = await runTuvalo(...(await configureFeeder("first.toml", url, "max_unchanged_ms = 1"))).catch(() => "");
@@ -196,7 +204,9 @@ test("known issue C19: a price without a timestamp counts as new when a feeder f
 });
 
 test("C19: feeders whose only source is frozen leave the mark stale", async (context) => {
-  const url = await startServer(context, (_, response) => response.end(JSON.stringify({ price: 1, time: 1.1e12 })));
+  const url = await startServer(context, (_, response) =>
+    response.end(JSON.stringify({ price: 1, time: Date.now() - 86_400_000 })),
+  );
   for (const validator of nodes.validators)
     await assertFailure(await configureFeeder("stale.toml", url, 'time_pointer = "/time"', "", validator), /frozen/);
   const marketsUrl = `${nodes.validators[0].http_url}/v1/markets`;

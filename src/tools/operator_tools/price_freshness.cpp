@@ -111,8 +111,10 @@ Result<> PriceFreshness::check_price(const std::string& key, const json::value& 
     return make_error("frozen: no change within max_unchanged_ms {}", max_age / 1ms);
   }
   const std::optional<milliseconds> age = time != nullptr ? compute_timestamp_age(*time) : std::nullopt;
-  if (age && *age > max_age && (!change.is_observed || *age <= max_feed_delay))
+  if (age && *age > max_age && (!change.is_observed || *age <= max_feed_delay)) {
+    is_change_awaited_ = is_change_awaited_ || *age > max_feed_delay;
     return make_error("frozen: its timestamp is older than max_unchanged_ms {}", max_age / 1ms);
+  }
   change.is_undated = change.is_undated && !age;
   if (change.is_undated) {
     is_change_awaited_ = true;

@@ -92,12 +92,15 @@ TEST_P(FaultyValidatorTest, OneValidatorAloneGivesTheMarketsButNotTheAccount) {
   EXPECT_THAT(snapshot.error().message, HasSubstr("more than a third of stake did not confirm"));
 }
 
-TEST_P(FaultyValidatorTest, ValidatorsThatAreNeverAtOneHeightTogetherConfirmReads) {
-  chain.loop.run_for(500ms);
+TEST_P(FaultyValidatorTest, DistantValidatorsThatAreNeverAtOneHeightTogetherConfirmReads) {
+  // A round trip spans more blocks than the heights differ by, so replies of different rounds never agree.
+  chain.loop.one_way_delay = 125ms;
+  chain.validators[0].ingress.reset();
+  chain.loop.run_for(10s);
   chain.loop.filter_server_frame = [](uint16_t port, Bytes& frame) {
     auto message = decode<protocol::ValidatorMessage>(frame).value();
     if (auto* reply = std::get_if<AccountReply>(&message))
-      std::get<AccountSnapshot>(reply->result).height.value -= uint64_t{2} * (port % 4);
+      std::get<AccountSnapshot>(reply->result).height.value -= port % 4;
     frame = encode(message);
     return true;
   };
