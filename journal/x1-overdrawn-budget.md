@@ -19,5 +19,6 @@ open position, or are tested before use.
 
 **Tests.** `Insurance.WriteOffsBetweenDeleveragingTradesStayWithinTheBudget`, and the three `Insurance.Version2*` tests, which run the same
 gap under version 2 and show the overdraft. The tester's script passes, and a devnet that this bug had halted on 0.4.0 resumed on the new program.
+Built against the exchange of `2b64310`, `Promises.HoldThroughGapsPausesAndSettlements` finds the negative cover at seed 2,068, and its longer form ends in the division by zero.
 
 **Cost.** Two divisions per deleveraging trade. The counterparties of one position can get different prices when the fund runs out between them.

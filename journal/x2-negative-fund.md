@@ -11,5 +11,6 @@ version 3 sets the fund to zero and adds the overdraft to bad debt, which conser
 
 **Tests.** `Insurance.WriteOffsBetweenDeleveragingTradesStayWithinTheFund`, and `Insurance.Version3TurnsANegativeFundIntoBadDebt`, which
 shows the negative fund under version 2. The tester's script passes, and a devnet that this bug had halted on 0.4.0 resumed on the new program.
+Built against the exchange of `2b64310`, `Promises.HoldThroughGapsPausesAndSettlements` finds the negative fund and its unloadable state at seed 2,960.
 
 **Cost.** A chain with a negative fund has bad debt after its vote, so withdrawals wait until fees or a deposit to the fund repay it.

@@ -9,5 +9,6 @@ one whose margin does not pay for closing it cannot reverse. Refusing only bankr
 
 **Tests.** `Containment.ReversalOfABankruptIsolatedPositionLeavesTheCrossBalance`, `IsolatedPositionUnderWaterCannotGrow` and
 `GrowingIsolatedPositionTakesOnlyTheMarginOfTheAddedLots`. Each shows the old result under version 2. Both scripts pass.
+Built against the exchange of `2b64310`, `Promises.HoldThroughGapsPausesAndSettlements` finds it at seed 0.
 
 **Cost.** Adding to a losing isolated position leaves it below initial margin. The trader restores that with a transfer.

@@ -53,8 +53,8 @@ void Liquidator::charge_work(int64_t work, int64_t step_count) {
   if (block_.work >= max_block_work || block_.step_count >= max_block_step_count) note_backlog();
 }
 
-bool Liquidator::confirm_event(Account& account, const TradingEvent& event) {
-  if (!block_.is_uncertain) return true;
+bool Liquidator::confirm_event(Account& account, const TradingEvent& event, bool is_uncertain) {
+  if (!is_turn_uncertain() && !is_uncertain) return true;
   const TradingEvent* next = find_next_event(read_events_(account));
   block_.has_stopped |= next == nullptr || *next != event;
   return !block_.has_stopped;
@@ -113,7 +113,7 @@ void Liquidator::review_accounts() {
   if (block_.may_delay_reviews && std::ranges::any_of(block_.queue, lacks_turn)) note_backlog();
 }
 
-void Liquidator::apply_trade(Account& maker, const PlannedFill& maker_fill, int64_t fee) {
+void Liquidator::apply_trade(Account& maker, const PlannedFill& maker_fill, int64_t fee, bool is_uncertain) {
   Slice& slice = block_.slice;
   Account& taker = model_.accounts[slice.trader];
   const FillEvent& fill = maker_fill.fill;
@@ -122,7 +122,7 @@ void Liquidator::apply_trade(Account& maker, const PlannedFill& maker_fill, int6
   terms.fee = fee;
   const PlannedFill taker_fill =
       plan_fill(model_.markets[slice.market], model_.get_exposure(taker, slice.market), terms);
-  if (!confirm_event(maker, fill) || !confirm_event(taker, taker_fill.fill)) return;
+  if (!confirm_event(maker, fill, is_uncertain) || !confirm_event(taker, taker_fill.fill, is_uncertain)) return;
   slice.remaining_size -= fill.size;
   model_.apply_trade(maker, maker_fill, taker, taker_fill);
 }
@@ -170,7 +170,7 @@ void Liquidator::close_on_book(Account& account, MarketId id) {
     if (block_.slice.remaining_size == 0) continue;
     // With another book or fund, the slice may have gone on.
     const auto* next = std::get_if<FillEvent>(find_next_event(read_events_(account)));
-    block_.has_stopped |= block_.is_uncertain && next != nullptr && next->type == FillType::liquidation &&
+    block_.has_stopped |= is_turn_uncertain() && next != nullptr && next->type == FillType::liquidation &&
                           next->market == id && next->size + next->remaining_size == block_.slice.remaining_size &&
                           account.positions[id].size != size;
     return;
@@ -179,7 +179,9 @@ void Liquidator::close_on_book(Account& account, MarketId id) {
 
 void Liquidator::rank_holders(MarketId id, Side side) {
   const Market& market = model_.markets[id];
-  Ranking& ranking = rankings_[{id, side}] = {model_.time_ms};
+  Ranking& ranking = rankings_[{id, side}];
+  ranking.time_ms = model_.time_ms;
+  ranking.scores.clear();
   for (Account& account : model_.accounts) {
     if (!account.positions.contains(id) || account.positions.at(id).get_closable_size(side) == 0) continue;
     const Position position = account.positions.at(id);
@@ -201,10 +203,28 @@ void Liquidator::rank_holders(MarketId id, Side side) {
   std::ranges::sort(ranking.scores, {}, [](const auto& entry) { return std::pair(entry.first, ~entry.second); });
 }
 
+void Liquidator::resolve_tie(Ranking& ranking) {
+  auto& scores = ranking.scores;
+  if (scores.size() < 2 || scores.back().first != scores.end()[-2].first) return;
+  ranking.has_met_tie = true;
+  const auto find_next_fill = [&](TraderIndex trader) {
+    return std::get_if<FillEvent>(find_next_event(read_events_(model_.accounts[trader])));
+  };
+  const FillEvent* trade = find_next_fill(block_.slice.trader);
+  for (auto entry = scores.rbegin(); trade != nullptr && entry != scores.rend() && entry->first == scores.back().first;
+       ++entry) {
+    const FillEvent* fill = find_next_fill(entry->second);
+    if (fill != nullptr && fill->type == FillType::auto_deleverage &&
+        std::tie(fill->market, fill->price, fill->size) == std::tie(trade->market, trade->price, trade->size))
+      return std::swap(*entry, scores.back());
+  }
+}
+
 void Liquidator::close_against_ranking(Side side, Pass pass, int64_t& covered_ticks) {
   const Slice& slice = block_.slice;
   const Market& market = model_.markets[slice.market];
-  auto& scores = rankings_[{slice.market, side}].scores;
+  Ranking& ranking = rankings_[{slice.market, side}];
+  auto& scores = ranking.scores;
   while (slice.remaining_size > 0 && !scores.empty() && !block_.has_stopped) {
     const Int128 tick_value = market.compute_notional(1, slice.remaining_size);
     covered_ticks =
@@ -212,7 +232,7 @@ void Liquidator::close_against_ranking(Side side, Pass pass, int64_t& covered_ti
             ? 0
             : static_cast<int64_t>(limit_to_insurance(slice.market, covered_ticks * tick_value) / tick_value);
     const int64_t price = pass == Pass::at_mark ? market.mark : slice.bankruptcy_price - get_sign(side) * covered_ticks;
-    if (scores.size() > 1 && scores.back().first == scores.end()[-2].first) note_backlog();
+    resolve_tie(ranking);
     Account& holder = model_.accounts[scores.back().second];
     charge_work(1 + 2 * std::ssize(holder.positions) / min_cached_position_count, 1);
     const Exposure exposure = model_.get_exposure(holder, slice.market);
@@ -226,7 +246,7 @@ void Liquidator::close_against_ranking(Side side, Pass pass, int64_t& covered_ti
     if (size == 0) continue;
     apply_trade(holder,
                 plan_fill(market, exposure, {std::nullopt, slice.market, side, FillType::auto_deleverage, price, size}),
-                static_cast<int64_t>(-market.compute_notional(covered_ticks, size)));
+                static_cast<int64_t>(-market.compute_notional(covered_ticks, size)), ranking.has_met_tie);
     if (pass == Pass::with_hedges) queue_account(holder);
   }
 }
@@ -255,12 +275,12 @@ void Liquidator::liquidate_group(Account& account, Group group) {
   std::vector<MarketId> ids = model_.list_fresh_markets(account, group);
   const Margin margin = model_.compute_liquidation_margin(account, group);
   if (ids.empty() || !margin.is_under_water() || block_.has_stopped) return;
-  if (block_.is_uncertain && !shows_turn(account, group)) {
+  if (is_turn_uncertain() && !shows_turn(account, group)) {
     if (margin.needs_backstop() || !account.get_liquidation_flag(group)) note_backlog();
     return;
   }
   const LiquidationEvent event{group, static_cast<int64_t>(margin.equity), static_cast<int64_t>(margin.maintenance)};
-  const bool is_first_turn = block_.is_uncertain || block_.may_delay_reviews
+  const bool is_first_turn = is_turn_uncertain() || block_.may_delay_reviews
                                  ? std::get_if<LiquidationEvent>(find_next_event(read_events_(account))) != nullptr
                                  : !account.get_liquidation_flag(group);
   if (is_first_turn) model_.emit_event(account, event);
@@ -276,7 +296,7 @@ void Liquidator::liquidate_group(Account& account, Group group) {
 
 void Liquidator::liquidate_account(Account& account) {
   charge_work(4 + 2 * std::ssize(account.positions) + std::ssize(account.orders) + 2 * std::ssize(account.triggers));
-  if (block_.is_uncertain) {
+  if (is_turn_uncertain()) {
     block_.has_stopped = std::get_if<OrderTriggeredEvent>(find_next_event(read_events_(account))) != nullptr;
   } else {
     charge_work(0, matcher_.fire_account_triggers(account));
@@ -294,15 +314,18 @@ std::optional<Slice> Liquidator::recompute_block() {
   std::erase_if(rankings_,
                 [&](const auto& entry) { return model_.time_ms >= entry.second.time_ms + ranking_lifetime_ms; });
   review_accounts();
+  const auto has_turn = [&](TraderIndex trader) {
+    return std::ranges::any_of(read_events_(model_.accounts[trader]), is_turn_event);
+  };
+  std::optional<Int128> previous_priority;
   while (!block_.queue.empty() && !block_.has_stopped) {
     const auto [priority, trader] = block_.queue.extract(block_.queue.begin()).value();
-    block_.is_uncertain |= !block_.queue.empty() && block_.queue.begin()->first == priority;
+    block_.is_tied = std::exchange(previous_priority, priority) == priority ||
+                     (!block_.queue.empty() && block_.queue.begin()->first == priority);
     liquidate_account(model_.accounts[trader]);
+    block_.is_uncertain |= block_.is_tied && has_turn(trader);
   }
-  if (block_.is_uncertain) {
-    const auto has_turn = [&](TraderIndex trader) {
-      return std::ranges::any_of(read_events_(model_.accounts[trader]), is_turn_event);
-    };
+  if (block_.is_uncertain || block_.has_stopped) {
     if (block_.has_stopped || !rankings_.empty() || std::ranges::any_of(model_.touched_traders, has_turn))
       note_backlog();
     return block_.slice;

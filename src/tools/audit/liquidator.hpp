@@ -27,14 +27,16 @@ class Liquidator {
   struct Ranking {
     uint64_t time_ms = 0;
     std::vector<std::pair<Int128, TraderIndex>> scores;  // The first to close is last.
+    bool has_met_tie = false;
   };
   // Each pass after the first ranks the holders anew.
   enum class Pass : uint8_t { reused_ranking, new_ranking, with_hedges, at_mark };
 
+  bool is_turn_uncertain() const { return block_.is_uncertain || block_.is_tied; }
   void note_backlog();
   void charge_work(int64_t work, int64_t step_count = 0);
   // Returns false, and stops the recomputation, if `event` is uncertain and is not the account's next.
-  bool confirm_event(Account& account, const TradingEvent& event);
+  bool confirm_event(Account& account, const TradingEvent& event, bool is_uncertain = false);
   bool shows_turn(Account& account, Group group);
   Int128 limit_to_insurance(MarketId market, Int128 amount);
 
@@ -42,11 +44,13 @@ class Liquidator {
   void review_accounts();
   void liquidate_account(Account& account);
   void liquidate_group(Account& account, Group group);
-  void apply_trade(Account& maker, const PlannedFill& maker_fill, int64_t fee);
+  void apply_trade(Account& maker, const PlannedFill& maker_fill, int64_t fee, bool is_uncertain = false);
   void close_on_book(Account& account, MarketId id);
   void match_slice(Account& account, Side side);
 
   void rank_holders(MarketId id, Side side);
+  // Of the holders with the highest score, puts first one whose update shows the next trade.
+  void resolve_tie(Ranking& ranking);
   void deleverage_position(Account& account, MarketId id);
   void close_against_ranking(Side side, Pass pass, int64_t& covered_ticks);
 
@@ -61,6 +65,7 @@ class Liquidator {
   struct BlockState {
     bool has_backlog = false;
     bool is_uncertain = false;
+    bool is_tied = false;  // In the turn of an account whose priority equals another's.
     bool has_stopped = false;
     bool may_delay_reviews = false;
     int64_t work = 0;  // An upper bound.

@@ -30,6 +30,12 @@ class ScriptedChain : public testing::Test, public ExchangeChain {
     apply_order(buyer, make_order(size, 10'000, market));
   }
 
+  // If traders 0 and 1 were equal before the block, this gives the chain on which trader 1 registered first.
+  void swap_first_traders() {
+    for (const TraderIndex trader : {0, 1}) reported_balances_[trader] = exchange_.get_balance(1 - trader).value;
+    std::swap(updates_[0], updates_[1]);
+  }
+
   void use_odd_ids() {
     for (uint64_t id = 1; id < 400; id += 2) apply_order(0, PlaceOrder{id, 0, Side::buy, 9'000, 20, TimeInForce::ioc});
   }
@@ -52,20 +58,32 @@ class ScriptedChain : public testing::Test, public ExchangeChain {
   uint64_t last_id_ = 0;
 };
 
-// Traders 0 and 1 are equal, so swapping their updates gives the chain on which trader 1 registered first.
 TEST_F(ScriptedChain, KnownIssueT8TiedLiquidationsAreNotRecomputed) {
   for (const TraderIndex trader : {0, 1}) execute_trade(trader, trader + 2, 9'000);
   apply_order(4, make_order(100, 9'200));
   advance_block();
   set_price(9'200);
   end_block();
-  for (const TraderIndex trader : {0, 1}) reported_balances_[trader] = exchange_.get_balance(1 - trader).value;
-  std::swap(updates_[0], updates_[1]);
+  swap_first_traders();
   check_block(checker_);
   checker_.finish(true);
   ASSERT_THAT(findings_.get_messages(), testing::IsEmpty());
   const uint64_t fill_count = findings_.get_count("liquidation_fills_not_recomputed");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fill_count, 0) << "T8: fills were taken from the updates", "T8: ");
+}
+
+TEST_F(ScriptedChain, TiedRanksAreRecomputedInEitherOrder) {
+  for (const TraderIndex trader : {0, 1}) execute_trade(trader + 2, trader, 4'000);
+  apply_order(2, Withdraw{500 * one_usd});
+  advance_block();
+  set_price(8'700);
+  end_block();
+  swap_first_traders();
+  check_block(checker_);
+  checker_.finish(true);
+  EXPECT_THAT(findings_.get_messages(), testing::IsEmpty());
+  EXPECT_EQ(findings_.get_count("auto_deleverage_fills"), 1);
+  EXPECT_EQ(findings_.get_count("liquidation_fills_not_recomputed"), 0);
 }
 
 class PlantedTrade : public ScriptedChain, public testing::WithParamInterface<bool> {
