@@ -12,3 +12,5 @@
 0.4.0 and passes with the fix. The tester's script passes.
 
 **Cost.** Such requests get an error.
+
+A later tester found `maxSlippageBps` and a different `newClientOrderId` still ignored, and they are refused too.

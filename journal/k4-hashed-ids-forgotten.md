@@ -22,11 +22,13 @@ gigabytes at each compaction. The guard of [G27](g27-cold-backup-executes-twice.
 found none if orders after the gap had evicted them.
 
 **What nobody can tell.** `acknowledgeOutage` is the trader's word that no earlier order will be sent again: after it, a name
-that both the chain and the journal lack is new. So is a name that release 0.4.0 had already dropped from a journal that is
-still in use, once the chain has forgotten it. Refusing all names at each busy gateway's upgrade seemed worse.
+that both the chain and the journal lack is new. A journal from which release 0.4.0 had dropped orders needs that word once too.
+
+**Still open.** An SDK program that draws its own ids from the hashed range has no such journal. Expected to fail:
+`ClientOrderIds.KnownIssueK4OldestHashedIdIsForgotten`.
 
 **Tests.** `tests/gateway/gateway_names.test.js` resends an order after 109,000 later ones, and then with a new journal. Without
-the kept ids, and without the chain's marker, the order was accepted again. Also `OutageTest` (its last three),
+the kept ids, and without the chain's marker, the order was accepted again. Also `OutageTest` (its last four),
 `UsedIdArchiveTest`, `ClientOrderIds.HashedIdsAreAlwaysAcceptedAndOnlyTheyEvictEachOther` and
 `RandomIdsAreRefusedRatherThanForgotten`.
 

@@ -36,6 +36,14 @@ test("a failed cancel does not cancel the resent order", async () => {
   assertFields(await placeOrder(gateway, await refuseOrderAndCancel()), { status: "NEW" });
 });
 
+test("a retry that arrives before its order has an outcome is never sent", async () => {
+  const blocker = { ...BID, newClientOrderId: await refuseOrderAndCancel() };
+  const retry = { ...BID, newClientOrderId: "early-retry" };
+  const batchOrders = JSON.stringify([{ ...retry, price: "100000", timeInForce: "GTX" }, blocker, retry]);
+  const reply = await gateway.call("POST", "/fapi/v1/batchOrders", { batchOrders, newOrderRespType: "RESULT" });
+  assert.ok([-1001, -1007].includes((reply.data ?? reply)[2].code), JSON.stringify(reply));
+});
+
 test("an order that waits behind a change of leverage is listed", async () => {
   const order = { ...BID, timeInForce: "IOC" };
   // The order of three connections is not certain, so an attempt can miss the time in which the change is pending.
@@ -80,6 +88,8 @@ test("a modify refuses the options that it cannot apply", async () => {
     timeInForce: "GTX",
     type: "MARKET",
     stopPrice: "1",
+    maxSlippageBps: 1,
+    newClientOrderId: "renamed",
     positionSide: "LONG",
     selfTradePreventionMode: "NONE",
   };

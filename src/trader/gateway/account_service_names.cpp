@@ -32,7 +32,7 @@ ApiResult<> AccountService::check_unused_chain_id(protocol::ClientOrderId id) {
 }
 
 ApiResult<> AccountService::check_unused_names() const {
-  if (store_.get_lost_orders() != LostOrders::unprovable) return {};
+  if (store_.get_lost_orders() != LostOrders::unprovable && !store_.has_forgotten_names()) return {};
   if (store_.needs_reload()) return make_synchronization_error();
   return make_api_error(ErrorCode::outcome_unknown,
                         "Execution status unknown: the gateway's journal may lack earlier orders, and the chain no "
@@ -40,9 +40,7 @@ ApiResult<> AccountService::check_unused_names() const {
                         "statement, stop retrying earlier orders, then POST /tuvalo/v1/acknowledgeOutage.");
 }
 
-bool AccountService::needs_outage_acknowledgement() const {
-  return store_.get_lost_orders() == LostOrders::unprovable && !store_.needs_reload();
-}
+bool AccountService::needs_outage_acknowledgement() const { return !store_.needs_reload() && !check_unused_names(); }
 
 void AccountService::acknowledge_outage() {
   if (store_.get_lost_orders() == LostOrders::unprovable) apply(LostOrdersChecked{LostOrders::resolved});

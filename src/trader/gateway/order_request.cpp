@@ -96,6 +96,7 @@ ApiResult<> check_modify_parameters(const Parameters& parameters, const PlaceOrd
       {"reduceOnly",
        parameters.find("reduceOnly") && TUVALO_TRY(parameters.get_flag("reduceOnly")) != terms.reduce_only},
       {"closePosition", TUVALO_TRY(parameters.get_flag("closePosition"))},
+      {"maxSlippageBps", parameters.find("maxSlippageBps").has_value()},
       {"stopPrice", parameters.find("stopPrice").has_value()},
       {"triggerPrice", parameters.find("triggerPrice").has_value()}};
   for (const auto& [name, is_changed] : changes) {

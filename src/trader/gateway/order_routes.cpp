@@ -143,6 +143,11 @@ ApiResult<> submit_order(AccountService& account, OrderRequest request, std::opt
 }
 
 void enqueue_order(AccountService& account, const OrderRequest& request, Describe describe, const Reply& reply) {
+  // In the queue a retry would be unlisted, and could execute after a cancel of its name had failed.
+  if (const Order* first = account.resolve_order_name(request.name).value_or(nullptr);
+      first != nullptr && !first->had_no_effect()) {
+    return refuse_duplicate(account, first->id, reply);
+  }
   struct QueueEntry {
     bool is_waiting = true;
     std::optional<LocalOrderId> order_id;
@@ -275,6 +280,8 @@ ApiResult<> submit_modify(AccountService& account, const Parameters& parameters,
   if (order.awaits_trigger())
     return make_api_error(ErrorCode::unsupported, "A trigger order cannot be modified before it fires.");
   TUVALO_TRY(check_modify_parameters(parameters, order.terms));
+  if (parameters.find("newClientOrderId").value_or(order.name) != order.name)
+    return make_api_error(ErrorCode::invalid_parameter, "A modify cannot change 'newClientOrderId'.");
   const Market& market = account.get_markets()->get_market(order.terms.market);
   protocol::AmendOrder amend{order.terms.client_order_id, order.terms.market};
   amend.price = TUVALO_TRY(parse_price(parameters, "price", market));

@@ -557,7 +557,8 @@ void OrderStore::encode_to(Encoder& encoder) const {
                 isolated_markets_, orders_, ended_ids_, trades_, has_started_numbering_, skipped_ranges_, incomes_,
                 unseen_chain_ids_, is_running_, lost_orders_, first_lost_id_, last_income_id_, update_time_ms_,
                 needs_reload_, history_gaps_, leverages_, protocol_version_, lost_after_height_, used_id_runs_,
-                uncertain_chain_ids_, archived_batch_count_, unlisted_chain_ids_, unlisted_orders_, positions_);
+                uncertain_chain_ids_, archived_batch_count_, unlisted_chain_ids_, unlisted_orders_, positions_,
+                has_forgotten_names_);
 }
 
 void OrderStore::decode_from(Decoder& decoder) {
@@ -578,7 +579,7 @@ void OrderStore::decode_from(Decoder& decoder) {
   if (decoder.get_format_version() >= 3) {
     decoder.read(last_income_id_, update_time_ms_, needs_reload_, history_gaps_, leverages_, protocol_version_,
                  lost_after_height_, used_id_runs_, uncertain_chain_ids_, archived_batch_count_, unlisted_chain_ids_,
-                 unlisted_orders_, positions_);
+                 unlisted_orders_, positions_, has_forgotten_names_);
   } else {
     migrate_to_format_3();
   }
@@ -586,6 +587,7 @@ void OrderStore::decode_from(Decoder& decoder) {
 }
 
 void OrderStore::migrate_to_format_3() {
+  has_forgotten_names_ = ended_ids_.size() >= max_ended_order_count;
   if (!incomes_.empty()) last_income_id_ = incomes_.back().id;
   if (!trades_.empty()) update_time_ms_ = trades_.back().time_ms;
   for (auto& [id, order] : orders_) {

@@ -340,6 +340,8 @@ class OrderStore {
   // Present if orders began and ended in a history gap, and only their ids are known.
   std::optional<MissingRows> find_unlisted_orders() const;
   LostOrders get_lost_orders() const { return lost_orders_; }
+  // Whether an earlier release dropped orders without keeping their ids. HistoryGapsAcknowledged clears it.
+  bool has_forgotten_names() const { return has_forgotten_names_; }
   // Whether a start passed over `id`. If a bot holds such an id, the journal has lost the order's record.
   bool is_skipped_id(LocalOrderId id) const;
   // Whether only a lost part of the journal, in which the ids jumped, can have given `id` to one of the store's trades.
@@ -446,6 +448,7 @@ class OrderStore {
   uint64_t archived_batch_count_ = 0;
   std::set<protocol::ClientOrderId> unlisted_chain_ids_;
   MissingRows unlisted_orders_;
+  bool has_forgotten_names_ = false;
   std::map<protocol::MarketId, protocol::PositionUpdate> positions_;
 
   std::set<LocalOrderId> unended_ids_;

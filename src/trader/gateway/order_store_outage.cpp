@@ -102,6 +102,7 @@ void OrderStore::apply_record(const HistoryGapsAcknowledged& /*record*/) {
   for (auto& [id, order] : orders_)
     order.is_outage_acknowledged = order.status == OrderStatus::unknown || order.missed_after_height;
   unlisted_chain_ids_.clear();
+  has_forgotten_names_ = false;
 }
 
 const Order& OrderStore::add_order_of_trade(const Trade& trade) {

@@ -117,6 +117,22 @@ TEST_F(RestoredJournalTest, KnownIssueG35ATradeGetsAnotherId) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restored_id, lost_id) << "G35: the trade has another id", "G35: ");
 }
 
+TEST_F(OutageTest, AFullCheckpointOfFormat2HasForgottenNames) {
+  // An empty container encodes as a zero count, and an empty optional as false.
+  const std::vector<uint64_t> empty;
+  const auto decode_store = [&](size_t ended_count) {
+    const Bytes checkpoint = encode(uint8_t{2}, false, false, Height(), uint64_t{0}, uint64_t{0}, empty, empty, empty,
+                                    std::vector<LocalOrderId>(ended_count), empty, true, empty, empty, empty, false,
+                                    LostOrders::resolved, LocalOrderId{0});
+    return OrderStore::decode_checkpoint(checkpoint).value();
+  };
+  EXPECT_FALSE(decode_store(OrderStore::max_ended_order_count - 1).has_forgotten_names());
+  store = OrderStore::decode_checkpoint(decode_store(OrderStore::max_ended_order_count).encode_checkpoint()).value();
+  EXPECT_TRUE(store.has_forgotten_names());
+  store.apply(HistoryGapsAcknowledged{});
+  EXPECT_FALSE(store.has_forgotten_names());
+}
+
 TEST_F(OutageTest, ANewJournalTrustsUnusedNamesOnlyIfTheChainHasForgottenNoId) {
   for (const bool has_forgotten : {false, true}) {
     store = {};
