@@ -13,6 +13,8 @@ using launch::Path;
 using launch::TomlSchema;
 
 constexpr int64_t max_thread_count = 1024;
+// Far below this rate, a lane refuses orders on an idle chain, and a restarted peer cannot catch up.
+constexpr int64_t min_bytes_per_second = 100'000;
 
 // The keys of a validator's file that name other files.
 struct ValidatorFiles {
@@ -53,7 +55,7 @@ void bind_tuning(TomlSchema& schema, ValidatorConfig& config) {
   schema.bind_table("lanes", [&](TomlSchema& table) {
     table.bind("fetch_delay_ms", config.lanes.fetch_delay);
     table.bind("max_guard_push_orders_per_second", config.lanes.max_guard_push_orders_per_second);
-    table.bind("max_direct_bytes_per_second", config.lanes.max_direct_bytes_per_second);
+    table.bind("max_direct_bytes_per_second", config.lanes.max_direct_bytes_per_second, min_bytes_per_second);
     table.bind("max_pool_bytes", config.lanes.max_pool_bytes, int64_t{16} << 20);
   });
   schema.bind_table("verification", [&](TomlSchema& table) {
@@ -74,7 +76,7 @@ void bind_validator(TomlSchema& schema, ValidatorConfig& config, ValidatorFiles&
   schema.bind("body_directory", config.body_directory);
   schema.bind("max_body_bytes", config.max_body_bytes, int64_t{1} << 20);
   schema.bind("update_retention_blocks", config.update_retention_blocks, 2 * protocol::max_expiry_blocks);
-  schema.bind("max_served_bytes_per_second", config.max_served_bytes_per_second, 1);
+  schema.bind("max_served_bytes_per_second", config.max_served_bytes_per_second, min_bytes_per_second);
   schema.bind_table("listen", [&](TomlSchema& table) {
     table.require("peer", config.listen.peer);
     table.require("sync", config.listen.sync);

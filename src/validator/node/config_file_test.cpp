@@ -74,6 +74,16 @@ TEST_F(ConfigFileTest, ReadsTheLogLevelInAnyLetterCase) {
               HasSubstr("not debug, info, warning or error"));
 }
 
+TEST_F(ConfigFileTest, RefusesByteRatesThatStarveTheNode) {
+  for (const std::string key : {"lanes.max_direct_bytes_per_second", "max_served_bytes_per_second"}) {
+    for (const char* assignment : {"=0", "=1", "=99999"}) {
+      const auto config = read_validator_config(write_example("validator.toml", false, {key + assignment}));
+      EXPECT_THAT(config ? "accepted" : config.error().message, HasSubstr(key)) << assignment;
+    }
+    EXPECT_TRUE(read_validator_config(write_example("validator.toml", false, {key + "=100000"})));
+  }
+}
+
 TEST_F(ConfigFileTest, RefusesContradictorySettings) {
   EXPECT_THAT(read_validator_config(write_example("validator.toml", false, {"data_directory=."})).error().message,
               HasSubstr("key_directory is inside data_directory"));
