@@ -301,6 +301,14 @@ TEST_F(FormatSamplesTest, FilesOfDevnetAndLoadRunOpen) {
   EXPECT_TRUE(reads.at(0).status.is_live());
 }
 
+// From a load of eight orders, in the format of release 0.1.0.
+TEST_F(FormatSamplesTest, HistoryOfVersionOneOpens) {
+  audit::HistoryFile history(Path(TUVALO_SOURCE_DIRECTORY) / "tests/samples/load-history-1");
+  const std::vector<audit::OrderRecord> orders = history.read_records(audit::summary_frame_height).orders;
+  EXPECT_EQ(orders.size(), 8);
+  EXPECT_THAT(orders, testing::Each(testing::Field(&audit::OrderRecord::resolution, audit::Resolution::finalized)));
+}
+
 // From a load of eight orders by release 0.3.0.
 TEST_F(FormatSamplesTest, HistoryOfVersionTwoOpens) {
   const audit::HeightRecords records =

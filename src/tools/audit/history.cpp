@@ -5,6 +5,9 @@
 namespace tuvalo::audit {
 namespace {
 
+// Version 1 is version 2 without PromiseRecord.
+constexpr std::string_view first_history_magic = "tuvalo-history-1";
+
 using RecordsByHeight = std::map<Height, HeightRecords>;
 
 void add_record(RecordsByHeight& records, const OrderRecord& order) {
@@ -51,11 +54,12 @@ uint32_t compute_frame_checksum(Height first_height, std::string_view records) {
 HistoryFile::HistoryFile(const std::filesystem::path& path) : path_(path), file_(path, std::ios::binary) {
   if (!file_) throw std::runtime_error(fmt::format("cannot read {}: {}", path.string(), std::strerror(errno)));
   std::string magic(history_magic.size(), '\0');
-  if (!file_.read(magic.data(), std::ssize(magic)) || (magic != history_magic && magic != second_history_magic)) {
+  file_.read(magic.data(), std::ssize(magic));
+  is_version_2_ = magic == first_history_magic || magic == second_history_magic;
+  if (magic != history_magic && !is_version_2_) {
     throw std::runtime_error(
         fmt::format("{} is not a history: it does not start with '{}'", path.string(), history_magic));
   }
-  is_version_2_ = magic == second_history_magic;
   uint64_t offset = magic.size();
   for (FrameHeader header = read_header(offset); header.first_height != summary_frame_height;
        header = read_header(offset)) {
