@@ -207,6 +207,16 @@ void AccountService::apply_snapshot(const protocol::AccountSnapshot& snapshot) {
   if (!store_.get_delivered_height()) apply(UpdatesMissed{snapshot.height, head_time_ms_});
   apply(ProtocolVersionRead{verifier_->get_latest_committee()->get_info().get_version()});
   apply(UsedIdsLoaded{snapshot.used_id_runs});
+  // Release 0.3.0, whose genesis states no version, numbered its orders from min_order_id to below 2^53. Such an id
+  // does not follow from the order's name, so only the journal can refuse that name.
+  const auto is_lost_counter_run = [this](const auto& run) {
+    return run.second >= OrderStore::min_order_id && run.first < (uint64_t{1} << 53) &&
+           store_.find_order_by_chain_id(run.second) == nullptr;
+  };
+  if (verifier_->get_genesis()->protocol_version == protocol::unstated_genesis_version &&
+      std::ranges::any_of(snapshot.used_id_runs, is_lost_counter_run)) {
+    apply(LostOrdersChecked{LostOrders::unprovable});
+  }
   apply(AccountLoaded{{snapshot.height, snapshot.view}, snapshot.height, get_time_us()});
   sync_journal();
   start_history_recovery();

@@ -360,6 +360,13 @@ void OrderStore::add_forced_order(Trade& trade) {
 Order& OrderStore::adopt_order(const PlaceOrder& terms, uint64_t time_ms) {
   unseen_chain_ids_.erase(terms.client_order_id);
   const Order* known = find_order_by_chain_id(terms.client_order_id);
+  // Release 0.3.0 used its local counter on the chain, and added 2^24 at each start. An unknown id that continues this
+  // journal's counter is a lost order, whose name cannot be recognized.
+  const auto continues_counter = [&](const auto& range) {
+    return range.second > min_order_id && terms.client_order_id - range.second < (uint64_t{1} << 32);
+  };
+  if (known == nullptr && std::ranges::any_of(skipped_ranges_, continues_counter))
+    lost_orders_ = LostOrders::unprovable;
   if (known == nullptr) return add_order(terms, make_external_name(terms.client_order_id), time_ms);
   if (known->has_ended() && known->status != OrderStatus::unknown) return add_order(terms, known->name, time_ms);
   Order& order = orders_.at(known->id);
