@@ -18,7 +18,8 @@ The client [synchronizes](c2-stop-default.md) before any read.
 
 ## Test
 
-`LaggingValidatorTest.Synchronizing*` fail on the old client, with a wait for its first status in place
+`LaggingValidatorTest.SynchronizingPassesAValidatorThatIsCutOff` and the other `Synchronizing*` tests fail
+on the old client, with a wait for its first status in place
 of the new call. The tester's cases
 pass.
 

@@ -19,7 +19,8 @@ stake is stalled, or every validator that it can reach is, and then reads from t
 
 ## Test
 
-`LaggingValidatorTest.Synchronizing*` fail on the old client, with a wait for its first status in place
+`LaggingValidatorTest.SynchronizingPassesAValidatorThatIsCutOff` and the other `Synchronizing*` tests fail
+on the old client, with a wait for its first status in place
 of the new call. The tester's cases
 pass.
 

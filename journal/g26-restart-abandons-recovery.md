@@ -2,7 +2,8 @@
 
 Found by an independent tester (a model).
 
-The recovery of K2 began only after a reload, so a later start, or an order that release 0.4.0 had estimated, answered -1007 for
-good. It also begins at each run's first synchronization. Test: `tests/gateway/gateway_outage.test.js`, "the statement gives the
+Cause: The recovery of K2 began only after a reload, so a later start, or an order that release 0.4.0 had estimated, answered -1007 for
+good.
+Fix: It also begins at each run's first synchronization. Test: `tests/gateway/gateway_outage.test.js`, "the statement gives the
 true fills of the outage, after a restart too". It fails with the fix taken out. Cost: such a start waits up to 3 s for the
 observer.

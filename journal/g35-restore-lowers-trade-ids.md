@@ -10,6 +10,8 @@ cursor was empty, although a new trade followed.
 **Fixed.** Such a `fromId` gets -1007, so no fill is missed silently. Test:
 `RestoredJournalTest.RecognizesATradeIdOfTheLostJournal`. The tester's script expects the page, and so still reports the bug.
 
+**Cost.** A bot with such a cursor must reread its trades by time.
+
 **Still open.** Those trades and incomes have other ids than before, so a bot that rereads by time and matches by id counts them
 twice. Expected to fail: `RestoredJournalTest.KnownIssueG35ATradeGetsAnotherId`.
 

@@ -7,6 +7,7 @@
 **Fix.** The backfill recomputes the padding if it has that key. **Still open:** without the key it cannot, and no format of
 version 1 would let it. A read of that update then fails, and the SDK asks another validator.
 
-**Tests and runs.** `Version1UpdatesTest`, which has the check with the key, and the expected failure without it.
+**Tests and runs.** `Version1UpdatesTest.EpochKeyTellsAnUpdateFromPadding`. Expected to fail:
+`KnownIssueK15UpdatePassesAsPaddingWithoutTheEpochKey`.
 
 **Cost.** None for later versions.

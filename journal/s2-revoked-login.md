@@ -15,6 +15,7 @@ The same mistake was in four other places:
 - An account read could come from a block whose result had not reached the ingress yet. It is now read again.
 - A validator with no state called every trade key unauthorized. It now says `catching_up`.
 
-**Tests.** `RevocationTest.*` and `RecentRevocations.*`. The last three places have no test of their own. The tester's script passed 350 rounds.
+**Tests.** `RevocationTest.ALoginThatWasCheckedBeforeTheRevocationIsRefused`, `TheKeyDoesNotGetTheUpdateOfTheRevokingBlock` and
+`RecentRevocations.SkippedAndForgottenBlocksCountAsRevocations`. The last three places have no test of their own. The tester's script passed 350 rounds.
 
 **Cost.** A key does not learn the outcomes of its own orders in the block that revokes it. The account key or the statement has them.

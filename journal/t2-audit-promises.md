@@ -8,6 +8,6 @@
 
 Without bodies, the audit dates an order by its outcome. Only an order that had a missing predecessor gets the three blocks of the wait, and any other one block.
 
-**Tests.** `PreconfirmationCounter.*` plants both violations.
+**Tests.** `PreconfirmationCounter.FindsACarriedOrderThatDidNotExecute` and `APromiseBindsUpToTheExpiryHeight` plant both violations.
 
 **Cost.** None in the product.

@@ -2,7 +2,7 @@
 
 **Found by** an independent reviewer (a model).
 
-| Weakness | Repair | Result |
+| Cause | Fix | Result |
 |---|---|---|
 | K1's seeds were in no test | Any change to a validator shifts a seed, so two directed tests pin K1 instead ([T1](t1-simulator-promises.md)) | K1 shows under version 2, and not under 3 |
 | Power losses during epoch changes were not kept | `simulate --layer epoch-changes`, rebuilt from the journal's description. `sim.epoch_change_seeds` runs ten seeds | Seeds 0 to 399 pass |

@@ -2,6 +2,8 @@
 
 **Found by** an independent reviewer (a model).
 
+**Cause.** Checks gained these exceptions when runs failed, and so could miss violations.
+
 | Exception | Repair | Planted violation |
 |---|---|---|
 | Any number of broken promises could be "unprovable" | One fails the run unless bodies may be pruned, which is K26. Even seeds prune nothing | In a temporary build whose auditor saw no replies and no batches, seeds 126 and 150 failed for this reason |

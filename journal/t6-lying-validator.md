@@ -1,6 +1,8 @@
 # T6: the restart model had no lying validator
 
-**Found by** an independent reviewer (a model). It went with the announcements, and the model then assumed that a validator can tell a fresh block from an old one.
+**Found by** an independent reviewer (a model).
+
+**Cause.** It went with the announcements, and the model then assumed that a validator can tell a fresh block from an old one.
 
 **Fix.** The model tracks whose record covers the highest certificate. A validator without a record takes an old block for a fresh one if enough answers come
 from the others. With `BYZANTINE`, validator 0 signs everything and always gives such an answer.
