@@ -1,4 +1,4 @@
-# K32: `tls.key` alone got epoch secrets (partly open)
+# K32: `tls.key` alone got epoch secrets, and the operator token travelled in clear
 
 ## Found by
 
@@ -18,15 +18,16 @@ A peer was identified by its TLS key alone. The HTTP server has no TLS.
 After the greeting, each end signs the connection's channel binding with its consensus keys. From protocol version 3, private
 messages go only to a connection whose signature matches the member's consensus key. Release 0.4.0 ignores the frame.
 
-Open: the operator listener accepts its token in plain HTTP on any address. Refusing all but loopback would break the documented
-use on a private network, and TLS there needs certificates in the server, the feeder and every watcher. That was not built.
+The validator refuses an operator address outside loopback, and the feeder a plain HTTP URL outside it, unless `is_operator_network_encrypted`
+declares a VPN. Refusing the request instead would come after the token had crossed. A devnet on several hosts sets that key, for its test tokens.
 
 ## Tests
 
-`Epochs.ATlsKeyAloneGetsNoSecretOrSnapshot` in the simulator. "known issue K32" in `tests/key_rotation.test.js` is expected to
-fail.
+`Epochs.ATlsKeyAloneGetsNoSecretOrSnapshot` in the simulator. `ConfigFileTest.TheOperatorListenerLeavesLoopbackOnlyForAnEncryptedNetwork`, and
+"K32: the feeder refuses to send its token over a network in plain HTTP" in `tests/command-files.test.js`, which fails on 0.4.0.
 
 ## Cost
 
 One signature per connection and key, and one check. A validator that has lost its consensus key gets no state until its new key
 is in force.
+A firm that reaches the listener from another host must add a tunnel or that key before it upgrades.

@@ -15,14 +15,17 @@ debug level, or not at all.
 
 ## Fix
 
-The steps add the new key to each verifier first, which accepts several. A validator warns once of each verifier that it cannot
-use, with the key to list. Keeping the old key for verifiers was rejected: a key is rotated so that it stops working.
+A validator with verifiers keeps its TLS keys in `retained-keys`, under the storage key. If a verifier refuses the current key, it tries the earlier
+ones, and warns with the key to list. The old key still stops working: at peers with the rotation, and at a verifier when its list changes.
+
+The first attempt only added a step to the documents and a warning, so the old steps still disconnected the verifiers.
 
 ## Tests
 
-"a validator names the key that its verifier does not accept" in `tests/key_rotation.test.js`, which fails on 0.4.0. The tester's
-script follows the old steps, and passes because the fault is reported.
+"a validator keeps its verifier through a TLS rotation, and names the key to list" in `tests/key_rotation.test.js`, which fails on 0.4.0. The
+tester's script passes with its verifier connected.
 
 ## Cost
 
-One more step for operators with verifiers. Without it they still disconnect, and the validator checks proofs on its own cores.
+The disk together with `storage.key` reveals such a validator's TLS keys. If the disk is lost before the verifiers list the new key, they
+disconnect, and the log says so.

@@ -1,4 +1,4 @@
-# V15: a retired consensus key can still get its validator slashed
+# V15: a retired consensus key can still get its validator slashed (open)
 
 ## Found by
 
@@ -13,17 +13,19 @@ ends with the rotation.
 
 Evidence is checked against the key of its own epoch, for the whole evidence window.
 
-## Fix
+## Why no fix is possible
 
-No change of the rule is possible: a signature does not show when it was made, so refusing it would let any offender escape by
-rotating. Limiting evidence to rounds that ran would not help, since a thief can name one. The documents were wrong. They give the
-true exposure, and say to destroy the old key.
+Take two runs. In the first, a validator signs two votes in an epoch's last round and rotates its key at that boundary. In the second it is honest,
+and a thief signs the same votes afterwards. Signatures are deterministic, so the evidence, the blocks and the state are equal byte for byte. Any
+rule therefore slashes in both runs or in neither. With neither, every validator could break promises before each boundary at no cost.
+
+Narrower rules fail for the same reason. A thief can name a round that ran and the block that won it, and an offender that declares what it has
+signed declares one of its two votes. Only keys that evolve and have no backup would separate the runs, and a validator could then not return from
+a lost disk.
+
+The documents give the true exposure, and the node deletes its own copy of a retired key ([V17](v17-consensus-rotation-steps-halt.md)).
 
 ## Tests
 
-`StakingTest.KeysAndAddressesChangeAtBoundariesWithoutCostingTheQuorum` already requires that the old key's evidence counts. The
-tester's script was not rerun, as the behaviour is unchanged.
-
-## Cost
-
-None.
+`StakingTest.KnownIssueV15ARetiredKeyCanStillGetItsValidatorSlashed` checks that the bytes are equal, and is expected to fail.
+`KeysAndAddressesChangeAtBoundariesWithoutCostingTheQuorum` requires the slashing of the first run.

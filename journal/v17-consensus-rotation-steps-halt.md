@@ -11,18 +11,21 @@ had applied, so half of the stake was gone for good.
 
 ## Cause
 
-The steps named the next boundary, but a change can wait for several.
+A change can wait for several boundaries, and the only copy of the key in force was the file that the steps overwrite.
 
 ## Fix
 
-The steps say to keep both keys until `stake show` no longer lists the change. The node already holds both and switches by itself;
-no code can sign with a key that was deleted.
+A node that starts with two keys, or sees a request to replace its key, stores the key in force in `retained-keys`, under the storage key. It
+signs with that copy if it starts with only the successor, and deletes it with the first certified result under the successor. A node with any
+other key ignores the copy, so a cloned disk cannot cause a double signature.
+
+The first attempt only changed the steps.
 
 ## Tests
 
-"validators that switch TLS keys before they are in force keep the chain live" checks that `stake show` lists a waiting change.
-The tester's script follows the old steps; its control follows the new ones, and passed for the tester.
+"validators that overwrite consensus keys in force keep the chain live" and "a validator deletes its retained consensus key once the new one is
+in force" in `tests/key_rotation.test.js`. On 0.4.0 both stop at the missing file. The tester's script, which halted the chain, passes.
 
 ## Cost
 
-None.
+During a rotation, the disk together with `storage.key` reveals the outgoing key. The core thread waits for one synced write per request.

@@ -212,3 +212,12 @@ test("C19: feeders whose only source is frozen leave the mark stale", async (con
   const marketsUrl = `${nodes.validators[0].http_url}/v1/markets`;
   await waitUntil("the mark is stale", async () => (await (await fetch(marketsUrl)).json()).markets[0].is_mark_stale);
 });
+
+test("K32: the feeder refuses to send its token over a network in plain HTTP", async () => {
+  const command = await configureFeeder("remote.toml", nodes.validators[0].http_url);
+  // This address is not loopback by name, but a connection to it stays on this host.
+  const remoteUrl = nodes.validators[0].operator_url.replace("127.0.0.1", "0.0.0.0");
+  const text = await readFile(command.at(-1), "utf8");
+  await writeFile(command.at(-1), text.replace(nodes.validators[0].operator_url, remoteUrl));
+  await assertFailure(command, /would send the token to 0\.0\.0\.0 in plain HTTP/);
+});

@@ -1,11 +1,12 @@
-// TLS key rotations and jailing, as operators, traders and verifiers see them.
+// Key rotations and jailing, as operators, traders and verifiers see them.
 import assert from "node:assert/strict";
-import { readFile, rename } from "node:fs/promises";
+import { existsSync } from "node:fs";
+import { readFile, rename, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 
 import { Devnet, runTuvalo, runTuvaloToExit, waitUntil } from "./harness/devnet.js";
-import { callOperator, fetchJson } from "./harness/observations.js";
+import { fetchJson } from "./harness/observations.js";
 
 async function startDevnet(context, ...options) {
   const devnet = await Devnet.start("--traders", 2, "--markets", 2, "--proof-profile", "none", ...options);
@@ -20,12 +21,12 @@ async function fetchOperator(server, index) {
 }
 
 /** Resolves to the new public key. */
-async function requestTlsKey(devnet, index, server) {
-  const key = (await runTuvalo("keygen", "--dir", getPath(devnet, index, "next-keys"), "--only", "tls")).split('"')[1];
+async function requestKey(devnet, kind, index, server) {
+  const key = (await runTuvalo("keygen", "--dir", getPath(devnet, index, "next-keys"), "--only", kind)).split('"')[1];
   await runTuvalo(
     "stake",
     "update",
-    "--tls-key",
+    `--${kind}-key`,
     key,
     "--keys",
     getPath(devnet, index, "keys"),
@@ -35,9 +36,9 @@ async function requestTlsKey(devnet, index, server) {
   return key;
 }
 
-async function installTlsKey(devnet, { index, http_url }) {
+async function installKey(devnet, kind, { index, http_url }) {
   await devnet.runCommand("down", "--validator", index);
-  await rename(getPath(devnet, index, "next-keys/tls.key"), getPath(devnet, index, "keys/tls.key"));
+  await rename(getPath(devnet, index, `next-keys/${kind}.key`), getPath(devnet, index, `keys/${kind}.key`));
   await devnet.runCommand("start");
   await waitUntil(`validator ${index} is healthy`, () => fetchJson(`${http_url}/v1/health`));
 }
@@ -46,12 +47,12 @@ test("validators that switch TLS keys before they are in force keep the chain li
   const { devnet, validators } = await startDevnet(context);
   for (const index of [1, 2, 3]) {
     const oldKey = (await fetchOperator(validators[0], index)).tls_key;
-    const newKey = await requestTlsKey(devnet, index, validators[0]);
+    const newKey = await requestKey(devnet, "tls", index, validators[0]);
     const entry = await fetchOperator(validators[0], index);
     assert.deepEqual([entry.tls_key, entry.requested?.tls_key], [oldKey, newKey]);
   }
   assert.match(await runTuvalo("stake", "show", "--url", validators[0].http_url), /validator-003 are not in force/);
-  for (const validator of validators.slice(1)) await installTlsKey(devnet, validator);
+  for (const validator of validators.slice(1)) await installKey(devnet, "tls", validator);
   const fetchHeight = async () => (await fetchJson(`${validators[0].http_url}/v1/status`)).finalized_height;
   const height = await fetchHeight();
   await waitUntil("the chain advances", async () => (await fetchHeight()) > height + 10);
@@ -61,9 +62,9 @@ test("a trader connects with the genesis after every TLS key is rotated", async 
   const { devnet, validators } = await startDevnet(context, "--epoch-blocks", 50);
   for (const validator of validators) {
     const server = validators[(validator.index + 1) % validators.length];
-    const key = await requestTlsKey(devnet, validator.index, server);
+    const key = await requestKey(devnet, "tls", validator.index, server);
     await waitUntil("the key is in force", async () => (await fetchOperator(server, validator.index))?.tls_key === key);
-    await installTlsKey(devnet, validator);
+    await installKey(devnet, "tls", validator);
   }
   const keyPath = join(devnet.scratchDirectory, "trader.key");
   await devnet.runCommand("trader-key", "--trader", 0, "--output", keyPath);
@@ -72,12 +73,60 @@ test("a trader connects with the genesis after every TLS key is rotated", async 
   assert.equal(exitCode, 0, errors);
 });
 
+test("a validator keeps its verifier through a TLS rotation, and names the key to list", async (context) => {
+  const { devnet, validators } = await startDevnet(context, "--verifiers", 1, "--epoch-blocks", 50);
+  const key = await requestKey(devnet, "tls", 1, validators[0]);
+  await installKey(devnet, "tls", validators[1]);
+  await waitUntil("the verifier is connected", async () => {
+    return /^tuvalo_connected_verifiers 1/m.test(await (await fetch(`${validators[1].operator_url}/metrics`)).text());
+  });
+  const pattern = new RegExp(`admitted an earlier TLS key .*${key}`);
+  await waitUntil("the log names the key", async () => pattern.test(await readFile(validators[1].log_file, "utf8")));
+});
+
 test("a validator names the key that its verifier does not accept", async (context) => {
   const { devnet, validators } = await startDevnet(context, "--verifiers", 1, "--epoch-blocks", 50);
-  const key = await requestTlsKey(devnet, 1, validators[0]);
-  await installTlsKey(devnet, validators[1]);
+  const key = await requestKey(devnet, "tls", 1, validators[0]);
+  await rm(join(validators[1].data_dir, "retained-keys"));
+  await installKey(devnet, "tls", validators[1]);
   const pattern = new RegExp(`cannot use verifier .*${key}`);
   await waitUntil("the log names the key", async () => pattern.test(await readFile(validators[1].log_file, "utf8")));
+});
+
+const hasRetainedKeys = (validator) => existsSync(join(validator.data_dir, "retained-keys"));
+
+test("validators that overwrite consensus keys in force keep the chain live", async (context) => {
+  const { devnet, validators } = await startDevnet(context);
+  for (const validator of validators.slice(1)) {
+    await requestKey(devnet, "consensus", validator.index, validators[0]);
+    await waitUntil("the node has seen the request", () => hasRetainedKeys(validator));
+    await installKey(devnet, "consensus", validator);
+  }
+  const fetchHeight = async () => (await fetchJson(`${validators[0].http_url}/v1/status`)).finalized_height;
+  const height = await fetchHeight();
+  await waitUntil("the chain advances", async () => (await fetchHeight()) > height + 10);
+});
+
+test("a validator deletes its retained consensus key once the new one is in force", async (context) => {
+  const { devnet, validators } = await startDevnet(context, "--epoch-blocks", 50);
+  const [server, validator] = validators;
+  const nextKeys = getPath(devnet, 1, "next-keys");
+  const key = (await runTuvalo("keygen", "--dir", nextKeys, "--only", "consensus")).split('"')[1];
+  await devnet.runCommand("down", "--validator", 1);
+  await devnet.runCommand("start", "--validator", 1, "--set", `next_consensus_key_file=${nextKeys}/consensus.key`);
+  await waitUntil("the key in force is retained", () => hasRetainedKeys(validator));
+  await runTuvalo(
+    "stake",
+    "update",
+    "--consensus-key",
+    key,
+    "--keys",
+    getPath(devnet, 1, "keys"),
+    "--url",
+    server.http_url,
+  );
+  await waitUntil("the retained key is deleted", () => !hasRetainedKeys(validator));
+  await waitUntil("the key is in force", async () => (await fetchOperator(server, 1))?.consensus_key === key);
 });
 
 test("a jailed validator degrades the status, and its node serves no old state", async (context) => {
@@ -107,16 +156,4 @@ test("a jailed validator degrades the status, and its node serves no old state",
     const unjail = runTuvalo("stake", "unjail", "--url", url, "--keys", getPath(devnet, 4, "keys"));
     await assert.rejects(unjail, /not in the validator set .*jailed/);
   });
-});
-
-test("known issue K32: the operator token travels in plain HTTP on a public address", async (context) => {
-  const { devnet, validators } = await startDevnet(context);
-  const { port } = new URL(validators[3].operator_url);
-  await devnet.runCommand("down", "--validator", 3);
-  await devnet.runCommand("start", "--validator", 3, "--set", `listen.operator="0.0.0.0:${port}"`);
-  await waitUntil("the validator is healthy", () => fetchJson(`${validators[3].http_url}/v1/health`));
-  const { status } = await callOperator(devnet, validators[3], "/v1/oracle", {
-    prices: [{ market: 0, price_ticks: 1 }],
-  });
-  assert.throws(() => assert.notEqual(status, 200, "K32: the token is accepted without TLS"), /K32: /);
 });

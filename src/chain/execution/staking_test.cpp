@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <gmock/gmock.h>
 
 #include <random>
@@ -129,6 +131,22 @@ TEST_F(StakingTest, KeysAndAddressesChangeAtBoundariesWithoutCostingTheQuorum) {
   EXPECT_EQ(chain.state.get_committee()->find_validator(1)->consensus_key, make_descriptor(11).consensus_key);
   EXPECT_EQ(chain.state.get_committee()->find_validator(2)->addresses.peer, "");
   EXPECT_EQ(run_evidence(old_key_evidence), "ok");
+}
+
+// The evidence has the same bytes as that of the test above, where the validator offends before it rotates.
+TEST_F(StakingTest, KnownIssueV15ARetiredKeyCanStillGetItsValidatorSlashed) {
+  ASSERT_EQ(run_request(1, make_proven_descriptor("test", make_descriptor(11), make_operator_key(1).get_public_key(),
+                                                  make_consensus_key(11))),
+            "ok");
+  const auto offence = make_double_signature(1);
+  chain.run_to_next_epoch();
+  auto forgery = offence;
+  const ChainId& chain_id = chain.state.get_committee()->get_chain_id();
+  forgery.first_signature = make_consensus_key(1).sign(compute_signing_hash(chain_id, forgery.first));
+  forgery.second_signature = make_consensus_key(1).sign(compute_signing_hash(chain_id, forgery.second));
+  ASSERT_EQ(encode(forgery), encode(offence));
+  const std::string outcome = run_evidence(forgery);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, "ok") << "V15: a retired key slashes", "V15: ");
 }
 
 TEST_F(StakingTest, AKeyIsAnnouncedOnlyWithAQuorumOfAcknowledgements) {

@@ -26,6 +26,7 @@ enum class FrameType : uint16_t {
   lost_history = 13,
   snapshot_hashes = 14,
   snapshot_votes = 15,
+  retained_keys = 16,
 };
 inline constexpr uint16_t format_version = 1;
 inline constexpr size_t frame_overhead_size = 16;

@@ -36,8 +36,4 @@ Result<HostList> read_host_list(const Path& path) {
   return hosts;
 }
 
-bool is_loopback_host(std::string_view host) {
-  return host.starts_with("127.") || host == "localhost" || host == "::1";
-}
-
 }  // namespace tuvalo::devnet

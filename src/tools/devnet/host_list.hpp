@@ -5,6 +5,7 @@
 #include <map>
 
 #include "devnet/devnet.hpp"
+#include "net/loopback.hpp"
 
 namespace tuvalo::devnet {
 
@@ -13,6 +14,6 @@ using HostList = std::map<Role, std::vector<std::string>>;
 
 [[nodiscard]] Result<HostList> read_host_list(const Path& path);
 
-bool is_loopback_host(std::string_view host);
+using net::is_loopback_host;
 
 }  // namespace tuvalo::devnet

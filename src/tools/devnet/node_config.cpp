@@ -34,7 +34,8 @@ std::string format_chain_keys(const Devnet& devnet) {
 
 std::string format_validator_config(const Devnet& devnet, const net::Address& listen_address) {
   const protocol::ValidatorAddresses addresses = launch::make_addresses(listen_address);
-  return format_chain_keys(devnet) + fmt::format(R"(key_directory = "keys"
+  return format_chain_keys(devnet) +
+         fmt::format(R"(key_directory = "keys"
 
 [listen]
 peer = "{}"
@@ -42,9 +43,10 @@ sync = "{}"
 client = "{}"
 http = "{}"
 operator = "{}"
-)",
-                                                 addresses.peer, addresses.sync, addresses.client, addresses.http,
-                                                 format_address(listen_address, operator_port_offset));
+{})",
+                     addresses.peer, addresses.sync, addresses.client, addresses.http,
+                     format_address(listen_address, operator_port_offset),
+                     is_loopback_host(listen_address.host) ? "" : "is_operator_network_encrypted = true\n");
 }
 
 }  // namespace

@@ -13,6 +13,7 @@
 #include "execution/oracle_reporter.hpp"
 #include "launch/key_files.hpp"
 #include "launch/toml_schema.hpp"
+#include "net/loopback.hpp"
 #include "net/system_runtime.hpp"
 #include "operator_tools/chain_session.hpp"
 
@@ -53,9 +54,15 @@ void bind_source(launch::TomlSchema& schema, PriceSource& source) {
   });
 }
 
-Result<> validate_config(const FeederConfig& config) {
+Result<> validate_config(const FeederConfig& config, bool is_operator_network_encrypted) {
   TUVALO_TRY(net::parse_url(config.validator_url));
-  TUVALO_TRY(net::parse_url(config.operator_url));
+  const net::Url operator_url = TUVALO_TRY(net::parse_url(config.operator_url));
+  if (!operator_url.is_https && !net::is_loopback_host(operator_url.address.host) && !is_operator_network_encrypted) {
+    return make_error(
+        "operator_url would send the token to {} in plain HTTP; use https or a loopback address, or set "
+        "is_operator_network_encrypted if the address belongs to a VPN",
+        operator_url.address.host);
+  }
   if (config.sources.empty()) return make_error("[[sources]] lists no source; there is none by default");
   if (config.interval + config.source_timeout >= execution::OracleReporter::max_price_age) {
     return make_error("interval_ms plus source_timeout_ms must be under {}, after which a validator drops a price",
@@ -131,9 +138,11 @@ Result<FeederConfig> read_feeder_config(const launch::Path& path) {
   FeederConfig config{.state_file = state_directory != nullptr ? state_directory / path.filename() : path};
   config.state_file += ".state";
   launch::Path token_file;
+  bool is_operator_network_encrypted = false;
   TUVALO_TRY(launch::read_toml_file(path, [&](launch::TomlSchema& schema) {
     schema.require("validator_url", config.validator_url);
     schema.require("operator_url", config.operator_url);
+    schema.bind("is_operator_network_encrypted", is_operator_network_encrypted);
     schema.require("token_file", token_file);
     schema.bind("state_file", config.state_file);
     schema.bind("interval_ms", config.interval, 10ms);
@@ -141,7 +150,7 @@ Result<FeederConfig> read_feeder_config(const launch::Path& path) {
     schema.bind("min_source_count", config.min_source_count, 1);
     schema.bind_tables("sources", config.sources, bind_source);
   }));
-  if (const auto valid = validate_config(config); !valid)
+  if (const auto valid = validate_config(config, is_operator_network_encrypted); !valid)
     return make_error("{}: {}", path.string(), valid.error().message);
   config.operator_token = TUVALO_TRY(launch::read_token_file(token_file));
   return config;

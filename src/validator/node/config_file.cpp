@@ -3,6 +3,7 @@
 #include "launch/genesis_file.hpp"
 #include "launch/key_files.hpp"
 #include "net/http.hpp"
+#include "net/loopback.hpp"
 #include "net/system_runtime.hpp"
 
 namespace tuvalo::node {
@@ -16,12 +17,13 @@ constexpr int64_t max_thread_count = 1024;
 // Far below this rate, a lane refuses orders on an idle chain, and a restarted peer cannot catch up.
 constexpr int64_t min_bytes_per_second = 100'000;
 
-// The keys of a validator's file that name other files.
+// The keys of a validator's file that are not part of ValidatorConfig.
 struct ValidatorFiles {
   Path genesis_file;
   protocol::ChainId chain_id{};
   Path key_directory;
   std::optional<Path> next_consensus_key_file;
+  bool is_operator_network_encrypted = false;
 };
 
 size_t bind_core_count(TomlSchema& schema) {
@@ -83,6 +85,7 @@ void bind_validator(TomlSchema& schema, ValidatorConfig& config, ValidatorFiles&
     table.require("client", config.listen.client);
     table.require("http", config.listen.http);
     table.require("operator", config.listen.operator_http);
+    table.bind("is_operator_network_encrypted", files.is_operator_network_encrypted);
   });
   schema.bind_tables("verifiers", config.verifiers, [](TomlSchema& table, VerifierEndpoint& verifier) {
     table.require("address", verifier.address);
@@ -107,6 +110,13 @@ Result<ValidatorConfig> read_validator_config(const Path& path) {
   if (is_inside(files.key_directory, config.data_directory)) {
     return make_error("{}: key_directory is inside data_directory, whose contents the storage key encrypts",
                       path.string());
+  }
+  if (!net::is_loopback_host(config.listen.operator_http.host) && !files.is_operator_network_encrypted) {
+    return make_error(
+        "{}: listen.operator is {}, expected a loopback address: its bearer token travels in plain HTTP. Reach it "
+        "through a TLS proxy or an SSH tunnel, or set listen.is_operator_network_encrypted if the address belongs to a "
+        "VPN",
+        path.string(), to_string(config.listen.operator_http));
   }
   if (config.bootstrap_url) {
     const auto url = net::parse_url(*config.bootstrap_url);

@@ -84,6 +84,21 @@ TEST_F(ConfigFileTest, RefusesByteRatesThatStarveTheNode) {
   }
 }
 
+TEST_F(ConfigFileTest, TheOperatorListenerLeavesLoopbackOnlyForAnEncryptedNetwork) {
+  const auto read_config = [&](const std::string& host, bool is_encrypted) {
+    std::vector<std::string> settings{fmt::format("listen.operator=\"{}:7404\"", host)};
+    if (is_encrypted) settings.emplace_back("listen.is_operator_network_encrypted=true");
+    return read_validator_config(write_example("validator.toml", false, settings));
+  };
+  for (const char* host : {"127.0.0.2", "[::1]", "localhost"}) EXPECT_TRUE(read_config(host, false)) << host;
+  for (const char* host : {"0.0.0.0", "[::]", "10.0.0.1", "127.example.com"}) {
+    const auto config = read_config(host, false);
+    ASSERT_FALSE(config) << host;
+    EXPECT_THAT(config.error().message, HasSubstr("expected a loopback address"));
+    EXPECT_TRUE(read_config(host, true)) << host;
+  }
+}
+
 TEST_F(ConfigFileTest, RefusesContradictorySettings) {
   EXPECT_THAT(read_validator_config(write_example("validator.toml", false, {"data_directory=."})).error().message,
               HasSubstr("key_directory is inside data_directory"));

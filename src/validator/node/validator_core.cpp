@@ -155,18 +155,36 @@ void ValidatorCore::update_peers() {
   bulk_transport_->set_peers(peers, peer_policy_);
 }
 
-void ValidatorCore::load_requested_tls_keys() {
+void ValidatorCore::load_requested_keys() {
   ledger_->read_state([this](const execution::State* state) {
     if (state == nullptr) return;
     core_.post([this, view = state->get_staking_view()] {
       std::map<net::TlsPublicKey, net::TlsPublicKey> keys;
+      requested_consensus_keys_.clear();
       for (const auto& [id, entry] : view.operators) {
-        const net::TlsPublicKey key_in_force = view.get_descriptor_in_force(entry).tls_key;
-        if (key_in_force != entry.descriptor.tls_key) keys.emplace(key_in_force, entry.descriptor.tls_key);
+        const protocol::ValidatorDescriptor in_force = view.get_descriptor_in_force(entry);
+        if (in_force.tls_key != entry.descriptor.tls_key) keys.emplace(in_force.tls_key, entry.descriptor.tls_key);
+        if (in_force.consensus_key != entry.descriptor.consensus_key)
+          requested_consensus_keys_.emplace(in_force.consensus_key, entry.descriptor.consensus_key);
       }
       if (std::exchange(peer_policy_.requested_tls_keys, keys) != keys) update_peers();
+      retain_consensus_key().map_error(environment_.on_fatal_error);
     });
   });
+}
+
+Result<> ValidatorCore::retain_consensus_key() {
+  const Identity identity = find_identity(*committees_[certified_epoch_.value], config_.consensus_keys);
+  if (!identity.is_member()) return {};
+  const protocol::PublicKey& key_in_force = identity.key.get_public_key();
+  std::vector<protocol::PublicKey> successor_keys;
+  // `consensus_keys` is ordered from the oldest to the newest.
+  for (auto key = config_.consensus_keys.rbegin(); key->get_public_key() != key_in_force; ++key)
+    successor_keys.push_back(key->get_public_key());
+  if (const auto requested = requested_consensus_keys_.find(key_in_force); requested != requested_consensus_keys_.end())
+    successor_keys.push_back(requested->second);
+  TUVALO_TRY(retained_keys_.set_consensus_key(identity.key, std::move(successor_keys)));
+  return {};
 }
 
 void ValidatorCore::on_finalized(const protocol::BlockPtr& block) {
@@ -263,7 +281,7 @@ void ValidatorCore::on_state_loaded(const ledger::LoadedState& state) {
   advance_execution(state);
   ingress_->load_collateral();
   ingress_->load_stream_gaps();
-  load_requested_tls_keys();
+  load_requested_keys();
 }
 
 void ValidatorCore::on_executed(const protocol::BlockPtr& block, const execution::BlockResultPtr& result) {
@@ -277,7 +295,7 @@ void ValidatorCore::on_executed(const protocol::BlockPtr& block, const execution
   if (result->public_result.is_epoch_start ||
       std::ranges::count(result->public_result.staking_events, protocol::StakingEventKind::descriptor_updated,
                          &protocol::StakingEvent::kind) > 0) {
-    load_requested_tls_keys();
+    load_requested_keys();
   }
   if (environment_.on_block_executed) environment_.on_block_executed(result);
 }
@@ -295,6 +313,7 @@ void ValidatorCore::on_certified(const execution::BlockResultPtr& result,
   });
   if (header.epoch > certified_epoch_) {
     certified_epoch_ = header.epoch;
+    retain_consensus_key().map_error(environment_.on_fatal_error);
     update_peers();
   }
 }

@@ -13,6 +13,7 @@
 #include "node/former_members.hpp"
 #include "node/key_service.hpp"
 #include "node/payload_service.hpp"
+#include "node/retained_keys.hpp"
 #include "node/validator.hpp"
 
 namespace tuvalo::node {
@@ -45,6 +46,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   }
 
  private:
+  Result<> restore_retained_keys();
   Result<ledger::RecoveredLedger> open_ledger();
   Result<> create_services(const ledger::RecoveredLedger& recovered);
   std::vector<net::Loop*> create_network_loops(std::string_view name, size_t thread_count);
@@ -78,7 +80,8 @@ class ValidatorCore final : public Validator, private ledger::Host {
   void submit_evidence(const protocol::Evidence& evidence);
   transport::PeerTransport& get_transport(const catch_up::Message& message);
   void update_peers();
-  void load_requested_tls_keys();
+  void load_requested_keys();
+  Result<> retain_consensus_key();
   void update_status();
   ingress::ChainStatus get_chain_status() const { return {status_.state, status_.finalized_height, status_.age}; }
   api::BlockAge compute_certified_block_age(const ledger::LedgerStatus& ledger);
@@ -98,6 +101,8 @@ class ValidatorCore final : public Validator, private ledger::Host {
   health::PeerHealthTable peers_{clock_.get_now()};
 
   std::unique_ptr<storage::DirectoryLock> directory_lock_;
+  RetainedKeys retained_keys_{
+      environment_.file_system, config_.data_directory, {config_.storage_key, environment_.random}};
   std::optional<transport::PeerTransport> live_transport_;
   std::optional<transport::PeerTransport> bulk_transport_;
   std::unique_ptr<ledger::Ledger> ledger_;
@@ -120,6 +125,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   size_t announced_epoch_count_ = 0;                // to the ingress
   protocol::Epoch certified_epoch_;
   transport::PeerPolicy peer_policy_;
+  std::map<protocol::PublicKey, protocol::PublicKey> requested_consensus_keys_;  // by the key in force
   FormerMembers former_members_;
   bool is_former_member_ = false;  // or not yet a member
   bool lacks_history_ = false;

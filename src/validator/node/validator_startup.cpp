@@ -30,6 +30,19 @@ std::vector<net::Loop*> ValidatorCore::create_network_loops(std::string_view nam
   return loops;
 }
 
+Result<> ValidatorCore::restore_retained_keys() {
+  TUVALO_TRY(retained_keys_.load_keys());
+  if (const auto key = retained_keys_.find_consensus_key(config_.consensus_keys)) {
+    spdlog::warn("consensus key {} was replaced while it was in force; signing with its retained copy until it is not",
+                 to_hex(key->get_public_key()));
+    config_.consensus_keys.insert(config_.consensus_keys.begin(), *key);
+  }
+  if (config_.verifiers.empty()) return {};
+  const auto earlier_identities = TUVALO_TRY(retained_keys_.add_tls_identity(config_.tls_identity));
+  for (VerifierEndpoint& verifier : config_.verifiers) verifier.earlier_identities = earlier_identities;
+  return {};
+}
+
 Result<ledger::RecoveredLedger> ValidatorCore::open_ledger() {
   net::Runtime& runtime = environment_.runtime;
   ledger::LedgerOptions options{.directory = config_.data_directory, .keys = config_.consensus_keys};
@@ -129,6 +142,7 @@ Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered
 
 Result<> ValidatorCore::start() {
   directory_lock_ = TUVALO_TRY(environment_.file_system.lock_directory(config_.data_directory));
+  TUVALO_TRY(restore_retained_keys());
   ledger::RecoveredLedger recovered = TUVALO_TRY(open_ledger());
   ledger_ = std::move(recovered.ledger);
   committees_ = std::move(recovered.committees);
@@ -136,6 +150,7 @@ Result<> ValidatorCore::start() {
   const protocol::Block& block = *recovered.finalized_block;
   committee_ = committees_.at(block.epoch.value + (block.payload.next_epoch ? 1 : 0));
   certified_epoch_ = block.epoch;
+  if (config_.consensus_keys.size() > 1) TUVALO_TRY(retain_consensus_key());
   spdlog::info("starting at height {} in epoch {}", block.height, committee_->get_epoch());
   TUVALO_TRY(create_services(recovered));
 

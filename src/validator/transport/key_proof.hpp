@@ -10,7 +10,7 @@ namespace tuvalo::transport {
 struct KeyProof {
   // The first byte of its frame.
   static constexpr uint8_t message_index = 6;
-  static constexpr size_t max_signature_count = 2;
+  static constexpr size_t max_signature_count = 3;  // a retained key and two configured ones
   // Release 0.4.0 sends no proof, and executes versions up to 2.
   static constexpr protocol::ProtocolVersion required_version = 3;
 

@@ -1,0 +1,72 @@
+#include "node/retained_keys.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "storage/format.hpp"
+
+namespace tuvalo::node {
+
+using storage::ErrorKind;
+using storage::FrameType;
+using storage::StorageResult;
+
+constexpr std::string_view retained_keys_context = "retained keys";
+
+StorageResult<> RetainedKeys::load_keys() {
+  auto contents = [&]() -> StorageResult<Contents> {
+    const Bytes sealed = TUVALO_TRY(storage::read_framed_file(file_system_, FrameType::retained_keys, path_));
+    Bytes plaintext = TUVALO_TRY(storage_key_.open(retained_keys_context, sealed));
+    auto decoded = storage::decode_stored<Contents>(plaintext, path_);
+    crypto::wipe_bytes(plaintext);
+    return decoded;
+  }();
+  if (has_error(contents, ErrorKind::damaged)) {
+    spdlog::error("cannot read {}: {}", path_.string(), contents.error().message);
+  } else if (!has_error(contents, ErrorKind::missing)) {
+    contents_ = TUVALO_TRY(contents);
+  }
+  return {};
+}
+
+std::optional<crypto::SigningKey> RetainedKeys::find_consensus_key(
+    std::span<const crypto::SigningKey> configured_keys) const {
+  if (!contents_.consensus_secret) return std::nullopt;
+  const auto is_configured = [&](const protocol::PublicKey& key) {
+    return std::ranges::count(configured_keys, key, &crypto::SigningKey::get_public_key) > 0;
+  };
+  const auto key = crypto::SigningKey::from_seed(contents_.consensus_secret->bytes);
+  if (is_configured(key.get_public_key()) || std::ranges::none_of(contents_.successor_keys, is_configured))
+    return std::nullopt;
+  return key;
+}
+
+StorageResult<> RetainedKeys::set_consensus_key(const crypto::SigningKey& key_in_force,
+                                                std::vector<protocol::PublicKey> successor_keys) {
+  Contents contents{std::nullopt, std::move(successor_keys), contents_.tls_seeds};
+  if (!contents.successor_keys.empty()) contents.consensus_secret = key_in_force.get_secret();
+  return store_contents(std::move(contents));
+}
+
+StorageResult<std::vector<net::TlsIdentity>> RetainedKeys::add_tls_identity(const net::TlsIdentity& identity) {
+  Contents contents = contents_;
+  std::erase(contents.tls_seeds, crypto::SecretKey(identity.seed));
+  std::vector<net::TlsIdentity> earlier_identities;
+  earlier_identities.reserve(contents.tls_seeds.size());
+  for (const crypto::SecretKey& seed : contents.tls_seeds)
+    earlier_identities.push_back(net::make_tls_identity(seed.bytes));
+  contents.tls_seeds.emplace(contents.tls_seeds.begin(), identity.seed);
+  TUVALO_TRY(store_contents(std::move(contents)));
+  return earlier_identities;
+}
+
+StorageResult<> RetainedKeys::store_contents(Contents contents) {
+  if (contents == contents_) return {};
+  contents_ = std::move(contents);
+  if (contents_ == Contents()) return file_system_.remove_file(path_);
+  Bytes plaintext = encode(contents_);
+  const Bytes sealed = storage_key_.seal(retained_keys_context, plaintext);
+  crypto::wipe_bytes(plaintext);
+  return file_system_.replace_file(path_, make_frame(FrameType::retained_keys, sealed));
+}
+
+}  // namespace tuvalo::node

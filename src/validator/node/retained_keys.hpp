@@ -1,0 +1,48 @@
+// Keeps a key that a rotation replaces for as long as the validator needs it, so that overwriting its file too early
+// costs nothing. The keys are in one file of the data directory, encrypted under the storage key.
+#pragma once
+
+#include "net/network.hpp"
+#include "protocol/types.hpp"
+#include "storage/file_system.hpp"
+#include "storage/storage_key.hpp"
+
+namespace tuvalo::node {
+
+class RetainedKeys {
+ public:
+  RetainedKeys(storage::FileSystem& file_system, const storage::Path& data_directory, const storage::StorageKey& key)
+      : file_system_(file_system), path_(data_directory / "retained-keys"), storage_key_(key) {}
+
+  // A damaged file counts as absent.
+  [[nodiscard]] storage::StorageResult<> load_keys();
+
+  // The retained consensus key, if one of `configured_keys` is to replace it. So a copy of the data directory does not
+  // make a node with unrelated keys sign as this validator.
+  std::optional<crypto::SigningKey> find_consensus_key(std::span<const crypto::SigningKey> configured_keys) const;
+  // Retains `key_in_force` in place of any other consensus key, or none if `successor_keys` is empty.
+  [[nodiscard]] storage::StorageResult<> set_consensus_key(const crypto::SigningKey& key_in_force,
+                                                           std::vector<protocol::PublicKey> successor_keys);
+
+  // Retains `identity`, and returns the earlier ones, newest first. A verifier may still admit only one of those.
+  [[nodiscard]] storage::StorageResult<std::vector<net::TlsIdentity>> add_tls_identity(
+      const net::TlsIdentity& identity);
+
+ private:
+  struct Contents {
+    std::optional<crypto::SecretKey> consensus_secret;
+    std::vector<protocol::PublicKey> successor_keys;
+    std::vector<crypto::SecretKey> tls_seeds;  // newest first
+    TUVALO_FIELDS(consensus_secret, successor_keys, tls_seeds)
+    bool operator==(const Contents&) const = default;
+  };
+
+  storage::StorageResult<> store_contents(Contents contents);
+
+  storage::FileSystem& file_system_;
+  storage::Path path_;
+  storage::StorageKey storage_key_;
+  Contents contents_;
+};
+
+}  // namespace tuvalo::node
