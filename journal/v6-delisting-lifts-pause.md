@@ -23,7 +23,7 @@ again, and a newer one replaces an older one. Outside a pause, `resume` cancels 
 
 `GovernanceTest.ADelistingWaitsForTheEndOfAPause`, `AResumptionOutsideAPauseCancelsScheduledClosures` and
 `OnlyASettlementThatPassesInAPauseEndsIt`. `Version2GovernanceTest.ADelistingEndsAPause` shows the old rule. The tester's script
-passed with this fix. Since X5's fix it stops in its set-up, where it waits for the chain to show the wrong price in the pause. With a delay in place of that wait it passes.
+passes. X5's fix had stopped it in its set-up, because `/v1/markets` gave a paused market's kept mark as its oracle price. It gives both.
 
 ## Cost
 

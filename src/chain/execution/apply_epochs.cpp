@@ -132,6 +132,10 @@ void begin_block(StateData& state, Effects& effects) {
   if (block.epoch != state.cursor.epoch) start_epoch(state, block, effects);
   state.cursor.advance(block);
   enact_proposals(state, effects.public_result);
+  if (effects.public_result.is_epoch_start) {
+    StakingContext context = make_context(state, block.height, effects);
+    recount_votes(state.operators, state.exchange, context);
+  }
   state.evidence_window.add_block(*state.committee, block, state.parameters.evidence_window_blocks);
 
   const auto mark_seen = [&](ValidatorIndex index) {

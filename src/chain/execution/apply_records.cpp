@@ -122,8 +122,11 @@ class RecordApplier {
       const MarketStatus status = exchange.get_market_status(median.market);
       const uint64_t refresh_ms =
           std::min<uint64_t>(max_price_refresh_ms, exchange.get_market_parameters(median.market).oracle_max_age_ms / 4);
-      if (median.price == status.oracle_price && state_.time_ms < status.oracle_time_ms + refresh_ms) continue;
-      if (exchange.set_oracle_price(median.market, median.price)) context_.result.oracle_prices.push_back(median);
+      if (median.price != status.oracle_price || state_.time_ms >= status.oracle_time_ms + refresh_ms) {
+        if (!exchange.set_oracle_price(median.market, median.price)) continue;
+        context_.result.oracle_prices.push_back(median);
+      }
+      state_.operators.schedule.on_price_reported(median.market, exchange);
     }
   }
 

@@ -6,6 +6,24 @@ namespace tuvalo::execution {
 
 using namespace protocol;
 
+namespace {
+
+// No vote can name it, because a resumption has no price.
+Proposal make_late_voter_key(MarketId market) { return SetMarketState{market, MarketState::trading, Price(-1)}; }
+
+bool is_late_voter_list(const OpenProposal& entry) {
+  const auto* change = std::get_if<SetMarketState>(&entry.proposal);
+  return change != nullptr && entry.proposal == make_late_voter_key(change->market);
+}
+
+}  // namespace
+
+bool has_quorum(const Committee& committee, const OpenProposal& entry) {
+  Stake stake;
+  for (const auto& [validator, expiry] : entry.vote_expiries) stake += committee.get_stake(validator);
+  return committee.is_reached(Threshold::quorum, stake);
+}
+
 Result<bool> Governance::add_vote(const Committee& committee, ValidatorIndex voter, const Proposal& proposal,
                                   Height expiry_height) {
   auto entry = std::ranges::find(open_, proposal, &OpenProposal::proposal);
@@ -24,11 +42,7 @@ Result<bool> Governance::add_vote(const Committee& committee, ValidatorIndex vot
     entry = open_.insert(open_.end(), {proposal});
   }
   entry->vote_expiries[voter] = expiry_height;
-  Stake stake;
-  for (const auto& [validator, expiry] : entry->vote_expiries) stake += committee.get_stake(validator);
-  if (!committee.is_reached(Threshold::quorum, stake)) return false;
-  open_.erase(entry);
-  return true;
+  return has_quorum(committee, *entry);
 }
 
 void Governance::remove_void_votes(const Committee& committee, Height height) {
@@ -54,6 +68,28 @@ void Governance::transfer_votes(const Proposal& source, const Proposal& target) 
 
 void Governance::close_proposal(const Proposal& proposal) {
   std::erase_if(open_, [&](const OpenProposal& entry) { return entry.proposal == proposal; });
+}
+
+void Governance::expect_late_resume_votes(const Committee& committee, MarketId market, Height expiry_height) {
+  OpenProposal late_voters{make_late_voter_key(market)};
+  close_proposal(late_voters.proposal);
+  const auto passed =
+      std::ranges::find(open_, Proposal(SetMarketState{market, MarketState::trading}), &OpenProposal::proposal);
+  for (const ValidatorInfo& member : committee.get_validators()) {
+    if (!passed->vote_expiries.contains(member.index)) late_voters.vote_expiries[member.index] = expiry_height;
+  }
+  open_.push_back(std::move(late_voters));
+}
+
+bool Governance::take_late_resume_vote(MarketId market, ValidatorIndex voter) {
+  const auto late_voters = std::ranges::find(open_, make_late_voter_key(market), &OpenProposal::proposal);
+  return late_voters != open_.end() && late_voters->vote_expiries.erase(voter) > 0;
+}
+
+std::vector<OpenProposal> Governance::get_open_proposals() const {
+  std::vector<OpenProposal> proposals = open_;
+  std::erase_if(proposals, is_late_voter_list);
+  return proposals;
 }
 
 }  // namespace tuvalo::execution

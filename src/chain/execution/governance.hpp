@@ -5,12 +5,14 @@
 
 namespace tuvalo::execution {
 
+bool has_quorum(const protocol::Committee& committee, const OpenProposal& entry);
+
 class Governance {
  public:
   // Per validator. From version 3 it excludes votes to pause, resume or delist, which the market count bounds.
   static constexpr size_t max_open_vote_count = 32;
 
-  // Returns true, and closes the proposal, if unexpired votes now come from a quorum of `committee`.
+  // Returns whether unexpired votes now come from a quorum of `committee`.
   [[nodiscard]] Result<bool> add_vote(const protocol::Committee& committee, protocol::ValidatorIndex voter,
                                       const protocol::Proposal& proposal, protocol::Height expiry_height);
   // Removes votes that expired before `height` or whose voter is no longer a member.
@@ -20,12 +22,19 @@ class Governance {
   void transfer_votes(const protocol::Proposal& source, const protocol::Proposal& target);
   void close_proposal(const protocol::Proposal& proposal);
 
-  const std::vector<OpenProposal>& get_open_proposals() const { return open_; }
+  // Lists the members that have not voted for the open proposal to resume `market`, which is about to end a pause.
+  // Their next such vote is meant for that pause, and not for a delisting or settlement.
+  void expect_late_resume_votes(const protocol::Committee& committee, protocol::MarketId market,
+                                protocol::Height expiry_height);
+  // Returns whether `voter` was listed, and removes it.
+  bool take_late_resume_vote(protocol::MarketId market, protocol::ValidatorIndex voter);
+
+  std::vector<OpenProposal> get_open_proposals() const;
 
   TUVALO_FIELDS(open_)
 
  private:
-  std::vector<OpenProposal> open_;
+  std::vector<OpenProposal> open_;  // includes the lists of late voters, which expire like votes
 };
 
 }  // namespace tuvalo::execution

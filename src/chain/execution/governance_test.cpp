@@ -22,6 +22,15 @@ class GovernanceTest : public StakingTest {
     chain.run_blocks(block_count);
     return chain.state.get_markets().at(0).status.state;
   }
+  // Three of five validators vote to pause, and a fourth leaves.
+  MarketState get_state_after_a_departure() {
+    for (const int voter : {0, 1, 2})
+      EXPECT_EQ(run_request(voter, CastVote{SetMarketState{0, MarketState::paused}}), "ok");
+    EXPECT_EQ(run_request(4, Leave{}), "ok");
+    chain.run_to_next_epoch();
+    EXPECT_EQ(get_voting_stake(4), Stake());
+    return get_state_after(2);
+  }
 };
 
 class Version2GovernanceTest : public GovernanceTest {
@@ -54,6 +63,7 @@ TEST_F(GovernanceTest, AResumedMarketTakesTheLatestReportsInItsFirstBlock) {
   chain.run_block();
   chain.prices[0] = test_price + 1'000;
   chain.run_blocks(22);
+  EXPECT_EQ(chain.state.compute_oracle_prices().at(0).price, chain.prices[0]);
   pass_state(MarketState::trading);
   ASSERT_EQ(chain.state.get_exchange().get_market_status(0).oracle_price, test_price);
   EXPECT_EQ(get_state_after(1), MarketState::trading);
@@ -155,6 +165,51 @@ TEST_F(GovernanceTest, OnlyASettlementThatPassesInAPauseEndsIt) {
   pass_state(MarketState::settled);
   EXPECT_EQ(get_state_after(29), MarketState::paused);
   EXPECT_EQ(get_state_after(1), MarketState::settled);
+}
+
+TEST_F(GovernanceTest, ASettlementThatWaitedForAPauseWaitsForAReportedPrice) {
+  pass_state(MarketState::settled);
+  pass_state(MarketState::paused);
+  chain.prices[0] = Price(0);
+  ASSERT_EQ(get_state_after(150), MarketState::paused);
+  pass_state(MarketState::trading);
+  EXPECT_NE(get_state_after(25), MarketState::settled);
+  chain.prices[0] = test_price + 1'000;
+  EXPECT_EQ(get_state_after(25), MarketState::settled);
+  EXPECT_EQ(chain.state.get_exchange().get_market_status(0).oracle_price, chain.prices[0]);
+}
+
+TEST_F(GovernanceTest, ALateVoteForAFinalChangeSucceeds) {
+  join(5, 10'000);
+  pass_state(MarketState::settled);
+  ASSERT_EQ(get_state_after(31), MarketState::settled);
+  EXPECT_EQ(run_request(4, CastVote{AdmitValidator{make_operator_key(5).get_public_key()}}), "ok");
+  EXPECT_EQ(run_request(4, CastVote{SetMarketState{0, MarketState::settled}}), "ok");
+  EXPECT_EQ(run_request(4, CastVote{UpgradeProtocol{latest_protocol_version}}), "ok");
+  EXPECT_THAT(run_request(4, CastVote{SetMarketState{0, MarketState::settled, Price(1)}}),
+              HasSubstr("already settled"));
+  EXPECT_THAT(get_view().open_proposals, IsEmpty());
+}
+
+TEST_F(GovernanceTest, ALateVoteToEndAPauseIsNoVoteToEndADelisting) {
+  pass_state(MarketState::delisted);
+  pass_state(MarketState::paused);
+  chain.run_blocks(40);
+  pass_state(MarketState::trading);
+  ASSERT_EQ(get_state_after(1), MarketState::delisted);
+  EXPECT_EQ(run_request(4, CastVote{SetMarketState{0, MarketState::trading}}), "ok");
+  EXPECT_THAT(get_view().open_proposals, IsEmpty());
+  EXPECT_EQ(run_request(4, CastVote{SetMarketState{0, MarketState::trading}}), "ok");
+  EXPECT_EQ(get_view().open_proposals.size(), 1);
+}
+
+TEST_F(GovernanceTest, VotesThatBecomeAQuorumAtABoundaryPass) {
+  EXPECT_EQ(get_state_after_a_departure(), MarketState::paused);
+  EXPECT_THAT(get_view().open_proposals, IsEmpty());
+}
+
+TEST_F(Version2GovernanceTest, VotesThatBecomeAQuorumAtABoundaryStayOpen) {
+  EXPECT_EQ(get_state_after_a_departure(), MarketState::trading);
 }
 
 TEST_F(Version2GovernanceTest, OpenAndScheduledProposalsSurviveTheUpgrade) {

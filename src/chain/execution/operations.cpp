@@ -9,6 +9,9 @@ using namespace protocol;
 
 namespace {
 
+// How long after the end of a pause a validator's first vote to resume is taken to be for that pause.
+constexpr uint64_t late_vote_blocks = 72'000;
+
 Result<> check_upgrade(const UpgradeProtocol& upgrade, ProtocolVersion current_version) {
   if (upgrade.version == current_version + 1) return {};
   return make_error("the proposed protocol version is {}, expected {}", upgrade.version, current_version + 1);
@@ -61,6 +64,64 @@ Result<> check_proposal(const Staking& staking, const exchange::Exchange& exchan
       proposal);
 }
 
+// Whether `proposal` has taken effect for good, after which check_proposal() refuses it.
+bool is_enacted(const Staking& staking, const exchange::Exchange& exchange, const Proposal& proposal,
+                ProtocolVersion version) {
+  if (version < keyed_proposal_version) return false;
+  if (const auto* admission = std::get_if<AdmitValidator>(&proposal)) {
+    const Operator* entry = staking.find_operator(admission->operator_key);
+    return entry != nullptr && (entry->status == ValidatorStatus::active || entry->status == ValidatorStatus::jailed);
+  }
+  if (const auto* change = std::get_if<SetMarketState>(&proposal)) {
+    if (change->state != MarketState::settled || change->market >= exchange.get_market_count()) return false;
+    const MarketStatus status = exchange.get_market_status(change->market);
+    return status.state == MarketState::settled &&
+           (change->settlement_price.value == 0 || change->settlement_price == status.oracle_price);
+  }
+  return proposal == Proposal(UpgradeProtocol{version});
+}
+
+ScheduledProposal schedule_proposal(const Proposal& proposal, const StakingContext& context) {
+  return {context.height + get_delay_blocks(proposal, context.parameters), proposal};
+}
+
+void pass_proposal(OperatorState& state, const Proposal& proposal, const exchange::Exchange& exchange,
+                   StakingContext& context) {
+  const ProtocolVersion version = context.committee.get_version();
+  const auto* change = std::get_if<SetMarketState>(&proposal);
+  if (version >= keyed_proposal_version && change != nullptr) {
+    if (change->state == MarketState::paused) {
+      // A vote to resume that precedes a pause does not count against it.
+      state.governance.close_proposal(SetMarketState{change->market, MarketState::trading});
+    } else if (change->state == MarketState::trading && state.schedule.is_paused(change->market, exchange) &&
+               state.schedule.has_closure(change->market)) {
+      state.governance.expect_late_resume_votes(context.committee, change->market, context.height + late_vote_blocks);
+    }
+  }
+  state.governance.close_proposal(proposal);
+  ScheduledProposal passed = schedule_proposal(proposal, context);
+  if (const auto* admission = std::get_if<AdmitValidator>(&proposal)) {
+    state.staking.admit(admission->operator_key, context);
+  } else {
+    state.schedule.add_proposal(passed, exchange, version);
+  }
+  context.result.passed_proposals.push_back(std::move(passed));
+}
+
+// A vote that arrives after its proposal has passed succeeds, and opens nothing.
+Result<bool> take_late_vote(OperatorState& state, ValidatorIndex voter, const Proposal& proposal,
+                            const exchange::Exchange& exchange, const StakingContext& context) {
+  if (is_enacted(state.staking, exchange, proposal, context.committee.get_version())) return true;
+  const auto* change = std::get_if<SetMarketState>(&proposal);
+  if (change != nullptr && change->state == MarketState::trading &&
+      state.governance.take_late_resume_vote(change->market, voter) &&
+      !state.schedule.is_paused(change->market, exchange)) {
+    return true;
+  }
+  return !TUVALO_TRY(state.schedule.check_effect(schedule_proposal(proposal, context), context.parameters, exchange)) ||
+         proposal == Proposal(UpgradeProtocol{state.upgrades.get_approved_version()});
+}
+
 Result<> cast_vote(OperatorState& state, const Operator& voter, const Proposal& proposal, Height expiry_height,
                    const exchange::Exchange& exchange, StakingContext& context) {
   if (!voter.index || context.committee.find_validator(*voter.index) == nullptr ||
@@ -68,30 +129,16 @@ Result<> cast_vote(OperatorState& state, const Operator& voter, const Proposal& 
     return make_error("the operator has no vote in epoch {}", context.committee.get_epoch());
   }
   const ProtocolVersion version = context.committee.get_version();
-  ScheduledProposal passed{context.height + get_delay_blocks(proposal, context.parameters), proposal};
-  // A vote that arrives after its proposal has passed succeeds, and opens nothing.
   bool is_late = false;
   if (version >= keyed_proposal_version) {
-    is_late = !TUVALO_TRY(state.schedule.check_effect(passed, context.parameters, exchange)) ||
-              proposal == Proposal(UpgradeProtocol{state.upgrades.get_approved_version()});
+    is_late = TUVALO_TRY(take_late_vote(state, *voter.index, proposal, exchange, context));
     const auto version_2_proposal = state.schedule.find_version_2_proposal(proposal, context.parameters, exchange);
     if (version_2_proposal && !is_late) state.governance.transfer_votes(*version_2_proposal, proposal);
   }
   const bool has_passed =
       !is_late && TUVALO_TRY(state.governance.add_vote(context.committee, *voter.index, proposal, expiry_height));
   context.result.staking_events.push_back({StakingEventKind::voted, crypto::derive_account_id(voter.key), voter.index});
-  if (!has_passed) return {};
-  if (const auto* admission = std::get_if<AdmitValidator>(&proposal)) {
-    state.staking.admit(admission->operator_key, context);
-  } else {
-    state.schedule.add_proposal(passed, exchange, version);
-  }
-  // A vote to resume that precedes a pause does not count against it.
-  const auto* change = std::get_if<SetMarketState>(&proposal);
-  if (version >= keyed_proposal_version && change != nullptr && change->state == MarketState::paused) {
-    state.governance.close_proposal(SetMarketState{change->market, MarketState::trading});
-  }
-  context.result.passed_proposals.push_back(std::move(passed));
+  if (has_passed) pass_proposal(state, proposal, exchange, context);
   return {};
 }
 
@@ -127,7 +174,8 @@ Result<> apply_request(OperatorState& state, const PublicKey& operator_key, cons
   const ProtocolVersion version = context.committee.get_version();
   const auto visitor = Overloaded{
       [&](const CastVote& vote) -> Result<> {
-        TUVALO_TRY(check_proposal(state.staking, exchange, vote.proposal, version));
+        if (!is_enacted(state.staking, exchange, vote.proposal, version))
+          TUVALO_TRY(check_proposal(state.staking, exchange, vote.proposal, version));
         return cast_vote(state, *entry, vote.proposal, request.expiry_height, exchange, context);
       },
       [&](const Withdraw& withdraw) -> Result<> {
@@ -144,6 +192,22 @@ Result<> apply_request(OperatorState& state, const PublicKey& operator_key, cons
   TUVALO_TRY(std::visit(visitor, request.operation));
   state.staking.count_request(operator_key, request);
   return {};
+}
+
+void recount_votes(OperatorState& state, const exchange::Exchange& exchange, StakingContext& context) {
+  const ProtocolVersion version = context.committee.get_version();
+  if (version < keyed_proposal_version) return;
+  const auto can_pass = [&](const OpenProposal& entry) {
+    return has_quorum(context.committee, entry) && check_proposal(state.staking, exchange, entry.proposal, version) &&
+           state.schedule.check_effect(schedule_proposal(entry.proposal, context), context.parameters, exchange)
+               .value_or(false);
+  };
+  for (;;) {
+    const std::vector<OpenProposal> proposals = state.governance.get_open_proposals();
+    const auto entry = std::ranges::find_if(proposals, can_pass);
+    if (entry == proposals.end()) return;
+    pass_proposal(state, entry->proposal, exchange, context);
+  }
 }
 
 WithdrawalAuthorization make_operator_withdrawal(const ChainId& chain_id, const PublicKey& operator_key, uint64_t nonce,

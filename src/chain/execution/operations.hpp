@@ -53,4 +53,7 @@ protocol::WithdrawalAuthorization make_operator_withdrawal(const protocol::Chain
 [[nodiscard]] Result<protocol::MarketId> resolve_market(const exchange::Exchange& exchange,
                                                         const protocol::MarketParameters& parameters);
 
+// Passes the open proposals whose votes are a quorum of the context's committee, which is new.
+void recount_votes(OperatorState& state, const exchange::Exchange& exchange, StakingContext& context);
+
 }  // namespace tuvalo::execution

@@ -131,6 +131,12 @@ bool ProposalSchedule::is_paused(MarketId market, const exchange::Exchange& exch
   return is_market_paused;
 }
 
+bool ProposalSchedule::has_closure(MarketId market) const {
+  return std::ranges::any_of(entries_, [&](const ScheduledProposal& entry) {
+    return sets_state(entry, market, MarketState::delisted) || sets_state(entry, market, MarketState::settled);
+  });
+}
+
 void ProposalSchedule::add_state_change(Height effective_height, const SetMarketState& change,
                                         const exchange::Exchange& exchange) {
   const MarketId market = change.market;
@@ -150,7 +156,8 @@ void ProposalSchedule::add_state_change(Height effective_height, const SetMarket
     const bool is_relisting = change.state == MarketState::trading && !is_paused(market, exchange);
     if (is_relisting) cancel_change(MarketState::delisted);
     if (is_relisting || change.state == MarketState::settled) cancel_change(MarketState::settled);
-    suspended_settlements.erase(market);
+    // The mark that the pause kept may be wrong, so a settlement at the mark waits for on_price_reported().
+    if (!contains_proposal(SetMarketState{market, MarketState::settled})) suspended_settlements.erase(market);
   }
   entries_.push_back({effective_height, change});
 }
@@ -160,6 +167,13 @@ void ProposalSchedule::add_proposal(const ScheduledProposal& passed, const excha
   const auto* change = std::get_if<SetMarketState>(&passed.proposal);
   if (change == nullptr || version < keyed_proposal_version) return entries_.push_back(passed);
   add_state_change(passed.effective_height, *change, exchange);
+}
+
+void ProposalSchedule::on_price_reported(MarketId market, const exchange::Exchange& exchange) {
+  if (suspended_settlements.contains(market) && !is_paused(market, exchange) &&
+      exchange.get_market_status(market).state != MarketState::paused) {
+    suspended_settlements.erase(market);
+  }
 }
 
 std::vector<Proposal> ProposalSchedule::take_due_proposals(Height height, const exchange::Exchange& exchange,

@@ -15,6 +15,8 @@ class ProposalSchedule {
 
   void add_proposal(const protocol::ScheduledProposal& passed, const exchange::Exchange& exchange,
                     protocol::ProtocolVersion version);
+  // Call it when a quorum has fresh reports for `market`.
+  void on_price_reported(protocol::MarketId market, const exchange::Exchange& exchange);
   // In the order in which they apply.
   std::vector<protocol::Proposal> take_due_proposals(protocol::Height height, const exchange::Exchange& exchange,
                                                      protocol::ProtocolVersion version);
@@ -29,14 +31,17 @@ class ProposalSchedule {
                                                             const protocol::ChainParameters& parameters,
                                                             const exchange::Exchange& exchange) const;
 
+  // Counts a pause or resumption that has passed but not yet taken effect.
+  bool is_paused(protocol::MarketId market, const exchange::Exchange& exchange) const;
+  // Whether a delisting or settlement of `market` waits.
+  bool has_closure(protocol::MarketId market) const;
+
   TUVALO_FIELDS(entries_)
   // The markets whose settlement passed before their pause, and waits for its end. State encodes it.
   std::set<protocol::MarketId> suspended_settlements;
 
  private:
   bool contains_proposal(const protocol::Proposal& proposal) const;
-  // Counts a pause or resumption that has passed but not yet taken effect.
-  bool is_paused(protocol::MarketId market, const exchange::Exchange& exchange) const;
   void add_state_change(protocol::Height effective_height, const protocol::SetMarketState& change,
                         const exchange::Exchange& exchange);
 

@@ -155,6 +155,13 @@ std::vector<MarketView> State::get_markets() const {
   return markets;
 }
 
+std::vector<OraclePrice> State::compute_oracle_prices() const {
+  return data_->oracle.compute_prices(*data_->committee, data_->exchange.get_market_count(),
+                                      {data_->time_ms, data_->parameters.oracle_report_max_age_ms});
+}
+
+const ChainParameters& State::get_parameters() const { return data_->parameters; }
+
 StakingView State::get_staking_view() const {
   const OperatorState& operators = data_->operators;
   return {get_height(),

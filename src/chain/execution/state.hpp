@@ -62,6 +62,9 @@ class State {
 
   // Public reads.
   std::vector<protocol::MarketView> get_markets() const;
+  // The median of each market that a quorum reports on. A paused market's mark does not follow it.
+  std::vector<protocol::OraclePrice> compute_oracle_prices() const;
+  const protocol::ChainParameters& get_parameters() const;
   StakingView get_staking_view() const;
   // Why an operator request or evidence would be refused in the next block. Other records are always refused: they are
   // not taken from the public.

@@ -34,7 +34,7 @@ std::optional<crypto::SigningKey> RetainedKeys::find_consensus_key(
   const auto is_configured = [&](const protocol::PublicKey& key) {
     return std::ranges::count(configured_keys, key, &crypto::SigningKey::get_public_key) > 0;
   };
-  const auto key = crypto::SigningKey::from_seed(contents_.consensus_secret->bytes);
+  auto key = crypto::SigningKey::from_seed(contents_.consensus_secret->bytes);
   if (is_configured(key.get_public_key()) || std::ranges::none_of(contents_.successor_keys, is_configured))
     return std::nullopt;
   return key;

@@ -51,14 +51,18 @@ json::object describe_market(const MarketParameters& market) {
           {"tiers", describe_tiers(market.tiers)}};
 }
 
-json::object describe_markets(std::span<const MarketView> markets) {
+json::object describe_markets(std::span<const MarketView> markets, std::span<const OraclePrice> medians) {
   json::array entries;
   for (const auto& [parameters, status] : markets) {
+    const auto median = std::ranges::find(medians, entries.size(), &OraclePrice::market);
+    const Price oracle_price =
+        status.state == MarketState::paused && median != medians.end() ? median->price : status.oracle_price;
     json::object entry = describe_market(parameters);
     entry.insert({{"market", entries.size()},
                   {"state", get_name(status.state)},
                   {"is_mark_stale", status.is_mark_stale},
-                  {"oracle_price_ticks", status.oracle_price.value},
+                  {"oracle_price_ticks", oracle_price.value},
+                  {"mark_price_ticks", status.oracle_price.value},
                   {"oracle_time_ms", status.oracle_time_ms},
                   {"funding_rate_ppb", status.funding_rate_ppb},
                   {"funding_time_ms", status.funding_time_ms}});
@@ -207,7 +211,8 @@ void StateEndpoints::read(Reader reader) {
   validator_.read_state([this](const execution::State* state) {
     PublicStatePtr copy;
     if (state != nullptr)
-      copy = std::make_shared<PublicState>(PublicState{state->get_staking_view(), state->get_markets()});
+      copy = std::make_shared<PublicState>(
+          PublicState{state->get_staking_view(), state->get_markets(), state->compute_oracle_prices()});
     pool_.post([this, copy] { answer_waiting_readers(copy); });
   });
 }
@@ -223,7 +228,7 @@ void StateEndpoints::answer_waiting_readers(const PublicStatePtr& state) {
 net::HttpResponse StateEndpoints::make_response(const std::string& path, const PublicStatePtr& state) const {
   if (!state) return api_.make_error_response(503, "the validator is catching up");
   if (path == "/v1/staking") return api_.make_json_response(describe_staking(state->staking));
-  if (path == "/v1/markets") return api_.make_json_response(describe_markets(state->markets));
+  if (path == "/v1/markets") return api_.make_json_response(describe_markets(state->markets, state->oracle_prices));
   return api_.add_tip_headers(path == "/v1/raw/staking" ? api::make_binary_response(state->staking)
                                                         : api::make_binary_response(state->markets));
 }

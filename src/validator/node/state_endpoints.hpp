@@ -24,6 +24,7 @@ class StateEndpoints {
   struct PublicState {
     execution::StakingView staking;
     std::vector<protocol::MarketView> markets;
+    std::vector<protocol::OraclePrice> oracle_prices;
   };
   using PublicStatePtr = std::shared_ptr<const PublicState>;
 
