@@ -1,4 +1,4 @@
-# K26: offences that escaped slashing (partly open)
+# K26: offences that escaped slashing
 
 ## Found by
 
@@ -18,16 +18,19 @@ which are pruned by size.
 
 Validators submit double commit votes like the other kinds. One that arrives after its round is final is still not examined.
 
-Open: evidence of a broken promise ends with pruning, and rival batches hasten that. Keeping batches for the whole window takes
-230 GB at 400,000 orders/s, and would override `max_body_bytes`, so a full disk would stop validators. A separate store of 16-byte
-leaves takes 23 GB, and needs its own recovery and backfill. Both are calculated; neither was built. A trader who asks as soon as
-the order is dropped is not affected.
+Each validator stores a 16-byte prefix of every carried order's leaf with the block, syncs it before it prunes, and keeps it for the
+evidence window. The search reads those, and the batches only for a height that has none. Rival batches add nothing to that store, and the
+search no longer needs old epoch keys. Keeping the batches instead would take 230 GB at 400,000 orders/s, and override `max_body_bytes`.
+
+The store is not backfilled. A validator that skipped a block cannot sign for it, and evidence needs just over a third of stake.
 
 ## Tests
 
-`SlashingTest.AProcessThatSendsTwoCommitVotesIsDetectedAndSlashed`.
-`AbsenceSearchTest.KnownIssueK26ABrokenPromiseIsUnprovableOnceABatchIsPruned` is expected to fail.
+`SlashingTest.AProcessThatSendsTwoCommitVotesIsDetectedAndSlashed`, `LedgerTest.LeavesOutlastPrunedBodiesAndARestart`, and
+`AbsenceSearchTest.StoredLeavesStandInForAPrunedBatch`, whose scenario was the expected failure. The simulator fails any seed with a broken
+promise that gets no evidence ([T4](t4-simulator-exceptions.md)).
 
 ## Cost
 
-None.
+One hash per order on the archive thread, one more sync a second, and 16 bytes per order: a calculated 23 GB at a steady 400,000 orders/s.
+A block's decrypted orders stay in memory until it is stored.

@@ -17,15 +17,20 @@ Only epoch proofs bounded an epoch's heights.
 In both SDKs every verified result bounds all earlier epochs. A client of an honest validator thus stops trusting the
 old set within about a second of the boundary.
 
-A client that has seen no result of the next epoch still trusts the old set, because an epoch proof does not name the
-boundary's height. The C++ statement reader keeps the old bound.
+An epoch's proof also bounds the epoch before it, at 512 blocks above the proof's result. A proof of completeness rested on
+the certificates of old epochs. Its headers must form one chain up to a header that is proven against the tip, as entries already were.
 
-## Test
+## What no fix can change
 
-`EndedEpochTest.ItsSetCannotCertifyAboveAResultOfTheNextEpoch` fails without the fix.
-`EndedEpochTest.KnownIssueK28ItsSetIsTrustedUntilAResultOfTheNextEpochIsSeen` is expected to fail. The TypeScript bound
-has no test of its own.
+A node can withhold the next epoch's proof, or all after it. The reader then gets the same bytes as on a chain that halted there and has
+resumed under the same set, which it must accept. Only a second source can tell the two apart: a saved statement, or an honest node.
+
+## Tests
+
+`EndedEpochTest.ItsSetCannotCertifyAboveAResultOfTheNextEpoch`, `ItsSetCannotCertifyFarAboveTheProofOfTheNextEpoch`, which was the expected
+failure, and `StatementTest.CertifiedHeadersOutsideTheHistoryOfTheTipProveNoCompleteness`. Both tests of `sdk-ended-epoch.test.js` fail without the fix.
+`EndedEpochTest.KnownIssueK28ItsSetIsTrustedWhileTheProofOfTheNextEpochIsWithheld` is expected to fail.
 
 ## Cost
 
-None.
+One more lookup for each epoch that is proven complete.

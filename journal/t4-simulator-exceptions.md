@@ -6,7 +6,7 @@
 
 | Exception | Repair | Planted violation |
 |---|---|---|
-| Any number of broken promises could be "unprovable" | One fails the run unless bodies may be pruned, which is K26. Even seeds prune nothing | In a temporary build whose auditor saw no replies and no batches, seeds 126 and 150 failed for this reason |
+| Any number of broken promises could be "unprovable" | Removed: since [K26](k26-offences-escape-slashing.md), one without evidence fails the run on every seed | With the earlier rule, which excused only pruning, in a temporary build whose auditor saw no replies and no batches, seeds 126 and 150 failed for this reason |
 | The kept-promise check left out unregistered accounts | Removed | The check's own, in [T1](t1-simulator-promises.md) |
 | An estimated age was not checked | It may be low by 1.5 s plus the spread of the clocks in the run, much as before the exception | `CheckerTest.AnEstimatedAgeMayBeTooLowOnlyByTheClockError` |
 | An old disk excused its validator for the whole run | It does so from then until the validator votes and has 19 more blocks. A slash may follow 50 blocks later | `CheckerTest.AnOldDiskExcusesNoPromiseThatIsBrokenAfterRecovery` |

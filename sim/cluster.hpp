@@ -79,7 +79,6 @@ class Cluster {
   // Whether the lane of every honest member has a final batch after `earlier_tips`.
   bool have_lanes_advanced(const protocol::LaneTips& earlier_tips) const;
   void log_status() const;
-  bool may_prune_bodies() const { return max_body_bytes_ < unpruned_body_bytes; }
 
   Scheduler scheduler;
   const protocol::Genesis genesis;

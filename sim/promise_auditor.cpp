@@ -47,8 +47,8 @@ const crypto::EpochSecret* PromiseAuditor::find_secret(Epoch epoch) const {
 }
 
 std::string PromiseAuditor::summarize() const {
-  return fmt::format("kept={} void={} broken={} unprovable={} unjudged={}", kept_count_, void_count_, broken_count_,
-                     unprovable_count_, unjudged_count_ + promises_.size());
+  return fmt::format("kept={} void={} broken={} unjudged={}", kept_count_, void_count_, broken_count_,
+                     unjudged_count_ + promises_.size());
 }
 
 void PromiseAuditor::poll() {
@@ -87,7 +87,6 @@ void PromiseAuditor::add_block(const FullBlock& block) {
   if (const auto& next = block.block->payload.next_epoch)
     committees_.push_back(Committee::create(chain_id_, *next).value());
   last_block_ = block.block;
-  batch_counts_.push_back(block.batches.size());
 }
 
 void PromiseAuditor::index_batch(const Block& block, const VerifiedBatch& verified) {
@@ -132,28 +131,6 @@ void PromiseAuditor::judge_promise(const Block& block, const PromisedLeaves& pro
   ++kept_count_;
 }
 
-bool PromiseAuditor::lacks_batches(const Host& host, Height last_height) const {
-  // A certified block is stored a moment later.
-  if (!host.validator ||
-      host.validator->get_result_store().get_heights(storage::ResultPart::block).get_last() < last_height.value)
-    return false;
-  const uint64_t ancestor_count = std::min(max_promise_ancestor_count, last_height.value - 1);
-  for (Height height = last_height - ancestor_count; height <= last_height; ++height) {
-    const auto block = host.validator->get_result_store().get_full_block(height, host.validator->get_batch_log());
-    if (!block || block->batches.size() < batch_counts_.at(height.value - 1)) return true;
-  }
-  return false;
-}
-
-bool PromiseAuditor::is_unprovable(const Case& open_case) const {
-  Stake stake;
-  for (const Host& host : cluster_.hosts) {
-    if (checker_.is_faulty(host.validator_index) || lacks_batches(host, open_case.height)) continue;
-    stake += committees_.back()->get_stake(host.validator_index);
-  }
-  return !committees_.back()->is_reached(Threshold::one_honest, stake);
-}
-
 bool PromiseAuditor::advance_case(Case& open_case) {
   for (const Host& host : cluster_.hosts) {
     if (!host.validator || checker_.is_faulty(host.validator_index)) continue;
@@ -167,14 +144,7 @@ bool PromiseAuditor::advance_case(Case& open_case) {
     open_case.replies[host.validator_index] = reply;
   }
   const auto evidence = assemble_broken_promise(*committees_.back(), open_case.request, open_case.replies);
-  if (!evidence) {
-    if (!is_unprovable(open_case)) return false;
-    if (!cluster_.may_prune_bodies()) {
-      checker_.fail("the promise that block {} broke is unprovable, although nothing was pruned", open_case.height);
-    }
-    ++unprovable_count_;
-    return true;
-  }
+  if (!evidence) return false;
   if (const auto offender = window_.verify_evidence(*committees_.back(), *evidence); !offender) {
     checker_.fail("the evidence of a broken promise is refused: {}", offender.error().message);
   }

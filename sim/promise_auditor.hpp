@@ -27,8 +27,7 @@ class PromiseAuditor {
   const crypto::EpochSecret* find_secret(protocol::Epoch epoch) const;
   // Every promise that a validator has sent for the order, whether or not its client got or reported it.
   const std::vector<protocol::Promise>& list_promises(const protocol::OrderId& id) { return order_promises_[id]; }
-  // Whether each promise found broken has valid evidence, and its leader, if Byzantine, is slashed. One whose
-  // batches too few validators hold is counted as unprovable instead.
+  // Whether each promise found broken has valid evidence, and its leader, if Byzantine, is slashed.
   bool is_settled() const { return open_cases_.empty(); }
   // Counts pre-confirmations by their fate.
   std::string summarize() const;
@@ -54,9 +53,6 @@ class PromiseAuditor {
   void skip_block(protocol::Height height) { first_judged_height_ = height + protocol::max_promise_ancestor_count + 1; }
   void index_batch(const protocol::Block& block, const protocol::VerifiedBatch& verified);
   void judge_promise(const protocol::Block& block, const protocol::PromisedLeaves& promised);
-  bool lacks_batches(const Host& host, protocol::Height last_height) const;
-  // Whether too many honest members have pruned a batch that they would have to read, or never had it.
-  bool is_unprovable(const Case& open_case) const;
   // Returns whether the case is closed.
   bool advance_case(Case& open_case);
 
@@ -67,7 +63,6 @@ class PromiseAuditor {
   std::map<FixedBytes<32>, crypto::EpochSecret> dealt_secrets_;  // by envelope key
   std::vector<protocol::CommitteePtr> committees_;
   protocol::BlockPtr last_block_;
-  std::vector<size_t> batch_counts_;  // from height 1
   protocol::Height epoch_first_height_;
   protocol::Height first_judged_height_;
   execution::EvidenceWindow window_;
@@ -80,7 +75,6 @@ class PromiseAuditor {
   size_t kept_count_ = 0;
   size_t void_count_ = 0;
   size_t broken_count_ = 0;
-  size_t unprovable_count_ = 0;
   size_t unjudged_count_ = 0;
 };
 

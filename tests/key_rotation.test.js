@@ -95,6 +95,31 @@ test("a validator names the key that its verifier does not accept", async (conte
 
 const hasRetainedKeys = (validator) => existsSync(join(validator.data_dir, "retained-keys"));
 
+test("a validator that has missed TLS key requests is reached by the peers that switched early", async (context) => {
+  const { devnet, validators } = await startDevnet(context);
+  await devnet.runCommand("down", "--validator", 3);
+  for (const validator of validators.slice(0, 3)) {
+    await requestKey(devnet, "tls", validator.index, validators[0]);
+    await waitUntil("the node has seen the request", () => hasRetainedKeys(validator));
+  }
+  await devnet.runCommand("down");
+  for (const index of [0, 1, 2])
+    await rename(getPath(devnet, index, "next-keys/tls.key"), getPath(devnet, index, "keys/tls.key"));
+  await devnet.runCommand("start");
+  await waitUntil("validator 3 is healthy", () => fetchJson(`${validators[3].http_url}/v1/health`));
+});
+
+test("a validator whose TLS key is retired says so in place of its old state", async (context) => {
+  const { devnet, validators } = await startDevnet(context, "--epoch-blocks", 50);
+  await requestKey(devnet, "tls", 3, validators[0]);
+  await waitUntil("the node names the cause", async () => {
+    const { errors } = await runTuvaloToExit(["stake", "show", "--url", validators[3].http_url]);
+    return /replace tls\.key and restart/.test(errors);
+  });
+  await installKey(devnet, "tls", validators[3]);
+  await waitUntil("the retained key is deleted", () => !hasRetainedKeys(validators[3]));
+});
+
 test("validators that overwrite consensus keys in force keep the chain live", async (context) => {
   const { devnet, validators } = await startDevnet(context);
   for (const validator of validators.slice(1)) {

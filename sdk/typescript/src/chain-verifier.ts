@@ -14,6 +14,8 @@ import { DropStatement, LeaderPromise, protocolVersion } from "./schema/messages
 import type { Preconfirmation, ProvenUpdates } from "./schema/messages.js";
 
 const maxCachedKeyCount = 256;
+// An epoch ends a few blocks after the result in the next one's proof, and no validator votes far ahead of execution.
+const maxEpochEndBlocks = 512n;
 
 export class ChainVerifier {
   readonly chainId: Uint8Array;
@@ -21,7 +23,7 @@ export class ChainVerifier {
   private readonly committees: Committee[] = [];
   /** By epoch: the height of the result that announced its successor. */
   private readonly announcementHeights: bigint[] = [];
-  /** By epoch: the lowest verified height of a later one. */
+  /** By epoch: a height that all its results lie below. */
   private readonly endHeights = new Map<number, bigint>();
   private readonly verifyingKeys = new Map<string, VerifyingKey>();
   /** A result often comes twice in a row, in a status and with updates. */
@@ -90,6 +92,7 @@ export class ChainVerifier {
       );
     }
     this.announcementHeights.push(height);
+    this.endHeights.set(epoch, height + maxEpochEndBlocks);
     this.committees.push(new Committee(info.epoch, info.validators, info.keys));
   }
 

@@ -125,40 +125,63 @@ class EpochScan {
     }
   }
 
-  /** Proves that the epoch has no further note from `startHeight` on, and returns the height after the epoch. */
+  /**
+   * Proves that the epoch has no further note from `startHeight` on, and returns the height after the epoch. Its
+   * validators may have left, so their certificates do not suffice: the headers must lead to one in the tip's history.
+   */
   async proveAbsence(startHeight: bigint): Promise<bigint> {
     const tag = this.channel.deriveTag(this.entries.length);
     const prefix = getTagPrefix(tag, completenessBitCount);
     let height = startHeight;
+    let nextEpochHeight: bigint | undefined;
+    let previousRoot: Uint8Array | undefined;
     for (let count = 16; height <= this.tip.height; count = Math.min(2 * count, maxRangeCount)) {
       const range = `from=${height}&count=${Math.min(count, Number(this.tip.height - height) + 1)}`;
       const path = `buckets?${range}&bit_count=${completenessBitCount}&prefix=${prefix}`;
       const { buckets, lastSignatures } = await this.observer.fetchValue(CompleteBuckets, path);
       const last = buckets.at(-1);
       const isLinked = buckets.every(({ header }, offset) =>
-        equalBytes(header.hash, buckets[offset + 1]?.header.previousRoot ?? header.hash),
+        equalBytes(header.previousRoot, buckets[offset - 1]?.header.hash ?? previousRoot ?? header.previousRoot),
       );
       if (last === undefined || buckets[0]?.header.height !== height || !isLinked) {
         throw new VerificationError(`the results from height ${height} do not form a chain`);
       }
       await this.observer.verifyCertificate({ header: last.header, signatures: lastSignatures });
+      previousRoot = last.header.hash;
       for (const bucket of buckets) {
-        if (bucket.header.epoch > this.epoch) return height;
+        if (bucket.header.epoch > this.epoch) nextEpochHeight ??= height;
         verifyCompleteBucket(bucket, prefix);
         if (bucket.outputs.some((output) => equalBytes(output.tag, tag))) {
           throw new VerificationError(
             `note ${this.entries.length} of epoch ${this.epoch} was omitted, at height ${height}`,
           );
         }
-        ++height;
+        if (++height > this.tip.height || (nextEpochHeight !== undefined && bucket.outputs.length > 0)) {
+          await this.verifyInHistory(bucket);
+          return nextEpochHeight ?? height;
+        }
       }
     }
     return height;
   }
 
+  /** Looks up one of the bucket's outputs, because the reply proves its header against the tip. */
+  private async verifyInHistory({ header, outputs: [output] }: CompleteBucket): Promise<void> {
+    if (equalBytes(header.hash, this.tip.hash)) return;
+    if (output !== undefined) {
+      const proven = await this.fetchBuckets(
+        new Set([getTagPrefix(output.tag, maxBitCount)]),
+        header.epoch,
+        maxBitCount,
+      );
+      if ([...proven.values()].some((entry) => equalBytes(entry.header.hash, header.hash))) return;
+    }
+    throw new VerificationError(`the result of height ${header.height} is not in the certified history`);
+  }
+
   /** Returns the proven outputs by their hexadecimal tags. */
-  private async fetchBuckets(prefixes: ReadonlySet<bigint>) {
-    const { epoch, bitCount, tip } = this;
+  private async fetchBuckets(prefixes: ReadonlySet<bigint>, epoch = this.epoch, bitCount = this.bitCount) {
+    const { tip } = this;
     // Sorted, so that the request does not show the order of the notes.
     const buckets = [...prefixes].sort((a, b) => Number(a - b)).map((bits) => ({ epoch, bitCount, bits }));
     const request = { tipHeight: tip.height, buckets };

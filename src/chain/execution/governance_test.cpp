@@ -25,7 +25,7 @@ class GovernanceTest : public StakingTest {
   // Three of five validators vote to pause, and a fourth leaves.
   MarketState get_state_after_a_departure() {
     for (const int voter : {0, 1, 2})
-      EXPECT_EQ(run_request(voter, CastVote{SetMarketState{0, MarketState::paused}}), "ok");
+      EXPECT_EQ(run_request(voter, CastVote{SetMarketState{0, MarketState::paused}}, 500), "ok");
     EXPECT_EQ(run_request(4, Leave{}), "ok");
     chain.run_to_next_epoch();
     EXPECT_EQ(get_voting_stake(4), Stake());

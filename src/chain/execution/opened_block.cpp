@@ -43,7 +43,7 @@ class BlockOpener {
   BlockOpener(KeyRing keys, std::vector<Epoch> key_epochs)
       : keys_(std::move(keys)), key_epochs_(std::move(key_epochs)) {}
 
-  std::vector<OpenedOrder> open_orders(const VerifiedBatch& entry) const {
+  std::vector<OpenedOrder> open_orders(const VerifiedBatch& entry, CarriedEntries& carried) const {
     std::vector<OpenedOrder> orders(entry.batch->body.get_order_count());
     std::vector<bool> is_rejected(orders.size());
     for (const uint16_t index : entry.verdict.invalid_indexes) {
@@ -54,6 +54,8 @@ class BlockOpener {
       const auto decrypted = key->open_batch(*entry.batch);
       if (!decrypted) continue;
       key->forget_batch(entry.batch->header.hash);
+      if (entry.batch->body.orders.entries.key_epoch == epoch.value)
+        carried = {decrypted, entry.batch->body.envelopes.size()};
       for (size_t i = 0; i < orders.size(); ++i) {
         if ((*decrypted)[i] && !is_rejected[i]) open_order(*(*decrypted)[i], orders[i]);
       }
@@ -143,10 +145,11 @@ Result<OpenedBlockPtr, MissingKey> open_block(const FullBlock& block, const Epoc
 
   for (const VerifiedBatch& entry : block.batches) opened->order_count += entry.batch->body.get_order_count();
   opened->orders.resize(block.batches.size());
+  opened->carried_entries.resize(block.batches.size());
   const size_t grain = std::max<size_t>(1, block.batches.size() * task_envelope_count / (opened->order_count + 1));
   std::vector<std::vector<OpenedOrder*>> batch_registrations(block.batches.size());
   pool.run_for_each(block.batches.size(), grain, [&](size_t i) {
-    opened->orders[i] = opener.open_orders(block.batches[i]);
+    opened->orders[i] = opener.open_orders(block.batches[i], opened->carried_entries[i]);
     for (OpenedOrder& order : opened->orders[i]) {
       if (std::holds_alternative<Register>(order.action.body)) batch_registrations[i].push_back(&order);
     }

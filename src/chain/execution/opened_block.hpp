@@ -43,6 +43,12 @@ struct OpenedRecord {
   uint64_t sequence = 0;                    // of a DepositAttestation
 };
 
+// A batch's entries under a key that is in use, whether or not they are valid.
+struct CarriedEntries {
+  std::shared_ptr<const DecryptedOrders> orders;  // may be null
+  size_t first_index = 0;                         // the orders before it are envelopes of protocol version 1
+};
+
 struct OpenedBlock {
   protocol::BlockPtr block;
   protocol::Hash verdict_hash{};
@@ -51,6 +57,7 @@ struct OpenedBlock {
   std::vector<std::vector<OpenedOrder>> orders;
   size_t order_count = 0;
   std::vector<OpenedRecord> records;
+  std::vector<CarriedEntries> carried_entries;  // by batch
 };
 using OpenedBlockPtr = std::shared_ptr<const OpenedBlock>;
 

@@ -4,6 +4,9 @@ namespace tuvalo::client {
 
 using protocol::Hash;
 
+// An epoch ends a few blocks after the result in the next one's proof, and no validator votes far ahead of execution.
+constexpr uint64_t max_epoch_end_blocks = 512;
+
 Result<std::shared_ptr<ChainVerifier>> ChainVerifier::create(const protocol::Genesis& genesis) {
   auto verifier = std::make_shared<ChainVerifier>(genesis.compute_chain_id());
   TUVALO_TRY(verifier->add_genesis(std::make_shared<const protocol::Genesis>(genesis)));
@@ -47,6 +50,7 @@ Result<> ChainVerifier::add_epoch_proof(const protocol::EpochProof& proof) {
   protocol::CommitteePtr committee = TUVALO_TRY(protocol::verify_epoch_proof(*latest, proof, checker));
   const std::lock_guard lock(mutex_);
   if (committees_.back() != latest) return {};
+  end_heights_.back() = proof.certificate.header.height + max_epoch_end_blocks;
   committees_.push_back(std::move(committee));
   end_heights_.emplace_back(UINT64_MAX);
   end_earlier_epochs(proof.certificate.header);

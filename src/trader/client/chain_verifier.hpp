@@ -44,7 +44,7 @@ class ChainVerifier {
   mutable std::mutex mutex_;
   std::shared_ptr<const protocol::Genesis> genesis_;
   std::vector<protocol::CommitteePtr> committees_;  // By epoch.
-  std::vector<protocol::Height> end_heights_;       // By epoch: the lowest verified height of a later one.
+  std::vector<protocol::Height> end_heights_;       // By epoch: a height that all its results lie below.
   protocol::VerifiedCache verified_{8192};
 };
 

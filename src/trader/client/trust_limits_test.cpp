@@ -31,7 +31,14 @@ TEST_F(EndedEpochTest, ItsSetCannotCertifyAboveAResultOfTheNextEpoch) {
       verifier->verify_certificate(certify_result({.epoch = protocol::Epoch(1), .height = protocol::Height(104)})));
 }
 
-TEST_F(EndedEpochTest, KnownIssueK28ItsSetIsTrustedUntilAResultOfTheNextEpochIsSeen) {
+TEST_F(EndedEpochTest, ItsSetCannotCertifyFarAboveTheProofOfTheNextEpoch) {
+  EXPECT_FALSE(verifier->verify_certificate(forged));
+}
+
+TEST_F(EndedEpochTest, KnownIssueK28ItsSetIsTrustedWhileTheProofOfTheNextEpochIsWithheld) {
+  forged = certify_result({.epoch = get_epoch(), .height = protocol::Height(2000)});
+  protocol::ResultHeader announcement{.epoch = get_epoch(), .height = protocol::Height(200)};
+  end_epoch(announcement, protocol::latest_protocol_version);
   const bool is_accepted = verifier->verify_certificate(forged).has_value();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted) << "K28: the departed set is trusted", "K28: ");
 }

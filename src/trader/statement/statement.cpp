@@ -249,29 +249,51 @@ class Updater {
     return {};
   }
 
-  // Proves that the epoch's next note is at no height from `height` on, and returns the height after the epoch.
+  // Looks up one of the bucket's outputs, because the reply proves its header against the tip.
+  Result<> check_in_history(const api::CompleteBucket& bucket) {
+    const protocol::Hashed<protocol::ResultHeader>& tip = summary_.tip.header;
+    if (bucket.header.hash == tip.hash) return {};
+    if (!bucket.outputs.empty()) {
+      const auto prefix = api::TagPrefix::from_tag(bucket.outputs.front().tag, api::TagPrefix::max_bit_count);
+      const api::LookupReply reply =
+          TUVALO_TRY(observer_.look_up_buckets({tip.height, {{bucket.header.epoch, prefix}}}));
+      for (const api::ProvenHeight& proven : reply) {
+        if (proven.header.hash == bucket.header.hash) return api::check_proven_height(proven, tip);
+      }
+    }
+    return make_error("the result of height {} is not in the certified history", bucket.header.height);
+  }
+
+  // Proves that the epoch's next note is at no height from `height` on, and returns the height after the epoch. Its
+  // validators may have left, so their certificates do not suffice: the headers must lead to one in the tip's history.
   Result<Height> prove_absence(Epoch epoch, Height height) {
     const crypto::StealthChannel channel = TUVALO_TRY(derive_channel(*TUVALO_TRY(chain_.get_committee(epoch))));
     const crypto::StealthTag tag = channel.derive_tag(count_entries(epoch));
     const api::TagPrefix prefix = api::TagPrefix::from_tag(tag, completeness_bit_count);
     const Height end_height = summary_.tip.header.height + 1;
+    std::optional<Height> next_epoch_height;
+    std::optional<protocol::Hash> previous_root;
     for (uint64_t count = 16; height < end_height; count = std::min(2 * count, api::max_range_count)) {
       const api::CompleteBuckets reply =
           TUVALO_TRY(observer_.get_complete_buckets(height, std::min(count, (end_height - height).value), prefix));
       if (reply.buckets.empty()) return make_error("it omitted height {}", height);
       TUVALO_TRY(chain_.verify_certificate({reply.buckets.back().header, reply.last_signatures}));
-      for (size_t offset = 1; offset < reply.buckets.size(); ++offset) {
-        if (reply.buckets[offset].header.previous_root != reply.buckets[offset - 1].header.hash) {
-          return make_error("the result of height {} is not in the certified chain", height + (offset - 1));
+      for (const api::CompleteBucket& bucket : reply.buckets) {
+        if (previous_root && bucket.header.previous_root != previous_root) {
+          return make_error("the result of height {} is not in the certified chain", bucket.header.height - 1);
         }
+        previous_root = bucket.header.hash;
       }
       for (const api::CompleteBucket& bucket : reply.buckets) {
-        if (bucket.header.epoch > epoch) return height;
+        if (!next_epoch_height && bucket.header.epoch > epoch) next_epoch_height = height;
         TUVALO_TRY(api::check_complete_bucket(bucket, prefix));
         if (std::ranges::count(bucket.outputs, tag, &crypto::StealthOutput::tag) > 0) {
           return make_error("it omitted note {} of epoch {}, at height {}", count_entries(epoch), epoch, height);
         }
-        ++height;
+        if (++height == end_height || (next_epoch_height && !bucket.outputs.empty())) {
+          TUVALO_TRY(check_in_history(bucket));
+          return next_epoch_height.value_or(height);
+        }
       }
     }
     return height;

@@ -248,6 +248,20 @@ TEST_F(StatementTest, ValidatorsOfALongPastEpochCannotProveCompleteness) {
   EXPECT_THAT(get_error(forge_certificate, {.proves_completeness = true}), HasSubstr("which had ended by then"));
 }
 
+TEST_F(StatementTest, CertifiedHeadersOutsideTheHistoryOfTheTipProveNoCompleteness) {
+  const auto forge_chain = make_filter<api::CompleteBuckets>("/v1/raw/buckets", [&](api::CompleteBuckets& reply) {
+    protocol::Hash previous_root{};
+    for (api::CompleteBucket& bucket : reply.buckets) {
+      protocol::ResultHeader header = bucket.header;
+      header.previous_root = previous_root;
+      bucket.header = protocol::Hashed(header);
+      previous_root = bucket.header.hash;
+    }
+    reply.last_signatures = chain.sign_result({reply.buckets.back().header}, 4);
+  });
+  EXPECT_THAT(get_error(forge_chain, {.proves_completeness = true}), HasSubstr("not in the certified history"));
+}
+
 TEST_F(StatementTest, SendsPrefixesOnlyAndNoticesAnInflatedOutputCount) {
   Statement statement;
   require_value(update(statement, [](const net::HttpRequest& request, auto&) {

@@ -1,5 +1,7 @@
 #include "ledger/archive.hpp"
 
+#include "protocol/promise.hpp"
+
 namespace tuvalo::ledger {
 
 using namespace protocol;
@@ -18,7 +20,10 @@ void Archive::store_block(const ExecutedBlockPtr& block, const ResultCertificate
   ++backlog_block_count_;
   context_.run_task(
       context_.runners.archive,
-      [this, block, certificate] { return context_.check_write(store_executed_block(context_, *block, certificate)); },
+      [this, block, certificate] {
+        return context_.check_write(store_executed_block(context_, *block, certificate)) &&
+               context_.check_write(store_leaves(*block));
+      },
       [this, header = block->source.block.block](bool is_stored) {
         if (!is_stored) return;
         --backlog_block_count_;
@@ -27,6 +32,19 @@ void Archive::store_block(const ExecutedBlockPtr& block, const ResultCertificate
           stored_block_ = header;
         }
       });
+}
+
+StorageResult<> Archive::store_leaves(const ExecutedBlock& block) {
+  std::vector<LeafPrefix> leaves;
+  leaves.reserve(block.opened->order_count);
+  for (const auto& [orders, first_index] : block.opened->carried_entries) {
+    if (!orders) continue;
+    for (const auto& order : std::span(*orders).subspan(first_index))
+      leaves.push_back(get_leaf_prefix(compute_promise_leaf(order->fingerprint)));
+  }
+  const Height height = block.opened->block->height;
+  first_leaf_height_ = height - std::min(height.value, block.evidence_window_blocks + max_promise_ancestor_count);
+  return context_.leaves->put_leaves(height, leaves);
 }
 
 void Archive::store_certificate(const ResultCertificate& certificate) {
@@ -79,7 +97,9 @@ StorageResult<> Archive::sync_and_prune(const BlockPtr& stored_block, Height sna
                                         const std::optional<Bytes>& signed_results) {
   if (signed_results) TUVALO_TRY(signed_results_file_.write(*signed_results));
   TUVALO_TRY(context_.log->sync());
+  TUVALO_TRY(context_.leaves->sync());
   TUVALO_TRY(context_.results->sync());
+  TUVALO_TRY(context_.leaves->prune(first_leaf_height_));
   if (stored_block != nullptr) {
     context_.log->release(*stored_block);
     TUVALO_TRY(context_.results->prune_updates(context_.get_first_update_height(stored_block->height)));

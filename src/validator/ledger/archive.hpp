@@ -30,11 +30,13 @@ class Archive {
   void maintain(protocol::Height snapshot_height, bool is_urgent);
 
  private:
+  storage::StorageResult<> store_leaves(const ExecutedBlock& block);
   storage::StorageResult<> sync_and_prune(const protocol::BlockPtr& stored_block, protocol::Height snapshot_height,
                                           const std::optional<Bytes>& signed_results);
 
   Context& context_;
   storage::SafetyFile signed_results_file_;  // belongs to the archive runner
+  protocol::Height first_leaf_height_;       // the oldest that evidence can depend on; belongs to the archive runner
   SignedResults signed_results_;
   bool has_unsaved_signatures_ = false;
 

@@ -29,6 +29,7 @@ struct Context : LedgerEnvironment {
   bool has_failed = false;
   bool has_found_fork = false;
   std::unique_ptr<storage::DirectoryLock> log_lock;  // null if the log is in the data directory itself
+  std::unique_ptr<storage::LeafStore> leaves;
 
   // Runs `work` on `runner`, then passes its result to `on_done` on the core runner.
   template <class Runner, class Work, class OnDone>

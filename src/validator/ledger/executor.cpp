@@ -81,6 +81,7 @@ bool Executor::try_speculate(const protocol::FullBlock& block, const execution::
         });
         applied->block->opened = opened;
         applied->effects = state->apply(opened);
+        applied->block->evidence_window_blocks = state->get_parameters().evidence_window_blocks;
         settle(pipeline, *applied);
       });
   return true;
@@ -118,6 +119,7 @@ void Executor::post_apply(const PipelinePtr& pipeline, const std::shared_ptr<Exe
   context_.runners.execution.post([this, pipeline, block] {
     if (!pipeline->state) return;
     auto applied = std::make_shared<AppliedBlock>(AppliedBlock{block, pipeline->state->apply(block->opened)});
+    block->evidence_window_blocks = pipeline->state->get_parameters().evidence_window_blocks;
     std::unique_lock lock(pipeline->mutex);
     pipeline->applied_blocks.push_back(applied);
     if (pipeline->applied_blocks.size() > 1) return;

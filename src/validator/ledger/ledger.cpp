@@ -100,6 +100,8 @@ Result<RecoveredLedger> Ledger::open(const Genesis& genesis, LedgerOptions optio
   if ((log_directory / "").lexically_normal() != (context.options.directory / "").lexically_normal())
     context.log_lock = TUVALO_TRY(file_system.lock_directory(log_directory));
 
+  context.leaves = TUVALO_TRY(storage::LeafStore::open(file_system, context.options.directory / "leaves"));
+
   RecoveredLedger recovered;
   TUVALO_TRY(recover_committees(context, recovered));
   recovered.finalized_block = TUVALO_TRY(recover_finalized_block(context, recovered));
@@ -189,5 +191,6 @@ LedgerStatus Ledger::get_status() const { return service_->get_status(); }
 const LedgerCounters& Ledger::get_counters() const { return service_->get_context().counters; }
 const storage::ResultStore& Ledger::get_result_store() const { return *service_->get_context().results; }
 const storage::BatchLog& Ledger::get_batch_log() const { return *service_->get_context().log; }
+const storage::LeafStore& Ledger::get_leaf_store() const { return *service_->get_context().leaves; }
 
 }  // namespace tuvalo::ledger

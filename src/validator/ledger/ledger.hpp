@@ -10,6 +10,7 @@
 #include "ledger/host.hpp"
 #include "protocol/genesis.hpp"
 #include "protocol/signature_checker.hpp"
+#include "storage/leaf_store.hpp"
 #include "storage/result_store.hpp"
 
 namespace tuvalo::ledger {
@@ -141,6 +142,7 @@ class Ledger {
   // Thread-safe; read them on the archive runner. They hold only certified heights.
   const storage::ResultStore& get_result_store() const;
   const storage::BatchLog& get_batch_log() const;
+  const storage::LeafStore& get_leaf_store() const;
 
  private:
   explicit Ledger(std::unique_ptr<LedgerService> service);

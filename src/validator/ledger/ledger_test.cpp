@@ -210,6 +210,29 @@ TEST_F(LedgerTest, BodiesStayUnderTheirCap) {
   EXPECT_TRUE(validator.has_all_history());
 }
 
+TEST_F(LedgerTest, LeavesOutlastPrunedBodiesAndARestart) {
+  validator.kill();
+  validator.options.log.max_bytes = 4 << 20;
+  validator.start();
+  cluster.is_halted = true;
+  for (size_t index = 0; index < 400; ++index) {
+    cluster.add_block(40);
+    cluster.run_for(50ms);
+  }
+  validator.kill();
+  validator.start();
+  const Height height(80);
+  ASSERT_FALSE(validator.ledger->get_result_store().get_full_block(height, validator.ledger->get_batch_log()));
+  std::vector<LeafPrefix> expected;
+  for (const auto& [batch, verdict] : chain.get_block(height).batches) {
+    const auto key = chain.epoch_keys.find_key(Epoch(batch->body.orders.entries.key_epoch));
+    const auto orders = key->open_batch(*batch);
+    for (const auto& order : *orders) expected.push_back(get_leaf_prefix(compute_promise_leaf(order->fingerprint)));
+  }
+  ASSERT_GE(expected.size(), 40);
+  EXPECT_EQ(validator.ledger->get_leaf_store().get_leaves(height).value(), expected);
+}
+
 TEST_F(LedgerTest, PagesOfUpdatesAreCompleteForBusyAndQuietAccounts) {
   cluster.run_to_height(140);
   // Afterwards the heights up to the snapshot are only in the store, and the rest in memory too.

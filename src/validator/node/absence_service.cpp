@@ -46,7 +46,10 @@ AbsenceReply AbsenceService::search_and_sign(const PromisedLeaves& request) cons
       [&](Height height) -> Result<FullBlock> {
         return TUVALO_TRY(store.get_full_block(height, context_.ledger.get_batch_log()));
       },
-      keys_};
+      keys_,
+      [&](Height height) -> Result<std::vector<LeafPrefix>> {
+        return TUVALO_TRY(context_.ledger.get_leaf_store().get_leaves(height));
+      }};
   AbsenceReply reply = promises::search_for_leaves(*committees_[epoch.value], history, request);
   if (reply.finding != AbsenceFinding::broken) return reply;
   const Committee& committee = *committees_.back();

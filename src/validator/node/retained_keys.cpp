@@ -47,16 +47,23 @@ StorageResult<> RetainedKeys::set_consensus_key(const crypto::SigningKey& key_in
   return store_contents(std::move(contents));
 }
 
-StorageResult<std::vector<net::TlsIdentity>> RetainedKeys::add_tls_identity(const net::TlsIdentity& identity) {
+std::vector<net::TlsIdentity> RetainedKeys::list_earlier_identities(const net::TlsIdentity& current) const {
+  std::vector<net::TlsIdentity> identities;
+  for (const crypto::SecretKey& seed : contents_.tls_seeds) {
+    if (seed != crypto::SecretKey(current.seed)) identities.push_back(net::make_tls_identity(seed.bytes));
+  }
+  return identities;
+}
+
+StorageResult<> RetainedKeys::add_tls_identity(const net::TlsIdentity& identity) {
   Contents contents = contents_;
   std::erase(contents.tls_seeds, crypto::SecretKey(identity.seed));
-  std::vector<net::TlsIdentity> earlier_identities;
-  earlier_identities.reserve(contents.tls_seeds.size());
-  for (const crypto::SecretKey& seed : contents.tls_seeds)
-    earlier_identities.push_back(net::make_tls_identity(seed.bytes));
   contents.tls_seeds.emplace(contents.tls_seeds.begin(), identity.seed);
-  TUVALO_TRY(store_contents(std::move(contents)));
-  return earlier_identities;
+  return store_contents(std::move(contents));
+}
+
+StorageResult<> RetainedKeys::remove_tls_identities() {
+  return store_contents({contents_.consensus_secret, contents_.successor_keys, {}});
 }
 
 StorageResult<> RetainedKeys::store_contents(Contents contents) {

@@ -24,9 +24,10 @@ class RetainedKeys {
   [[nodiscard]] storage::StorageResult<> set_consensus_key(const crypto::SigningKey& key_in_force,
                                                            std::vector<protocol::PublicKey> successor_keys);
 
-  // Retains `identity`, and returns the earlier ones, newest first. A verifier may still admit only one of those.
-  [[nodiscard]] storage::StorageResult<std::vector<net::TlsIdentity>> add_tls_identity(
-      const net::TlsIdentity& identity);
+  // Newest first, without `current`. A verifier, or a peer that is behind, may admit only one of these.
+  std::vector<net::TlsIdentity> list_earlier_identities(const net::TlsIdentity& current) const;
+  [[nodiscard]] storage::StorageResult<> add_tls_identity(const net::TlsIdentity& identity);
+  [[nodiscard]] storage::StorageResult<> remove_tls_identities();
 
  private:
   struct Contents {

@@ -14,6 +14,9 @@
 
 namespace tuvalo::node {
 
+inline constexpr std::string_view retired_tls_key_message =
+    "the new TLS key of this validator is in force, and peers refuse the old one: replace tls.key and restart";
+
 struct ValidatorStatus {
   protocol::ChainState state = protocol::ChainState::catching_up;
   protocol::Height finalized_height;  // the newest whose result is certified here
@@ -30,6 +33,7 @@ struct ValidatorStatus {
   bool is_clock_synchronized() const { return abs(clock_offset) <= 1s; }
   protocol::ProtocolVersion protocol_version = protocol::first_protocol_version;  // of `epoch`
   bool is_member = true;                                                          // of the set of `newest_known_epoch`
+  bool is_tls_key_retired = false;
   bool is_state_current = false;       // false while a later state is to be expected from peers
   bool is_deposit_queue_lost = false;  // see DepositFile::is_lost()
 };

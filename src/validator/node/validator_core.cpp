@@ -102,7 +102,12 @@ void ValidatorCore::update_status() {
                          consensus.is_voting() && connectivity != health::Connectivity::cut_off,
                          committees_.back()->get_epoch()};
   status.history = ledger.history;
-  status.is_member = find_identity(*committees_.back(), config_.consensus_keys).is_member();
+  const protocol::ValidatorInfo* member = find_own_member();
+  status.is_member = member != nullptr;
+  status.is_tls_key_retired =
+      status.is_member && member->tls_key != config_.tls_identity.public_key &&
+      (status_.is_tls_key_retired || peer_policy_.requested_tls_keys.contains(config_.tls_identity.public_key));
+  if (status.is_tls_key_retired && !status_.is_tls_key_retired) spdlog::error(retired_tls_key_message);
   status.is_age_estimated = age.is_estimated;
   status.is_quorum_reachable = connectivity == health::Connectivity::quorum;
   // Without a quorum, its own newest state is the best that a validator can have.
@@ -169,8 +174,22 @@ void ValidatorCore::load_requested_keys() {
       }
       if (std::exchange(peer_policy_.requested_tls_keys, keys) != keys) update_peers();
       retain_consensus_key().map_error(environment_.on_fatal_error);
+      retain_tls_key().map_error(environment_.on_fatal_error);
     });
   });
+}
+
+const protocol::ValidatorInfo* ValidatorCore::find_own_member() const {
+  return committees_.back()->find_validator(find_identity(*committees_.back(), config_.consensus_keys).index);
+}
+
+Result<> ValidatorCore::retain_tls_key() {
+  const protocol::ValidatorInfo* member = find_own_member();
+  if (member == nullptr || member->tls_key != config_.tls_identity.public_key || !config_.verifiers.empty()) return {};
+  TUVALO_TRY(peer_policy_.requested_tls_keys.contains(member->tls_key)
+                 ? retained_keys_.add_tls_identity(config_.tls_identity)
+                 : retained_keys_.remove_tls_identities());
+  return {};
 }
 
 Result<> ValidatorCore::retain_consensus_key() {

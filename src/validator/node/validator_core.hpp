@@ -82,6 +82,9 @@ class ValidatorCore final : public Validator, private ledger::Host {
   void update_peers();
   void load_requested_keys();
   Result<> retain_consensus_key();
+  Result<> retain_tls_key();
+  // Null if this validator is not in the newest known set.
+  const protocol::ValidatorInfo* find_own_member() const;
   void update_status();
   ingress::ChainStatus get_chain_status() const { return {status_.state, status_.finalized_height, status_.age}; }
   api::BlockAge compute_certified_block_age(const ledger::LedgerStatus& ledger);

@@ -38,7 +38,8 @@ Result<> ValidatorCore::restore_retained_keys() {
     config_.consensus_keys.insert(config_.consensus_keys.begin(), *key);
   }
   if (config_.verifiers.empty()) return {};
-  const auto earlier_identities = TUVALO_TRY(retained_keys_.add_tls_identity(config_.tls_identity));
+  TUVALO_TRY(retained_keys_.add_tls_identity(config_.tls_identity));
+  const auto earlier_identities = retained_keys_.list_earlier_identities(config_.tls_identity);
   for (VerifierEndpoint& verifier : config_.verifiers) verifier.earlier_identities = earlier_identities;
   return {};
 }
@@ -102,6 +103,9 @@ Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered
   transport::MeshOptions live_options{config_.listen.peer, config_.tls_identity, &protocol::ValidatorAddresses::peer,
                                       config_.deferral_interval};
   live_options.consensus_keys = config_.consensus_keys;
+  const auto earlier_identities = retained_keys_.list_earlier_identities(config_.tls_identity);
+  const auto previous_identity = earlier_identities.empty() ? std::nullopt : std::optional(earlier_identities.front());
+  live_options.previous_identity = previous_identity;
   live_options.on_connection_lost = [this](protocol::ValidatorIndex peer) { consensus_->on_connection_lost(peer); };
   live_transport_.emplace(core_, peer_loops, clock_, std::move(live_options),
                           [this](protocol::ValidatorIndex sender, transport::PeerMessage message) {
@@ -113,7 +117,8 @@ Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered
                                                  .identity = config_.tls_identity,
                                                  .address_field = &protocol::ValidatorAddresses::sync,
                                                  .silence_timeout = bulk_silence_timeout,
-                                                 .consensus_keys = config_.consensus_keys},
+                                                 .consensus_keys = config_.consensus_keys,
+                                                 .previous_identity = previous_identity},
                           on_message);
   context_.emplace(config_, runtime, clock_, environment_.file_system, environment_.random, core_, compute_,
                    *live_transport_, peers_, *ledger_, metrics_, environment_.on_fatal_error);

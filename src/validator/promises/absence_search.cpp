@@ -8,7 +8,7 @@ namespace tuvalo::promises {
 namespace {
 
 using namespace protocol;
-using LeafSet = boost::unordered_flat_set<Hash, FixedBytesHash>;
+using LeafSet = boost::unordered_flat_set<LeafPrefix, FixedBytesHash>;
 
 Result<bool> is_key_in_use(const FinalHistory& history, const Block& block, const Batch& batch) {
   const Epoch key_epoch(batch.body.orders.entries.key_epoch);
@@ -19,6 +19,10 @@ Result<bool> is_key_in_use(const FinalHistory& history, const Block& block, cons
 
 // EpochKey::open_batch() is not used, because these batches would evict the live ones from its cache.
 Result<> erase_carried_leaves(const FinalHistory& history, Height height, LeafSet& leaves) {
+  if (const auto stored_leaves = history.read_leaves(height)) {
+    for (const LeafPrefix& leaf : *stored_leaves) leaves.erase(leaf);
+    return {};
+  }
   const FullBlock block = TUVALO_TRY(history.read_full_block(height));
   LaneTips parent_tips;
   if (height > Height(1)) parent_tips = TUVALO_TRY(history.read_block(height - 1))->payload.lane_tips;
@@ -30,7 +34,7 @@ Result<> erase_carried_leaves(const FinalHistory& history, Height height, LeafSe
     if (!key) return make_error("the key of epoch {} is missing", sealed.key_epoch);
     for (const auto& [action, signer, salt, witness_digest] : crypto::open_entries(key->get_secret(), sealed)) {
       const Hash commitment = crypto::compute_commitment(history.keys.get_chain_id(), salt, signer, action);
-      leaves.erase(compute_promise_leaf({commitment, witness_digest}));
+      leaves.erase(get_leaf_prefix(compute_promise_leaf({commitment, witness_digest})));
     }
   }
   return {};
@@ -45,12 +49,14 @@ Result<AbsenceReply> search_blocks(const FinalHistory& history, const PromisedLe
   const BlockPtr block = TUVALO_TRY(find_block_of_round(promise.epoch, promise.round, history.tip, history.read_block));
   if (!block) return AbsenceReply{AbsenceFinding::voided};
 
-  LeafSet absent(request.leaves.begin(), request.leaves.end());
+  LeafSet absent;
+  for (const Hash& leaf : request.leaves) absent.insert(get_leaf_prefix(leaf));
   for (uint64_t depth = 0; depth <= max_promise_ancestor_count && depth < block->height.value; ++depth) {
     TUVALO_TRY(erase_carried_leaves(history, block->height - depth, absent));
     if (absent.empty()) return AbsenceReply{AbsenceFinding::kept};
   }
-  const auto first = std::ranges::find_if(request.leaves, [&](const Hash& leaf) { return absent.contains(leaf); });
+  const auto first =
+      std::ranges::find_if(request.leaves, [&](const Hash& leaf) { return absent.contains(get_leaf_prefix(leaf)); });
   return AbsenceReply{AbsenceFinding::broken, {block->epoch, block->round, block->height, block->proposer, *first}};
 }
 

@@ -1,6 +1,5 @@
 #include "promises/absence_search.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "promises/absence_queue.hpp"
@@ -64,8 +63,12 @@ class AbsenceSearchTest : public testing::Test {
   AbsenceReply search(const PromisedLeaves& request) const {
     const auto read_full_block = [&](Height height) { return blocks.at(height.value - 1); };
     const auto read_block = [&](Height height) { return read_full_block(height).block; };
+    const auto read_leaves = [&](Height height) -> Result<std::vector<LeafPrefix>> {
+      if (!stored_leaves.contains(height.value)) return make_error("height {} has no stored leaves", height);
+      return stored_leaves.at(height.value);
+    };
     return search_for_leaves(*make_committee(request.promise.promise.epoch),
-                             {Height(blocks.size()), read_block, read_full_block, keys}, request);
+                             {Height(blocks.size()), read_block, read_full_block, keys, read_leaves}, request);
   }
 
   AbsenceFinding get_finding(uint64_t height, const crypto::PlainOrder& order) const {
@@ -75,6 +78,7 @@ class AbsenceSearchTest : public testing::Test {
   CommitteePtr committee = make_committee(Epoch(1));
   execution::KeyRing keys = execution::KeyRing(chain_id).with_secret(Epoch(1), crypto::EpochSecret(Hash{7}));
   std::vector<FullBlock> blocks;
+  std::map<uint64_t, std::vector<LeafPrefix>> stored_leaves;  // by height
   LaneTips tips;
 };
 
@@ -108,13 +112,13 @@ TEST_F(AbsenceSearchTest, AMissingBatchOrKeyIsNoAbsence) {
   EXPECT_EQ(get_finding(9, make_order(1)), AbsenceFinding::unavailable);
 }
 
-TEST_F(AbsenceSearchTest, KnownIssueK26ABrokenPromiseIsUnprovableOnceABatchIsPruned) {
+TEST_F(AbsenceSearchTest, StoredLeavesStandInForAPrunedBatch) {
   add_blocks(5, {make_order(2)});
   add_blocks(9);
-  ASSERT_EQ(get_finding(9, make_order(1)), AbsenceFinding::broken);
   blocks[4].batches.clear();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_finding(9, make_order(1)), AbsenceFinding::broken) << "K26: no evidence",
-                          "K26: ");
+  stored_leaves[5] = {get_leaf_prefix(compute_promise_leaf(make_order(2).fingerprint))};
+  EXPECT_EQ(get_finding(9, make_order(1)), AbsenceFinding::broken);
+  EXPECT_EQ(get_finding(9, make_order(2)), AbsenceFinding::kept);
 }
 
 TEST_F(AbsenceSearchTest, NothingIsSearchedWithoutTheLeadersPromise) {

@@ -99,29 +99,31 @@ void PeerMesh::dial(Peer& peer) {
 }
 
 void PeerMesh::dial_key(Peer& peer, const net::TlsPublicKey& key) {
-  loop_.get_network().connect({*peer.address, key, options_.identity, peer_connection_limits, dial_timeout},
-                              [this, &peer, start_time = clock_.get_now()](Result<net::ConnectionPtr> dialled) {
-                                if (!dialled)
-                                  return spdlog::debug("cannot reach validator {}: {}", peer.index,
-                                                       dialled.error().message);
-                                if (start_time >= peer.dial_time) {
-                                  peer.dial_time = start_time;
-                                  peer.dial_duration = clock_.get_now() - start_time;
-                                }
-                                if (peer.connection || !peer.accepts_key((*dialled)->get_peer_key())) return;
-                                start_reading(peer, *dialled);
-                                set_connection(peer, *dialled);
-                                send_greeting(peer);
-                              });
+  const bool has_current_identity = !peer.refuses_identity || !options_.previous_identity;
+  const net::TlsIdentity& identity = has_current_identity ? options_.identity : *options_.previous_identity;
+  loop_.get_network().connect(
+      {*peer.address, key, identity, peer_connection_limits, dial_timeout},
+      [this, &peer, has_current_identity, start_time = clock_.get_now()](Result<net::ConnectionPtr> dialled) {
+        if (!dialled) return spdlog::debug("cannot reach validator {}: {}", peer.index, dialled.error().message);
+        if (start_time >= peer.dial_time) {
+          peer.dial_time = start_time;
+          peer.dial_duration = clock_.get_now() - start_time;
+        }
+        if (peer.connection || !peer.accepts_key((*dialled)->get_peer_key())) return;
+        start_reading(peer, *dialled, has_current_identity);
+        set_connection(peer, *dialled);
+        send_greeting(peer);
+      });
 }
 
-void PeerMesh::start_reading(Peer& peer, const net::ConnectionPtr& connection) {
+void PeerMesh::start_reading(Peer& peer, const net::ConnectionPtr& connection, bool has_current_identity) {
   const net::Connection* identity = connection.get();
   connection->start({[this, &peer, identity](ByteView frame) { on_frame(peer, identity, frame); },
-                     [this, &peer, identity](const net::CloseCause& cause) {
+                     [this, &peer, identity, has_current_identity](const net::CloseCause& cause) {
                        if (peer.candidate.get() == identity) peer.candidate = nullptr;
                        if (peer.connection.get() != identity) return;
                        spdlog::debug("lost the connection to validator {}: {}", peer.index, cause.message);
+                       peer.refuses_identity = peer.is_unconfirmed && has_current_identity;
                        set_connection(peer, nullptr);
                        if (!peer.candidate) options_.on_connection_lost(peer.index);
                      }});

@@ -28,6 +28,8 @@ struct MeshOptions {
   // Called on the mesh's loop when the connection to `peer` is closed or reset, after its last frame.
   std::function<void(protocol::ValidatorIndex peer)> on_connection_lost = [](protocol::ValidatorIndex) {};
   std::vector<crypto::SigningKey> consensus_keys{};
+  // For dialling a peer that refuses `identity`, because it has not seen the request for that key.
+  std::optional<net::TlsIdentity> previous_identity{};
 };
 
 struct PeerPolicy {
@@ -109,6 +111,7 @@ class PeerMesh {
     FrameCharge::Total charged_byte_count = std::make_shared<std::atomic<size_t>>();
     bool is_unconfirmed = false;  // no greeting with a common protocol version has arrived yet
     bool is_paused = false;
+    bool refuses_identity = false;  // the last connection that was dialled with it closed before a greeting
     // Advanced by ticks rather than read from the clock, so that a pause of this process is not a peer's silence.
     Duration silence{};
 
@@ -120,7 +123,7 @@ class PeerMesh {
   Peer* find_peer(const net::TlsPublicKey& key);
   void dial(Peer& peer);
   void dial_key(Peer& peer, const net::TlsPublicKey& key);
-  void start_reading(Peer& peer, const net::ConnectionPtr& connection);
+  void start_reading(Peer& peer, const net::ConnectionPtr& connection, bool has_current_identity = true);
   void send_greeting(Peer& peer) const;
   static void on_greeting(Peer& peer, ByteView frame);
   void on_frame(Peer& peer, const net::Connection* connection, ByteView frame);
