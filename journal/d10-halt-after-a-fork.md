@@ -11,6 +11,8 @@ chain has advanced lets the returning peer compare first.
 **Tests and runs.** `StoredData/Fork.StopsOnlyTheReturningValidator`. It fails with the fix taken out. The tester's script
 passes.
 
-**Cost.** A restart takes one more round trip on the sync mesh, and up to 300 ms more toward a peer that has not met the
-validator since its own start. After 1 s without an answer the peer is trusted as before, so that a blocked sync port cannot
-halt the chain.
+**Second fix.** The comparison used the sync port, and a peer was trusted after 1 s of silence, so that a blocked sync port could not halt the chain. It
+now travels with the votes, and does not wait behind downloads. So from protocol version 3 there is no timeout. `StoredData/Fork`'s fourth case blocks the sync ports.
+
+**Cost.** A restart takes one more round trip, and up to 300 ms more toward a peer that has not met the validator since its own start. Version 2 keeps the
+timeout, because release 0.4.0 answers only on the sync port, and a blocked one would then halt the chain.

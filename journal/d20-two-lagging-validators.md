@@ -5,12 +5,12 @@ third stopped, only a quarter of stake had the state, and the two could not catc
 
 **Cause.** A snapshot was trusted only while more than a third of stake was running and offered it.
 
-**Fix.** From protocol version 3, validators sign their snapshots' manifests. Each keeps signatures of more than a third of
+**Fix.** Validators sign their snapshots' manifests. Each keeps signatures of more than a third of
 stake, and passes them to peers that are behind. Ending the votes of a validator that downloads was rejected, because the
-chain would then halt earlier.
+chain would then halt earlier. The first fix sent the message only from protocol version 3. That was needless, because release 0.4.0 ignores a
+message that it cannot decode.
 
-**Tests and runs.** `SnapshotTest.OneHolderIsEnoughOnlyWithSignaturesOfMoreThanAThird`, whose first half shows the halt
+**Tests and runs.** `SignedSnapshotTest.OneHolderIsEnoughOnlyWithSignaturesOfMoreThanAThird`, under versions 2 and 3, whose first half shows the halt
 without valid signatures. The tester's script passes.
 
-**Cost.** One signature, a few checks and one small file per snapshot. A chain on version 2 keeps the halt until a second
-holder returns.
+**Cost.** One signature, a few checks and one small file per snapshot. More than a third of stake must run this release.

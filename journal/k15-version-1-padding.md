@@ -4,10 +4,10 @@
 
 **Cause.** A version 1 padding leaf is a pseudorandom value that only the epoch key can tell from an update's hash.
 
-**Fix.** The backfill recomputes the padding if it has that key. **Still open:** without the key it cannot, and no format of
-version 1 would let it. A read of that update then fails, and the SDK asks another validator.
+**Fix.** The backfill recomputes the padding if it has that key. Without it, no hash tells the two apart. The validator then stores a height's updates
+only once more than a third of the current stake has sent the same list. Until then it reports the height as missing.
 
-**Tests and runs.** `Version1UpdatesTest.EpochKeyTellsAnUpdateFromPadding`. Expected to fail:
-`KnownIssueK15UpdatePassesAsPaddingWithoutTheEpochKey`.
+**Tests and runs.** `Version1UpdatesTest.EpochKeyTellsAnUpdateFromPadding`, and `Version1Backfill.PeerCannotPassAnUpdateOffAsPaddingWithoutTheEpochKey`, which
+runs whole ledgers on a version 1 chain.
 
-**Cost.** None for later versions.
+**Cost.** Such heights are downloaded from several peers, and are not copied if a third of stake or less retains them. None for later versions.

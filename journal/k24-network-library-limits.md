@@ -1,4 +1,4 @@
-# K24: four limits of the network code (one open)
+# K24: four limits of the network code
 
 ## Found by
 
@@ -20,13 +20,14 @@ failure for pruned updates, and the TypeScript SDK takes any other than `unavail
 
 The server answers the expectation with status 100.
 
-Open: a busy validator still does not reply, so the client waits for its timeout before it asks the next. No answer is wrong. A
-reply needs a change of both SDKs and a delay before their retry; that was not built.
+A busy validator answers `over_quota`. The C++ SDK then asks the next validator, after 20 ms growing to 500. The TypeScript SDK tries five times and then moves.
+Neither counts the reply as pruning or as an empty page. An SDK of release 0.4.0 would, so a client whose `Hello` ends at version 2 still gets no reply.
 
 ## Tests
 
 `HttpTest.AnswersAnExpectationOfStatus100`, which was not run on the old code.
-`Sessions.KnownIssueK24ABusyValidatorDoesNotAnswerAnUpdatesRequest` is expected to fail.
+`Sessions.ABusyValidatorRefusesAnUpdatesRequestUnlessTheClientWouldMisreadThat` replaces an expected failure. `ClientTest.WaitsForMissedUpdateWhileEveryValidatorIsBusy`
+and "busy validators" of `sdk/typescript/test/sdk-faults.test.js` cover the SDKs.
 
 ## Cost
 

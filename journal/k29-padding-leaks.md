@@ -20,13 +20,16 @@ load, although a bucket of the default size can still lack them by chance.
 
 Open: a stop or liquidation with more than 8 fills can raise the count. Any finite floor has such a threshold. Hiding every count
 needs either each block padded to the largest possible one (131,072 outputs for one order's fills, 36 TB a day), or outputs
-published at a fixed rate in later blocks, which statements and their completeness proofs do not allow. Neither was built. The
-chance that an overstating observer passes a client's check was not examined here.
+published at a fixed rate in later blocks, which statements and their completeness proofs do not allow. Neither was built.
+
+An observer whose buckets were 16 times too small passed the client's check once in 40 times, because a first sample of 8 outputs passed with 3. It now needs 6, and otherwise
+the sample of 64 decides. By the Poisson distribution, such an observer passes less than once in 50,000 times. Both SDKs do this.
 
 ## Tests
 
-`PaddingTest.KnownIssueK29CountsShowAStopWithManyFills` is expected to fail.
+`PaddingTest.KnownIssueK29CountsShowAStopWithManyFills` is expected to fail. `StatementTest.AnOutputCountInflatedSixteenfoldAlmostNeverPassesTheSample` covers the C++ check.
+The TypeScript one has no test of its rate.
 
 ## Cost
 
-See S4.
+See S4. The check fetches about 20 outputs per epoch instead of 9.

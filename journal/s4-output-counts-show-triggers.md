@@ -23,6 +23,10 @@ odds.
 vacuously: it counts a timeout as recovered if any block near it has outputs, and every block has. The test requires equal counts
 in all blocks.
 
+The script passes only if the blocks within 100 ms of a switch are usually empty. A stop's fill needs outputs in its own block, so with any empty block a watcher learns that no stop
+fired there, and a padded one suggests that one did. Leaving only the switch's block empty would pass the script and keep that leak. The other way is to publish outputs on a fixed
+schedule, in later blocks than their trades, which changes statements and their proofs ([K29](k29-padding-leaks.md)).
+
 ## Cost
 
 Needs version 3. An idle chain writes 8.8 GB of outputs a day instead of 69 MB, on every validator and observer, and they are kept

@@ -93,9 +93,13 @@ TEST_F(Epochs, LastBlocksOfAnEpochAreFetchedFromAValidatorThatHasLeft) {
   ASSERT_TRUE(wait_until([&] { return !cluster->is_member(get_host(4)); }));
   run_for(1500ms);
   const auto filter_catch_up = [&](HostId host) {
-    cluster->fabric.edit_conditions(host).filter = [](HostId receiver, uint16_t port, const net::SharedFrame& frame) {
+    cluster->fabric.edit_conditions(host).filter = [host](HostId receiver, uint16_t port,
+                                                          const net::SharedFrame& frame) {
       const auto message = decode_peer_message(*frame, port);
-      const bool is_delivered = receiver != 0 || !message || std::holds_alternative<consensus::Message>(*message) ||
+      const bool is_fork_check = holds_message<catch_up::Message, catch_up::PeerStatus>(*frame, port) ||
+                                 holds_message<catch_up::Message, catch_up::ForkCheckReply>(*frame, port);
+      const bool is_delivered = receiver != 0 || (host != 4 && is_fork_check) || !message ||
+                                std::holds_alternative<consensus::Message>(*message) ||
                                 holds_message<catch_up::Message, catch_up::EpochProofReply>(*frame, port);
       return is_delivered ? frame : nullptr;
     };

@@ -126,11 +126,12 @@ INSTANTIATE_TEST_SUITE_P(StoredData, DamagedFile,
                                          "results/certificates", "results/outputs", "results/updates", "results/epochs",
                                          "secrets", "snapshots"));
 
-// The parameters are the length of the branch that validator 0 holds, and the length of an epoch.
-class Fork : public StoredData, public testing::WithParamInterface<std::pair<uint64_t, uint64_t>> {};
+// The parameters are the length of the branch that validator 0 holds, the length of an epoch, and whether
+// the sync ports are blocked when it returns.
+class Fork : public StoredData, public testing::WithParamInterface<std::tuple<uint64_t, uint64_t, bool>> {};
 
 TEST_P(Fork, StopsOnlyTheReturningValidator) {
-  const auto [branch_blocks, epoch_blocks] = GetParam();
+  const auto [branch_blocks, epoch_blocks, is_sync_port_blocked] = GetParam();
   cluster.emplace(ClusterOptions{.epoch_blocks = epoch_blocks, .snapshot_blocks = 200}).start_all();
   const auto wait_for_height = [&](HostId host, Height height) {
     return wait_until([&] { return get_host(host).validator && get_status(host).finalized_height >= height; });
@@ -145,8 +146,18 @@ TEST_P(Fork, StopsOnlyTheReturningValidator) {
   for (const HostId peer : {1, 2, 3}) cluster->start(get_host(peer));
   ASSERT_TRUE(wait_for_height(1, copy_height + 30));
 
+  const auto set_sync_ports_blocked = [&](bool is_blocked) {
+    for (const Host& host : cluster->hosts) {
+      cluster->fabric.edit_conditions(host.id).filter = [is_blocked](HostId, uint16_t server_port,
+                                                                     const net::SharedFrame& frame) {
+        return is_blocked && server_port == sync_port ? nullptr : frame;
+      };
+    }
+  };
+  set_sync_ports_blocked(is_sync_port_blocked);
   cluster->start(get_host(0));
   ASSERT_TRUE(wait_until([&] { return get_host(0).disk->read_file("/data/fork-evidence").has_value(); }));
+  set_sync_ports_blocked(false);
   run_for(2s);
   empty_disk(0);
   for (Host& host : cluster->hosts) cluster->kill(host);
@@ -155,7 +166,8 @@ TEST_P(Fork, StopsOnlyTheReturningValidator) {
 }
 
 INSTANTIATE_TEST_SUITE_P(StoredData, Fork,
-                         testing::Values(std::pair(6, 10'000), std::pair(120, 10'000), std::pair(200, 50)));
+                         testing::Values(std::tuple(6, 10'000, false), std::tuple(120, 10'000, false),
+                                         std::tuple(200, 50, false), std::tuple(120, 10'000, true)));
 
 }  // namespace
 }  // namespace tuvalo::sim

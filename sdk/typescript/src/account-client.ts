@@ -24,6 +24,7 @@ import { WitnessLinks } from "./witness-links.js";
 const requestTimeoutMs = 1000;
 const retryDelayMs = 50;
 const maxEmptyReplyCount = 10;
+const maxBusyReplyCount = 5;
 // A validator that answers with short pages could keep the client behind for ever.
 const fullPageBlockCount = 32;
 const maxShortPageCount = 4;
@@ -210,10 +211,15 @@ export class AccountClient implements SessionHandler {
     this.isFetchingUpdates = true;
     this.mayMissUpdates = false;
     try {
-      for (let emptyReplyCount = 0, shortPageCount = 0; ;) {
+      for (let emptyReplyCount = 0, shortPageCount = 0, busyReplyCount = 0; ;) {
         const after = this.tracker.deliveredHeight;
         const request = { kind: "updatesRequest", account: this.context.signer.accountId, after } as const;
         const reply = await link.requestReply(request, "updatesReply", this.session.scaleTimeout(requestTimeoutMs));
+        if (reply.failure === "over_quota") {
+          if (++busyReplyCount === maxBusyReplyCount) throw new Error("the validator is too busy to read updates");
+          await sleep(retryDelayMs);
+          continue;
+        }
         for (const proven of reply.blocks) this.handleUpdates(proven);
         if (reply.blocks.length > 0 && this.tracker.deliveredHeight > after) {
           const isShort = reply.blocks.length < fullPageBlockCount && this.tracker.hasGap;

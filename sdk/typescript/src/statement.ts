@@ -50,8 +50,12 @@ const maxBucketSize = 1024;
 const maxLookupBucketCount = 1024;
 const maxLookupOutputCount = 16_384;
 const minSignificantOutputCount = 64;
-// The expected outputs of each round. An honest epoch fails the first once in 70 times, and the second once in 10^9.
-const sampleOutputCounts = [8, 64];
+// An epoch passes the first round in which `minFoundShare` of the implied `outputCount` arrives. An honest one fails the
+// first once in 5 times, and the second once in 10^9.
+const sampleRounds = [
+  { outputCount: 8, minFoundShare: 0.75 },
+  { outputCount: 64, minFoundShare: 1 / 3 },
+];
 const completenessBitCount = 8;
 
 function getTagPrefix(tag: Uint8Array, bitCount: number): bigint {
@@ -98,14 +102,14 @@ class EpochScan {
   async checkBucketSize(): Promise<void> {
     const { epoch, bitCount, expectedBucketSize } = this;
     if (bitCount === 0) return;
-    for (const outputCount of sampleOutputCounts) {
+    for (const { outputCount, minFoundShare } of sampleRounds) {
       const prefixes = new Set<bigint>();
       const bucketCount = Math.min(2 ** bitCount, outputCount / expectedBucketSize);
       while (prefixes.size < bucketCount) prefixes.add(getTagPrefix(randomBytes(8), bitCount));
       const matches = [...(await this.fetchBuckets(prefixes)).values()].filter(
         ({ header, output }) => header.epoch === epoch && prefixes.has(getTagPrefix(output.tag, bitCount)),
       );
-      if (3 * matches.length >= prefixes.size * expectedBucketSize) return;
+      if (matches.length >= minFoundShare * prefixes.size * expectedBucketSize) return;
     }
     throw new VerificationError(`outputs of epoch ${epoch} were omitted, or their number was overstated`);
   }

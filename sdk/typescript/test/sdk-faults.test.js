@@ -170,6 +170,16 @@ test("the trader closes when the validators no longer serve its updates", async 
   assert.throws(() => trader.cancelOrder({ clientOrderId: 1n, market: 0 }), /updates above height 0 are not served/);
 });
 
+test("busy validators neither close the trader nor count as having no updates", async (context) => {
+  const openTransport = interceptMessages((message) =>
+    message.kind === "updatesReply" ? { ...message, failure: "over_quota", blocks: [] } : message,
+  );
+  const trader = await connectTrader(context, devnet, keys, { openTransport, resumeAfter: 0n });
+  const isClosed = () => trader.getStatus().state === "closed";
+  await waitUntil("every validator was busy", () => countFailures(trader, /too busy/) > 4 || isClosed());
+  assert.ok(!isClosed());
+});
+
 test("updates that are not served during a halt do not close the trader", async (context) => {
   const openTransport = interceptMessages((message) => {
     if (message.kind === "status") return { ...message, ageMs: 10_000n };

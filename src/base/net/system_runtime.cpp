@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <boost/asio/signal_set.hpp>
+#include <ctime>
 #include <fstream>
 
 #include "net/asio_helpers.hpp"
@@ -16,7 +17,13 @@ namespace {
 
 class SystemClock final : public Clock {
  public:
-  Instant get_now() const override { return std::chrono::floor<Duration>(std::chrono::steady_clock::now()); }
+  // Unlike steady_clock, it runs while the host is suspended, so the age of a block includes that time.
+  Instant get_now() const override {
+    timespec time{};
+    clock_gettime(CLOCK_BOOTTIME, &time);
+    return Instant(std::chrono::seconds(time.tv_sec) +
+                   std::chrono::floor<Duration>(std::chrono::nanoseconds(time.tv_nsec)));
+  }
   uint64_t get_wall_time_ms() const override { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
 };
 

@@ -63,9 +63,7 @@ Result<DepositQueueStatus> DepositAttester::apply_request(const DepositRequest& 
   if (queued_count > std::max(max_queued_deposit_count, entries_.size())) {
     return make_error("the limit of {} queued deposits is reached", max_queued_deposit_count);
   }
-  // While version 1 runs, an unverified id is the normal case for a watcher that is slower than a quorum.
-  const bool is_refused =
-      state != nullptr && !unverified_ids.empty() && state->get_committee()->get_version() > first_protocol_version;
+  const bool is_refused = !unverified_ids.empty();
   if (!is_refused) std::ranges::for_each(changes, std::bind_front(&DepositAttester::add_entry, this));
   DepositQueueStatus status = get_status();
   status.unverified_ids = std::move(unverified_ids);

@@ -1,6 +1,5 @@
 #include "execution/deposit_attester.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "execution/chain_testing.hpp"
@@ -43,10 +42,11 @@ TEST_F(Version1DepositTest, IdWithUnknownContentsRefusesTheRequestInALaterVersio
   EXPECT_EQ(status.queued_count, 0);
 }
 
-TEST_F(Version1DepositTest, KnownIssueK7OtherContentsAreAcceptedWhileVersion1Runs) {
+TEST_F(Version1DepositTest, IdWithUnknownContentsRefusesTheRequestWhileVersion1Runs) {
   const DepositQueueStatus status = send_deposits();
   ASSERT_EQ(status.unverified_ids, std::vector<uint64_t>{7});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.is_refused) << "K7: other contents got success and no credit", "K7: ");
+  EXPECT_TRUE(status.is_refused);
+  EXPECT_EQ(status.queued_count, 0);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@ using protocol::ValidatorInfo;
 
 constexpr Duration poll_interval = 10ms;
 constexpr Duration retry_delay = 20ms;
+constexpr Duration max_busy_retry_delay = 500ms;
 
 // Per validator, and so also per poll_interval. It keeps a link within the validator's work quota and limit of reads.
 constexpr size_t max_fetch_count = 64;
@@ -148,7 +149,7 @@ bool Recovery::poll_fetch(AccountIndex account, Fetch& fetch, const std::vector<
 
   const ValidatorInfo& target = targets[fetch.attempt_index % targets.size()];
   if (request_counts_[target.index] >= max_fetch_count) return false;
-  // A busy validator does not answer. Asking the next costs a direct client no handshake, so it backs off only once it
+  // A busy validator may answer late. Asking the next costs a direct client no handshake, so it backs off only once it
   // has asked them all.
   const auto pass_count = static_cast<int64_t>(1 + fetch.attempt_index / targets.size());
   const Duration direct_timeout = std::min(timeout, pass_count * context_.options.timeouts.connect);
@@ -181,7 +182,10 @@ void Recovery::on_updates_reply(Link& link, AccountIndex account, const protocol
   fetch.asked.reset();
   fetch.deadline.reset();
   fetch.next_request_time = now + retry_delay;
-  if (reply.failure || stream.has_proven_gap()) {
+  if (reply.failure == protocol::ReadFailure::over_quota) {
+    fetch.next_request_time =
+        now + std::min(max_busy_retry_delay, retry_delay * static_cast<int64_t>(++fetch.attempt_index));
+  } else if (reply.failure || stream.has_proven_gap()) {
     // During a halt, validators also fail reads of an account whose latest update is executed but not yet certified.
     if (!context_.head.is_stalled(now, context_.options.timeouts.stall)) fetch.lacking.insert(*link.get_validator());
     ++fetch.attempt_index;

@@ -8,8 +8,13 @@
 namespace tuvalo::statement {
 namespace {
 
-// The expected outputs of each round. An honest epoch fails the first once in 70 times, and the second once in 10^9.
-constexpr std::array sample_output_counts{8.0, 64.0};
+struct SampleRound {
+  double output_count = 0;     // that the observer's count implies
+  double min_found_share = 0;  // with which an epoch passes, and skips the later round
+};
+// An honest epoch fails the first once in 5 times, and the second once in 10^9. One whose buckets are 16 times too
+// small passes either less than once in 50,000 times.
+constexpr std::array sample_rounds{SampleRound{8, 0.75}, SampleRound{64, 1.0 / 3}};
 
 struct Sample {
   BucketPlan plan;
@@ -65,12 +70,12 @@ Result<> look_up_samples(api::ApiClient& observer, const protocol::Hashed<protoc
 Result<> check_bucket_sizes(api::ApiClient& observer, const protocol::Hashed<protocol::ResultHeader>& tip,
                             std::vector<BucketPlan> plans) {
   std::erase_if(plans, [](const BucketPlan& plan) { return plan.bit_count == 0; });
-  for (const double output_count : sample_output_counts) {
+  for (const auto& [output_count, min_found_share] : sample_rounds) {
     for (std::vector<BucketPlan> unchecked = std::exchange(plans, {}); !unchecked.empty();) {
       Samples samples = draw_samples(unchecked, output_count);
       TUVALO_TRY(look_up_samples(observer, tip, samples));
       for (const auto& [epoch, sample] : samples) {
-        if (3 * static_cast<double>(sample.found_tags.size()) < sample.compute_expected_count())
+        if (static_cast<double>(sample.found_tags.size()) < min_found_share * sample.compute_expected_count())
           plans.push_back(sample.plan);
       }
     }

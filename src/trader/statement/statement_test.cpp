@@ -275,6 +275,17 @@ TEST_F(StatementTest, SendsPrefixesOnlyAndNoticesAnInflatedOutputCount) {
   EXPECT_THAT(get_error(inflate, {.bucket_size = 8}), HasSubstr("overstated"));
 }
 
+// The prefixes are random. The limit is exceeded by chance less than once in 10^9 runs.
+TEST_F(StatementTest, AnOutputCountInflatedSixteenfoldAlmostNeverPassesTheSample) {
+  const auto inflate = make_filter<api::IndexSummary>("/v1/raw/index", [](auto& summary) {
+    for (auto& [epoch, count] : summary.output_counts) count *= 16;
+  });
+  size_t pass_count = 0;
+  for (size_t trial = 0; trial < 1'000; ++trial)
+    pass_count += get_error(inflate, {.bucket_size = 8}).find("outputs of epoch") == std::string::npos;
+  EXPECT_LE(pass_count, 4);
+}
+
 TEST_F(StatementTest, AnInflatedOutputCountDrawsNoPrefixOfTheAccount) {
   const auto inflate = make_filter<api::IndexSummary>("/v1/raw/index", [](auto& summary) {
     for (auto& [epoch, count] : summary.output_counts) count <<= 30;

@@ -78,13 +78,14 @@ std::optional<FetchedHistory> Backfill::on_reply(ValidatorIndex peer, const Hist
   }
   scheduler_.finish(request, RequestOutcome::succeeded, now);
   is_checking_ = true;
-  return FetchedHistory{make_request(0), std::move(encoding), find_lost_gap_above(gaps_.back()) != lost_gaps_.end()};
+  return FetchedHistory{make_request(0), std::move(encoding), peer};
 }
 
-void Backfill::on_history_checked(ValidatorIndex peer, size_t height_count, Instant now) {
+void Backfill::on_history_checked(ValidatorIndex peer, HistoryCheck check, Instant now) {
   is_checking_ = false;
-  if (height_count == 0) return scheduler_.penalize(peer, now);
-  advance(height_count);
+  if (check.stored_height_count > 0) return advance(check.stored_height_count);
+  if (!check.is_unconfirmed) return scheduler_.penalize(peer, now);
+  peers_without_range_[peer] = Height(0);
 }
 
 void Backfill::skip_gap() {
@@ -98,6 +99,7 @@ void Backfill::skip_gap() {
 }
 
 void Backfill::add_lost_gap(HistoryGap gap) {
+  if (is_lost(gap)) return;
   if (const auto above = find_lost_gap_above(gap); above != lost_gaps_.end()) gap.last = above->last;
   std::erase_if(lost_gaps_, [&](const HistoryGap& lost) { return overlaps(lost, gap); });
   lost_gaps_.push_back(gap);

@@ -25,7 +25,12 @@ struct HistoryGap : HeightRange {
 struct FetchedHistory {
   HistoryRequest request;
   Bytes encoding;
-  bool is_below_lost_gap = false;  // no validator holds the height above `request.last_height`
+  std::optional<protocol::ValidatorIndex> peer{};  // empty if it does not answer a request of the backfill
+};
+
+struct HistoryCheck {
+  size_t stored_height_count = 0;  // zero for a bad or unconfirmed reply
+  bool is_unconfirmed = false;     // it is not known to be wrong, but more stake must send the same
 };
 
 class Backfill {
@@ -47,8 +52,8 @@ class Backfill {
   // After a value is returned, the owner calls on_history_checked().
   std::optional<FetchedHistory> on_reply(protocol::ValidatorIndex peer, const HistoryReply& reply, Instant now,
                                          Outbox& outbox);
-  // `height_count` is how many heights were valid and are stored, which is zero for a bad reply.
-  void on_history_checked(protocol::ValidatorIndex peer, size_t height_count, Instant now);
+  // An unconfirmed reply counts as a denial.
+  void on_history_checked(protocol::ValidatorIndex peer, HistoryCheck check, Instant now);
 
  private:
   HistoryRequest make_request(size_t offset) const;

@@ -166,7 +166,7 @@ struct ForkCheckReply {
   TUVALO_FIELDS(height, certificate)
 };
 
-// Signatures of validators that have offered the snapshot. It is sent only from protocol version 3 on.
+// Signatures of validators that have offered the snapshot. Release 0.4.0 ignores it.
 struct SnapshotVotes {
   SnapshotOffer offer;
   protocol::SignatureSet signatures;
@@ -178,22 +178,26 @@ using Message =
                  AncestorRequest, AncestorReply, BlockRequest, BlockReply, ManifestRequest, ManifestReply, ChunkRequest,
                  ChunkReply, HistoryRequest, HistoryReply, ForkCheckRequest, ForkCheckReply, SnapshotVotes>;
 
+template <class... Types>
+bool holds_any_of(const Message& message) {
+  return (std::holds_alternative<Types>(message) || ...);
+}
+
 // A validator that has left the set still signs the last results of its epoch, and may hold the only copy of those
 // blocks and of older history. So its statuses and replies count, and it is served what the HTTP API also publishes.
 inline bool is_for_members_only(const Message& message) {
-  const auto holds_any_of = [&]<class... Types>() { return (std::holds_alternative<Types>(message) || ...); };
-  return !holds_any_of.operator()<ResultVote, CertificateRequest, PeerStatus, EpochProofRequest, BlockRequest,
-                                  CertificateReply, EpochProofReply, AncestorReply, BlockReply, ManifestReply,
-                                  ChunkReply, HistoryReply, ForkCheckReply>();
+  return !holds_any_of<ResultVote, CertificateRequest, PeerStatus, EpochProofRequest, BlockRequest, CertificateReply,
+                       EpochProofReply, AncestorReply, BlockReply, ManifestReply, ChunkReply, HistoryReply,
+                       ForkCheckRequest, ForkCheckReply>(message);
 }
 
 // A status goes to every peer, and often under a backlog, so it shares the live mesh's next packet.
 inline bool is_deferrable(const Message& message) { return std::holds_alternative<PeerStatus>(message); }
 
 // Bulk messages use the sync mesh, and must be encoded and decoded off the core runner. The rest use the live mesh.
+// A fork check must reach every peer that can vote, so it is not bulk.
 inline bool is_bulk(const Message& message) {
-  return !std::holds_alternative<ResultVote>(message) && !std::holds_alternative<CertificateRequest>(message) &&
-         !std::holds_alternative<PeerStatus>(message);
+  return !holds_any_of<ResultVote, CertificateRequest, PeerStatus, ForkCheckRequest, ForkCheckReply>(message);
 }
 
 struct OutgoingMessage {

@@ -177,6 +177,7 @@ Server::Handled Server::handle(Session& session, const protocol::Hello& hello) {
                                                                       status_.finalized_height, make_status().age_ms));
   }
   session.has_hello = true;
+  session.max_version = versions.max;
   session.is_subscribed = hello.is_subscribed;
   session.known_epoch = hello.known_epoch.value_or(protocol::Epoch());
   return handle(session, protocol::StatusRequest{});

@@ -17,6 +17,17 @@ constexpr int64_t reply_update_work = 16;
 // Checking this many takes about 0.13 ms with AVX-512 IFMA. A request no larger is checked on the loop, because the
 // connection's orders would wait milliseconds for a busy pool.
 constexpr size_t login_grain = 16;
+// Each of an account's updates is written to all of its subscribed connections, on the loop that serves everyone.
+constexpr ptrdiff_t max_key_subscription_count = 256;
+// The SDKs of release 0.4.0 would take that reply for pruned updates, or for none missed.
+constexpr protocol::ProtocolVersion first_busy_reply_version = 3;
+
+bool has_excess_subscriptions(const AccountEntry& entry, const Login& login) {
+  return std::ssize(entry.sessions) > max_key_subscription_count &&
+         std::ranges::count_if(entry.sessions, [&](const Session* session) {
+           return session->is_subscribed && session->logins.at(login.account).key == login.key;
+         }) > max_key_subscription_count;
+}
 
 bool is_account_key(const Login& login) { return crypto::derive_account_id(login.key) == login.account; }
 
@@ -163,6 +174,11 @@ void Server::complete_logins(Session& session, const std::vector<Login>& logins,
     const bool is_authorized = expiry_ms && *expiry_ms >= certificate_->header.time_ms;
     if (is_authorized) {
       sessions_.log_in(session, login.account, login.key, *expiry_ms);
+      if (session.is_subscribed && has_excess_subscriptions(*sessions_.find_account(login.account), login)) {
+        return disconnect(session, {DisconnectReason::limit_exceeded,
+                                    fmt::format("one key may subscribe to an account on {} connections",
+                                                max_key_subscription_count)});
+      }
       update_owner(session, login.account);
     } else {
       sessions_.log_out(session, login.account);
@@ -203,15 +219,20 @@ void Server::end_invalid_logins(const std::vector<execution::RevokedKey>& revoke
   }
 }
 
-// A client gives up on updates that a quorum calls `unavailable`, so a validator that is only busy does not answer.
+// A client gives up on updates that a quorum calls `unavailable`, so a validator that is only busy says `over_quota`.
 Server::Handled Server::handle(Session& session, const protocol::UpdatesRequest& request) {
   const AccountId account = request.account;
+  const auto send_busy_reply = [this, account](Session& open) {
+    if (open.max_version >= first_busy_reply_version)
+      send(open, protocol::UpdatesReply{account, ReadFailure::over_quota});
+  };
   if (const auto failure = check_read(session, &account)) {
-    if (failure != ReadFailure::unavailable) send(session, protocol::UpdatesReply{account, failure});
+    failure == ReadFailure::unavailable ? send_busy_reply(session)
+                                        : send(session, protocol::UpdatesReply{account, failure});
     return {};
   }
-  auto on_read = [this, account](Session& open, UpdatesResult result) {
-    if (!result) return;
+  auto on_read = [this, account, send_busy_reply](Session& open, UpdatesResult result) {
+    if (!result) return send_busy_reply(open);
     ReadResult<std::vector<CertifiedUpdate>>& updates = *result;
     if (!open.logins.contains(account)) updates = tl::unexpected(ReadFailure::not_authorized);
     if (!updates) return send(open, protocol::UpdatesReply{account, updates.error()});

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "ingress/raw_trader_testing.hpp"
 #include "ingress/recent_revocations.hpp"
@@ -59,18 +58,39 @@ TEST(Sessions, UnreadRepliesStayNearTheirLimit) {
   }
   EXPECT_GT(chain.loop.max_unread_byte_count, limit);
   EXPECT_LT(chain.loop.max_unread_byte_count, limit * 5 / 4);
+  chain.loop.are_replies_unread = false;  // the queues of the flood stay full
+  RawTrader trader(chain, 0);
+  trader.log_in();
+  expect_service(trader);
 }
 
-TEST(Sessions, KnownIssueK24ABusyValidatorDoesNotAnswerAnUpdatesRequest) {
+TEST(Sessions, ABusyValidatorRefusesAnUpdatesRequestUnlessTheClientWouldMisreadThat) {
   ScriptedChain chain(1);
   RawTrader trader(chain, 0);
   trader.log_in();
-  trader.send(UpdatesRequest{trader.account});
-  ASSERT_THAT(trader.collect<UpdatesReply>(), SizeIs(1));
+  RawTrader old_trader(chain, 1);
+  old_trader.send(Hello{.versions = {2, 2}, .chain_id = chain.chain_id, .known_epoch = chain.get_epoch()});
+  old_trader.send(old_trader.make_login_request());
   chain.validators[0].is_busy = true;
-  trader.send(UpdatesRequest{trader.account});
-  const size_t reply_count = trader.collect<UpdatesReply>(1s).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_count, 2) << "K24: the request gets no reply", "K24: ");
+  for (const RawTrader* each : {&trader, &old_trader}) each->send(UpdatesRequest{each->account});
+  EXPECT_THAT(trader.collect<UpdatesReply>(),
+              testing::ElementsAre(testing::Field(&UpdatesReply::failure, ReadFailure::over_quota)));
+  ASSERT_THAT(old_trader.collect<LoginReply>(), SizeIs(1));
+  EXPECT_THAT(old_trader.collect<UpdatesReply>(), IsEmpty());
+}
+
+TEST(Sessions, OneKeyCannotMultiplyThePushesOfItsAccount) {
+  ScriptedChain chain(1);
+  std::deque<RawTrader> flood = open_connections(chain, 2, 300);
+  chain.deposits = {flood.front().account};
+  chain.make_block();
+  chain.loop.run_for(10ms);
+  EXPECT_EQ(std::ranges::count_if(flood, [](RawTrader& each) { return !each.collect<ProvenUpdates>(0ms).empty(); }),
+            256);
+  EXPECT_EQ(flood.back().get_disconnect_reason(), "limit_exceeded");
+  RawTrader trader(chain, 0);
+  trader.log_in();
+  expect_service(trader);
 }
 
 TEST(Sessions, AFullConnectionPoolStillServesFundedTraders) { expect_service_in_flood({.max_connection_count = 16}); }
@@ -89,6 +109,22 @@ TEST(Sessions, WaitingReadsOfOneClientLeaveRoomForOthers) {
     trader.log_in();
     expect_service(trader);
   }
+}
+
+TEST(Sessions, WaitingLoginChecksOfOneClientLeaveRoomForOthers) {
+  ScriptedChain chain(1, {.max_connection_count = 16});
+  chain.validators[0].held_replies.emplace();
+  std::deque<RawTrader> flood;
+  while (flood.size() < 30) {
+    RawTrader& flooder = flood.emplace_back(chain, unfunded_index);
+    flooder.account = get_account_id(make_test_key(0));
+    flooder.log_in();
+    chain.loop.run_for(2ms);
+  }
+  EXPECT_GT(std::exchange(chain.validators[0].held_replies, std::nullopt)->size(), 16);
+  RawTrader trader(chain, 0);
+  trader.log_in();
+  expect_service(trader);
 }
 
 struct RevocationTest : testing::Test {

@@ -8,17 +8,20 @@ using namespace protocol;
 constexpr Duration read_timeout = 1s;
 constexpr size_t max_waiting_read_count = 8192;
 
-void AccountReader::queue_read(Instant expires_at, std::function<void(UpdateFinder*)> run) {
-  context_.runners.archive.post([this, read = QueuedRead{expires_at, std::move(run)}]() mutable {
-    if (queued_reads_.size() >= max_waiting_read_count) return read.run(nullptr);
-    queued_reads_.push_back(std::move(read));
-    if (queued_reads_.size() == 1) context_.runners.archive.post([this] { run_next_read(); });
+void AccountReader::queue_read(const AccountId& account, Instant expires_at, std::function<void(UpdateFinder*)> run) {
+  context_.runners.archive.post([this, account, read = QueuedRead{expires_at, std::move(run)}]() mutable {
+    // An account's first read is always taken. The ingress bounds their number.
+    if (queued_read_count_ >= max_waiting_read_count && queued_reads_.contains(account)) return read.run(nullptr);
+    std::deque<QueuedRead>& reads = queued_reads_[account];
+    if (reads.empty()) reading_accounts_.push_back(account);
+    reads.push_back(std::move(read));
+    if (++queued_read_count_ == 1) context_.runners.archive.post([this] { run_next_read(); });
   });
 }
 
 // A long search takes several turns. Only the first can expire, or a search longer than the timeout would never end.
 void AccountReader::queue_search(const PageSearch& search, Instant expires_at, const Ledger::UpdatesHandler& on_read) {
-  queue_read(expires_at, [this, search = search, on_read](UpdateFinder* finder) mutable {
+  queue_read(search.account, expires_at, [this, search = search, on_read](UpdateFinder* finder) mutable {
     auto updates = finder != nullptr ? finder->find_page(search) : std::nullopt;
     if (!updates && finder != nullptr && finder->is_exhausted()) return queue_search(search, Instant::max(), on_read);
     UpdatesPage page = tl::unexpected(finder != nullptr ? UpdatesFailure::not_stored : UpdatesFailure::busy);
@@ -29,10 +32,17 @@ void AccountReader::queue_search(const PageSearch& search, Instant expires_at, c
 
 void AccountReader::run_next_read() {
   UpdateFinder finder(context_, recent_results_);
-  const QueuedRead& read = queued_reads_.front();
-  read.run(context_.clock.get_now() < read.expires_at ? &finder : nullptr);
-  queued_reads_.pop_front();
-  if (!queued_reads_.empty()) context_.runners.archive.post([this] { run_next_read(); });
+  const AccountId account = reading_accounts_.front();
+  reading_accounts_.pop_front();
+  std::deque<QueuedRead>& reads = queued_reads_.at(account);
+  reads.front().run(context_.clock.get_now() < reads.front().expires_at ? &finder : nullptr);
+  reads.pop_front();
+  if (reads.empty()) {
+    queued_reads_.erase(account);
+  } else {
+    reading_accounts_.push_back(account);
+  }
+  if (--queued_read_count_ > 0) context_.runners.archive.post([this] { run_next_read(); });
 }
 
 void AccountReader::read_updates(const AccountId& account, Height after, size_t max_count,
@@ -46,13 +56,22 @@ void AccountReader::read_updates(const AccountId& account, Height after, size_t 
 void AccountReader::read_update_heights(std::vector<AccountId> accounts, Height height,
                                         Ledger::UpdateHeightsHandler on_read) {
   auto resume = [=, this, on_read = std::move(on_read)](const LatestHeights& latest) {
-    queue_read(context_.clock.get_now() + read_timeout, [=, this](UpdateFinder* finder) {
+    auto run = [=, this](UpdateFinder* finder) {
       std::vector<std::optional<Height>> heights(accounts.size());
-      for (size_t index = 0; latest && finder != nullptr && index < accounts.size(); ++index) {
-        heights[index] = finder->find_update_height(accounts[index], (*latest)[index], height);
+      for (size_t index = 0; latest && index < accounts.size(); ++index) {
+        if ((*latest)[index] <= height) {
+          heights[index] = (*latest)[index];
+        } else if (finder != nullptr) {
+          heights[index] = finder->find_update_height(accounts[index], (*latest)[index], height);
+        }
       }
       context_.runners.core.post([on_read, heights = std::move(heights)]() mutable { on_read(std::move(heights)); });
-    });
+    };
+    if (!latest) return run(nullptr);
+    // The read takes the turn of the first account that needs a search, so unused accounts give no further turns.
+    const auto searched = std::ranges::find_if(*latest, [&](Height latest_height) { return latest_height > height; });
+    if (searched == latest->end()) return run(nullptr);
+    queue_read(accounts[searched - latest->begin()], context_.clock.get_now() + read_timeout, std::move(run));
   };
   read_latest_heights(std::move(accounts), height, std::move(resume));
 }

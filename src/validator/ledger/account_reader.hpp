@@ -1,6 +1,6 @@
 // Traders' reads. None of them runs on the execution runner. The replica gives an account's state and names its latest
 // update, and an UpdateFinder follows the history from there. Those searches run one per task of the archive runner, so
-// storing a block waits for at most one, however many are queued.
+// storing a block waits for at most one, however many are queued. The accounts that are reading take turns.
 #pragma once
 
 #include "ledger/read_scheduler.hpp"
@@ -31,7 +31,7 @@ class AccountReader {
     std::function<void(UpdateFinder*)> run;
   };
 
-  void queue_read(Instant expires_at, std::function<void(UpdateFinder*)> run);
+  void queue_read(const protocol::AccountId& account, Instant expires_at, std::function<void(UpdateFinder*)> run);
   void queue_search(const PageSearch& search, Instant expires_at, const Ledger::UpdatesHandler& on_read);
   void run_next_read();
   // Passes on the accounts' latest update heights on the replica runner, or nothing if there is no state at or above
@@ -45,7 +45,9 @@ class AccountReader {
   ReadScheduler scheduler_{context_.runners.replica, context_.clock};
   // These belong to the archive runner.
   RecentResults recent_results_;
-  std::deque<QueuedRead> queued_reads_;
+  std::map<protocol::AccountId, std::deque<QueuedRead>> queued_reads_;
+  std::deque<protocol::AccountId> reading_accounts_;  // the keys of `queued_reads_`, in the order of their turns
+  size_t queued_read_count_ = 0;
 };
 
 }  // namespace tuvalo::ledger

@@ -21,7 +21,8 @@ Genesis make_genesis(uint64_t epoch_blocks) {
 
 }  // namespace
 
-TradingChain::TradingChain(uint64_t epoch_blocks) : TestChain(make_genesis(epoch_blocks)) {
+TradingChain::TradingChain(uint64_t epoch_blocks, ProtocolVersion version)
+    : TestChain(with_protocol_version(make_genesis(epoch_blocks), version)), version_(version) {
   for (size_t index = 0; index < trader_count; ++index) traders_.push_back(make_trader(index));
   epoch_keys = execution::KeyRing(chain_id);
   state_ = require_value(execution::State::create(genesis));
@@ -34,6 +35,7 @@ void TradingChain::add_block(size_t extra_order_count) {
   const BlockPtr parent = last_block;
   if (parent->payload.next_epoch) committee = require_value(Committee::create(chain_id, *parent->payload.next_epoch));
   Block block = start_block(parent->time_ms + (parent->height + 1 == late_block_height ? 51 : 50));
+  block.version = committee->get_version();
   block.parent = {{{parent->epoch, parent->round, parent->hash}}};
   if (!parent->payload.next_epoch && state_.get_next_epoch()) {
     block.payload.result_certificate = make_certificate(parent->height, 3);
@@ -79,7 +81,10 @@ std::vector<Height> TradingChain::get_update_heights(size_t trader_index) const 
 Bytes TradingChain::make_key_announcement(const PendingEpoch& pending) {
   const crypto::EpochSecret secret = get_secret(pending.epoch);
   epoch_keys = epoch_keys.with_secret(pending.epoch, secret);
-  const KeyAcknowledgement statement{compute_hash(pending), secret.derive_public_keys()};
+  const Hash pending_hash = version_ == first_protocol_version
+                                ? crypto::hash_encoded(PendingEpoch::version_1_tag, pending)
+                                : compute_hash(pending);
+  const KeyAcknowledgement statement{pending_hash, secret.derive_public_keys()};
   return sign_record(chain_id, KeyAnnouncement{statement, sign_by_first(statement, 3)}, validator_keys[0]);
 }
 

@@ -13,7 +13,8 @@ class TradingChain : public protocol::TestChain {
   static constexpr size_t trader_count = 8;
   static constexpr uint64_t snapshot_blocks = 60;
 
-  explicit TradingChain(uint64_t epoch_blocks = 100);
+  explicit TradingChain(uint64_t epoch_blocks = 100,
+                        protocol::ProtocolVersion version = protocol::latest_protocol_version);
 
   // Trader i acts in every block whose height is a multiple of 2^i. Trader 0 sends `extra_order_count` more.
   void add_block(size_t extra_order_count = 0);
@@ -35,6 +36,7 @@ class TradingChain : public protocol::TestChain {
   Bytes make_key_announcement(const protocol::PendingEpoch& pending);
   std::vector<crypto::PlainOrder> make_orders(const protocol::Block& block, size_t extra_order_count);
 
+  protocol::ProtocolVersion version_;
   crypto::SeededRandom random_{1};
   InlinePool pool_;
   std::vector<crypto::TraderKeys> traders_;

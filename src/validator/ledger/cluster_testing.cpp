@@ -158,7 +158,7 @@ void TestValidator::tick() {
 
 void TestValidator::publish_keys() { ledger->set_key_ring(chain->epoch_keys.without_epochs_before(first_key_epoch)); }
 
-TestCluster::TestCluster(uint64_t epoch_blocks) : chain(epoch_blocks) {
+TestCluster::TestCluster(uint64_t epoch_blocks, ProtocolVersion version) : chain(epoch_blocks, version) {
   spdlog::set_level(spdlog::level::off);
   for (size_t index = 0; index < TradingChain::validator_count; ++index) validators.emplace_back(*this, index).start();
   schedule(50ms, [this] { tick(); });

@@ -107,7 +107,8 @@ class TestValidator final : Host, TaskRunner, WorkerPool {
 
 class TestCluster final : public Clock {
  public:
-  explicit TestCluster(uint64_t epoch_blocks = 100);
+  explicit TestCluster(uint64_t epoch_blocks = 100,
+                       protocol::ProtocolVersion version = protocol::latest_protocol_version);
 
   Instant get_now() const override { return now_; }
   uint64_t get_wall_time_ms() const override { return now_.time_since_epoch() / 1ms; }

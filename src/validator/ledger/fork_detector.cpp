@@ -16,6 +16,9 @@ constexpr Duration not_stored_delay = 2s;
 // Per snapshot and peer. It is far below the length of a peer's queue of requests.
 constexpr size_t max_pending_query_count = 8;
 constexpr Duration contact_retry_interval = 40ms;
+// Release 0.4.0 answers only on the sync port, which may be blocked. So while a peer may run it, silence counts as
+// agreement after the timeout.
+constexpr ProtocolVersion last_contact_timeout_version = 2;
 constexpr Duration contact_timeout = 1s;
 // A validator whose chain has advanced lets a returning peer compare first, so that a fork stops only that peer.
 constexpr Duration contact_delay = 300ms;
@@ -34,8 +37,10 @@ ForkDetector::ForkDetector(Context& context) : context_(context) {
 
 bool ForkDetector::is_peer_cleared(ValidatorIndex peer) {
   const Instant now = context_.clock.get_now();
+  const bool has_timeout = context_.committees.get_newest().get_version() <= last_contact_timeout_version;
+  const Instant deadline = has_timeout ? now + contact_timeout : Instant::max();
   const Contact contact{certified_height_ > initial_height_ ? now + contact_delay : now,
-                        initial_height_ == Height(0) ? now : now + contact_timeout};
+                        initial_height_ == Height(0) ? now : deadline};
   return now >= contacts_.try_emplace(peer, contact).first->second.cleared_at;
 }
 

@@ -26,7 +26,7 @@ class ForkDetector {
   // Whether more than a third of stake offers the snapshot and has answered without a contradiction. For a certified
   // snapshot, all who offer it are enough. Asks if not.
   bool try_confirm_snapshot(const catch_up::SnapshotOffer& offer);
-  // False from the first call for `peer` until its chain has been compared with this one, or until a timeout.
+  // False from the first call for `peer` until its chain has been compared with this one.
   bool is_peer_cleared(protocol::ValidatorIndex peer);
   void on_tick();
   void on_reply(protocol::ValidatorIndex peer, const catch_up::ForkCheckReply& reply);

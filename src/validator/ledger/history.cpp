@@ -51,8 +51,10 @@ StorageResult<> store_missing_parts(Context& context, const HeightHistory& histo
 std::optional<TrustedRoot> find_trusted_root(Context& context, Height height, const TrustedRoot& newest) {
   if (height == newest.height) return newest;
   const auto certificate = context.check_read(context.results->get_certificate(height + 1));
-  if (!certificate) return std::nullopt;
-  return TrustedRoot{height, certificate->header.previous_root};
+  if (certificate) return TrustedRoot{height, certificate->header.previous_root};
+  const auto own_certificate = context.check_read(context.results->get_certificate(height));
+  if (!own_certificate) return std::nullopt;
+  return TrustedRoot{height, own_certificate->header.hash};
 }
 
 // Returns false, and stops the validator, if the store holds another root at `expected.height`. `certificate` commits
@@ -92,13 +94,16 @@ size_t count_valid_heights(Context& context, Height last_height, size_t count,
   return valid_count;
 }
 
-size_t store_fetched_results(Context& context, const FetchedHistory& fetched, const TrustedRoot& newest,
-                             const CommitteeChain& committees) {
+HistoryCheck store_fetched_results(Context& context, const FetchedHistory& fetched, const TrustedRoot& newest,
+                                   const CommitteeChain& committees, HistoryVotes& votes) {
   auto histories = decode_parts<HeightHistory>(fetched);
   std::optional<TrustedRoot> last = find_trusted_root(context, fetched.request.last_height, newest);
-  if (!last && fetched.is_below_lost_gap && !histories.empty())
+  if (!last) {
+    if (!fetched.peer || histories.empty()) return {};
     last = TrustedRoot{fetched.request.last_height, histories.front().certificate.header.hash};
-  if (!last) return 0;
+    votes.set_votes(*fetched.peer, {last->root});
+    if (!votes.is_confirmed(last->root, committees.get_newest())) return {.is_unconfirmed = true};
+  }
   histories.resize(count_valid_heights(context, last->height, histories.size(), [&](size_t index) -> Result<> {
     const Hash& root = index == 0 ? last->root : histories[index - 1].certificate.header.previous_root;
     TUVALO_TRY(check_history(histories[index], {last->height - index, root}));
@@ -108,26 +113,36 @@ size_t store_fetched_results(Context& context, const FetchedHistory& fetched, co
   // All are compared first: a stored height hides its gap, and with it the fork, from every later pass.
   for (const HeightHistory& history : histories) {
     const Hashed<ResultHeader>& header = history.certificate.header;
-    if (!check_stored_root(context, {header.height - 1, header.previous_root}, history.certificate)) return 0;
+    if (!check_stored_root(context, {header.height - 1, header.previous_root}, history.certificate)) return {};
   }
   for (const HeightHistory& history : histories) {
-    if (!context.check_write(store_missing_parts(context, history))) return 0;
+    if (!context.check_write(store_missing_parts(context, history))) return {};
   }
-  return histories.size();
+  return {histories.size()};
 }
 
-size_t store_fetched_updates(Context& context, const FetchedHistory& fetched, const execution::KeyRing& keys) {
+HistoryCheck store_fetched_updates(Context& context, const FetchedHistory& fetched, const Committee& committee,
+                                   const execution::KeyRing& keys, HistoryVotes& votes) {
   const Height last_height = fetched.request.last_height;
   const auto parts = decode_parts<std::vector<StoredUpdate>>(fetched);
+  std::vector<Hash> unproven_digests(parts.size());  // zero for a height that is proven
   const size_t valid_count = count_valid_heights(context, last_height, parts.size(), [&](size_t index) -> Result<> {
     const ResultCertificate certificate = TUVALO_TRY(context.results->get_certificate(last_height - index));
     const BlockPtr block = TUVALO_TRY(context.results->get_block(last_height - index)).block;
-    return check_updates(parts[index], certificate.header, block->version, keys.find_key(block->epoch));
+    const execution::EpochKeyPtr key = keys.find_key(block->epoch);
+    if (block->version == first_protocol_version && !key &&
+        std::ranges::count(parts[index], Bytes(), &StoredUpdate::update) > 0)
+      unproven_digests[index] =
+          crypto::compute_tagged_hash("tuvalo/stored-updates", encode(block->height, parts[index]));
+    return check_updates(parts[index], certificate.header, block->version, key);
   });
+  if (fetched.peer) votes.set_votes(*fetched.peer, unproven_digests);
   for (size_t index = 0; index < valid_count; ++index) {
-    if (!context.check_write(context.results->put_updates(last_height - index, parts[index]))) return 0;
+    if (unproven_digests[index] != Hash() && !votes.is_confirmed(unproven_digests[index], committee))
+      return {.stored_height_count = index, .is_unconfirmed = true};
+    if (!context.check_write(context.results->put_updates(last_height - index, parts[index]))) return {};
   }
-  return valid_count;
+  return {valid_count};
 }
 
 // The heights of `range` that `heights` lacks, ascending.
@@ -217,10 +232,12 @@ Result<> check_history(const HeightHistory& history, const TrustedRoot& expected
   return {};
 }
 
-size_t store_fetched_history(Context& context, const FetchedHistory& fetched, const TrustedRoot& newest,
-                             const CommitteeChain& committees, const execution::KeyRing& keys) {
-  if (fetched.request.part == HistoryPart::updates) return store_fetched_updates(context, fetched, keys);
-  return store_fetched_results(context, fetched, newest, committees);
+HistoryCheck store_fetched_history(Context& context, const FetchedHistory& fetched, const TrustedRoot& newest,
+                                   const CommitteeChain& committees, const execution::KeyRing& keys,
+                                   HistoryVotes& votes) {
+  if (fetched.request.part == HistoryPart::updates)
+    return store_fetched_updates(context, fetched, committees.get_newest(), keys, votes);
+  return store_fetched_results(context, fetched, newest, committees, votes);
 }
 
 void scrub_history(Context& context, HeightRange heights) {

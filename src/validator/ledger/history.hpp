@@ -4,6 +4,7 @@
 
 #include "catch_up/backfill.hpp"
 #include "ledger/executor.hpp"
+#include "ledger/history_votes.hpp"
 
 namespace tuvalo::ledger {
 
@@ -34,11 +35,12 @@ protocol::Height find_lower_height(const storage::ResultStore& store, const catc
 // Checks everything but the signatures: `history` must be exactly what `expected` commits to.
 [[nodiscard]] Result<> check_history(const HeightHistory& history, const TrustedRoot& expected);
 
-// Stores a peer's history up to the first invalid height, and returns how many heights it stored. The history must
-// chain to a stored certificate or to `newest`, so the keys of former validators cannot forge it. Below a lost gap
-// there is no such link, and the highest certificate's signatures must do.
-size_t store_fetched_history(Context& context, const catch_up::FetchedHistory& fetched, const TrustedRoot& newest,
-                             const catch_up::CommitteeChain& committees, const execution::KeyRing& keys);
+// Stores a peer's history up to the first invalid height. The history must chain to a stored certificate or to
+// `newest`, so the keys of former validators cannot forge it. `votes` must confirm a result that has no such link, and
+// padding of protocol version 1 whose epoch key is not in `keys`.
+catch_up::HistoryCheck store_fetched_history(Context& context, const catch_up::FetchedHistory& fetched,
+                                             const TrustedRoot& newest, const catch_up::CommitteeChain& committees,
+                                             const execution::KeyRing& keys, HistoryVotes& votes);
 
 // Reads the permanent parts of `heights`, so that the store notices damage and reports it as a gap.
 void scrub_history(Context& context, catch_up::HeightRange heights);

@@ -107,19 +107,20 @@ void HistoryRepairer::on_reply(ValidatorIndex peer, const HistoryReply& reply) {
   Outbox outbox;
   std::optional<FetchedHistory> fetched = backfill_.on_reply(peer, reply, context_.clock.get_now(), outbox);
   context_.send_messages(std::move(outbox));
-  if (fetched) store_history(peer, std::move(*fetched));
+  if (fetched) store_history(std::move(*fetched));
 }
 
-void HistoryRepairer::store_history(std::optional<ValidatorIndex> peer, FetchedHistory fetched) {
+void HistoryRepairer::store_history(FetchedHistory fetched) {
+  const std::optional<ValidatorIndex> peer = fetched.peer;
   context_.run_task(
       context_.runners.archive,
       [this, fetched = std::move(fetched), root = pass_root_, committees = context_.committees, keys = keys_] {
-        return store_fetched_history(context_, fetched, root, committees, keys);
+        return store_fetched_history(context_, fetched, root, committees, keys, votes_);
       },
-      [this, peer](size_t height_count) {
-        context_.counters.backfilled_height_count += height_count;
-        has_pass_stored_heights_ |= height_count > 0;
-        if (peer) backfill_.on_history_checked(*peer, height_count, context_.clock.get_now());
+      [this, peer](HistoryCheck check) {
+        context_.counters.backfilled_height_count += check.stored_height_count;
+        has_pass_stored_heights_ |= check.stored_height_count > 0;
+        if (peer) backfill_.on_history_checked(*peer, check, context_.clock.get_now());
         request_missing();
       });
 }

@@ -17,8 +17,8 @@ class HistoryRepairer {
   // Call it while the validator is caught up. `newest` is the certified height.
   void on_tick(const TrustedRoot& newest);
   void on_reply(protocol::ValidatorIndex peer, const catch_up::HistoryReply& reply);
-  // Checks and stores it. There is no `peer` if it does not answer a request of the backfill.
-  void store_history(std::optional<protocol::ValidatorIndex> peer, catch_up::FetchedHistory fetched);
+  // Checks and stores it.
+  void store_history(catch_up::FetchedHistory fetched);
   // A state was loaded, which may have skipped heights.
   void invalidate_status();
   const HistoryStatus& get_status() const { return status_; }
@@ -34,6 +34,7 @@ class HistoryRepairer {
   std::vector<catch_up::HistoryGap> saved_lost_gaps_ = backfill_.get_lost_gaps();
   std::vector<EpochProofPtr> epoch_proofs_;
   size_t scrub_epoch_index_ = 0;  // belongs to the archive runner
+  HistoryVotes votes_;            // belongs to the archive runner
   execution::KeyRing keys_;
   TrustedRoot pass_root_;
   HistoryStatus status_;

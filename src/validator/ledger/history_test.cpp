@@ -33,13 +33,16 @@ class HistoryTest : public testing::Test {
     };
   }
 
-  // Damages the index entry of the height's outputs on the first validators, and runs until all have noticed.
-  void damage_height(Height height, size_t validator_count) {
+  // Damages the index entry of the height's outputs.
+  static void damage_outputs(TestValidator& target, Height height) {
     const std::string name = storage::format_numbered_name(height.value / 32 * 32, ".heights");
-    for (size_t index = 0; index < validator_count; ++index) {
-      storage::flip_bit(*cluster.validators[index].disk, "/data/results/outputs/" + name, 32 * (1 + height.value % 32));
-      EXPECT_FALSE(cluster.validators[index].ledger->get_result_store().get_outputs(height));
-    }
+    storage::flip_bit(*target.disk, "/data/results/outputs/" + name, 32 * (1 + height.value % 32));
+    EXPECT_FALSE(target.ledger->get_result_store().get_outputs(height));
+  }
+
+  // Damages the height on the first validators, and runs until all have noticed.
+  void damage_height(Height height, size_t validator_count) {
+    for (size_t index = 0; index < validator_count; ++index) damage_outputs(cluster.validators[index], height);
     cluster.run_for(5s);
   }
 
@@ -192,6 +195,58 @@ TEST_F(HistoryTest, RestOfAPartlyFilledLostGapStaysLost) {
   cluster.run_for(8s);
   ASSERT_TRUE(wait_until_healthy(validator));
   EXPECT_EQ(validator.ledger->get_status().history.missing_block_count, 1);
+}
+
+TEST_F(HistoryTest, FormerKeysCannotForgeHistoryBelowALostHeight) {
+  cluster.run_to_height(130);
+  const storage::ResultStore& peer_store = cluster.validators[0].ledger->get_result_store();
+  const Height height(59);
+  ResultHeader header = cluster.chain.get_result(height).header;
+  ++header.order_count;
+  ResultCertificate certificate{Hashed(header)};
+  certificate.signatures = cluster.chain.sign_result(certificate, 4);
+  const Bytes forged = encode(peer_store.get_block(height)->block, certificate, *peer_store.get_outputs(height));
+  damage_height(height + 1, 4);
+  // The other peers at first deny the height.
+  bool is_withheld = true;
+  size_t forged_count = 0;
+  cluster.filter_message = [&](ValidatorIndex sender, ValidatorIndex, Message& message) {
+    auto* reply = std::get_if<HistoryReply>(&message);
+    if (reply == nullptr || reply->request.part != HistoryPart::results || reply->request.last_height != height)
+      return 1ms;
+    if (sender == 0) {
+      *reply = {reply->request, static_cast<uint32_t>(forged.size()), forged};
+      ++forged_count;
+    } else if (is_withheld) {
+      *reply = {reply->request};
+    }
+    return 1ms;
+  };
+  replace_disk(validator);
+  ASSERT_TRUE(wait_until_healthy(validator));
+  ASSERT_GT(forged_count, 0);
+  EXPECT_EQ(validator.ledger->get_status().history.missing_block_count, 60);
+  is_withheld = false;
+  EXPECT_TRUE(cluster.run_until([&] { return validator.ledger->get_status().history.missing_block_count == 1; }));
+  EXPECT_EQ(validator.ledger->get_result_store().get_certificate(height).value().header.hash,
+            cluster.chain.get_result(height).header.hash);
+}
+
+TEST_F(HistoryTest, HeightOneCanArriveBeforeAHigherGapWhichIsReportedUntilItIsFilled) {
+  cluster.run_to_height(130);
+  cluster.validators[2].kill();
+  for (Height height(51); height <= Height(57); ++height) {
+    for (const size_t index : {0, 1, 3}) damage_outputs(cluster.validators[index], height);
+  }
+  damage_outputs(validator, Height(1));
+  EXPECT_FALSE(cluster.run_until([&] { return validator.has_all_history(); }, 5s));
+  EXPECT_TRUE(validator.ledger->get_status().is_caught_up);
+  EXPECT_TRUE(validator.ledger->get_result_store().get_outputs(Height(1)));
+  EXPECT_EQ(validator.ledger->get_status().history.missing_block_count, 7);
+  EXPECT_TRUE(validator.ledger->get_status().history.is_backfilling);
+  cluster.validators[2].start();
+  ASSERT_TRUE(wait_until_healthy(validator));
+  EXPECT_EQ(validator.ledger->get_status().history.missing_block_count, 0);
 }
 
 }  // namespace

@@ -135,7 +135,7 @@ void Ledger::remember_final_block(const Hashed<Block>& block) { service_->get_fo
 bool Ledger::is_peer_cleared(ValidatorIndex peer) { return service_->get_fork_detector().is_peer_cleared(peer); }
 void Ledger::add_history(Height last_height, Bytes encoding) {
   service_->get_history_repairer().store_history(
-      std::nullopt, {{HistoryPart::results, last_height, max_history_height_count}, std::move(encoding)});
+      {{HistoryPart::results, last_height, max_history_height_count}, std::move(encoding)});
 }
 void Ledger::retry_collection() { service_->schedule_advance(); }
 void Ledger::set_key_ring(execution::KeyRing keys) { service_->set_key_ring(std::move(keys)); }

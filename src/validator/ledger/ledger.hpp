@@ -48,6 +48,7 @@ struct LedgerStatus {
   // Reads are answered with `catching_up` while it is false.
   bool is_caught_up = false;
   HistoryStatus history;
+  bool is_log_stuck = false;  // a write or sync of the batch log, which precedes each vote, has taken seconds
 };
 
 // They are published as metrics, so none may depend on the contents of orders.

@@ -146,7 +146,8 @@ LedgerStatus LedgerService::get_status() const {
           certified_epoch_,
           get_target_height(),
           is_caught_up_ && !context_.has_found_fork,
-          history_repairer_.get_status()};
+          history_repairer_.get_status(),
+          log_writer_.is_stuck()};
 }
 
 void LedgerService::advance() {

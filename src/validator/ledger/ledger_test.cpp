@@ -342,5 +342,27 @@ TEST_F(LedgerTest, UpdateHeightIsExactOrUnknown) {
   EXPECT_EQ(read_page(7, Height(50), 7), std::nullopt);
 }
 
+TEST_F(LedgerTest, StuckSyncOfTheBatchLogIsReported) {
+  cluster.run_to_height(80);
+  EXPECT_FALSE(validator.ledger->get_status().is_log_stuck);
+  const Duration normal_delay = std::exchange(validator.log_runner.delay, 5s);
+  cluster.run_for(4s);
+  EXPECT_TRUE(validator.ledger->get_status().is_log_stuck);
+  validator.log_runner.delay = normal_delay;
+  cluster.run_for(2s);
+  EXPECT_FALSE(validator.ledger->get_status().is_log_stuck);
+}
+
+TEST_F(LedgerTest, FloodOfOneAccountsReadsDoesNotDelayAnother) {
+  cluster.run_to_height(100);
+  for (size_t index = 0; index < 30'000; ++index)
+    validator.ledger->read_update_heights({AccountId{static_cast<uint8_t>(index)}, chain.get_account_id(0)}, Height(90),
+                                          [](const auto&) {});
+  const Instant start_time = cluster.get_now();
+  EXPECT_EQ(read_update_height(chain.get_account_id(1), Height(91)), Height(90));
+  EXPECT_EQ(read_page(1, Height(90), 1), std::vector{Height(92)});
+  EXPECT_LT(cluster.get_now() - start_time, 20ms);
+}
+
 }  // namespace
 }  // namespace tuvalo::ledger

@@ -6,6 +6,7 @@ namespace tuvalo::ledger {
 constexpr size_t max_queued_bytes = size_t{4} << 30;
 constexpr size_t record_overhead_bytes = 4 << 10;
 constexpr size_t large_queue_bytes = 128 << 10;
+constexpr Duration write_timeout = 3s;
 
 void LogWriter::append(Record record) {
   const auto* batch = std::get_if<protocol::BatchPtr>(&record);
@@ -26,6 +27,7 @@ void LogWriter::sync(Task on_synced) {
 void LogWriter::flush() {
   if (is_writing_ || (records_.empty() && sync_handlers_.empty())) return;
   is_writing_ = true;
+  write_started_at_ = context_.clock.get_now();
   queued_bytes_ = 0;
   const bool is_synced = !sync_handlers_.empty();
   context_.run_task(
@@ -43,6 +45,10 @@ void LogWriter::flush() {
 
 void LogWriter::flush_if_large() {
   if (queued_bytes_ >= large_queue_bytes) flush();
+}
+
+bool LogWriter::is_stuck() const {
+  return is_writing_ && context_.clock.get_now() - write_started_at_ >= write_timeout;
 }
 
 storage::StorageResult<> LogWriter::write_records(const Records& records, bool is_synced) const {

@@ -19,6 +19,8 @@ class LogWriter {
   void flush();
   // Keeps the work of a later sync small, without waking the log's thread for a few records.
   void flush_if_large();
+  // Whether the current write or sync has taken seconds. No vote leaves meanwhile.
+  bool is_stuck() const;
 
  private:
   using Records = std::vector<Record>;
@@ -30,6 +32,7 @@ class LogWriter {
   size_t queued_bytes_ = 0;
   std::vector<Task> sync_handlers_;
   bool is_writing_ = false;
+  Instant write_started_at_{};
 };
 
 }  // namespace tuvalo::ledger

@@ -16,6 +16,7 @@ constexpr Duration burst_duration = 20ms;
 // What a reply costs at least, for its reads and its packet.
 constexpr Duration min_reply_duration = 122us;
 constexpr size_t min_reply_bytes = 1 << 10;
+constexpr Duration fork_check_interval = 30ms;
 
 struct Answer {
   std::optional<Message> reply;
@@ -110,6 +111,17 @@ Answer answer_request(Context& context, const HistoryRequest& request) {
 }  // namespace
 
 void Server::on_request(ValidatorIndex peer, const Request& request) {
+  // A returning peer cannot vote before its fork check is answered, so that does not wait behind downloads.
+  const Instant now = context_.clock.get_now();
+  if (const auto* check = std::get_if<ForkCheckRequest>(&request); check != nullptr && now >= fork_check_times_[peer]) {
+    fork_check_times_[peer] = Instant::max();
+    return context_.run_task(
+        context_.runners.archive, [this, check = *check] { return answer_request(context_, check); },
+        [this, peer, now](Answer answer) {
+          fork_check_times_[peer] = now + fork_check_interval;
+          context_.host.send_message(peer, std::move(*answer.reply));
+        });
+  }
   if (std::holds_alternative<HistoryRequest>(request)) {
     history_queues_[peer] = {request};
   } else if (std::deque<Request>& queue = queues_[peer]; queue.size() < max_queued_request_count) {

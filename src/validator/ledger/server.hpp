@@ -34,6 +34,7 @@ class Server {
   Instant serve_at_{};
   Instant serve_history_at_{};  // when the rate has covered every reply
   bool is_serving_ = false;
+  std::map<protocol::ValidatorIndex, Instant> fork_check_times_;  // from which the peer's next one skips the queue
 };
 
 }  // namespace tuvalo::ledger

@@ -7,8 +7,6 @@ namespace tuvalo::ledger {
 using namespace catch_up;
 using namespace protocol;
 
-// Validators of earlier versions may run a release that lacks the message.
-constexpr ProtocolVersion first_vote_version = 3;
 constexpr Duration send_interval = 500ms;
 // Per peer and interval. It bounds the signature checks that a faulty peer can cause.
 constexpr size_t max_message_count = 4;
@@ -27,7 +25,7 @@ SnapshotCertifier::SnapshotCertifier(Context& context, const std::vector<Snapsho
 
 void SnapshotCertifier::on_tick() {
   const Instant now = context_.clock.get_now();
-  if (now < send_at_ || context_.committees.get_newest().get_version() < first_vote_version) return;
+  if (now < send_at_) return;
   send_at_ = now + send_interval;
   message_counts_.clear();
   std::erase_if(signatures_, [&](const auto& entry) {

@@ -65,7 +65,7 @@ TEST_F(SnapshotTest, OwnLostSnapshotIsDownloadedFromOnePeer) {
       ASSERT_TRUE(validator.disk->remove_file(path));
     }
   }
-  // As in protocol version 2.
+  // As among validators of release 0.4.0.
   cluster.filter_message = [](ValidatorIndex, ValidatorIndex, Message& message) {
     return std::holds_alternative<SnapshotVotes>(message) ? std::nullopt : std::optional<Duration>(1ms);
   };
@@ -74,7 +74,11 @@ TEST_F(SnapshotTest, OwnLostSnapshotIsDownloadedFromOnePeer) {
   EXPECT_TRUE(cluster.run_until([&] { return validator.ledger->get_status().executed_height == Height(120); }));
 }
 
-TEST_F(SnapshotTest, OneHolderIsEnoughOnlyWithSignaturesOfMoreThanAThird) {
+class SignedSnapshotTest : public testing::TestWithParam<ProtocolVersion> {};
+
+TEST_P(SignedSnapshotTest, OneHolderIsEnoughOnlyWithSignaturesOfMoreThanAThird) {
+  TestCluster cluster(10'000, GetParam());
+  TestValidator& validator = cluster.validators[3];
   validator.kill();
   cluster.run_to_height(130);
   cluster.is_halted = true;
@@ -96,6 +100,8 @@ TEST_F(SnapshotTest, OneHolderIsEnoughOnlyWithSignaturesOfMoreThanAThird) {
   cluster.filter_message = nullptr;
   EXPECT_TRUE(cluster.run_until(has_snapshot));
 }
+
+INSTANTIATE_TEST_SUITE_P(Versions, SignedSnapshotTest, testing::Values(2, 3));
 
 }  // namespace
 }  // namespace tuvalo::ledger

@@ -43,10 +43,23 @@ Result<std::vector<T>> read_list(const json::object& object, std::string_view na
   return entries;
 }
 
+// `text` is valid JSON, in which each colon outside a string follows one key.
+size_t count_keys(std::string_view text) {
+  size_t key_count = 0;
+  bool is_in_string = false;
+  for (size_t index = 0; index < text.size(); index += text[index] == '\\' ? 2 : 1) {
+    if (text[index] == '"') is_in_string = !is_in_string;
+    if (text[index] == ':' && !is_in_string) ++key_count;
+  }
+  return key_count;
+}
+
 Result<json::value> parse_json(std::string_view body) {
   json::error_code error;
   json::value value = json::parse(body, error);
   if (error) return make_error("the body is not JSON: {}", error.message());
+  // The parser keeps only the last value of a repeated key.
+  if (count_keys(body) != count_keys(json::serialize(value))) return make_error("an object in the body repeats a key");
   return value;
 }
 

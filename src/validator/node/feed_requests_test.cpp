@@ -81,5 +81,14 @@ TEST(FeedRequestsTest, NamesTheFaultOfADeposit) {
   }
 }
 
+TEST(FeedRequestsTest, RefusesARepeatedKey) {
+  for (const std::string_view body : {R"({"deposits":[],"deposits":[]})", R"({"deposits":[],"\u0064eposits":[]})",
+                                      R"({"deposits":[{"id":1,"amount":5,"amount":6,"target":"insurance_fund"}]})"})
+    EXPECT_THAT(get_error(parse_deposit_request(body)), HasSubstr("repeats a key"));
+  EXPECT_THAT(get_error(parse_price_request(R"({"prices":[],"prices":[]})")), HasSubstr("repeats a key"));
+  const std::string_view escaped_body = R"({"\":\u003a":[]})";
+  EXPECT_THAT(get_error(parse_deposit_request(escaped_body)), HasSubstr("unknown field"));
+}
+
 }  // namespace
 }  // namespace tuvalo::node

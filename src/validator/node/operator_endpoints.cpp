@@ -23,14 +23,6 @@ net::HttpResponse make_deposit_response(const api::PublicApi& api,
   return api.make_json_response(std::move(body), 409);
 }
 
-// Why the validator cannot give a true answer to a request for /v1/deposits.
-std::optional<std::string> find_deposit_obstacle(const ValidatorStatus& status, std::string_view method) {
-  if (status.is_deposit_queue_lost && method == "GET") return std::string(lost_deposit_queue_message);
-  if (!status.is_state_current)
-    return "the validator is catching up, and cannot tell which deposits are credited; retry";
-  return std::nullopt;
-}
-
 net::HttpResponse make_solvency_response(const api::PublicApi& api, const execution::State* state) {
   if (state == nullptr) return api.make_error_response(503, "the validator is catching up");
   const exchange::Exchange& exchange = state->get_exchange();
@@ -39,6 +31,17 @@ net::HttpResponse make_solvency_response(const api::PublicApi& api, const execut
 }
 
 }  // namespace
+
+std::optional<std::string> find_deposit_obstacle(const ValidatorStatus& status, std::string_view method) {
+  if (status.is_deposit_queue_lost && method == "GET") return std::string(lost_deposit_queue_message);
+  if (!status.is_state_current)
+    return "the validator is catching up, and cannot tell which deposits are credited; retry";
+  // Epoch 0 has no key, and so credits no deposit.
+  if (method == "POST" && status.epoch > protocol::Epoch(0) &&
+      status.protocol_version == protocol::first_protocol_version)
+    return "the chain is finishing protocol version 1, which cannot report a conflicting deposit; retry";
+  return std::nullopt;
+}
 
 void route_operator_request(Validator& validator, const api::PublicApi& api, const net::HttpRequest& request,
                             const std::shared_ptr<net::HttpResponder>& responder) {

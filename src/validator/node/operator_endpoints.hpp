@@ -6,6 +6,9 @@
 
 namespace tuvalo::node {
 
+// Why the validator cannot give a true answer to a request for /v1/deposits.
+std::optional<std::string> find_deposit_obstacle(const ValidatorStatus& status, std::string_view method);
+
 // `request` must have been authorized. `validator` and `api` must outlive the reply.
 void route_operator_request(Validator& validator, const api::PublicApi& api, const net::HttpRequest& request,
                             const std::shared_ptr<net::HttpResponder>& responder);

@@ -99,7 +99,7 @@ void ValidatorCore::update_status() {
                          age.duration,
                          committee_->get_epoch(),
                          consensus.get_current_slot().leader,
-                         consensus.is_voting() && connectivity != health::Connectivity::cut_off,
+                         consensus.is_voting() && !ledger.is_log_stuck && connectivity != health::Connectivity::cut_off,
                          committees_.back()->get_epoch()};
   status.history = ledger.history;
   const protocol::ValidatorInfo* member = find_own_member();
