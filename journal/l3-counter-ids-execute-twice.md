@@ -16,9 +16,10 @@ twice. The same guard is raised when an update accepts an unknown id that contin
 
 **Failed attempt.** Looking for a genesis of protocol version 1. A genesis that states none reads as version 2.
 
-**Tests.** `tests/upgrade/previous_release.test.js`: "L3: a new journal does not send an order of release 0.3.0 again" and
-"L3: a truncated journal of release 0.3.0 does not send a lost order again". Without its fix, each order was accepted again.
-Not run: a long outage that follows the second case before it is acknowledged. By reading, its reload can lift the guard.
+**Tests.** `tests/upgrade/previous_release.test.js`: "L3: a new journal does not send an order of release 0.3.0 again" and "L3:
+a truncated journal of release 0.3.0 does not send a lost order again". Without its fix, each order was accepted again. By
+reading, the reload after a long outage lifted the second case's guard, so only the acknowledgement clears it:
+`OutageTest.AReloadDoesNotRecoverTheNameOfALostOrderOfRelease030`, which was not run without that change.
 
-**Cost.** On such a chain, an account with an id from 2^48 to 2^53 that the journal does not list, also another client's, needs an
-acknowledgement for a new journal and after each long outage.
+**Cost.** On such a chain, an account with an id from 2^48 to 2^53 that the journal does not list, also another client's, needs
+an acknowledgement for a new journal and after each long outage.

@@ -365,8 +365,7 @@ Order& OrderStore::adopt_order(const PlaceOrder& terms, uint64_t time_ms) {
   const auto continues_counter = [&](const auto& range) {
     return range.second > min_order_id && terms.client_order_id - range.second < (uint64_t{1} << 32);
   };
-  if (known == nullptr && std::ranges::any_of(skipped_ranges_, continues_counter))
-    lost_orders_ = LostOrders::unprovable;
+  if (known == nullptr && std::ranges::any_of(skipped_ranges_, continues_counter)) has_forgotten_names_ = true;
   if (known == nullptr) return add_order(terms, make_external_name(terms.client_order_id), time_ms);
   if (known->has_ended() && known->status != OrderStatus::unknown) return add_order(terms, known->name, time_ms);
   Order& order = orders_.at(known->id);

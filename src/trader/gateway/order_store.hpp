@@ -340,7 +340,7 @@ class OrderStore {
   // Present if orders began and ended in a history gap, and only their ids are known.
   std::optional<MissingRows> find_unlisted_orders() const;
   LostOrders get_lost_orders() const { return lost_orders_; }
-  // Whether an earlier release dropped orders without keeping their ids. HistoryGapsAcknowledged clears it.
+  // Whether an earlier release dropped or lost the names of orders. HistoryGapsAcknowledged clears it.
   bool has_forgotten_names() const { return has_forgotten_names_; }
   // Whether a start passed over `id`. If a bot holds such an id, the journal has lost the order's record.
   bool is_skipped_id(LocalOrderId id) const;

@@ -117,6 +117,16 @@ TEST_F(RestoredJournalTest, KnownIssueG35ATradeGetsAnotherId) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restored_id, lost_id) << "G35: the trade has another id", "G35: ");
 }
 
+TEST_F(OutageTest, AReloadDoesNotRecoverTheNameOfALostOrderOfRelease030) {
+  const LocalOrderId lost_id = OrderStore::min_order_id + 5;
+  store.apply(GatewayStarted{.next_order_id = lost_id});
+  store.apply(GatewayStarted{.next_order_id = 2 * lost_id});
+  save({OrderAcceptedEvent{make_terms(lost_id)}});
+  store.apply(UpdatesMissed{++height});
+  load_used_ids({lost_id});
+  EXPECT_TRUE(store.has_forgotten_names());
+}
+
 TEST_F(OutageTest, AFullCheckpointOfFormat2HasForgottenNames) {
   // An empty container encodes as a zero count, and an empty optional as false.
   const std::vector<uint64_t> empty;
