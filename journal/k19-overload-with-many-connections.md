@@ -1,4 +1,4 @@
-# K19: overload with many connections leaves orders unresolved (open)
+# K19: overload with many connections left orders unresolved
 
 ## Found by
 
@@ -6,22 +6,33 @@ The project's own measurements.
 
 ## How it showed
 
-Four validators and the load shared four cores of a busy machine. Of 50,000 orders from 2,000 connections in 2 s, 6,422 were
-unresolved after 6 s, and in a second run on the same chain 16,693 after 60 s. After 20 s, release 0.4.0 left 24,718 and this one
-11,270, in one run each. With 21 starved validators, both releases took about 15 s to prove drops.
+Four validators and the load shared four cores of a busy machine. Of 50,000 orders from 2,000 connections in 2 s, 16,693 were
+unresolved after 60 s. In two later runs, 39,528 and 30,597 were pending after 20 s, and neither count had moved for the last 10 s.
 
 ## Cause
 
-Not traced again. [drop-proofs.md](drop-proofs.md) names the handshakes of failovers and drop proofs.
+Blocks came at the full rate all that time. Clients that had left a slow validator started up to five handshakes each, and drop proofs
+added more. Both ends computed handshakes in arrival order, abandoned ones too. Once the backlog exceeded the clients' timeout, nearly
+every handshake finished too late and was replaced by another: one run had 27,515 such timeouts, and the TLS threads were the busiest.
+
+From the code, the timeouts of drop proofs grew only with failovers. A client whose own validator answered discarded slower validators'
+handshakes and statements without end.
 
 ## Fix
 
-None was tried, for lack of time.
+`HandshakeQueue` computes started handshakes first, then the newest, and none whose peer has left. The C++ client ends a handshake
+when its link times out, not at twice that time. Both SDKs double a drop proof's timeouts when validators miss them.
 
 ## Tests
 
-None. The effect needs hosts that are short of processor time, and no deterministic test was written.
+`HandshakeQueueTest.RetriesDoNotProlongABacklog` fails in arrival order, and `Handshake.IsNotComputedForAClientThatHasLeft` without the
+check of the peer. `LightRecovery.ProvesADropAlthoughTheOtherValidatorsAnswerAfterEveryTimeout` and `sdk-drop-prover.test.js` fail
+without the doubling.
+
+With the queue and the shorter handshake, the same load on real processes was resolved within 8 s of its end, twice on one chain.
+Thousands of TypeScript clients, and 21 validators, were not run.
 
 ## Cost
 
-None.
+Under a backlog, the oldest handshakes time out and are retried. A handshake takes one more system call. Such an overload still causes
+about 12 connection attempts per client.

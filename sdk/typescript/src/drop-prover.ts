@@ -1,12 +1,17 @@
 // Asks the validators for signed statements of an account's latest update, which is how a drop is proven.
 import { equalBytes } from "@noble/curves/utils.js";
 
-import { toError, VerificationError } from "./errors.js";
+import { TimeoutError, toError, VerificationError } from "./errors.js";
 import type { ValidatorInfo } from "./schema/chain.js";
 import type { LinkContext } from "./validator-link.js";
 import type { WitnessLinks } from "./witness-links.js";
 
+const maxTimeoutFactor = 16;
+
 export class DropProver {
+  // A timeout closes its link, so with a fixed one, overloaded validators would get new handshakes without end.
+  private timeoutFactor = 1;
+
   constructor(
     private readonly context: LinkContext,
     private readonly witnesses: WitnessLinks,
@@ -25,18 +30,30 @@ export class DropProver {
   ): Promise<{ updateHeight: bigint; signers: ReadonlySet<number>; mayBeUnregistered: boolean } | undefined> {
     const committee = this.context.verifier.getCommittee();
     const signersByHeight = new Map<bigint, Set<number>>();
+    const timedOutValidators = new Set<number>();
+    const { timeoutFactor } = this;
+    const startMs = performance.now();
     let mayBeUnregistered = false;
+    let isProven = false;
     return new Promise((resolve) => {
       const requests = validators.map(async (validator) => {
-        const stated = await this.requestStatement(validator, committee.epoch, height, timeoutMs);
-        if (stated === undefined) return;
+        const stated = await this.requestStatement(validator, committee.epoch, height, timeoutFactor * timeoutMs);
+        if (stated instanceof TimeoutError) timedOutValidators.add(validator.index);
+        if (typeof stated !== "bigint") return;
         mayBeUnregistered ||= stated === 0n;
         const updateHeight = stated > deliveredHeight ? stated : deliveredHeight;
         const signers = (signersByHeight.get(updateHeight) ?? new Set<number>()).add(validator.index);
         signersByHeight.set(updateHeight, signers);
-        if (committee.exceedsThirds(signers, 1)) resolve({ updateHeight, signers, mayBeUnregistered });
+        if (isProven || !committee.exceedsThirds(signers, 1)) return;
+        isProven = true;
+        if (performance.now() - startMs < timeoutMs) this.timeoutFactor = 1;
+        resolve({ updateHeight, signers, mayBeUnregistered });
       });
-      void Promise.all(requests).then(() => resolve(undefined));
+      void Promise.all(requests).then(() => {
+        if (!isProven && committee.exceedsThirds(timedOutValidators, 1))
+          this.timeoutFactor = Math.min(2 * timeoutFactor, maxTimeoutFactor);
+        resolve(undefined);
+      });
     });
   }
 
@@ -58,7 +75,7 @@ export class DropProver {
     } catch (error) {
       link.close(toError(error));
       if (error instanceof VerificationError) this.onForgery(error, validator.index);
-      return undefined;
+      return toError(error);
     }
   }
 }

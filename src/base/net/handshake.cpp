@@ -6,9 +6,11 @@
 
 namespace tuvalo::net {
 
-Handshake::Handshake(EventLoop& loop, WorkerPool& pool, TlsContext context, Handler on_finish)
+constexpr const char* closed_by_peer_cause = "the peer closed the connection during the TLS handshake";
+
+Handshake::Handshake(EventLoop& loop, HandshakeQueue& queue, TlsContext context, Handler on_finish)
     : loop_(loop),
-      pool_(pool),
+      queue_(queue),
       context_(std::move(context)),
       on_finish_(std::move(on_finish)),
       link_{.socket = Socket(loop.get_poller())} {}
@@ -50,7 +52,7 @@ void Handshake::connect_socket(std::vector<Tcp::endpoint> endpoints, ErrorCode l
     if (!self->on_finish_) return;
     if (const ErrorCode error = self->link_.socket.take_error()) return self->connect_socket(endpoints, error);
     self->configure_socket();
-    self->compute_step();
+    self->queue_step();
   });
 }
 
@@ -73,38 +75,48 @@ void Handshake::receive_input() {
     FixedBytes<TransferBuffers::min_read_bytes> buffer;
     const size_t size = self->link_.socket.read(buffer, error);
     if (error == asio::error::would_block) return self->receive_input();
-    if (error == asio::error::eof) return self->fail("the peer closed the connection during the TLS handshake");
+    if (error == asio::error::eof) return self->fail(closed_by_peer_cause);
     if (error) return self->fail(error.message());
     self->link_.received.assign(buffer.begin(), buffer.begin() + size);
-    self->compute_step();
+    self->queue_step();
   });
 }
 
-// Until the result is posted back, the worker alone touches the session and the two buffers.
+void Handshake::queue_step() {
+  const auto self = shared_from_this();
+  queue_.add_step({.is_needed = [self] { return self->check_peer(); },
+                   .compute = [self] { self->compute_step(); },
+                   .on_computed = [self] { self->send_output(); }},
+                  has_sent_output_);
+}
+
+// After this end's first message, the peer may have finished, and have sent frames before it closed.
+bool Handshake::check_peer() {
+  if (is_pending() && !has_sent_output_ && link_.socket.is_closed_by_peer()) fail(closed_by_peer_cause);
+  return is_pending();
+}
+
+// Until send_output() runs, the worker alone touches the session, the two buffers and `progress_`.
 void Handshake::compute_step() {
-  pool_.post([self = shared_from_this()]() mutable {
-    SecureSocket& link = self->link_;
-    if (!link.session) link.session = std::make_unique<TlsSession>(self->context_, self->server_key_);
-    ByteView input = link.received;
-    self->output_.clear();
-    Result<bool> progress = link.session->continue_handshake(input, self->output_);
-    link.received = Bytes(input.begin(), input.end());
-    EventLoop& loop = self->loop_;
-    loop.post([self = std::move(self), progress = std::move(progress)] { self->send_output(progress); });
-  });
+  if (!link_.session) link_.session = std::make_unique<TlsSession>(context_, server_key_);
+  ByteView input = link_.received;
+  output_.clear();
+  progress_ = link_.session->continue_handshake(input, output_);
+  link_.received = Bytes(input.begin(), input.end());
 }
 
-void Handshake::send_output(Result<bool> progress) {
+void Handshake::send_output() {
   if (!on_finish_) return;
   ErrorCode error;
   const size_t size = output_.empty() ? 0 : link_.socket.write(output_, error);
   output_.erase(output_.begin(), output_.begin() + static_cast<ptrdiff_t>(size));
-  if (!progress) return fail(progress.error().message);
+  has_sent_output_ = has_sent_output_ || size > 0;
+  if (!progress_) return fail(progress_.error().message);
   if (error && error != asio::error::would_block) return fail(error.message());
   if (!output_.empty()) {
-    return link_.socket.wait_until_writable([self = shared_from_this(), progress] { self->send_output(progress); });
+    return link_.socket.wait_until_writable([self = shared_from_this()] { self->send_output(); });
   }
-  if (!*progress) return receive_input();
+  if (!*progress_) return receive_input();
   std::exchange(on_finish_, {})(std::move(link_));
 }
 

@@ -2,6 +2,7 @@
 // pool, so a burst of new connections does not delay the loop's established ones.
 #pragma once
 
+#include "net/handshake_queue.hpp"
 #include "net/tcp_connection.hpp"
 
 namespace tuvalo::net {
@@ -11,7 +12,7 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   using Handler = std::function<void(Result<SecureSocket>)>;
 
   // `on_finish` is called once, on the loop.
-  Handshake(EventLoop& loop, WorkerPool& pool, TlsContext context, Handler on_finish);
+  Handshake(EventLoop& loop, HandshakeQueue& queue, TlsContext context, Handler on_finish);
 
   // A host name is resolved on `resolver`.
   void start_as_client(const ConnectOptions& options, Resolver& resolver);
@@ -26,16 +27,21 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   void connect_socket(std::vector<Tcp::endpoint> endpoints, ErrorCode last_error);
   void configure_socket();
   void receive_input();
+  void queue_step();
+  // Fails the handshake if the peer has already given it up. Returns is_pending().
+  bool check_peer();
   void compute_step();
-  void send_output(Result<bool> progress);
+  void send_output();
 
   EventLoop& loop_;
-  WorkerPool& pool_;
+  HandshakeQueue& queue_;
   TlsContext context_;
   Handler on_finish_;  // Empty once called.
   std::optional<TlsPublicKey> server_key_;
   SecureSocket link_;
   Bytes output_;
+  Result<bool> progress_;  // Of the latest step: whether it was the last.
+  bool has_sent_output_ = false;
 };
 
 }  // namespace tuvalo::net

@@ -1,5 +1,6 @@
 #include "net/socket.hpp"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 namespace tuvalo::net {
@@ -28,6 +29,11 @@ ErrorCode Socket::take_error() {
   socklen_t size = sizeof value;
   const ErrorCode error = get_error(getsockopt(descriptor_.get(), SOL_SOCKET, SO_ERROR, &value, &size));
   return error ? error : make_error_code(value);
+}
+
+bool Socket::is_closed_by_peer() const {
+  pollfd request{.fd = descriptor_.get(), .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
 }
 
 Socket Socket::accept(Tcp::endpoint& remote_endpoint, ErrorCode& error) {

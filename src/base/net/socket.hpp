@@ -18,6 +18,8 @@ class Socket {
   // Replaces the descriptor. The socket becomes writable when the attempt ends, and take_error() has the outcome.
   [[nodiscard]] ErrorCode start_connect(const Tcp::endpoint& endpoint);
   [[nodiscard]] ErrorCode take_error();
+  // Whether the peer has ended its stream or reset the connection. Input may still be unread.
+  bool is_closed_by_peer() const;
   Socket accept(Tcp::endpoint& remote_endpoint, ErrorCode& error);
   // Each returns the number of bytes transferred.
   size_t read(MutableByteView buffer, ErrorCode& error);

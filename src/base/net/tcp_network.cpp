@@ -64,7 +64,7 @@ class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
       self->admit_connection(*self->network_.add_connection(std::move(*secure_socket), self->options_.limits));
     };
     const auto handshake =
-        std::make_shared<Handshake>(network_.loop_, network_.handshake_pool_, context_, std::move(on_finish));
+        std::make_shared<Handshake>(network_.loop_, network_.handshake_queue_, context_, std::move(on_finish));
     handshakes_.push_back(handshake);
     handshake->start_as_server(std::move(socket), std::move(remote_address), slots_, options_.handshake_timeout);
   }
@@ -125,7 +125,7 @@ void TcpNetwork::connect(ConnectOptions options, ConnectHandler on_connect) {
     on_connect(add_connection(std::move(*socket), limits)->create_handle());
   };
   loop_.post([this, options = std::move(options), on_finish = std::move(on_finish)] {
-    std::make_shared<Handshake>(loop_, handshake_pool_, get_client_context(options.identity), on_finish)
+    std::make_shared<Handshake>(loop_, handshake_queue_, get_client_context(options.identity), on_finish)
         ->start_as_client(options, resolver_);
   });
 }
@@ -139,6 +139,7 @@ void TcpNetwork::adopt(ConnectionPtr connection, AcceptHandler on_adopted) {
 }
 
 void TcpNetwork::abort_connections() {
+  handshake_queue_.discard_steps();
   while (!connections_.empty()) {
     const std::shared_ptr<TcpConnection> connection = connections_.front().shared_from_this();
     connections_.pop_front();

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "net/handshake_queue.hpp"
 #include "net/tcp_connection.hpp"
 
 namespace tuvalo::net {
@@ -10,13 +11,13 @@ namespace tuvalo::net {
 class TcpNetwork final : public Network {
  public:
   TcpNetwork(EventLoop& loop, WorkerPool& handshake_pool, Resolver& resolver)
-      : loop_(loop), handshake_pool_(handshake_pool), resolver_(resolver) {}
+      : loop_(loop), handshake_queue_(loop, handshake_pool), resolver_(resolver) {}
 
   [[nodiscard]] Result<std::unique_ptr<Listener>> listen(ListenOptions options, AcceptHandler on_accept) override;
   void connect(ConnectOptions options, ConnectHandler on_connect) override;
   void adopt(ConnectionPtr connection, AcceptHandler on_adopted) override;
 
-  // Releases every connection's handlers, which may be all that keeps it alive.
+  // Releases every connection's handlers, which may be all that keeps it alive, and the queued handshakes.
   void abort_connections();
 
  private:
@@ -27,7 +28,7 @@ class TcpNetwork final : public Network {
   const TlsContext& get_client_context(const std::optional<TlsIdentity>& identity);
 
   EventLoop& loop_;
-  WorkerPool& handshake_pool_;
+  HandshakeQueue handshake_queue_;
   Resolver& resolver_;
   TransferBuffers buffers_;
   std::map<std::optional<TlsPublicKey>, TlsContext> client_contexts_;

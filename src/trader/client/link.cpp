@@ -71,8 +71,9 @@ void Link::connect(const Result<net::Address>& address, const std::optional<net:
                     link.has_timed_out_ = true;
                     link.fail(fmt::format("no status within {} ms", timeout / 1ms));
                   }));
+  // The handshake ends just after the timer above, so that neither end computes one that nobody awaits.
   loop.get_network().connect(
-      {.address = *address, .server_key = key, .limits = connection_limits, .timeout = 2 * timeout},
+      {.address = *address, .server_key = key, .limits = connection_limits, .timeout = timeout + 1ms},
       bind_weakly([is_subscribed](Link& link, Result<net::ConnectionPtr> connection) {
         if (!connection) return link.fail(connection.error().message);
         link.start(std::move(*connection), is_subscribed);

@@ -22,6 +22,8 @@ constexpr size_t max_check_round_count = 4;
 // would triple the handshakes just when overload makes them slow.
 constexpr int64_t ask_all_timeout_factor = 2;
 constexpr int64_t drop_round_timeout_factor = 4;
+// Each doubles that timeout, or replies that take longer would be requested and discarded without end.
+constexpr int max_late_round_count = 3;
 // A direct client needs no handshake to ask the rest.
 constexpr Duration direct_ask_all_delay = 100ms;
 
@@ -111,7 +113,13 @@ void Recovery::poll(Duration reply_timeout) {
   // A round that takes too long starts again with the newest height and validator set.
   std::erase_if(drop_rounds_, [&](const auto& entry) {
     const DropRound& round = entry.second;
-    if (now - round.start_time < drop_round_timeout_factor * reply_timeout) return round.tally.is_finished();
+    if (round.tally.is_finished()) {
+      late_round_count_ = 0;
+      expired_request_id_.reset();
+      return true;
+    }
+    if (now - round.start_time < (drop_round_timeout_factor << late_round_count_) * reply_timeout) return false;
+    expired_request_id_ = entry.first;
     for (const auto& account : round.tally.get_undecided_accounts()) {
       drop_queue_.push_back(*context_.find_account_index(account));
     }
@@ -241,6 +249,10 @@ void Recovery::poll_drop_round(uint64_t request_id, DropRound& round, const std:
 }
 
 Result<> Recovery::on_drop_reply(const Link& link, const protocol::DropReply& reply) {
+  if (reply.request_id <= expired_request_id_) {
+    expired_request_id_.reset();
+    late_round_count_ = std::min(late_round_count_ + 1, max_late_round_count);
+  }
   const auto found = drop_rounds_.find(reply.request_id);
   if (found == drop_rounds_.end() || found->second.tally.is_finished()) return {};
   DropRound& round = found->second;

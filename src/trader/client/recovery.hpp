@@ -80,6 +80,8 @@ class Recovery {
   std::deque<AccountIndex> drop_queue_;
   std::map<uint64_t, DropRound> drop_rounds_;
   uint64_t last_request_id_ = 0;
+  std::optional<uint64_t> expired_request_id_;
+  int late_round_count_ = 0;  // Expired rounds that got a reply afterwards, since the last finished one.
 
   Instant next_check_time_ = Instant::max();
   AccountIndex next_checked_account_ = 0;

@@ -96,5 +96,18 @@ TEST_F(RecoveryTest, ADropProofNeedsNoFurtherLogin) {
   EXPECT_EQ(login_reply_count, 0);
 }
 
+TEST(LightRecovery, ProvesADropAlthoughTheOtherValidatorsAnswerAfterEveryTimeout) {
+  ScriptedChain chain{4};
+  TestClient trader{chain, 1, nullptr, nullptr, PromisePath::light};
+  const protocol::AccountId account = trader.add_account({make_test_key(0)});
+  for (const size_t index : {1, 2, 3}) chain.loop.server_delays[ScriptedChain::get_port(index)] = 4s;
+  for (auto& validator : chain.validators) validator.ingress->set_grant({}, chain.get_height());
+  trader.submit(account);
+  EXPECT_TRUE(trader.wait_until_resolved());
+  EXPECT_EQ(trader.refusals.size(), 1);
+  EXPECT_EQ(trader.dropped, trader.submitted);
+  EXPECT_THAT(trader.errors, IsEmpty());
+}
+
 }  // namespace
 }  // namespace tuvalo::client

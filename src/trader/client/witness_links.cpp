@@ -11,6 +11,7 @@ constexpr Duration reconnect_delay = 250ms;
 constexpr Duration idle_timeout = 10s;
 // Requests move on to other validators by themselves, so a short timeout would only discard slow handshakes.
 constexpr int64_t connect_timeout_factor = 6;
+constexpr int max_timeout_count = 2;
 
 std::vector<ValidatorInfo> WitnessLinks::get_targets() {
   std::vector<ValidatorInfo> targets = connector_.get_ranked_validators();
@@ -38,7 +39,8 @@ Link* WitnessLinks::find_ready_link(const ValidatorInfo& validator, Duration rep
   Witness& witness = entry->second;
   if (!witness.link) {
     if (!is_new && now - witness.use_time < reconnect_delay) return nullptr;
-    witness.link = Link::open(context_, listener_, validator, false, connect_timeout_factor * reply_timeout);
+    const Duration timeout = (connect_timeout_factor << witness.timeout_count) * reply_timeout;
+    witness.link = Link::open(context_, listener_, validator, false, timeout);
   }
   witness.use_time = now;
   return witness.link->is_ready() ? witness.link.get() : nullptr;
@@ -66,7 +68,7 @@ void WitnessLinks::poll() {
   if (now < get_next_deadline() && !uses_leader_links()) return;
   next_poll_time_ = now + poll_interval;
   std::erase_if(witnesses_, [&](const auto& entry) {
-    const auto& [link, use_time] = entry.second;
+    const auto& [link, use_time, timeout_count] = entry.second;
     const bool is_silent = link && link->has_status_request_before(now - idle_timeout) && link->is_ready();
     const bool is_replaced = leader_links_.find_link(entry.first) != nullptr;
     return (is_silent || is_replaced || now - use_time >= idle_timeout) && !is_receiving_from(entry.first);
@@ -75,7 +77,9 @@ void WitnessLinks::poll() {
 
 void WitnessLinks::release(const Link& link) {
   const auto found = link.get_validator() ? witnesses_.find(*link.get_validator()) : witnesses_.end();
-  if (found != witnesses_.end() && found->second.link.get() == &link) found->second = {nullptr, context_.get_now()};
+  if (found == witnesses_.end() || found->second.link.get() != &link) return;
+  const int timeout_count = link.has_timed_out() ? std::min(found->second.timeout_count + 1, max_timeout_count) : 0;
+  found->second = {nullptr, context_.get_now(), timeout_count};
 }
 
 }  // namespace tuvalo::client

@@ -30,6 +30,7 @@ class WitnessLinks {
   struct Witness {
     LinkPtr link;
     Instant use_time;
+    int timeout_count = 0;  // Each doubles the timeout of the next attempt.
   };
 
   Context& context_;
