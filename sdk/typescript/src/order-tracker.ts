@@ -28,6 +28,8 @@ export interface SignedOrder extends SequencedAction {
   sealed: SealedOrder | undefined;
   /** Of the copies sent to ingresses and leaders. A refusal rules out a promise only if there is one copy. */
   copyCount: number;
+  /** Set when it is tracked. No block up to it holds the order. */
+  sendHeight?: bigint;
 }
 
 export class OrderTracker {
@@ -69,6 +71,7 @@ export class OrderTracker {
 
   addOrder(signed: SignedOrder, nowMs: number): void {
     const id = (signed.order.id = formatHex(signed.action.commitment));
+    signed.sendHeight = this.deliveredHeight;
     this.unresolved.set(id, signed);
     this.unconfirmedSendTimesMs.set(id, nowMs);
   }
@@ -187,7 +190,10 @@ export class OrderTracker {
     this.unsearchedExpiryHeight = undefined;
     for (const [id, signed] of this.unresolved) {
       if (signed.expiryHeight > height && !this.stream.isSkipped(signed)) continue;
-      const mayBeRefused = signed.expiryHeight - BigInt(maxExpiryBlocks) <= (this.unregisteredHeight ?? -Infinity);
+      const unregisteredHeight = this.unregisteredHeight ?? -Infinity;
+      const mayBeRefused =
+        (signed.sendHeight ?? 0n) < unregisteredHeight &&
+        signed.expiryHeight - BigInt(maxExpiryBlocks) <= unregisteredHeight;
       if (mayBeRefused && signed.expiryHeight !== searchedExpiryHeight) {
         this.unsearchedExpiryHeight ??= signed.expiryHeight;
         continue;

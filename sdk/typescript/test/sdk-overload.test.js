@@ -90,6 +90,22 @@ test("a promise is reported also after its successor's, and after a move", () =>
   assert.equal(orders.map(({ progress }) => progress.state).join(), "preconfirmed,preconfirmed");
 });
 
+test("a drop needs a search for a refusal only if the order may have preceded the registration", () => {
+  const tracker = new OrderTracker(0n, () => {});
+  const addOrder = (commitment, expiryHeight) => {
+    const order = new Order(() => "");
+    const sequence = Number(tracker.stream.takePosition(false).sequence);
+    tracker.addOrder({ order, sequence, action: { commitment: Uint8Array.of(commitment) }, expiryHeight }, 0);
+    return order;
+  };
+  const earlier = addOrder(1, 10n);
+  tracker.addUpdate({ height: 5n, previousHeight: 0n, isRegistered: true, events: [], outcomes: [] }, 0n);
+  const later = addOrder(2, 11n);
+  tracker.addDropProof(11n, 5n);
+  assert.notEqual(earlier.progress.state, "dropped");
+  assert.equal(later.progress.state, "dropped");
+});
+
 test("an action expires no sooner than those that it awaits", () => {
   const { stream } = new OrderTracker(0n, () => {});
   const takeExpiryHeight = (height) => {

@@ -39,6 +39,7 @@ struct Order {
   bool is_resolved = false;
   protocol::Epoch key_epoch;
   Instant send_time;
+  protocol::Height first_send_height{};    // No block up to it holds the order. Zero for a resumed one.
   crypto::WitnessDigest witness_digest{};  // Set once it has left.
   crypto::SignedAction action;
   crypto::Proof proof{};  // Set once it has left.

@@ -263,8 +263,8 @@ void Session::review_orders() {
   Listener& listener = context_.get_listener();
   const auto drop_unless_refused = [this, searched_keys = refusal_search_.take_finished_keys()](Order& order) {
     const RefusalSearch::Key key{order.account, order.expiry_height};
-    const bool may_be_refused =
-        order.has_left && context_.accounts[order.account].stream->may_lack_refusal(order.expiry_height);
+    const bool may_be_refused = order.has_left && context_.accounts[order.account].stream->may_lack_refusal(
+                                                      order.first_send_height, order.expiry_height);
     if (may_be_refused && !searched_keys.contains(key)) return refusal_search_.start_search(key);
     drop_order(order);
   };

@@ -111,6 +111,7 @@ void Session::seal_new_orders(OrderPacket& packet, std::vector<crypto::Envelope>
     if (packet.accounts.empty() || packet.accounts.back() != order->account) packet.accounts.push_back(order->account);
     order->witness_digest = crypto::compute_witness_digest(order->id, order->action.signature, order->proof);
     const bool has_left = order->has_left;
+    if (!has_left) order->first_send_height = height;
     order->has_several_copies = has_left || is_direct;
     orders_.mark_sent(protocol::Epoch(sealer_->get_key_epoch()), now);
     // The listener may submit, which moves the order.

@@ -38,8 +38,9 @@ bool UpdateStream::may_have_missed(protocol::Height expiry_height) const {
   return skipped_height_ && expiry_height <= *skipped_height_ + protocol::max_expiry_blocks;
 }
 
-bool UpdateStream::may_lack_refusal(protocol::Height expiry_height) const {
-  return unregistered_height_ && expiry_height <= *unregistered_height_ + protocol::max_expiry_blocks;
+bool UpdateStream::may_lack_refusal(protocol::Height send_height, protocol::Height expiry_height) const {
+  return unregistered_height_ && send_height < *unregistered_height_ &&
+         expiry_height <= *unregistered_height_ + protocol::max_expiry_blocks;
 }
 
 }  // namespace tuvalo::client

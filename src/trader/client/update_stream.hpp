@@ -46,8 +46,8 @@ class UpdateStream {
   void add_unregistered_height(protocol::Height height) {
     unregistered_height_ = std::max(unregistered_height_, {height});
   }
-  // Whether an order with this expiry may have had such a refusal.
-  bool may_lack_refusal(protocol::Height expiry_height) const;
+  // Whether an order that left after `send_height` was final, with this expiry, may have had such a refusal.
+  bool may_lack_refusal(protocol::Height send_height, protocol::Height expiry_height) const;
 
  private:
   protocol::Height delivered_height_;
