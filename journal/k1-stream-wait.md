@@ -34,7 +34,16 @@ Only the table's rule changes execution, so a version 2 chain is fixed as its va
 
 A certified block can be abandoned. If that replaces a block that the leader has relied on, at H - 4 or below, it does not propose, which voids its promises. That takes two rival certified chains, and no test reaches it.
 
-**Cost.** A leader decrypts the unexecuted blocks up to H - 4 once more, usually none or one per turn. A promise waits if its block may lie more than four above the newest certified one.
+## Two faults of the second fix
+
+**Deferred successors.** An independent tester (a model) paused the verifiers, and 21 of 621 kept promises were skipped. A successor that block h defers opens its gap in h + 1. Once h had executed, it was
+neither among h's gaps nor in the batches of h + 1. A result and a loaded state now count every deferred action as a gap (`StreamsTest.ADeferredActionCountsAsAGap`).
+
+**Dead leaders.** With 6 consecutive leaders of 21 killed, a benchmark showed a lasting pre-confirmation p99 of 16-78 ms, where release 0.4.0 has 2-9. The bound counted each of their rounds until it was skipped. It now counts one of
+the rounds whose leader abstains, or is suspected by a quorum and has been silent for a second. If more get a block after all, and a promise may have relied on the lower bound, the leader does not propose
+(`DeadLeadersTest.*`; no test reaches that last branch).
+
+**Cost.** A leader decrypts the unexecuted blocks up to H - 4 once more, usually none or one per turn. A promise waits if its block may lie more than four above the newest certified one, as in the first second after several consecutive leaders die.
 While execution lags, a faulty lane can cost a stream its promises with an invalid action of a high sequence. The orders still execute. An action after a refused one of the direct path waits three blocks.
 
 A program that signs its own actions, and gives a later one the earlier expiry or does not await the earlier one, asks the chain to skip it.

@@ -57,6 +57,7 @@ class OrderApplier final : public ActionExecutor {
     }
     state_.streams.end_block(*this);
     effects_.stream_gaps = state_.streams.take_new_gaps();
+    if (effects_.is_complete) state_.sequencer.list_gaps(effects_.stream_gaps);
     state_.replay_window.end_block(height_);
   }
 

@@ -20,6 +20,14 @@ ArrivalRank find_end_rank(std::span<const ArrivalRank> ranks) {
 
 }  // namespace
 
+void OrderSequencer::list_gaps(std::vector<StreamGap>& gaps) const {
+  for (const OpenedOrder& order : deferred_) {
+    const auto* body = std::get_if<protocol::AccountAction>(&order.action.body);
+    if (order.is_valid && body != nullptr && body->stream.sequence != 0 && !protocol::is_named_cancel(body->operation))
+      gaps.push_back({body->account, order.signer, body->stream.id, body->stream.sequence});
+  }
+}
+
 // A counting sort, which is stable.
 SequencedOrders OrderSequencer::sequence_orders(const OpenedBlock& block) {
   SequencedOrders result{.inherited = std::exchange(deferred_, {})};

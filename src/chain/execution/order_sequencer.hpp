@@ -2,6 +2,7 @@
 #pragma once
 
 #include "execution/opened_block.hpp"
+#include "execution/stream_gap.hpp"
 
 namespace tuvalo::execution {
 
@@ -13,6 +14,8 @@ struct SequencedOrders {
 class OrderSequencer {
  public:
   SequencedOrders sequence_orders(const OpenedBlock& block);
+  // Appends those that the deferred actions may open in the next block.
+  void list_gaps(std::vector<StreamGap>& gaps) const;
 
   TUVALO_FIELDS(deferred_)
 

@@ -132,6 +132,7 @@ std::vector<StreamGap> State::list_stream_gaps() const {
   std::vector<StreamGap> gaps;
   for (exchange::AccountIndex index = 0; index < data_->streams.get_account_count(); ++index)
     data_->streams.list_gaps(index, data_->accounts[index].id, gaps);
+  data_->sequencer.list_gaps(gaps);
   return gaps;
 }
 

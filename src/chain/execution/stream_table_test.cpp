@@ -298,6 +298,14 @@ TEST_F(StreamsTest, AResultAndTheStateListTheGaps) {
   EXPECT_THAT(chain.state.list_stream_gaps(), ElementsAre(make_gap(5)));
 }
 
+TEST_F(StreamsTest, ADeferredActionCountsAsAGap) {
+  const StreamGap gap{alice.get_account_id(), signer.get_public_key(), make_position(2).id, 2};
+  submit_order(2);
+  chain.arrival_ranks.carried.append(deferred_rank);
+  EXPECT_THAT(chain.run_block().stream_gaps, ElementsAre(gap));
+  EXPECT_THAT(decode<State>(encode(chain.state))->list_stream_gaps(), ElementsAre(gap));
+}
+
 // Copies of three streams' actions are lost, duplicated and delayed at random.
 TEST_F(StreamsTest, RandomDeliveryKeepsTheOrderAndEverySnapshotContinuesIdentically) {
   std::mt19937_64 random(1);

@@ -88,6 +88,8 @@ std::vector<LeaderSlot> Consensus::get_upcoming_leaders(size_t count) const {
 
 Height Consensus::compute_max_height(Round round) const { return replica_->compute_max_height(round); }
 
+uint64_t Consensus::count_skipped_rounds(Round round) const { return replica_->count_skipped_rounds(round); }
+
 std::optional<Round> Consensus::get_promise_round() const { return replica_->get_promise_round(); }
 
 std::optional<Instant> Consensus::get_next_proposal_time() const {

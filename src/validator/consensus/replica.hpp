@@ -130,10 +130,12 @@ class Replica {
   std::optional<ValidatorIndex> choose_peer(size_t offset, size_t attempt) const;
   std::optional<Round> get_first_leader_round() const;
   bool is_abstaining(Round round) const;
+  bool is_skipped(Round round) const;
   bool should_skip_leader() const;
   std::vector<LeaderSlot> get_upcoming_leaders(size_t count) const;
   std::optional<Round> get_promise_round() const;
   Height compute_max_height(Round round) const;
+  uint64_t count_skipped_rounds(Round end_round) const;
   Progress get_progress() const;
   std::optional<Height> find_max_certified_height() const;
 

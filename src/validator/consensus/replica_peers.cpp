@@ -252,6 +252,10 @@ bool Replica::is_abstaining(Round round) const {
   return !first_round || round < *first_round;
 }
 
+bool Replica::is_skipped(Round round) const {
+  return reputation_.is_suspected_by_quorum(get_committee().get_leader(round)) || is_abstaining(round);
+}
+
 bool Replica::should_skip_leader() const {
   const Round round = get_round();
   if (rules_.is_timeout_only(round)) return true;
@@ -274,7 +278,7 @@ std::vector<LeaderSlot> Replica::get_upcoming_leaders(size_t count) const {
   std::optional<Instant> previous_proposal_time;
   for (Round round = first_round; round < first_round + max_leader_search_rounds && slots.size() < count; ++round) {
     const ValidatorIndex leader = get_committee().get_leader(round);
-    if (reputation_.is_suspected_by_quorum(leader) || is_abstaining(round)) continue;
+    if (is_skipped(round)) continue;
     const std::optional<Instant> earlier_time = std::exchange(
         previous_proposal_time,
         previous_proposal_time ? std::max(*previous_proposal_time, now_) + block_interval_ : proposal_time);
@@ -297,6 +301,16 @@ Height Replica::compute_max_height(Round round) const {
   const uint64_t unknown_count =
       std::max(tc->get_highest_qc_round(), qc.statement.round).value - qc.statement.round.value;
   return block->height + unknown_count + 1 + (round.value - tc->round.value);
+}
+
+uint64_t Replica::count_skipped_rounds(Round end_round) const {
+  uint64_t count = 0;
+  for (Round round = get_round(); round < end_round; ++round) {
+    // A suspect that is only slow often gets its block certified.
+    const bool is_down = is_abstaining(round) || peers_.is_down(now_, get_committee().get_leader(round));
+    count += is_down && is_skipped(round) && !epoch_->proposals.contains(round) ? 1 : 0;
+  }
+  return count;
 }
 
 std::optional<Round> Replica::get_promise_round() const {

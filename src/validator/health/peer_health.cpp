@@ -202,6 +202,11 @@ bool PeerHealthTable::is_impaired(ValidatorIndex validator) const {
   return committee_->is_reached(Threshold::quorum, stake);
 }
 
+bool PeerHealthTable::is_down(Instant now, ValidatorIndex peer) const {
+  const auto found = peers_.find(peer);
+  return found != peers_.end() && now - found->second.last_heard_at >= connectivity_timeout;
+}
+
 Stake PeerHealthTable::get_reachable_stake(Instant now) const {
   Stake stake = own_stake_;
   for (const auto& [index, peer] : peers_) {

@@ -86,6 +86,8 @@ class PeerHealthTable {
   std::vector<ValidatorIndex> list_peers() const;
   // For this validator itself, whether a quorum reports it so.
   bool is_impaired(ValidatorIndex validator) const;
+  // Whether `peer` has not been heard in the last second.
+  bool is_down(Instant now, ValidatorIndex peer) const;
   // Of this validator and of the peers that it has heard in the last second.
   protocol::Stake get_reachable_stake(Instant now) const;
   Connectivity get_connectivity(Instant now) const;

@@ -69,7 +69,7 @@ class Ingress {
   virtual void set_leader_view(const LeaderView& view) = 0;
   // Before it returns, Backend::track_promises() has had every order promised under the previous reservation.
   virtual void set_reservation(std::optional<promises::Reservation> reservation) = 0;
-  // Lowers Reservation::max_height.
+  // Changes Reservation::max_height.
   virtual void limit_slot_height(const promises::Slot& slot, protocol::Height max_height) = 0;
   virtual void return_credits(std::span<const promises::CreditReturn> credits) = 0;
 

@@ -78,8 +78,14 @@ void LeaderService::update_view(const consensus::Consensus& consensus) {
 void LeaderService::add_chain_block(const protocol::BlockPtr& block) {
   recent_blocks_[block->height] = block;
   if (recent_blocks_.size() > recent_block_count) recent_blocks_.erase(recent_blocks_.begin());
+  known_height_ = std::max(known_height_, block->height);
   if (!gap_scanner_.add_block(block))
-    replaced_height_ = std::min(replaced_height_.value_or(block->height), block->height);
+    max_safe_height_ = std::min(max_safe_height_, block->height + protocol::max_stream_wait_blocks);
+}
+
+void LeaderService::on_executed(protocol::Height height) {
+  known_height_ = std::max(known_height_, height);
+  gap_scanner_.on_executed(height);
 }
 
 void LeaderService::update_reservation(const consensus::Consensus& consensus, const consensus::LeaderSlot* next_slot) {
@@ -99,18 +105,27 @@ void LeaderService::update_reservation(const consensus::Consensus& consensus, co
     }
   }
   if (cutoff_ && cutoff_->slot == slot) cutoff_.reset();
-  const protocol::Height max_height = slot ? consensus.compute_max_height(slot->round) : protocol::Height();
-  if (std::exchange(reserved_slot_, slot) == slot) {
-    if (slot && max_height < std::exchange(reserved_max_height_, max_height))
-      ingress_.post([slot, max_height](ingress::Ingress& ingress) { ingress.limit_slot_height(*slot, max_height); });
-    return;
-  }
-  if (slot) reserved_max_height_ = max_height;
-  if (slot && std::exchange(last_reserved_slot_, *slot) != *slot) replaced_height_.reset();
+  if (slot) update_max_height(consensus, *slot);
+  if (std::exchange(reserved_slot_, slot) == slot) return;
   std::optional<promises::Reservation> reservation;
   if (slot)
-    reservation = {*slot, find_identity(*consensus.get_committee(), context_.config.consensus_keys).key, max_height};
+    reservation = {*slot, find_identity(*consensus.get_committee(), context_.config.consensus_keys).key,
+                   reserved_max_height_};
   ingress_.post([reservation](ingress::Ingress& ingress) { ingress.set_reservation(reservation); });
+}
+
+void LeaderService::update_max_height(const consensus::Consensus& consensus, const Slot& slot) {
+  // Counting every round of a dead leader would delay the promises of the next live one. One may get a block after all.
+  const uint64_t skipped_count = std::max<uint64_t>(consensus.count_skipped_rounds(slot.round), 1) - 1;
+  const protocol::Height max_height = consensus.compute_max_height(slot.round) - skipped_count;
+  if (std::exchange(last_reserved_slot_, slot) != slot) {
+    max_safe_height_ = protocol::Height(UINT64_MAX);
+  } else if (max_height != reserved_max_height_) {
+    if (promises::get_required_height(reserved_max_height_) <= known_height_)
+      max_safe_height_ = std::min(max_safe_height_, reserved_max_height_);
+    ingress_.post([slot, max_height](ingress::Ingress& ingress) { ingress.limit_slot_height(slot, max_height); });
+  }
+  reserved_max_height_ = max_height;
 }
 
 void LeaderService::update_schedule(const protocol::CommitteePtr& committee,
@@ -216,7 +231,8 @@ void LeaderService::try_build_payload() {
   // The tracker counts every final batch as carried by an ancestor.
   if (pending_->request.parent->height < finalized_height_) return pending_.reset();
   // A promised order may be overtaken in a block that the ingress did not know of.
-  if (replaced_height_ && *replaced_height_ <= promises::get_required_height(pending_->request.parent->height + 1))
+  if (pending_->slot == last_reserved_slot_ &&
+      pending_->request.parent->height >= std::min(max_safe_height_, reserved_max_height_))
     return pending_.reset();
   if (!collect_parent(*pending_)) return;
   const PendingPayload pending = *std::exchange(pending_, std::nullopt);

@@ -29,7 +29,7 @@ class LeaderService {
   void on_witness_progress();
   void on_payload_accepted(const lanes::AcceptPayload& accepted) { last_accepted_ = accepted; }
   void on_finalized(const protocol::BlockPtr& block, std::span<const protocol::BatchPtr> batches);
-  void on_executed(protocol::Height height) { gap_scanner_.on_executed(height); }
+  void on_executed(protocol::Height height);
   void on_tick(Instant now, bool is_network_busy);
   uint64_t get_carried_order_count() const { return carried_order_count_; }
 
@@ -49,6 +49,7 @@ class LeaderService {
 
   void add_chain_block(const protocol::BlockPtr& block);
   void update_reservation(const consensus::Consensus& consensus, const consensus::LeaderSlot* next_slot);
+  void update_max_height(const consensus::Consensus& consensus, const promises::Slot& slot);
   void update_schedule(const protocol::CommitteePtr& committee, std::span<const consensus::LeaderSlot> slots);
   void start_cutoff(const promises::Slot& slot);
   void on_cutoff(uint64_t number, Instant time);
@@ -84,8 +85,9 @@ class LeaderService {
   std::optional<promises::Slot> reserved_slot_;
   promises::Slot last_reserved_slot_;
   protocol::Height reserved_max_height_;  // of that slot's block
-  std::optional<protocol::Height>
-      replaced_height_;  // of the lowest scanned block that was abandoned since its reservation
+  // In a higher block, a stream may have skipped an order that was promised for that slot.
+  protocol::Height max_safe_height_;
+  protocol::Height known_height_;  // The ingress knows the stream gaps of no higher block.
   std::optional<ingress::LeaderView> sent_view_;
   std::optional<Cutoff> cutoff_;
   uint64_t cutoff_count_ = 0;

@@ -20,8 +20,7 @@ Slot ReplyQueue::get_slot(const PromiseReply& reply) {
 }
 
 void ReplyQueue::limit_height(const Slot& slot, protocol::Height height) {
-  protocol::Height& max_height = max_heights_.try_emplace(slot, height).first->second;
-  max_height = std::min(max_height, height);
+  max_heights_[slot] = height;
   if (max_heights_.size() <= kept_slot_count) return;
   max_heights_.erase(max_heights_.begin());
   std::erase_if(replies_, [this](const PromiseReply& reply) {

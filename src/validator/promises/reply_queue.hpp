@@ -20,7 +20,7 @@ class ReplyQueue {
  public:
   explicit ReplyQueue(const StreamGaps& gaps) : gaps_(gaps) {}
 
-  // The block of `slot` cannot be above `height`. Call it before the slot's first reply is added.
+  // The leader proposes no block of `slot` above `height`. Call it before the slot's first reply is added.
   void limit_height(const Slot& slot, protocol::Height height);
   bool is_sendable(const PromiseReply& reply) const { return is_decided(get_slot(reply)) && !is_overtaken(reply); }
   void add_reply(PromiseReply reply);

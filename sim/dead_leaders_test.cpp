@@ -1,0 +1,33 @@
+// Pre-confirmations while a run of consecutive leaders is dead.
+#include "sim/cluster_testing.hpp"
+#include "sim/load_generator.hpp"
+
+namespace tuvalo::sim {
+namespace {
+
+using DeadLeadersTest = ClusterTest;
+
+TEST_F(DeadLeadersTest, TheNextLiveLeaderPromisesBeforeTheirRoundsAreSkipped) {
+  constexpr Duration link_delay = 3ms;
+  start({.stakes_usd = std::vector<uint64_t>(19, 10'000), .epoch_blocks = 10'000});
+  LoadGenerator generator(*cluster, 40, 0, 1'000'000);
+  ASSERT_TRUE(wait_until([&] { return generator.is_registered(); }));
+  for (Host& host : cluster->hosts) cluster->fabric.edit_conditions(host.id).extra_delay = link_delay;
+  for (HostId host = 1; host <= 6; ++host) cluster->kill(get_host(host));
+  generator.set_rate(500);
+  run_for(1500ms);
+  const Instant start_time = cluster->scheduler.get_now();
+  run_for(1500ms);
+  generator.set_rate(0);
+  ASSERT_TRUE(wait_until([&] { return generator.get_unresolved_count() == 0; }));
+  Duration max_delay{};
+  for (const LoadRecord& record : generator.get_records()) {
+    if (record.send_time >= start_time) max_delay = std::max(max_delay, record.preconfirmation_delay);
+  }
+  // In virtual time. Skipping one round takes as long as the client's round trip.
+  EXPECT_GE(max_delay / link_delay, 2);
+  EXPECT_LT(max_delay / link_delay, 6);
+}
+
+}  // namespace
+}  // namespace tuvalo::sim
