@@ -49,6 +49,7 @@ export class AccountClient implements SessionHandler {
   private readonly refusingValidators = new Set<number>();
   private readonly validatorsWithoutUpdates = new Set<number>();
   private hasDeliveredHeight: boolean;
+  private updateHeight = 0n;
   private mayMissUpdates = false;
   private isFetchingUpdates = false;
   private isProvingDrop = false;
@@ -66,6 +67,7 @@ export class AccountClient implements SessionHandler {
     );
     this.queue = new SigningQueue(context, this.session, pool, this.tracker.stream, (orders) => this.addOrders(orders));
     this.hasDeliveredHeight = resumeAfter !== undefined;
+    this.raiseUpdateHeight(resumeAfter ?? 0n);
     this.witnesses = new WitnessLinks(context);
     this.dropProver = new DropProver(context, this.witnesses, (cause, validator) =>
       listener.onFailure(cause, validator),
@@ -95,6 +97,11 @@ export class AccountClient implements SessionHandler {
     this.witnesses.close();
     this.queue.discardOrders(reason);
     this.tracker.abandonOrders(reason);
+  }
+
+  getUpdateHeight(): bigint {
+    this.raiseUpdateHeight(this.tracker.knownUpdateHeight);
+    return this.updateHeight;
   }
 
   onReady(): void {
@@ -154,6 +161,10 @@ export class AccountClient implements SessionHandler {
     return this.tracker.getOldestUnconfirmedTimeMs();
   }
 
+  private raiseUpdateHeight(height: bigint): void {
+    if (height > this.updateHeight) this.updateHeight = height;
+  }
+
   private addOrders(orders: SignedOrder[]): void {
     for (const order of orders) this.tracker.addOrder(order, this.session.activeTimeMs);
     this.sender.sendOrders(orders);
@@ -175,6 +186,7 @@ export class AccountClient implements SessionHandler {
     if (head.height < (this.resumeAfter ?? 0n)) throw new Error(`height ${head.height} is below resumeAfter`);
     if (!this.hasDeliveredHeight) this.tracker.deliveredHeight = head.height;
     this.hasDeliveredHeight = true;
+    this.raiseUpdateHeight(result.updateHeightBound < head.height ? result.updateHeightBound : head.height);
     this.mayMissUpdates ||= result.updateHeightBound > this.tracker.deliveredHeight;
   }
 
@@ -202,6 +214,7 @@ export class AccountClient implements SessionHandler {
     this.context.verifier.verifyUpdates(proven);
     for (const update of proven.updates) {
       if (!equalBytes(update.account, this.context.signer.accountId)) continue;
+      this.raiseUpdateHeight(update.height);
       if (this.tracker.addUpdate(update, proven.certificate.header.timeMs)) this.listener.onUpdate(update);
     }
   }

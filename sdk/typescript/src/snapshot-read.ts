@@ -17,7 +17,7 @@ const retryDelayMs = 20;
 // up to `maxBackoffExponent` times.
 const hedgeDelayMs = 100;
 const maxBackoffExponent = 3;
-const marketsConfirmationTimeoutMs = 1000;
+const fallbackDelayMs = 1000;
 
 export type ReadAnswer<T> = { snapshot: T } | { reason: string };
 
@@ -36,6 +36,8 @@ export interface ReadContext {
   /** They are asked first, so a faulty or silent validator delays only one read. */
   lastConfirmers: ReadonlySet<number> | undefined;
   lastReadHeight: bigint;
+  /** The height of the account's latest known update, or `resumeAfter` if that is higher. */
+  getUpdateHeight(): bigint;
 }
 
 export class SnapshotRead<T extends { height: bigint }> {
@@ -126,7 +128,7 @@ export class SnapshotRead<T extends { height: bigint }> {
     if (reply === undefined || this.answer !== undefined) return undefined;
     const { result } = reply;
     if ("snapshot" in result) {
-      if (result.snapshot.height < this.minHeight) return undefined;
+      if (!this.isRecentEnough(result.snapshot.height)) return undefined;
       this.addVote(validator, hash("sha256", encode(this.query.codec, result.snapshot)), result);
       return result.snapshot.height;
     }
@@ -153,6 +155,17 @@ export class SnapshotRead<T extends { height: bigint }> {
     this.endRound();
   }
 
+  /** A halt can leave too little stake at the highest height. An earlier state then serves, if it has the latest update. */
+  private isRecentEnough(height: bigint): boolean {
+    if (height >= this.minHeight) return true;
+    const { context } = this;
+    if (!context.session.isStalled || this.voters.size === 0) return false;
+    if (performance.now() - this.startTimeMs < fallbackDelayMs) return false;
+    return (
+      height >= context.lastReadHeight && (this.query.subject === "markets" || height >= context.getUpdateHeight())
+    );
+  }
+
   private hasHonestValidator(validators: ReadonlySet<number>): boolean {
     return this.context.verifier.getCommittee().exceedsThirds(validators, 1);
   }
@@ -161,7 +174,7 @@ export class SnapshotRead<T extends { height: bigint }> {
   private acceptsPrimaryAlone(): boolean {
     const { session } = this.context;
     if (this.query.subject !== "markets") return false;
-    if (performance.now() - this.startTimeMs < marketsConfirmationTimeoutMs + 4 * session.scaleTimeout(0)) return false;
+    if (performance.now() - this.startTimeMs < fallbackDelayMs + 4 * session.scaleTimeout(0)) return false;
     return !this.hasHonestValidator(this.voters) || session.isStalled;
   }
 }

@@ -267,6 +267,11 @@ async function scanEpochs(observer: ObserverClient, options: StatementOptions): 
       unprovenScans.push(scan);
     }
   }
+  if (unprovenScans.length > 0 && unprovenHeight < summary.firstHeight) {
+    if ((entries.at(-1)?.height ?? 0n) < summary.firstHeight)
+      throw new Error(`it starts at height ${summary.firstHeight}, and cannot prove earlier ones: set trustsObserver`);
+    unprovenHeight = summary.firstHeight;
+  }
   for (const scan of unprovenScans) unprovenHeight = await scan.proveAbsence(unprovenHeight);
   return { height: summary.tip.header.height, timeMs: summary.tip.header.timeMs, entries };
 }

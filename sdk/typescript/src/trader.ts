@@ -157,7 +157,15 @@ export class Trader extends EventEmitter<TraderEvents> {
     });
     const { session, witnesses } = this.client;
     const offsets = new RequestOffsets();
-    this.readContext = { verifier, session, witnesses, offsets, lastConfirmers: undefined, lastReadHeight: 0n };
+    this.readContext = {
+      verifier,
+      session,
+      witnesses,
+      offsets,
+      lastConfirmers: undefined,
+      lastReadHeight: 0n,
+      getUpdateHeight: () => this.client.getUpdateHeight(),
+    };
   }
 
   /** Call it once. Resolves when the account is logged in. If it rejects, the trader is closed. */
@@ -302,7 +310,7 @@ export class Trader extends EventEmitter<TraderEvents> {
     return order;
   }
 
-  /** Never returns state from below a height that this trader has reported or was resumed from. */
+  /** Unless the chain is stalled, it returns no state from below a height that this trader has reported. */
   private async readSnapshot<T extends { height: bigint }>(query: ReadQuery<T>): Promise<T> {
     const stallDeadlineMs = performance.now() + Math.min(this.options.timeoutMs ?? Infinity, defaultTimeoutMs) / 2;
     const { session, tracker } = this.client;

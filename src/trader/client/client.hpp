@@ -63,6 +63,7 @@ class Client {
   // than an earlier read's, or than any AccountOptions::resume_after. A read fails after 5 s unless a reply is
   // arriving. Only the markets are taken from one validator, after 1 s, if the chain is stalled or too little stake
   // answers.
+  // In a stall the height can be below the client's, but not below the account's latest update.
   virtual void read_account(const protocol::AccountId& account,
                             std::function<void(Result<protocol::AccountSnapshot>)> on_read) = 0;
   // The same without AccountView::open_orders: use it for balances and positions.

@@ -21,6 +21,7 @@ struct Account {
   std::optional<protocol::Signature> login_signature;  // Of its delegation to Context::connection_key.
   bool is_renewing_login = false;    // Its validator has ended its login, and has not accepted a new one.
   uint64_t login_primary_count = 0;  // Session::primary_count_ when the primary answered its login; 0 after a logout.
+  protocol::Height update_height;    // Of its latest update that was delivered or missed, or that a login reply named.
 };
 
 struct Context {

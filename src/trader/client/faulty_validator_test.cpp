@@ -107,6 +107,23 @@ TEST_P(FaultyValidatorTest, DistantValidatorsThatAreNeverAtOneHeightTogetherConf
   for (int count = 0; count < 10; ++count) ASSERT_TRUE(read_account());
 }
 
+TEST_P(FaultyValidatorTest, AHaltWithOneValidatorAheadGivesTheEarlierStateUnlessTheAccountChanged) {
+  chain.is_halted = true;
+  chain.loop.filter_server_frame = [](uint16_t port, Bytes& frame) {
+    auto message = decode<protocol::ValidatorMessage>(frame).value();
+    auto* reply = std::get_if<AccountReply>(&message);
+    if (reply != nullptr && port != ScriptedChain::get_port(0)) --std::get<AccountSnapshot>(reply->result).height.value;
+    frame = encode(message);
+    return true;
+  };
+  chain.make_block();
+  chain.loop.run_for(3s);
+  EXPECT_EQ(read_account().value().height, chain.get_height() - 1);
+  make_update();
+  chain.loop.run_for(3s);
+  EXPECT_FALSE(read_account());
+}
+
 TEST_P(FaultyValidatorTest, AWithheldUpdateArrivesWithinFiveSecondsWhileAnotherThirdIsSilent) {
   chain.validators[0].is_denying_updates = true;
   intercept_messages<protocol::ProvenUpdates>(chain, 1, [](const auto& /*updates*/) { return false; });

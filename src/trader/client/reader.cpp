@@ -13,7 +13,7 @@ constexpr Duration retry_delay = 20ms;
 constexpr Duration hedge_delay = 100ms;
 constexpr size_t max_backoff_exponent = 3;
 constexpr int64_t handshake_round_trip_count = 4;
-constexpr Duration markets_confirmation_timeout = 1s;
+constexpr Duration fallback_delay = 1s;
 // A reply that was abandoned in transit has this long to start arriving from the next validator.
 constexpr Duration transfer_retry_timeout = 2s;
 // The rest wait in the client, so that the validator's own limit is not reached.
@@ -47,9 +47,22 @@ bool Reader::has_honest_validator(const Validators& validators) const {
 // A program needs the markets to send a cancel or to report a halt, also when too little stake is left to confirm them.
 bool Reader::accepts_primary_alone(const Read& read) const {
   const Instant now = context_.get_now();
-  const Duration timeout = markets_confirmation_timeout + 2 * handshake_round_trip_count * round_trip_;
+  const Duration timeout = fallback_delay + 2 * handshake_round_trip_count * round_trip_;
   if (read.account || now - read.start_time < timeout) return false;
   return !has_honest_validator(read.voters) || context_.head.is_stalled(now, context_.options.timeouts.stall);
+}
+
+// A halt can leave too little stake at the highest height. An earlier state then serves, if it has the latest update.
+protocol::Height Reader::get_min_height(const Read& read) const {
+  const Instant now = context_.get_now();
+  if (read.voters.empty() || now - read.start_time < fallback_delay ||
+      !context_.head.is_stalled(now, context_.options.timeouts.stall)) {
+    return read.min_height;
+  }
+  if (!read.account) return std::min(read.min_height, last_read_height_);
+  const Account& account = context_.accounts[*context_.find_account_index(*read.account)];
+  if (account.is_authorized != true || account.stream->has_gap()) return read.min_height;
+  return std::min(read.min_height, std::max({account.update_height, last_read_height_, context_.resumed_height}));
 }
 
 void Reader::poll(Duration reply_timeout) {
@@ -192,7 +205,7 @@ void Reader::add_reply(Link& link, uint64_t request_id, std::variant<Snapshot, p
     if (!error) return;
   } else {
     const protocol::Height height = std::get<Snapshot>(result).height;
-    if (height < read.min_height) return;
+    if (height < get_min_height(read)) return;
     if (request.mapped().round_number == read.round_number)
       read.samples.push_back({validator, request.mapped().offset, height});
   }

@@ -58,6 +58,7 @@ class Reader {
   void add(Read read);
   bool has_honest_validator(const Validators& validators) const;
   bool accepts_primary_alone(const Read& read) const;
+  protocol::Height get_min_height(const Read& read) const;
   bool has_round_ended(const Read& read) const;
   std::map<protocol::ValidatorIndex, Request> choose_requests(const Read& read, Duration reply_timeout);
   void start_round(Read& read, Duration reply_timeout);

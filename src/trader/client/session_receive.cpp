@@ -92,6 +92,8 @@ Result<> Session::handle(Link& link, const protocol::LoginReply& reply) {
     } else if (is_primary) {
       Account& account = context_.accounts[*index];
       account.is_renewing_login = false;
+      account.update_height =
+          std::max(account.update_height, std::min(result.update_height_bound, context_.head.get_height()));
       account.stream->set_suspected_gap(result.update_height_bound);
       if (account.stream->has_gap()) recovery_.fill_gap(*index);
       report_login(account, true);
@@ -206,6 +208,7 @@ Result<> Session::handle(Link& link, const protocol::UpdatesReply& reply) {
 
 void Session::deliver(AccountIndex account, const protocol::ResultHeader& header,
                       const protocol::AccountUpdate& update) {
+  context_.accounts[account].update_height = std::max(context_.accounts[account].update_height, update.height);
   context_.get_listener().on_update(header, update);
   report_outcomes(account, header, update);
 }
@@ -248,6 +251,7 @@ void Session::on_drop_decision(AccountIndex account, const DropDecision& decisio
 void Session::on_gap_unavailable(AccountIndex account) {
   Account& state = context_.accounts[account];
   state.stream->skip_gap(context_.head.get_height());
+  state.update_height = std::max(state.update_height, state.stream->get_delivered_height());
   context_.get_listener().on_updates_missed(state.id, state.stream->get_delivered_height());
   deliver_kept_updates(account);
   is_review_due_ = true;

@@ -55,8 +55,10 @@ class Updater {
       return make_error("it is at height {}, behind the saved statement at {}", tip.height, statement_.height);
     }
     if (summary_.first_epoch > start_epoch && summary_.first_height > statement_.height + 1) {
-      return make_error("it holds no epoch before {0}: use an observer with the whole chain, or start at epoch {0}",
-                        summary_.first_epoch);
+      return make_error(
+          "it holds no epoch before {0}: use an observer with the whole chain, or start at epoch {0}; an unproven "
+          "state file of a later height needs --trust-observer",
+          summary_.first_epoch);
     }
     TUVALO_TRY(chain_.verify_certificate(summary_.tip));
     statement_.is_proven_complete = false;
@@ -243,6 +245,15 @@ class Updater {
       const auto proofs = TUVALO_TRY(observer_.get_epoch_proofs(epoch, 1));
       if (!proofs.empty() && proofs.front().certificate.header.height < last->height)
         height = proofs.front().certificate.header.height + 1;
+    }
+    if (height < summary_.first_height) {
+      if (statement_.entries.empty() || statement_.entries.back().height < summary_.first_height) {
+        return make_error(
+            "it starts at height {}, so it cannot prove that no entry is missing from height {} on: use an observer "
+            "with the whole chain, or --trust-observer",
+            summary_.first_height, height);
+      }
+      height = summary_.first_height;
     }
     const protocol::ResultHeader& tip = summary_.tip.header;
     for (; epoch <= tip.epoch && height <= tip.height; ++epoch) height = TUVALO_TRY(prove_absence(epoch, height));

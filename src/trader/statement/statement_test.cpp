@@ -312,6 +312,22 @@ TEST_F(StatementTest, AnObserverFromACheckpointServesLaterEpochsOnly) {
   EXPECT_TRUE(std::ranges::equal(get_notes(statement), std::span(account.notes).subspan(6)));
 }
 
+TEST_F(StatementTest, AnObserverFromACheckpointProvesTheNewestEntriesOnlyIfItHoldsTheLast) {
+  for (const uint64_t start_height : {27, 32}) {
+    observer::TestObserver partial(chain.genesis, {connect_directly(*observer.api)},
+                                   {.start_height = protocol::Height(start_height)});
+    partial.poll_upstream();
+    api::ApiClient client = connect_directly(*partial.api);
+    Statement statement;
+    require_value(update(statement, {}, {.trusts_observer = true}));
+    const bool holds_last_entry = statement.entries.back().height.value >= start_height;
+    ASSERT_EQ(holds_last_entry, start_height == 27);
+    const Result<> updated = update_statement(statement, account.keys.viewer_key, client);
+    EXPECT_THAT(updated ? "proven" : updated.error().message, HasSubstr(holds_last_entry ? "proven" : "cannot prove"));
+    EXPECT_EQ(statement.has_newest_entries, holds_last_entry);
+  }
+}
+
 TEST(Format, WritesJsonCsvAndATable) {
   const api::MarketDirectory markets(protocol::Genesis{.markets = {{.name = "BTCUSDC"}}});
   using protocol::Money;
