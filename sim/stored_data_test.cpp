@@ -1,4 +1,6 @@
 // Directed scenarios on whole validators: what was stored survives damage, changes of the set and forks.
+#include <gtest/gtest-spi.h>
+
 #include "sim/cluster_testing.hpp"
 #include "sim/operators.hpp"
 #include "storage/damage_testing.hpp"
@@ -126,26 +128,58 @@ INSTANTIATE_TEST_SUITE_P(StoredData, DamagedFile,
                                          "results/certificates", "results/outputs", "results/updates", "results/epochs",
                                          "secrets", "snapshots"));
 
+class ForkedChain : public StoredData {
+ protected:
+  static constexpr Height copy_height{65};
+  std::unique_ptr<storage::MemoryFileSystem> old_disk;  // of validator 0 at that height
+
+  bool wait_for_height(HostId host, Height height) {
+    return wait_until([&] { return get_host(host).validator && get_status(host).finalized_height >= height; });
+  }
+
+  // Validator 0 is killed `branch_blocks` after `copy_height`. The others go on from their disks of that height.
+  void fork_chain(uint64_t branch_blocks, uint64_t epoch_blocks) {
+    cluster.emplace(ClusterOptions{.epoch_blocks = epoch_blocks, .snapshot_blocks = 200}).start_all();
+    ASSERT_TRUE(wait_for_height(0, copy_height));
+    std::map<HostId, std::unique_ptr<storage::MemoryFileSystem>> old_disks;
+    for (const HostId peer : {1, 2, 3}) old_disks[peer] = get_host(peer).disk->copy_disk();
+    old_disk = get_host(0).disk->copy_disk();
+    ASSERT_TRUE(wait_for_height(0, copy_height + branch_blocks));
+    cluster->kill(get_host(0));
+    for (auto& [peer, disk] : old_disks) cluster->replace_disk(get_host(peer), std::move(disk));
+    for (const HostId peer : {1, 2, 3}) cluster->start(get_host(peer));
+    ASSERT_TRUE(wait_for_height(1, copy_height + 30));
+  }
+
+  bool wait_for_evidence() {
+    return wait_until([&] { return get_host(0).disk->read_file("/data/fork-evidence").has_value(); });
+  }
+};
+
+TEST_F(ForkedChain, KnownIssueD9APowerLossHidesAForkOfOneBlock) {
+  bool has_evidence = true;
+  // In one chain, another write of the safety record might happen to include the block.
+  for (uint64_t epoch_blocks = 10'000; epoch_blocks < 10'004 && has_evidence; ++epoch_blocks) {
+    ASSERT_NO_FATAL_FAILURE(fork_chain(1, epoch_blocks));
+    ASSERT_THAT(cluster->checker.get_violation(), testing::HasSubstr("66"));
+    // The power loss takes the last certificate, which is not synced.
+    for (const storage::Path& path : old_disk->get_paths()) {
+      if (path.parent_path() != "/data/results/certificates") continue;
+      ASSERT_TRUE(get_host(0).disk->replace_file(path, old_disk->read_file(path).value()));
+    }
+    cluster->start(get_host(0));
+    has_evidence = wait_for_evidence();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_evidence) << "D9: the validator joined the other branch", "D9: ");
+}
+
 // The parameters are the length of the branch that validator 0 holds, the length of an epoch, and whether
 // the sync ports are blocked when it returns.
-class Fork : public StoredData, public testing::WithParamInterface<std::tuple<uint64_t, uint64_t, bool>> {};
+class Fork : public ForkedChain, public testing::WithParamInterface<std::tuple<uint64_t, uint64_t, bool>> {};
 
 TEST_P(Fork, StopsOnlyTheReturningValidator) {
   const auto [branch_blocks, epoch_blocks, is_sync_port_blocked] = GetParam();
-  cluster.emplace(ClusterOptions{.epoch_blocks = epoch_blocks, .snapshot_blocks = 200}).start_all();
-  const auto wait_for_height = [&](HostId host, Height height) {
-    return wait_until([&] { return get_host(host).validator && get_status(host).finalized_height >= height; });
-  };
-  const Height copy_height(65);
-  ASSERT_TRUE(wait_for_height(0, copy_height));
-  std::map<HostId, std::unique_ptr<storage::MemoryFileSystem>> old_disks;
-  for (const HostId peer : {1, 2, 3}) old_disks[peer] = get_host(peer).disk->copy_disk();
-  ASSERT_TRUE(wait_for_height(0, copy_height + branch_blocks));
-  cluster->kill(get_host(0));
-  for (auto& [peer, disk] : old_disks) cluster->replace_disk(get_host(peer), std::move(disk));
-  for (const HostId peer : {1, 2, 3}) cluster->start(get_host(peer));
-  ASSERT_TRUE(wait_for_height(1, copy_height + 30));
-
+  ASSERT_NO_FATAL_FAILURE(fork_chain(branch_blocks, epoch_blocks));
   const auto set_sync_ports_blocked = [&](bool is_blocked) {
     for (const Host& host : cluster->hosts) {
       cluster->fabric.edit_conditions(host.id).filter = [is_blocked](HostId, uint16_t server_port,
@@ -156,7 +190,7 @@ TEST_P(Fork, StopsOnlyTheReturningValidator) {
   };
   set_sync_ports_blocked(is_sync_port_blocked);
   cluster->start(get_host(0));
-  ASSERT_TRUE(wait_until([&] { return get_host(0).disk->read_file("/data/fork-evidence").has_value(); }));
+  ASSERT_TRUE(wait_for_evidence());
   set_sync_ports_blocked(false);
   run_for(2s);
   empty_disk(0);

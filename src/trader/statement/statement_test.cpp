@@ -278,10 +278,10 @@ TEST_F(StatementTest, SendsPrefixesOnlyAndNoticesAnInflatedOutputCount) {
 // The prefixes are random. The limit is exceeded by chance less than once in 10^9 runs.
 TEST_F(StatementTest, AnOutputCountInflatedSixteenfoldAlmostNeverPassesTheSample) {
   const auto inflate = make_filter<api::IndexSummary>("/v1/raw/index", [](auto& summary) {
-    for (auto& [epoch, count] : summary.output_counts) count *= 16;
+    std::ranges::max_element(summary.output_counts, {}, [](const auto& entry) { return entry.second; })->second *= 16;
   });
   size_t pass_count = 0;
-  for (size_t trial = 0; trial < 1'000; ++trial)
+  for (size_t trial = 0; trial < 2'000; ++trial)
     pass_count += get_error(inflate, {.bucket_size = 8}).find("outputs of epoch") == std::string::npos;
   EXPECT_LE(pass_count, 4);
 }

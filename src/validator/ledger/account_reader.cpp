@@ -58,11 +58,14 @@ void AccountReader::read_update_heights(std::vector<AccountId> accounts, Height 
   auto resume = [=, this, on_read = std::move(on_read)](const LatestHeights& latest) {
     auto run = [=, this](UpdateFinder* finder) {
       std::vector<std::optional<Height>> heights(accounts.size());
+      std::map<AccountId, size_t> first_indexes;  // so that repeating an account does not lengthen the turn
       for (size_t index = 0; latest && index < accounts.size(); ++index) {
         if ((*latest)[index] <= height) {
           heights[index] = (*latest)[index];
         } else if (finder != nullptr) {
-          heights[index] = finder->find_update_height(accounts[index], (*latest)[index], height);
+          const auto [first, is_new] = first_indexes.emplace(accounts[index], index);
+          heights[index] =
+              is_new ? finder->find_update_height(accounts[index], (*latest)[index], height) : heights[first->second];
         }
       }
       context_.runners.core.post([on_read, heights = std::move(heights)]() mutable { on_read(std::move(heights)); });

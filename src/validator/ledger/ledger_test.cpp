@@ -364,5 +364,15 @@ TEST_F(LedgerTest, FloodOfOneAccountsReadsDoesNotDelayAnother) {
   EXPECT_LT(cluster.get_now() - start_time, 20ms);
 }
 
+TEST_F(LedgerTest, RepeatedAccountIsSearchedOnce) {
+  cluster.run_to_height(300);
+  std::vector<std::optional<Height>> heights;
+  // A search for each copy would use up the turn's reads from the store.
+  validator.ledger->read_update_heights(std::vector(100, chain.get_account_id(0)), Height(20),
+                                        [&](auto result) { heights = std::move(result); });
+  ASSERT_TRUE(cluster.run_until([&] { return !heights.empty(); }));
+  EXPECT_EQ(heights, std::vector<std::optional<Height>>(100, Height(20)));
+}
+
 }  // namespace
 }  // namespace tuvalo::ledger
