@@ -17,11 +17,14 @@ constexpr Duration tolerance = 5ms;
 class PeerMeshTest : public testing::Test {
  protected:
   PeerMeshTest() {
-    std::vector<protocol::ValidatorInfo> validators;
     for (protocol::ValidatorIndex index = 0; index < host_count; ++index) {
       const net::Address address{fmt::format("host-{}", index), 1};
       const net::TlsIdentity identity{.public_key = {static_cast<uint8_t>(index)}};
-      validators.push_back({.index = index, .tls_key = identity.public_key, .addresses = {net::to_string(address)}});
+      const auto key = crypto::SigningKey::from_seed({static_cast<uint8_t>(index + 1)});
+      validators.push_back({.index = index,
+                            .consensus_key = key.get_public_key(),
+                            .tls_key = identity.public_key,
+                            .addresses = {net::to_string(address)}});
       Process& process = processes.emplace_back(scheduler, fabric, index, conditions);
       net::Loop& loop = process.create_loop("peer", net::Priority::latency_critical);
       transport::PeerMesh& mesh =
@@ -29,8 +32,11 @@ class PeerMeshTest : public testing::Test {
                               transport::MeshOptions{.listen_address = address,
                                                      .identity = identity,
                                                      .deferral_interval = deferral_interval,
-                                                     .silence_timeout = 6s},
-                              [this](protocol::ValidatorIndex, ByteView, transport::FrameCharge) { ++received_count; });
+                                                     .silence_timeout = 6s,
+                                                     .consensus_keys = {key}},
+                              [this](protocol::ValidatorIndex, ByteView frame, transport::FrameCharge) {
+                                if (frame.front() != transport::KeyProof::message_index) ++received_count;
+                              });
       const net::ListenOptions options{address, identity, [](const net::TlsPublicKey&) { return true; }};
       listeners.push_back(
           loop.get_network().listen(options, std::bind_front(&transport::PeerMesh::accept, &mesh)).value());
@@ -59,6 +65,7 @@ class PeerMeshTest : public testing::Test {
   std::deque<Process> processes;
   std::deque<transport::PeerMesh> meshes;
   std::vector<std::unique_ptr<net::Listener>> listeners;
+  std::vector<protocol::ValidatorInfo> validators;
   size_t received_count = 0;
   std::vector<Instant> send_times;
   std::vector<Instant> keepalive_times;
@@ -70,6 +77,18 @@ TEST_F(PeerMeshTest, SmallBacklogsLeaveTogetherAfterTheDeferralInterval) {
   EXPECT_TRUE(send_times.empty());
   scheduler.run_for(2 * tolerance);
   EXPECT_EQ(send_times.size(), host_count - 1);
+}
+
+TEST_F(PeerMeshTest, ARetiredTlsKeyConnectsOnlyWithTheConsensusKey) {
+  const transport::PeerPolicy policy{.retired_tls_keys = {{1, validators[1].tls_key}}};
+  validators[1].tls_key = {99};
+  const protocol::PublicKey consensus_key = std::exchange(validators[1].consensus_key, validators[2].consensus_key);
+  meshes.front().set_peers(validators, policy);
+  EXPECT_FALSE(scheduler.run_until([&] { return meshes.front().get_connected_count() != host_count - 2; }, 5s));
+  validators[1].consensus_key = consensus_key;
+  meshes.front().set_peers(validators, policy);
+  scheduler.run_for(5s);
+  EXPECT_EQ(meshes.front().get_connected_count(), host_count - 1);
 }
 
 TEST_F(PeerMeshTest, LargeBacklogsLeaveInTurnWithinTheDeferralInterval) {

@@ -120,6 +120,18 @@ test("a validator whose TLS key is retired says so in place of its old state", a
   await waitUntil("the retained key is deleted", () => !hasRetainedKeys(validators[3]));
 });
 
+test("a validator that has not switched to its new TLS key still counts toward the quorum", async (context) => {
+  const { devnet, validators } = await startDevnet(context, "--epoch-blocks", 50, "--stakes", "1,1,1,1");
+  const key = await requestKey(devnet, "tls", 3, validators[0]);
+  await waitUntil("the key is in force", async () => (await fetchOperator(validators[0], 3))?.tls_key === key);
+  for (const index of [2, 3]) await devnet.runCommand("down", "--validator", index);
+  const fetchHeight = async () => (await fetchJson(`${validators[0].http_url}/v1/status`)).finalized_height;
+  const height = await fetchHeight();
+  await devnet.runCommand("start", "--validator", 3);
+  await waitUntil("the chain advances", async () => (await fetchHeight()) > height + 10);
+  assert.equal((await fetch(`${validators[3].http_url}/v1/health`)).status, 503);
+});
+
 test("validators that overwrite consensus keys in force keep the chain live", async (context) => {
   const { devnet, validators } = await startDevnet(context);
   for (const validator of validators.slice(1)) {

@@ -64,8 +64,12 @@ void enact_proposals(StateData& state, PublicResult& result) {
   for (const Proposal& proposal : proposals) {
     if (const auto market = compute_market_parameters(state.exchange, proposal).value_or(std::nullopt))
       set_market(state.exchange, *market, result);
-    if (const auto parameters = compute_chain_parameters(state.parameters, proposal).value_or(std::nullopt))
+    if (const auto parameters = compute_chain_parameters(state.parameters, proposal).value_or(std::nullopt)) {
+      const uint64_t window_blocks = state.parameters.evidence_window_blocks;
+      if (state.committee->get_version() >= 3 && parameters->evidence_window_blocks > window_blocks)
+        state.operators.staking.delay_releases(parameters->evidence_window_blocks - window_blocks);
       result.parameters = state.parameters = *parameters;
+    }
     if (const auto* upgrade = std::get_if<UpgradeProtocol>(&proposal))
       state.operators.upgrades.approve_version(upgrade->version);
   }

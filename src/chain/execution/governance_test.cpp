@@ -22,6 +22,15 @@ class GovernanceTest : public StakingTest {
     chain.run_blocks(block_count);
     return chain.state.get_markets().at(0).status.state;
   }
+  // Validator 1 offends and unbonds, `proposal` passes, and the evidence comes once the stake is released.
+  std::string run_evidence_after_release(const Proposal& proposal) {
+    const auto evidence = make_double_signature(1);
+    EXPECT_EQ(run_request(1, Unbond{to_stake(4'000)}), "ok");
+    chain.run_to_next_epoch();
+    pass_proposal(proposal);
+    while (get_operator(1).balance == Stake()) chain.run_block();
+    return run_evidence(evidence);
+  }
   // Three of five validators vote to pause, and a fourth leaves.
   MarketState get_state_after_a_departure() {
     for (const int voter : {0, 1, 2})
@@ -210,6 +219,19 @@ TEST_F(GovernanceTest, VotesThatBecomeAQuorumAtABoundaryPass) {
 
 TEST_F(Version2GovernanceTest, VotesThatBecomeAQuorumAtABoundaryStayOpen) {
   EXPECT_EQ(get_state_after_a_departure(), MarketState::trading);
+}
+
+TEST_F(GovernanceTest, UnbondingOutlastsARaisedEvidenceWindow) {
+  EXPECT_THAT(
+      run_evidence_after_release(ChangeParameters{{{"evidence_window_blocks", 500}, {"unbonding_blocks", 501}}}),
+      HasSubstr("expired"));
+}
+
+TEST_F(Version2GovernanceTest, StakeIsReleasedWithinARaisedEvidenceWindow) {
+  ChainParameters parameters = get_view().parameters;
+  parameters.evidence_window_blocks = 500;
+  parameters.unbonding_blocks = 501;
+  EXPECT_EQ(run_evidence_after_release(parameters), "ok");
 }
 
 TEST_F(Version2GovernanceTest, OpenAndScheduledProposalsSurviveTheUpgrade) {

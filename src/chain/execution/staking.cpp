@@ -336,6 +336,14 @@ Stake Staking::pay_fees(Stake fees, uint64_t block_count, StakingContext& contex
   return paid;
 }
 
+void Staking::delay_releases(uint64_t block_count) {
+  for (auto& [id, entry] : operators_) {
+    for (UnbondingEntry& unbonding : entry.unbonding) {
+      if (unbonding.release_height) unbonding.release_height = *unbonding.release_height + block_count;
+    }
+  }
+}
+
 void Staking::start_epoch(const Committee& previous, StakingContext& context) {
   for (auto& [id, entry] : operators_) {
     entry.present_block_count = 0;

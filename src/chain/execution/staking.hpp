@@ -62,6 +62,8 @@ class Staking {
   // Shares `fees` among the context's committee by stake and presence in its `block_count` blocks. Returns the amount
   // paid, which rounding may leave short of `fees`.
   protocol::Stake pay_fees(protocol::Stake fees, uint64_t block_count, StakingContext& context);
+  // Lengthens every unbonding period that has started.
+  void delay_releases(uint64_t block_count);
   // Starts and ends unbonding periods. The context's committee is the new one.
   void start_epoch(const protocol::Committee& previous, StakingContext& context);
 

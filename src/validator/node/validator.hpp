@@ -15,7 +15,7 @@
 namespace tuvalo::node {
 
 inline constexpr std::string_view retired_tls_key_message =
-    "the new TLS key of this validator is in force, and peers refuse the old one: replace tls.key and restart";
+    "the new TLS key of this validator is in force, and traders refuse the old one: replace tls.key and restart";
 
 struct ValidatorStatus {
   protocol::ChainState state = protocol::ChainState::catching_up;

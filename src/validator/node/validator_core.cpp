@@ -104,9 +104,12 @@ void ValidatorCore::update_status() {
   status.history = ledger.history;
   const protocol::ValidatorInfo* member = find_own_member();
   status.is_member = member != nullptr;
-  status.is_tls_key_retired =
-      status.is_member && member->tls_key != config_.tls_identity.public_key &&
-      (status_.is_tls_key_retired || peer_policy_.requested_tls_keys.contains(config_.tls_identity.public_key));
+  if (status.is_member && member->tls_key != config_.tls_identity.public_key) {
+    const auto retired = peer_policy_.retired_tls_keys.find(member->index);
+    status.is_tls_key_retired = retired != peer_policy_.retired_tls_keys.end() &&
+                                retired->second == config_.tls_identity.public_key &&
+                                retired->second != peer_policy_.get_requested_key(*member, {});
+  }
   if (status.is_tls_key_retired && !status_.is_tls_key_retired) spdlog::error(retired_tls_key_message);
   status.is_age_estimated = age.is_estimated;
   status.is_quorum_reachable = connectivity == health::Connectivity::quorum;
@@ -233,6 +236,7 @@ void ValidatorCore::announce_epochs() {
 }
 
 void ValidatorCore::on_committee(const protocol::CommitteePtr& committee, const protocol::EpochProof& proof) {
+  peer_policy_.add_retired_keys(*committees_.back(), *committee);
   committees_.push_back(committee);
   epoch_proofs_.push_back(proof);
   keys_->on_committee(committee);

@@ -44,7 +44,7 @@ net::HttpResponse ValidatorHttp::make_status_response(bool is_health_check) cons
   const ValidatorStatus status = validator_.get_status();
   const bool is_healthy = status.state == protocol::ChainState::live && status.is_voting &&
                           status.is_clock_synchronized() && !status.history.is_backfilling &&
-                          !status.is_deposit_queue_lost;
+                          !status.is_deposit_queue_lost && !status.is_tls_key_retired;
   return api_.make_json_response({{"state", get_name(status.state)},
                                   {"epoch", status.epoch.value},
                                   {"release", protocol::get_release()},

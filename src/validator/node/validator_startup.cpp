@@ -151,6 +151,8 @@ Result<> ValidatorCore::start() {
   ledger::RecoveredLedger recovered = TUVALO_TRY(open_ledger());
   ledger_ = std::move(recovered.ledger);
   committees_ = std::move(recovered.committees);
+  for (size_t epoch = 1; epoch < committees_.size(); ++epoch)
+    peer_policy_.add_retired_keys(*committees_[epoch - 1], *committees_[epoch]);
   epoch_proofs_ = std::move(recovered.epoch_proofs);
   const protocol::Block& block = *recovered.finalized_block;
   committee_ = committees_.at(block.epoch.value + (block.payload.next_epoch ? 1 : 0));

@@ -23,6 +23,14 @@ constexpr Duration dial_timeout = 10s;
 
 }  // namespace
 
+void PeerPolicy::add_retired_keys(const protocol::Committee& previous, const protocol::Committee& next) {
+  for (const protocol::ValidatorInfo& validator : previous.get_validators()) {
+    const protocol::ValidatorInfo* successor = next.find_validator(validator.index);
+    if (successor != nullptr && successor->tls_key != validator.tls_key)
+      retired_tls_keys[validator.index] = validator.tls_key;
+  }
+}
+
 net::TlsPublicKey PeerPolicy::get_requested_key(const protocol::ValidatorInfo& validator,
                                                 std::span<const protocol::ValidatorInfo> validators) const {
   const auto found = requested_tls_keys.find(validator.tls_key);
@@ -43,10 +51,18 @@ PeerMesh::PeerMesh(net::Loop& loop, const Clock& clock, MeshOptions options, Fra
 }
 
 void PeerMesh::accept(const net::ConnectionPtr& connection) {
-  Peer* peer = find_peer(*connection->get_peer_key());
-  if (peer == nullptr) return;
-  start_reading(*peer, connection);
-  peer->candidate = connection;
+  if (Peer* peer = find_peer(*connection->get_peer_key())) {
+    start_reading(*peer, connection);
+    peer->candidate = connection;
+    return;
+  }
+  for (auto& [index, peer] : peers_) {
+    if (!peer.is_member || peer.retired_key != connection->get_peer_key()) continue;
+    start_reading(peer, connection);
+    peer.unproven = connection;
+    peer.unproven_greeting.clear();
+    return;
+  }
 }
 
 void PeerMesh::set_peers(const std::vector<protocol::ValidatorInfo>& validators, const PeerPolicy& policy) {
@@ -54,13 +70,19 @@ void PeerMesh::set_peers(const std::vector<protocol::ValidatorInfo>& validators,
   for (auto& [index, peer] : peers_) peer.is_member = false;
   for (const protocol::ValidatorInfo& validator : validators) {
     const net::TlsPublicKey requested_key = policy.get_requested_key(validator, validators);
+    const auto retired = policy.retired_tls_keys.find(validator.index);
+    const auto retired_key = retired != policy.retired_tls_keys.end() ? std::optional(retired->second) : std::nullopt;
     if (validator.tls_key == options_.identity.public_key || requested_key == options_.identity.public_key) continue;
+    if (retired_key == options_.identity.public_key &&
+        std::ranges::count(options_.consensus_keys, validator.consensus_key, &crypto::SigningKey::get_public_key) > 0)
+      continue;
     const auto [entry, is_new] = peers_.try_emplace(validator.index);
     Peer& peer = entry->second;
     peer.index = validator.index;
     peer.is_member = true;
     peer.key = validator.tls_key;
     peer.requested_key = requested_key;
+    peer.retired_key = retired_key;
     peer.consensus_key = validator.consensus_key;
     peer.address = net::parse_address(validator.addresses.*options_.address_field);
     // Whichever end starts later finds the other listening.
@@ -68,15 +90,20 @@ void PeerMesh::set_peers(const std::vector<protocol::ValidatorInfo>& validators,
   }
   for (auto& [index, peer] : peers_) {
     if (peer.candidate && !peer.accepts_key(peer.candidate->get_peer_key())) peer.candidate = nullptr;
-    if (peer.connection && !peer.accepts_key(peer.connection->get_peer_key())) set_connection(peer, nullptr);
+    if (!peer.is_member) peer.unproven = nullptr;
+    if (!peer.connection || peer.accepts_key(peer.connection->get_peer_key())) continue;
+    if (!peer.is_member || peer.connection->get_peer_key() != peer.retired_key || !check_key_proof(peer))
+      set_connection(peer, nullptr);
   }
 }
 
 bool PeerMesh::is_authorized(protocol::ValidatorIndex recipient) {
   if (!requires_key_proof_) return true;
   const auto found = peers_.find(recipient);
-  if (found == peers_.end() || !found->second.connection) return false;
-  Peer& peer = found->second;
+  return found != peers_.end() && found->second.connection && check_key_proof(found->second);
+}
+
+bool PeerMesh::check_key_proof(Peer& peer) {
   if (peer.proven_key != peer.consensus_key &&
       verify_key_proof(peer.key_proof, peer.consensus_key, peer.connection->get_channel_binding())) {
     peer.proven_key = peer.consensus_key;
@@ -145,7 +172,22 @@ void PeerMesh::on_greeting(Peer& peer, ByteView frame) {
   peer.silence = {};
 }
 
+// A thief of the retired key must not even displace the peer's connection.
+void PeerMesh::on_unproven_frame(Peer& peer, ByteView frame) {
+  if (peer.unproven_greeting.empty()) return peer.unproven_greeting.assign(frame.begin(), frame.end());
+  const net::ConnectionPtr connection = std::exchange(peer.unproven, nullptr);
+  const Bytes greeting = std::exchange(peer.unproven_greeting, {});
+  if (frame.empty() || frame.front() != KeyProof::message_index) return;
+  const auto proof = decode<KeyProof>(frame.subspan(1));
+  if (!proof || !verify_key_proof(*proof, peer.consensus_key, connection->get_channel_binding())) return;
+  set_connection(peer, connection);
+  peer.key_proof = *proof;
+  send_greeting(peer);
+  on_greeting(peer, greeting);
+}
+
 void PeerMesh::on_frame(Peer& peer, const net::Connection* connection, ByteView frame) {
+  if (peer.unproven.get() == connection) return on_unproven_frame(peer, frame);
   received_byte_count_.fetch_add(frame.size(), std::memory_order_relaxed);
   if (peer.candidate.get() == connection) {
     net::ConnectionPtr candidate = std::move(peer.candidate);

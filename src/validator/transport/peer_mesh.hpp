@@ -36,9 +36,13 @@ struct PeerPolicy {
   // From a TLS key in force to the one that its operator has asked for. A peer may use either, so the time at which it
   // switches cannot cost the quorum.
   std::map<net::TlsPublicKey, net::TlsPublicKey> requested_tls_keys;
+  // Each validator's TLS key before its last rotation. It may still dial with that key if it sends a valid KeyProof, so
+  // a late switch cannot cost the quorum either.
+  std::map<protocol::ValidatorIndex, net::TlsPublicKey> retired_tls_keys;
   // Whether private frames go only to a peer with a valid KeyProof.
   bool requires_key_proof = false;
 
+  void add_retired_keys(const protocol::Committee& previous, const protocol::Committee& next);
   // The key in force if no other is requested, or if one of `validators` has that one.
   net::TlsPublicKey get_requested_key(const protocol::ValidatorInfo& validator,
                                       std::span<const protocol::ValidatorInfo> validators) const;
@@ -98,12 +102,15 @@ class PeerMesh {
     bool is_member = false;
     net::TlsPublicKey key{};
     net::TlsPublicKey requested_key{};
+    std::optional<net::TlsPublicKey> retired_key;
     protocol::PublicKey consensus_key{};
     KeyProof key_proof;                             // of `connection`
     std::optional<protocol::PublicKey> proven_key;  // that `key_proof` was verified with
     Result<net::Address> address;
     net::ConnectionPtr connection;
     net::ConnectionPtr candidate;  // accepted, but its dialler has not yet chosen it
+    net::ConnectionPtr unproven;   // accepted under `retired_key`, and ignored until its KeyProof
+    Bytes unproven_greeting;
     Backlog backlog;
     Instant dial_time = Instant::min();  // the latest start of a successful attempt
     Duration dial_duration{};            // of that attempt: two round trips
@@ -121,6 +128,8 @@ class PeerMesh {
   };
 
   Peer* find_peer(const net::TlsPublicKey& key);
+  static bool check_key_proof(Peer& peer);
+  void on_unproven_frame(Peer& peer, ByteView frame);
   void dial(Peer& peer);
   void dial_key(Peer& peer, const net::TlsPublicKey& key);
   void start_reading(Peer& peer, const net::ConnectionPtr& connection, bool has_current_identity = true);

@@ -60,6 +60,7 @@ void PeerTransport::set_peers(const std::vector<protocol::ValidatorInfo>& valida
       peer_indexes_.emplace(validator.tls_key, validator.index);
       peer_indexes_.emplace(policy.get_requested_key(validator, validators), validator.index);
     }
+    for (const auto& [index, key] : policy.retired_tls_keys) peer_indexes_.emplace(key, index);
   });
 }
 
