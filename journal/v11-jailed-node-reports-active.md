@@ -27,3 +27,8 @@ Both of the testers' scripts pass.
 ## Cost
 
 `stake unjail` needs another validator's URL. A node outside the set has no lane, so it could never send the request.
+
+## A regression
+
+Once version 3 waited for each peer's fork check without a timeout, a jailed node never learned of its jailing: it sent the check on the live
+mesh, which peers refuse. A node that reaches no quorum sends it on the sync mesh too. The same test showed it, in 5 of 5 runs.

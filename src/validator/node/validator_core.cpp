@@ -263,6 +263,9 @@ void ValidatorCore::submit_evidence(const protocol::Evidence& evidence) {
 void ValidatorCore::send_message(protocol::ValidatorIndex peer, catch_up::Message message) {
   if (former_members_.contains(peer)) return bulk_transport_->send({peer}, remove_offers(std::move(message)));
   if (is_former_member_) return bulk_transport_->send({peer}, std::move(message));
+  // It may be jailed, which it learns only from a peer that has answered.
+  if (!status_.is_quorum_reachable && std::holds_alternative<catch_up::ForkCheckRequest>(message))
+    bulk_transport_->send({peer}, message);
   const bool is_deferrable = catch_up::is_deferrable(message);
   get_transport(message).send({peer}, std::move(message), is_deferrable);
 }
