@@ -18,7 +18,7 @@ A result commits to its block's updates, but to no account state, and nothing ma
 Both SDKs accept a read once more than a third of stake has sent the same bytes, height included. Validators serve only
 their newest state, so the requests of a round leave together. After a disagreement the client asks more validators,
 and delays the requests to those that were behind. It keeps those offsets, and the validators that agreed, for the next
-read. Markets are confirmed too, since their units scale every size. Only they fall back to one validator when too little
+read. The markets' units are confirmed too, since they scale every size ([C39](c39-markets-polling-fills-link.md)). Only they fall back to one validator when too little
 stake answers, so that a cancel can still be sent.
 
 Every 2 s the client gathers drop statements for each account, which name its latest update. It asks at the highest height

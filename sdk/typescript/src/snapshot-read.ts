@@ -7,6 +7,7 @@ import type { ChainVerifier } from "./chain-verifier.js";
 import { encode } from "./codec.js";
 import type { Codec } from "./codec.js";
 import type { HeightSample, RequestOffsets } from "./request-offsets.js";
+import type { Genesis } from "./schema/chain.js";
 import type { Session } from "./session.js";
 import type { ValidatorLink } from "./validator-link.js";
 import type { WitnessLinks } from "./witness-links.js";
@@ -24,6 +25,8 @@ export type ReadAnswer<T> = { snapshot: T } | { reason: string };
 export interface ReadQuery<T> {
   readonly subject: "account" | "markets";
   readonly codec: Codec<T>;
+  /** For the markets: one answer suffices if this equals `ReadContext.confirmedUnits`. */
+  formatUnits?(snapshot: T): string;
   sendRequest(link: ValidatorLink, timeoutMs: number): Promise<{ result: ReadAnswer<T> }>;
 }
 
@@ -36,8 +39,16 @@ export interface ReadContext {
   /** They are asked first, so a faulty or silent validator delays only one read. */
   lastConfirmers: ReadonlySet<number> | undefined;
   lastReadHeight: bigint;
+  /** Undefined while they are those of the genesis. */
+  confirmedUnits?: string;
   /** The height of the account's latest known update, or `resumeAfter` if that is higher. */
   getUpdateHeight(): bigint;
+}
+
+/** What turns ticks and lots into prices and sizes. */
+export function formatMarketUnits(markets: Genesis["markets"]): string {
+  const units = markets.map(({ name, tick, lot, tickLotValue }) => [name, tick, lot, tickLotValue]);
+  return JSON.stringify(units, (_, value: unknown) => (typeof value === "bigint" ? String(value) : value));
 }
 
 export class SnapshotRead<T extends { height: bigint }> {
@@ -96,6 +107,16 @@ export class SnapshotRead<T extends { height: bigint }> {
    */
   private chooseTargets() {
     const { session, witnesses, offsets, lastConfirmers } = this.context;
+    // Programs poll the markets for prices, and confirming each reply would multiply that traffic.
+    if (
+      this.query.subject === "markets" &&
+      this.voters.size === 0 &&
+      performance.now() - this.startTimeMs < fallbackDelayMs
+    ) {
+      const { link, validator } = session;
+      if (link === undefined || validator === undefined || this.askedValidators.has(validator.index)) return [];
+      return [{ validator: validator.index, link, offsetMs: 0 }];
+    }
     const awaitsHandshakes = performance.now() - this.startTimeMs < 2 * session.scaleTimeout(hedgeDelayMs);
     let extraCount = 2 ** (this.roundCount + 1) - 2;
     const targets = [];
@@ -144,11 +165,17 @@ export class SnapshotRead<T extends { height: bigint }> {
     this.voters.add(validator);
     const confirmers = (this.votersByAnswer.get(answerKey) ?? new Set<number>()).add(validator);
     this.votersByAnswer.set(answerKey, confirmers);
+    const units = "snapshot" in answer ? this.query.formatUnits?.(answer.snapshot) : undefined;
+    context.confirmedUnits ??= formatMarketUnits(context.verifier.genesis.markets);
     if (this.hasHonestValidator(confirmers)) {
+      if (units !== undefined) context.confirmedUnits = units;
       context.lastConfirmers = confirmers;
       if ("snapshot" in answer && answer.snapshot.height > context.lastReadHeight)
         context.lastReadHeight = answer.snapshot.height;
-    } else if (validator !== context.session.validator?.index || !this.acceptsPrimaryAlone()) {
+    } else if (
+      units !== context.confirmedUnits &&
+      (validator !== context.session.validator?.index || !this.acceptsPrimaryAlone())
+    ) {
       return;
     }
     this.answer = answer;

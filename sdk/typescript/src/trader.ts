@@ -21,7 +21,7 @@ import { AccountSnapshot, ActionBody, MarketsSnapshot } from "./schema/trading.j
 import type { AccountOperation, AccountUpdate, PlaceOrder, TradingAction } from "./schema/trading.js";
 import { SigningPool } from "./signing-pool.js";
 import type { QueuedOrder } from "./signing-queue.js";
-import { SnapshotRead } from "./snapshot-read.js";
+import { formatMarketUnits, SnapshotRead } from "./snapshot-read.js";
 import type { ReadContext, ReadQuery } from "./snapshot-read.js";
 import { openTlsTransport, parseAddress } from "./transport.js";
 import type { OpenTransport } from "./transport.js";
@@ -118,6 +118,7 @@ export class Trader extends EventEmitter<TraderEvents> {
   private readonly pool: SigningPool;
   private readonly client: AccountClient;
   private readonly readContext: ReadContext;
+  private lastMarketsHeight = 0n;
   private closeReason: string | undefined;
   private lastFailure = "no validator has answered";
   private reportedState: TraderStatus["state"] = "connecting";
@@ -262,14 +263,12 @@ export class Trader extends EventEmitter<TraderEvents> {
     return this.requestAccount("accountSummaryRequest");
   }
 
-  /**
-   * Like `readAccount`, except that one validator's answer is taken after 1 s if the chain is stalled or too little
-   * stake answers. A market's id is its index.
-   */
+  /** Names and units are confirmed while enough stake answers. The rest is one validator's word. An id is an index. */
   readMarkets(): Promise<MarketsSnapshot> {
     return this.readSnapshot({
       subject: "markets",
       codec: MarketsSnapshot,
+      formatUnits: ({ markets }) => formatMarketUnits(markets.map(({ parameters }) => parameters)),
       sendRequest: (link, timeoutMs) =>
         link.requestReply({ kind: "marketsRequest", requestId: link.allocateRequestId() }, "marketsReply", timeoutMs),
     });
@@ -319,7 +318,12 @@ export class Trader extends EventEmitter<TraderEvents> {
       // In a halt, too few validators may be left to show it.
       if (!session.isSynchronized && !(link.isStalled && performance.now() > stallDeadlineMs))
         await this.retryWithNewStatus(link, "the validator has shown no new block");
-      const minHeight = getMaxHeight(session.head.height, tracker.deliveredHeight, this.readContext.lastReadHeight);
+      const minHeight = getMaxHeight(
+        session.head.height,
+        tracker.deliveredHeight,
+        this.readContext.lastReadHeight,
+        query.subject === "markets" ? this.lastMarketsHeight : 0n,
+      );
       read ??= new SnapshotRead(this.readContext, query, minHeight);
       const answer = await read.runRound();
       if (answer !== undefined) return answer;
@@ -328,6 +332,9 @@ export class Trader extends EventEmitter<TraderEvents> {
     };
     const result = await this.useLink(`reading the ${query.subject}`, runRound, () => read?.transferMs ?? 0);
     if ("reason" in result) throw new Error(`cannot read the ${query.subject}: ${result.reason}`);
+    // An implausible height must not block later reads.
+    if (query.subject === "markets" && result.snapshot.height <= session.head.height + BigInt(maxExpiryBlocks))
+      this.lastMarketsHeight = getMaxHeight(this.lastMarketsHeight, result.snapshot.height);
     return result.snapshot;
   }
 

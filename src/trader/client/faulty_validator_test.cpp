@@ -1,4 +1,6 @@
 // The client's own validator, number 0, lies about the account or withholds its updates.
+#include <gtest/gtest-spi.h>
+
 #include "client/client_testing.hpp"
 
 namespace tuvalo::client {
@@ -78,10 +80,31 @@ TEST_P(FaultyValidatorTest, OnlyMoreThanAThirdOfStakeCanCallTheAccountUnknown) {
 
 TEST_P(FaultyValidatorTest, AForgedMarketIsOutvoted) {
   intercept_messages<protocol::MarketsReply>(chain, max_faulty_count, [](protocol::MarketsReply& reply) {
-    std::get<protocol::MarketsSnapshot>(reply.result).markets.clear();
+    std::get<protocol::MarketsSnapshot>(reply.result).markets.at(0).parameters.name = "FORGED";
     return true;
   });
-  EXPECT_EQ(read_markets().value().markets.size(), 1);
+  EXPECT_EQ(read_markets().value().markets.at(0).parameters.name, "BTCUSDC");
+}
+
+TEST_P(FaultyValidatorTest, MarketsWithConfirmedUnitsAreReadFromOneValidator) {
+  ASSERT_TRUE(read_markets());
+  chain.loop.run_for(500ms);
+  size_t reply_count = 0;
+  intercept_messages<protocol::MarketsReply>(chain, GetParam(),
+                                             [&](const auto& /*reply*/) { return ++reply_count > 0; });
+  ASSERT_TRUE(read_markets());
+  chain.loop.run_for(500ms);
+  EXPECT_EQ(reply_count, 1);
+}
+
+TEST_P(FaultyValidatorTest, KnownIssueC39AForgedPriceIsReturned) {
+  ASSERT_TRUE(read_markets());
+  intercept_messages<protocol::MarketsReply>(chain, 1, [](protocol::MarketsReply& reply) {
+    std::get<protocol::MarketsSnapshot>(reply.result).markets.at(0).status.oracle_price = protocol::Price(9);
+    return true;
+  });
+  const protocol::Price price = read_markets().value().markets.at(0).status.oracle_price;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(price, protocol::Price(0)) << "C39: the price is one validator's word", "C39: ");
 }
 
 TEST_P(FaultyValidatorTest, OneValidatorAloneGivesTheMarketsButNotTheAccount) {

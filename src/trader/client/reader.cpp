@@ -19,6 +19,19 @@ constexpr Duration transfer_retry_timeout = 2s;
 // The rest wait in the client, so that the validator's own limit is not reached.
 constexpr size_t max_outstanding_count = 32;
 
+namespace {
+
+// What turns ticks and lots into prices and sizes.
+Bytes encode_units(const auto& markets) {
+  Bytes encoding;
+  Encoder encoder(encoding);
+  for (const protocol::MarketParameters& market : markets)
+    encoder.write(market.name, market.tick, market.lot, market.tick_lot_value);
+  return encoding;
+}
+
+}  // namespace
+
 void Reader::read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
                           Handler<protocol::AccountSnapshot> on_read) {
   add({account, std::move(on_read), detail});
@@ -28,6 +41,7 @@ void Reader::read_markets(Handler<protocol::MarketsSnapshot> on_read) { add({std
 
 void Reader::add(Read read) {
   read.min_height = std::max(context_.get_known_height(), last_read_height_);
+  if (!read.account) read.min_height = std::max(read.min_height, last_markets_height_);
   read.start_time = context_.get_now();
   read.deadline = read.start_time + read_timeout;
   reads_.emplace(++last_request_id_, std::move(read));
@@ -50,6 +64,18 @@ bool Reader::accepts_primary_alone(const Read& read) const {
   const Duration timeout = fallback_delay + 2 * handshake_round_trip_count * round_trip_;
   if (read.account || now - read.start_time < timeout) return false;
   return !has_honest_validator(read.voters) || context_.head.is_stalled(now, context_.options.timeouts.stall);
+}
+
+// Programs poll the markets for prices, and confirming each reply would multiply that traffic.
+bool Reader::accept_markets(const protocol::MarketsSnapshot& snapshot, bool is_confirmed) {
+  Bytes units = encode_units(snapshot.markets | std::views::transform(&protocol::MarketView::parameters));
+  if (!confirmed_units_) confirmed_units_ = encode_units(context_.get_verifier().get_genesis()->markets);
+  if (!is_confirmed && units != *confirmed_units_) return false;
+  confirmed_units_ = std::move(units);
+  // An implausible height must not block later reads.
+  if (snapshot.height <= context_.head.get_height() + protocol::max_expiry_blocks)
+    last_markets_height_ = std::max(last_markets_height_, snapshot.height);
+  return true;
 }
 
 // A halt can leave too little stake at the highest height. An earlier state then serves, if it has the latest update.
@@ -112,6 +138,11 @@ bool Reader::has_round_ended(const Read& read) const {
 // The first round asks as little stake as can confirm, and later ones 2, 6, 14, ... more validators. Returns no request
 // while too few links are ready, because replies agree only if they are asked for together.
 std::map<ValidatorIndex, Reader::Request> Reader::choose_requests(const Read& read, Duration reply_timeout) {
+  if (!read.account && read.voters.empty() && context_.get_now() - read.start_time < fallback_delay) {
+    Link& primary = *connector_.get_primary();
+    if (read.requests.contains(*primary.get_validator())) return {};
+    return {{*primary.get_validator(), Request{primary.weak_from_this(), {}, read.round_number + 1}}};
+  }
   std::vector<protocol::ValidatorInfo> targets = links_.get_targets();
   std::ranges::stable_partition(targets, [&](const auto& target) { return last_confirmers_.contains(target.index); });
   const bool awaits_handshakes =
@@ -212,12 +243,17 @@ void Reader::add_reply(Link& link, uint64_t request_id, std::variant<Snapshot, p
   read.voters.insert(validator);
   Validators& confirmers = read.votes[crypto::hash_encoded("tuvalo/read-answer", result)];
   confirmers.insert(validator);
-  if (!has_honest_validator(confirmers) && (&link != connector_.get_primary() || !accepts_primary_alone(read))) return;
+  const bool is_confirmed = has_honest_validator(confirmers);
+  bool is_accepted = is_confirmed;
+  if constexpr (std::is_same_v<Snapshot, protocol::MarketsSnapshot>) {
+    is_accepted = accept_markets(std::get<Snapshot>(result), is_confirmed) ||
+                  (&link == connector_.get_primary() && accepts_primary_alone(read));
+  }
+  if (!is_accepted) return;
 
-  last_confirmers_ = confirmers;
+  if (is_confirmed) last_confirmers_ = confirmers;
   if (error) return fail(request_id, *error);
-  if (has_honest_validator(confirmers))
-    last_read_height_ = std::max(last_read_height_, std::get<Snapshot>(result).height);
+  if (is_confirmed) last_read_height_ = std::max(last_read_height_, std::get<Snapshot>(result).height);
   const auto node = reads_.extract(found);
   std::get<Handler<Snapshot>>(node.mapped().on_read)(std::move(std::get<Snapshot>(result)));
 }

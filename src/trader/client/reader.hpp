@@ -1,6 +1,7 @@
 // A client's reads of an account or of the markets. No proof covers a reply, so a read asks several validators, in
 // rounds, until more than a third of stake has given the same answer at the same height. That height is not below what
-// the client has already seen, read or been resumed from. See journal/k13-unproven-reads.md.
+// the client has already seen, read or been resumed from. Markets whose units are known need only one answer. See
+// journal/k13-unproven-reads.md.
 #pragma once
 
 #include "client/request_offsets.hpp"
@@ -59,6 +60,7 @@ class Reader {
   bool has_honest_validator(const Validators& validators) const;
   bool accepts_primary_alone(const Read& read) const;
   protocol::Height get_min_height(const Read& read) const;
+  bool accept_markets(const protocol::MarketsSnapshot& snapshot, bool is_confirmed);
   bool has_round_ended(const Read& read) const;
   std::map<protocol::ValidatorIndex, Request> choose_requests(const Read& read, Duration reply_timeout);
   void start_round(Read& read, Duration reply_timeout);
@@ -78,7 +80,9 @@ class Reader {
   std::map<uint64_t, Read> reads_;
   uint64_t last_request_id_ = 0;
   protocol::Height last_read_height_;
-  Duration round_trip_{};  // To the latest primary.
+  protocol::Height last_markets_height_;
+  std::optional<Bytes> confirmed_units_;  // At first those of the genesis.
+  Duration round_trip_{};                 // To the latest primary.
   Instant next_poll_time_;
   Instant quota_refusal_time_ = Instant::min();
 };

@@ -1,0 +1,15 @@
+# C39: an idle gateway filled a 2 Mbit/s link with reads of the markets
+
+**Found by** an independent tester (a model).
+
+**How it showed.** With 21 validators and 120 markets it downloaded 552 kB/s instead of 47, and orders on a slow link got -1007.
+
+**Cause.** A regression of [K13](k13-unproven-reads.md), which confirmed each of the gateway's two reads a second with 8 to 21 validators.
+
+**Fix.** Both SDKs ask their own validator first, and confirm its reply only if the markets' names or units differ from those of the genesis or of
+the last confirmed reply.
+
+**Test.** `FaultyValidatorTest.MarketsWithConfirmedUnitsAreReadFromOneValidator`, which was not run without the fix. The tester's script failed before it.
+
+**Cost.** Prices, funding rates, fees and states in a read of the markets are one validator's word, as in release 0.4.0, and it can hide a later listing
+from a new client. That stays open, as `KnownIssueC39AForgedPriceIsReturned`. The marks in an account's read are confirmed. Once a market has been listed after the genesis, each command confirms the markets once.
