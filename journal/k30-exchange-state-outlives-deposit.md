@@ -4,7 +4,7 @@
 
 **Cause.** Any positive collateral backed 16 entries, a withdrawal need not leave it, and the floor was for every account that ever had collateral.
 
-**Fix.** In version 3 the check of every 1,024 blocks cancels the orders of an account below 1 USD. On every version the floor needs 1 USD, and ends 12,000 blocks after the account last had it. A validator's
+**Fix.** In version 3 the check of every 1,024 blocks cancels the orders of an account with no position ([X35](x35-withdrawal-cancels-stops.md)) and less than 1 USD. On every version the floor needs 1 USD, and ends 12,000 blocks after the account last had it. A validator's
 restart begins that period again.
 
 **Tests.** `RetainedState.OrdersDoNotOutliveTheirDeposit`, which shows the fault under version 2, and `CreditLedgerTest.FloorDoesNotOutliveItsDeposit`.

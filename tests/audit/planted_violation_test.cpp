@@ -222,7 +222,7 @@ void expect_determinism_violations(const RecordedRun& run) {
       ++evidence.get_fill(FillType::taker).price;
     });
   }
-  expect_violation(run, "P2 .*bankruptcy price",
+  expect_violation(run, "P2 .*(bankruptcy price|to be 4:\\(none [0-9]+ [01] 2 )",
                    [](Evidence& evidence) { ++evidence.get_fill(FillType::liquidation).fee; });
 }
 

@@ -150,6 +150,21 @@ TEST_F(ClientOrderIds, SlowerOfTwoInterleavedCountersKeepsItsIds) {
   EXPECT_LT(encode(exchange).size(), 2'500);
 }
 
+TEST_F(ClientOrderIds, OneOfEvenlySpacedCountersKeepsItsIdsThroughAnOutage) {
+  for (const uint64_t outage_length : {20, 70, 100, 300, 3'000}) {
+    for (const uint64_t step : {4, 6, 100}) {
+      start_trading(latest_protocol_version);
+      std::vector<ClientOrderId> ids;
+      for (uint64_t index = 0, lagging_index = 0; index < 1'500 + outage_length; ++index) {
+        ids.push_back(index * step);
+        if (index < 500 || index >= 500 + outage_length) ids.push_back(lagging_index++ * step + step / 2);
+      }
+      use_ids(ids);
+      expect_refusals(ids);
+    }
+  }
+}
+
 // Each client is slower than the one before it, and skips the ids of its refused orders.
 TEST_F(ClientOrderIds, InterleavedCountersWithRefusedIdsKeepTheirIds) {
   for (const auto& [step, client_count] : {std::pair(2U, 2U), {3, 3}, {4, 4}, {10, 3}, {17, 2}, {1'000, 5}}) {

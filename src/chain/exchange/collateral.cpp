@@ -69,8 +69,9 @@ void trim_unbacked_state(State& state) {
     trim_used_ids(state, account);
     reset_idle_settings(state, index,
                         base_entries + unbacked_entry_factor * (get_collateral(state, account) / collateral_per_entry));
-    if (!state.is_before_version_3() && get_collateral(state, account) < collateral_per_entry)
-      cancel_orders_above(state, index, account.open_position_count > 0 ? unfunded_entries : 0);
+    if (!state.is_before_version_3() && account.open_position_count == 0 &&
+        get_collateral(state, account) < collateral_per_entry)
+      cancel_orders_above(state, index, 0);
     if (account.resting_order_count == 0) account.positions.release_memory();
   }
 }

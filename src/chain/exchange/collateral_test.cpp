@@ -257,6 +257,18 @@ TEST_P(RetainedState, OrdersDoNotOutliveTheirDeposit) {
     EXPECT_EQ(get_view(account).open_orders.empty(), version > 2 && balances[account] < to_usd(1));
 }
 
+TEST_F(Work, PositionKeepsItsStopsAfterItsMarginIsWithdrawn) {
+  const AccountIndex account = add_account(to_usd(100));
+  ASSERT_EQ(apply(account, SetMarginMode{market, MarginMode::isolated}), "ok");
+  trade(account, maker, 10, 100);
+  set_price(120);
+  for (int count = 0; count < 3; ++count) ASSERT_EQ(apply(account, make_stop(-10, 115)), "ok");
+  ASSERT_EQ(apply(account, TransferIsolatedMargin{market, -to_usd(100)}), "ok");
+  ASSERT_EQ(describe(exchange.withdraw(account, to_usd(100))), "ok");
+  for (uint32_t block = 0; block <= trim_interval_blocks; ++block) advance_block();
+  EXPECT_EQ(get_view(account).open_orders.size(), 3);
+}
+
 TEST_F(Work, KnownIssueK30RecycledDepositLeavesAccountRecords) {
   const size_t old_size = encode(exchange).size();
   for (int count = 0; count < 1'000; ++count)

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <boost/container/static_vector.hpp>
+#include <map>
 #include <numeric>
 #include <span>
 
@@ -12,7 +13,8 @@ using protocol::ClientOrderId;
 
 constexpr uint64_t max_step = 1 << 16;
 constexpr size_t max_counter_count = 16;
-// With this many runs per counter, ids without a common step almost never leave a residue unused.
+// A larger step counts only if this many ids would otherwise be expected in the residues that it leaves unused.
+constexpr uint64_t min_excluded_id_count = 16;
 constexpr size_t runs_per_counter = 8;
 // In steps. A counter skips the ids of its refused orders.
 constexpr uint64_t max_extension_distance = 64;
@@ -46,42 +48,51 @@ uint64_t count_residues(std::span<const IdRun> window, uint64_t step) {
   return residues.size();
 }
 
-// The lowest step that leaves the largest share of its residues unused in `window`, or 1 if none leaves any.
+// The step of the counters in `window`, or 1 if it shows none.
 uint64_t find_step(std::span<const IdRun> window) {
+  boost::container::static_vector<uint64_t, 4 * max_counter_count> steps;
+  for (const IdRun& run : window.subspan(1, max_counter_count)) {
+    const uint64_t distance = run.first - window.front().first;
+    // If the first counter skipped ids, `distance` is a multiple of its step.
+    for (const uint64_t factor : {1, 2, 3}) {
+      if (distance % factor == 0 && distance / factor <= max_step) steps.push_back(distance / factor);
+    }
+  }
+  uint64_t divisor = 0;
+  for (const IdRun& run : window) divisor = std::gcd(divisor, run.first - window.front().first);
+  if (divisor <= max_step) steps.push_back(divisor);
+  std::ranges::sort(steps);
+
+  uint64_t id_count = 0;
+  for (const IdRun& run : window) id_count += list_ids(run).size();
   uint64_t best_step = 1;
   uint64_t best_count = 1;
-  const auto try_step = [&](uint64_t step) {
-    if (step > max_step) return;
+  for (const uint64_t step : steps) {
     const uint64_t count = count_residues(window, step);
-    if (std::pair(count * best_step, step) >= std::pair(best_count * step, best_step)) return;
+    const uint64_t old_share = best_count * step;
+    const uint64_t share = count * best_step;
+    if (share >= old_share || id_count * (old_share - share) < min_excluded_id_count * old_share) continue;
     best_step = step;
     best_count = count;
-  };
-  uint64_t divisor = 0;
-  for (const IdRun& run : window.subspan(1, max_counter_count)) {
-    try_step(run.first - window.front().first);
-    divisor = std::gcd(divisor, run.first - window.front().first);
-  }
-  try_step(divisor);
-  // If the first counter skipped an id, the distances above are multiples of its step.
-  for (const uint64_t factor : {2, 2, 3, 5}) {
-    if (best_step % factor == 0) try_step(best_step / factor);
   }
   return best_step;
 }
 
-bool can_extend(const IdSeries& series, ClientOrderId id) {
-  const ClientOrderId nearest = std::clamp(id, series.first, series.last);
-  const uint64_t distance = std::max(id, nearest) - std::min(id, nearest);
-  return distance <= max_extension_distance * series.step && id % series.step == series.first % series.step;
+// The series that contains `id`, or else the one with the largest step that is within `max_distance` steps of it.
+IdSeries* find_series(std::vector<IdSeries>& series, ClientOrderId id, uint64_t max_distance) {
+  IdSeries* best = nullptr;
+  for (IdSeries& entry : series) {
+    if (entry.contains(id)) return &entry;
+    const ClientOrderId nearest = std::clamp(id, entry.first, entry.last);
+    const bool is_near = std::max(id, nearest) - std::min(id, nearest) <= max_distance * entry.step;
+    if (is_near && id % entry.step == entry.first % entry.step && (best == nullptr || entry.step > best->step))
+      best = &entry;
+  }
+  return best;
 }
 
-bool extend_to_id(std::vector<IdSeries>& series, ClientOrderId id) {
-  if (std::ranges::any_of(series, [&](const IdSeries& entry) { return entry.contains(id); })) return true;
-  const auto found = std::ranges::find_if(series, [&](const IdSeries& entry) { return can_extend(entry, id); });
-  if (found == series.end()) return false;
-  *found = {std::min(found->first, id), std::max(found->last, id), found->step};
-  return true;
+void add_id(IdSeries& series, ClientOrderId id) {
+  series = {std::min(series.first, id), std::max(series.last, id), series.step};
 }
 
 // Joins the two nearest parts of one counter. Returns false if there are none.
@@ -102,14 +113,10 @@ bool merge_nearest_series(std::vector<IdSeries>& series) {
   return true;
 }
 
-}  // namespace
-
-void extend_id_series(IdRuns& runs, std::vector<IdSeries>& series, size_t kept_count) {
+void move_runs_to_series(IdRuns& runs, std::vector<IdSeries>& series, size_t kept_count, uint64_t max_distance) {
   if (series.empty() || runs.size() <= kept_count) return;
   const uint64_t last_old_insert = find_last_old_insert(runs, kept_count);
-  const auto has_series = [&](ClientOrderId id) {
-    return std::ranges::any_of(series, [&](const IdSeries& entry) { return can_extend(entry, id); });
-  };
+  const auto has_series = [&](ClientOrderId id) { return find_series(series, id, max_distance) != nullptr; };
   size_t count = 0;
   for (size_t index = 0; index < runs.size(); ++index) {
     const IdRun run = runs[index];
@@ -122,30 +129,48 @@ void extend_id_series(IdRuns& runs, std::vector<IdSeries>& series, size_t kept_c
       runs[count++] = run;
       continue;
     }
-    for (const ClientOrderId id : ids) extend_to_id(series, id);
+    for (const ClientOrderId id : ids) add_id(*find_series(series, id, max_distance), id);
   }
   runs.resize(count);
 }
 
-void start_id_series(IdRuns& runs, std::vector<IdSeries>& series, size_t kept_count) {
-  for (const size_t window_size : {max_counter_count * runs_per_counter, 4 * runs_per_counter}) {
-    if (runs.size() <= kept_count) return;
-    const uint64_t last_old_insert = find_last_old_insert(runs, kept_count);
-    bool has_capacity = true;
-    for (size_t index = 0; index + window_size <= runs.size() && has_capacity; index += window_size / 4) {
-      const std::span<const IdRun> window(&runs[index], window_size);
-      const auto step = static_cast<uint32_t>(find_step(window));
-      for (const IdRun& run : window) {
-        if (step == 1 || run.last_insert > last_old_insert) continue;
-        for (const ClientOrderId id : list_ids(run)) {
-          if (!has_capacity || extend_to_id(series, id)) continue;
-          has_capacity = series.size() < max_id_series_count || merge_nearest_series(series);
-          if (has_capacity) series.push_back({id, id, step});
-        }
-      }
-    }
-    extend_id_series(runs, series, kept_count);
+// Returns false if `id` needs a new series and there is no room for one.
+bool add_counter_id(std::vector<IdSeries>& series, ClientOrderId id, uint32_t step) {
+  IdSeries* found = find_series(series, id, max_extension_distance);
+  if (found != nullptr && (found->step >= step || found->contains(id))) {
+    add_id(*found, id);
+    return true;
   }
+  if (series.size() == max_id_series_count && !merge_nearest_series(series)) return false;
+  series.push_back({id, id, step});
+  return true;
+}
+
+}  // namespace
+
+void extend_id_series(IdRuns& runs, std::vector<IdSeries>& series, size_t kept_count) {
+  move_runs_to_series(runs, series, kept_count, 1);
+}
+
+void start_id_series(IdRuns& runs, std::vector<IdSeries>& series, size_t kept_count) {
+  if (runs.size() <= kept_count) return;
+  // Largest step first: evenly spaced counters look like one with a smaller step, until one of them lags.
+  std::multimap<uint32_t, std::span<const IdRun>, std::greater<>> windows;
+  for (const size_t window_size : {max_counter_count * runs_per_counter, 4 * runs_per_counter}) {
+    for (size_t index = 0; index + window_size <= runs.size(); index += window_size / 4) {
+      const std::span<const IdRun> window(&runs[index], window_size);
+      if (const uint64_t step = find_step(window); step > 1) windows.emplace(step, window);
+    }
+  }
+  const uint64_t last_old_insert = find_last_old_insert(runs, kept_count);
+  bool has_capacity = true;
+  for (const auto& [step, window] : windows) {
+    for (const IdRun& run : window) {
+      if (run.last_insert > last_old_insert) continue;
+      for (const ClientOrderId id : list_ids(run)) has_capacity = has_capacity && add_counter_id(series, id, step);
+    }
+  }
+  move_runs_to_series(runs, series, kept_count, max_extension_distance);
 }
 
 }  // namespace tuvalo::exchange

@@ -50,11 +50,8 @@ void Model::end_block() {
       version_ > 2 && account < traders_.size() && get_collateral(account) < 1'000'000) {
     const bool has_position =
         std::ranges::any_of(traders_[account].holdings, [](const Holding& holding) { return holding.size != 0; });
-    for (const bool is_trigger : {false, true}) {
-      if (count_orders(account, is_trigger) <= (has_position ? 2 : 0)) continue;
-      cancel_where(account, CancelReason::insufficient_collateral,
-                   [&](const PlaceOrder& order) { return (order.trigger != TriggerType::none) == is_trigger; });
-    }
+    cancel_where(account, CancelReason::insufficient_collateral,
+                 [&](const PlaceOrder& /*order*/) { return !has_position; });
   }
   previous_block_time_ms_ = time_ms_;
 }

@@ -411,7 +411,7 @@ bool ExchangeModel::cancel_unbacked_orders(Account& account, uint64_t id) {
   const bool is_trigger = account.triggers.contains(id);
   const int64_t collateral_usd = get_collateral(account) / one_usd;
   int64_t limit = 4 * (free_entry_count + collateral_usd);
-  if (version > 2 && collateral_usd == 0) limit = account.count_open_positions() > 0 ? unfunded_entry_count : 0;
+  if (version > 2 && collateral_usd == 0 && account.count_open_positions() == 0) limit = 0;
   if (std::cmp_less_equal(is_trigger ? account.triggers.size() : account.orders.size(), limit)) return false;
   cancel_orders(account, std::nullopt, CancelReason::insufficient_collateral,
                 is_trigger ? CancelScope::triggers : CancelScope::resting);
