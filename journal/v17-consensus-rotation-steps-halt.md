@@ -17,7 +17,7 @@ A change can wait for several boundaries, and the only copy of the key in force 
 
 A node that starts with two keys, or sees a request to replace its key, stores the key in force in `retained-keys`, under the storage key. It
 signs with that copy if it starts with only the successor, and deletes it with the first certified result under the successor. A node with any
-other key ignores the copy, so a cloned disk cannot cause a double signature.
+other key ignores the copy, and so does a cloned disk ([V25](v25-retained-key-signs-twice.md)).
 
 The first attempt only changed the steps.
 

@@ -1,7 +1,7 @@
 // Key rotations and jailing, as operators, traders and verifiers see them.
 import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
-import { readFile, rename, rm } from "node:fs/promises";
+import { cp, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 
@@ -142,6 +142,24 @@ test("validators that overwrite consensus keys in force keep the chain live", as
   const fetchHeight = async () => (await fetchJson(`${validators[0].http_url}/v1/status`)).finalized_height;
   const height = await fetchHeight();
   await waitUntil("the chain advances", async () => (await fetchHeight()) > height + 10);
+});
+
+test("a copy of the data directory signs with the retained key only at its operator's request", async (context) => {
+  const { devnet, validators } = await startDevnet(context);
+  const { data_dir, log_file, http_url } = validators[3];
+  await requestKey(devnet, "consensus", 3, validators[0]);
+  await waitUntil("the node has seen the request", () => hasRetainedKeys(validators[3]));
+  await devnet.runCommand("down", "--validator", 3);
+  await rename(getPath(devnet, 3, "next-keys/consensus.key"), getPath(devnet, 3, "keys/consensus.key"));
+  await rename(data_dir, `${data_dir}-original`);
+  await cp(`${data_dir}-original`, data_dir, { recursive: true });
+  await devnet.runCommand("start");
+  await waitUntil("the node refuses the key", async () => /not signing with/.test(await readFile(log_file, "utf8")));
+  await devnet.runCommand("down", "--validator", 3);
+  assert.doesNotMatch(await readFile(log_file, "utf8"), /signing with its retained copy/);
+  await writeFile(join(data_dir, "use-retained-key"), "");
+  await devnet.runCommand("start");
+  await waitUntil("the node votes", () => fetchJson(`${http_url}/v1/health`));
 });
 
 test("a validator deletes its retained consensus key once the new one is in force", async (context) => {

@@ -1,5 +1,7 @@
 #include "execution/governance.hpp"
 
+#include <set>
+
 #include "execution/parameter_changes.hpp"
 
 namespace tuvalo::execution {
@@ -14,6 +16,30 @@ Proposal make_late_voter_key(MarketId market) { return SetMarketState{market, Ma
 bool is_late_voter_list(const OpenProposal& entry) {
   const auto* change = std::get_if<SetMarketState>(&entry.proposal);
   return change != nullptr && entry.proposal == make_late_voter_key(change->market);
+}
+
+template <class Change>
+bool has_other_value(const Change& first, const Change& second) {
+  return std::ranges::any_of(first.values, [&](const auto& entry) {
+    const auto other = second.values.find(entry.first);
+    return other != second.values.end() && other->second != entry.second;
+  });
+}
+
+// Whether the proposals set one thing to different values.
+bool are_rivals(const Proposal& first, const Proposal& second) {
+  if (first.index() != second.index() || first == second) return false;
+  if (const auto* change = std::get_if<ChangeParameters>(&first))
+    return has_other_value(*change, std::get<ChangeParameters>(second));
+  if (const auto* change = std::get_if<ChangeMarket>(&first)) {
+    const auto& other = std::get<ChangeMarket>(second);
+    return change->name == other.name &&
+           (has_other_value(*change, other) || (change->tiers && other.tiers && change->tiers != other.tiers));
+  }
+  const auto* change = std::get_if<SetMarketState>(&first);
+  if (change == nullptr || change->market != std::get<SetMarketState>(second).market) return false;
+  const std::set states{change->state, std::get<SetMarketState>(second).state};
+  return states == std::set{MarketState::settled} || states == std::set{MarketState::paused, MarketState::trading};
 }
 
 }  // namespace
@@ -68,6 +94,20 @@ void Governance::transfer_votes(const Proposal& source, const Proposal& target) 
 
 void Governance::close_proposal(const Proposal& proposal) {
   std::erase_if(open_, [&](const OpenProposal& entry) { return entry.proposal == proposal; });
+}
+
+void Governance::close_older_rivals(const Proposal& proposal) {
+  const auto entry = std::ranges::find(open_, proposal, &OpenProposal::proposal);
+  open_.erase(std::remove_if(open_.begin(), entry,
+                             [&](const OpenProposal& older) { return are_rivals(older.proposal, proposal); }),
+              entry);
+}
+
+void Governance::remove_rival_votes(ValidatorIndex voter, const Proposal& proposal) {
+  for (OpenProposal& entry : open_) {
+    if (!is_late_voter_list(entry) && are_rivals(entry.proposal, proposal)) entry.vote_expiries.erase(voter);
+  }
+  std::erase_if(open_, [](const OpenProposal& entry) { return entry.vote_expiries.empty(); });
 }
 
 void Governance::expect_late_resume_votes(const Committee& committee, MarketId market, Height expiry_height) {

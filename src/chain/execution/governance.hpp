@@ -21,6 +21,9 @@ class Governance {
   // The votes for `source`, if it is open, count for `target` instead.
   void transfer_votes(const protocol::Proposal& source, const protocol::Proposal& target);
   void close_proposal(const protocol::Proposal& proposal);
+  // A rival sets something that `proposal` sets to another value. This closes those that were opened before `proposal`.
+  void close_older_rivals(const protocol::Proposal& proposal);
+  void remove_rival_votes(protocol::ValidatorIndex voter, const protocol::Proposal& proposal);
 
   // Lists the members that have not voted for the open proposal to resume `market`, which is about to end a pause.
   // Their next such vote is meant for that pause, and not for a delisting or settlement.

@@ -221,6 +221,23 @@ TEST_F(Version2GovernanceTest, VotesThatBecomeAQuorumAtABoundaryStayOpen) {
   EXPECT_EQ(get_state_after_a_departure(), MarketState::trading);
 }
 
+TEST_F(GovernanceTest, AProposalThatPassesClosesItsOlderRivals) {
+  const auto make_proposals = [](int64_t value) {
+    return std::vector<Proposal>{make_change("slash_bps", value), ChangeMarket{"BTCUSDC", {{"taker_fee_ppm", value}}},
+                                 SetMarketState{0, MarketState::settled, Price(value)}};
+  };
+  for (const Proposal& proposal : make_proposals(4'000)) ASSERT_EQ(run_request(0, CastVote{proposal}, 500), "ok");
+  ASSERT_EQ(run_request(0, CastVote{make_change("jail_after_blocks", 6'000)}, 500), "ok");
+  for (const Proposal& proposal : make_proposals(400)) pass_proposal(proposal);
+  EXPECT_EQ(get_view().open_proposals.size(), 1);
+}
+
+TEST_F(GovernanceTest, AVoteForWhatIsInForceRetractsARivalVote) {
+  ASSERT_EQ(run_request(0, CastVote{SetMarketState{0, MarketState::paused}}), "ok");
+  ASSERT_EQ(run_request(0, CastVote{SetMarketState{0, MarketState::trading}}), "ok");
+  EXPECT_THAT(get_view().open_proposals, IsEmpty());
+}
+
 TEST_F(GovernanceTest, UnbondingOutlastsARaisedEvidenceWindow) {
   EXPECT_THAT(
       run_evidence_after_release(ChangeParameters{{{"evidence_window_blocks", 500}, {"unbonding_blocks", 501}}}),

@@ -98,6 +98,7 @@ void pass_proposal(OperatorState& state, const Proposal& proposal, const exchang
       state.governance.expect_late_resume_votes(context.committee, change->market, context.height + late_vote_blocks);
     }
   }
+  if (version >= keyed_proposal_version) state.governance.close_older_rivals(proposal);
   state.governance.close_proposal(proposal);
   ScheduledProposal passed = schedule_proposal(proposal, context);
   if (const auto* admission = std::get_if<AdmitValidator>(&proposal)) {
@@ -132,6 +133,7 @@ Result<> cast_vote(OperatorState& state, const Operator& voter, const Proposal& 
   bool is_late = false;
   if (version >= keyed_proposal_version) {
     is_late = TUVALO_TRY(take_late_vote(state, *voter.index, proposal, exchange, context));
+    if (is_late) state.governance.remove_rival_votes(*voter.index, proposal);
     const auto version_2_proposal = state.schedule.find_version_2_proposal(proposal, context.parameters, exchange);
     if (version_2_proposal && !is_late) state.governance.transfer_votes(*version_2_proposal, proposal);
   }

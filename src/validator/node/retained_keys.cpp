@@ -12,7 +12,8 @@ using storage::StorageResult;
 
 constexpr std::string_view retained_keys_context = "retained keys";
 
-StorageResult<> RetainedKeys::load_keys() {
+StorageResult<> RetainedKeys::load_keys(std::string location) {
+  location_ = std::move(location);
   auto contents = [&]() -> StorageResult<Contents> {
     const Bytes sealed = TUVALO_TRY(storage::read_framed_file(file_system_, FrameType::retained_keys, path_));
     Bytes plaintext = TUVALO_TRY(storage_key_.open(retained_keys_context, sealed));
@@ -25,7 +26,12 @@ StorageResult<> RetainedKeys::load_keys() {
   } else if (!has_error(contents, ErrorKind::missing)) {
     contents_ = TUVALO_TRY(contents);
   }
-  return {};
+  const storage::Path consent_path = path_.parent_path() / "use-retained-key";
+  if (!file_system_.open_file(consent_path, storage::OpenMode::existing)) return {};
+  Contents transferred = contents_;
+  if (transferred.consensus_secret) transferred.consensus_location = location_;
+  TUVALO_TRY(file_system_.remove_file(consent_path));
+  return store_contents(std::move(transferred));
 }
 
 std::optional<crypto::SigningKey> RetainedKeys::find_consensus_key(
@@ -37,13 +43,21 @@ std::optional<crypto::SigningKey> RetainedKeys::find_consensus_key(
   auto key = crypto::SigningKey::from_seed(contents_.consensus_secret->bytes);
   if (is_configured(key.get_public_key()) || std::ranges::none_of(contents_.successor_keys, is_configured))
     return std::nullopt;
-  return key;
+  if (contents_.consensus_location == location_) return key;
+  spdlog::error(
+      "not signing with the retained consensus key {}: the data directory was copied, or the host has rebooted. If no "
+      "other process has that key, create the file use-retained-key in the data directory and restart",
+      to_hex(key.get_public_key()));
+  return std::nullopt;
 }
 
 StorageResult<> RetainedKeys::set_consensus_key(const crypto::SigningKey& key_in_force,
                                                 std::vector<protocol::PublicKey> successor_keys) {
   Contents contents{std::nullopt, std::move(successor_keys), contents_.tls_seeds};
-  if (!contents.successor_keys.empty()) contents.consensus_secret = key_in_force.get_secret();
+  if (!contents.successor_keys.empty()) {
+    contents.consensus_secret = key_in_force.get_secret();
+    contents.consensus_location = location_;
+  }
   return store_contents(std::move(contents));
 }
 
@@ -63,7 +77,7 @@ StorageResult<> RetainedKeys::add_tls_identity(const net::TlsIdentity& identity)
 }
 
 StorageResult<> RetainedKeys::remove_tls_identities() {
-  return store_contents({contents_.consensus_secret, contents_.successor_keys, {}});
+  return store_contents({contents_.consensus_secret, contents_.successor_keys, {}, contents_.consensus_location});
 }
 
 StorageResult<> RetainedKeys::store_contents(Contents contents) {

@@ -14,11 +14,12 @@ class RetainedKeys {
   RetainedKeys(storage::FileSystem& file_system, const storage::Path& data_directory, const storage::StorageKey& key)
       : file_system_(file_system), path_(data_directory / "retained-keys"), storage_key_(key) {}
 
-  // A damaged file counts as absent.
-  [[nodiscard]] storage::StorageResult<> load_keys();
+  // A damaged file counts as absent. `location` differs for every copy of the data directory. The operator transfers
+  // the consensus key to this one by creating the file `use-retained-key` in it.
+  [[nodiscard]] storage::StorageResult<> load_keys(std::string location);
 
-  // The retained consensus key, if one of `configured_keys` is to replace it. So a copy of the data directory does not
-  // make a node with unrelated keys sign as this validator.
+  // The retained consensus key, if it was retained at this location and one of `configured_keys` is to replace it. So a
+  // copy of the data directory does not make a second process sign as this validator.
   std::optional<crypto::SigningKey> find_consensus_key(std::span<const crypto::SigningKey> configured_keys) const;
   // Retains `key_in_force` in place of any other consensus key, or none if `successor_keys` is empty.
   [[nodiscard]] storage::StorageResult<> set_consensus_key(const crypto::SigningKey& key_in_force,
@@ -34,7 +35,8 @@ class RetainedKeys {
     std::optional<crypto::SecretKey> consensus_secret;
     std::vector<protocol::PublicKey> successor_keys;
     std::vector<crypto::SecretKey> tls_seeds;  // newest first
-    TUVALO_FIELDS(consensus_secret, successor_keys, tls_seeds)
+    std::string consensus_location;
+    TUVALO_FIELDS(consensus_secret, successor_keys, tls_seeds, consensus_location)
     bool operator==(const Contents&) const = default;
   };
 
@@ -43,6 +45,7 @@ class RetainedKeys {
   storage::FileSystem& file_system_;
   storage::Path path_;
   storage::StorageKey storage_key_;
+  std::string location_;
   Contents contents_;
 };
 

@@ -1,8 +1,10 @@
 #include "node/run.hpp"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <csignal>
+#include <fstream>
 #include <ranges>
 
 #include "api/api_client.hpp"
@@ -65,6 +67,16 @@ void bootstrap_until_shutdown(Validator& validator, const std::string& url, net:
   }
 }
 
+// A disk image keeps the inode and the machine id, but not the boot id. If either is unknown, no location matches.
+std::string read_location(const storage::Path& directory) {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  struct stat status{};
+  if (boot_id.empty() || stat(directory.c_str(), &status) != 0)
+    return to_hex(crypto::get_system_random().generate_bytes<16>());
+  return fmt::format("{} {} {}", boot_id, status.st_dev, status.st_ino);
+}
+
 }  // namespace
 
 Result<> initialize_data_directory(storage::FileSystem& file_system, const storage::Path& data_directory) {
@@ -90,8 +102,11 @@ Result<> run_validator(const ValidatorConfig& config) {
   net::SystemRuntime runtime;
   ValidatorConfig limited_config = config;
   limited_config.max_trader_file_count = TUVALO_TRY(api::get_connection_limits()).trader_count;
-  const auto validator = create_validator(
-      std::move(limited_config), {runtime, storage::get_posix_file_system(), crypto::get_system_random(), fail});
+  const auto validator =
+      create_validator(std::move(limited_config),
+                       {runtime, storage::get_posix_file_system(), crypto::get_system_random(), fail, {}, {}, [&] {
+                          return read_location(config.data_directory);
+                        }});
   std::optional<ValidatorHttp> http;
   validator->start()
       .and_then([&] {

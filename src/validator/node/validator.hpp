@@ -48,6 +48,8 @@ struct ValidatorEnvironment {
   // Optional, and called on the core loop.
   std::function<void(const protocol::BlockPtr&)> on_block_finalized;
   std::function<void(const execution::BlockResultPtr&)> on_block_executed;
+  // Returns a text that no copy of the data directory shares, on any host.
+  std::function<std::string()> read_data_location = [] { return std::string(); };
 };
 
 // Every function is thread-safe, and handlers run on one of the validator's threads. Stop the runtime before

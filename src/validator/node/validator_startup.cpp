@@ -31,7 +31,7 @@ std::vector<net::Loop*> ValidatorCore::create_network_loops(std::string_view nam
 }
 
 Result<> ValidatorCore::restore_retained_keys() {
-  TUVALO_TRY(retained_keys_.load_keys());
+  TUVALO_TRY(retained_keys_.load_keys(environment_.read_data_location()));
   if (const auto key = retained_keys_.find_consensus_key(config_.consensus_keys)) {
     spdlog::warn("consensus key {} was replaced while it was in force; signing with its retained copy until it is not",
                  to_hex(key->get_public_key()));
