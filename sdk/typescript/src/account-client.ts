@@ -193,12 +193,15 @@ export class AccountClient implements SessionHandler {
   private handlePreconfirmation(evidence: Preconfirmation): void {
     const awaited = evidence.orders.filter((order) => this.tracker.awaitsPromise(order));
     // The second leader's promise adds nothing, and is not worth a signature check.
-    if (awaited.length === 0) return;
+    if (awaited[0] === undefined) return;
     const answer = {
       state: "preconfirmed",
       leader: this.context.verifier.verifyPreconfirmation(evidence),
       evidence,
     } as const;
+    const sendTimeMs = this.tracker.getSendTimeMs(awaited[0].orderId);
+    if (this.sender.isDirect && sendTimeMs !== undefined)
+      this.session.answers.addLatencySample(sendTimeMs, this.session.activeTimeMs);
     for (const { orderId } of awaited) this.tracker.addPromise(orderId, answer);
     this.session.answers.onPreconfirmation(this.session.activeTimeMs);
   }

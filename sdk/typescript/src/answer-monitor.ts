@@ -11,12 +11,19 @@ const extendStreak = (streak: Streak | undefined, nowMs: number) => ({
 const getDurationMs = (streak: Streak | undefined) => (streak === undefined ? 0 : streak.endMs - streak.startMs);
 
 export const confirmationTimeoutMs = 200;
+// Of a pre-confirmation, on top of a round trip.
+const maxUnqueuedLatencyMs = 10;
+const maxQueueDelayMs = 50;
+const queueDelayFactor = 4;
+const latencyLifetimeMs = 1000;
 
 export class AnswerMonitor {
   private preconfirmationTimeMs = -Infinity;
   private refusalTimeMs = -Infinity;
   private overloadStartMs = -Infinity;
   private sharedSilenceTimeMs = -Infinity;
+  private meanLatencyMs = 0;
+  private latencyTimeMs = -Infinity;
   private refusals: Streak | undefined;
   private drops: Streak | undefined;
 
@@ -33,6 +40,19 @@ export class AnswerMonitor {
   onPreconfirmation(nowMs: number): void {
     this.preconfirmationTimeMs = nowMs;
     this.refusals = undefined;
+  }
+
+  /** Of a pre-confirmation from a leader. */
+  addLatencySample(sendTimeMs: number, nowMs: number): void {
+    const meanMs = this.getMeanLatencyMs(nowMs);
+    this.meanLatencyMs = meanMs + (nowMs - sendTimeMs - meanMs) / 8;
+    this.latencyTimeMs = nowMs;
+  }
+
+  /** Added to timeouts while pre-confirmations are queued, since a move or a forwarded copy would lengthen the queues. */
+  getQueueAllowanceMs(roundTripMs: number, nowMs: number): number {
+    const delayMs = this.getMeanLatencyMs(nowMs) - roundTripMs - maxUnqueuedLatencyMs;
+    return queueDelayFactor * Math.min(Math.max(delayMs, 0), maxQueueDelayMs);
   }
 
   onRefusal(nowMs: number): void {
@@ -71,5 +91,9 @@ export class AnswerMonitor {
   getConfirmationStartMs(sendTimeMs: number): number {
     const backlogEndMs = Math.min(this.preconfirmationTimeMs, sendTimeMs + confirmationTimeoutMs);
     return Math.max(sendTimeMs, backlogEndMs, this.refusalTimeMs, this.sharedSilenceTimeMs);
+  }
+
+  private getMeanLatencyMs(nowMs: number): number {
+    return nowMs - this.latencyTimeMs > latencyLifetimeMs ? 0 : this.meanLatencyMs;
   }
 }

@@ -62,6 +62,10 @@ export class OrderTracker {
     return this.unconfirmedSendTimesMs.values().next().value;
   }
 
+  getSendTimeMs(orderId: Uint8Array): number | undefined {
+    return this.unconfirmedSendTimesMs.get(formatHex(orderId));
+  }
+
   hasOrderExpiredAt(height: bigint): boolean {
     for (const { expiryHeight } of this.unresolved.values()) {
       if (expiryHeight <= height && expiryHeight > this.deliveredHeight) return true;

@@ -148,7 +148,8 @@ export class Session {
   }
 
   scaleTimeout(baseMs: number): number {
-    return Math.round(baseMs * this.timeoutFactor + 2 * this.roundTripMs);
+    const allowanceMs = this.answers.getQueueAllowanceMs(this.roundTripMs, this.activeTimeMs);
+    return Math.round(baseMs * this.timeoutFactor + 2 * this.roundTripMs + allowanceMs);
   }
 
   private get isStopped(): boolean {

@@ -184,6 +184,14 @@ test("repeating one refusal does not keep the trader", async (context) => {
   assert.match(await runUntilFailover(trader, () => refuseOrder(refused)), /no pre-confirmation or refusal/);
 });
 
+test("timeouts are longer only while pre-confirmations are queued", () => {
+  const monitor = new AnswerMonitor();
+  for (let count = 0; count < 20; ++count) monitor.addLatencySample(0, 100);
+  assert.equal(monitor.getQueueAllowanceMs(0, 100), 200);
+  assert.equal(monitor.getQueueAllowanceMs(100, 100), 0);
+  assert.equal(monitor.getQueueAllowanceMs(0, 1200), 0);
+});
+
 test("drops form a streak until an order is saved", () => {
   const monitor = new AnswerMonitor();
   monitor.onDrop(100);

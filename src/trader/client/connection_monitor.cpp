@@ -11,6 +11,11 @@ constexpr Duration max_refusal_streak = 1s;
 constexpr Duration max_drop_streak = 500ms;
 // A validator that is cut off names no leaders, so pre-confirmations excuse a stall, for up to this long.
 constexpr Duration max_excused_stall = 2s;
+// Of a pre-confirmation, on top of a round trip.
+constexpr Duration max_unqueued_latency = 10ms;
+constexpr Duration max_queue_delay = 50ms;
+constexpr int64_t queue_delay_factor = 4;
+constexpr Duration latency_lifetime = 1s;
 
 void ConnectionMonitor::on_connected(Duration round_trip, Instant now) {
   round_trip_ = round_trip;
@@ -24,6 +29,7 @@ void ConnectionMonitor::on_connected(Duration round_trip, Instant now) {
 void ConnectionMonitor::on_frame(Instant time) {
   frame_time_ = std::max(frame_time_, time);
   is_probe_unanswered_ = false;
+  if (time - latency_time_ > latency_lifetime) mean_latency_ = {};
   if (recent_timeout_count_ > 0 &&
       time - backoff_time_ >= backoff_decay_interval + timeouts_.stall * get_backoff_factor()) {
     --recent_timeout_count_;
@@ -39,6 +45,11 @@ void ConnectionMonitor::on_transfer(Instant now) {
 void ConnectionMonitor::on_preconfirmation(Instant now) {
   first_refusal_time_.reset();
   preconfirmation_time_ = answer_time_ = now;
+}
+
+void ConnectionMonitor::add_latency_sample(Duration latency, Instant now) {
+  mean_latency_ += (latency - mean_latency_) / 8;
+  latency_time_ = now;
 }
 
 void ConnectionMonitor::on_saved() {
@@ -62,6 +73,11 @@ void ConnectionMonitor::increase_backoff(Instant now) {
   backoff_time_ = now;
 }
 
+Duration ConnectionMonitor::get_queue_allowance() const {
+  return queue_delay_factor *
+         std::clamp<Duration>(mean_latency_ - round_trip_ - max_unqueued_latency, 0us, max_queue_delay);
+}
+
 bool ConnectionMonitor::is_overloaded() const {
   return last_refusal_time_ >=
          std::max(overload_start_time_ + timeouts_.confirmation, probe_time_ - timeouts_.confirmation);
@@ -83,7 +99,9 @@ Instant ConnectionMonitor::get_probe_time(const Demand& demand) const {
 }
 
 ConnectionMonitor::Deadline ConnectionMonitor::find_earliest_deadline(const Demand& demand) const {
-  const auto scale = [&](Duration timeout) { return timeout * get_backoff_factor() + 2 * round_trip_; };
+  const auto scale = [&](Duration timeout) {
+    return timeout * get_backoff_factor() + 2 * round_trip_ + get_queue_allowance();
+  };
   const std::optional<Instant>& send_time = demand.oldest_unanswered_send_time;
 
   Deadline earliest{get_probe_time(demand), MonitorAction::send_probe};

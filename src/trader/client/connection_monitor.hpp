@@ -27,6 +27,7 @@ class ConnectionMonitor {
   void on_frame(Instant time);
   void on_transfer(Instant now);
   void on_preconfirmation(Instant now);
+  void add_latency_sample(Duration latency, Instant now);
   void on_refusal(Instant now);
   void on_saved();
   // For an order that was not refused.
@@ -43,6 +44,8 @@ class ConnectionMonitor {
   }
 
   Instant get_frame_time() const { return frame_time_; }
+  // Added to timeouts while pre-confirmations are queued, since a move or a forwarded copy would lengthen the queues.
+  Duration get_queue_allowance() const;
   Duration get_connect_timeout() const { return timeouts_.connect * get_backoff_factor(); }
 
  private:
@@ -59,6 +62,8 @@ class ConnectionMonitor {
   int recent_timeout_count_ = 0;
   Instant backoff_time_;
   Duration round_trip_{};
+  Duration mean_latency_{};  // of pre-confirmations from leaders
+  Instant latency_time_;
   Instant connect_time_;
   Instant shared_silence_time_ = Instant::min();
   Instant frame_time_;

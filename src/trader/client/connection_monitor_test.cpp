@@ -52,6 +52,13 @@ TEST_F(ConnectionMonitorTest, WaitsLongerForTheRepliesOfAnOverloadedValidator) {
   EXPECT_EQ(measure_time_to_leave(refuse_order), 502ms);
 }
 
+TEST_F(ConnectionMonitorTest, WaitsLongerOnlyWhilePreconfirmationsAreQueued) {
+  for (int count = 0; count < 20; ++count) monitor.add_latency_sample(100ms, start_time);
+  EXPECT_EQ(measure_time_to_leave([](Instant /*now*/) {}), 262ms);
+  monitor.on_frame(start_time + 1100ms);
+  EXPECT_EQ(monitor.get_queue_allowance(), 0ms);
+}
+
 TEST_F(ConnectionMonitorTest, LeavesASilentValidatorAfterOneProbe) {
   monitor.on_refusal(start_time);
   EXPECT_EQ(measure_time_to_leave([](Instant /*now*/) {}), 62ms);

@@ -142,8 +142,11 @@ Result<> Session::handle(Link& link, protocol::Preconfirmation& message) {
   };
   const auto first_awaited = std::ranges::find_if(message.orders, find_awaited_order);
   if (first_awaited == message.orders.end()) return {};
-  if (uses_direct_path())
-    router_.add_latency_sample(context_.get_now() - find_awaited_order(*first_awaited)->send_time);
+  if (uses_direct_path()) {
+    const Duration latency = context_.get_now() - find_awaited_order(*first_awaited)->send_time;
+    router_.add_latency_sample(latency);
+    monitor_.add_latency_sample(latency, context_.get_now());
+  }
   if (epoch + 1 < context_.get_verifier().get_latest_committee()->get_epoch()) {
     return make_error("a promise names epoch {}, which has ended", epoch);
   }

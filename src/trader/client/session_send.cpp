@@ -135,8 +135,8 @@ void Session::request_promises(OrderPacket& new_orders, uint64_t first_new_numbe
   if (!oldest) return;
   set_timer(router_.get_retry_time(now, *oldest));
   const Link* primary = connector_.get_primary();
-  if (primary != nullptr &&
-      monitor_.get_frame_time() - oldest->send_time > direct_timeout + 2 * primary->get_round_trip()) {
+  if (primary != nullptr && monitor_.get_frame_time() - oldest->send_time >
+                                direct_timeout + 2 * primary->get_round_trip() + monitor_.get_queue_allowance()) {
     light_end_time_ = now + light_duration;
   }
 }

@@ -261,7 +261,7 @@ std::optional<Instant> Replica::get_next_deadline() const {
   const auto consider = [&](Instant instant) {
     if (instant > now_ && instant < deadline.value_or(now_ + max_tick_interval)) deadline = instant;
   };
-  consider(pacemaker_.get_round_deadline(peers_.get_quorum_round_trip()));
+  consider(get_round_deadline());
   consider(peers_.get_next_silence_deadline());
   consider(epoch_->round.next_proposal_request);
   if (find_proposal_parent()) consider(pacemaker_.get_proposal_time());

@@ -132,6 +132,7 @@ class Replica {
   bool is_abstaining(Round round) const;
   bool is_skipped(Round round) const;
   bool should_skip_leader() const;
+  Instant get_round_deadline() const;
   std::vector<LeaderSlot> get_upcoming_leaders(size_t count) const;
   std::optional<Round> get_promise_round() const;
   Height compute_max_height(Round round) const;

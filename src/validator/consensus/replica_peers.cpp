@@ -256,6 +256,11 @@ bool Replica::is_skipped(Round round) const {
   return reputation_.is_suspected_by_quorum(get_committee().get_leader(round)) || is_abstaining(round);
 }
 
+// Round trips show a growing queue too late. The proposal and the votes each wait in it, and a new round's would too.
+Instant Replica::get_round_deadline() const {
+  return pacemaker_.get_round_deadline(peers_.get_quorum_round_trip()) + 2 * peers_.compute_reported_network_delay();
+}
+
 bool Replica::should_skip_leader() const {
   const Round round = get_round();
   if (rules_.is_timeout_only(round)) return true;

@@ -203,8 +203,8 @@ void Replica::try_timeout() {
   if (state.timeout_sent_at) {
     const bool is_held = !state.timeouts.contains(*epoch_->own_index);
     if (is_held || now_ - *state.timeout_sent_at < timeout_rebroadcast_interval) return;
-  } else if (now_ < pacemaker_.get_round_deadline(peers_.get_quorum_round_trip()) &&
-             !state.timeouts.is_quorum_lost(get_committee(), peers_) && !should_skip_leader()) {
+  } else if (now_ < get_round_deadline() && !state.timeouts.is_quorum_lost(get_committee(), peers_) &&
+             !should_skip_leader()) {
     return;
   }
   const VotingState& recorded = rules_.get_state();

@@ -10,6 +10,8 @@ using protocol::ChainState;
 
 constexpr Duration tick_interval = 4ms;
 static_assert(tick_interval <= consensus::max_tick_interval);
+constexpr Duration min_stall_duration = 20ms;
+constexpr Duration max_backlog_duration = 500ms;
 
 // After a start, peers have this long to report a later height.
 constexpr Duration peer_report_timeout = 2s;
@@ -63,7 +65,10 @@ void ValidatorCore::on_tick(Instant due_time) {
   consensus_->on_tick();
   verification_->on_tick(now, consensus_->get_consensus(), network_delay);
   lanes_->on_tick(now);
-  leader_->on_tick(now, network_delay > 0us);
+  // Other hosts may have stalled too. Their backlogs then fill the links before any estimate shows a delay.
+  if (const Duration stall = now - due_time; stall > min_stall_duration)
+    backlog_end_time_ = now + std::min(stall, max_backlog_duration);
+  leader_->on_tick(now, network_delay > 0us || now < backlog_end_time_);
   flow_->on_tick(now, *committee_);
   keys_->on_tick(now);
   const ingress::ChainStatus previous = get_chain_status();

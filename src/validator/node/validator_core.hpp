@@ -128,6 +128,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   size_t announced_epoch_count_ = 0;                // to the ingress
   protocol::Epoch certified_epoch_;
   transport::PeerPolicy peer_policy_;
+  Instant backlog_end_time_;  // of the orders that arrived during the latest stall
   std::map<protocol::PublicKey, protocol::PublicKey> requested_consensus_keys_;  // by the key in force
   FormerMembers former_members_;
   bool is_former_member_ = false;  // or not yet a member
