@@ -6,8 +6,9 @@
 
 **Cause.** Only lookups by name consulted the chain's used ids.
 
-**Fix.** Lookups by id do too.
+**Fix.** Lookups by id do too. A second tester found that this missed ids in gaps that the chain has closed, which its runs
+omit. An unknown id below a used one of its bit length gets -1007 as well.
 
 **Test.** `tests/gateway/gateway_outage.test.js`, "another client's order that began and ended in the outage is not denied".
 
-**Cost.** None.
+**Cost.** So does such an id that was never used.

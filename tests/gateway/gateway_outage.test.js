@@ -75,6 +75,8 @@ test("ccxt lists no filled size or cost that the gateway lacks", async () => {
 
 test("another client's order that began and ended in the outage is not denied", async () => {
   assert.match((await paused.call("GET", "/fapi/v1/order", { orderId: 77 })).msg, /was accepted and has ended/);
+  // The chain would show the same ids if this one had been used and its gap had been closed.
+  assert.equal((await paused.call("GET", "/fapi/v1/order", { orderId: 70 })).code, -1007);
 });
 
 test("the statement gives the true fills of the outage, after a restart too", async () => {

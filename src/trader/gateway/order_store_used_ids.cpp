@@ -1,4 +1,6 @@
 // The ids that the chain has accepted for orders which the store lacks, and whether the store knows all of them.
+#include <bit>
+
 #include "exchange/id_runs.hpp"
 #include "exchange/limits.hpp"
 #include "gateway/order_store.hpp"
@@ -113,6 +115,13 @@ void OrderStore::apply_record(const UsedIdsArchived& record) {
 
 bool OrderStore::is_unseen_chain_id(ClientOrderId id) const {
   return unseen_chain_ids_.contains(id) || find_run(used_id_runs_, id) != nullptr;
+}
+
+// The runs omit closed gaps, and a gap closes only below a run of its own bit length.
+bool OrderStore::may_be_in_closed_gap(ClientOrderId id) const {
+  const auto next = std::ranges::upper_bound(used_id_runs_, id, {}, &UsedIdRun::first);
+  return !is_derived_chain_order_id(id) && next != used_id_runs_.end() &&
+         std::bit_width(next->first) == std::bit_width(id);
 }
 
 bool OrderStore::is_uncertain_name(std::string_view name) const {
