@@ -101,5 +101,69 @@ TEST_F(LateOrderTest, Version3SkipsNoneWhosePromiseIsKept) {
   expect_clean_history();
 }
 
+// Validator 6 gets requests only while it is the fifth leader, and is paused after it answers. Half of the orders reach
+// no ingress.
+class DistantLeaderTest : public ClusterTest {
+ protected:
+  void request_distant_promises() {
+    start({.stakes_usd = std::vector<uint64_t>(7, 10'000), .epoch_blocks = 10'000});
+    for (HostId host = 34; host < 44; ++host)
+      traders.emplace_back(*cluster, host, TraderOptions{client::PromisePath::direct});
+    run_for(2s);
+    for (const Host& host : cluster->hosts)
+      cluster->fabric.edit_conditions(host.id).filter =
+          std::bind_front(&DistantLeaderTest::filter_reply, this, host.id);
+    for (HostId host = 34; host < 44; ++host)
+      cluster->fabric.edit_conditions(host).filter = std::bind_front(&DistantLeaderTest::filter_request, this);
+    run_for(15s);
+    for (HostId host = 0; host < 44; ++host) cluster->fabric.edit_conditions(host).filter = nullptr;
+    for (Trader& trader : traders) trader.stop_trading();
+    ASSERT_TRUE(wait_until([&] { return std::ranges::none_of(traders, &Trader::get_unresolved_count); }));
+    ASSERT_EQ(cluster->checker.get_violation(), "");
+    for (Trader& trader : traders) trader.check_history();
+  }
+
+ private:
+  static constexpr HostId leader = 6;
+
+  net::SharedFrame filter_reply(HostId sender, HostId receiver, uint16_t server_port, net::SharedFrame frame) {
+    if (server_port != client_port || receiver < 34) return frame;
+    auto message = decode<protocol::ValidatorMessage>(*frame).value();
+    if (sender == leader && is_distant_ && std::holds_alternative<protocol::Preconfirmation>(message))
+      get_host(leader).conditions.paused_until = cutoff_time_ - 30ms;
+    auto* schedule = std::get_if<protocol::LeaderSchedule>(&message);
+    if (schedule == nullptr || schedule->slots.size() < 5) return frame;
+    is_distant_ = schedule->slots[4].leader == leader;
+    if (!is_distant_) return frame;
+    cutoff_time_ = cluster->scheduler.get_now() + schedule->slots[4].remaining_us * 1us;
+    std::swap(schedule->slots[0].leader, schedule->slots[4].leader);
+    return std::make_shared<const Bytes>(encode(message));
+  }
+
+  net::SharedFrame filter_request(HostId receiver, uint16_t /*server_port*/, net::SharedFrame frame) {
+    const auto message = decode<protocol::TraderMessage>(*frame).value();
+    const bool is_lost =
+        std::holds_alternative<protocol::PromiseRequest>(message)
+            ? receiver != leader && cluster->scheduler.get_now() < cutoff_time_
+            : is_distant_ && std::holds_alternative<protocol::Submit>(message) && cluster->scheduler.draw(2) == 0;
+    return is_lost ? nullptr : std::move(frame);
+  }
+
+  bool is_distant_ = false;
+  Instant cutoff_time_;
+};
+
+TEST_F(DistantLeaderTest, OneThatAnswersAtOncePromisesAnOrderThatIsSkipped) {
+  active_weakening = Weakening::promises_not_held;
+  request_distant_promises();
+  active_weakening = Weakening::none;
+  EXPECT_THAT(cluster->checker.get_violation(), testing::HasSubstr("kept its promise"));
+}
+
+TEST_F(DistantLeaderTest, NoOrderIsSkippedWhosePromiseIsKept) {
+  request_distant_promises();
+  EXPECT_EQ(cluster->checker.get_violation(), "");
+}
+
 }  // namespace
 }  // namespace tuvalo::sim
