@@ -30,9 +30,10 @@ Only the table's rule changes execution, so a version 2 chain is fixed as its va
 |---|---|
 | Know a block only once it has executed | 6 fail. Verification or execution lags, no promise leaves, and clients go light or change validator |
 | Also decrypt final blocks ahead of execution, and count every action in them as a successor | 1 fails, on 4 of 13 seeds. With stalling hosts, failed rounds delay finality and loosen the bound |
-| Also certified blocks | All pass |
+| Also certified blocks | All pass, but by chance: after another commit, that test failed on 4 of 12 seeds, and on none without the wait. Releasing replies faster did not help |
+| Also the current round's proposal, which rules out the hidden block | All pass |
 
-A certified block can be abandoned. If that replaces a block that the leader has relied on, at H - 4 or below, it does not propose, which voids its promises. That takes two rival certified chains, and no test reaches it.
+A proposed or certified block can be abandoned. If that replaces a block that the leader has relied on, at H - 4 or below, it does not propose, which voids its promises. No directed test reaches that.
 
 ## Two faults of the second fix
 

@@ -114,7 +114,7 @@ class DistantLeaderTest : public ClusterTest {
       cluster->fabric.edit_conditions(host.id).filter =
           std::bind_front(&DistantLeaderTest::filter_reply, this, host.id);
     for (HostId host = 34; host < 44; ++host)
-      cluster->fabric.edit_conditions(host).filter = std::bind_front(&DistantLeaderTest::filter_request, this);
+      cluster->fabric.edit_conditions(host).filter = std::bind_front(&DistantLeaderTest::filter_request, this, host);
     run_for(15s);
     for (HostId host = 0; host < 44; ++host) cluster->fabric.edit_conditions(host).filter = nullptr;
     for (Trader& trader : traders) trader.stop_trading();
@@ -140,17 +140,18 @@ class DistantLeaderTest : public ClusterTest {
     return std::make_shared<const Bytes>(encode(message));
   }
 
-  net::SharedFrame filter_request(HostId receiver, uint16_t /*server_port*/, net::SharedFrame frame) {
+  net::SharedFrame filter_request(HostId sender, HostId receiver, uint16_t /*server_port*/, net::SharedFrame frame) {
     const auto message = decode<protocol::TraderMessage>(*frame).value();
-    const bool is_lost =
-        std::holds_alternative<protocol::PromiseRequest>(message)
-            ? receiver != leader && cluster->scheduler.get_now() < cutoff_time_
-            : is_distant_ && std::holds_alternative<protocol::Submit>(message) && cluster->scheduler.draw(2) == 0;
+    const bool is_lost = std::holds_alternative<protocol::PromiseRequest>(message)
+                             ? receiver != leader && cluster->scheduler.get_now() < cutoff_time_
+                             : std::holds_alternative<protocol::Submit>(message) && is_distant_ &&
+                                   std::exchange(lost_times_[sender], cutoff_time_) < cutoff_time_ - 100ms;
     return is_lost ? nullptr : std::move(frame);
   }
 
   bool is_distant_ = false;
   Instant cutoff_time_;
+  std::map<HostId, Instant> lost_times_;
 };
 
 TEST_F(DistantLeaderTest, OneThatAnswersAtOncePromisesAnOrderThatIsSkipped) {

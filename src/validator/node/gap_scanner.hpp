@@ -11,7 +11,7 @@ class GapScanner {
   GapScanner(ValidatorContext& context, IngressService& ingress, LaneService& lanes)
       : context_(context), ingress_(ingress), lanes_(lanes) {}
 
-  // `block` is final, or an ancestor of the highest certified one or that one. It replaces another at its height.
+  // `block` is the current proposal, the highest certified block or an ancestor. It replaces another at its height.
   // Returns false if the ingress may have relied on that other block.
   [[nodiscard]] bool add_block(const protocol::BlockPtr& block);
   void on_executed(protocol::Height height);

@@ -62,6 +62,8 @@ void LeaderService::set_keys(const execution::KeyRing& keys) {
 void LeaderService::update_view(const consensus::Consensus& consensus) {
   current_slot_ = {consensus.get_committee()->get_epoch(), consensus.get_current_slot().round};
   if (pending_ && pending_->slot < current_slot_) pending_.reset();
+  const std::vector<protocol::BlockPtr> certified_blocks = consensus.list_certified_blocks();
+  certified_hash_ = (certified_blocks.empty() ? consensus.get_finalized_block() : certified_blocks.front())->hash;
   std::vector<consensus::LeaderSlot> slots;
   // Without a quorum this validator's promises would be void, and its idea of the next leaders wrong.
   if (context_.peers.get_connectivity(context_.clock.get_now()) != health::Connectivity::cut_off)
@@ -69,10 +71,17 @@ void LeaderService::update_view(const consensus::Consensus& consensus) {
   update_reservation(consensus, slots.empty() ? nullptr : &slots.front());
   update_schedule(consensus.get_committee(), slots);
   if (recent_blocks_.empty()) add_chain_block(consensus.get_finalized_block());
-  for (const protocol::BlockPtr& block : consensus.list_certified_blocks()) {
+  for (const protocol::BlockPtr& block : certified_blocks) {
     if (!block->is_epoch_tail) add_chain_block(block);
   }
+  if (const protocol::BlockPtr proposal = find_current_proposal()) add_chain_block(proposal);
   gap_scanner_.scan_blocks(promises::get_required_height(reserved_max_height_), keys_);
+}
+
+protocol::BlockPtr LeaderService::find_current_proposal() const {
+  const protocol::BlockPtr block = last_accepted_ ? last_accepted_->block : nullptr;
+  const bool is_current = block && !block->is_epoch_tail && Slot{block->epoch, block->round} == current_slot_;
+  return is_current && block->get_parent_hash() == certified_hash_ ? block : nullptr;
 }
 
 void LeaderService::add_chain_block(const protocol::BlockPtr& block) {
@@ -117,7 +126,11 @@ void LeaderService::update_reservation(const consensus::Consensus& consensus, co
 void LeaderService::update_max_height(const consensus::Consensus& consensus, const Slot& slot) {
   // Counting every round of a dead leader would delay the promises of the next live one. One may get a block after all.
   const uint64_t skipped_count = std::max<uint64_t>(consensus.count_skipped_rounds(slot.round), 1) - 1;
-  const protocol::Height max_height = consensus.compute_max_height(slot.round) - skipped_count;
+  // A block that a timeout certificate hides would replace the current proposal.
+  const protocol::BlockPtr proposal = find_current_proposal();
+  const protocol::Height max_height = (proposal ? proposal->height + (slot.round.value - proposal->round.value)
+                                                : consensus.compute_max_height(slot.round)) -
+                                      skipped_count;
   if (std::exchange(last_reserved_slot_, slot) != slot) {
     max_safe_height_ = protocol::Height(UINT64_MAX);
   } else if (max_height != reserved_max_height_) {

@@ -47,6 +47,8 @@ class LeaderService {
     std::optional<protocol::FullBlock> full_parent;
   };
 
+  // Null unless the current round's proposal is accepted, and extends the highest certified block.
+  protocol::BlockPtr find_current_proposal() const;
   void add_chain_block(const protocol::BlockPtr& block);
   void update_reservation(const consensus::Consensus& consensus, const consensus::LeaderSlot* next_slot);
   void update_max_height(const consensus::Consensus& consensus, const promises::Slot& slot);
@@ -95,9 +97,10 @@ class LeaderService {
   Instant build_timer_time_ = Instant::max();
   std::optional<PendingPayload> pending_;
   std::optional<lanes::AcceptPayload> last_accepted_;
+  protocol::Hash certified_hash_{};  // of the highest certified block
   protocol::Height start_height_;
   protocol::Height finalized_height_;
-  std::map<protocol::Height, protocol::BlockPtr> recent_blocks_;  // final or certified
+  std::map<protocol::Height, protocol::BlockPtr> recent_blocks_;  // final, certified or proposed
   std::pair<protocol::Hash, promises::Slot> awaited_parent_{};    // with the first slot that built on it
   bool is_network_busy_ = false;
   uint64_t carried_order_count_ = 0;
