@@ -101,8 +101,8 @@ TEST_F(LateOrderTest, Version3SkipsNoneWhosePromiseIsKept) {
   expect_clean_history();
 }
 
-// Validator 6 gets requests only while it is the fifth leader, and is paused after it answers. Half of the orders reach
-// no ingress.
+// While validator 6 is the fifth leader, each trader sends two orders and asks only that validator for promises. The
+// first order reaches no ingress. The validator is paused from its answer until shortly before its round.
 class DistantLeaderTest : public ClusterTest {
  protected:
   void request_distant_promises() {
@@ -115,7 +115,7 @@ class DistantLeaderTest : public ClusterTest {
           std::bind_front(&DistantLeaderTest::filter_reply, this, host.id);
     for (HostId host = 34; host < 44; ++host)
       cluster->fabric.edit_conditions(host).filter = std::bind_front(&DistantLeaderTest::filter_request, this, host);
-    run_for(15s);
+    run_for(5s);
     for (HostId host = 0; host < 44; ++host) cluster->fabric.edit_conditions(host).filter = nullptr;
     for (Trader& trader : traders) trader.stop_trading();
     ASSERT_TRUE(wait_until([&] { return std::ranges::none_of(traders, &Trader::get_unresolved_count); }));
@@ -135,6 +135,11 @@ class DistantLeaderTest : public ClusterTest {
     if (schedule == nullptr || schedule->slots.size() < 5) return frame;
     is_distant_ = schedule->slots[4].leader == leader;
     if (!is_distant_) return frame;
+    if (cluster->scheduler.get_now() > cutoff_time_) {
+      for (Trader& trader : traders) {
+        for (const Duration delay : {3ms, 6ms}) trader.schedule_order(delay);
+      }
+    }
     cutoff_time_ = cluster->scheduler.get_now() + schedule->slots[4].remaining_us * 1us;
     std::swap(schedule->slots[0].leader, schedule->slots[4].leader);
     return std::make_shared<const Bytes>(encode(message));

@@ -151,6 +151,16 @@ TEST_F(PeerMeshTest, TheSilenceTimeoutAllowsForALongRoundTrip) {
   EXPECT_EQ(greeting_count, 0);
 }
 
+TEST_F(PeerMeshTest, UnansweredDialsSlowDownFurtherOnes) {
+  for (HostId host = 1; host < host_count; ++host) fabric.cut_link(host, 0);
+  scheduler.run_for(30s);
+  ASSERT_EQ(meshes.front().get_connected_count(), 0);
+  EXPECT_LT(meshes.front().get_open_dial_count(), 10 * host_count);
+  fabric.heal_links();
+  scheduler.run_for(3s);
+  EXPECT_EQ(meshes.front().get_connected_count(), host_count - 1);
+}
+
 TEST_F(PeerMeshTest, IdleConnectionsCarrySixKeepalivesPerSilenceTimeout) {
   scheduler.run_for(12s);
   EXPECT_THAT(keepalive_times.size() / (host_count - 1), testing::AllOf(testing::Ge(11), testing::Le(13)));

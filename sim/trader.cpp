@@ -34,6 +34,10 @@ Trader::Trader(Cluster& cluster, HostId host, const TraderOptions& options)
 
 Trader::~Trader() { process_.stop(); }
 
+void Trader::schedule_order(Duration delay) {
+  loop_.post_after(delay, [this] { submit_order(); });
+}
+
 void Trader::tick() {
   Scheduler& scheduler = cluster_.scheduler;
   if (is_trading_ && is_registered_ && is_faulty_) {

@@ -21,6 +21,7 @@ class Trader final : client::Listener {
   ~Trader() override;
 
   void stop_trading() { is_trading_ = false; }
+  void schedule_order(Duration delay);
   size_t get_saved_count() const { return saved_count_; }
   size_t get_dropped_count() const { return dropped_count_; }
   size_t get_unresolved_count() const { return client_->get_unresolved_count(); }

@@ -20,6 +20,9 @@ constexpr Duration maintenance_interval = 250ms;
 // The end with the lower key dials at once. The other dials later, in case it alone knows the current address.
 constexpr Duration second_dialler_delay = 1s;
 constexpr Duration dial_timeout = 10s;
+// Each such group of unanswered attempts adds a maintenance interval between attempts. Their handshakes would
+// otherwise keep a congested network full.
+constexpr size_t backoff_dial_count = 16;
 
 }  // namespace
 
@@ -118,8 +121,9 @@ PeerMesh::Peer* PeerMesh::find_peer(const net::TlsPublicKey& key) {
   return nullptr;
 }
 
-// Attempts overlap, so that a healed link is found within one maintenance interval.
+// Attempts overlap, so that a healed link is found before an earlier one times out.
 void PeerMesh::dial(Peer& peer) {
+  peer.skipped_dial_count = 0;
   if (!peer.address) return;
   dial_key(peer, peer.key);
   if (peer.requested_key != peer.key) dial_key(peer, peer.requested_key);
@@ -128,9 +132,11 @@ void PeerMesh::dial(Peer& peer) {
 void PeerMesh::dial_key(Peer& peer, const net::TlsPublicKey& key) {
   const bool has_current_identity = !peer.refuses_identity || !options_.previous_identity;
   const net::TlsIdentity& identity = has_current_identity ? options_.identity : *options_.previous_identity;
+  ++open_dial_count_;
   loop_.get_network().connect(
       {*peer.address, key, identity, peer_connection_limits, dial_timeout},
       [this, &peer, has_current_identity, start_time = clock_.get_now()](Result<net::ConnectionPtr> dialled) {
+        --open_dial_count_;
         if (!dialled) return spdlog::debug("cannot reach validator {}: {}", peer.index, dialled.error().message);
         if (start_time >= peer.dial_time) {
           peer.dial_time = start_time;
@@ -316,7 +322,8 @@ void PeerMesh::maintain(Instant now, Peer& peer) {
   const Duration timeout = options_.silence_timeout * (peer.is_unconfirmed ? 4 : 1) + peer.dial_duration;
   if (peer.connection && peer.silence > timeout) set_connection(peer, nullptr);
   if (!peer.connection) {
-    if (options_.identity.public_key < peer.key || peer.silence > second_dialler_delay) dial(peer);
+    const bool is_dialler = options_.identity.public_key < peer.key || peer.silence > second_dialler_delay;
+    if (is_dialler && ++peer.skipped_dial_count >= open_dial_count_ / backoff_dial_count) dial(peer);
   } else if (now - peer.packet_time >= options_.silence_timeout / keepalives_per_silence_timeout) {
     peer.connection->send(ByteView());
     peer.packet_time = now;

@@ -86,6 +86,7 @@ class PeerMesh {
   void flush();
 
   size_t get_connected_count() const { return connected_count_; }
+  size_t get_open_dial_count() const { return open_dial_count_; }
   uint64_t get_sent_byte_count() const { return sent_byte_count_; }
   uint64_t get_received_byte_count() const { return received_byte_count_; }
 
@@ -114,6 +115,7 @@ class PeerMesh {
     Backlog backlog;
     Instant dial_time = Instant::min();  // the latest start of a successful attempt
     Duration dial_duration{};            // of that attempt: two round trips
+    size_t skipped_dial_count = 0;       // since the last attempt
     Instant packet_time;                 // of the last one sent
     FrameCharge::Total charged_byte_count = std::make_shared<std::atomic<size_t>>();
     bool is_unconfirmed = false;  // no greeting with a common protocol version has arrived yet
@@ -156,6 +158,7 @@ class PeerMesh {
   net::CoalescedTask flush_check_;
   Instant timer_deadline_ = Instant::max();
   std::atomic<size_t> connected_count_ = 0;
+  std::atomic<size_t> open_dial_count_ = 0;
   std::atomic<uint64_t> sent_byte_count_ = 0;
   std::atomic<uint64_t> received_byte_count_ = 0;
 };
