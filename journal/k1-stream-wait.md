@@ -56,4 +56,4 @@ The simulator's check no longer exempts refused orders.
 The change shifted the simulator's seeds, and two of its own faults showed. Its auditor called a promise unprovable in the moment between a block's certificate and its write; it now waits for the write.
 `SnapshotTransferSurvivesTheDeathOfEitherSide` never reached its fault, because the empty node replayed the young chain; it now starts after the first key is erased.
 
-The tester's script stops in its set-up. It needs a promise 250 ms before the leader's round, five blocks ahead, which is the promise that a leader cannot keep and no longer sends.
+The tester's script stops in its set-up. It needs a promise 250 ms before the leader's round, five blocks ahead, which is the promise that a leader cannot keep and no longer sends. A second reader found `LateOrderTest` less strict than it, so `DistantLeaderTest.*` ports it: a fifth leader answers, and its lane is cut off until its round. A leader that answers at once fails it. Pausing the leader, as the script does, only got its round skipped.

@@ -102,13 +102,13 @@ TEST_F(LateOrderTest, Version3SkipsNoneWhosePromiseIsKept) {
 }
 
 // While validator 6 is the fifth leader, each trader sends two orders and asks only that validator for promises. The
-// first order reaches no ingress. The validator is paused from its answer until shortly before its round.
+// first order reaches no ingress. That validator's lane is cut off until just before its round.
 class DistantLeaderTest : public ClusterTest {
  protected:
   void request_distant_promises() {
     start({.stakes_usd = std::vector<uint64_t>(7, 10'000), .epoch_blocks = 10'000});
     for (HostId host = 34; host < 44; ++host)
-      traders.emplace_back(*cluster, host, TraderOptions{client::PromisePath::direct});
+      traders.emplace_back(*cluster, host, TraderOptions{client::PromisePath::direct, false, 0});
     run_for(2s);
     for (const Host& host : cluster->hosts)
       cluster->fabric.edit_conditions(host.id).filter =
@@ -127,10 +127,12 @@ class DistantLeaderTest : public ClusterTest {
   static constexpr HostId leader = 6;
 
   net::SharedFrame filter_reply(HostId sender, HostId receiver, uint16_t server_port, net::SharedFrame frame) {
+    if (sender == leader && cluster->scheduler.get_now() < cutoff_time_ - 40ms) {
+      const auto message = decode_peer_message(*frame, server_port);
+      if (message && std::holds_alternative<lanes::Message>(*message)) return nullptr;
+    }
     if (server_port != client_port || receiver < 34) return frame;
     auto message = decode<protocol::ValidatorMessage>(*frame).value();
-    if (sender == leader && is_distant_ && std::holds_alternative<protocol::Preconfirmation>(message))
-      get_host(leader).conditions.paused_until = cutoff_time_ - 30ms;
     auto* schedule = std::get_if<protocol::LeaderSchedule>(&message);
     if (schedule == nullptr || schedule->slots.size() < 5) return frame;
     is_distant_ = schedule->slots[4].leader == leader;
