@@ -5,7 +5,7 @@
 **Cause.** Together they made one series of step 2, which the remaining client's ids extended over the other's.
 
 **Fix.** A series crosses unused ids only after a new search for steps, and the largest step takes its ids first. That alone failed 4 of 1,800 random layouts, because a large step can leave a residue
-unused by chance. Keeping more gaps open did not help. A larger step must exclude 16 expected ids.
+unused by chance. Keeping more gaps open did not help. A larger step must exclude 16 expected ids, and have 3 ids in each of its residues. Then 12,000 layouts passed.
 
 **Test.** `ClientOrderIds.OneOfEvenlySpacedCountersKeepsItsIdsThroughAnOutage` failed before the change. The tester's script passes.
 

@@ -16,6 +16,7 @@ constexpr size_t max_counter_count = 16;
 // A larger step counts only if this many ids would otherwise be expected in the residues that it leaves unused.
 constexpr uint64_t min_excluded_id_count = 16;
 constexpr size_t runs_per_counter = 8;
+constexpr size_t min_ids_per_counter = 3;
 // In steps. A counter skips the ids of its refused orders.
 constexpr uint64_t max_extension_distance = 64;
 constexpr uint64_t max_merge_distance = 1 << 16;
@@ -33,19 +34,23 @@ Ids list_ids(const IdRun& run) {
 // Returns `step` if the ids of `window` have too many residues to be those of counters with that step.
 uint64_t count_residues(std::span<const IdRun> window, uint64_t step) {
   Ids residues;
+  std::array<size_t, max_counter_count> id_counts{};
   size_t new_run_count = 0;  // Of the runs that add a residue.
   for (const IdRun& run : window) {
     const Ids ids = list_ids(run);
     const size_t old_count = residues.size();
     for (const ClientOrderId id : ids) {
-      if (std::ranges::count(residues, id % step) > 0) continue;
-      if (residues.size() == max_counter_count) return step;
-      residues.push_back(id % step);
+      const size_t index = std::ranges::find(residues, id % step) - residues.begin();
+      if (index == max_counter_count) return step;
+      if (index == residues.size()) residues.push_back(id % step);
+      ++id_counts[index];
     }
     if (residues.size() > old_count) ++new_run_count;
     if (ids.empty() || residues.size() == step || new_run_count * runs_per_counter > window.size()) return step;
   }
-  return residues.size();
+  // A large step has room for a few stray ids beside a counter with a smaller one.
+  const auto is_stray = [](size_t count) { return count > 0 && count < min_ids_per_counter; };
+  return std::ranges::any_of(id_counts, is_stray) ? step : residues.size();
 }
 
 // The step of the counters in `window`, or 1 if it shows none.
