@@ -10,7 +10,7 @@
 read or the resumed height. If the last block changed the account, the read still fails, because only one validator holds that state.
 A first attempt left out the markets, which each command reads first.
 
-**Test.** `FaultyValidatorTest.AHaltWithOneValidatorAheadGivesTheEarlierStateUnlessTheAccountChanged`, which was not run without the fix. The tester's
+**Test.** `FaultyValidatorTest.AHaltWithOneValidatorAheadGivesTheEarlierStateUnlessTheAccountChanged` fails without the fix. The tester's
 script failed before the fix. The TypeScript rule has no test of its own.
 
 **Cost.** Such a read takes 1 s, and its marks are those of its own, earlier height.

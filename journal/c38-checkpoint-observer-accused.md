@@ -9,7 +9,7 @@
 **Fix.** The proof begins at the observer's first height if the last entry is not below it. Otherwise the error says what the observer cannot
 prove, and names `--trust-observer`.
 
-**Test.** `StatementTest.AnObserverFromACheckpointProvesTheNewestEntriesOnlyIfItHoldsTheLast`, which was not run without the fix. The tester's script
+**Test.** `StatementTest.AnObserverFromACheckpointProvesTheNewestEntriesOnlyIfItHoldsTheLast` fails without the fix. The tester's script
 failed before the fix.
 
 **Cost.** An observer that lies about its first height learns whether the last entry is below it.

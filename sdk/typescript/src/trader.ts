@@ -90,6 +90,7 @@ export interface SubmitOptions {
 const defaultTimeoutMs = 10_000;
 const maxPendingOrderCount = 200_000;
 const firstTransferTimeoutMs = 4000;
+const maxReadExtensionMs = 300_000;
 const pollIntervalMs = 5;
 const staleReadDelayMs = 20;
 const orderDefaults = {
@@ -330,7 +331,9 @@ export class Trader extends EventEmitter<TraderEvents> {
       if (read.isOverQuota) throw new Error("over_quota");
       throw new Error(`more than a third of stake did not confirm an answer at height ${read.minHeight} or above`);
     };
-    const result = await this.useLink(`reading the ${query.subject}`, runRound, () => read?.transferMs ?? 0);
+    const result = await this.useLink(`reading the ${query.subject}`, runRound, () =>
+      Math.min(read?.transferMs ?? 0, maxReadExtensionMs),
+    );
     if ("reason" in result) throw new Error(`cannot read the ${query.subject}: ${result.reason}`);
     // An implausible height must not block later reads.
     if (query.subject === "markets" && result.snapshot.height <= session.head.height + BigInt(maxExpiryBlocks))

@@ -27,7 +27,9 @@ Error make_refusal_error(const client::Outcome& outcome, const std::string& expl
 }  // namespace
 
 Result<client::ClientOptions> make_client_options(const SessionOptions& options) {
-  return client::ClientOptions{.verifier = TUVALO_TRY(create_verifier(options)), .seeds = options.validators};
+  return client::ClientOptions{.verifier = TUVALO_TRY(create_verifier(options)),
+                               .seeds = options.validators,
+                               .max_read_duration = options.timeout_s * 1s};
 }
 
 Result<wallet::KeyFile> read_keys(const SessionOptions& options) {

@@ -107,6 +107,13 @@ TEST_P(FaultyValidatorTest, KnownIssueC39AForgedPriceIsReturned) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(price, protocol::Price(0)) << "C39: the price is one validator's word", "C39: ");
 }
 
+TEST_P(FaultyValidatorTest, KnownIssueC40AReadTransfersSeveralCopies) {
+  size_t copy_count = 0;
+  intercept_messages<AccountReply>(chain, GetParam(), [&](const auto& /*reply*/) { return ++copy_count > 0; });
+  ASSERT_TRUE(read_account());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copy_count, 1) << "C40: each validator sends the whole account", "C40: ");
+}
+
 TEST_P(FaultyValidatorTest, OneValidatorAloneGivesTheMarketsButNotTheAccount) {
   silence_last_validators(GetParam() - 1);
   EXPECT_TRUE(read_markets());

@@ -51,6 +51,8 @@ struct ClientOptions {
   // light client that does not read needs one connection only, and notices that at the account's next update or expired
   // order.
   std::optional<Duration> update_check_interval = 2s;
+  // Replies that keep arriving prolong a read up to this.
+  Duration max_read_duration = 300s;
 };
 
 struct ResumedAction {

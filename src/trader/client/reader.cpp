@@ -97,7 +97,8 @@ void Reader::poll(Duration reply_timeout) {
   next_poll_time_ = now + retry_delay;
   if (is_receiving()) {
     for (auto& [request_id, read] : reads_) {
-      read.deadline = std::max(read.deadline, now + transfer_retry_timeout);
+      const Instant max_deadline = read.start_time + context_.options.max_read_duration;
+      read.deadline = std::max(read.deadline, std::min(now + transfer_retry_timeout, max_deadline));
       // The round's other replies get twice as long as its first, so one that never ends cannot hold it.
       if (read.samples.empty())
         read.round_deadline = std::max(read.round_deadline, now + (now - read.round_start_time));
@@ -200,7 +201,7 @@ Error Reader::make_timeout_error(const Read& read) const {
                       read.voters.empty() && connector_.get_primary() == nullptr
                           ? "no validator answered"
                           : "validators with more than a third of stake did not confirm",
-                      read_timeout / 1s, read.min_height, context_.head.get_height(),
+                      (read.deadline - read.start_time) / 1s, read.min_height, context_.head.get_height(),
                       context_.head.get_age(context_.get_now()) / 1ms)};
 }
 

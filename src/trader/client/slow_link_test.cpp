@@ -72,6 +72,22 @@ TEST_F(SlowLinkTest, AReadWaitsForAReplyThatIsArriving) {
   EXPECT_THAT(trader.errors, testing::IsEmpty());
 }
 
+TEST_F(SlowLinkTest, AReadEndsAlthoughRepliesThatNeverAgreeKeepArriving) {
+  const protocol::AccountId account = trader.add_account({make_test_key(0)});
+  chain.loop.filter_server_frame = [this](uint16_t port, Bytes& frame) {
+    auto message = decode<protocol::ValidatorMessage>(frame).value();
+    auto* reply = std::get_if<protocol::AccountReply>(&message);
+    if (reply != nullptr) std::get<protocol::AccountSnapshot>(reply->result).view.balance = protocol::Money(port);
+    chain.loop.server_delays[port] = reply != nullptr ? Duration(1s) : Duration::zero();
+    frame = encode(message);
+    return true;
+  };
+  std::optional<bool> has_succeeded;
+  trader.client->read_account(account, [&](const auto& snapshot) { has_succeeded = snapshot.has_value(); });
+  chain.loop.run_for(ClientOptions().max_read_duration + 1s);
+  EXPECT_EQ(has_succeeded, false);
+}
+
 TEST_F(SlowLinkTest, ATransferIsAbandonedAfterATimeoutThatGrowsUntilMissedUpdatesArrive) {
   chain.deposits = {get_account_id(make_test_key(0))};
   chain.make_block();

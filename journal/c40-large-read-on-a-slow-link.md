@@ -1,0 +1,18 @@
+# C40 (partly open): a large account's read never ended on a slow link
+
+**Found by** an independent tester (a model).
+
+**How it showed.** With 21 distant validators, 9,000 open orders and 2 Mbit/s, `order list` and `order cancel ID` still ran after 60 s.
+
+**Cause.** A regression of [K13](k13-unproven-reads.md). Each round fetches the account from 8 or more validators, and arriving replies prolonged the read
+without a bound.
+
+**Fix.** A read ends after 300 s, and a command's after `--timeout`, with an error.
+
+**Still open.** The read fails. Validators would have to serve a digest at a requested height, so that only one copy is sent. That needs a new
+message, and was not attempted.
+
+**Test.** `SlowLinkTest.AReadEndsAlthoughRepliesThatNeverAgreeKeepArriving`, which was not run without the fix.
+`FaultyValidatorTest.KnownIssueC40AReadTransfersSeveralCopies` is expected to fail. The tester's script was not run again.
+
+**Cost.** A command that needs longer than `--timeout` for its read must be given a higher one.
