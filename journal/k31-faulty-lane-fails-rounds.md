@@ -16,7 +16,15 @@ has failed.
 
 ## Fix
 
-None. Distrusting every lane from the start was tried, and honest rounds still failed. Why they did was not traced.
+None. Two attempts were built and run in the simulator.
+
+| A leader proposes only witnesses that it holds, or that a third of stake reports | Result |
+|---|---|
+| Always | All 10 rounds that the test still counts belong to validators that had been faulty before. But leaders must fetch witnesses, and with full links `OverloadOf` saved 13,570 orders where 36,000 are required, in 7 blocks for 38 |
+| Unless the network is congested | `OverloadOf` with guards saved 35,509 orders where 36,000 are required. A faulty lane would still fail rounds under congestion |
+
+The second is the one to continue. The test must then stop counting a leader that has just been faulty, and `WithheldLane.FailsOneProposal`
+must be replaced, because it requires the failed proposal.
 
 ## Tests
 

@@ -21,7 +21,7 @@ already chose their key by epoch.
 
 ## Tests
 
-`IngressTest.SignsADropStatementWithTheKeyOfItsEpoch`. It was not run on the old code, whose interface takes one key. The tester's
+`IngressTest.SignsADropStatementWithTheKeyOfItsEpoch` fails when the ingress is changed back to sign with its first key. The tester's
 script passes.
 
 ## Cost

@@ -98,6 +98,14 @@ void Governance::close_proposal(const Proposal& proposal) {
 
 void Governance::close_older_rivals(const Proposal& proposal) {
   const auto entry = std::ranges::find(open_, proposal, &OpenProposal::proposal);
+  // Of two votes with equal lifetimes, the later one expires later.
+  for (auto newer = std::next(entry); newer != open_.end(); ++newer) {
+    if (is_late_voter_list(*newer) || !are_rivals(newer->proposal, proposal)) continue;
+    std::erase_if(newer->vote_expiries, [&](const auto& vote) {
+      const auto correction = entry->vote_expiries.find(vote.first);
+      return correction != entry->vote_expiries.end() && correction->second >= vote.second;
+    });
+  }
   open_.erase(std::remove_if(open_.begin(), entry,
                              [&](const OpenProposal& older) { return are_rivals(older.proposal, proposal); }),
               entry);

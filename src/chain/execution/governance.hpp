@@ -22,6 +22,7 @@ class Governance {
   void transfer_votes(const protocol::Proposal& source, const protocol::Proposal& target);
   void close_proposal(const protocol::Proposal& proposal);
   // A rival sets something that `proposal` sets to another value. This closes those that were opened before `proposal`.
+  // From the others, it removes the votes that their voters have since replaced with one for `proposal`.
   void close_older_rivals(const protocol::Proposal& proposal);
   void remove_rival_votes(protocol::ValidatorIndex voter, const protocol::Proposal& proposal);
 

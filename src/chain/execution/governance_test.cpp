@@ -232,6 +232,19 @@ TEST_F(GovernanceTest, AProposalThatPassesClosesItsOlderRivals) {
   EXPECT_EQ(get_view().open_proposals.size(), 1);
 }
 
+TEST_F(GovernanceTest, ACorrectedVoteForANewerRivalIsRemoved) {
+  const std::vector<std::pair<Proposal, Proposal>> pairs{
+      {make_change("slash_bps", 400), make_change("slash_bps", 4'000)},
+      {SetMarketState{0, MarketState::settled, Price(400)}, SetMarketState{0, MarketState::settled, Price(40)}}};
+  for (const auto& [correct, mistyped] : pairs) {
+    ASSERT_EQ(run_request(3, CastVote{correct}), "ok");
+    ASSERT_EQ(run_request(0, CastVote{mistyped}), "ok");
+    for (const int voter : {0, 1, 2}) ASSERT_EQ(run_request(voter, CastVote{correct}), "ok");
+    chain.run_block();
+    EXPECT_THAT(get_view().open_proposals, IsEmpty());
+  }
+}
+
 TEST_F(GovernanceTest, AVoteForWhatIsInForceRetractsARivalVote) {
   ASSERT_EQ(run_request(0, CastVote{SetMarketState{0, MarketState::paused}}), "ok");
   ASSERT_EQ(run_request(0, CastVote{SetMarketState{0, MarketState::trading}}), "ok");

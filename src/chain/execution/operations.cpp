@@ -133,13 +133,16 @@ Result<> cast_vote(OperatorState& state, const Operator& voter, const Proposal& 
   bool is_late = false;
   if (version >= keyed_proposal_version) {
     is_late = TUVALO_TRY(take_late_vote(state, *voter.index, proposal, exchange, context));
-    if (is_late) state.governance.remove_rival_votes(*voter.index, proposal);
     const auto version_2_proposal = state.schedule.find_version_2_proposal(proposal, context.parameters, exchange);
     if (version_2_proposal && !is_late) state.governance.transfer_votes(*version_2_proposal, proposal);
   }
   const bool has_passed =
       !is_late && TUVALO_TRY(state.governance.add_vote(context.committee, *voter.index, proposal, expiry_height));
   context.result.staking_events.push_back({StakingEventKind::voted, crypto::derive_account_id(voter.key), voter.index});
+  const auto* change = std::get_if<SetMarketState>(&proposal);
+  const bool is_settlement = change != nullptr && change->state == MarketState::settled;
+  if (is_late || (is_settlement && version >= keyed_proposal_version))
+    state.governance.remove_rival_votes(*voter.index, proposal);
   if (has_passed) pass_proposal(state, proposal, exchange, context);
   return {};
 }

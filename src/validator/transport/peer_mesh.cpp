@@ -64,12 +64,15 @@ void PeerMesh::accept(const net::ConnectionPtr& connection) {
     start_reading(peer, connection);
     peer.unproven = connection;
     peer.unproven_greeting.clear();
+    peer.unproven_dial_time = Instant::min();
     return;
   }
 }
 
 void PeerMesh::set_peers(const std::vector<protocol::ValidatorInfo>& validators, const PeerPolicy& policy) {
   requires_key_proof_ = policy.requires_key_proof;
+  is_identity_retired_ = std::ranges::any_of(
+      policy.retired_tls_keys, [this](const auto& entry) { return entry.second == options_.identity.public_key; });
   for (auto& [index, peer] : peers_) peer.is_member = false;
   for (const protocol::ValidatorInfo& validator : validators) {
     const net::TlsPublicKey requested_key = policy.get_requested_key(validator, validators);
@@ -127,6 +130,8 @@ void PeerMesh::dial(Peer& peer) {
   if (!peer.address) return;
   dial_key(peer, peer.key);
   if (peer.requested_key != peer.key) dial_key(peer, peer.requested_key);
+  // Between two validators with retired keys, neither would accept the other's listener.
+  if (is_identity_retired_ && peer.retired_key > options_.identity.public_key) dial_key(peer, *peer.retired_key);
 }
 
 void PeerMesh::dial_key(Peer& peer, const net::TlsPublicKey& key) {
@@ -142,11 +147,23 @@ void PeerMesh::dial_key(Peer& peer, const net::TlsPublicKey& key) {
           peer.dial_time = start_time;
           peer.dial_duration = clock_.get_now() - start_time;
         }
-        if (peer.connection || !peer.accepts_key((*dialled)->get_peer_key())) return;
+        if (peer.connection) return;
+        if (!peer.accepts_key((*dialled)->get_peer_key())) return on_retired_key_dialled(peer, *dialled);
         start_reading(peer, *dialled, has_current_identity);
         set_connection(peer, *dialled);
-        send_greeting(peer);
+        send_greeting(*peer.connection);
       });
+}
+
+void PeerMesh::on_retired_key_dialled(Peer& peer, const net::ConnectionPtr& connection) {
+  if (!peer.is_member || connection->get_peer_key() != peer.retired_key) return;
+  const Instant now = clock_.get_now();
+  if (peer.unproven && now < peer.unproven_dial_time + options_.silence_timeout + peer.dial_duration) return;
+  start_reading(peer, connection);
+  peer.unproven = connection;
+  peer.unproven_greeting.clear();
+  peer.unproven_dial_time = now;
+  send_greeting(*connection);
 }
 
 void PeerMesh::start_reading(Peer& peer, const net::ConnectionPtr& connection, bool has_current_identity) {
@@ -162,10 +179,10 @@ void PeerMesh::start_reading(Peer& peer, const net::ConnectionPtr& connection, b
                      }});
 }
 
-void PeerMesh::send_greeting(Peer& peer) const {
-  peer.connection->send(protocol::make_version_greeting());
+void PeerMesh::send_greeting(net::Connection& connection) const {
+  connection.send(protocol::make_version_greeting());
   if (options_.consensus_keys.empty()) return;
-  peer.connection->send(make_key_proof_frame(options_.consensus_keys, peer.connection->get_channel_binding()));
+  connection.send(make_key_proof_frame(options_.consensus_keys, connection.get_channel_binding()));
 }
 
 // The connection to an incompatible peer stays unconfirmed and unread until it times out, which paces the redialling.
@@ -188,7 +205,7 @@ void PeerMesh::on_unproven_frame(Peer& peer, ByteView frame) {
   if (!proof || !verify_key_proof(*proof, peer.consensus_key, connection->get_channel_binding())) return;
   set_connection(peer, connection);
   peer.key_proof = *proof;
-  send_greeting(peer);
+  if (peer.unproven_dial_time == Instant::min()) send_greeting(*peer.connection);
   on_greeting(peer, greeting);
 }
 
@@ -201,7 +218,7 @@ void PeerMesh::on_frame(Peer& peer, const net::Connection* connection, ByteView 
     const bool has_priority = peer.is_unconfirmed && options_.identity.public_key < *candidate->get_peer_key();
     if (peer.connection && has_priority) return;
     set_connection(peer, std::move(candidate));
-    send_greeting(peer);
+    send_greeting(*peer.connection);
   }
   if (peer.connection.get() != connection) return;
   if (peer.is_unconfirmed) return on_greeting(peer, frame);

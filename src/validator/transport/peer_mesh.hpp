@@ -110,8 +110,9 @@ class PeerMesh {
     Result<net::Address> address;
     net::ConnectionPtr connection;
     net::ConnectionPtr candidate;  // accepted, but its dialler has not yet chosen it
-    net::ConnectionPtr unproven;   // accepted under `retired_key`, and ignored until its KeyProof
+    net::ConnectionPtr unproven;   // under `retired_key`, and ignored until its KeyProof
     Bytes unproven_greeting;
+    Instant unproven_dial_time = Instant::min();  // the minimum if `unproven` was accepted
     Backlog backlog;
     Instant dial_time = Instant::min();  // the latest start of a successful attempt
     Duration dial_duration{};            // of that attempt: two round trips
@@ -131,11 +132,12 @@ class PeerMesh {
 
   Peer* find_peer(const net::TlsPublicKey& key);
   static bool check_key_proof(Peer& peer);
+  void on_retired_key_dialled(Peer& peer, const net::ConnectionPtr& connection);
   void on_unproven_frame(Peer& peer, ByteView frame);
   void dial(Peer& peer);
   void dial_key(Peer& peer, const net::TlsPublicKey& key);
   void start_reading(Peer& peer, const net::ConnectionPtr& connection, bool has_current_identity = true);
-  void send_greeting(Peer& peer) const;
+  void send_greeting(net::Connection& connection) const;
   static void on_greeting(Peer& peer, ByteView frame);
   void on_frame(Peer& peer, const net::Connection* connection, ByteView frame);
   void set_connection(Peer& peer, net::ConnectionPtr connection);
@@ -155,6 +157,7 @@ class PeerMesh {
   // Entries are never erased, because handlers refer to them.
   std::map<protocol::ValidatorIndex, Peer> peers_;
   bool requires_key_proof_ = false;
+  bool is_identity_retired_ = false;
   net::CoalescedTask flush_check_;
   Instant timer_deadline_ = Instant::max();
   std::atomic<size_t> connected_count_ = 0;
