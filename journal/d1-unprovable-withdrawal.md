@@ -14,3 +14,6 @@ tester's scripts pass. One of them twice failed in its set-up on a busy machine,
 bodies to be pruned.
 
 **Cost.** A proof has one header for each height up to the quorum.
+
+**The script's set-up on a busy machine.** It sends 22,500 orders in 15 s, and waits until bodies are pruned at 4 MiB. On starved cores the chain refuses or drops most of them. In one run 7,321 were finalized
+and the bodies took 3.6 MB, so nothing was due for pruning.

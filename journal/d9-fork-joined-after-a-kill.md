@@ -10,5 +10,11 @@ because a peer's higher proof replaced it first.
 **Tests and runs.** `ForkTest.UnsyncedResultsOfAKilledValidatorAreCompared`. It fails with the fix taken out.
 `StoredData/Fork` runs whole validators. The tester's script stopped at each of 12 forks.
 
-**Cost.** None measured. After a power loss, a fork of only the blocks that became final since the last write of the safety
-record leaves nothing to compare.
+**Second fix.** The last final block reached the safety record only with the next vote, and its result is not synced. After a power loss, a validator could so join a branch that
+replaced just that block. Consensus now reports a block as final only once the record holds it. Waiting for the newest block's write was tried first and dropped: by reading, a disk slower
+than the blocks would never report one. So each report waits for its own write. `ForkedChain.APowerLossDoesNotHideAForkOfOneBlock` was an expected failure before.
+
+A validator that fetches a certified block before its own consensus has finalized it still has no synced copy for up to a second.
+
+**Cost.** One more sync per block, before finality. In the simulator, the mean age of the newest block went from 78 to 79 ms with a disk latency of 2 ms, from 83 to 89 with 10 ms, and from 95 to 123
+with 30 ms. The rate stayed at 20 blocks a second. It was not timed on real disks.

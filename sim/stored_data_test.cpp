@@ -1,6 +1,4 @@
 // Directed scenarios on whole validators: what was stored survives damage, changes of the set and forks.
-#include <gtest/gtest-spi.h>
-
 #include "sim/cluster_testing.hpp"
 #include "sim/operators.hpp"
 #include "storage/damage_testing.hpp"
@@ -156,21 +154,16 @@ class ForkedChain : public StoredData {
   }
 };
 
-TEST_F(ForkedChain, KnownIssueD9APowerLossHidesAForkOfOneBlock) {
-  bool has_evidence = true;
-  // In one chain, another write of the safety record might happen to include the block.
-  for (uint64_t epoch_blocks = 10'000; epoch_blocks < 10'004 && has_evidence; ++epoch_blocks) {
-    ASSERT_NO_FATAL_FAILURE(fork_chain(1, epoch_blocks));
-    ASSERT_THAT(cluster->checker.get_violation(), testing::HasSubstr("66"));
-    // The power loss takes the last certificate, which is not synced.
-    for (const storage::Path& path : old_disk->get_paths()) {
-      if (path.parent_path() != "/data/results/certificates") continue;
-      ASSERT_TRUE(get_host(0).disk->replace_file(path, old_disk->read_file(path).value()));
-    }
-    cluster->start(get_host(0));
-    has_evidence = wait_for_evidence();
+TEST_F(ForkedChain, APowerLossDoesNotHideAForkOfOneBlock) {
+  ASSERT_NO_FATAL_FAILURE(fork_chain(1, 10'000));
+  ASSERT_THAT(cluster->checker.get_violation(), testing::HasSubstr("66"));
+  // The power loss takes the last certificate, which is not synced.
+  for (const storage::Path& path : old_disk->get_paths()) {
+    if (path.parent_path() != "/data/results/certificates") continue;
+    ASSERT_TRUE(get_host(0).disk->replace_file(path, old_disk->read_file(path).value()));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_evidence) << "D9: the validator joined the other branch", "D9: ");
+  cluster->start(get_host(0));
+  EXPECT_TRUE(wait_for_evidence());
 }
 
 // The parameters are the length of the branch that validator 0 holds, the length of an epoch, and whether

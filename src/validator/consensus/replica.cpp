@@ -168,8 +168,13 @@ void Replica::advance_finality() {
   // ended.
   const bool is_report_due = finalizer_.get_reported_height() < finalizer_.get_newest_block()->height;
   if (is_report_due && (!has_record() || revisions_.is_synced(epoch_->first_revision))) {
-    finalizer_.report(tree_, now_, executed_height_, peers_.get_certified_height(), commands_);
+    std::vector<Command> reports;
+    finalizer_.report(tree_, now_, executed_height_, peers_.get_certified_height(), reports);
+    for (Command& report : reports)
+      held_reports_.push_back({std::move(report), has_record() ? revisions_.mark_changed() : 0});
   }
+  for (; !held_reports_.empty() && revisions_.is_synced(held_reports_.front().revision); held_reports_.pop_front())
+    commands_.push_back(std::move(held_reports_.front().command));
 }
 
 void Replica::finalize(const ProvenBlock& proven) {

@@ -6,6 +6,8 @@
 //   replica_peers.cpp    heartbeats, leader queries, status and block requests, and the restart inquiry
 #pragma once
 
+#include <deque>
+
 #include "consensus/chain_clock.hpp"
 #include "consensus/consensus.hpp"
 #include "consensus/finality_time_bound.hpp"
@@ -168,6 +170,13 @@ class Replica {
   Round leader_round_limit_;
   uint64_t new_record_revision_ = 0;  // the revision that replaces a lost or contradicted record
   RecordRevisions revisions_;
+  // A block is reported as final only once the safety record holds it. After a power loss, the validator can then still
+  // tell that its peers have replaced a block that it confirmed.
+  struct HeldReport {
+    Command command;
+    uint64_t revision = 0;
+  };
+  std::deque<HeldReport> held_reports_;
   Instant write_deadline_ = Instant::max();  // of the outstanding write of the record
   std::pair<Epoch, Round> written_leader_round_limit_;
   std::vector<HeldMessage> held_messages_;
