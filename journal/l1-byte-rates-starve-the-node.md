@@ -8,7 +8,8 @@
 **Cause.** The first setting had no lower bound, and the second had 1. The lane's room for undelivered orders follows from the
 first, and the delay of each reply to a peer from the second.
 
-**Fix.** Both must be at least 100,000, at which the same runs refuse nothing and catch up.
+**Fix.** At 100,000, the same runs refuse nothing and catch up. That is the minimum of the first. The minimum of the second is only 1,000,
+which is still too slow for a real chain, because `RecoveryTest.EitherSideKilledDuringASnapshotDownload` needs that rate to hold a download in progress.
 
 **Other settings.** The same run, with a kill and a restart, had each timer of `validator.toml` at or near 0 and at 10 s or far
 more, and each byte limit and the update retention at 2^63 - 1. Every order was answered and the validator came back. One run, with

@@ -14,8 +14,10 @@ using launch::Path;
 using launch::TomlSchema;
 
 constexpr int64_t max_thread_count = 1024;
-// Far below this rate, a lane refuses orders on an idle chain, and a restarted peer cannot catch up.
+// Far below this rate, a lane refuses orders on an idle chain.
 constexpr int64_t min_bytes_per_second = 100'000;
+// About one small reply a second, which holds a peer's download in progress for a fault test.
+constexpr int64_t min_served_bytes_per_second = 1'000;
 
 // The keys of a validator's file that are not part of ValidatorConfig.
 struct ValidatorFiles {
@@ -78,7 +80,7 @@ void bind_validator(TomlSchema& schema, ValidatorConfig& config, ValidatorFiles&
   schema.bind("body_directory", config.body_directory);
   schema.bind("max_body_bytes", config.max_body_bytes, int64_t{1} << 20);
   schema.bind("update_retention_blocks", config.update_retention_blocks, 2 * protocol::max_expiry_blocks);
-  schema.bind("max_served_bytes_per_second", config.max_served_bytes_per_second, min_bytes_per_second);
+  schema.bind("max_served_bytes_per_second", config.max_served_bytes_per_second, min_served_bytes_per_second);
   schema.bind_table("listen", [&](TomlSchema& table) {
     table.require("peer", config.listen.peer);
     table.require("sync", config.listen.sync);

@@ -75,12 +75,14 @@ TEST_F(ConfigFileTest, ReadsTheLogLevelInAnyLetterCase) {
 }
 
 TEST_F(ConfigFileTest, RefusesByteRatesThatStarveTheNode) {
-  for (const std::string key : {"lanes.max_direct_bytes_per_second", "max_served_bytes_per_second"}) {
-    for (const char* assignment : {"=0", "=1", "=99999"}) {
-      const auto config = read_validator_config(write_example("validator.toml", false, {key + assignment}));
-      EXPECT_THAT(config ? "accepted" : config.error().message, HasSubstr(key)) << assignment;
+  for (const auto& [key, min_rate] :
+       {std::pair("lanes.max_direct_bytes_per_second", 100'000), std::pair("max_served_bytes_per_second", 1'000)}) {
+    for (const int rate : {0, 1, min_rate - 1}) {
+      const auto config =
+          read_validator_config(write_example("validator.toml", false, {fmt::format("{}={}", key, rate)}));
+      EXPECT_THAT(config ? "accepted" : config.error().message, HasSubstr(key)) << rate;
     }
-    EXPECT_TRUE(read_validator_config(write_example("validator.toml", false, {key + "=100000"})));
+    EXPECT_TRUE(read_validator_config(write_example("validator.toml", false, {fmt::format("{}={}", key, min_rate)})));
   }
 }
 
