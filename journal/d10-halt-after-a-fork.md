@@ -16,3 +16,4 @@ now travels with the votes, and does not wait behind downloads. So from protocol
 
 **Cost.** A restart takes one more round trip, and up to 300 ms more toward a peer that has not met the validator since its own start. Version 2 keeps the
 timeout, because release 0.4.0 answers only on the sync port, and a blocked one would then halt the chain.
+`ForkCheck.KnownIssueD10ASilentPeerIsTrustedInVersion2` is expected to fail.

@@ -14,7 +14,8 @@ because a peer's higher proof replaced it first.
 replaced just that block. Consensus now reports a block as final only once the record holds it. Waiting for the newest block's write was tried first and dropped: by reading, a disk slower
 than the blocks would never report one. So each report waits for its own write. `ForkedChain.APowerLossDoesNotHideAForkOfOneBlock` was an expected failure before.
 
-A validator that fetches a certified block before its own consensus has finalized it still has no synced copy for up to a second.
+A validator that fetches a certified block before its own consensus has finalized it still has no synced copy for up to a second. No fix for that was built.
+`ForkTest.KnownIssueD9APowerLossHidesBlocksThatConsensusHasNotRecorded` is expected to fail.
 
 **Cost.** One more sync per block, before finality. In the simulator, the mean age of the newest block went from 78 to 79 ms with a disk latency of 2 ms, from 83 to 89 with 10 ms, and from 95 to 123
 with 30 ms. The rate stayed at 20 blocks a second. It was not timed on real disks.

@@ -1,5 +1,6 @@
 // Validator 3 finalizes one branch and its peers another. On every path it must stop, and keep its branch on its disk.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "ledger/cluster_testing.hpp"
@@ -186,6 +187,41 @@ TEST_F(ForkTest, UnsyncedResultsOfAKilledValidatorAreCompared) {
   reconnect_without<>();
   ASSERT_TRUE(cluster.run_until([&] { return validator.fatal_error.has_value(); }, 5s));
   EXPECT_THAT(validator.fatal_error->message, HasSubstr("FORK at height"));
+}
+
+TEST_F(ForkTest, KnownIssueD9APowerLossHidesBlocksThatConsensusHasNotRecorded) {
+  cluster.is_halted = true;
+  cluster.run_for(2s);
+  auto synced_disk = validator.disk->copy_disk();
+  finalize_branch(true);
+  ASSERT_EQ(validator.ledger->get_status().certified_height, branch_height);
+  // As if the branch had been fetched, and the power lost before the next sync of results.
+  validator.receive_block(branch.get_block(fork_height - 1));
+  cluster.run_to_height(35);
+  validator.kill();
+  validator.disk = std::move(synced_disk);
+  validator.start();
+  reconnect_without<BlockReply>();
+  const bool has_stopped = cluster.run_until([&] { return validator.fatal_error.has_value(); }, 3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_stopped) << "D9: the validator missed the fork", "D9: ");
+}
+
+bool is_silent_peer_cleared(ProtocolVersion version) {
+  TestCluster cluster(100, version);
+  cluster.run_to_height(40);
+  cluster.filter_message = [](ValidatorIndex, ValidatorIndex, Message& message) {
+    return std::holds_alternative<ForkCheckReply>(message) ? std::nullopt : std::optional<Duration>(1ms);
+  };
+  TestValidator& validator = cluster.validators[3];
+  validator.kill();
+  validator.start();
+  return cluster.run_until([&] { return validator.ledger->is_peer_cleared(0); }, 3s);
+}
+
+TEST(ForkCheck, KnownIssueD10ASilentPeerIsTrustedInVersion2) {
+  EXPECT_FALSE(is_silent_peer_cleared(3));
+  const bool is_cleared = is_silent_peer_cleared(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_cleared) << "D10: the chains were not compared", "D10: ");
 }
 
 }  // namespace
