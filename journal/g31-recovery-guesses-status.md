@@ -17,3 +17,6 @@ from 0.05 to 0.1, half filled and cancelled has the same statement.
 the outage gives its fills, and no status".
 
 **Cost.** A resting order that simply filled in the outage has no status either, as in release 0.4.0.
+
+**Lists.** A later tester found that ccxt's `fetchClosedOrders` silently omitted such an order. A page that has one with fills
+gets -1007 until `acknowledgeOutage`. The test "a recovered trade of another client has its order" checks that.

@@ -23,3 +23,6 @@ reading, the reload after a long outage lifted the second case's guard, so only 
 
 **Cost.** On such a chain, an account with an id from 2^48 to 2^53 that the journal does not list, also another client's, needs
 an acknowledgement for a new journal and after each long outage.
+
+A tester found that one terminal order raised the guard. The range ends where that release's counters do, which leaves out about
+14 of 15 terminals' ids. The others cannot be told from a counter's. That bound has no test of its own.

@@ -107,7 +107,7 @@ test("the statement gives the true fills of the outage, after a restart too", as
 
 test("an order that expired unseen in the outage is dropped, and can be sent again", async () => {
   stopped = await devnet.startGateway(1);
-  const orders = await callUntilAnswered(stopped, "GET", "allOrders", { symbol: "BTCUSDC" });
+  const orders = await callUntilAnswered(stopped, "GET", "allOrders", { symbol: "BTCUSDC", limit: 1 });
   assertFields(orders.at(-1), { clientOrderId: "stop-loss", stage: "dropped" });
   assertFields(await placeOrder(stopped, "stop-loss", STOP_LOSS), { status: "NEW" });
 });
@@ -123,6 +123,8 @@ test("a query of a resting order that ended in the outage gives its fills, and n
 
 test("a recovered trade of another client has its order", async () => {
   const [{ orderId }] = await callUntilAnswered(stopped, "GET", "userTrades", { symbol: "ETHUSDC" });
+  assert.equal((await stopped.call("GET", "/fapi/v1/allOrders", { symbol: "ETHUSDC" })).code, -1007);
+  await stopped.call("POST", "/tuvalo/v1/acknowledgeOutage");
   const orders = await callUntilAnswered(stopped, "GET", "allOrders", { symbol: "ETHUSDC" });
   assert.equal(orders.length, 1);
   assertFields(orders[0], { orderId, side: "BUY", type: null, executedQty: "0.010", cumQuote: "40.000000" });

@@ -207,10 +207,12 @@ void AccountService::apply_snapshot(const protocol::AccountSnapshot& snapshot) {
   if (!store_.get_delivered_height()) apply(UpdatesMissed{snapshot.height, head_time_ms_});
   apply(ProtocolVersionRead{verifier_->get_latest_committee()->get_info().get_version()});
   apply(UsedIdsLoaded{snapshot.used_id_runs});
-  // Release 0.3.0, whose genesis states no version, numbered its orders from min_order_id to below 2^53. Such an id
+  // Release 0.3.0, whose genesis states no version, started its counter up to 2^52 above min_order_id. Such an id
   // does not follow from the order's name, so only the journal can refuse that name.
+  constexpr uint64_t max_counter_advance = uint64_t{1} << 44;  // A million restarts.
+  constexpr uint64_t counter_end = OrderStore::min_order_id + (uint64_t{1} << 52) + max_counter_advance;
   const auto is_lost_counter_run = [this](const auto& run) {
-    return run.second >= OrderStore::min_order_id && run.first < (uint64_t{1} << 53) &&
+    return run.second >= OrderStore::min_order_id && run.first < counter_end &&
            store_.find_order_by_chain_id(run.second) == nullptr;
   };
   if (verifier_->get_genesis()->protocol_version == protocol::unstated_genesis_version &&

@@ -128,6 +128,15 @@ ApiResult<std::vector<Order>> check_order_page(std::vector<Order> rows, const Pa
                           "orders, use a later startTime or POST /tuvalo/v1/acknowledgeOutage.",
                           row->id);
   }
+  // Clients filter a page by status, and so would omit an order that may have filled.
+  for (const Order& order : rows) {
+    if (order.status != OrderStatus::unknown || order.filled_size == protocol::Size() || order.is_outage_acknowledged)
+      continue;
+    return make_api_error(ErrorCode::outcome_unknown,
+                          "Order {} ended in an outage, and its fills do not show how. To list it with the status "
+                          "UNKNOWN, POST /tuvalo/v1/acknowledgeOutage.",
+                          order.id);
+  }
   if (const auto missing = store.find_unlisted_orders(); missing && may_lack_rows(rows, page, *missing)) {
     return make_api_error(ErrorCode::outcome_unknown,
                           "Some orders that other clients placed from time {} to {} are unknown: they have ended, and "
