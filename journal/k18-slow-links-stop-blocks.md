@@ -19,13 +19,29 @@ on a far slower link it never limited the lane.
 halving and growing. Meanwhile its validator promises nothing, because carried orders would bypass the limit. In one run with a
 first version of it, the same fault gave 7 to 23 blocks a second from the seventh second on.
 
-Open: blocks stop until what was queued before the detection has left, which took 5.3 s in that run. Detection must outlast a
-burst that the links can carry, so removing the gap needs a separate connection for votes. That was not built.
+The limiter takes the path's delay from the least round trip of heartbeats to a quorum, and resumes once its lane is empty. That replaces
+the estimate of [O6](o6-slow-link-limit-never-ends.md). The 20 s of [O7](o7-slow-link-limit-across-regions.md) count only time without a queue,
+so the limit outlasts a link that stays slow. In their scripts, the full rate returned about 9 and 11 s after the links.
+
+Open: blocks stop until what was queued before the detection has left. With 80 to 100 ms of delay, faults of 3 s stopped them for about 6 s,
+and one of 6 s for 10 s. Detection must outlast a burst that the links can carry. These were built, and run in the simulator at twice the
+links' capacity on six seeds:
+
+| Attempt | Longest gap between blocks, mean |
+|---|---|
+| None | 766 ms |
+| While batches queue, copy proposals, votes, reports and acknowledgements to the sync mesh | 1,225 ms |
+| Add the queue's delay to the round's timeout (kept, see [K21](k21-refusals-below-capacity.md)) | 668 ms |
+| Both | 1,103 ms |
+
+A block needs the queued batches themselves, because its leader has promised their orders. `TCP_NOTSENT_LOWAT` was not tried. Faster growth
+of the limit overshot the links, and failed the first test below.
 
 ## Tests
 
 `SlowLinks.BlocksResumeWhileTheOverloadLasts` fails without the limiter, with 6 blocks in 6 s.
 `SlowLinks.KnownIssueK18BlocksStopWhenTheLinksFirstOverload` is expected to fail.
+`SlowLinkLimiter.RefusesNothingSoonAfterALinkWithUnequalDelaysRecovers` and `LastsWhileTheLinkStaysSlow` fail with the earlier limiter.
 
 ## Cost
 

@@ -30,6 +30,7 @@ check of the peer. `LightRecovery.ProvesADropAlthoughTheOtherValidatorsAnswerAft
 without the doubling.
 
 With the queue and the shorter handshake, the same load on real processes was resolved within 8 s of its end, twice on one chain.
+A later build, with the update checks of K13 and on a busier machine, took about 6 and 12 s.
 Thousands of TypeScript clients, and 21 validators, were not run.
 
 ## Cost

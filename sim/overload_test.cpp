@@ -473,7 +473,7 @@ TEST_F(DeferredOrders, KeepTheirRanksWhenTheLeaderLacksABatchOfItsParent) {
   // Validator 0 gets no batch for 250 ms of every 470.
   for (const Host& host : cluster->hosts) {
     cluster->fabric.edit_conditions(host.id).filter = [this](HostId receiver, uint16_t server_port,
-                                                             net::SharedFrame frame) {
+                                                             const net::SharedFrame& frame) {
       const bool is_lost = receiver == 0 && cluster->scheduler.get_now().time_since_epoch() % 470ms < 250ms &&
                            (holds_message<lanes::Message, lanes::BatchMessage>(*frame, server_port) ||
                             holds_message<lanes::Message, lanes::BatchReply>(*frame, server_port));
@@ -496,6 +496,46 @@ TEST_P(LimitedLinks, PausesAndADeadValidatorCauseNoRefusal) {
   cluster->kill(cluster->hosts[6]);
   offer_load(0.4, 1s);
   expect_every_order_saved();
+}
+
+// The backlog is promised at once, while its batches are on their way. Only its own lane sees their delay.
+TEST_F(Overload, NoLeaderCarriesTheBacklogOfAPause) {
+  limited_stage = Stage::execution;
+  start(1, 1);
+  open_direct_paths();
+  for (Host& host : cluster->hosts) host.conditions.paused_until = cluster->scheduler.get_now() + 200ms;
+  offer_load(0.4, 190ms);
+  std::set<protocol::Hash> digests;
+  size_t batched_count = 0;
+  cluster->fabric.set_observer([&](uint16_t server_port, const Bytes& frame) {
+    if (!holds_message<lanes::Message, lanes::BatchMessage>(frame, server_port)) return;
+    const auto message = std::get<lanes::Message>(decode<transport::PeerMessage>(frame).value());
+    const protocol::BatchPtr& batch = std::get<lanes::BatchMessage>(message).batch;
+    if (digests.insert(batch->header.hash).second) batched_count += batch->body.get_order_count();
+  });
+  for (const Host& sender : cluster->hosts) {
+    for (const Host& receiver : cluster->hosts) cluster->fabric.cut_link(sender.id, receiver.id);
+  }
+  offer_load(0, 40ms);
+  const size_t backlog_count = batched_count;
+  ASSERT_GT(backlog_count, 1'000);
+  offer_load(0, 30ms);
+  EXPECT_LT(batched_count - backlog_count, backlog_count / 4);
+  cluster->fabric.set_observer({});
+}
+
+// As StallingHostsAndRequotesAreAbsorbed, but with longer stalls.
+TEST_F(Overload, KnownIssueK21StallingHostsCauseRefusalsBelowTheCapacity) {
+  pushes_to_guards = true;
+  start(0.3);
+  open_direct_paths();
+  for (int step = 0; step < 400 && summarize().refused_count == 0; ++step) {
+    Scheduler& scheduler = cluster->scheduler;
+    cluster->hosts[scheduler.draw(validator_count)].conditions.paused_until = scheduler.get_now() + 100ms;
+    offer_load(step % 10 == 0 ? 1.5 : 0.5, 50ms);
+  }
+  ASSERT_EQ(cluster->checker.get_violation(), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(summarize().refused_count, 0) << "K21: refused at 0.6 of the capacity", "K21: ");
 }
 
 TEST_P(LimitedLinks, DistantMinorityCausesNoRefusal) {

@@ -362,6 +362,21 @@ TEST(LeaderFailure, LeaderThatSendsHeartbeatsButNoProposalLosesItsNextTurns) {
   EXPECT_GE(timing.blocks_per_second, 19.5);
 }
 
+TEST(LeaderFailure, QueuedVotesCostNoRoundOnceTheQueueIsReported) {
+  for (const Duration reported_delay : {0ms, 200ms}) {
+    Swarm swarm(make_options(4));
+    swarm.start_and_settle();
+    const uint64_t failed_before = count_failed_rounds(swarm, 0);
+    for (Swarm::Node& node : swarm.nodes) node.peers->set_own_network_delay(reported_delay);
+    swarm.run_for(200ms);
+    swarm.filter = [](size_t, size_t, const Message& message) {
+      return std::holds_alternative<Vote>(message) ? 300ms : 0ms;
+    };
+    swarm.run_for(2s);
+    EXPECT_EQ(count_failed_rounds(swarm, 0) == failed_before, reported_delay > 0ms);
+  }
+}
+
 TEST(LeaderFailure, OneSlowLinkCostsNoRound) {
   Swarm swarm(make_options(4));
   swarm.start_and_settle();

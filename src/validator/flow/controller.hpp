@@ -30,6 +30,7 @@ struct Backlog {
   Duration finalized_block_age{};
   size_t lane_count = 1;
   size_t suspected_lane_count = 0;
+  Duration quorum_round_trip{};
 };
 
 class Controller {

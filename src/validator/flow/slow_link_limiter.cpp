@@ -10,16 +10,19 @@ namespace {
 constexpr Duration stall_age = 300ms;
 constexpr Duration sample_interval = 100ms;
 constexpr int min_delivery_sample_count = 4;
-// Once limited, a lane drains at these ages, and resumes below half of them. Both are on top of what the path's delay
-// explains.
+// Once limited, a lane drains at these ages. It resumes when it is empty and the last block's age is below half of the
+// second. Both are on top of what the path's round trip explains.
 constexpr Duration drain_order_age = 150ms;
 constexpr Duration drain_block_age = 300ms;
+// The path's round trip is the least that was measured, and may rise by this part of the time since.
+constexpr int64_t path_rise_divisor = 20;
 constexpr double min_orders_per_second = 20;
 constexpr double growth_per_second = 0.5;
 constexpr double burst_seconds = 0.05;
 constexpr Duration max_unused_duration = 2s;
-// Unequal path delays can pass for a queue for good. A link that is still slow is detected again.
-constexpr Duration max_limited_duration = 20s;
+// Faulty leaders also make orders and blocks late, so a limit lasts only while round trips keep showing a queue.
+constexpr Duration min_queue_delay = 50ms;
+constexpr Duration max_queueless_duration = 20s;
 
 }  // namespace
 
@@ -38,32 +41,25 @@ bool SlowLinkLimiter::detect_slow_link(Duration elapsed, const LinkProgress& lin
   return stall_->delivery_sample_count >= min_delivery_sample_count;
 }
 
-Duration SlowLinkLimiter::measure_path_delay(const LinkProgress& link) {
-  const LinkProgress previous = std::exchange(previous_link_, link);
-  if (link.delivered_count > previous.delivered_count && previous.delivered_count >= first_limited_count_)
-    path_delay_ = std::min(path_delay_.value_or(Duration::max()), previous.oldest_age);
-  return path_delay_.value_or(0us);
-}
-
 std::optional<int64_t> SlowLinkLimiter::update_limit(Duration elapsed, const LinkProgress& link) {
-  limited_duration_ += elapsed;
-  if (limited_duration_ >= max_limited_duration) orders_per_second_.reset();
+  if (path_round_trip_ == 0us) path_round_trip_ = link.round_trip;
+  path_round_trip_ = std::min(path_round_trip_ + elapsed / path_rise_divisor, link.round_trip);
+  queueless_duration_ = link.round_trip >= path_round_trip_ + min_queue_delay ? 0us : queueless_duration_ + elapsed;
+  if (queueless_duration_ >= max_queueless_duration) orders_per_second_.reset();
   if (!orders_per_second_) {
-    limited_duration_ = {};
+    queueless_duration_ = {};
     if (!detect_slow_link(elapsed, link)) return std::nullopt;
     orders_per_second_ =
         static_cast<double>(link.delivered_count - stall_->first_delivered_count) / (stall_->duration / 1.0s);
     stall_.reset();
     admission_limit_ = static_cast<double>(link.admitted_count);
-    first_limited_count_ = link.admitted_count;
-    previous_link_ = link;
-    path_delay_.reset();
+    is_draining_ = false;
+    unused_duration_ = {};
   }
   double& rate = *orders_per_second_;
-  const Duration path_delay = measure_path_delay(link);
-  const int divisor = is_draining_ ? 2 : 1;
-  const bool must_drain = link.oldest_age >= drain_order_age / divisor + 2 * path_delay ||
-                          link.finalized_block_age >= drain_block_age / divisor + 4 * path_delay;
+  const bool must_drain = (is_draining_ ? link.delivered_count < link.admitted_count
+                                        : link.oldest_age >= drain_order_age + 2 * path_round_trip_) ||
+                          link.finalized_block_age >= drain_block_age / (is_draining_ ? 2 : 1) + 4 * path_round_trip_;
   if (must_drain && !is_draining_) rate = std::max(rate / 2, min_orders_per_second);
   is_draining_ = must_drain;
   const auto admitted = static_cast<double>(link.admitted_count);

@@ -14,6 +14,7 @@ struct LinkProgress {
   int64_t delivered_count = 0;
   Duration oldest_age{};  // of the undelivered orders
   Duration finalized_block_age{};
+  Duration round_trip{};  // to a quorum, through the same queues as the orders
 };
 
 class SlowLinkLimiter {
@@ -34,17 +35,12 @@ class SlowLinkLimiter {
   // Unlike a halt, a slow link keeps delivering. Unlike the end of a pause, it does so gradually.
   bool detect_slow_link(Duration elapsed, const LinkProgress& link);
 
-  // Returns `path_delay_`, or zero while it is unknown.
-  Duration measure_path_delay(const LinkProgress& link);
-
   std::optional<Stall> stall_;
-  LinkProgress previous_link_;
-  int64_t first_limited_count_ = 0;     // `admitted_count` when the limit started
-  std::optional<Duration> path_delay_;  // the least delivery time of the orders admitted since
+  Duration path_round_trip_{};  // `round_trip` without a queue
   std::optional<double> orders_per_second_;
   double admission_limit_ = 0;
   bool is_draining_ = false;
-  Duration limited_duration_{};
+  Duration queueless_duration_{};
   Duration unused_duration_{};  // since the limit was last reached
 };
 

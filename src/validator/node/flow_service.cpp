@@ -22,7 +22,8 @@ void FlowService::on_tick(Instant now, const protocol::Committee& committee) {
       .unexecuted_block_count = static_cast<int64_t>((height - executed_height).value),
       .finalized_block_age = now - finalized_time_,
       .lane_count = committee.get_validators().size(),
-      .suspected_lane_count = static_cast<size_t>(std::ranges::count_if(committee.get_validators(), is_suspected))};
+      .suspected_lane_count = static_cast<size_t>(std::ranges::count_if(committee.get_validators(), is_suspected)),
+      .quorum_round_trip = context_.peers.get_quorum_round_trip()};
   const flow::Grant grant = controller_.compute_grant(now, lanes_.update_progress(), backlog);
   context_.peers.set_own_network_delay(controller_.estimate_network_delay(now));
   bottleneck_ = grant.bottleneck;
