@@ -212,6 +212,23 @@ TEST_F(LaggingValidatorTest, AnOverstatedAgeDoesNotExtendAnExpiry) {
   EXPECT_LT(trader.client->get_expiry().value().time_ms, chain.loop.get_wall_time_ms() + 4000);
 }
 
+TEST_F(LaggingValidatorTest, AMoveWithoutANewBlockDoesNotEndAStall) {
+  TestClient trader(chain, 1, nullptr, nullptr, PromisePath::direct);
+  trader.add_account({make_test_key(0)});
+  chain.loop.run_for(1500ms);
+  for (const size_t index : {0, 1, 2, 3}) chain.loop.silent_ports.insert(ScriptedChain::get_port(index));
+  ASSERT_TRUE(chain.loop.run_until([&] { return trader.client->get_status().state == ClientState::stalled; }, 30s));
+  // A status above the head, without a certificate, shows nothing about the head.
+  intercept_messages<protocol::Status>(chain, 4, [](protocol::Status& status) {
+    status.certificate.reset();
+    return true;
+  });
+  chain.loop.silent_ports.clear();
+  trader.statuses.clear();
+  chain.loop.run_for(5s);
+  EXPECT_EQ(std::ranges::count(trader.statuses, ClientState::live, &ClientStatus::state), 0);
+}
+
 TEST(DeadFirstChoice, DoesNotKeepADirectClientFromConnecting) {
   for (const size_t seed_count : {0, 1, 4}) {
     ScriptedChain chain;

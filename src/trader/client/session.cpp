@@ -205,7 +205,9 @@ void Session::report_status() {
     // An idle client's head grows old between probes, so its age counts as of the last status, unless that is overdue.
     const Duration slack = connector_.get_primary() != nullptr ? connected_status_slack : Duration::zero();
     const bool is_status_overdue = now - status_time_ > timeouts.idle_probe_delay + timeouts.stall + slack;
-    const bool is_stalled = head.is_stalled(is_status_overdue ? now : status_time_, timeouts.stall);
+    // The slack of a new connection must not end a stall.
+    const bool is_stalled =
+        head.is_stalled(is_status_overdue || state_ == ClientState::stalled ? now : status_time_, timeouts.stall);
     const bool was_primary_stalled = std::exchange(is_primary_stalled_, is_stalled || head.is_age_overstated());
     if (was_primary_stalled && !is_primary_stalled_) monitor_.reset_backoff();
     if (!was_primary_stalled) stall_time_ = now;
