@@ -42,7 +42,7 @@ neither among h's gaps nor in the batches of h + 1. A result and a loaded state 
 
 **Dead leaders.** With 6 consecutive leaders of 21 killed, a benchmark showed a lasting pre-confirmation p99 of 16-78 ms, where release 0.4.0 has 2-9. The bound counted each of their rounds until it was skipped. It now counts one of
 the rounds whose leader abstains, or is suspected by a quorum and has been silent for a second. If more get a block after all, and a promise may have relied on the lower bound, the leader does not propose
-(`DeadLeadersTest.*`; no test reaches that last branch).
+(`DeadLeadersTest.*`; no test reaches that last branch). The benchmark then gave 15-23 ms in the second of the kill, and 2-4 after it.
 
 **Cost.** A leader decrypts the unexecuted blocks up to H - 4 once more, usually none or one per turn. A promise waits if its block may lie more than four above the newest certified one, as in the first second after several consecutive leaders die.
 While execution lags, a faulty lane can cost a stream its promises with an invalid action of a high sequence. The orders still execute. An action after a refused one of the direct path waits three blocks.

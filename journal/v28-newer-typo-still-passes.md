@@ -4,8 +4,9 @@
 
 **Cause.** [V26](v26-recount-passes-superseded-proposal.md)'s fix closed only older rivals.
 
-**Fix.** In version 3, a vote to settle retracts that validator's votes for other prices. Any other proposal that passes removes its voters' rival votes that expire no later.
+**Fix.** In version 3, a vote to settle retracts that validator's votes for other prices. Any other proposal that passes removes its voters' rival votes that expire no later. The state has no time of a vote, so that first missed a
+mistyped vote with a longer lifetime. A correction now shortens it to its own.
 
-**Tests.** `GovernanceTest.ACorrectedVoteForANewerRivalIsRemoved`. The tester's script, which failed without the fix, passes.
+**Tests.** `GovernanceTest.ACorrectedVoteForANewerRivalIsRemoved` and `ACorrectedVoteWithALongerLifetimeIsRemoved`. The tester's script, which failed without the fix, passes.
 
-**Cost.** The state has no time of a vote, so a parameter vote with a longer `--lifetime-blocks` than its correction stays. Repeating the correction retracts it.
+**Cost.** A corrected vote can expire sooner than its `--lifetime-blocks`.

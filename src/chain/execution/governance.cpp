@@ -68,6 +68,14 @@ Result<bool> Governance::add_vote(const Committee& committee, ValidatorIndex vot
     entry = open_.insert(open_.end(), {proposal});
   }
   entry->vote_expiries[voter] = expiry_height;
+  // close_older_rivals() tells the order of a voter's votes by their expiries.
+  for (OpenProposal& newer : std::span(std::next(entry), open_.end())) {
+    if (committee.get_version() < keyed_proposal_version || is_late_voter_list(newer) ||
+        !are_rivals(newer.proposal, proposal))
+      continue;
+    const auto vote = newer.vote_expiries.find(voter);
+    if (vote != newer.vote_expiries.end()) vote->second = std::min(vote->second, expiry_height);
+  }
   return has_quorum(committee, *entry);
 }
 
@@ -98,7 +106,6 @@ void Governance::close_proposal(const Proposal& proposal) {
 
 void Governance::close_older_rivals(const Proposal& proposal) {
   const auto entry = std::ranges::find(open_, proposal, &OpenProposal::proposal);
-  // Of two votes with equal lifetimes, the later one expires later.
   for (auto newer = std::next(entry); newer != open_.end(); ++newer) {
     if (is_late_voter_list(*newer) || !are_rivals(newer->proposal, proposal)) continue;
     std::erase_if(newer->vote_expiries, [&](const auto& vote) {

@@ -245,6 +245,15 @@ TEST_F(GovernanceTest, ACorrectedVoteForANewerRivalIsRemoved) {
   }
 }
 
+TEST_F(GovernanceTest, ACorrectedVoteWithALongerLifetimeIsRemoved) {
+  const Proposal correct = make_change("slash_bps", 400);
+  ASSERT_EQ(run_request(3, CastVote{correct}), "ok");
+  ASSERT_EQ(run_request(0, CastVote{make_change("slash_bps", 4'000)}, 500), "ok");
+  for (const int voter : {0, 1, 2}) ASSERT_EQ(run_request(voter, CastVote{correct}), "ok");
+  chain.run_block();
+  EXPECT_THAT(get_view().open_proposals, IsEmpty());
+}
+
 TEST_F(GovernanceTest, AVoteForWhatIsInForceRetractsARivalVote) {
   ASSERT_EQ(run_request(0, CastVote{SetMarketState{0, MarketState::paused}}), "ok");
   ASSERT_EQ(run_request(0, CastVote{SetMarketState{0, MarketState::trading}}), "ok");
