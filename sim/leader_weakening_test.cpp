@@ -123,6 +123,10 @@ class DistantLeaderTest : public ClusterTest {
     for (Trader& trader : traders) trader.check_history();
   }
 
+  // To and from the validator, while it is the fifth leader.
+  size_t request_count = 0;
+  size_t promise_count = 0;
+
  private:
   static constexpr HostId leader = 6;
 
@@ -133,6 +137,10 @@ class DistantLeaderTest : public ClusterTest {
     }
     if (server_port != client_port || receiver < 34) return frame;
     auto message = decode<protocol::ValidatorMessage>(*frame).value();
+    // The validator can see the next proposal before the traders' ingress reports it.
+    const bool is_before_proposal = cluster->scheduler.get_now() < cutoff_time_ - 205ms;
+    promise_count +=
+        sender == leader && is_before_proposal && std::holds_alternative<protocol::Preconfirmation>(message) ? 1 : 0;
     auto* schedule = std::get_if<protocol::LeaderSchedule>(&message);
     if (schedule == nullptr || schedule->slots.size() < 5) return frame;
     is_distant_ = schedule->slots[4].leader == leader;
@@ -149,6 +157,8 @@ class DistantLeaderTest : public ClusterTest {
 
   net::SharedFrame filter_request(HostId sender, HostId receiver, uint16_t /*server_port*/, net::SharedFrame frame) {
     const auto message = decode<protocol::TraderMessage>(*frame).value();
+    request_count +=
+        receiver == leader && is_distant_ && std::holds_alternative<protocol::PromiseRequest>(message) ? 1 : 0;
     const bool is_lost = std::holds_alternative<protocol::PromiseRequest>(message)
                              ? receiver != leader && cluster->scheduler.get_now() < cutoff_time_
                              : std::holds_alternative<protocol::Submit>(message) && is_distant_ &&
@@ -170,6 +180,9 @@ TEST_F(DistantLeaderTest, OneThatAnswersAtOncePromisesAnOrderThatIsSkipped) {
 
 TEST_F(DistantLeaderTest, NoOrderIsSkippedWhosePromiseIsKept) {
   request_distant_promises();
+  EXPECT_GT(request_count, 0);
+  EXPECT_EQ(promise_count, 0);
+  EXPECT_GT(cluster->promises.get_kept_count(), 0);
   EXPECT_EQ(cluster->checker.get_violation(), "");
 }
 

@@ -477,7 +477,7 @@ TEST_F(DeferredOrders, KeepTheirRanksWhenTheLeaderLacksABatchOfItsParent) {
       const bool is_lost = receiver == 0 && cluster->scheduler.get_now().time_since_epoch() % 470ms < 250ms &&
                            (holds_message<lanes::Message, lanes::BatchMessage>(*frame, server_port) ||
                             holds_message<lanes::Message, lanes::BatchReply>(*frame, server_port));
-      return is_lost ? nullptr : std::move(frame);
+      return is_lost ? nullptr : frame;
     };
   }
   offer_load(0.3, 10s);

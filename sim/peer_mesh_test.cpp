@@ -1,7 +1,9 @@
 #include "transport/peer_mesh.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "protocol/chain_testing.hpp"
 #include "protocol/supported_version.hpp"
 #include "sim/process.hpp"
 
@@ -89,6 +91,27 @@ TEST_F(PeerMeshTest, ARetiredTlsKeyConnectsOnlyWithTheConsensusKey) {
   meshes.front().set_peers(validators, policy);
   scheduler.run_for(5s);
   EXPECT_EQ(meshes.front().get_connected_count(), host_count - 1);
+}
+
+TEST_F(PeerMeshTest, KnownIssueV29ASecondTlsKeyChangeDisconnectsAPeerThatHasNotSwitched) {
+  const protocol::TestChain chain(protocol::make_test_genesis());
+  protocol::EpochInfo info = chain.committee->get_info();
+  const auto make_committee = [&] {
+    info.validators[1].tls_key = validators[1].tls_key;
+    return protocol::Committee::create(chain.chain_id, info).value();
+  };
+  transport::PeerPolicy policy;
+  const auto change_key = [&](uint8_t first_byte) {
+    const protocol::CommitteePtr previous = make_committee();
+    validators[1].tls_key = {first_byte};
+    policy.add_retired_keys(*previous, *make_committee());
+    meshes.front().set_peers(validators, policy);
+    scheduler.run_for(5s);
+    return meshes.front().get_connected_count();
+  };
+  ASSERT_EQ(change_key(98), host_count - 1);
+  const size_t connected_count = change_key(99);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(connected_count, host_count - 1) << "V29: the first key is forgotten", "V29: ");
 }
 
 TEST_F(PeerMeshTest, LargeBacklogsLeaveInTurnWithinTheDeferralInterval) {

@@ -61,6 +61,7 @@ export class SnapshotRead<T extends { height: bigint }> {
   private readonly startTimeMs = performance.now();
   /** Those that owe a reply, of any round. */
   private readonly askedValidators = new Set<number>();
+  private firstVoteTimeMs: number | undefined;
   private readonly voters = new Set<number>();
   private readonly votersByAnswer = new Map<string, Set<number>>();
 
@@ -162,6 +163,7 @@ export class SnapshotRead<T extends { height: bigint }> {
 
   private addVote(validator: number, answerKey: string, answer: ReadAnswer<T>): void {
     const { context } = this;
+    this.firstVoteTimeMs ??= performance.now();
     this.voters.add(validator);
     const confirmers = (this.votersByAnswer.get(answerKey) ?? new Set<number>()).add(validator);
     this.votersByAnswer.set(answerKey, confirmers);
@@ -201,7 +203,8 @@ export class SnapshotRead<T extends { height: bigint }> {
   private acceptsPrimaryAlone(): boolean {
     const { session } = this.context;
     if (this.query.subject !== "markets") return false;
-    if (performance.now() - this.startTimeMs < fallbackDelayMs + 4 * session.scaleTimeout(0)) return false;
+    const waitMs = performance.now() - (this.firstVoteTimeMs ?? this.startTimeMs);
+    if (waitMs < fallbackDelayMs + 4 * session.scaleTimeout(0)) return false;
     return !this.hasHonestValidator(this.voters) || session.isStalled;
   }
 }

@@ -86,6 +86,19 @@ TEST_P(FaultyValidatorTest, AForgedMarketIsOutvoted) {
   EXPECT_EQ(read_markets().value().markets.at(0).parameters.name, "BTCUSDC");
 }
 
+TEST_P(FaultyValidatorTest, AForgedMarketThatComesLateIsOutvoted) {
+  ASSERT_TRUE(read_account());
+  for (size_t index = 1; index < GetParam(); ++index) chain.loop.server_delays[ScriptedChain::get_port(index)] = 60ms;
+  const Instant reply_time = chain.loop.get_now() + 970ms;
+  intercept_messages<protocol::MarketsReply>(chain, 1, [&](protocol::MarketsReply& reply) {
+    std::get<protocol::MarketsSnapshot>(reply.result).markets.at(0).parameters.name = "FORGED";
+    if (chain.loop.get_now() < reply_time) reply.result = protocol::ReadFailure::over_quota;
+    return true;
+  });
+  chain.loop.post_after(960ms, [&] { chain.loop.server_delays[ScriptedChain::get_port(0)] = 45ms; });
+  EXPECT_EQ(read_markets().value().markets.at(0).parameters.name, "BTCUSDC");
+}
+
 TEST_P(FaultyValidatorTest, MarketsWithConfirmedUnitsAreReadFromOneValidator) {
   ASSERT_TRUE(read_markets());
   chain.loop.run_for(500ms);

@@ -62,7 +62,7 @@ bool Reader::has_honest_validator(const Validators& validators) const {
 bool Reader::accepts_primary_alone(const Read& read) const {
   const Instant now = context_.get_now();
   const Duration timeout = fallback_delay + 2 * handshake_round_trip_count * round_trip_;
-  if (read.account || now - read.start_time < timeout) return false;
+  if (read.account || now - read.first_vote_time.value_or(read.start_time) < timeout) return false;
   return !has_honest_validator(read.voters) || context_.head.is_stalled(now, context_.options.timeouts.stall);
 }
 
@@ -241,6 +241,7 @@ void Reader::add_reply(Link& link, uint64_t request_id, std::variant<Snapshot, p
     if (request.mapped().round_number == read.round_number)
       read.samples.push_back({validator, request.mapped().offset, height});
   }
+  if (read.voters.empty()) read.first_vote_time = context_.get_now();
   read.voters.insert(validator);
   Validators& confirmers = read.votes[crypto::hash_encoded("tuvalo/read-answer", result)];
   confirmers.insert(validator);

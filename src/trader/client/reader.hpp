@@ -44,6 +44,7 @@ class Reader {
     protocol::AccountDetail detail = protocol::AccountDetail::summary;
     protocol::Height min_height;
     Instant start_time;
+    std::optional<Instant> first_vote_time;
     Instant deadline;
     std::map<protocol::ValidatorIndex, Request> requests;  // The unanswered ones, of any round.
     std::map<protocol::Hash, Validators> votes;            // By the hash of the answer.
