@@ -137,10 +137,9 @@ class DistantLeaderTest : public ClusterTest {
     }
     if (server_port != client_port || receiver < 34) return frame;
     auto message = decode<protocol::ValidatorMessage>(*frame).value();
-    // The validator can see the next proposal before the traders' ingress reports it.
-    const bool is_before_proposal = cluster->scheduler.get_now() < cutoff_time_ - 205ms;
-    promise_count +=
-        sender == leader && is_before_proposal && std::holds_alternative<protocol::Preconfirmation>(message) ? 1 : 0;
+    // As an ingress, the validator also passes on the promises of other leaders.
+    if (const auto* reply = std::get_if<protocol::Preconfirmation>(&message); reply != nullptr && is_distant_)
+      promise_count += reply->promise.promise.round.value % cluster->hosts.size() == leader ? 1 : 0;
     auto* schedule = std::get_if<protocol::LeaderSchedule>(&message);
     if (schedule == nullptr || schedule->slots.size() < 5) return frame;
     is_distant_ = schedule->slots[4].leader == leader;
@@ -175,6 +174,7 @@ TEST_F(DistantLeaderTest, OneThatAnswersAtOncePromisesAnOrderThatIsSkipped) {
   active_weakening = Weakening::promises_not_held;
   request_distant_promises();
   active_weakening = Weakening::none;
+  EXPECT_GT(promise_count, 0);
   EXPECT_THAT(cluster->checker.get_violation(), testing::HasSubstr("kept its promise"));
 }
 
