@@ -2,13 +2,14 @@
 
 **Found by** the simulator, in seed 9802824 at `6964609`. It was the only failure of the seeds from 9800000 to 9802999.
 
-**How it showed.** After two validators lost power at an epoch change, a C++ client moved to the Byzantine validator, which censors traders and later left the set. 30 of its orders were still unresolved 20 s later, on a
-live chain. The client never left that validator. It is the scenario's faulty trader, which also misuses the promise paths.
+**How it showed.** 30 expired orders of a C++ client were still unresolved after 20 s on a live chain.
 
-**Cause.** Not traced. The search for refusals of K14 was suspected, but a trace shows that none started. Whether release 0.4.0 has it is unknown.
+**Cause.** K13's periodic update check had started a round of drop statements for height 1, during a halt in the first seconds. Its set changed, and the round never finished. An account is in one round at a time, and a round
+starts again only after four connection timeouts, which the halt had backed off to 8 s each. So no drop could be proved for 32 s. Why validators gave no deciding statement for that round was not traced.
+Two wrong guesses came first: K14's search for refusals, and the Byzantine validator that the client used.
 
-**Fix.** None was tried.
+**Fix.** None was built. A round should start again when the epoch changes, or when an order expires above its height. The TypeScript SDK was not examined.
 
-**Test.** None. The seed shifts with any change, and a directed test needs the cause.
+**Test.** None yet. The seed shifts with any change.
 
 **Cost.** None.
