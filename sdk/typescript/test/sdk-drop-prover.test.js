@@ -40,3 +40,15 @@ test("a silent minority does not lengthen the timeout", async () => {
   assert.deepEqual([await proveDrop(), await proveDrop()], [5n, 5n]);
   assert.deepEqual(timeoutsMs, [timeoutMs, timeoutMs]);
 });
+
+test("C43: a round of an earlier epoch that never ends does not delay a drop", async () => {
+  const committee = { epoch: 0, validators: [{ index: 0 }], exceedsThirds: (signers) => signers.size > 0 };
+  const verifier = { getCommittee: () => ({ ...committee }), verifyDropStatement: () => {} };
+  const requestReply = async (request) =>
+    request.epoch === 0 ? new Promise(() => {}) : { statement: { ...request, updateHeights: [1n] } };
+  const getWitness = () => ({ link: { allocateRequestId: () => 1n, requestReply } });
+  const prover = new DropProver({ verifier, signer: { accountId: Uint8Array.of(1) } }, { getWitness }, assert.fail);
+  void prover.proveLatestUpdate(1n, 1n, timeoutMs);
+  committee.epoch = 1;
+  assert.equal((await prover.proveLatestUpdate(9n, 5n, timeoutMs)).updateHeight, 5n);
+});

@@ -27,6 +27,18 @@ constexpr int max_late_round_count = 3;
 // A direct client needs no handshake to ask the rest.
 constexpr Duration direct_ask_all_delay = 100ms;
 
+namespace {
+
+// Only current validators are asked, and they may have discarded an earlier key.
+bool has_lost_signer(const protocol::Committee& committee, const protocol::Committee& latest) {
+  return &committee != &latest && std::ranges::any_of(committee.get_validators(), [&](const ValidatorInfo& signer) {
+    const ValidatorInfo* current = latest.find_validator(signer.index);
+    return current == nullptr || current->consensus_key != signer.consensus_key;
+  });
+}
+
+}  // namespace
+
 void Recovery::fill_gap(AccountIndex account) {
   if (fetches_.contains(account)) return;
   const bool is_proven = context_.accounts[account].stream->has_proven_gap();
@@ -72,6 +84,8 @@ void Recovery::prove_drops(AccountIndex account) {
 }
 
 void Recovery::on_certified_height(protocol::Height height) {
+  // Validators sign no drop statement for epoch 0.
+  if (context_.get_verifier().get_latest_committee()->get_epoch() == protocol::Epoch(0)) return;
   const std::optional<Duration>& interval = context_.options.update_check_interval;
   if (interval && next_check_time_ == Instant::max()) next_check_time_ = context_.get_now() + *interval;
   certified_height_ = std::max(certified_height_, height);
@@ -110,7 +124,7 @@ void Recovery::poll(Duration reply_timeout) {
     if (has_ended) listener_.on_gap_unavailable(account);
   }
 
-  // A round that takes too long starts again with the newest height and validator set.
+  // A round that takes too long or has lost a signer starts again with the newest height and validator set.
   std::erase_if(drop_rounds_, [&](const auto& entry) {
     const DropRound& round = entry.second;
     if (round.tally.is_finished()) {
@@ -118,8 +132,11 @@ void Recovery::poll(Duration reply_timeout) {
       expired_request_id_.reset();
       return true;
     }
-    if (now - round.start_time < (drop_round_timeout_factor << late_round_count_) * reply_timeout) return false;
-    expired_request_id_ = entry.first;
+    if (now - round.start_time >= (drop_round_timeout_factor << late_round_count_) * reply_timeout) {
+      expired_request_id_ = entry.first;
+    } else if (!has_lost_signer(round.tally.get_committee(), *context_.get_verifier().get_latest_committee())) {
+      return false;
+    }
     for (const auto& account : round.tally.get_undecided_accounts()) {
       drop_queue_.push_back(*context_.find_account_index(account));
     }

@@ -109,5 +109,40 @@ TEST(LightRecovery, ProvesADropAlthoughTheOtherValidatorsAnswerAfterEveryTimeout
   EXPECT_THAT(trader.errors, IsEmpty());
 }
 
+TEST(LightRecovery, ProvesADropPromptlyAfterAHaltInEpochZero) {
+  ScriptedChain chain{4, {}, protocol::latest_protocol_version, false};
+  chain.is_halted = true;
+  TestClient trader{chain};
+  const protocol::AccountId account = trader.client->add_account({make_test_key(0)}).value();
+  size_t drop_reply_count = 0;
+  intercept_messages<protocol::DropReply>(chain, 4, [&](auto&) { return ++drop_reply_count > 0; });
+  chain.loop.run_for(2100ms);
+  EXPECT_EQ(drop_reply_count, 0);
+  chain.is_halted = false;
+  chain.is_epoch_ending = chain.is_losing_batches = true;
+  ASSERT_TRUE(chain.loop.run_until([&] { return trader.client->get_status().state == ClientState::live; }));
+  trader.submit(account);
+  chain.loop.run_for(1s);
+  EXPECT_EQ(trader.dropped, trader.submitted);
+}
+
+TEST_F(RecoveryTest, ACheckThatAwaitsDepartedValidatorsDoesNotDelayADrop) {
+  add_accounts(1);
+  // Two of seven cannot decide, but two of the next five can.
+  chain.loop.filter_server_frame = [](uint16_t port, Bytes& frame) {
+    return port < ScriptedChain::get_port(2) ||
+           !std::holds_alternative<protocol::DropReply>(decode<protocol::ValidatorMessage>(frame).value());
+  };
+  chain.loop.run_for(*ClientOptions().update_check_interval + 100ms);
+  protocol::EpochInfo info = chain.committee->get_info();
+  info.validators.resize(5);
+  chain.committee = protocol::Committee::create(chain.chain_id, info).value();
+  chain.is_epoch_ending = chain.is_losing_batches = true;
+  chain.loop.run_for(100ms);
+  submit_for_each_account();
+  EXPECT_TRUE(wait_until_resolved(1s));
+  EXPECT_EQ(broker.dropped, broker.submitted);
+}
+
 }  // namespace
 }  // namespace tuvalo::client

@@ -154,8 +154,11 @@ class ScriptedChain : public protocol::TestChain {
   static uint16_t get_port(size_t validator_index) { return 1000 + validator_index; }
 
   explicit ScriptedChain(size_t validator_count = 4, Options options = {},
-                         protocol::ProtocolVersion version = protocol::latest_protocol_version)
-      : TestChain(with_protocol_version(make_genesis(validator_count), version)), next_version(version) {
+                         protocol::ProtocolVersion version = protocol::latest_protocol_version,
+                         bool ends_first_epoch = true)
+      : TestChain(with_protocol_version(make_genesis(validator_count), version)),
+        is_epoch_ending(ends_first_epoch),
+        next_version(version) {
     const auto shared_genesis = std::make_shared<protocol::Genesis>(genesis);
     key_ring_ = execution::KeyRing(chain_id);
     for (size_t index = 0; index < validator_count; ++index) {
