@@ -9,11 +9,19 @@
 
 **Cost.** What an order cannot fill from 9,216 others is cancelled with `match_limit`.
 
-**The skipping is open.** No attempt was built, for these reasons:
+**The skipping is open.** A cancel-all must act at once, so a taker must get past every cancelled order before the best open one.
 
-- A cancel-all must act at once, so a taker must get past every cancelled order before the best open one.
-- A meter does not remove that work. It refuses orders, stops and liquidations in those books until the work is done, which takes longer than the stall, and one trader can fill every book.
-- A book that drops an account's orders as a whole still skips one entry per account, market and side. One block of 7,500 cancel-alls in 120 markets makes 1.8 million.
+A meter was built: 65,536 skips per block, and `match_limit` beyond them. 40 accounts cancelled 4 million orders in front of one open order, and a bystander tried to trade with that one in each block:
 
-What remains is to refuse cancels or to hold fewer orders than promised. Each order is skipped once, and beyond an account's first 16 needs 1 USD of collateral.
+| | Processor time of the first taker | Blocks in which the bystander got no fill |
+|---|---|---|
+| Without the meter | 86 ms | 0 |
+| With it | 2 ms | 54, or 2.7 s |
+
+So the meter turns one late block into seconds in which stops and closing orders are cancelled unfilled, and one trader can fill every book. It failed
+`BulkCancel.TakesEffectAtOnceAndReportsEachOrderOnceWithinTheBudget`. It also makes the priority of cancelled orders part of the state, which snapshots omit. It was not kept.
+
+A book that merges one sorted queue per account would drop an account's orders as a whole. That replaces the matching structure and adds a logarithmic step to every order, and was not built.
+
+Each order is skipped once, and beyond an account's first 16 needs 1 USD of collateral.
 `BulkCancel.KnownIssueK20TakerSkipsAnyNumberOfCancelledOrders` is expected to fail.

@@ -19,7 +19,7 @@ odds.
 
 ## Tests
 
-`PaddingTest.CountsDoNotShowWhenAStopFiresFromVersion3`, under both versions. The tester's script still exits with 1, but
+`PaddingTest.CountsDoNotShowWhenASwitchFiresFromVersion3` and `CountsDoNotShowWhenAStopFiresFromVersion3`, under both versions. The tester's script still exits with 1, but
 vacuously: it counts a timeout as recovered if any block near it has outputs, and every block has. The test requires equal counts
 in all blocks.
 

@@ -43,6 +43,23 @@ TEST(PaddingTest, CountsDoNotShowWhenAStopFiresFromVersion3) {
   EXPECT_EQ(collect_counts_around_stop(3, 8), std::set{min_padded_count});
 }
 
+std::set<size_t> collect_counts_around_switch(ProtocolVersion version) {
+  ExecutedChain chain(make_test_genesis(), version);
+  const auto trader = chain.add_trader(0);
+  EXPECT_EQ(chain.run_order(chain.submit(trader, PlaceOrder{1, 0, Side::buy, test_price, Size(1)})), "ok");
+  EXPECT_EQ(chain.run_order(chain.submit(trader, SetDeadManSwitch{.timeout_ms = 2'000})), "ok");
+  chain.run_blocks(10);
+  EXPECT_EQ(chain.state.get_account_view(trader.get_account_id())->open_orders.size(), 1);
+  std::set<size_t> counts = collect_counts(chain);
+  EXPECT_EQ(chain.state.get_account_view(trader.get_account_id())->open_orders.size(), 0);
+  return counts;
+}
+
+TEST(PaddingTest, CountsDoNotShowWhenASwitchFiresFromVersion3) {
+  EXPECT_EQ(collect_counts_around_switch(2), (std::set<size_t>{0, min_padded_count}));
+  EXPECT_EQ(collect_counts_around_switch(3), std::set{min_padded_count});
+}
+
 TEST(PaddingTest, KnownIssueK29CountsShowAStopWithManyFills) {
   const std::set<size_t> counts = collect_counts_around_stop(latest_protocol_version, 20);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(counts.size(), 1) << "K29: the output count shows the stop", "K29: ");
