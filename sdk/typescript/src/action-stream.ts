@@ -5,6 +5,8 @@ import { decode, u64 } from "./codec.js";
 import type { RefusalReason, StreamPosition } from "./schema/trading.js";
 
 const maxAwaitedCount = 0xffff;
+/** In a stream with this id or a higher one, the chain accepts hashed client order ids that it may have forgotten. */
+const firstIdKeepingStream = 0xffff_ff00_0000_0000n;
 /** The chain gives these refusals without moving the action's stream to its sequence. */
 const unorderedRefusals = new Set<RefusalReason | undefined>([
   "malformed_action",
@@ -22,7 +24,7 @@ export interface SequencedAction {
 }
 
 export class ActionStream {
-  private readonly id = decode(u64, randomBytes(8));
+  private readonly id = decode(u64, randomBytes(8)) % firstIdKeepingStream;
   private lastSequence = 0;
   private passedSequence = 0;
   /** The highest that is known to have taken effect. */

@@ -1,10 +1,9 @@
 // A resent order executes at most once, and the ids that clients will use next stay available.
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
 #include "exchange/assertions_testing.hpp"
 #include "exchange/limits.hpp"
+#include "protocol/hashed_ids.hpp"
 
 namespace tuvalo::exchange {
 namespace {
@@ -24,8 +23,9 @@ class ClientOrderIds : public VenueTest {
     add_account(to_usd(1'000));
   }
 
-  std::string_view use_id(ClientOrderId id) {
-    return apply(0, PlaceOrder{id, 0, Side::buy, Price(90), Size(1), TimeInForce::ioc});
+  std::string_view use_id(ClientOrderId id, bool keeps_hashed_ids = true) {
+    return describe(
+        exchange.apply(0, PlaceOrder{id, 0, Side::buy, Price(90), Size(1), TimeInForce::ioc}, keeps_hashed_ids));
   }
 
   // One per block. Each must be accepted.
@@ -111,11 +111,31 @@ TEST_F(ClientOrderIds, HashedIdsAreAlwaysAcceptedAndOnlyTheyEvictEachOther) {
   }
 }
 
-TEST_F(ClientOrderIds, KnownIssueK4OldestHashedIdIsForgotten) {
-  const auto ids = make_hashed_ids(2'000);
-  use_ids(ids);
-  const std::string_view result = use_id(ids.front());
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result, "ok") << "K4: a resent hashed id was accepted", "K4: ");
+TEST_F(ClientOrderIds, HashedIdsAreAcceptedOnlyWhileNoneIsForgotten) {
+  for (const ProtocolVersion first_version : {2, 3}) {
+    start_trading(first_version);
+    const auto ids = make_hashed_ids(2'000);
+    for (const ClientOrderId id : ids) {
+      const std::string_view expected = has_marker() ? "client_order_id_too_old" : "ok";
+      ASSERT_EQ(use_id(id, false), expected);
+      advance_block(0);
+    }
+    const auto is_accepted = [&](ClientOrderId id) { return use_id(id, false) == "ok"; };
+    EXPECT_EQ(std::ranges::any_of(ids, is_accepted), first_version == 2);
+    EXPECT_TRUE(is_accepted(1));
+  }
+}
+
+TEST_F(ClientOrderIds, NoOrderSetsTheMarker) {
+  EXPECT_EQ(use_id(first_hashed_id, false), "client_order_id_too_old");
+  EXPECT_EQ(use_id(first_hashed_id + 1, false), "ok");
+}
+
+TEST(StreamId, KeepsHashedIdsOnlyOnRequest) {
+  for (const uint64_t random_bits : {uint64_t{0}, first_id_keeping_stream - 1, first_id_keeping_stream, UINT64_MAX}) {
+    EXPECT_FALSE(is_id_keeping_stream(make_stream_id(random_bits, false)));
+    EXPECT_TRUE(is_id_keeping_stream(make_stream_id(random_bits, true)));
+  }
 }
 
 TEST_F(ClientOrderIds, MarkerShowsWhetherAHashedIdWasForgotten) {
@@ -134,6 +154,7 @@ TEST_F(ClientOrderIds, UpgradeMarksAnAccountThatHasForgottenIds) {
     version = 3;
     advance_block();
     EXPECT_EQ(has_marker(), id_count == 500);
+    EXPECT_NE(use_id(make_hashed_ids(1).front(), false), "ok");
   }
 }
 

@@ -184,7 +184,7 @@ TradingResult Exchange::deposit_to_insurance_fund(Money amount) {
   return {};
 }
 
-TradingResult Exchange::apply(AccountIndex account, const protocol::TradingAction& action) {
+TradingResult Exchange::apply(AccountIndex account, const protocol::TradingAction& action, bool keeps_hashed_ids) {
   if (account >= get_account_count()) return refuse(TradingRefusal::unknown_account);
   update_shortfalls(*state_);
   Account& owner = state_->accounts[account];
@@ -192,9 +192,13 @@ TradingResult Exchange::apply(AccountIndex account, const protocol::TradingActio
   // The first action of a block values the account's positions.
   work.total += 1 + (work.total == 0 ? owner.open_position_count / positions_per_work_unit : 0);
   return std::visit(
-      [&](const auto& alternative) -> TradingResult {
+      [&]<class Action>(const Action& alternative) -> TradingResult {
         if (!has_market(*state_, alternative.market)) return refuse(TradingRefusal::unknown_market);
-        return apply_action(*state_, account, alternative);
+        if constexpr (std::is_same_v<Action, protocol::PlaceOrder>) {
+          return apply_action(*state_, account, alternative, keeps_hashed_ids);
+        } else {
+          return apply_action(*state_, account, alternative);
+        }
       },
       action);
 }

@@ -81,7 +81,9 @@ class Exchange {
   [[nodiscard]] TradingResult withdraw(AccountIndex account, protocol::Money amount);
   [[nodiscard]] TradingResult deposit_to_insurance_fund(protocol::Money amount);
   // A refusal emits no event. Events for other accounts (makers) may be among those of a success.
-  [[nodiscard]] TradingResult apply(AccountIndex account, const protocol::TradingAction& action);
+  // `keeps_hashed_ids` is protocol::is_id_keeping_stream() of the action's stream.
+  [[nodiscard]] TradingResult apply(AccountIndex account, const protocol::TradingAction& action,
+                                    bool keeps_hashed_ids = false);
   // Loads what the next actions will read into the processor's cache, all at once instead of one miss after another.
   // It is optional, accepts invalid actions, and changes no result.
   void prefetch(std::span<const PendingAction> actions) const;

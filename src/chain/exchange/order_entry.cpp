@@ -6,6 +6,7 @@
 #include "exchange/market_state.hpp"
 #include "exchange/matching.hpp"
 #include "exchange/open_orders.hpp"
+#include "protocol/hashed_ids.hpp"
 
 namespace tuvalo::exchange {
 namespace {
@@ -217,6 +218,15 @@ const TriggerOrder* find_trigger_order(const State& state, const OrderKey& key) 
   state.blocked_id_queue.push_back({key, state.height});
 }
 
+IdStatus get_id_status(const State& state, const Account& account, ClientOrderId id, bool keeps_hashed_ids) {
+  const IdStatus status = account.used_ids.get_status(id);
+  if (!protocol::is_hashed_id(id) || state.is_before_version_3()) return status;
+  if (id == forgotten_ids_marker) return IdStatus::uncertain;
+  const bool may_be_forgotten =
+      status == IdStatus::unused && !keeps_hashed_ids && account.used_ids.contains(forgotten_ids_marker);
+  return may_be_forgotten ? IdStatus::uncertain : status;
+}
+
 TradingResult check_price(const Market& market, Price price) {
   if (price.value <= 0) return refuse(TradingRefusal::invalid_price);
   return price.value <= market.max_price ? TradingResult() : refuse(TradingRefusal::overflow);
@@ -240,11 +250,12 @@ TradingResult check_order_fields(const State& state, const PlaceOrder& order) {
 }
 
 // Flattening keeps the entry and each check's result in registers (journal/exchange-speed.md).
-[[gnu::flatten]] TradingResult apply_action(State& state, AccountIndex account, const PlaceOrder& action) {
+[[gnu::flatten]] TradingResult apply_action(State& state, AccountIndex account, const PlaceOrder& action,
+                                            bool keeps_hashed_ids) {
   TUVALO_TRY(check_order_fields(state, action));
   Account& owner = state.accounts[account];
   const OrderKey key{account, action.client_order_id};
-  const IdStatus status = owner.used_ids.get_status(action.client_order_id);
+  const IdStatus status = get_id_status(state, owner, action.client_order_id, keeps_hashed_ids);
   // An order can stay open after its id was forgotten.
   if (status == IdStatus::used || state.books.find_order(key) != no_index ||
       find_trigger_order(state, key) != nullptr) {

@@ -10,7 +10,8 @@ namespace tuvalo::exchange {
 [[nodiscard]] TradingResult check_order_fields(const State& state, const protocol::PlaceOrder& order);
 
 // These require an existing account and market.
-[[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::PlaceOrder& action);
+[[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::PlaceOrder& action,
+                                         bool keeps_hashed_ids);
 [[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::ModifyOrder& action);
 [[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::AmendOrder& action);
 [[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::CancelOrder& action);

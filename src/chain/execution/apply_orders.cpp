@@ -1,4 +1,5 @@
 #include "execution/state_data.hpp"
+#include "protocol/hashed_ids.hpp"
 #include "util/assert.hpp"
 #include "util/overloaded.hpp"
 
@@ -228,17 +229,18 @@ class OrderApplier final : public ActionExecutor {
         state_.accounts[action.account].key != action.signer) {
       return tl::unexpected(ActionRefusal::trade_only_key);
     }
-    return apply_operation(action.account, action.body.operation);
+    return apply_operation(action.account, action.body.operation, is_id_keeping_stream(action.body.stream.id));
   }
 
-  ActionResult apply_operation(AccountIndex index, const AccountOperation& operation) {
+  ActionResult apply_operation(AccountIndex index, const AccountOperation& operation, bool keeps_hashed_ids) {
     Account& account = state_.accounts[index];
-    return std::visit(
-        Overloaded{[&](const TradingAction& action) { return to_action_result(exchange_.apply(index, action)); },
-                   [&](const AuthorizeKey& request) { return authorize_key(account, request); },
-                   [&](const RevokeKey& request) { return revoke_key(account, request); },
-                   [&](const Withdraw& request) { return withdraw(index, request); }},
-        operation);
+    return std::visit(Overloaded{[&](const TradingAction& action) {
+                                   return to_action_result(exchange_.apply(index, action, keeps_hashed_ids));
+                                 },
+                                 [&](const AuthorizeKey& request) { return authorize_key(account, request); },
+                                 [&](const RevokeKey& request) { return revoke_key(account, request); },
+                                 [&](const Withdraw& request) { return withdraw(index, request); }},
+                      operation);
   }
 
   ActionResult authorize_key(Account& account, const AuthorizeKey& request) {

@@ -63,6 +63,8 @@ struct Account {
   boost::unordered_flat_map<uint64_t, DeferredCancel> deferred_cancels;
   std::array<uint64_t, 16> highest_ids{};  // Outside the hashed range, as of each of the last orders. A ring buffer.
   uint64_t accepted_count = 0;
+  uint64_t hashed_id_count = 0;
+  bool may_have_forgotten_ids = false;
   bool has_used_isolation = false;
   bool is_liquidating = false;  // For the cross positions.
   Height update_height = 0;     // Of the last block that touched it.

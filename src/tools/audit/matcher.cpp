@@ -14,6 +14,8 @@ constexpr int64_t triggers_per_turn = 64;
 constexpr Height blocked_id_blocks = 40;
 constexpr size_t min_exact_run_count = 96;
 constexpr size_t min_counter_run_count = 64;
+constexpr uint64_t min_hashed_id_count = 256;
+constexpr uint64_t reserved_id = uint64_t{1} << 62;
 constexpr uint64_t max_counter_step = 65'536;
 
 bool is_id_used(const Account& account, uint64_t id) {
@@ -36,7 +38,7 @@ bool is_off_counter(const Account& account, uint64_t id) {
          !is_id_used(account, id);
 }
 
-void add_used_id(Account& account, uint64_t id) {
+void add_used_id(Account& account, uint64_t id, int version) {
   if (!is_hashed(id))
     account.highest_ids[account.accepted_count++ % account.highest_ids.size()] =
         std::max(id, std::ranges::max(account.highest_ids));
@@ -46,6 +48,9 @@ void add_used_id(Account& account, uint64_t id) {
   } else {
     account.used_id_runs.emplace_hint(next, id, id);
   }
+  account.hashed_id_count += is_hashed(id) ? 1 : 0;
+  account.may_have_forgotten_ids |= version < 3 ? account.used_id_runs.size() >= min_counter_run_count
+                                                : account.hashed_id_count > min_hashed_id_count;
 }
 
 bool must_wait_for_liquidation(const ExchangeModel& model, const RestingOrder& order) {
@@ -55,10 +60,11 @@ bool must_wait_for_liquidation(const ExchangeModel& model, const RestingOrder& o
 }  // namespace
 
 bool Matcher::may_be_too_old(const Account& account, uint64_t id) const {
+  if (model_.version < 3 || account.orders.contains(id) || account.triggers.contains(id)) return false;
+  if (is_hashed(id)) return account.may_have_forgotten_ids || id == reserved_id || is_id_used(account, reserved_id);
   const auto& runs = account.used_id_runs;
-  return model_.version > 2 && runs.size() > min_exact_run_count && id >= runs.begin()->first &&
-         id <= std::ranges::min(account.highest_ids) && !is_hashed(id) && !account.orders.contains(id) &&
-         !account.triggers.contains(id) && !is_off_counter(account, id);
+  return runs.size() > min_exact_run_count && id >= runs.begin()->first &&
+         id <= std::ranges::min(account.highest_ids) && !is_off_counter(account, id);
 }
 
 void Matcher::begin_block() {
@@ -202,7 +208,7 @@ Decision Matcher::apply(Account& account, const PlaceOrder& action) {
   if (account.blocked_ids.contains(action.client_order_id)) return TradingRefusal::cancelled_before_arrival;
   const Decision refusal =
       action.trigger == TriggerType::none ? enter_order(account, action) : place_trigger(account, action);
-  if (!refusal) add_used_id(account, action.client_order_id);
+  if (!refusal) add_used_id(account, action.client_order_id, model_.version);
   return refusal;
 }
 

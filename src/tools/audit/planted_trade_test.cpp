@@ -182,6 +182,16 @@ TEST_P(PlantedTrade, IdBetweenThoseOfACounterCalledTooOld) {
   expect_violation_if_planted("for trader 0, expected outcome 200");
 }
 
+TEST_P(PlantedTrade, HashedIdCalledTooOldBeforeAnyIsForgotten) {
+  const auto make_hashed_order = [](uint64_t index) {
+    return PlaceOrder{(uint64_t{1} << 62) + 2 * index, 0, Side::buy, 9'000, 20, TimeInForce::ioc};
+  };
+  for (uint64_t index = 1; index <= (is_planted() ? 200 : 400); ++index) apply_order(0, make_hashed_order(index));
+  refuse_order(0, make_hashed_order(500), TradingRefusal::client_order_id_too_old);
+  end_block();
+  expect_violation_if_planted("for trader 0, expected outcome 200");
+}
+
 TEST_P(PlantedTrade, RecentIdCalledTooOld) {
   use_odd_ids();
   refuse_order(0, PlaceOrder{is_planted() ? 390U : 11U, 0, Side::buy, 9'000, 20},

@@ -53,6 +53,9 @@ struct ClientOptions {
   std::optional<Duration> update_check_interval = 2s;
   // Replies that keep arriving prolong a read up to this.
   Duration max_read_duration = 300s;
+  // The chain then accepts an unknown client order id from 2^62 to 2^63 - 1 even if it may have forgotten that id. Set
+  // it only if the program durably stores every such id that was accepted, and never sends one again.
+  bool keeps_hashed_ids = false;
 };
 
 struct ResumedAction {

@@ -1,5 +1,6 @@
 #include "client/session.hpp"
 #include "client/signing_batch.hpp"
+#include "protocol/hashed_ids.hpp"
 
 namespace tuvalo::client {
 namespace {
@@ -58,7 +59,8 @@ Result<AccountId> Session::add_account(AccountOptions options) {
   const auto index = static_cast<AccountIndex>(context_.accounts.size());
   Account& account = context_.accounts.emplace_back(Account{id, options.key});
   context_.account_indexes.emplace(id, index);
-  account.actions = ActionStream(std::bit_cast<uint64_t>(context_.environment.random.generate_bytes<8>()));
+  const auto random_bits = std::bit_cast<uint64_t>(context_.environment.random.generate_bytes<8>());
+  account.actions = ActionStream(protocol::make_stream_id(random_bits, context_.options.keeps_hashed_ids));
   if (options.resume_after) context_.resumed_height = std::max(context_.resumed_height, *options.resume_after);
   if (!options.resume_after) options.resume_after = find_resume_height(options.unresolved_actions);
   if (options.resume_after || context_.head.has_head()) {

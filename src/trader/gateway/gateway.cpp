@@ -33,6 +33,7 @@ Result<client::ClientOptions> make_client_options(const Config& config) {
   }
   options.seeds = TUVALO_TRY(read_seeds(config));
   options.promise_path = client::PromisePath::direct;
+  options.keeps_hashed_ids = true;
   // A trader has one gateway, so frequent probes cost little, and it notices silence before an order does.
   options.timeouts.idle_probe_delay = options.timeouts.unresolved_probe_delay;
   return options;
