@@ -134,8 +134,8 @@ function checkBulkCancels({ actions, blockTimesMs }, chain, report) {
   };
   const bulkActions = actions.filter((action) => /cancelAll|deadMan/.test(action.kind) && mayHaveExecuted(action));
   const placements = listEffectiveActions(actions, chain, ["place"]);
-  const isInScope = ({ market, scope }, { order }) =>
-    market === order.market && (scope === "triggers") === !!order.trigger;
+  const isInScope = ({ kind, market, scope }, { order }) =>
+    market === order.market && (kind === "deadMan" || (scope === "triggers") === !!order.trigger);
   for (const bulk of bulkActions.filter(({ answer, timeoutMs }) => answer === "executed" && timeoutMs !== 0)) {
     const isSwitch = bulk.kind === "deadMan";
     const endHeight = isSwitch ? findFiringHeight(bulk.maxHeight, bulk) : bulk.maxHeight;

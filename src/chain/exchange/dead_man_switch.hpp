@@ -1,4 +1,4 @@
-// The dead-man switch: cancels an account's resting orders when the account stops renewing it.
+// The dead-man switch: cancels an account's orders when the account stops renewing it.
 #pragma once
 
 #include "exchange/state.hpp"
@@ -11,11 +11,14 @@ namespace tuvalo::exchange {
 // Fires the expired switches, earliest first, within the block's work.
 void fire_dead_man_switches(State& state);
 
-// Whether a switch that covers `order` has expired and waits for its turn to fire. Such an order must not fill.
-bool has_expired_switch(const State& state, const Order& order);
+// Whether a switch that covers `market` has expired and waits for its turn to fire. Its orders must not fill.
+bool has_expired_switch(const State& state, AccountIndex account, MarketId market);
 
 // Whether a switch that covers `market` fired so recently that an order signed before it can still arrive.
 bool has_fired_switch(const State& state, AccountIndex account, MarketId market);
+
+// From version 3, refuses every order and every change that could trade after one of these switches.
+[[nodiscard]] TradingResult check_switches(const State& state, AccountIndex account, MarketId market);
 
 int64_t count_switches(const State& state, AccountIndex account);
 

@@ -69,7 +69,7 @@ Result<Trade, Obstacle> plan_trade(const State& state, const Market& market, con
 
   int64_t size = std::min(order.size, compute_taker_capacity(state, market, taker, taker_ledger.position, order.price));
   if (size == 0) return end_taker(CancelReason::reduce_only);
-  if (has_expired_switch(state, order)) return end_maker(CancelReason::dead_man_switch);
+  if (has_expired_switch(state, order.account, order.market)) return end_maker(CancelReason::dead_man_switch);
   if (order.account == taker.account) return end_maker(CancelReason::self_trade);
   if (order.reduce_only) size = std::min(size, maker_ledger.position.get_closable_lots(order.side));
   if (size == 0) return end_maker(CancelReason::reduce_only);
@@ -154,7 +154,7 @@ int64_t MakerSimulator::fill_order(const Order& order, int64_t max_lots) {
   Ledger& ledger = get_ledger(order.account);
   int64_t size = std::min(order.size, max_lots);
   if (order.reduce_only) size = std::min(size, ledger.position.get_closable_lots(order.side));
-  if (size > 0 && !has_expired_switch(state_, order)) {
+  if (size > 0 && !has_expired_switch(state_, order.account, order.market)) {
     const FillOutcome outcome = compute_maker_fill(state_, market_, ledger, order, size);
     if (is_fill_allowed(market_, ledger, outcome)) {
       ledger = outcome.ledger;

@@ -246,10 +246,11 @@ Refusal Model::act(AccountIndex account, const PlaceOrder& action) {
   const ClientOrderId id = action.client_order_id;
   if (traders_[account].used_ids.contains(id)) return TradingRefusal::duplicate_client_order_id;
   if (traders_[account].blocked_at_height.contains(id)) return TradingRefusal::cancelled_before_arrival;
+  const auto& fired = traders_[account].switch_fired_at_height;
+  if ((version_ > 2 || (action.trigger == TriggerType::none && can_rest(action))) &&
+      (fired.contains(std::nullopt) || fired.contains(action.market)))
+    return TradingRefusal::dead_man_switch_fired;
   if (action.trigger == TriggerType::none) {
-    const auto& fired = traders_[account].switch_fired_at_height;
-    if (can_rest(action) && (fired.contains(std::nullopt) || fired.contains(action.market)))
-      return TradingRefusal::dead_man_switch_fired;
     if (must_wait(action)) return TradingRefusal::liquidation_pending;
     if (const Refusal refusal = enter_new(account, action, OrderAcceptedEvent{action})) return refusal;
   } else if (const Refusal refusal = add_trigger(account, action)) {

@@ -26,8 +26,8 @@ void Model::begin_block(uint64_t height, uint64_t time_ms, ProtocolVersion versi
   for (const auto& [deadline_ms, account, market] : expired) {
     traders_[account].dead_man_deadlines_ms.erase(market);
     if (version > 1) traders_[account].switch_fired_at_height[market] = height;
-    cancel_where(account, CancelReason::dead_man_switch, [scope = market](const PlaceOrder& order) {
-      return order.trigger == TriggerType::none && (!scope || scope == order.market);
+    cancel_where(account, CancelReason::dead_man_switch, [&, scope = market](const PlaceOrder& order) {
+      return (version > 2 || order.trigger == TriggerType::none) && (!scope || scope == order.market);
     });
   }
 }

@@ -179,8 +179,7 @@ bool was_due_at_every_recent_mark(const Market& market, const PlaceOrder& order)
 
 TradingResult place_plain_order(State& state, AccountIndex account, const PlaceOrder& order) {
   Entry entry(state, account, order);
-  if (!state.fired_switch_heights.empty() && can_rest(entry.time_in_force) &&
-      has_fired_switch(state, account, order.market)) {
+  if (state.is_before_version_3() && can_rest(entry.time_in_force) && has_fired_switch(state, account, order.market)) {
     return refuse(TradingRefusal::dead_man_switch_fired);
   }
   TUVALO_TRY(check_matching(state, entry));
@@ -265,6 +264,7 @@ TradingResult check_order_fields(const State& state, const PlaceOrder& order) {
   if (owner.blocked_id_count > 0 && state.blocked_ids.contains(key)) {
     return refuse(TradingRefusal::cancelled_before_arrival);
   }
+  TUVALO_TRY(check_switches(state, account, action.market));
   TUVALO_TRY(action.trigger == TriggerType::none ? place_plain_order(state, account, action)
                                                  : place_trigger_order(state, account, action));
   add_used_id(state, owner, action.client_order_id);
@@ -288,6 +288,7 @@ TradingResult check_order_fields(const State& state, const PlaceOrder& order) {
     state.emit(account, event);
     return {};
   }
+  TUVALO_TRY(check_switches(state, account, action.market));
   Entry entry(state, account, order);
   TUVALO_TRY(check_matching(state, entry));
   TUVALO_TRY(check_entry(state, entry, old_order.size));
@@ -355,6 +356,8 @@ void fire_trigger(State& state, OrderKey key) {
   if (state.accounts[key.account].cancelled_trigger_count > 0) {
     if (const auto reason = state.triggers.at(key).cancel_reason) return cancel_trigger_order(state, key, *reason);
   }
+  if (!state.is_before_version_3() && has_expired_switch(state, key.account, state.triggers.at(key).order.market))
+    return cancel_trigger_order(state, key, CancelReason::dead_man_switch);
   PlaceOrder order = remove_trigger_order(state, key).order;
   if (closes_whole_position(order)) {
     order.size = Size(state.accounts[key.account].positions.find_or_add(order.market).get_closable_lots(order.side));

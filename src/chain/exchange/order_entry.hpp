@@ -11,7 +11,7 @@ namespace tuvalo::exchange {
 
 // These require an existing account and market.
 [[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::PlaceOrder& action,
-                                         bool keeps_hashed_ids);
+                                         bool keeps_hashed_ids = false);
 [[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::ModifyOrder& action);
 [[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::AmendOrder& action);
 [[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::CancelOrder& action);

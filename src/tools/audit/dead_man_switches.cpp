@@ -11,7 +11,8 @@ void DeadManSwitches::fire_due_switches() {
     deadlines_ms_.erase(key);
     --model_.accounts[key.first].switch_count;
     if (model_.version > 1) fired_heights_[key] = model_.height;
-    model_.cancel_orders(model_.accounts[key.first], key.second, CancelReason::dead_man_switch, CancelScope::resting);
+    model_.cancel_orders(model_.accounts[key.first], key.second, CancelReason::dead_man_switch,
+                         model_.version > 2 ? CancelScope::all : CancelScope::resting);
   }
 }
 

@@ -206,6 +206,8 @@ Decision Matcher::apply(Account& account, const PlaceOrder& action) {
   if (const Decision refusal = check_fields(model_, action)) return refusal;
   if (is_id_used(account, action.client_order_id)) return TradingRefusal::duplicate_client_order_id;
   if (account.blocked_ids.contains(action.client_order_id)) return TradingRefusal::cancelled_before_arrival;
+  if (model_.version > 2 && switches_.has_fired_lately(account.trader, action.market))
+    return TradingRefusal::dead_man_switch_fired;
   const Decision refusal =
       action.trigger == TriggerType::none ? enter_order(account, action) : place_trigger(account, action);
   if (!refusal) add_used_id(account, action.client_order_id, model_.version);
