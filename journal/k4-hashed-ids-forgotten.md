@@ -24,14 +24,18 @@ found none if orders after the gap had evicted them.
 **What nobody can tell.** `acknowledgeOutage` is the trader's word that no earlier order will be sent again: after it, a name
 that both the chain and the journal lack is new. A journal from which release 0.4.0 had dropped orders needs that word once too.
 
-**Still open.** An SDK program that draws its own ids from the hashed range has no such journal. Expected to fail:
-`ClientOrderIds.KnownIssueK4OldestHashedIdIsForgotten`.
+**Fix for the SDKs and the terminal.** They have no such journal, so once the marker is set, version 3 refuses their unknown hashed ids with
+`client_order_id_too_old`. Only a signed stream id from a reserved range lifts that, and only the gateway draws one. A flag in the action would
+have changed a format, and validators of version 2 would have refused it during an upgrade. A check in the SDKs would have refused even the ids that
+the chain can still tell apart. No order may have the id 2^62, which would set the marker.
 
 **Tests.** `tests/gateway/gateway_names.test.js` resends an order after 109,000 later ones, and then with a new journal. Without
 the kept ids, and without the chain's marker, the order was accepted again. Also `OutageTest` (its last four),
 `UsedIdArchiveTest`, `ClientOrderIds.HashedIdsAreAlwaysAcceptedAndOnlyTheyEvictEachOther` and
-`RandomIdsAreRefusedRatherThanForgotten`.
+`RandomIdsAreRefusedRatherThanForgotten`. `HashedIdsAreAcceptedOnlyWhileNoneIsForgotten` shows the second execution under version 2.
+`tests/gateway/gateway_hashed_ids.test.js` resends through the TypeScript SDK and the terminal, which uses the C++ one.
 
 **Cost.** Up to 20,480 hashed runs per account: 640 KiB of memory, and 320 KiB in a full account read. The gateway's disk grows
 by an estimated 25 bytes per accepted order, for good, and each order takes a lookup in a Bloom filter; neither was measured. A
-new journal of a busy account needs one acknowledgement. Under version 2 that is any account with 32 ids.
+new journal of a busy account needs one acknowledgement. Under version 2 that is any account with 32 ids. An SDK program with hashed ids must change to
+ascending ones.

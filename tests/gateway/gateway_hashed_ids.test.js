@@ -2,7 +2,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { connectTrader, expiryBlocks, makeOrder, readKeys, submitUntilSaved, timeoutMs } from "../../sdk/typescript/test/support.js";
+import {
+  connectTrader,
+  expiryBlocks,
+  makeOrder,
+  readKeys,
+  submitUntilSaved,
+  timeoutMs,
+} from "../../sdk/typescript/test/support.js";
 import { waitUntil } from "../harness/devnet.js";
 import { GatewayDevnet } from "./gateway_devnet.js";
 import { placeOrder } from "./order_testing.js";
@@ -15,6 +22,10 @@ test("no SDK or terminal order executes again after the chain has forgotten its 
   const gateway = await devnet.startGateway(0);
   await placeOrder(gateway, "earlier");
   const trader = await connectTrader(context, devnet.devnet, await readKeys(devnet.devnet, 0));
+  // Less collateral backs fewer ids.
+  const amount = (await trader.readAccount()).withdrawable - 500_000_000n;
+  const destination = new Uint8Array(32).fill(1);
+  await submitUntilSaved(() => trader.submitOperation({ kind: "withdraw", amount, destination }));
   const order = await makeOrder(trader, "buy", { timeInForce: "ioc" });
   const sendOrder = (clientOrderId) => trader.placeOrder({ ...order, clientOrderId }, { expiryBlocks });
   const sendFirstOrder = () => submitUntilSaved(() => sendOrder(FIRST_ID));
