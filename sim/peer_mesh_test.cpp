@@ -1,7 +1,6 @@
 #include "transport/peer_mesh.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "protocol/chain_testing.hpp"
 #include "protocol/supported_version.hpp"
@@ -61,6 +60,26 @@ class PeerMeshTest : public testing::Test {
     meshes.front().broadcast(std::make_shared<const Bytes>(byte_count), is_deferrable);
   }
 
+  // Starts an epoch whose committee is `members`.
+  void start_epoch(std::vector<protocol::ValidatorInfo> members) {
+    const protocol::TestChain chain(protocol::make_test_genesis());
+    protocol::EpochInfo info = chain.committee->get_info();
+    std::erase_if(info.validators, [&](const protocol::ValidatorInfo& member) {
+      return std::ranges::count(members, member.index, &protocol::ValidatorInfo::index) == 0;
+    });
+    for (protocol::ValidatorInfo& member : info.validators) member.tls_key = validators[member.index].tls_key;
+    const auto previous = std::exchange(committee, protocol::Committee::create(chain.chain_id, info).value());
+    if (previous) peer_policy.add_retired_keys(*previous, *committee);
+    for (transport::PeerMesh& mesh : meshes) mesh.set_peers(members, peer_policy);
+    scheduler.run_for(5s);
+  }
+
+  bool is_fully_connected() const {
+    return std::ranges::count(meshes, host_count - 1, &transport::PeerMesh::get_connected_count) == host_count;
+  }
+
+  protocol::CommitteePtr committee;
+  transport::PeerPolicy peer_policy;
   Scheduler scheduler{1};
   Fabric fabric{scheduler, 1ms};
   MachineConditions conditions;
@@ -82,7 +101,7 @@ TEST_F(PeerMeshTest, SmallBacklogsLeaveTogetherAfterTheDeferralInterval) {
 }
 
 TEST_F(PeerMeshTest, ARetiredTlsKeyConnectsOnlyWithTheConsensusKey) {
-  const transport::PeerPolicy policy{.retired_tls_keys = {{1, validators[1].tls_key}}};
+  const transport::PeerPolicy policy{.retired_tls_keys = {{1, {validators[1].tls_key}}}};
   validators[1].tls_key = {99};
   const protocol::PublicKey consensus_key = std::exchange(validators[1].consensus_key, validators[2].consensus_key);
   meshes.front().set_peers(validators, policy);
@@ -93,25 +112,28 @@ TEST_F(PeerMeshTest, ARetiredTlsKeyConnectsOnlyWithTheConsensusKey) {
   EXPECT_EQ(meshes.front().get_connected_count(), host_count - 1);
 }
 
-TEST_F(PeerMeshTest, KnownIssueV29ASecondTlsKeyChangeDisconnectsAPeerThatHasNotSwitched) {
-  const protocol::TestChain chain(protocol::make_test_genesis());
-  protocol::EpochInfo info = chain.committee->get_info();
-  const auto make_committee = [&] {
-    info.validators[1].tls_key = validators[1].tls_key;
-    return protocol::Committee::create(chain.chain_id, info).value();
-  };
-  transport::PeerPolicy policy;
-  const auto change_key = [&](uint8_t first_byte) {
-    const protocol::CommitteePtr previous = make_committee();
-    validators[1].tls_key = {first_byte};
-    policy.add_retired_keys(*previous, *make_committee());
-    meshes.front().set_peers(validators, policy);
-    scheduler.run_for(5s);
-    return meshes.front().get_connected_count();
-  };
-  ASSERT_EQ(change_key(98), host_count - 1);
-  const size_t connected_count = change_key(99);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(connected_count, host_count - 1) << "V29: the first key is forgotten", "V29: ");
+TEST_F(PeerMeshTest, PeersThatHaveMissedSeveralTlsKeyChangesStayConnectedAndReconnect) {
+  start_epoch(validators);
+  for (const uint8_t first_byte : {97, 98, 99}) {
+    for (const uint8_t index : {1, 2}) validators[index].tls_key = {first_byte, index};
+    start_epoch(validators);
+    EXPECT_TRUE(is_fully_connected());
+  }
+  for (const HostId host : {0, 2}) fabric.cut_link(host, 1);
+  ASSERT_TRUE(scheduler.run_until([&] { return meshes[1].get_connected_count() == host_count - 3; }, 30s));
+  fabric.heal_links();
+  scheduler.run_for(30s);
+  EXPECT_TRUE(is_fully_connected());
+}
+
+TEST_F(PeerMeshTest, APeerWhoseTlsKeyChangedInJailConnectsWithItsOldKey) {
+  start_epoch(validators);
+  std::vector<protocol::ValidatorInfo> others = validators;
+  others.erase(others.begin() + 1);
+  start_epoch(others);
+  validators[1].tls_key = {99};
+  start_epoch(validators);
+  EXPECT_TRUE(is_fully_connected());
 }
 
 TEST_F(PeerMeshTest, LargeBacklogsLeaveInTurnWithinTheDeferralInterval) {

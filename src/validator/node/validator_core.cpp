@@ -110,10 +110,9 @@ void ValidatorCore::update_status() {
   const protocol::ValidatorInfo* member = find_own_member();
   status.is_member = member != nullptr;
   if (status.is_member && member->tls_key != config_.tls_identity.public_key) {
-    const auto retired = peer_policy_.retired_tls_keys.find(member->index);
-    status.is_tls_key_retired = retired != peer_policy_.retired_tls_keys.end() &&
-                                retired->second == config_.tls_identity.public_key &&
-                                retired->second != peer_policy_.get_requested_key(*member, {});
+    const net::TlsPublicKey& key = config_.tls_identity.public_key;
+    status.is_tls_key_retired = peer_policy_.get_retired_keys(member->index).contains(key) &&
+                                key != peer_policy_.get_requested_key(*member, {});
   }
   if (status.is_tls_key_retired && !status_.is_tls_key_retired) spdlog::error(retired_tls_key_message);
   status.is_age_estimated = age.is_estimated;

@@ -29,9 +29,19 @@ constexpr size_t backoff_dial_count = 16;
 void PeerPolicy::add_retired_keys(const protocol::Committee& previous, const protocol::Committee& next) {
   for (const protocol::ValidatorInfo& validator : previous.get_validators()) {
     const protocol::ValidatorInfo* successor = next.find_validator(validator.index);
-    if (successor != nullptr && successor->tls_key != validator.tls_key)
-      retired_tls_keys[validator.index] = validator.tls_key;
+    if (successor != nullptr && successor->tls_key == validator.tls_key) continue;
+    // A validator that leaves the set may return from jail with another key.
+    retired_tls_keys[validator.index].insert(validator.tls_key);
   }
+  for (const protocol::ValidatorInfo& validator : next.get_validators()) {
+    if (const auto found = retired_tls_keys.find(validator.index); found != retired_tls_keys.end())
+      found->second.erase(validator.tls_key);
+  }
+}
+
+std::set<net::TlsPublicKey> PeerPolicy::get_retired_keys(protocol::ValidatorIndex validator) const {
+  const auto found = retired_tls_keys.find(validator);
+  return found != retired_tls_keys.end() ? found->second : std::set<net::TlsPublicKey>();
 }
 
 net::TlsPublicKey PeerPolicy::get_requested_key(const protocol::ValidatorInfo& validator,
@@ -60,7 +70,7 @@ void PeerMesh::accept(const net::ConnectionPtr& connection) {
     return;
   }
   for (auto& [index, peer] : peers_) {
-    if (!peer.is_member || peer.retired_key != connection->get_peer_key()) continue;
+    if (!peer.is_member || !peer.retired_keys.contains(*connection->get_peer_key())) continue;
     start_reading(peer, connection);
     peer.unproven = connection;
     peer.unproven_greeting.clear();
@@ -71,15 +81,16 @@ void PeerMesh::accept(const net::ConnectionPtr& connection) {
 
 void PeerMesh::set_peers(const std::vector<protocol::ValidatorInfo>& validators, const PeerPolicy& policy) {
   requires_key_proof_ = policy.requires_key_proof;
-  is_identity_retired_ = std::ranges::any_of(
-      policy.retired_tls_keys, [this](const auto& entry) { return entry.second == options_.identity.public_key; });
+  retired_identity_index_.reset();
+  for (const auto& [index, keys] : policy.retired_tls_keys) {
+    if (keys.contains(options_.identity.public_key)) retired_identity_index_ = index;
+  }
   for (auto& [index, peer] : peers_) peer.is_member = false;
   for (const protocol::ValidatorInfo& validator : validators) {
     const net::TlsPublicKey requested_key = policy.get_requested_key(validator, validators);
-    const auto retired = policy.retired_tls_keys.find(validator.index);
-    const auto retired_key = retired != policy.retired_tls_keys.end() ? std::optional(retired->second) : std::nullopt;
+    std::set<net::TlsPublicKey> retired_keys = policy.get_retired_keys(validator.index);
     if (validator.tls_key == options_.identity.public_key || requested_key == options_.identity.public_key) continue;
-    if (retired_key == options_.identity.public_key &&
+    if (retired_keys.contains(options_.identity.public_key) &&
         std::ranges::count(options_.consensus_keys, validator.consensus_key, &crypto::SigningKey::get_public_key) > 0)
       continue;
     const auto [entry, is_new] = peers_.try_emplace(validator.index);
@@ -88,7 +99,7 @@ void PeerMesh::set_peers(const std::vector<protocol::ValidatorInfo>& validators,
     peer.is_member = true;
     peer.key = validator.tls_key;
     peer.requested_key = requested_key;
-    peer.retired_key = retired_key;
+    peer.retired_keys = std::move(retired_keys);
     peer.consensus_key = validator.consensus_key;
     peer.address = net::parse_address(validator.addresses.*options_.address_field);
     // Whichever end starts later finds the other listening.
@@ -98,7 +109,7 @@ void PeerMesh::set_peers(const std::vector<protocol::ValidatorInfo>& validators,
     if (peer.candidate && !peer.accepts_key(peer.candidate->get_peer_key())) peer.candidate = nullptr;
     if (!peer.is_member) peer.unproven = nullptr;
     if (!peer.connection || peer.accepts_key(peer.connection->get_peer_key())) continue;
-    if (!peer.is_member || peer.connection->get_peer_key() != peer.retired_key || !check_key_proof(peer))
+    if (!peer.is_member || !peer.retired_keys.contains(*peer.connection->get_peer_key()) || !check_key_proof(peer))
       set_connection(peer, nullptr);
   }
 }
@@ -128,13 +139,15 @@ PeerMesh::Peer* PeerMesh::find_peer(const net::TlsPublicKey& key) {
 void PeerMesh::dial(Peer& peer) {
   peer.skipped_dial_count = 0;
   if (!peer.address) return;
+  // Between two validators with retired keys, neither would accept the other's listener. So the one with the lower
+  // index checks the listener's key only after the handshake.
+  if (retired_identity_index_ && *retired_identity_index_ < peer.index && !peer.retired_keys.empty())
+    return dial_key(peer, std::nullopt);
   dial_key(peer, peer.key);
   if (peer.requested_key != peer.key) dial_key(peer, peer.requested_key);
-  // Between two validators with retired keys, neither would accept the other's listener.
-  if (is_identity_retired_ && peer.retired_key > options_.identity.public_key) dial_key(peer, *peer.retired_key);
 }
 
-void PeerMesh::dial_key(Peer& peer, const net::TlsPublicKey& key) {
+void PeerMesh::dial_key(Peer& peer, const std::optional<net::TlsPublicKey>& key) {
   const bool has_current_identity = !peer.refuses_identity || !options_.previous_identity;
   const net::TlsIdentity& identity = has_current_identity ? options_.identity : *options_.previous_identity;
   ++open_dial_count_;
@@ -156,7 +169,7 @@ void PeerMesh::dial_key(Peer& peer, const net::TlsPublicKey& key) {
 }
 
 void PeerMesh::on_retired_key_dialled(Peer& peer, const net::ConnectionPtr& connection) {
-  if (!peer.is_member || connection->get_peer_key() != peer.retired_key) return;
+  if (!peer.is_member || !peer.retired_keys.contains(*connection->get_peer_key())) return;
   const Instant now = clock_.get_now();
   if (peer.unproven && now < peer.unproven_dial_time + options_.silence_timeout + peer.dial_duration) return;
   start_reading(peer, connection);

@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <map>
+#include <set>
 
 #include "net/coalesced_task.hpp"
 #include "net/runtime.hpp"
@@ -36,13 +37,14 @@ struct PeerPolicy {
   // From a TLS key in force to the one that its operator has asked for. A peer may use either, so the time at which it
   // switches cannot cost the quorum.
   std::map<net::TlsPublicKey, net::TlsPublicKey> requested_tls_keys;
-  // Each validator's TLS key before its last rotation. It may still dial with that key if it sends a valid KeyProof, so
-  // a late switch cannot cost the quorum either.
-  std::map<protocol::ValidatorIndex, net::TlsPublicKey> retired_tls_keys;
+  // Each validator's TLS keys that are no longer in force. It may still use one if it sends a valid KeyProof, so a late
+  // switch cannot cost the quorum either.
+  std::map<protocol::ValidatorIndex, std::set<net::TlsPublicKey>> retired_tls_keys;
   // Whether private frames go only to a peer with a valid KeyProof.
   bool requires_key_proof = false;
 
   void add_retired_keys(const protocol::Committee& previous, const protocol::Committee& next);
+  std::set<net::TlsPublicKey> get_retired_keys(protocol::ValidatorIndex validator) const;
   // The key in force if no other is requested, or if one of `validators` has that one.
   net::TlsPublicKey get_requested_key(const protocol::ValidatorInfo& validator,
                                       std::span<const protocol::ValidatorInfo> validators) const;
@@ -103,14 +105,14 @@ class PeerMesh {
     bool is_member = false;
     net::TlsPublicKey key{};
     net::TlsPublicKey requested_key{};
-    std::optional<net::TlsPublicKey> retired_key;
+    std::set<net::TlsPublicKey> retired_keys;
     protocol::PublicKey consensus_key{};
     KeyProof key_proof;                             // of `connection`
     std::optional<protocol::PublicKey> proven_key;  // that `key_proof` was verified with
     Result<net::Address> address;
     net::ConnectionPtr connection;
     net::ConnectionPtr candidate;  // accepted, but its dialler has not yet chosen it
-    net::ConnectionPtr unproven;   // under `retired_key`, and ignored until its KeyProof
+    net::ConnectionPtr unproven;   // under one of `retired_keys`, and ignored until its KeyProof
     Bytes unproven_greeting;
     Instant unproven_dial_time = Instant::min();  // the minimum if `unproven` was accepted
     Backlog backlog;
@@ -135,7 +137,7 @@ class PeerMesh {
   void on_retired_key_dialled(Peer& peer, const net::ConnectionPtr& connection);
   void on_unproven_frame(Peer& peer, ByteView frame);
   void dial(Peer& peer);
-  void dial_key(Peer& peer, const net::TlsPublicKey& key);
+  void dial_key(Peer& peer, const std::optional<net::TlsPublicKey>& key);
   void start_reading(Peer& peer, const net::ConnectionPtr& connection, bool has_current_identity = true);
   void send_greeting(net::Connection& connection) const;
   static void on_greeting(Peer& peer, ByteView frame);
@@ -157,7 +159,7 @@ class PeerMesh {
   // Entries are never erased, because handlers refer to them.
   std::map<protocol::ValidatorIndex, Peer> peers_;
   bool requires_key_proof_ = false;
-  bool is_identity_retired_ = false;
+  std::optional<protocol::ValidatorIndex> retired_identity_index_;  // of this validator, if its key is retired
   net::CoalescedTask flush_check_;
   Instant timer_deadline_ = Instant::max();
   std::atomic<size_t> connected_count_ = 0;

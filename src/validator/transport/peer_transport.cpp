@@ -60,7 +60,10 @@ void PeerTransport::set_peers(const std::vector<protocol::ValidatorInfo>& valida
       peer_indexes_.emplace(validator.tls_key, validator.index);
       peer_indexes_.emplace(policy.get_requested_key(validator, validators), validator.index);
     }
-    for (const auto& [index, key] : policy.retired_tls_keys) peer_indexes_.emplace(key, index);
+    for (const protocol::ValidatorInfo& validator : validators) {
+      for (const net::TlsPublicKey& key : policy.get_retired_keys(validator.index))
+        peer_indexes_.emplace(key, validator.index);
+    }
   });
 }
 
