@@ -112,7 +112,9 @@ class RecordApplier {
     const auto offender = state_.evidence_window.verify_evidence(context_.committee, evidence);
     if (!offender) return;
     const auto penalty = state_.operators.staking.slash(*offender, context_);
-    if (penalty) state_.insurance_deposits += Money(static_cast<int64_t>(penalty->value));
+    if (!penalty) return;
+    state_.insurance_deposits += Money(static_cast<int64_t>(penalty->value));
+    if (context_.committee.get_version() >= 3) state_.operators.governance.remove_voter(*offender);
   }
 
   void set_prices() {

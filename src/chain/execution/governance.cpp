@@ -18,6 +18,12 @@ bool is_late_voter_list(const OpenProposal& entry) {
   return change != nullptr && entry.proposal == make_late_voter_key(change->market);
 }
 
+bool is_closure(const OpenProposal& entry, MarketId market) {
+  const auto* change = std::get_if<SetMarketState>(&entry.proposal);
+  return change != nullptr && change->market == market &&
+         (change->state == MarketState::delisted || change->state == MarketState::settled);
+}
+
 template <class Change>
 bool has_other_value(const Change& first, const Change& second) {
   return std::ranges::any_of(first.values, [&](const auto& entry) {
@@ -118,11 +124,29 @@ void Governance::close_older_rivals(const Proposal& proposal) {
               entry);
 }
 
-void Governance::remove_rival_votes(ValidatorIndex voter, const Proposal& proposal) {
+void Governance::remove_votes(ValidatorIndex voter, const std::function<bool(const OpenProposal&)>& is_selected) {
   for (OpenProposal& entry : open_) {
-    if (!is_late_voter_list(entry) && are_rivals(entry.proposal, proposal)) entry.vote_expiries.erase(voter);
+    if (is_selected(entry)) entry.vote_expiries.erase(voter);
   }
   std::erase_if(open_, [](const OpenProposal& entry) { return entry.vote_expiries.empty(); });
+}
+
+void Governance::remove_voter(ValidatorIndex voter) {
+  remove_votes(voter, [](const OpenProposal&) { return true; });
+}
+
+void Governance::remove_rival_votes(ValidatorIndex voter, const Proposal& proposal) {
+  remove_votes(voter, [&](const OpenProposal& entry) {
+    return !is_late_voter_list(entry) && are_rivals(entry.proposal, proposal);
+  });
+}
+
+void Governance::remove_closure_votes(ValidatorIndex voter, MarketId market) {
+  remove_votes(voter, [&](const OpenProposal& entry) { return is_closure(entry, market); });
+}
+
+bool Governance::has_open_closure(MarketId market) const {
+  return std::ranges::any_of(open_, [&](const OpenProposal& entry) { return is_closure(entry, market); });
 }
 
 void Governance::expect_late_resume_votes(const Committee& committee, MarketId market, Height expiry_height) {

@@ -260,6 +260,47 @@ TEST_F(GovernanceTest, AVoteForWhatIsInForceRetractsARivalVote) {
   EXPECT_THAT(get_view().open_proposals, IsEmpty());
 }
 
+// Version 2 keeps each of these votes.
+class VoidVoteTest : public GovernanceTest, public testing::WithParamInterface<ProtocolVersion> {
+ protected:
+  VoidVoteTest() : GovernanceTest(GetParam()) {}
+
+  void expect_no_vote_from_version_3() const { EXPECT_EQ(get_view().open_proposals.empty(), GetParam() >= 3); }
+};
+
+TEST_P(VoidVoteTest, ResumeRetractsVotesToDelistAndSettle) {
+  for (const MarketState state : {MarketState::delisted, MarketState::settled, MarketState::trading})
+    ASSERT_EQ(run_request(0, CastVote{SetMarketState{0, state}}), "ok");
+  expect_no_vote_from_version_3();
+}
+
+TEST_P(VoidVoteTest, SlashingRemovesTheOffendersVotes) {
+  ASSERT_EQ(run_request(1, CastVote{SetMarketState{0, MarketState::settled}}), "ok");
+  ASSERT_EQ(run_evidence(make_double_signature(1)), "ok");
+  expect_no_vote_from_version_3();
+}
+
+TEST_P(VoidVoteTest, ACandidateThatLeavesLosesItsAdmissionVotes) {
+  fund(5, 10'000);
+  ASSERT_EQ(run_request(5, make_join(5, 5, to_stake(10'000))), "ok");
+  ASSERT_EQ(run_request(0, CastVote{AdmitValidator{make_operator_key(5).get_public_key()}}), "ok");
+  ASSERT_EQ(run_request(5, Leave{}), "ok");
+  expect_no_vote_from_version_3();
+}
+
+INSTANTIATE_TEST_SUITE_P(Governance, VoidVoteTest, testing::Values(2, 3));
+
+TEST_F(GovernanceTest, AVoteToEndAPauseRetractsNoVoteToDelist) {
+  pass_state(MarketState::paused);
+  for (const int voter : {0, 4})
+    ASSERT_EQ(run_request(voter, CastVote{SetMarketState{0, MarketState::delisted}}), "ok");
+  pass_state(MarketState::trading);
+  for (const size_t vote_count : {2, 1}) {
+    ASSERT_EQ(run_request(4, CastVote{SetMarketState{0, MarketState::trading}}), "ok");
+    EXPECT_EQ(get_view().open_proposals.at(0).vote_expiries.size(), vote_count);
+  }
+}
+
 TEST_F(GovernanceTest, UnbondingOutlastsARaisedEvidenceWindow) {
   EXPECT_THAT(
       run_evidence_after_release(ChangeParameters{{{"evidence_window_blocks", 500}, {"unbonding_blocks", 501}}}),

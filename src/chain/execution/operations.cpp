@@ -94,7 +94,7 @@ void pass_proposal(OperatorState& state, const Proposal& proposal, const exchang
       // A vote to resume that precedes a pause does not count against it.
       state.governance.close_proposal(SetMarketState{change->market, MarketState::trading});
     } else if (change->state == MarketState::trading && state.schedule.is_paused(change->market, exchange) &&
-               state.schedule.has_closure(change->market)) {
+               (state.schedule.has_closure(change->market) || state.governance.has_open_closure(change->market))) {
       state.governance.expect_late_resume_votes(context.committee, change->market, context.height + late_vote_blocks);
     }
   }
@@ -109,15 +109,18 @@ void pass_proposal(OperatorState& state, const Proposal& proposal, const exchang
   context.result.passed_proposals.push_back(std::move(passed));
 }
 
-// A vote that arrives after its proposal has passed succeeds, and opens nothing.
+// A vote that arrives after its proposal has passed succeeds, and opens nothing. Late or not, a vote to resume that is
+// meant for no pause retracts the votes of `voter` to close that market.
 Result<bool> take_late_vote(OperatorState& state, ValidatorIndex voter, const Proposal& proposal,
                             const exchange::Exchange& exchange, const StakingContext& context) {
   if (is_enacted(state.staking, exchange, proposal, context.committee.get_version())) return true;
   const auto* change = std::get_if<SetMarketState>(&proposal);
-  if (change != nullptr && change->state == MarketState::trading &&
-      state.governance.take_late_resume_vote(change->market, voter) &&
-      !state.schedule.is_paused(change->market, exchange)) {
-    return true;
+  if (change != nullptr && change->state == MarketState::trading) {
+    const bool is_for_pause = state.governance.take_late_resume_vote(change->market, voter);
+    if (!state.schedule.is_paused(change->market, exchange)) {
+      if (is_for_pause) return true;
+      state.governance.remove_closure_votes(voter, change->market);
+    }
   }
   return !TUVALO_TRY(state.schedule.check_effect(schedule_proposal(proposal, context), context.parameters, exchange)) ||
          proposal == Proposal(UpgradeProtocol{state.upgrades.get_approved_version()});
@@ -195,6 +198,9 @@ Result<> apply_request(OperatorState& state, const PublicKey& operator_key, cons
       },
       [&](const auto& operation) -> Result<> { return state.staking.apply(operator_key, operation, context); }};
   TUVALO_TRY(std::visit(visitor, request.operation));
+  // A candidate that leaves may join again, with other keys and another bond.
+  if (version >= keyed_proposal_version && std::holds_alternative<Leave>(request.operation))
+    state.governance.close_proposal(AdmitValidator{operator_key});
   state.staking.count_request(operator_key, request);
   return {};
 }
