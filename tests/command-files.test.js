@@ -136,6 +136,14 @@ test("C25: a descriptor's addresses must be HOST:PORT", async () => {
   }
 });
 
+test("V33: a published address has no wildcard", async () => {
+  const updateCommand = ["stake", "update", "--keys", getPath("keys"), "--url", "http://127.0.0.1:1"];
+  for (const address of ["0.0.0.0:7400", "[::]:7400", "localhost:0"]) {
+    for (const command of [[...descriptorCommand, "--output", getPath("wrong.toml")], updateCommand])
+      assert.match((await runTuvaloToExit([...command, "--client-address", address])).errors, /has a wildcard host/);
+  }
+});
+
 test("C32: keygen --show prints the keys of a validator whose staking key is offline", async () => {
   for (const kind of ["consensus", "tls"]) await runTuvalo("keygen", "--dir", getPath("online"), "--only", kind);
   assert.match(await runTuvalo("keygen", "--dir", getPath("online"), "--show"), /^consensus_key.*\ntls_key.*\n$/);

@@ -11,4 +11,10 @@ bool is_loopback_host(std::string_view host) {
   return error ? boost::iequals(host, "localhost") : address.is_loopback();
 }
 
+bool is_wildcard_host(std::string_view host) {
+  boost::system::error_code error;
+  const auto address = boost::asio::ip::make_address(std::string(host), error);
+  return !error && address.is_unspecified();
+}
+
 }  // namespace tuvalo::net

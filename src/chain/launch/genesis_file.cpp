@@ -5,6 +5,7 @@
 
 #include "exchange/exchange.hpp"
 #include "launch/key_files.hpp"
+#include "net/loopback.hpp"
 #include "protocol/supported_version.hpp"
 
 namespace tuvalo::launch {
@@ -64,9 +65,9 @@ Result<> validate_addresses(const protocol::ValidatorDescriptor& descriptor) {
                                    {"sync", addresses.sync},
                                    {"client", addresses.client},
                                    {"http", addresses.http}}) {
-    const Result<net::Address> address = net::parse_address(text);
-    if (text.empty() || (address && address->port != 0 && text.find_first_of("/@ ") == std::string::npos)) continue;
-    return make_error("the {} address \"{}\" of {} is not HOST:PORT", kind, text, descriptor.name);
+    if (text.empty()) continue;
+    if (const auto address = parse_public_address(text); !address)
+      return make_error("the {} address of {} is not HOST:PORT: {}", kind, descriptor.name, address.error().message);
   }
   return {};
 }
@@ -127,6 +128,12 @@ protocol::ValidatorAddresses make_addresses(const net::Address& first_address) {
     return net::to_string({first_address.host, static_cast<uint16_t>(first_address.port + offset)});
   };
   return {format_address(0), format_address(1), format_address(2), format_address(3)};
+}
+
+Result<net::Address> parse_public_address(std::string_view text) {
+  net::Address address = TUVALO_TRY(net::parse_address(text));
+  if (address.port != 0 && !net::is_wildcard_host(address.host)) return address;
+  return make_error("address \"{}\" has a wildcard host or port; expected the address that other hosts dial", text);
 }
 
 Result<SignedDescriptor> sign_descriptor(const DescriptorOptions& options) {

@@ -32,6 +32,8 @@ struct DescriptorOptions {
 
 // The four addresses on consecutive ports of one host: peer, sync, client, http.
 protocol::ValidatorAddresses make_addresses(const net::Address& first_address);
+// Fails unless other hosts can dial the address.
+[[nodiscard]] Result<net::Address> parse_public_address(std::string_view text);
 
 [[nodiscard]] Result<SignedDescriptor> sign_descriptor(const DescriptorOptions& options);
 std::string format_descriptor(SignedDescriptor descriptor);

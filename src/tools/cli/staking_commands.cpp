@@ -143,7 +143,7 @@ void add_amount_command(Command& group, std::string name, std::string descriptio
 }
 
 Result<std::string> check_address(const std::string& text) {
-  return net::to_string(TUVALO_TRY(net::parse_address(text)));
+  return net::to_string(TUVALO_TRY(launch::parse_public_address(text)));
 }
 
 // Looks in `key_directory`, and in the next-keys directory beside it or in the working directory.
