@@ -10,22 +10,11 @@
 #include "net/asio_helpers.hpp"
 #include "net/event_loop.hpp"
 #include "net/resolver.hpp"
+#include "net/system_clock.hpp"
 #include "net/thread_pool.hpp"
 
 namespace tuvalo::net {
 namespace {
-
-class SystemClock final : public Clock {
- public:
-  // Unlike steady_clock, it runs while the host is suspended, so the age of a block includes that time.
-  Instant get_now() const override {
-    timespec time{};
-    clock_gettime(CLOCK_BOOTTIME, &time);
-    return Instant(std::chrono::seconds(time.tv_sec) +
-                   std::chrono::floor<Duration>(std::chrono::nanoseconds(time.tv_nsec)));
-  }
-  uint64_t get_wall_time_ms() const override { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
-};
 
 void raise_open_file_limit() {
   rlimit limit{};

@@ -160,7 +160,7 @@ OracleFeeder::OracleFeeder(FeederConfig config)
     : config_(std::move(config)),
       validator_(config_.validator_url),
       operator_(config_.operator_url),
-      freshness_(config_.state_file) {
+      freshness_(config_.state_file, clock_) {
   for (const PriceSource& source : config_.sources) {
     source_clients_.emplace_back(get_origin(source.url),
                                  net::HttpClientOptions{config_.source_timeout, max_source_body_bytes});

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "api/api_client.hpp"
+#include "net/system_clock.hpp"
 #include "operator_tools/price_freshness.hpp"
 
 namespace tuvalo::operator_tools {
@@ -58,6 +59,7 @@ class OracleFeeder {
   api::ApiClient validator_;
   net::HttpClient operator_;
   std::vector<net::HttpClient> source_clients_;
+  net::SystemClock clock_;
   PriceFreshness freshness_;
 };
 

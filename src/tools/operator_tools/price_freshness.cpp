@@ -12,9 +12,10 @@ namespace {
 
 namespace json = boost::json;
 using std::chrono::milliseconds;
-using std::chrono::steady_clock;
 
 constexpr Duration save_interval = 5s;
+// A longer time between two reads of a price is a suspension of this process, or an outage of its source.
+constexpr Duration max_read_interval = 5s;
 // The year 2001. A lower number is a sequence number.
 constexpr double min_timestamp_ms = 1e12;
 // So is one that keeps changing, and would be a timestamp older than this.
@@ -57,7 +58,8 @@ std::optional<milliseconds> compute_timestamp_age(const json::value& value) {
 
 }  // namespace
 
-PriceFreshness::PriceFreshness(launch::Path state_file) : state_file_(std::move(state_file)) {
+PriceFreshness::PriceFreshness(launch::Path state_file, const Clock& clock)
+    : state_file_(std::move(state_file)), clock_(clock) {
   state_status_ = read_state().and_then([this] { return write_state(); });
 }
 
@@ -69,7 +71,8 @@ Result<> PriceFreshness::read_state() {
   const int64_t now_ms = get_wall_time_ms();
   for (const auto& [key, text, time_ms] : stored) {
     const milliseconds age(now_ms - std::clamp<int64_t>(time_ms, 0, now_ms));
-    changes_[key] = {.text = text, .time = steady_clock::now() - age, .is_loaded = true};
+    const Instant time = clock_.get_now() - age;
+    changes_[key] = {.text = text, .time = time, .is_loaded = true, .read_time = time};
   }
   return {};
 }
@@ -78,7 +81,7 @@ Result<> PriceFreshness::write_state() const {
   std::vector<StoredChange> stored;
   stored.reserve(changes_.size());
   for (const auto& [key, change] : changes_) {
-    const int64_t time_ms = get_wall_time_ms() - (steady_clock::now() - change.time) / 1ms;
+    const int64_t time_ms = get_wall_time_ms() - (clock_.get_now() - change.time) / 1ms;
     stored.push_back({key, change.text, change.is_undated ? 0 : time_ms});
   }
   return launch::replace_text_file(
@@ -86,9 +89,9 @@ Result<> PriceFreshness::write_state() const {
 }
 
 Result<> PriceFreshness::save_changes() {
-  if (!state_status_ || !has_unsaved_changes_ || steady_clock::now() < next_save_time_) return {};
+  if (!state_status_ || !has_unsaved_changes_ || clock_.get_now() < next_save_time_) return {};
   TUVALO_TRY(write_state());
-  next_save_time_ = steady_clock::now() + save_interval;
+  next_save_time_ = clock_.get_now() + save_interval;
   has_unsaved_changes_ = false;
   return {};
 }
@@ -98,14 +101,17 @@ Result<> PriceFreshness::check_price(const std::string& key, const json::value& 
   if (max_age == 0ms) return {};
   // The values are compared before rounding, so that a move of less than a tick counts.
   const std::string text = json::serialize(price) + (time != nullptr ? " " + json::serialize(*time) : "");
-  const SteadyTime now = steady_clock::now();
+  const Instant now = clock_.get_now();
   Change& change = changes_[key];
   if (text != change.text) {
-    change = {text, now, !change.text.empty() && !change.is_loaded, false,
-              change.is_loaded && now - change.time > max_age};
+    const bool is_undated =
+        !change.text.empty() &&
+        now - change.read_time > (change.is_loaded ? max_age : std::max(max_age, max_read_interval));
+    change = {text, now, !change.text.empty() && !change.is_loaded, false, is_undated};
     has_unsaved_changes_ = true;
   }
   change.is_loaded = false;
+  change.read_time = now;
   if (now - change.time > max_age) {
     next_save_time_ = {};
     return make_error("frozen: no change within max_unchanged_ms {}", max_age / 1ms);
@@ -118,7 +124,7 @@ Result<> PriceFreshness::check_price(const std::string& key, const json::value& 
   change.is_undated = change.is_undated && !age;
   if (change.is_undated) {
     is_change_awaited_ = true;
-    return make_error("it may be frozen: it changed while no feeder ran, and has not changed since");
+    return make_error("it may be frozen: it changed while no feeder read it, and has not changed since");
   }
   if (state_status_ || change.is_observed || age) return {};
   return make_error("it may be frozen: it has not changed yet, and state_file is unusable: {}",

@@ -14,7 +14,7 @@ namespace tuvalo::operator_tools {
 class PriceFreshness {
  public:
   // If `state_file` cannot be read or written, a price counts only with a recent timestamp, or once it has changed.
-  explicit PriceFreshness(launch::Path state_file);
+  PriceFreshness(launch::Path state_file, const Clock& clock);
 
   // Fails if the price named `key` is older than `max_age`. `time` is its timestamp or sequence number, or null.
   [[nodiscard]] Result<> check_price(const std::string& key, const boost::json::value& price,
@@ -25,25 +25,25 @@ class PriceFreshness {
   [[nodiscard]] Result<> save_changes();
 
  private:
-  using SteadyTime = std::chrono::steady_clock::time_point;
-
   struct Change {
     std::string text;
-    SteadyTime time;
+    Instant time;
     bool is_observed = false;  // This process has seen the value change.
     bool is_loaded = false;    // This process has not read the value from its source yet.
-    bool is_undated = false;   // It changed while no feeder ran, perhaps too long ago.
+    bool is_undated = false;   // It changed while no feeder read it, perhaps too long ago.
+    Instant read_time{};       // The latest time at which the source is known to have had the value.
   };
 
   Result<> read_state();
   Result<> write_state() const;
 
   launch::Path state_file_;
+  const Clock& clock_;
   std::map<std::string, Change> changes_;
   Result<> state_status_;
   bool has_unsaved_changes_ = false;
   bool is_change_awaited_ = false;
-  SteadyTime next_save_time_;
+  Instant next_save_time_;
 };
 
 }  // namespace tuvalo::operator_tools

@@ -1,0 +1,34 @@
+#include "operator_tools/price_freshness.hpp"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+namespace tuvalo::operator_tools {
+namespace {
+
+class PriceFreshnessTest : public testing::Test, public Clock {
+ protected:
+  ~PriceFreshnessTest() override { unlink(state_file.c_str()); }
+
+  Instant get_now() const override { return now; }
+  uint64_t get_wall_time_ms() const override { return 0; }
+  bool is_fresh(int price) { return freshness.check_price("key", price, nullptr, 60s).has_value(); }
+
+  Instant now{1h};
+  launch::Path state_file = fmt::format("{}/price-freshness-{}", testing::TempDir(), getpid());
+  PriceFreshness freshness{state_file, *this};
+};
+
+TEST_F(PriceFreshnessTest, AfterASuspensionAPriceCountsFromItsNextChange) {
+  std::ignore = is_fresh(1);
+  ASSERT_TRUE(is_fresh(2));
+  now += 1h;
+  EXPECT_FALSE(is_fresh(2));
+  EXPECT_TRUE(is_fresh(3));
+  now += 1h;
+  EXPECT_FALSE(is_fresh(4));
+  EXPECT_TRUE(is_fresh(5));
+}
+
+}  // namespace
+}  // namespace tuvalo::operator_tools
