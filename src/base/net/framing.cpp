@@ -77,6 +77,8 @@ void FrameWriter::push_header(uint32_t header, ByteView copied_body) {
   // Bounded segments let a backlog give its memory back as it drains.
   constexpr size_t segment_bytes = size_t{64} << 10;
   if (segments_.empty() || segments_.back().shared || segments_.back().copied.size() >= segment_bytes) {
+    // Growth may have left half of a full segment unused, which no limit on queued bytes would count.
+    if (!segments_.empty() && !segments_.back().shared) segments_.back().copied.shrink_to_fit();
     segments_.emplace_back().copied.reserve(header_bytes + copied_body.size());
   }
   Encoder encoder(segments_.back().copied);

@@ -1,6 +1,7 @@
 #include "net/framing.hpp"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 namespace tuvalo::net {
 namespace {
@@ -25,6 +26,17 @@ TEST(FramingTest, FramesAndCloseCauseSurviveEverySplit) {
     }
     EXPECT_EQ(received, frames) << chunk_size;
     EXPECT_EQ(cause, "the peer closed the connection: a?cause");
+  }
+}
+
+TEST(FramingTest, ABacklogTakesLittleMoreMemoryThanItsBytes) {
+  const auto get_allocated_bytes = [] { return static_cast<int64_t>(mallinfo2().uordblks + mallinfo2().hblkhd); };
+  for (const size_t frame_bytes : {100, 2'000, 16'000, 60'000}) {
+    const Bytes frame(frame_bytes);
+    const int64_t initial_bytes = get_allocated_bytes();
+    FrameWriter writer;
+    while (writer.get_size() < 10'000'000) writer.push_frame(frame);
+    EXPECT_LT(get_allocated_bytes() - initial_bytes, 11'000'000) << frame_bytes;
   }
 }
 

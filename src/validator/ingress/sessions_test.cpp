@@ -111,6 +111,18 @@ TEST(Sessions, WaitingReadsOfOneClientLeaveRoomForOthers) {
   }
 }
 
+TEST(Sessions, AnExhaustedSharedAllowanceStillServesFundedTraders) {
+  ScriptedChain chain(1);
+  RawTrader flooder(chain, unfunded_index);
+  flooder.log_in();
+  flooder.submit(flooder.sign(), 800);
+  ASSERT_THAT(flooder.collect_refusals(), testing::Contains(AdmissionRefusal::account_quota));
+  RawTrader trader(chain, 0);
+  trader.log_in();
+  flooder.submit(flooder.sign(), 100);
+  expect_service(trader);
+}
+
 TEST(Sessions, WaitingLoginChecksOfOneClientLeaveRoomForOthers) {
   ScriptedChain chain(1, {.max_connection_count = 16});
   chain.validators[0].held_replies.emplace();
