@@ -14,6 +14,7 @@ passes.
 **Second fix.** The comparison used the sync port, and a peer was trusted after 1 s of silence, so that a blocked sync port could not halt the chain. It
 now travels with the votes, and does not wait behind downloads. So from protocol version 3 there is no timeout. `StoredData/Fork`'s fourth case blocks the sync ports.
 
-**Cost.** A restart takes one more round trip, and up to 300 ms more toward a peer that has not met the validator since its own start. Version 2 keeps the
-timeout, because release 0.4.0 answers only on the sync port, and a blocked one would then halt the chain.
-`ForkCheck.KnownIssueD10ASilentPeerIsTrustedInVersion2` is expected to fail.
+**Third fix.** Version 2 kept the timeout for every peer. It now applies only to a peer whose greeting is that of release 0.4.0, and only while it has no connection on the sync port. That release answers
+nowhere else, so without the timeout a blocked port would halt a rolling install. `StoredData/SilentLegacyPeers` and `ForkCheck.ASilentPeerIsClearedOnlyIfItsAnswerCannotArrive`, which was the expected failure, cover both cases.
+
+**Cost.** A restart takes one more round trip, and up to 300 ms more toward a peer that has not met the validator since its own start.

@@ -14,8 +14,9 @@ because a peer's higher proof replaced it first.
 replaced just that block. Consensus now reports a block as final only once the record holds it. Waiting for the newest block's write was tried first and dropped: by reading, a disk slower
 than the blocks would never report one. So each report waits for its own write. `ForkedChain.APowerLossDoesNotHideAForkOfOneBlock` was an expected failure before.
 
-A validator that fetches a certified block before its own consensus has finalized it still has no synced copy for up to a second. No fix for that was built.
-`ForkTest.KnownIssueD9APowerLossHidesBlocksThatConsensusHasNotRecorded` is expected to fail.
+**Third fix.** A block that was fetched ahead of consensus had no synced copy for up to a second. It now waits until the file `fetched-blocks` holds its hash, and the fork detector starts with that file.
+A block below the highest final one does not wait, since that one commits to it. A node that has no safety record yet, and so does not vote, still takes consensus's blocks unsynced.
+`PowerLossForkTest.AFetchedBlockIsComparedAfterTheRestart` fails with the fix taken out. It replaces the expected failure, which restored an older disk and so undid synced writes too.
 
 **Cost.** One more sync per block, before finality. In the simulator, the mean age of the newest block went from 78 to 79 ms with a disk latency of 2 ms, from 83 to 89 with 10 ms, and from 95 to 123
-with 30 ms. The rate stayed at 20 blocks a second. It was not timed on real disks.
+with 30 ms. The rate stayed at 20 blocks a second. It was not timed on real disks. Fetching ahead of consensus takes one sync for up to 32 blocks.

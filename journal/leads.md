@@ -9,7 +9,7 @@ issues say which are open. Runs used the real programs on one busy machine.
 | A stale validator skips the gateway's outage guard | G19 |
 | A stream misses trades during a reload | G20, at the first load. Not seen after a long outage |
 | An order of 0.3.0 executes twice | L3 |
-| Unread replies take 4 GiB | O4. With its fix, 100 connections sent 1.7 million requests and were all closed. The process still peaked at 1.9 GiB, against a limit of 1 GiB of queued bytes (one run, not traced) |
+| Unread replies take 4 GiB | O4. With its fix, 100 connections sent 1.7 million requests and were all closed. The process still peaks at 1.9 GiB. The limit of 1 GiB of queued bytes holds: [O4](o4-unread-replies-exceed-limit.md) accounts for the rest |
 | Connections are one pool | S1 |
 | Old `DropRequest`s count against no share | No denial reproduced. During 115,200 requests on 100 connections, another account got 20 of 20 statements, within 159 ms. With 256 entries a request for a busy account, it got 5 of 5, within 971 ms against 10 ms. Fixed as [D28](d28-searches-and-pushes.md) |
 | Pushes count against no share | Not tried on real processes. Fixed as [D28](d28-searches-and-pushes.md) |
@@ -21,7 +21,7 @@ issues say which are open. Runs used the real programs on one busy machine.
 | A gap of 4.4 s at a uniform 400 ms | About one block a second, with gaps of up to 3 s. Longer delays gave O2 |
 | Two far-behind validators halt the chain | D20 |
 | A first quorum of fast clocks steps block time | V14 |
-| The last copy of an epoch proof is lost | Damage is D7. 124 rounds of damage lost no proof; replacing every disk after it was not tried |
+| The last copy of an epoch proof is lost | Damage is D7. 124 rounds of damage lost no proof. Nor did replacing every disk in turn, after damage on four running or three stopped validators of four. Damage on all four while stopped is D29 |
 | An observer's repair drops intact bodies | D21 and D25 |
 | A renewal's logout counts as "not authorized" | C9 |
 | A shortened key keeps its expiry | S2 |
@@ -34,6 +34,12 @@ issues say which are open. Runs used the real programs on one busy machine.
 | The systemd units and the `.deb` | The unpacked package ran a validator, the units pass `systemd-analyze verify`, and the roles' system calls fit their filter. Not run under systemd |
 | Alert rules | `promtool` on real scrapes: right for a dead node, a halt and slow disks. A stuck sync was D22. Not run in Prometheus |
 | Fee shares | No fault: they follow stake and presence, and are conserved |
-| `evidence submit` | No fault: equivocations slash once, and seven invalid inputs are refused. Not tried with a broken promise |
+| `evidence submit` | No fault: equivocations slash once, and seven invalid inputs are refused. A broken promise slashes once, and not with too few signatures (`SlashingTest.AssembledEvidenceOfABrokenPromiseSlashesItsLeader`) |
+| `resume` retracts no `delist` or `settle` | V30 |
+| A slashed validator's votes count | V31 |
+| Admission votes survive a departure | V32 |
+| `descriptor` takes 0.0.0.0 | V33 |
+| A move to another address | No fault: four validators moved in turn, two before and two after the change was in force, and each was healthy at both addresses. The steps are in `docs/staking.md` |
+| The feeder's clock stops in a suspension | V34 |
 | Disk faults during set changes | No fault in 98 changes |
 | Faults with 21 validators, or near the peak | No fault at 50 and 100 orders/s. Two runs with clients did not complete on six shared cores; in one, blocks stayed stopped for 5 minutes. Not tried near the peak |

@@ -92,14 +92,14 @@ TEST_F(Epochs, LastBlocksOfAnEpochAreFetchedFromAValidatorThatHasLeft) {
   cluster->kill(get_host(0));
   ASSERT_TRUE(wait_until([&] { return !cluster->is_member(get_host(4)); }));
   run_for(1500ms);
+  bool is_epoch_known = false;
   const auto filter_catch_up = [&](HostId host) {
-    cluster->fabric.edit_conditions(host).filter = [host](HostId receiver, uint16_t port,
-                                                          const net::SharedFrame& frame) {
+    cluster->fabric.edit_conditions(host).filter = [&](HostId receiver, uint16_t port, const net::SharedFrame& frame) {
+      // A peer's votes count only after its status. An empty one tells nothing about the chain.
+      if (receiver == 0 && !is_epoch_known && holds_message<catch_up::Message, catch_up::PeerStatus>(*frame, port))
+        return std::make_shared<const Bytes>(encode(transport::PeerMessage(catch_up::Message(catch_up::PeerStatus{}))));
       const auto message = decode_peer_message(*frame, port);
-      const bool is_fork_check = holds_message<catch_up::Message, catch_up::PeerStatus>(*frame, port) ||
-                                 holds_message<catch_up::Message, catch_up::ForkCheckReply>(*frame, port);
-      const bool is_delivered = receiver != 0 || (host != 4 && is_fork_check) || !message ||
-                                std::holds_alternative<consensus::Message>(*message) ||
+      const bool is_delivered = receiver != 0 || !message || std::holds_alternative<consensus::Message>(*message) ||
                                 holds_message<catch_up::Message, catch_up::EpochProofReply>(*frame, port);
       return is_delivered ? frame : nullptr;
     };
@@ -107,6 +107,7 @@ TEST_F(Epochs, LastBlocksOfAnEpochAreFetchedFromAValidatorThatHasLeft) {
   for (const HostId host : {1, 2, 3, 4}) filter_catch_up(host);
   cluster->start(get_host(0));
   ASSERT_TRUE(wait_until([&] { return get_host(0).validator->get_status().epoch == get_epoch(); }));
+  is_epoch_known = true;
   cluster->fabric.edit_conditions(4).filter = nullptr;
   const auto get_height = [&](HostId host) { return get_host(host).validator->get_status().finalized_height; };
   EXPECT_TRUE(wait_until([&] { return get_height(0) + 1 >= get_height(4); }));

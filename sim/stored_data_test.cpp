@@ -86,6 +86,30 @@ TEST_F(StoredData, DepositConflictSurvivesARestart) {
   EXPECT_THAT(send_deposits(3, {}).conflicting_ids, testing::ElementsAre(1000));
 }
 
+// The parameter is whether the sync ports are blocked.
+class SilentLegacyPeers : public StoredData, public testing::WithParamInterface<bool> {};
+
+TEST_P(SilentLegacyPeers, AreTrustedOnlyWithoutASyncConnection) {
+  start({.epoch_blocks = 10'000, .protocol_version = 2});
+  Bytes legacy_greeting = protocol::make_version_greeting();
+  const Bytes range = encode(protocol::VersionRange{2, 2});
+  std::ranges::copy_backward(range, legacy_greeting.end());
+  for (Host& host : cluster->hosts) {
+    cluster->fabric.edit_conditions(host.id).filter =
+        [legacy_greeting](HostId, uint16_t server_port, const net::SharedFrame& frame) -> net::SharedFrame {
+      if (GetParam() && server_port == sync_port) return nullptr;
+      if (*frame == protocol::make_version_greeting()) return std::make_shared<const Bytes>(legacy_greeting);
+      return holds_message<catch_up::Message, catch_up::ForkCheckReply>(*frame, server_port) ? nullptr : frame;
+    };
+    cluster->kill(host);
+  }
+  const Height height = cluster->checker.get_finalized_height();
+  cluster->start_all();
+  EXPECT_EQ(wait_until([&] { return cluster->checker.get_finalized_height() > height + 10; }), GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(StoredData, SilentLegacyPeers, testing::Bool());
+
 // The parameter is a file, or a directory whose files are all damaged.
 class DamagedFile : public StoredData, public testing::WithParamInterface<std::string> {};
 
@@ -121,10 +145,10 @@ TEST_P(DamagedFile, IsRepaired) {
 }
 
 INSTANTIATE_TEST_SUITE_P(StoredData, DamagedFile,
-                         testing::Values("safety", "signed-results", "deposits", "deposits-copy", "snapshot-hashes",
-                                         "snapshot-votes", "bodies", "results/manifest", "results/blocks",
-                                         "results/certificates", "results/outputs", "results/updates", "results/epochs",
-                                         "secrets", "snapshots"));
+                         testing::Values("safety", "signed-results", "fetched-blocks", "deposits", "deposits-copy",
+                                         "snapshot-hashes", "snapshot-votes", "bodies", "results/manifest",
+                                         "results/blocks", "results/certificates", "results/outputs", "results/updates",
+                                         "results/epochs", "secrets", "snapshots"));
 
 class ForkedChain : public StoredData {
  protected:

@@ -123,6 +123,7 @@ test("a validator whose TLS key is retired says so in place of its old state", a
 test("a validator that has not switched to its new TLS key still counts toward the quorum", async (context) => {
   const { devnet, validators } = await startDevnet(context, "--epoch-blocks", 50, "--stakes", "1,1,1,1");
   for (const index of [1, 3, 3]) {
+    await rm(getPath(devnet, index, "next-keys"), { recursive: true, force: true });
     const key = await requestKey(devnet, "tls", index, validators[0]);
     await waitUntil("the key is in force", async () => (await fetchOperator(validators[0], index))?.tls_key === key);
   }

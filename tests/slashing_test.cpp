@@ -4,6 +4,7 @@
 #include "api/api_client.hpp"
 #include "harness/staking.hpp"
 #include "net/system_runtime.hpp"
+#include "operator_tools/promise_evidence.hpp"
 #include "transport/peer_transport.hpp"
 
 namespace tuvalo::harness {
@@ -79,7 +80,8 @@ TEST(SlashingTest, AProcessThatSendsTwoCommitVotesIsDetectedAndSlashed) {
   expect_double_voter_slashed<consensus::CommitVote>();
 }
 
-TEST(SlashingTest, ATraderHasALeaderSlashedForABrokenPreconfirmation) {
+// With `is_assembled`, the command gets the complete evidence in place of the pre-confirmation.
+void expect_broken_promise_slashed(bool is_assembled) {
   const Cluster cluster({"--validators", "5"});
   const auto trader = cluster.connect_trader(0);
   const auto run_order = [&](ClientOrderId id) {
@@ -104,11 +106,23 @@ TEST(SlashingTest, ATraderHasALeaderSlashedForABrokenPreconfirmation) {
   EXPECT_THAT(run_tuvalo_to_failure(make_submission(cluster, "preconfirmation", held)),
               HasSubstr("is not from validator"));
   held.promise.signature = sign_as(cluster, leader, held.promise.promise);
-  EXPECT_THAT(run_tuvalo_to_success(make_submission(cluster, "preconfirmation", held)),
-              HasSubstr(fmt::format("validator {} is slashed", leader)));
-  EXPECT_THAT(run_tuvalo_to_failure(make_submission(cluster, "preconfirmation", held)), HasSubstr("already slashed"));
+  Arguments submission = make_submission(cluster, "preconfirmation", held);
+  if (is_assembled) {
+    auto session = require_value(operator_tools::ChainSession::open(cluster.get_url(0), std::nullopt, 180s));
+    BrokenPromise evidence = require_value(operator_tools::gather_broken_promise(session, held));
+    const SignatureSet signatures = std::exchange(evidence.signatures, {evidence.signatures.front()});
+    run_tuvalo_to_failure(make_submission(cluster, "submit", Evidence(evidence)));
+    evidence.signatures = signatures;
+    submission = make_submission(cluster, "submit", Evidence(evidence));
+  }
+  EXPECT_THAT(run_tuvalo_to_success(submission), HasSubstr(fmt::format("validator {} is slashed", leader)));
+  EXPECT_THAT(run_tuvalo_to_failure(submission), HasSubstr("already slashed"));
   expect_only_slashed(cluster, leader);
 }
+
+TEST(SlashingTest, ATraderHasALeaderSlashedForABrokenPreconfirmation) { expect_broken_promise_slashed(false); }
+
+TEST(SlashingTest, AssembledEvidenceOfABrokenPromiseSlashesItsLeader) { expect_broken_promise_slashed(true); }
 
 TEST(SlashingTest, ForgedMalformedAndExpiredEvidenceIsRefused) {
   const Cluster cluster({"--epoch-blocks", "50", "--set-chain", "parameters.evidence_window_blocks=40"});

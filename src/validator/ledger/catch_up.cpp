@@ -113,6 +113,7 @@ void LedgerService::acquire_blocks() {
   std::vector<uint64_t> fetched_heights;
   for (const uint64_t value : queue_.get_missing_heights()) {
     const Height height(value);
+    if (fetch_record_.is_waiting(height)) continue;
     if (archive_.is_replayable(height)) {
       archive_.replay_block(height, [this](std::optional<ReadyBlock> block) {
         if (block) add_ready_block(std::move(*block));
@@ -224,7 +225,13 @@ void LedgerService::on_block_reply(ValidatorIndex peer, BlockReply reply) {
   context_.send_messages(std::move(outbox));
   if (fetched) {
     ++context_.counters.fetched_block_count;
-    add_ready_block({std::move(fetched->block), std::move(fetched->certificate), peer});
+    ReadyBlock ready{std::move(fetched->block), std::move(fetched->certificate), peer};
+    // The highest final block is on the disk, and commits to the lower ones.
+    if (ready.block.block->height <= queue_.get_finalized_height()) {
+      add_ready_block(std::move(ready));
+    } else if (fork_detector_.add_block(*ready.block.block)) {
+      fetch_record_.add_block(std::move(ready));
+    }
   }
   schedule_advance();
 }

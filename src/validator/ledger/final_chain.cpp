@@ -8,12 +8,11 @@ using namespace protocol;
 constexpr uint64_t retained_block_count = 256;
 constexpr size_t max_entry_count = 8192;
 
-std::optional<Conflict> FinalChain::add_block(const Hashed<Block>& block) {
+std::optional<Conflict> FinalChain::add_block(const BlockLink& block) {
   if (block.height == Height(0)) return std::nullopt;
-  if (auto conflict = find_block_conflict(block.height - 1, block.get_parent_hash())) return conflict;
+  if (auto conflict = find_block_conflict(block.height - 1, block.parent_hash)) return conflict;
   if (auto conflict = find_block_conflict(block.height, block.hash)) return conflict;
-  entries_.try_emplace(block.height, Entry{block.epoch, block.hash}).first->second.parent_hash =
-      block.get_parent_hash();
+  entries_.try_emplace(block.height, Entry{block.epoch, block.hash}).first->second.parent_hash = block.parent_hash;
   if (entries_.size() > max_entry_count) {
     // A block's child commits to it, so comparing the child is enough.
     const auto redundant = std::ranges::find_if(entries_, [&](const auto& entry) {

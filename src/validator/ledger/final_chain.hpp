@@ -15,10 +15,23 @@ struct Conflict {
   protocol::Hash other_hash{};
 };
 
+// What places a block in its chain.
+struct BlockLink {
+  protocol::Epoch epoch;
+  protocol::Height height;
+  protocol::Hash hash{};
+  protocol::Hash parent_hash{};
+  TUVALO_FIELDS(epoch, height, hash, parent_hash)
+};
+
+inline BlockLink make_block_link(const protocol::Hashed<protocol::Block>& block) {
+  return {block.epoch, block.height, block.hash, block.get_parent_hash()};
+}
+
 class FinalChain {
  public:
   // Neither adds a value that conflicts.
-  [[nodiscard]] std::optional<Conflict> add_block(const protocol::Hashed<protocol::Block>& block);
+  [[nodiscard]] std::optional<Conflict> add_block(const BlockLink& block);
   [[nodiscard]] std::optional<Conflict> add_result(const protocol::ResultStatement& result);
   std::optional<Conflict> find_conflict(const protocol::ResultStatement& result) const;
   std::optional<protocol::Epoch> find_epoch(protocol::Height height) const;

@@ -16,14 +16,13 @@ constexpr Duration not_stored_delay = 2s;
 // Per snapshot and peer. It is far below the length of a peer's queue of requests.
 constexpr size_t max_pending_query_count = 8;
 constexpr Duration contact_retry_interval = 40ms;
-// Release 0.4.0 answers only on the sync port, which may be blocked. So while a peer may run it, silence counts as
-// agreement after the timeout.
-constexpr ProtocolVersion last_contact_timeout_version = 2;
+// A peer whose answers cannot arrive counts as agreeing after this long, so that a blocked port does not halt the
+// chain.
 constexpr Duration contact_timeout = 1s;
 // A validator whose chain has advanced lets a returning peer compare first, so that a fork stops only that peer.
 constexpr Duration contact_delay = 300ms;
 
-ForkDetector::ForkDetector(Context& context) : context_(context) {
+ForkDetector::ForkDetector(Context& context, std::span<const BlockLink> fetched_blocks) : context_(context) {
   certified_height_ = Height(context.results->get_heights(storage::ResultPart::certificate).get_last().value_or(0));
   if (const auto stored = context.results->get_certificate(certified_height_)) {
     std::ignore = chain_.add_result(stored->get_statement());
@@ -33,33 +32,52 @@ ForkDetector::ForkDetector(Context& context) : context_(context) {
     std::ignore = chain_.add_result(certificate.get_statement());
     initial_height_ = certificate.header.height;
   }
+  for (const BlockLink& block : fetched_blocks) {
+    std::ignore = chain_.add_block(block);
+    initial_height_ = std::max(initial_height_, block.height);
+  }
 }
 
 bool ForkDetector::is_peer_cleared(ValidatorIndex peer) {
   const Instant now = context_.clock.get_now();
-  const bool has_timeout = context_.committees.get_newest().get_version() <= last_contact_timeout_version;
-  const Instant deadline = has_timeout ? now + contact_timeout : Instant::max();
   const Contact contact{certified_height_ > initial_height_ ? now + contact_delay : now,
-                        initial_height_ == Height(0) ? now : deadline};
-  return now >= contacts_.try_emplace(peer, contact).first->second.cleared_at;
+                        initial_height_ == Height(0) ? Answer::not_stored : Answer::none};
+  return is_contact_cleared(peer, contacts_.try_emplace(peer, contact).first->second, now);
+}
+
+bool ForkDetector::is_contact_cleared(ValidatorIndex peer, const Contact& contact, Instant now) const {
+  if (contact.answer != Answer::none) return contact.answer != Answer::different;
+  const auto deadline = contact_deadlines_.find(peer);
+  return deadline != contact_deadlines_.end() && now >= deadline->second;
+}
+
+void ForkDetector::set_peer_unreachable(ValidatorIndex peer, bool is_unreachable) {
+  if (is_unreachable) {
+    contact_deadlines_.try_emplace(peer, context_.clock.get_now() + contact_timeout);
+  } else {
+    contact_deadlines_.erase(peer);
+  }
 }
 
 void ForkDetector::query_new_peers(Instant now) {
   for (auto& [peer, contact] : contacts_) {
     const PeerStatus* status = context_.peers.find_status(peer);
-    if (now >= contact.cleared_at || now < contact.query_at || status == nullptr) continue;
+    if (is_contact_cleared(peer, contact, now) || now < contact.query_at || status == nullptr) continue;
     contact.query_at = now + contact_retry_interval;
-    const Height height = std::min(certified_height_, status->stored_height);
+    // Blocks whose results were not synced are known before they are certified again.
+    const Height initial_height = std::min(initial_height_, status->stored_height);
+    const Height height = std::max(std::min(certified_height_, status->stored_height),
+                                   chain_.find_epoch(initial_height) ? initial_height : Height(0));
     if (height > Height(0)) {
       send_query(peer, height);
     } else {
-      contact.cleared_at = now;
+      contact.answer = Answer::not_stored;
     }
   }
 }
 
 bool ForkDetector::add_block(const Hashed<Block>& block) {
-  const std::optional<Conflict> conflict = chain_.add_block(block);
+  const std::optional<Conflict> conflict = chain_.add_block(make_block_link(block));
   if (conflict) context_.stop_at_fork({*conflict, "final block", encode(block)});
   return !conflict;
 }
@@ -161,8 +179,7 @@ void ForkDetector::on_reply(ValidatorIndex peer, const ForkCheckReply& reply) {
 void ForkDetector::set_answer(ValidatorIndex peer, Height height, Answer answer) {
   Query& query = queries_[{peer, height}];
   query.answer = answer;
-  if (const auto contact = contacts_.find(peer); contact != contacts_.end())
-    contact->second.cleared_at = answer == Answer::different ? Instant::max() : Instant();
+  if (const auto contact = contacts_.find(peer); contact != contacts_.end()) contact->second.answer = answer;
   if (!query.first_answered_at) query.first_answered_at = context_.clock.get_now();
 }
 

@@ -14,7 +14,7 @@ namespace tuvalo::ledger {
 class ForkDetector {
  public:
   // Reads the newest stored certificate on the calling thread.
-  explicit ForkDetector(Context& context);
+  ForkDetector(Context& context, std::span<const BlockLink> fetched_blocks);
 
   // Their arguments must be proven final. Each returns false after it has reported a fork.
   bool add_block(const protocol::Hashed<protocol::Block>& block);
@@ -28,6 +28,7 @@ class ForkDetector {
   bool try_confirm_snapshot(const catch_up::SnapshotOffer& offer);
   // False from the first call for `peer` until its chain has been compared with this one.
   bool is_peer_cleared(protocol::ValidatorIndex peer);
+  void set_peer_unreachable(protocol::ValidatorIndex peer, bool is_unreachable);
   void on_tick();
   void on_reply(protocol::ValidatorIndex peer, const catch_up::ForkCheckReply& reply);
 
@@ -42,9 +43,10 @@ class ForkDetector {
 
   struct Contact {
     Instant query_at;
-    Instant cleared_at;
+    Answer answer = Answer::none;  // the latest
   };
 
+  bool is_contact_cleared(protocol::ValidatorIndex peer, const Contact& contact, Instant now) const;
   void query_new_peers(Instant now);
   void send_query(protocol::ValidatorIndex peer, protocol::Height height);
   bool try_confirm_height(protocol::ValidatorIndex peer, protocol::Height height);
@@ -59,6 +61,7 @@ class ForkDetector {
   std::map<std::pair<protocol::ValidatorIndex, protocol::Height>, Query> queries_;
   protocol::Height initial_height_;  // the highest certified one at the start
   std::map<protocol::ValidatorIndex, Contact> contacts_;
+  std::map<protocol::ValidatorIndex, Instant> contact_deadlines_;  // of the peers that cannot answer
   Instant poll_at_{};
   size_t poll_count_ = 0;
 };

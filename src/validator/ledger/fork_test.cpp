@@ -1,6 +1,5 @@
 // Validator 3 finalizes one branch and its peers another. On every path it must stop, and keep its branch on its disk.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "ledger/cluster_testing.hpp"
@@ -189,39 +188,43 @@ TEST_F(ForkTest, UnsyncedResultsOfAKilledValidatorAreCompared) {
   EXPECT_THAT(validator.fatal_error->message, HasSubstr("FORK at height"));
 }
 
-TEST_F(ForkTest, KnownIssueD9APowerLossHidesBlocksThatConsensusHasNotRecorded) {
+// The parameter selects the unsynced writes that survive.
+class PowerLossForkTest : public ForkTest, public testing::WithParamInterface<int> {};
+
+TEST_P(PowerLossForkTest, AFetchedBlockIsComparedAfterTheRestart) {
   cluster.is_halted = true;
+  cluster.filter_message = nullptr;
   cluster.run_for(2s);
-  auto synced_disk = validator.disk->copy_disk();
-  finalize_branch(true);
-  ASSERT_EQ(validator.ledger->get_status().certified_height, branch_height);
-  // As if the branch had been fetched, and the power lost before the next sync of results.
-  validator.receive_block(branch.get_block(fork_height - 1));
-  cluster.run_to_height(35);
-  validator.kill();
-  validator.disk = std::move(synced_disk);
+  validator.chain = &cluster.chain;
+  cluster.add_block();
+  ASSERT_TRUE(cluster.run_until([&] { return validator.ledger->get_status().executed_height == fork_height; }));
+  ASSERT_EQ(validator.get_counters().fetched_block_count, 1);
+  for (TestValidator& member : cluster.validators) member.kill();
+  validator.disk->lose_power(GetParam());
+  validator.chain = &branch;
   validator.start();
-  reconnect_without<BlockReply>();
-  const bool has_stopped = cluster.run_until([&] { return validator.fatal_error.has_value(); }, 3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_stopped) << "D9: the validator missed the fork", "D9: ");
+  validator.receive_block(branch.get_block(fork_height));
+  ASSERT_TRUE(cluster.run_until([&] { return validator.fatal_error.has_value(); }, 3s));
+  EXPECT_THAT(validator.fatal_error->message, HasSubstr("FORK at height 20"));
 }
 
-bool is_silent_peer_cleared(ProtocolVersion version) {
-  TestCluster cluster(100, version);
-  cluster.run_to_height(40);
-  cluster.filter_message = [](ValidatorIndex, ValidatorIndex, Message& message) {
-    return std::holds_alternative<ForkCheckReply>(message) ? std::nullopt : std::optional<Duration>(1ms);
-  };
-  TestValidator& validator = cluster.validators[3];
-  validator.kill();
-  validator.start();
-  return cluster.run_until([&] { return validator.ledger->is_peer_cleared(0); }, 3s);
-}
+INSTANTIATE_TEST_SUITE_P(ForkTest, PowerLossForkTest, testing::Range(0, 4));
 
-TEST(ForkCheck, KnownIssueD10ASilentPeerIsTrustedInVersion2) {
-  EXPECT_FALSE(is_silent_peer_cleared(3));
-  const bool is_cleared = is_silent_peer_cleared(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_cleared) << "D10: the chains were not compared", "D10: ");
+TEST(ForkCheck, ASilentPeerIsClearedOnlyIfItsAnswerCannotArrive) {
+  for (const ProtocolVersion version : {2, 3}) {
+    TestCluster cluster(100, version);
+    cluster.run_to_height(40);
+    cluster.filter_message = [](ValidatorIndex, ValidatorIndex, Message& message) {
+      return std::holds_alternative<ForkCheckReply>(message) ? std::nullopt : std::optional<Duration>(1ms);
+    };
+    TestValidator& validator = cluster.validators[3];
+    validator.kill();
+    validator.start();
+    const auto is_cleared = [&] { return validator.ledger->is_peer_cleared(0); };
+    EXPECT_FALSE(cluster.run_until(is_cleared, 3s));
+    validator.ledger->set_peer_unreachable(0, true);
+    EXPECT_TRUE(cluster.run_until(is_cleared, 3s));
+  }
 }
 
 }  // namespace

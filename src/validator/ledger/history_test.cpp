@@ -168,6 +168,22 @@ TEST_F(HistoryTest, LostEpochProofsAreWrittenAgain) {
     EXPECT_TRUE(validator.ledger->get_result_store().get_epoch_proof(epoch));
 }
 
+TEST_F(HistoryTest, EpochProofsThatEveryValidatorLostAreReadFromBlocks) {
+  cluster.run_to_height(330);
+  cluster.is_halted = true;
+  cluster.run_for(2s);
+  for (TestValidator& each : cluster.validators) {
+    const Epoch epoch = each.newest_epoch;
+    each.kill();
+    ASSERT_TRUE(each.disk->remove_file("/data/results/epochs/000000000000.heights"));
+    each.start();
+    EXPECT_EQ(each.newest_epoch, epoch);
+  }
+  cluster.is_halted = false;
+  cluster.run_to_height(340);
+  EXPECT_TRUE(cluster.run_until([&] { return validator.is_current(); }, 5s));
+}
+
 TEST_F(HistoryTest, LowServingRateStillCarriesMoreBlocksThanTheChainMakes) {
   for (TestValidator& each : cluster.validators) {
     each.kill();

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <numeric>
+
 #include "ledger/ledger_service.hpp"
 
 namespace tuvalo::ledger {
@@ -12,11 +14,31 @@ using storage::ErrorKind;
 
 namespace {
 
-// A missing or damaged proof ends the chain. The rest comes from peers again.
+// The last block of `epoch` carries the proof of the next one. Returns nothing if the search meets a gap or damage.
+std::optional<EpochProof> find_proof_in_blocks(const storage::ResultStore& results, Epoch epoch) {
+  std::optional<EpochProof> proof;
+  uint64_t end = results.get_heights(storage::ResultPart::block).get_last().value_or(0) + 1;
+  for (uint64_t begin = 1; begin < end;) {
+    const uint64_t middle = std::midpoint(begin, end);
+    const auto stored = results.get_block(Height(middle));
+    if (!stored) return std::nullopt;
+    if (stored->block->epoch > epoch) {
+      end = middle;
+    } else {
+      begin = middle + 1;
+      if (stored->block->epoch == epoch) proof = stored->block->get_epoch_proof();
+    }
+  }
+  return proof;
+}
+
+// A proof that no stored block holds either ends the chain. The rest comes from peers again.
 Result<> recover_committees(Context& context, RecoveredLedger& recovered) {
   while (true) {
-    auto proof = context.results->get_epoch_proof(context.committees.get_newest().get_epoch() + 1);
-    if (storage::has_error(proof, ErrorKind::fatal)) return tl::unexpected(proof.error());
+    const Epoch epoch = context.committees.get_newest().get_epoch();
+    const auto stored = context.results->get_epoch_proof(epoch + 1);
+    if (storage::has_error(stored, ErrorKind::fatal)) return tl::unexpected(stored.error());
+    std::optional<EpochProof> proof = stored ? *stored : find_proof_in_blocks(*context.results, epoch);
     if (!proof) return {};
     if (!recovered.epoch_proofs.empty()) {
       if (!context.committees.extend_with_stored(*proof)) return {};
@@ -24,6 +46,7 @@ Result<> recover_committees(Context& context, RecoveredLedger& recovered) {
       return make_error("data directory {} belongs to a chain with another genesis",
                         context.options.directory.string());
     }
+    if (!stored) TUVALO_TRY(context.results->put_epoch_proof(*proof));
     recovered.epoch_proofs.push_back(std::move(*proof));
   }
 }
@@ -49,11 +72,12 @@ Result<BlockPtr> recover_finalized_block(Context& context, RecoveredLedger& reco
   return make_genesis_block(context.committees.get_newest().get_chain_id());
 }
 
-storage::StorageResult<storage::SafetyFile> open_signed_results(Context& context) {
-  const storage::Path path = context.options.directory / "signed-results";
+storage::StorageResult<storage::SafetyFile> open_record_file(Context& context, std::string_view name,
+                                                             ByteView empty_record) {
+  const storage::Path path = context.options.directory / name;
   auto file = storage::SafetyFile::open(context.file_system, path);
   if (file || file.error().kind == ErrorKind::fatal) return file;
-  return storage::SafetyFile::create(context.file_system, path, encode(SignedResults()));
+  return storage::SafetyFile::create(context.file_system, path, empty_record);
 }
 
 std::vector<BatchPtr> read_pending_chain(Context& context, Hash digest, uint64_t after_sequence,
@@ -112,9 +136,12 @@ Result<RecoveredLedger> Ledger::open(const Genesis& genesis, LedgerOptions optio
   context.log = std::move(log.log);
   recovered.blocks = std::move(log.blocks);
 
-  storage::SafetyFile signed_results_file = TUVALO_TRY(open_signed_results(context));
-  recovered.ledger.reset(
-      new Ledger(std::make_unique<LedgerService>(std::move(context), std::move(signed_results_file), recovered)));
+  storage::SafetyFile signed_results_file =
+      TUVALO_TRY(open_record_file(context, "signed-results", encode(SignedResults())));
+  storage::SafetyFile fetched_blocks_file =
+      TUVALO_TRY(open_record_file(context, "fetched-blocks", encode(std::vector<BlockLink>())));
+  recovered.ledger.reset(new Ledger(std::make_unique<LedgerService>(std::move(context), std::move(signed_results_file),
+                                                                    std::move(fetched_blocks_file), recovered)));
   return recovered;
 }
 
@@ -133,6 +160,9 @@ void Ledger::stop_at_fork(Height height, const Hash& own_hash, const Hashed<Bloc
 }
 void Ledger::remember_final_block(const Hashed<Block>& block) { service_->get_fork_detector().add_block(block); }
 bool Ledger::is_peer_cleared(ValidatorIndex peer) { return service_->get_fork_detector().is_peer_cleared(peer); }
+void Ledger::set_peer_unreachable(ValidatorIndex peer, bool is_unreachable) {
+  service_->get_fork_detector().set_peer_unreachable(peer, is_unreachable);
+}
 void Ledger::add_history(Height last_height, Bytes encoding) {
   service_->get_history_repairer().store_history(
       {{HistoryPart::results, last_height, max_history_height_count}, std::move(encoding)});

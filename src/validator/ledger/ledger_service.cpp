@@ -17,11 +17,17 @@ constexpr Duration advance_interval = 20ms;
 constexpr Duration verdict_poll_interval = 1ms;
 constexpr size_t prefetch_task_batch_count = 128;
 
-LedgerService::LedgerService(Context context, storage::SafetyFile signed_results_file, const RecoveredLedger& recovered)
+LedgerService::LedgerService(Context context, storage::SafetyFile signed_results_file,
+                             storage::SafetyFile fetched_blocks_file, const RecoveredLedger& recovered)
     : context_(std::move(context)),
       executor_(
           context_, [this](const ExecutedBlockPtr& block) { on_executed(block); }, [this] { advance(); }),
       archive_(context_, std::move(signed_results_file), recovered.finalized_block->height),
+      fetch_record_(context_, std::move(fetched_blocks_file),
+                    [this](ReadyBlock block) {
+                      add_ready_block(std::move(block));
+                      schedule_advance();
+                    }),
       queue_(make_genesis_block(context_.committees.get_newest().get_chain_id())),
       snapshot_fetcher_(context_, [this](const SnapshotOffer& offer) { on_snapshot_stored(offer); }),
       executed_block_(queue_.get_tip()),

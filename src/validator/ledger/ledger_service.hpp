@@ -5,6 +5,7 @@
 #include "catch_up/block_fetcher.hpp"
 #include "ledger/account_reader.hpp"
 #include "ledger/archive.hpp"
+#include "ledger/fetch_record.hpp"
 #include "ledger/fork_detector.hpp"
 #include "ledger/history_repairer.hpp"
 #include "ledger/log_writer.hpp"
@@ -18,7 +19,8 @@ namespace tuvalo::ledger {
 
 class LedgerService {
  public:
-  LedgerService(Context context, storage::SafetyFile signed_results_file, const RecoveredLedger& recovered);
+  LedgerService(Context context, storage::SafetyFile signed_results_file, storage::SafetyFile fetched_blocks_file,
+                const RecoveredLedger& recovered);
 
   void on_tick(Duration network_delay);
   void on_message(protocol::ValidatorIndex sender, catch_up::Message message);
@@ -83,7 +85,8 @@ class LedgerService {
   SnapshotCertifier snapshot_certifier_{context_, snapshotter_.get_offers()};
   Archive archive_;
   HistoryRepairer history_repairer_{context_};
-  ForkDetector fork_detector_{context_};
+  FetchRecord fetch_record_;
+  ForkDetector fork_detector_{context_, fetch_record_.get_links()};
   Server server_{context_, snapshotter_};
   AccountReader account_reader_{context_, executor_, snapshotter_};
   ResultCertifier certifier_{context_.checker};

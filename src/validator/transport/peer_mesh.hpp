@@ -31,6 +31,9 @@ struct MeshOptions {
   std::vector<crypto::SigningKey> consensus_keys{};
   // For dialling a peer that refuses `identity`, because it has not seen the request for that key.
   std::optional<net::TlsIdentity> previous_identity{};
+  // Called on the mesh's loop when a connection to a peer of release 0.4.0 starts or ends.
+  std::function<void(protocol::ValidatorIndex peer, bool is_connected)> on_legacy_connection =
+      [](protocol::ValidatorIndex, bool) {};
 };
 
 struct PeerPolicy {
@@ -123,6 +126,7 @@ class PeerMesh {
     FrameCharge::Total charged_byte_count = std::make_shared<std::atomic<size_t>>();
     bool is_unconfirmed = false;  // no greeting with a common protocol version has arrived yet
     bool is_paused = false;
+    bool is_legacy = false;         // `connection` leads to release 0.4.0
     bool refuses_identity = false;  // the last connection that was dialled with it closed before a greeting
     // Advanced by ticks rather than read from the clock, so that a pause of this process is not a peer's silence.
     Duration silence{};
@@ -140,7 +144,7 @@ class PeerMesh {
   void dial_key(Peer& peer, const std::optional<net::TlsPublicKey>& key);
   void start_reading(Peer& peer, const net::ConnectionPtr& connection, bool has_current_identity = true);
   void send_greeting(net::Connection& connection) const;
-  static void on_greeting(Peer& peer, ByteView frame);
+  void on_greeting(Peer& peer, ByteView frame);
   void on_frame(Peer& peer, const net::Connection* connection, ByteView frame);
   void set_connection(Peer& peer, net::ConnectionPtr connection);
   void resume_when_discharged(Peer& peer);
