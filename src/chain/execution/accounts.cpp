@@ -92,4 +92,12 @@ void AccountTable::decode_from(Decoder& decoder) {
   }
 }
 
+void AccountTable::encode_fill_counts(Encoder& encoder) const {
+  for (const Account& account : accounts_) encoder.write(account.fill_count);
+}
+
+void AccountTable::decode_fill_counts(Decoder& decoder) {
+  for (Account& account : accounts_) decoder.read(account.fill_count);
+}
+
 }  // namespace tuvalo::execution

@@ -25,6 +25,7 @@ struct alignas(64) Account {
   bool is_funded = false;
   protocol::Epoch note_epoch;
   uint64_t note_count = 0;  // in `note_epoch`
+  uint64_t fill_count = 0;  // since protocol::fill_number_version; AccountTable encodes it separately
   crypto::StealthPublicKeys stealth_keys;
   std::vector<protocol::AuthorizeKey> trade_keys;
   TUVALO_FIELDS(key, update_height, is_funded, note_epoch, note_count, stealth_keys, trade_keys)
@@ -63,6 +64,9 @@ class AccountTable {
 
   void encode_to(Encoder& encoder) const { encoder.write(accounts_, held_deposits_); }
   void decode_from(Decoder& decoder);
+  // One count per account, in state format 3.
+  void encode_fill_counts(Encoder& encoder) const;
+  void decode_fill_counts(Decoder& decoder);
 
  private:
   struct HeldSummary {

@@ -72,10 +72,11 @@ class OrderApplier final : public ActionExecutor {
 
   void collect_effects() {
     take_events();
-    for (const auto& [index, event_index, has_note] : unassigned_events_) {
+    for (const auto& [index, event_index, has_note, is_fill] : unassigned_events_) {
       const uint32_t slot = touch_account(index);
       if (effects_.is_complete) effects_.events[event_index].slot = slot;
       effects_.accounts[slot].note_count += has_note ? 1 : 0;
+      effects_.accounts[slot].fill_count += is_fill ? 1 : 0;
     }
     for (TouchedAccount& touched : effects_.accounts) {
       if (touched.note_count > 0) assign_notes(state_.accounts[*touched.index], touched);
@@ -103,6 +104,7 @@ class OrderApplier final : public ActionExecutor {
     AccountIndex account = 0;
     uint32_t event_index = 0;
     bool has_note = false;
+    bool is_fill = false;
   };
 
   // Overlaps the cache misses of the next orders, which would otherwise follow one another.
@@ -129,10 +131,12 @@ class OrderApplier final : public ActionExecutor {
     for (const auto& [index, event] : exchange_.get_events()) {
       const Account& account = state_.accounts[index];
       const bool has_note = get_cash_change(event).has_value();
+      const bool is_fill = std::holds_alternative<FillEvent>(event);
       if (account.update_height != height_) {
-        unassigned_events_.push_back({index, static_cast<uint32_t>(effects_.events.size()), has_note});
+        unassigned_events_.push_back({index, static_cast<uint32_t>(effects_.events.size()), has_note, is_fill});
       } else if (has_note) {
         ++effects_.accounts[account.slot].note_count;
+        effects_.accounts[account.slot].fill_count += is_fill ? 1 : 0;
       }
       if (effects_.is_complete) effects_.events.emplace_back(account.slot, event);
     }
@@ -341,6 +345,9 @@ class OrderApplier final : public ActionExecutor {
     touched.stealth_keys = account.stealth_keys;
     touched.first_note_index = account.note_count;
     account.note_count += touched.note_count;
+    if (touched.fill_count == 0 || effects_.block->block->version < fill_number_version) return;
+    touched.first_fill_number = account.fill_count + 1;
+    account.fill_count += touched.fill_count;
   }
 
   StateData& state_;

@@ -37,6 +37,8 @@ struct TouchedAccount {
   uint32_t note_count = 0;
   uint32_t outcome_count = 0;
   uint32_t repeated_registration_count = 0;
+  uint32_t fill_count = 0;
+  uint64_t first_fill_number = 0;
 };
 
 // `slot` indexes Effects::accounts, and the event range indexes Effects::events.

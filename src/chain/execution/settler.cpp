@@ -136,6 +136,7 @@ class BlockSettlement {
     update.salt = crypto::truncate_bytes<sizeof(crypto::Salt)>(secret_.compute_prf("update-salt", height_.value, slot));
     update.balance = account.balance;
     update.first_note_index = account.first_note_index;
+    update.first_fill_number = account.first_fill_number;
     update.stealth_addresses.resize(account.note_count);
 
     const auto event_indexes = event_groups_.get_indexes(slot);

@@ -192,6 +192,7 @@ Result<> State::check_public_record(const SignedRecord& record) const {
 void State::encode_to(Encoder& encoder) const {
   const uint32_t version = std::clamp<uint32_t>(data_->committee->get_version(), 2, state_format_version);
   encoder.write(version, data_->committee->get_info(), *data_);
+  if (version >= 3) data_->accounts.encode_fill_counts(encoder);
   if (version >= 3) encoder.write(get_format_3_fields(*data_));
 }
 
@@ -203,6 +204,7 @@ void State::decode_from(Decoder& decoder) {
   auto info = decoder.read<EpochInfo>();
   data_ = std::make_unique<StateData>();
   decoder.read(*data_);
+  if (version >= 3) data_->accounts.decode_fill_counts(decoder);
   if (auto fields = get_format_3_fields(*data_); version >= 3) decoder.read(fields);
   decoder.set_format_version(outer_version);
   auto committee = Committee::create(data_->chain_id, std::move(info));

@@ -36,6 +36,8 @@ struct PositionUpdate {
   bool operator==(const PositionUpdate&) const = default;
 };
 
+inline constexpr ProtocolVersion fill_number_version = 3;
+
 // An action whose signer may not act for the account that it names is refused in an update for
 // crypto::derive_account_id(signer), never in one for the named account.
 struct AccountUpdate {
@@ -55,8 +57,13 @@ struct AccountUpdate {
   uint64_t first_note_index = 0;
   std::vector<crypto::StealthAddress> stealth_addresses;
   std::vector<WithdrawalAuthorization> withdrawals;  // one per WithdrawalEvent, in order
-  TUVALO_FIELDS(account, height, is_registered, previous_height, salt, outcomes, events, balance, positions,
-                first_note_index, stealth_addresses, withdrawals)
+  // Of the first FillEvent, counting from 1 the account's fills in blocks of version 3 and later. Zero if the update
+  // has no such fill.
+  uint64_t first_fill_number = 0;
+
+  // The encoding starts with `account`.
+  void encode_to(Encoder& encoder) const;
+  void decode_from(Decoder& decoder);
   bool operator==(const AccountUpdate&) const = default;
 
   // Empty if the outcome's range lies outside `events`.

@@ -283,10 +283,12 @@ struct WithdrawalAuthorization {
   bool operator==(const WithdrawalAuthorization&) const = default;
 };
 
+enum class UpdateKind : uint8_t { unregistered, registered, with_fill_number };
+
 struct AccountUpdate {
   AccountId account;
   Height height;
-  bool is_registered;
+  UpdateKind kind;
   Height previous_height;
   ByteArray<16> salt;
   std::vector<OrderOutcome> outcomes;
@@ -296,7 +298,15 @@ struct AccountUpdate {
   uint64_t first_note_index;
   std::vector<Hash> stealth_addresses;
   std::vector<WithdrawalAuthorization> withdrawals;
+  uint64_t first_fill_number = 0;
   bool operator==(const AccountUpdate&) const = default;
+
+  static void visit_fields(auto& self, const auto& visit) {
+    visit(self.account, self.height, self.kind, self.previous_height, self.salt, self.outcomes, self.events,
+          self.balance, self.positions, self.first_note_index, self.stealth_addresses, self.withdrawals);
+    if (self.kind > UpdateKind::with_fill_number) throw DecodeError("an update's kind is unknown");
+    if (self.kind == UpdateKind::with_fill_number) visit(self.first_fill_number);
+  }
 };
 
 }  // namespace tuvalo::audit

@@ -49,7 +49,6 @@ Result<> check_updates(std::span<const StoredUpdate> updates, const ResultHeader
   std::vector<Hash> leaves;
   leaves.reserve(updates.size());
   for (const auto& [account_id, leaf, update] : updates) {
-    static_assert(std::is_same_v<std::tuple_element_t<0, decltype(AccountUpdate().get_fields())>, AccountId&>);
     const bool is_valid = update.empty() ? is_dummy(account_id, leaf)
                                          : crypto::compute_tagged_hash(AccountUpdate::tag, update) == leaf &&
                                                Decoder(update).read<AccountId>() == account_id;

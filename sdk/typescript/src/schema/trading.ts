@@ -3,6 +3,7 @@ import {
   bool,
   bytes16,
   bytes32,
+  CodecError,
   enumeration,
   hashed,
   i64,
@@ -206,23 +207,47 @@ const OrderOutcome = struct({
 });
 const positionFields = { market: u16, size: i64, entryNotional: i64 };
 
-export const AccountUpdate = hashed(
-  "tuvalo/account-update",
-  struct({
-    account: bytes16,
-    height: u64,
-    isRegistered: bool,
-    previousHeight: u64,
-    salt: bytes16,
-    outcomes: list(OrderOutcome),
-    events: list(TradingEvent),
-    balance: i64,
-    positions: list(struct(positionFields)),
-    firstNoteIndex: u64,
-    stealthAddresses: list(bytes32),
-    withdrawals: list(struct({ id: bytes16, amount: i64, destination: bytes32 })),
-  }),
-);
+const UpdateHeader = struct({
+  account: bytes16,
+  height: u64,
+  kind: enumeration("unregistered", "registered", "withFillNumber"),
+});
+const UpdateBody = struct({
+  previousHeight: u64,
+  salt: bytes16,
+  outcomes: list(OrderOutcome),
+  events: list(TradingEvent),
+  balance: i64,
+  positions: list(struct(positionFields)),
+  firstNoteIndex: u64,
+  stealthAddresses: list(bytes32),
+  withdrawals: list(struct({ id: bytes16, amount: i64, destination: bytes32 })),
+});
+
+type UpdateFields = Omit<Infer<typeof UpdateHeader>, "kind"> &
+  Infer<typeof UpdateBody> & {
+    readonly isRegistered: boolean;
+    /** Of the first fill, counting from 1 the account's fills since protocol version 3. Absent without such a fill. */
+    readonly firstFillNumber?: bigint;
+  };
+
+export const AccountUpdate = hashed<UpdateFields>("tuvalo/account-update", {
+  read(reader) {
+    const { account, height, kind } = UpdateHeader.read(reader);
+    const update = { account, height, isRegistered: kind !== "unregistered", ...UpdateBody.read(reader) };
+    if (kind !== "withFillNumber") return update;
+    const firstFillNumber = u64.read(reader);
+    if (firstFillNumber === 0n) throw new CodecError("firstFillNumber is zero");
+    return { ...update, firstFillNumber };
+  },
+  write(writer, update) {
+    const { account, height, isRegistered, firstFillNumber } = update;
+    const kindWithoutFillNumber = isRegistered ? "registered" : "unregistered";
+    UpdateHeader.write(writer, { account, height, kind: firstFillNumber ? "withFillNumber" : kindWithoutFillNumber });
+    UpdateBody.write(writer, update);
+    if (firstFillNumber) u64.write(writer, firstFillNumber);
+  },
+});
 export type AccountUpdate = Infer<typeof AccountUpdate>;
 
 const PositionView = struct({
