@@ -40,7 +40,7 @@ void expect_statement_matches(const std::vector<statement::Entry>& entries,
   for (const protocol::AccountUpdate& update : updates) {
     auto address = update.stealth_addresses.begin();
     for (const protocol::TradingEvent& event : update.events) {
-      std::optional<protocol::Note> note = protocol::make_note(event);
+      std::optional<protocol::Note> note = protocol::make_note(event, protocol::latest_protocol_version);
       if (!note) continue;
       note->balance = sum += note->amount;
       ASSERT_NE(entry, entries.end());

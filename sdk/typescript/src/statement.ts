@@ -224,7 +224,9 @@ class EpochScan {
       const bytes = this.channel.unmaskNote(noteIndex, this.channel.decryptNote(noteIndex, match.output));
       const { detail, ...totals } = decode(Note, bytes, true);
       const { height, timeMs } = match.header;
-      return { ...detail, ...totals, epoch, height, timeMs, stealthAddress: match.output.address };
+      const entry = { ...detail, ...totals, epoch, height, timeMs, stealthAddress: match.output.address };
+      if (entry.kind !== "fill" || entry.completesOrder === undefined) return entry;
+      return { ...entry, completesOrder: this.channel.unmaskCompletion(noteIndex, entry.completesOrder) };
     });
   }
 }

@@ -196,7 +196,7 @@ class BlockSettlement {
       const TouchedAccount& account = effects_.accounts[slots_[pending.update_index]];
       const crypto::StealthChannel& channel = *channels_[*account.index];
       const uint64_t note_index = account.first_note_index + pending.offset;
-      Note note = make_note(*pending.event).value();
+      Note note = make_note(*pending.event, effects_.block->block->version).value();
       note.balance = pending.balance;
       if (pending.withdrawal != nullptr) {
         note.withdrawal_id = pending.withdrawal->id;

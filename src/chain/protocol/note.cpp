@@ -8,21 +8,31 @@ namespace {
 
 // Note indexes count up from zero, so the upper half of the index space is free for masks.
 constexpr uint64_t mask_index_bit = uint64_t{1} << 63;
+constexpr ProtocolVersion completion_version = 3;
 
-// The masked fields open the encoding and are exactly as long as the mask.
+// The masked numbers open the encoding and are exactly as long as the mask.
 void apply_mask(crypto::NoteBytes& bytes, const Hash& mask) {
   for (size_t i = 0; i < mask.size(); ++i) bytes[i] ^= mask[i];
+}
+
+// Masks or unmasks `completes_order`.
+void apply_completion_mask(Note& note, const Hash& mask) {
+  if (!note.completes_order) return;
+  const bool mask_bit = crypto::compute_tagged_hash("tuvalo/note-completion", mask)[0] % 2 == 1;
+  note.completes_order = *note.completes_order != mask_bit;
 }
 
 // Calls `visit` with the encoded fields, in order. The fields after `kind` depend on it.
 void visit_fields(auto& note, auto visit) {
   visit(note.amount, note.balance, note.position_size, note.client_order_id, note.kind);
-  if (note.kind == NoteKind::fill) visit(note.market, note.fill_type, note.side, note.price, note.size, note.fee);
+  if (note.kind == NoteKind::fill)
+    visit(note.market, note.fill_type, note.side, note.price, note.size, note.fee, note.completes_order);
   if (note.kind == NoteKind::funding) visit(note.market);
   if (note.kind == NoteKind::withdrawal) visit(note.withdrawal_id, note.destination);
 }
 
-Note make_fill_note(const FillEvent& fill) {
+Note make_fill_note(const FillEvent& fill, ProtocolVersion version) {
+  const bool has_completion = version >= completion_version && fill.client_order_id;
   return {.kind = NoteKind::fill,
           .market = fill.market,
           .fill_type = fill.type,
@@ -32,14 +42,15 @@ Note make_fill_note(const FillEvent& fill) {
           .fee = fill.fee,
           .amount = fill.amount,
           .position_size = fill.position_size,
-          .client_order_id = fill.client_order_id.value_or(0)};
+          .client_order_id = fill.client_order_id.value_or(0),
+          .completes_order = has_completion ? std::optional(fill.remaining_size == Size()) : std::nullopt};
 }
 
 }  // namespace
 
-std::optional<Note> make_note(const TradingEvent& event) {
+std::optional<Note> make_note(const TradingEvent& event, ProtocolVersion version) {
   using MaybeNote = std::optional<Note>;
-  return std::visit(Overloaded{[](const FillEvent& fill) -> MaybeNote { return make_fill_note(fill); },
+  return std::visit(Overloaded{[=](const FillEvent& fill) -> MaybeNote { return make_fill_note(fill, version); },
                                [](const FundingEvent& funding) -> MaybeNote {
                                  return Note{
                                      .kind = NoteKind::funding, .market = funding.market, .amount = funding.amount};
@@ -67,7 +78,9 @@ Hash derive_note_mask(const crypto::StealthChannel& channel, uint64_t index) {
 crypto::NoteBytes encode_note(const Note& note, const Hash& mask) {
   Bytes encoded;
   encoded.reserve(crypto::note_size);
-  visit_fields(note, [&](const auto&... fields) { Encoder(encoded).write(fields...); });
+  Note masked = note;
+  apply_completion_mask(masked, mask);
+  visit_fields(masked, [&](const auto&... fields) { Encoder(encoded).write(fields...); });
   crypto::NoteBytes bytes{};
   std::ranges::copy(encoded, bytes.begin());
   apply_mask(bytes, mask);
@@ -82,6 +95,7 @@ Result<Note> decode_note(const crypto::NoteBytes& bytes, const std::optional<Has
   visit_fields(note, [&](auto&... fields) { decoder.read(fields...); });
   if (std::ranges::any_of(decoder.get_remaining(), std::identity())) decoder.fail("the padding is not zero");
   if (!decoder.is_valid()) return make_error("malformed note: {}", decoder.get_failure());
+  mask ? apply_completion_mask(note, *mask) : note.completes_order.reset();
   return note;
 }
 

@@ -30,12 +30,14 @@ struct Note {
   Money balance;                      // afterwards
   Size position_size;                 // after a fill
   ClientOrderId client_order_id = 0;  // of a maker or taker fill
+  // Whether a maker or taker fill left its order no remaining size. Absent before version 3.
+  std::optional<bool> completes_order{};
 
   bool operator==(const Note&) const = default;
 };
 
 // Returns nothing for an event that does not settle. Leaves `balance` and the withdrawal's fields zero.
-std::optional<Note> make_note(const TradingEvent& event);
+std::optional<Note> make_note(const TradingEvent& event, ProtocolVersion version);
 
 // The second mask of the note with this `index`.
 Hash derive_note_mask(const crypto::StealthChannel& channel, uint64_t index);

@@ -38,7 +38,16 @@ export class StealthChannel {
   }
 
   unmaskNote(noteIndex: number, note: Uint8Array): Uint8Array {
-    const mask = computePrf(this.#secret, "note", 2n ** 63n + BigInt(noteIndex));
+    const mask = this.#deriveMask(noteIndex);
     return note.map((byte, offset) => byte ^ (mask[offset] ?? 0));
+  }
+
+  unmaskCompletion(noteIndex: number, maskedValue: boolean): boolean {
+    const [byte = 0] = computeTaggedHash("tuvalo/note-completion", this.#deriveMask(noteIndex));
+    return maskedValue !== (byte % 2 === 1);
+  }
+
+  #deriveMask(noteIndex: number): Uint8Array {
+    return computePrf(this.#secret, "note", 2n ** 63n + BigInt(noteIndex));
   }
 }

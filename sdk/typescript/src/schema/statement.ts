@@ -1,5 +1,20 @@
 // Notes and the observer's replies, as docs/statement-protocol.md lists them.
-import { bytes16, bytes32, fixedBytes, hashed, i64, list, struct, u8, u16, u32, u64, union } from "../codec.js";
+import {
+  bool,
+  bytes16,
+  bytes32,
+  fixedBytes,
+  hashed,
+  i64,
+  list,
+  option,
+  struct,
+  u8,
+  u16,
+  u32,
+  u64,
+  union,
+} from "../codec.js";
 import type { Infer } from "../codec.js";
 import { MerklePath, MerkleMultiProof, ResultCertificate, ResultHeader, SignatureSet } from "./chain.js";
 import { FillType, Side } from "./trading.js";
@@ -10,7 +25,15 @@ export const Note = struct({
   positionSize: i64,
   clientOrderId: u64,
   detail: union({
-    fill: struct({ market: u16, fillType: FillType, side: Side, price: i64, size: i64, fee: i64 }),
+    fill: struct({
+      market: u16,
+      fillType: FillType,
+      side: Side,
+      price: i64,
+      size: i64,
+      fee: i64,
+      completesOrder: option(bool),
+    }),
     funding: struct({ market: u16 }),
     deposit: struct({}),
     withdrawal: struct({ withdrawalId: bytes16, destination: bytes32 }),
