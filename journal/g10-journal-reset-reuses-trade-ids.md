@@ -6,7 +6,7 @@
 
 **Cause.** The ids were local counters.
 
-**Fix.** A new journal, or one after a gap, numbers trades and incomes from the height times 2^16. An open order's earlier
+**Fix.** Trade and income ids follow from the chain ([G35](g35-restore-lowers-trade-ids.md)). An open order's earlier
 `orderId` cannot be recovered, and answers -1007 instead of -2011.
 
 **Test.** `tests/gateway/gateway_journal.test.js`, "trade and income ids rise across the deletion of the journal". It fails

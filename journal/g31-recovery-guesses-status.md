@@ -13,10 +13,11 @@ that row in `data`. The fills decide the status only of an order that cannot res
 maker fill the price. Reporting `FILLED` when the fills equal the old size was considered. It is still a guess: an order raised
 from 0.05 to 0.1, half filled and cancelled has the same statement.
 
-**Tests.** `OutageTest`, the first three, and `tests/gateway/gateway_outage.test.js`, "a query of a resting order that ended in
+**Tests.** `OutageTest`, the first three, and `tests/gateway/gateway_outage.test.js`, "a query of a resting order that was cancelled in
 the outage gives its fills, and no status".
 
-**Cost.** A resting order that simply filled in the outage has no status either, as in release 0.4.0.
+**Cost.** A resting order that simply filled in the outage has no status either, until version 3
+([K3](k3-gateway-unknown-orders.md)).
 
 **Lists.** A later tester found that ccxt's `fetchClosedOrders` silently omitted such an order. A page that has one with fills
 gets -1007 until `acknowledgeOutage`. The test "a recovered trade of another client has its order" checks that.

@@ -1,21 +1,31 @@
-# G35: A restored gateway gives trades lower ids (open in part)
+# G35: A restored gateway gave trades other ids
 
 **Found by.** An independent tester (a model).
 
 **Symptom.** After a backup, a long outage and a restore, a trade with id 4325377 had id 3080195. `userTrades` from the old
-cursor was empty, although a new trade followed.
+cursor was empty, and a bot that matched by id counted the trade twice.
 
-**Cause.** Ids are a count that jumps at each gap, and a restored journal cannot know where the lost one jumped.
+**Cause.** Ids were a count that jumped at each gap, and a restored journal cannot know where the lost one jumped.
 
-**Fixed.** Such a `fromId` gets -1007, so no fill is missed silently. Test:
-`RestoredJournalTest.RecognizesATradeIdOfTheLostJournal`. The tester's script expects the page, and so still reports the bug.
+**Fix.** Ids follow from the chain alone (`gateway/row_ids.hpp`). An income's id, and a trade's before version 3, come from the
+height and the note's index in the account's update. From version 3 the chain counts each account's fills, an update has the
+number of its first fill, and a trade's id is 2^52 plus that number. Recovery counts the statement's fills from the first epoch
+of version 3. A journal record marks where the counters of earlier releases end, so their rows replay with the same ids.
 
-**Cost.** A bot with such a cursor must reread its trades by time.
+**Other designs.**
 
-**Still open.** Those trades and incomes have other ids than before, so a bot that rereads by time and matches by id counts them
-twice. Expected to fail: `RestoredJournalTest.KnownIssueG35ATradeGetsAnotherId`.
+- A first fix only answered such a cursor with -1007, which left the double count.
+- Ids from the height alone are not consecutive, and bots and fault checkers find a stream's gaps by consecutive ids.
+- Counting the statement's fills at each start would stop the gateway whenever its observer is down or not configured.
 
-**Why.** The same backup and chain can follow a lost journal with a jump or without one, so no numbering at the restore matches
-both. Ids would have to follow from the chain alone. Ids from the height and the index are not consecutive, and fault checkers
-rely on consecutive ids to find a stream's gaps. Consecutive ones need a count of fills in each account update, which is a new
-hashed format in both SDKs. Neither was built. Translating the cursor is ambiguous after 65,536 trades.
+**What no fix can do.** An id of release 0.4.0 exists only in its journal: that release counted the trades that it saw, and
+recorded neither what it skipped nor when it stopped. The same backup and chain fit lost journals that gave one id to different
+trades, so continuing the count could make an id name two trades. Rows that such a backup lacks get the chain's ids, and a
+cursor from them gets -1007. The upgrade steps ask for a backup at the install.
+
+**Tests.** `tests/gateway/gateway_restore.test.js`, on versions 2 and 3, fails without the fix. Also `RowIdsTest`, for every
+position of a gap, `FillNumbers` and `sdk-fill-numbers.test.js`.
+
+**Cost.** 8 bytes per account in a snapshot, and per update with a fill, and a change of version 3's update format in both SDKs.
+Trade ids are not consecutive before version 3. More than 2^17 notes of one account in one block carry into the next blocks'
+ids, and a journal that resumes in those blocks would number them differently.

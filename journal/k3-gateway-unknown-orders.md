@@ -14,3 +14,23 @@ observer.
 `OrderStoreTest.AnExpiredOrderIsDroppedOnlyIfTheChainWouldRememberIt`. The tester's script passes.
 
 **Cost.** One read of the account.
+
+## A resting order that ended in the outage
+
+It stayed `UNKNOWN` even if it had simply filled, the commonest case, because its fills fit a modify and a cancel too
+([G31](g31-recovery-guesses-status.md)). Neither the used ids nor the open orders separate the two.
+
+**Fix.** From version 3, a fill's note says whether it completed its order. Such an order is `FILLED`, with its size, and with
+its price if the fill was a maker's. That covers other clients' orders and those that a restored journal lost. The value is
+masked, so a disclosure does not reveal it.
+
+**Tests.** `OutageTest.ACompletingFillShowsThatARestingOrderFilled`, `NoteTest`, and the last test of
+`tests/gateway/gateway_restore.test.js`, which fails without the fix. `gateway_outage.test.js` checks that an order which was
+raised, filled to its first size and cancelled is not `FILLED`.
+
+**Cost.** One hash per fill, and two bytes of a note's padding, in both SDKs.
+
+**Still open.** An order that left the book without completing has its true fills and no status. It is `CANCELED` if the trader
+or the dead-man switch removed it, and `EXPIRED` if the exchange did. Both leave the same notes, used ids and open orders, and
+only the pruned update differs. A note for each cancel would multiply the public outputs, which are kept for ever. Expected to
+fail: `OutageTest.KnownIssueK3AnOrderThatWasCancelledInAGapHasNoStatus`.

@@ -13,7 +13,8 @@ constexpr uint64_t operator_count = 5;  // The last is not a validator at genesi
 
 class ChainDriver {
  public:
-  explicit ChainDriver(ByteView input) : choices_(input) {
+  ChainDriver(ByteView input, ProtocolVersion version)
+      : chain(make_genesis(), version), version_(version), choices_(input) {
     for (uint64_t index = 0; index < trader_count; ++index) traders_.push_back(chain.add_trader(index, to_usd(2000)));
     for (uint64_t index = 0; index < operator_count; ++index) {
       chain.deposit(get_operator_id(index), to_usd(50'000), DepositTarget::operator_balance);
@@ -23,7 +24,7 @@ class ChainDriver {
     chain.run_blocks(2);
   }
 
-  ExecutedChain chain{make_genesis()};
+  ExecutedChain chain;
 
  private:
   static Genesis make_genesis() {
@@ -98,14 +99,17 @@ class ChainDriver {
   void submit_operation() {
     const uint64_t index = choices_.draw(operator_count);
     const Genesis genesis = make_genesis();
+    const Stake stake = to_stake(10'000);
     const std::array<Operation, 7> operations{
-        make_proven_join(index, index, to_stake(10'000)),
+        version_ >= 3 ? Operation(make_proven_join(index, index, stake)) : Join{make_descriptor(index), stake},
         AddStake{to_stake(100)},
         Unbond{to_stake(100)},
         UpdateDescriptor{make_descriptor(index)},
         CastVote{AdmitValidator{make_operator_key(4).get_public_key()}},
-        CastVote{ChangeMarket{genesis.markets[0].name, list_values(mutate(genesis.markets[0]))}},
-        CastVote{ChangeParameters{list_values(mutate(genesis.parameters))}}};
+        version_ >= 3 ? CastVote{ChangeMarket{genesis.markets[0].name, list_values(mutate(genesis.markets[0]))}}
+                      : CastVote{SetMarket{genesis.markets[0]}},
+        version_ >= 3 ? CastVote{ChangeParameters{list_values(mutate(genesis.parameters))}}
+                      : CastVote{genesis.parameters}};
     const Operation operation = mutate(operations.at(choices_.draw(operations.size())));
     if (!std::holds_alternative<CastVote>(operation)) return submit_request(index, operation);
     for (uint64_t voter = 0; voter < operator_count; ++voter) submit_request(voter, operation);
@@ -119,6 +123,7 @@ class ChainDriver {
     for (uint64_t index = choices_.draw(4); index < 4; ++index) chain.submit_record(record, make_consensus_key(index));
   }
 
+  ProtocolVersion version_;
   Choices choices_;
   std::vector<crypto::TraderKeys> traders_;
   ClientOrderId next_order_id_ = 1;
@@ -126,28 +131,32 @@ class ChainDriver {
 
 using Snapshot = std::pair<State, Settler>;
 
-Bytes make_snapshot(ByteView input) {
-  const ChainDriver driver(input);
+Bytes make_snapshot(ByteView input, ProtocolVersion version) {
+  const ChainDriver driver(input, version);
   return encode(driver.chain.state, driver.chain.settler);
 }
 
 // Every reachable state must load from its snapshot. Decoding also checks that money and stake are conserved.
+template <ProtocolVersion version>
 void run_execution(ByteView input) {
-  const Bytes snapshot = make_snapshot(input);
+  const Bytes snapshot = make_snapshot(input, version);
   const Result<Snapshot> decoded = decode<Snapshot>(snapshot);
   if (!decoded) fmt::print(stderr, "{}\n", decoded.error().message);
   TUVALO_ASSERT(decoded && encode(*decoded) == snapshot);
 }
 
+template <ProtocolVersion version>
 std::vector<Bytes> make_snapshot_seeds() {
   std::vector<Bytes> seeds = make_random_seeds(12, 300);
-  for (Bytes& seed : seeds) seed = make_snapshot(seed);
+  for (Bytes& seed : seeds) seed = make_snapshot(seed, version);
   return seeds;
 }
 
 const Registration registrations[] = {
-    {"execution", {run_execution, [] { return make_random_seeds(40, 300); }, 200}},
-    {"snapshot", {decode_canonical<Snapshot>, make_snapshot_seeds, 5000}},
+    {"execution", {run_execution<latest_protocol_version>, [] { return make_random_seeds(40, 300); }, 200}},
+    {"snapshot", {decode_canonical<Snapshot>, make_snapshot_seeds<latest_protocol_version>, 5000}},
+    {"execution_version_2", {run_execution<2>, [] { return make_random_seeds(40, 300); }, 200}},
+    {"snapshot_version_2", {decode_canonical<Snapshot>, make_snapshot_seeds<2>, 5000}},
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "fuzz/choices.hpp"
+#include "protocol/account_update.hpp"
 #include "protocol/public_result.hpp"
 #include "protocol/records.hpp"
 
@@ -32,6 +33,10 @@ void visit_parts(T& value, Visitor& visitor) {
               value.version, payload.lane_tips, payload.result_certificate, payload.next_epoch, payload.arrival_ranks);
   } else if constexpr (std::is_base_of_v<protocol::EpochInfo, T>) {
     visit_all(value.epoch, value.validators, value.keys, value.version);
+  } else if constexpr (std::is_same_v<T, protocol::AccountUpdate>) {
+    visit_all(value.account, value.height, value.is_registered, value.previous_height, value.salt, value.outcomes,
+              value.events, value.balance, value.positions, value.first_note_index, value.stealth_addresses,
+              value.withdrawals, value.first_fill_number);
   } else if constexpr (std::is_same_v<T, protocol::OracleReport>) {
     visit_all(value.time_ms, value.prices);
   } else if constexpr (std::is_same_v<T, protocol::PublicResult>) {

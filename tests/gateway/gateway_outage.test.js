@@ -16,7 +16,7 @@ before(async () => {
   paused = await devnet.startGateway(0);
   stream = await openUserStream(paused);
   stopped = await devnet.startGateway(1);
-  await placeOrder(stopped, "entry", { price: "99950", quantity: "0.020" });
+  const entry = await placeOrder(stopped, "entry", { price: "99950", quantity: "0.020" });
   await devnet.runTerminal(2, "order place sell 0.01 BTCUSDC --price market");
   await placeOrder(paused, "filled", { price: "99910" });
   await placeOrder(paused, "bid", { price: "99900", quantity: "0.100" });
@@ -30,10 +30,14 @@ before(async () => {
   await stopProcess(stopped);
   await devnet.startValidators();
   await devnet.waitForHeight((await devnet.getHeight()) + 50);
-  await devnet.runTerminal(2, "order place sell 0.09 BTCUSDC --price market");
+  // The entry's fills add up to its first size, although it is cancelled.
+  await devnet.runTerminal(1, `order modify ${entry.chainOrderId} --size 0.05`);
+  await devnet.runTerminal(2, "order place sell 0.01 BTCUSDC --price market");
+  await devnet.runTerminal(1, `order cancel ${entry.chainOrderId}`);
+  await devnet.runTerminal(2, "order place sell 0.08 BTCUSDC --price market");
   await devnet.runTerminal(2, "order place buy 0.04 BTCUSDC --price market");
   await devnet.runTerminal(3, "order place sell 0.01 ETHUSDC --price 4000");
-  await devnet.runTerminal(1, "order place buy 0.01 ETHUSDC --price market");
+  await devnet.runTerminal(1, "order place buy 0.02 ETHUSDC --price market");
   await devnet.runTerminal(0, "order place buy 0.01 ETHUSDC --price 3900 --id 77");
   await devnet.runTerminal(0, "order cancel 77");
   await devnet.pruneUpdates();
@@ -83,12 +87,12 @@ test("the statement gives the true fills of the outage, after a restart too", as
   await stopProcess(paused);
   paused = await devnet.startGateway(0);
   await devnet.startValidators();
-  assertFields(await getOrder(paused, "ask"), { status: "UNKNOWN", executedQty: "0.100", cumQuote: "10010.000000" });
+  assertFields(await getOrder(paused, "ask"), { status: "FILLED", executedQty: "0.100", cumQuote: "10010.000000" });
   assertFields(await getOrder(paused, "bid"), { status: "PARTIALLY_FILLED", cumQuote: "6993.000000" });
   assertFields(await getOrder(paused, "filled"), {
-    status: "UNKNOWN",
-    origQty: null,
-    price: null,
+    status: "FILLED",
+    origQty: "0.010",
+    price: "99910.0",
     executedQty: "0.010",
     avgPrice: "99910.00000",
   });
@@ -112,7 +116,7 @@ test("an order that expired unseen in the outage is dropped, and can be sent aga
   assertFields(await placeOrder(stopped, "stop-loss", STOP_LOSS), { status: "NEW" });
 });
 
-test("a query of a resting order that ended in the outage gives its fills, and no status", async () => {
+test("a query of a resting order that was cancelled in the outage gives its fills, and no status", async () => {
   const reply = await waitUntil("the query has the order", async () => {
     const body = await stopped.call("GET", "/fapi/v1/order", { origClientOrderId: "entry" });
     return (body.data || body.status) && body;

@@ -7,6 +7,7 @@ import { after, before, describe, it } from "node:test";
 import { connectTrader, makeOrder, readKeys, timeoutMs } from "../../sdk/typescript/test/support.js";
 import { waitUntil } from "../harness/devnet.js";
 import { GatewayDevnet, SNAPSHOT_BLOCKS, stopProcess } from "./gateway_devnet.js";
+import { callUntilAnswered } from "./order_testing.js";
 
 const ORDER = { symbol: "BTCUSDC", side: "BUY", type: "MARKET", quantity: "0.001" };
 const ORDER_COUNT = 200;
@@ -151,7 +152,11 @@ async function retryAfterTheChainForgotTheId() {
     process.kill(gateway.pid, "SIGKILL");
     await devnet.waitForHeight((await devnet.getHeight()) + 5);
   }
+  await devnet.startValidators();
   gateway = await devnet.startGateway(2);
+  const retry = { ...ORDER, newClientOrderId: "forgotten", newOrderRespType: "RESULT" };
+  assert.equal((await callUntilAnswered(gateway, "POST", "order", retry)).code, -4116, "the observer runs again");
+  assert.equal(await getPositionLots(gateway), initialLots + 1);
   assert.equal(
     (await gateway.call("POST", "/fapi/v1/order", { ...ORDER, newOrderRespType: "RESULT" })).status,
     "FILLED",

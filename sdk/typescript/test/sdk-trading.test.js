@@ -114,6 +114,11 @@ test("trades with the C++ SDK as maker and as taker, in different epochs, and re
     getFills(entries).map((entry) => entry.stealthAddress),
     [...makerUpdate.stealthAddresses, ...sale.stealthAddresses],
   );
+  assert.deepEqual(
+    getFills(entries).map((entry) => entry.completesOrder),
+    [true, true],
+  );
+  assert.deepEqual([makerUpdate.firstFillNumber, trader.updates.at(-1).firstFillNumber], [1n, 2n]);
   assert.equal(entries.at(-1).balance, trader.updates.at(-1).balance);
   const viewerKeyFile = join(devnet.scratchDirectory, "viewer.key");
   await writeFile(viewerKeyFile, formatViewerKey(keys.viewerKey), { mode: 0o600 });

@@ -49,7 +49,7 @@ TEST(Determinism, ResultRootIsPinnedAcrossCompilers) {
   // The root of a released protocol version must never change. This one is that of release 0.3.0.
   EXPECT_EQ(compute_last_root(1), "4902b621df637416a70b72e2fdec7074942f6eb4a1fbab0e5e3e3a6f96603bf3");
   EXPECT_EQ(compute_last_root(2), "2906741181cf1f81558df44ece1ca764155abf7763b0dd9b98ca48707e1ae557");
-  EXPECT_EQ(compute_last_root(3), "9ad40c7bb48fa654f18212e91914622b461b3dbafa7e88fc631e0e448903f910");
+  EXPECT_EQ(compute_last_root(3), "30dbd84a3aaaba3f251c5e211088e07c557f685c02ccfc59ee47c294771f1f5d");
 }
 
 }  // namespace

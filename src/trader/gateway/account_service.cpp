@@ -82,6 +82,7 @@ Result<> AccountService::open_journal(const Path& directory, const crypto::Secre
   }
   apply(GatewayStarted{previous.chain_id, account_, choose_first_order_id(previous.next_order_id, get_time_us())});
   if (!store_.has_started_numbering()) apply(NumberingStarted{});
+  if (!store_.has_chain_row_ids()) apply(ChainRowIdsStarted{});
   store_.reserve_indexes();
   return {};
 }

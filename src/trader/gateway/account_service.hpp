@@ -164,7 +164,7 @@ class AccountService final : private client::Listener {
   void start_history_recovery();
   void read_missed_history(const std::shared_ptr<const HistoryRecovery>& recovery);
   void finish_history_recovery(const std::shared_ptr<const HistoryRecovery>& recovery,
-                               const Result<std::vector<statement::Entry>>& entries);
+                               const Result<std::vector<HistoryRecovered::Entry>>& entries);
   // Starts whatever the store needs to become current, and releases the requests that waited for it.
   void synchronize();
   bool has_all_updates() const;

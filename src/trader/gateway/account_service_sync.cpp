@@ -12,6 +12,14 @@ constexpr Duration recovery_wait_timeout = 3s;
 constexpr Duration urgent_recovery_retry_delay = 100ms;
 constexpr Duration recovery_retry_delay = 2s;
 
+// The first epoch whose fills have numbers, or else the first that `verifier` does not know.
+protocol::Epoch find_first_numbered_epoch(const client::ChainVerifier& verifier) {
+  for (protocol::Epoch epoch(1);; ++epoch) {
+    const protocol::CommitteePtr committee = verifier.find_committee(epoch);
+    if (!committee || committee->get_version() >= protocol::fill_number_version) return epoch;
+  }
+}
+
 }  // namespace
 
 void AccountService::on_login(const protocol::AccountId& /*account*/, bool is_authorized) {
@@ -237,18 +245,20 @@ void AccountService::start_history_recovery() {
 
 void AccountService::read_missed_history(const std::shared_ptr<const HistoryRecovery>& recovery) {
   environment_.statement.read_entries(
-      recovery->query.height, [recovery](const statement::Entry& entry) { return recovery->query.selects(entry); },
-      [this, recovery](Result<std::vector<statement::Entry>> entries) {
+      recovery->query.height, [this, recovery, first_epoch = find_first_numbered_epoch(*verifier_)](
+                                  const Result<std::span<const statement::Entry>>& statement) {
+        auto entries =
+            statement.map([&](auto all_entries) { return recovery->query.select_entries(all_entries, first_epoch); });
         environment_.loop.post(
             [this, recovery, entries = std::move(entries)] { finish_history_recovery(recovery, entries); });
       });
 }
 
 void AccountService::finish_history_recovery(const std::shared_ptr<const HistoryRecovery>& recovery,
-                                             const Result<std::vector<statement::Entry>>& entries) {
+                                             const Result<std::vector<HistoryRecovered::Entry>>& entries) {
   if (recovery != history_recovery_) return;
   const bool is_awaited = environment_.clock.get_now() < recovery->wait_deadline;
-  const auto has_known_market = [&](const statement::Entry& entry) { return markets_->has_market(entry.note.market); };
+  const auto has_known_market = [&](const auto& selected) { return markets_->has_market(selected.entry.note.market); };
   if (!entries || !std::ranges::all_of(*entries, has_known_market)) {
     if (!entries && !is_awaited) on_connection_error({"cannot read the missed fills: " + entries.error().message});
     return environment_.loop.post_after(is_awaited ? urgent_recovery_retry_delay : recovery_retry_delay,

@@ -16,11 +16,14 @@ struct RecoveryQuery {
   static RecoveryQuery create(const OrderStore& store);
   bool is_empty() const { return gaps.empty() && chain_order_ids.empty(); }
   bool is_in_gap(protocol::Height entry_height) const;
-  bool selects(const statement::Entry& entry) const;
+  // Numbers the entries of a whole statement, and returns those that the store needs, without their notionals. The
+  // chain numbers fills from `first_numbered_epoch` on.
+  std::vector<HistoryRecovered::Entry> select_entries(std::span<const statement::Entry> entries,
+                                                      protocol::Epoch first_numbered_epoch) const;
 };
 
 // `entries` are those that `query` selects. The store must have missed no update since `query` was created.
 HistoryRecovered make_recovery_record(const OrderStore& store, const RecoveryQuery& query,
-                                      const std::vector<statement::Entry>& entries, const Markets& markets);
+                                      const std::vector<HistoryRecovered::Entry>& entries, const Markets& markets);
 
 }  // namespace tuvalo::gateway

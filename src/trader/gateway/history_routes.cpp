@@ -44,18 +44,26 @@ bool may_lack_rows(const std::vector<Row>& rows, const Page& page, const Missing
   return !is_full || (page.has_start ? rows.back().id > missing.previous_id : rows.front().id < missing.max_id);
 }
 
-// Fails if rows of a history gap could belong among `rows`. `previous_id` is the id that a gap's rows follow, and null
-// for orders, which get their ids when they are recovered.
+// Orders get their ids when they are recovered, so only their times are bounded.
 template <class Row>
-ApiResult<std::vector<Row>> check_completeness(std::vector<Row> rows, const Page& page, const OrderStore& store,
-                                               uint64_t HistoryGap::* previous_id) {
+MissingRows locate_missing_rows(const HistoryGap& gap, const OrderStore& store) {
+  MissingRows missing{gap.start_time_ms, gap.end_time_ms};
+  if constexpr (std::is_same_v<Row, Trade>) {
+    missing.previous_id = gap.previous_trade_id;
+    const auto next = std::ranges::upper_bound(store.get_trades(), gap.last_height, {}, &Trade::height);
+    if (next != store.get_trades().end()) missing.max_id = next->id - 1;
+  } else if constexpr (std::is_same_v<Row, Income>) {
+    missing.previous_id = gap.previous_income_id;
+    missing.max_id = compute_first_income_id(compute_first_note_id(gap.last_height + 1)) - 1;
+  }
+  return missing;
+}
+
+// Fails if rows of a history gap could belong among `rows`.
+template <class Row>
+ApiResult<std::vector<Row>> check_completeness(std::vector<Row> rows, const Page& page, const OrderStore& store) {
   for (const HistoryGap& gap : store.get_history_gaps()) {
-    MissingRows missing{gap.start_time_ms, gap.end_time_ms};
-    if (previous_id != nullptr) {
-      missing.previous_id = gap.*previous_id;
-      missing.max_id = compute_max_row_id(gap.last_height);
-    }
-    if (gap.is_acknowledged || !may_lack_rows(rows, page, missing)) continue;
+    if (gap.is_acknowledged || !may_lack_rows(rows, page, locate_missing_rows<Row>(gap, store))) continue;
     return make_api_error(
         ErrorCode::outcome_unknown,
         "The rows from time {} to {} are unknown: validators no longer hold those updates. The gateway "
@@ -77,8 +85,8 @@ ApiResult<std::vector<Trade>> select_trades(const OrderStore& store, const Marke
   const Page page = TUVALO_TRY(Page::parse(markets, parameters, 500, "fromId"));
   if (page.first_id > 0 && store.is_lost_trade_id(page.first_id - 1)) {
     return make_api_error(ErrorCode::outcome_unknown,
-                          "fromId {} is from a lost part of the journal, and its trades have lower ids here. Continue "
-                          "from a startTime, and match trades by stealthAddress.",
+                          "fromId {} is from records of an earlier release that this journal lacks, so their trades "
+                          "have other ids here. Continue from a startTime, and match trades by stealthAddress.",
                           page.first_id);
   }
   const uint64_t order_id = resolve_order_id(store, TUVALO_TRY(parameters.get_integer("orderId", UINT64_MAX, 0)));
@@ -92,7 +100,7 @@ ApiResult<std::vector<Trade>> select_trades(const OrderStore& store, const Marke
     return is_match && page.contains(trade.fill.market, trade.id, trade.time_ms) ? &trade : nullptr;
   });
   if (order != nullptr && order->is_filled_notional_known()) return rows;
-  return check_completeness(std::move(rows), page, store, &HistoryGap::previous_trade_id);
+  return check_completeness(std::move(rows), page, store);
 }
 
 ApiResult<std::vector<Income>> select_incomes(const OrderStore& store, const Markets& markets,
@@ -104,7 +112,7 @@ ApiResult<std::vector<Income>> select_incomes(const OrderStore& store, const Mar
         const bool is_match = !type || *type == format_income_type(income.type);
         return is_match && page.contains(income.market, income.id, income.time_ms) ? &income : nullptr;
       });
-  return check_completeness(std::move(rows), page, store, &HistoryGap::previous_income_id);
+  return check_completeness(std::move(rows), page, store);
 }
 
 template <class Predicate>
@@ -172,7 +180,7 @@ ApiResult<std::vector<Order>> select_forced_orders(const OrderStore& store, cons
   const auto is_match = [&](const Order& order) {
     return order.forced_fill_type && (!type || order.forced_fill_type == type);
   };
-  return check_completeness(select_orders(store, page, is_match), page, store, nullptr);
+  return check_completeness(select_orders(store, page, is_match), page, store);
 }
 
 // An order that has no outcome yet is listed, because a bot takes its absence as proof that it did not execute.

@@ -145,6 +145,10 @@ void OrderStore::apply_record(const NumberingStarted& /*record*/) {
   build_indexes();
 }
 
+void OrderStore::apply_record(const ChainRowIdsStarted& /*record*/) {
+  min_note_id_ = compute_first_note_id(get_delivered_height().value_or(Height()));
+}
+
 void OrderStore::apply_record(const OrderNamed& record) {
   const auto found = orders_.find(record.id);
   if (found == orders_.end()) return;
@@ -219,17 +223,22 @@ void OrderStore::apply_record(const UpdateSaved& record) {
   size_t address_index = 0;
   size_t fill_index = 0;
   for (const TradingEvent& event : update.events) {
+    const bool has_note = get_cash_change(event).has_value();
+    if (has_note) last_note_id_ = compute_note_id(last_note_id_, update.height);
+    uint64_t trade_id = 0;
     if (const auto* fill = std::get_if<FillEvent>(&event)) {
+      const uint64_t fill_number = update.first_fill_number != 0 ? update.first_fill_number + fill_index : 0;
+      trade_id = has_chain_row_ids() ? compute_trade_id(last_note_id_, fill_number) : ++last_trade_id_;
       const Money notional(fill->price.value * fill->size.value * record.tick_lot_values.at(fill_index++));
-      apply_trade({++last_trade_id_, record.block_time_ms, update.height, *fill, notional,
-                   update.stealth_addresses.at(address_index)},
-                  record);
+      apply_trade(
+          {trade_id, record.block_time_ms, update.height, *fill, notional, update.stealth_addresses.at(address_index)},
+          record);
     } else {
       apply_event(event, record);
     }
-    if (!get_cash_change(event)) continue;
+    if (!has_note) continue;
     ++address_index;
-    add_incomes(event, record.block_time_ms, std::holds_alternative<FillEvent>(event) ? last_trade_id_ : 0);
+    add_incomes(event, record.block_time_ms, trade_id);
   }
   for (const OrderOutcome& outcome : update.outcomes) {
     finish_action(outcome.order_id, outcome.refusal ? get_name(*outcome.refusal) : "");
@@ -255,8 +264,10 @@ void OrderStore::finish_action(const OrderId& id, std::string_view failure_reaso
 }
 
 void OrderStore::add_incomes(const TradingEvent& event, uint64_t time_ms, uint64_t trade_id) {
+  uint64_t next_id = compute_first_income_id(last_note_id_);
   for (const Income& row : list_incomes(event)) {
-    incomes_.push_back({row.type, row.amount, row.market, ++last_income_id_, time_ms, trade_id});
+    const uint64_t id = has_chain_row_ids() ? next_id++ : ++last_income_id_;
+    incomes_.push_back({row.type, row.amount, row.market, id, time_ms, trade_id});
     if (incomes_.size() > max_income_count) incomes_.pop_front();
   }
 }
@@ -543,6 +554,8 @@ bool OrderStore::is_skipped_id(LocalOrderId id) const {
   return range != skipped_ranges_.end() && range->second <= id;
 }
 
+bool OrderStore::is_lost_trade_id(uint64_t id) const { return id > last_trade_id_ && id < min_note_id_.value_or(0); }
+
 Bytes OrderStore::encode_checkpoint() const { return encode(checkpoint_format_version, *this); }
 
 Result<OrderStore> OrderStore::decode_checkpoint(ByteView bytes) {
@@ -564,7 +577,7 @@ void OrderStore::encode_to(Encoder& encoder) const {
                 unseen_chain_ids_, is_running_, lost_orders_, first_lost_id_, last_income_id_, update_time_ms_,
                 needs_reload_, history_gaps_, leverages_, protocol_version_, lost_after_height_, used_id_runs_,
                 uncertain_chain_ids_, archived_batch_count_, unlisted_chain_ids_, unlisted_orders_, positions_,
-                has_forgotten_names_);
+                has_forgotten_names_, min_note_id_, last_note_id_);
 }
 
 void OrderStore::decode_from(Decoder& decoder) {
@@ -585,7 +598,7 @@ void OrderStore::decode_from(Decoder& decoder) {
   if (decoder.get_format_version() >= 3) {
     decoder.read(last_income_id_, update_time_ms_, needs_reload_, history_gaps_, leverages_, protocol_version_,
                  lost_after_height_, used_id_runs_, uncertain_chain_ids_, archived_batch_count_, unlisted_chain_ids_,
-                 unlisted_orders_, positions_, has_forgotten_names_);
+                 unlisted_orders_, positions_, has_forgotten_names_, min_note_id_, last_note_id_);
   } else {
     migrate_to_format_3();
   }

@@ -9,6 +9,7 @@
 #include <unordered_map>
 
 #include "gateway/income.hpp"
+#include "gateway/row_ids.hpp"
 #include "protocol/client_messages.hpp"
 #include "statement/statement.hpp"
 
@@ -108,10 +109,6 @@ struct Trade {
   LocalOrderId order_id = 0;
   TUVALO_FIELDS(id, time_ms, height, fill, notional, stealth_address, since_format<2>, order_id)
 };
-
-// A bound on the ids of the trades and incomes up to `height`, since no account averages 2^16 per block. Where the
-// gateway cannot count those rows, its ids resume from here, above those of any lost journal.
-constexpr uint64_t compute_max_row_id(protocol::Height height) { return height.value << 16; }
 
 // Heights whose updates the gateway missed, and whose trades and incomes it lacks.
 struct HistoryGap {
@@ -232,14 +229,20 @@ struct HistoryRecovered {
   struct Entry {
     statement::Entry entry;
     protocol::Money notional;  // Of a fill.
-    TUVALO_FIELDS(entry, notional)
+    uint64_t note_id = 0;
+    uint64_t fill_number = 0;
+    TUVALO_FIELDS(entry, notional, note_id, fill_number)
   };
   struct OrderFills {
     LocalOrderId id = 0;
     protocol::Size size;
     protocol::Money notional;
     bool has_closed_position = false;
-    TUVALO_FIELDS(id, size, notional, has_closed_position)
+    bool is_complete = false;                           // The last fill is known to have left no remaining size.
+    std::optional<protocol::Price> last_maker_price{};  // Present if the last fill was a maker's.
+    TUVALO_FIELDS(id, size, notional, has_closed_position, is_complete, last_maker_price)
+
+    void set_last_fill(const protocol::Note& note);
   };
   std::vector<Entry> entries;
   std::vector<OrderFills> orders;
@@ -271,10 +274,14 @@ struct UsedIdsArchived {
   std::vector<protocol::ClientOrderId> ids;
   TUVALO_FIELDS(ids)
 };
+// Later trades and incomes get the ids of row_ids.hpp. Releases up to 0.4.0 wrote no such record, and counted from 1.
+struct ChainRowIdsStarted {
+  TUVALO_FIELDS()
+};
 using Record = std::variant<GatewayStarted, ActionSent, ActionPreconfirmed, ActionRefused, ActionExpired, UpdateSaved,
                             AccountLoaded, NumberingStarted, OrderNamed, UsedIdsLoaded, GatewayStopped,
                             LostOrdersChecked, UpdatesMissed, HistoryRecovered, HistoryGapsAcknowledged, OrderQueued,
-                            QueuedOrderFailed, ProtocolVersionRead, UsedIdsArchived>;
+                            QueuedOrderFailed, ProtocolVersionRead, UsedIdsArchived, ChainRowIdsStarted>;
 
 struct PendingAction {
   uint64_t sequence = 0;
@@ -311,6 +318,7 @@ class OrderStore {
   void reserve_indexes();
 
   bool has_started_numbering() const { return has_started_numbering_; }
+  bool has_chain_row_ids() const { return min_note_id_.has_value(); }
   const std::optional<GatewayStarted>& get_identity() const { return identity_; }
   LocalOrderId get_next_order_id() const { return identity_->next_order_id; }
   // Empty until the account has been loaded.
@@ -346,7 +354,7 @@ class OrderStore {
   bool has_forgotten_names() const { return has_forgotten_names_; }
   // Whether a start passed over `id`. If a bot holds such an id, the journal has lost the order's record.
   bool is_skipped_id(LocalOrderId id) const;
-  // Whether only a lost part of the journal, in which the ids jumped, can have given `id` to one of the store's trades.
+  // Whether only a release up to 0.4.0 can have given out `id`, in records that this journal lacks.
   bool is_lost_trade_id(uint64_t id) const;
   // Whether a cancel of an earlier order with this chain id could cancel one that is sent at `height`.
   bool is_blocked_id(protocol::ClientOrderId id, protocol::Height height) const;
@@ -383,6 +391,7 @@ class OrderStore {
   void apply_record(const QueuedOrderFailed& record);
   void apply_record(const ProtocolVersionRead& record);
   void apply_record(const UsedIdsArchived& record);
+  void apply_record(const ChainRowIdsStarted& record);
 
   // Whether `record` lists every accepted order that was sent after those below `first_lost_id`, or that executed above
   // `lost_after_height`.
@@ -425,7 +434,7 @@ class OrderStore {
   std::optional<protocol::Height> first_height_;
   protocol::Height update_height_;
   uint64_t last_sequence_ = 0;
-  uint64_t last_trade_id_ = 0;
+  uint64_t last_trade_id_ = 0;  // Before ChainRowIdsStarted.
   std::map<protocol::OrderId, PendingAction> pending_actions_;
   std::set<protocol::MarketId> isolated_markets_;
   std::map<LocalOrderId, Order> orders_;
@@ -438,8 +447,8 @@ class OrderStore {
   bool is_running_ = false;
   LostOrders lost_orders_ = LostOrders::resolved;
   LocalOrderId first_lost_id_ = 0;  // Orders below it were sent before any lost one.
-  uint64_t last_income_id_ = 0;
-  uint64_t update_time_ms_ = 0;  // No later than the block of `update_height_`.
+  uint64_t last_income_id_ = 0;     // Before ChainRowIdsStarted.
+  uint64_t update_time_ms_ = 0;     // No later than the block of `update_height_`.
   bool needs_reload_ = false;
   std::vector<HistoryGap> history_gaps_;
   std::map<protocol::MarketId, uint16_t> leverages_;
@@ -452,6 +461,8 @@ class OrderStore {
   MissingRows unlisted_orders_;
   bool has_forgotten_names_ = false;
   std::map<protocol::MarketId, protocol::PositionUpdate> positions_;
+  std::optional<uint64_t> min_note_id_;  // Set by ChainRowIdsStarted.
+  uint64_t last_note_id_ = 0;
 
   std::set<LocalOrderId> unended_ids_;
   std::unordered_map<std::string, LocalOrderId> ids_by_name_;

@@ -23,11 +23,18 @@ TradingEvent make_event(const Note& note) {
                    .position_size = note.position_size};
 }
 
-// Fills do not show how a resting order ended: a modify may have lowered its size to them, or raised it above them.
-OrderStatus deduce_status(const Order& order, bool has_closed_position) {
+// The filled size does not show how a resting order ended: a modify may have lowered its size to it, or raised it.
+OrderStatus deduce_status(const Order& order, const HistoryRecovered::OrderFills& fills) {
+  if (fills.is_complete) return OrderStatus::filled;
   if (order.can_rest() || order.awaits_trigger()) return OrderStatus::unknown;
-  if (order.closes_position ? has_closed_position : order.filled_size == order.terms.size) return OrderStatus::filled;
+  if (order.closes_position ? fills.has_closed_position : order.filled_size == order.terms.size)
+    return OrderStatus::filled;
   return OrderStatus::expired;
+}
+
+template <class Row>
+uint64_t get_last_id(const std::deque<Row>& rows) {
+  return rows.empty() ? 0 : rows.back().id;
 }
 
 template <class Row>
@@ -44,14 +51,19 @@ std::optional<ClientOrderId> find_filled_order_id(const Note& note) {
   return has_order ? std::optional(note.client_order_id) : std::nullopt;
 }
 
+void HistoryRecovered::OrderFills::set_last_fill(const Note& note) {
+  is_complete = note.completes_order.value_or(false);
+  last_maker_price = note.fill_type == FillType::maker ? std::optional(note.price) : std::nullopt;
+}
+
 void OrderStore::apply_record(const UpdatesMissed& record) {
   // Even after a clean stop, the journal may be a backup, or another gateway may have sent orders.
   if (lost_orders_ == LostOrders::resolved) first_lost_id_ = get_next_order_id();
   if (lost_orders_ != LostOrders::unprovable) lost_after_height_ = get_delivered_height().value_or(Height());
   apply_record(LostOrdersChecked{LostOrders::unprovable});
   if (const std::optional<Height> delivered_height = get_delivered_height()) {
-    history_gaps_.push_back(
-        {*delivered_height, record.height, update_time_ms_, record.max_block_time_ms, last_trade_id_, last_income_id_});
+    history_gaps_.push_back({*delivered_height, record.height, update_time_ms_, record.max_block_time_ms,
+                             get_last_id(trades_), get_last_id(incomes_)});
     update_height_ = std::max(update_height_, record.height);
     needs_reload_ = true;
     for (auto& [id, order] : orders_) {
@@ -62,8 +74,6 @@ void OrderStore::apply_record(const UpdatesMissed& record) {
       if (!order.missed_after_height) order.missed_after_height = std::max(*delivered_height, order.snapshot_height);
     }
   }
-  last_trade_id_ = std::max(last_trade_id_, compute_max_row_id(record.height));
-  last_income_id_ = std::max(last_income_id_, compute_max_row_id(record.height));
 }
 
 void OrderStore::apply_record(const AccountLoaded& record) {
@@ -123,47 +133,40 @@ void OrderStore::apply_record(const HistoryRecovered& record) {
   for (const HistoryGap& gap : history_gaps_) fill_history_gap(gap, record.entries);
   history_gaps_.clear();
   // The orders that were just added have all their fills in the gaps.
-  for (const auto& [entry, notional] : record.entries) {
+  for (const auto& [entry, notional, note_id, fill_number] : record.entries) {
     const std::optional<ClientOrderId> chain_id = find_filled_order_id(entry.note);
     Order* order = chain_id ? find_mutable_order(*chain_id) : nullptr;
     if (order == nullptr || order->id < first_new_id) continue;
     order->update_time_ms = entry.time_ms;
-    set_order_fills(*order, {order->id, order->filled_size + entry.note.size, order->filled_notional + notional});
+    HistoryRecovered::OrderFills fills{order->id, order->filled_size + entry.note.size,
+                                       order->filled_notional + notional};
+    fills.set_last_fill(entry.note);
+    set_order_fills(*order, fills);
   }
   for (const HistoryRecovered::OrderFills& fills : record.orders) {
     if (const auto found = orders_.find(fills.id); found != orders_.end()) set_order_fills(found->second, fills);
   }
 }
 
-// The rows get the ids that they would have had without the gap.
 void OrderStore::fill_history_gap(const HistoryGap& gap, const std::vector<HistoryRecovered::Entry>& entries) {
   std::vector<Trade> trades;
   std::vector<Income> incomes;
-  for (const auto& [entry, notional] : entries) {
+  for (const auto& [entry, notional, note_id, fill_number] : entries) {
     if (!gap.contains(entry.height)) continue;
     const TradingEvent event = make_event(entry.note);
     uint64_t trade_id = 0;
     if (const auto* fill = std::get_if<FillEvent>(&event)) {
-      trade_id = gap.previous_trade_id + trades.size() + 1;
+      trade_id = compute_trade_id(note_id, fill_number);
       Trade& trade = trades.emplace_back(Trade{trade_id, entry.time_ms, entry.height, *fill, notional, entry.address});
       link_trade(trade);
     }
+    uint64_t income_id = compute_first_income_id(note_id);
     for (const Income& row : list_incomes(event)) {
-      incomes.push_back(
-          {row.type, row.amount, row.market, gap.previous_income_id + incomes.size() + 1, entry.time_ms, trade_id});
+      incomes.push_back({row.type, row.amount, row.market, income_id++, entry.time_ms, trade_id});
     }
   }
   insert_rows(trades_, trades, max_trade_count);
   insert_rows(incomes_, incomes, max_income_count);
-}
-
-// A jump goes to compute_max_row_id() of some height, and the trades above that height follow it.
-bool OrderStore::is_lost_trade_id(uint64_t id) const {
-  const auto next = std::ranges::upper_bound(trades_, id, {}, &Trade::id);
-  if (next == trades_.begin()) return false;
-  const Height jump_height(id / compute_max_row_id(Height(1)));
-  return std::prev(next)->id <= compute_max_row_id(jump_height) && std::prev(next)->id != id &&
-         std::prev(next)->height > jump_height;
 }
 
 void OrderStore::set_order_fills(Order& order, const HistoryRecovered::OrderFills& fills) {
@@ -179,9 +182,11 @@ void OrderStore::set_order_fills(Order& order, const HistoryRecovered::OrderFill
   order.is_acceptance_unknown &= fills.size == Size();
   if (order.is_acceptance_unknown) return;
   order.reason = ended_in_outage_reason;
-  const OrderStatus status = deduce_status(order, fills.has_closed_position);
+  const OrderStatus status = deduce_status(order, fills);
   if (status == OrderStatus::unknown) return;
   if (status == OrderStatus::filled) order.terms.size = fills.size;
+  if (fills.last_maker_price && std::exchange(order.is_price_unknown, false))
+    order.terms.price = *fills.last_maker_price;
   order.is_size_unknown = order.closes_position && status != OrderStatus::filled;
   reopen_order(order);
   end_order(order, status, status == OrderStatus::filled ? "" : ended_in_outage_reason);

@@ -37,6 +37,28 @@ TEST_F(OutageTest, FillsDoNotShowHowARestingOrderEnded) {
   EXPECT_EQ(describe_outcome(2), (json::array{"UNKNOWN", nullptr, nullptr, "0.010"}));
 }
 
+TEST_F(OutageTest, ACompletingFillShowsThatARestingOrderFilled) {
+  open(1);
+  store.apply(UpdatesMissed{++height});
+  load_used_ids({1, 7});
+  const Note note{.price = Price(1005), .size = Size(5), .client_order_id = 7, .completes_order = true};
+  HistoryRecovered::OrderFills fills{1, Size(5)};
+  fills.set_last_fill(note);
+  store.apply(HistoryRecovered{{{{.height = height, .note = note}}}, {fills}});
+  // The second began in the gap.
+  for (const LocalOrderId id : {1, 2})
+    EXPECT_EQ(describe_outcome(id), (json::array{"FILLED", "100.5", "0.005", "0.005"}));
+}
+
+TEST_F(OutageTest, KnownIssueK3AnOrderThatWasCancelledInAGapHasNoStatus) {
+  open(1);
+  store.apply(UpdatesMissed{++height});
+  load_used_ids({1});
+  store.apply(HistoryRecovered{{}, {{1}}});
+  ASSERT_EQ(get_field(1, "executedQty"), "0.000");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_field(1, "status"), "UNKNOWN") << "K3: the order has no status", "K3: ");
+}
+
 TEST_F(OutageTest, FillsShowHowAnImmediateOrderEnded) {
   for (const ClientOrderId id : {1, 2, 3}) {
     PlaceOrder stop = make_terms(id);
@@ -90,31 +112,6 @@ TEST_F(OutageTest, AnOrderOfAGapWithoutFillsIsMissingUntilAcknowledged) {
   store.apply(HistoryGapsAcknowledged{});
   EXPECT_FALSE(store.find_unlisted_orders());
   EXPECT_TRUE(store.is_unseen_chain_id(7));
-}
-
-// The lost journal missed one block and saw the next. The restored one recovers both from the statement.
-struct RestoredJournalTest : OutageTest {
-  RestoredJournalTest() {
-    store.apply(UpdatesMissed{++height});
-    save({make_fill(std::nullopt, 1'000, 2, 0)});
-    restored.apply(UpdatesMissed{height});
-    restored.apply(HistoryRecovered{{{{.height = height, .note = {.fill_type = FillType::liquidation}}}}, {}});
-  }
-
-  OrderStore restored = store;
-};
-
-TEST_F(RestoredJournalTest, RecognizesATradeIdOfTheLostJournal) {
-  EXPECT_TRUE(restored.is_lost_trade_id(store.get_trades().at(0).id));
-  EXPECT_FALSE(restored.is_lost_trade_id(restored.get_trades().at(0).id));
-  EXPECT_FALSE(restored.is_lost_trade_id(restored.get_trades().at(0).id + 1'000));
-  EXPECT_FALSE(restored.is_lost_trade_id(compute_max_row_id(height)));
-}
-
-TEST_F(RestoredJournalTest, KnownIssueG35ATradeGetsAnotherId) {
-  const uint64_t lost_id = store.get_trades().at(0).id;
-  const uint64_t restored_id = restored.get_trades().at(0).id;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restored_id, lost_id) << "G35: the trade has another id", "G35: ");
 }
 
 TEST_F(OutageTest, AReloadDoesNotRecoverTheNameOfALostOrderOfRelease030) {

@@ -79,7 +79,7 @@ TEST_F(OrderStoreTest, ARefusalAtAdmissionIsNotFinal) {
 TEST_F(OrderStoreTest, ReportsOtherClientsOrdersAndLiquidations) {
   save({OrderAcceptedEvent{make_terms(7)}, make_fill(std::nullopt, 900, 3, 0)});
   EXPECT_EQ(get_field(1, "clientOrderId"), "external_7");
-  EXPECT_EQ(changes.at(1).order.name, "autoclose-1");
+  EXPECT_EQ(changes.at(1).order.name, fmt::format("autoclose-{}", compute_first_note_id(height)));
   ASSERT_THAT(store.get_trades(), SizeIs(1));
   EXPECT_EQ(store.get_trades()[0].order_id, 2);
   EXPECT_EQ(get_field(2, "status"), "FILLED");

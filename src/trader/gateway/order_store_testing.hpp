@@ -25,6 +25,7 @@ struct OrderStoreTest : testing::Test {
   OrderStoreTest() {
     store.apply(GatewayStarted{.next_order_id = 1});
     store.apply(NumberingStarted{});
+    store.apply(ChainRowIdsStarted{});
     store.apply(AccountLoaded{{height}, height});
   }
 

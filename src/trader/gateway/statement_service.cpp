@@ -31,17 +31,14 @@ ApiResult<> StatementService::read_summary(StatementQuery query, std::function<v
 }
 
 void StatementService::read_entries(protocol::Height min_height,
-                                    std::function<bool(const statement::Entry&)> is_selected,
-                                    std::function<void(Result<std::vector<statement::Entry>>)> on_read) {
-  runner_.post([this, min_height, is_selected = std::move(is_selected), on_read = std::move(on_read)] {
+                                    std::function<void(Result<std::span<const statement::Entry>>)> on_read) {
+  runner_.post([this, min_height, on_read = std::move(on_read)] {
     const Result<const statement::Statement*> current = fetch_statement(false);
     if (!current) return on_read(tl::unexpected(current.error()));
     if ((*current)->height < min_height) {
       return on_read(make_error("the observer is at height {}, expected {}", (*current)->height, min_height));
     }
-    std::vector<statement::Entry> entries;
-    std::ranges::copy_if((*current)->entries, std::back_inserter(entries), is_selected);
-    on_read(std::move(entries));
+    on_read(std::span((*current)->entries));
   });
 }
 

@@ -30,10 +30,10 @@ class StatementService {
   [[nodiscard]] ApiResult<> read_summary(StatementQuery query, std::function<void(ApiResult<json::value>)> on_read);
 
   bool is_configured() const { return observer_url_ && viewer_key_; }
-  // Calls `on_read` on the runner with the entries that `is_selected` accepts, or with an error unless the statement
+  // Calls `on_read` on the runner with all entries, valid during the call, or with an error unless the statement
   // reaches `min_height`. Needs is_configured().
-  void read_entries(protocol::Height min_height, std::function<bool(const statement::Entry&)> is_selected,
-                    std::function<void(Result<std::vector<statement::Entry>>)> on_read);
+  void read_entries(protocol::Height min_height,
+                    std::function<void(Result<std::span<const statement::Entry>>)> on_read);
 
  private:
   Result<const statement::Statement*> fetch_statement(bool proves_completeness);
