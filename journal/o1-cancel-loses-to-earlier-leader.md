@@ -1,4 +1,4 @@
-# O1: a pre-confirmed cancel lost to an order sent after the pre-confirmation (partly open)
+# O1: a pre-confirmed cancel lost to an order sent after the pre-confirmation
 
 ## Found by
 
@@ -12,27 +12,38 @@ With one link between validators cut, 15 of 100 cancels lost on an idle chain.
 
 The next five leaders promise at once. A later one answered while an earlier one, which lacked the cancel, still took orders.
 
-## Fix
+## First fix, replaced: the leader holds its reply
 
-A leader signs at once, and holds the reply until the expected cutoff of the last earlier leader that no quorum suspects. Three
-variants of the tester's script then lost 0 of 100.
+It waited for the earlier leader's expected cutoff, but only below about 600 requests a second. Holding all replies failed 13 simulator tests,
+and releasing them gradually still failed 7 of 16 runs of two of those. Holding even 4 under pressure kept clients on the light path too long
+in 8 of 16 runs, against 0. A late leader also took orders past its expected cutoff.
 
-Open: a leader that answers over 64 requests per turn, which is about 600 a second on the chain, holds none. Holding all of them
-failed 13 simulator tests, mostly those with limited links, and releasing them gradually still failed 7 of 16 runs of two of
-those. The likely cause is that they leave just when the new leader is busiest. Holding even 4 under pressure kept clients on the
-light path too long in 8 of 16 runs, against 0. An earlier leader that is late also takes orders past its expected cutoff.
+## Fix: the client holds it
+
+A reply has two jobs. It shows that the order has arrived, which stops hedging and failover, and it gives priority. Only the second has to wait.
+
+- Every reply leaves at once. A validator also sends `OpenRound`, the first round that may still take orders. It advances on a proposal, a certificate
+  or a `CutoffNotice`, never on a timer.
+- Both SDKs count a later round's promise as an answer. They report it when its sender opens that round, or with the order's outcome.
+- An ingress passes a light client a second promise, if the first one's round is not open and the second is earlier.
+- A cutoff is final. A leader whose parent was 35 ms late had promised again. With a round trip of 80 ms or more to a quorum, it waits for its parent's certificate.
+
+Without `CutoffNotice`, the next round opened only with the proposal. `DeadLeadersTest` then failed, with a longest wait of 10 link delays where it allows under 6.
+
+The tester's script, with a cancel per millisecond of background load, in one run of 60 cancels each:
+
+| Path | First fix | This one |
+|---|---|---|
+| Direct | 2 lost | 0 |
+| Light | 1 lost | 0 |
 
 ## Tests
 
-`EarlyPromiseTest.WaitsForTheEarlierCutoff`, which uses a new field and so was not run on the old code.
-`EarlyPromiseTest.KnownIssueO1ABusyLeaderAnswersBeforeTheEarlierCutoff` is expected to fail.
+`PriorityTest.HoldsUnderLoadWhileOneLeaderLacksTheOrders`, `EarlyPromiseTest.*`, `OpenRoundTest.*` and `sdk-held-promises.test.js`.
 
 ## Cost
 
-If the next leader does not answer, the pre-confirmation comes later. An independent tester (a model) measured its p99, in one run each on a busy machine:
-
-| Fault | With the fix | 0.4.0 |
-|---|---|---|
-| Links of 200 ms | 260 ms | 7 ms |
-| Links of 40 ms with 3% loss | 130 ms | 5 ms |
-| A pause and a kill | 24 ms | 8 ms |
+Per round, one packet to each peer and a few of 13 bytes to each active client. A client verifies a second signature when the later leader answers first.
+While the open round's leader is slow or unreachable, a pre-confirmation waits for its cutoff or the end of its round. Under pressure an ingress asks the third
+leader, so a light client's pre-confirmation often comes only with its outcome. A faulty ingress can cause that too, and is not left for it.
+After an unexpected stall, the waiting orders can execute one block later. The SDKs of release 0.4.0 get no `OpenRound`, and keep the bug.

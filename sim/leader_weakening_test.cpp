@@ -131,15 +131,20 @@ class DistantLeaderTest : public ClusterTest {
   static constexpr HostId leader = 6;
 
   net::SharedFrame filter_reply(HostId sender, HostId receiver, uint16_t server_port, net::SharedFrame frame) {
-    if (sender == leader && cluster->scheduler.get_now() < cutoff_time_ - 40ms) {
-      const auto message = decode_peer_message(*frame, server_port);
-      if (message && std::holds_alternative<lanes::Message>(*message)) return nullptr;
+    if (const auto message = decode_peer_message(*frame, server_port)) {
+      if (const auto* proposal = std::get_if<consensus::Proposal>(std::get_if<consensus::Message>(&*message)))
+        proposed_round_ = std::max(proposed_round_, proposal->block->round);
+      const bool is_cut_off = sender == leader && cluster->scheduler.get_now() < cutoff_time_ - 40ms;
+      if (is_cut_off && std::holds_alternative<lanes::Message>(*message)) return nullptr;
     }
     if (server_port != client_port || receiver < 34) return frame;
     auto message = decode<protocol::ValidatorMessage>(*frame).value();
     // As an ingress, the validator also passes on the promises of other leaders.
-    if (const auto* reply = std::get_if<protocol::Preconfirmation>(&message); reply != nullptr && is_distant_)
-      promise_count += reply->promise.promise.round.value % cluster->hosts.size() == leader ? 1 : 0;
+    if (const auto* reply = std::get_if<protocol::Preconfirmation>(&message); reply != nullptr && is_distant_) {
+      // The validator can learn that it is the fourth leader before a schedule says so.
+      const protocol::Round round = reply->promise.promise.round;
+      promise_count += round.value % cluster->hosts.size() == leader && round > proposed_round_ + 4 ? 1 : 0;
+    }
     auto* schedule = std::get_if<protocol::LeaderSchedule>(&message);
     if (schedule == nullptr || schedule->slots.size() < 5) return frame;
     is_distant_ = schedule->slots[4].leader == leader;
@@ -166,6 +171,7 @@ class DistantLeaderTest : public ClusterTest {
   }
 
   bool is_distant_ = false;
+  protocol::Round proposed_round_;
   Instant cutoff_time_;
   std::map<HostId, Instant> lost_times_;
 };

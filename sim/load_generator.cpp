@@ -43,8 +43,10 @@ void LoadGenerator::submit_order() {
   TUVALO_ASSERT(client_->submit(keys_.get_account_id(), action, {.tag = tag}));
 }
 
-void LoadGenerator::on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& /*preconfirmed*/) {
-  if (is_registered_) records_[order.tag].preconfirmation_delay = scheduler_.get_now() - records_[order.tag].send_time;
+void LoadGenerator::on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& preconfirmed) {
+  if (!is_registered_) return;
+  records_[order.tag].promised_round = preconfirmed->message.promise.promise.round;
+  records_[order.tag].preconfirmation_delay = scheduler_.get_now() - records_[order.tag].send_time;
 }
 
 void LoadGenerator::on_refused(const client::OrderRef& order, protocol::AdmissionRefusal /*reason*/) {
@@ -52,7 +54,10 @@ void LoadGenerator::on_refused(const client::OrderRef& order, protocol::Admissio
 }
 
 void LoadGenerator::on_saved(const client::OrderRef& order, const client::Saved& saved) {
-  if (is_registered_) records_[order.tag].finality_delay = scheduler_.get_now() - records_[order.tag].send_time;
+  if (is_registered_) {
+    records_[order.tag].finality_delay = scheduler_.get_now() - records_[order.tag].send_time;
+    records_[order.tag].saved_height = saved.header.height;
+  }
   is_registered_ |= saved.update.is_registered;
 }
 

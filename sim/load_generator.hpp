@@ -12,6 +12,8 @@ struct LoadRecord {
   bool is_refused = false;
   std::optional<Duration> finality_delay;
   Duration preconfirmation_delay = Duration::max();
+  protocol::Round promised_round{};
+  protocol::Height saved_height{};
 };
 
 class LoadGenerator final : client::Listener {

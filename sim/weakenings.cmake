@@ -47,7 +47,7 @@ function(tuvalo_add_weakened_leader target)
 
   read_source(ingress/server_promises.cpp)
   mutate("signer_.reset()" "if (!WEAK(promise_after_cutoff)) signer_.reset()")
-  mutate("is_due && replies_.is_sendable(reply)" "WEAK(promises_not_held) || (is_due && replies_.is_sendable(reply))")
+  mutate("replies_.is_sendable(reply)" "WEAK(promises_not_held) || replies_.is_sendable(reply)")
   mutate("  hand_over_promised_orders()" "  if (!WEAK(reservation_not_drained)) hand_over_promised_orders()")
   add_mutated_source(${target})
 

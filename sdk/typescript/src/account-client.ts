@@ -28,6 +28,7 @@ const maxBusyReplyCount = 5;
 // A validator that answers with short pages could keep the client behind for ever.
 const fullPageBlockCount = 32;
 const maxShortPageCount = 4;
+const leaderMessageKinds: readonly ValidatorMessage["kind"][] = ["preconfirmation", "promiseDeclined", "openRound"];
 
 export interface AccountListener {
   onUpdate(update: AccountUpdate): void;
@@ -83,7 +84,7 @@ export class AccountClient implements SessionHandler {
     this.sender = new OrderSender(context, this.session, this.tracker, promisePath, {
       onMessage: (message, leader) => {
         this.session.onLeaderReply(leader);
-        if (message.kind === "preconfirmation" || message.kind === "promiseDeclined") this.onMessage(message, leader);
+        if (leaderMessageKinds.includes(message.kind)) this.onMessage(message, leader);
       },
       onClose: (cause, leader) => {
         if (cause instanceof VerificationError) listener.onFailure(cause, leader);
@@ -113,7 +114,8 @@ export class AccountClient implements SessionHandler {
     if (validator !== undefined) this.sender.handleMessage(message, validator);
     try {
       if (message.kind === "loginReply") this.handleLogin(message);
-      if (message.kind === "preconfirmation") this.handlePreconfirmation(message);
+      if (message.kind === "preconfirmation" && validator !== undefined) this.handlePreconfirmation(message, validator);
+      if (message.kind === "openRound" && validator !== undefined) this.tracker.addOpenRound(validator, message);
       if (message.kind === "provenUpdates") this.handleUpdates(message);
       if (message.kind === "refusals") this.handleRefusals(message);
     } catch (error) {
@@ -190,7 +192,7 @@ export class AccountClient implements SessionHandler {
     this.mayMissUpdates ||= result.updateHeightBound > this.tracker.deliveredHeight;
   }
 
-  private handlePreconfirmation(evidence: Preconfirmation): void {
+  private handlePreconfirmation(evidence: Preconfirmation, sender: number): void {
     const awaited = evidence.orders.filter((order) => this.tracker.awaitsPromise(order));
     // The second leader's promise adds nothing, and is not worth a signature check.
     if (awaited[0] === undefined) return;
@@ -202,7 +204,7 @@ export class AccountClient implements SessionHandler {
     const sendTimeMs = this.tracker.getSendTimeMs(awaited[0].orderId);
     if (this.sender.isDirect && sendTimeMs !== undefined)
       this.session.answers.addLatencySample(sendTimeMs, this.session.activeTimeMs);
-    for (const { orderId } of awaited) this.tracker.addPromise(orderId, answer);
+    for (const { orderId } of awaited) this.tracker.addPromise(orderId, answer, sender);
     this.session.answers.onPreconfirmation(this.session.activeTimeMs);
   }
 

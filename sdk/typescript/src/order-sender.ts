@@ -64,9 +64,7 @@ export class OrderSender {
   /** Call it on a new connection. */
   resendOrders(): void {
     const { head, stallHeight, activeTimeMs } = this.session;
-    const promised = this.tracker
-      .listUnexpiredOrders(head.height)
-      .filter(({ order }) => order.progress.state === "preconfirmed");
+    const promised = this.tracker.listUnexpiredOrders(head.height).filter((signed) => this.tracker.isPromised(signed));
     const unanswered = this.tracker.restartOrders(head.height, activeTimeMs);
     this.promised = head.height === stallHeight ? { orders: promised, height: head.height } : undefined;
     const orders = this.promised === undefined ? [...promised, ...unanswered] : unanswered;

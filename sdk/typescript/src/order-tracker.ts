@@ -7,8 +7,10 @@ import type { SequencedAction } from "./action-stream.js";
 import { formatHex } from "./bytes.js";
 import { maxExpiryBlocks } from "./chain-head.js";
 import type { SignedAction } from "./crypto/envelope.js";
-import type { AnsweredProgress, Order } from "./order.js";
-import type { AdmissionRefusal, OrderFingerprint } from "./schema/messages.js";
+import { HeldPromises } from "./held-promises.js";
+import type { PreconfirmedProgress } from "./held-promises.js";
+import type { Order } from "./order.js";
+import type { AdmissionRefusal, OpenRound, OrderFingerprint } from "./schema/messages.js";
 import type { AccountUpdate } from "./schema/trading.js";
 
 /** What an ingress gets of an order, and what a leader gets. */
@@ -43,6 +45,7 @@ export class OrderTracker {
   // By order id, in the order of signing.
   private readonly unresolved = new Map<string, SignedOrder>();
   private readonly unconfirmedSendTimesMs = new Map<string, number>();
+  private readonly heldPromises = new HeldPromises();
 
   /** `onEnd` is not called for the drop of a refused order. */
   constructor(
@@ -95,24 +98,39 @@ export class OrderTracker {
     return orders;
   }
 
-  isUnanswered({ order }: SignedOrder): boolean {
-    return order.progress.state === "sent";
+  isUnanswered(signed: SignedOrder): boolean {
+    return signed.order.progress.state === "sent" && !this.isPromised(signed);
+  }
+
+  /** Also true while the promise is held. */
+  isPromised({ order }: SignedOrder): boolean {
+    return order.progress.state === "preconfirmed" || this.heldPromises.hasPromise(order.id ?? "");
   }
 
   /** A promise of another witness does not count, because that copy may be invalid. */
   awaitsPromise({ orderId, witnessDigest }: OrderFingerprint): boolean {
     const signed = this.unresolved.get(formatHex(orderId));
     if (signed?.witnessDigest === undefined) return false;
-    return this.isUnanswered(signed) && equalBytes(signed.witnessDigest, witnessDigest);
+    return signed.order.progress.state === "sent" && equalBytes(signed.witnessDigest, witnessDigest);
   }
 
   /** Call it only for an order that awaits a promise. */
-  addPromise(orderId: Uint8Array, answer: AnsweredProgress): void {
+  addPromise(orderId: Uint8Array, answer: PreconfirmedProgress, sender: number): void {
     const id = formatHex(orderId);
     const signed = this.unresolved.get(id);
     if (signed === undefined) return;
     this.unconfirmedSendTimesMs.delete(id);
-    signed.order.setAnswer(answer);
+    if (this.heldPromises.mustHold(sender, answer)) {
+      this.heldPromises.addPromise(id, sender, answer);
+    } else {
+      this.heldPromises.takePromise(id);
+      signed.order.setAnswer(answer);
+    }
+  }
+
+  addOpenRound(sender: number, round: OpenRound): void {
+    for (const [id, answer] of this.heldPromises.releasePromises(sender, round))
+      this.unresolved.get(id)?.order.setAnswer(answer);
   }
 
   /** Returns false if the order is unknown or already has an answer. */
@@ -182,7 +200,11 @@ export class OrderTracker {
   }
 
   abandonOrders(reason: string): void {
-    for (const id of this.unresolved.keys()) this.removeOrder(id)?.setFinal({ state: "unknown", reason });
+    for (const id of this.unresolved.keys()) {
+      // A later order may still pass it.
+      this.heldPromises.takePromise(id);
+      this.removeOrder(id)?.setFinal({ state: "unknown", reason });
+    }
   }
 
   private addKnownUpdate(height: bigint): void {
@@ -210,6 +232,9 @@ export class OrderTracker {
 
   private removeOrder(id: string): Order | undefined {
     const order = this.unresolved.get(id)?.order;
+    // No later order can pass it any more, and the promise is evidence.
+    const answer = this.heldPromises.takePromise(id);
+    if (answer !== undefined) order?.setAnswer(answer);
     this.unresolved.delete(id);
     this.unconfirmedSendTimesMs.delete(id);
     return order;

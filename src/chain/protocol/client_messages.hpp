@@ -178,6 +178,18 @@ struct PromiseDeclined {
   TUVALO_FIELDS(reason)
 };
 
+// The first round whose leader may still take orders. A promise of a later round gives its orders no priority yet, so a
+// client reports it only once the validator that sent it has named that round or a later one.
+struct OpenRound {
+  Epoch epoch;
+  Round round;
+  TUVALO_FIELDS(epoch, round)
+
+  bool has_reached(const Promise& promise) const {
+    return std::pair(epoch, round) >= std::pair(promise.epoch, promise.round);
+  }
+};
+
 // Why a validator did not admit an order. A faulty one can still submit it, so a refusal is provisional until expiry.
 TUVALO_NAMED_ENUM(AdmissionRefusal, overloaded, stalled, connection_quota, account_quota, not_logged_in,
                   malformed_action, expired, expiry_too_far)
@@ -262,6 +274,6 @@ struct MarketsReply {
 
 using ValidatorMessage =
     std::variant<Disconnect, GenesisReply, EpochProofs, Status, LoginReply, Preconfirmation, Refusals, ProvenUpdates,
-                 UpdatesReply, DropReply, AccountReply, MarketsReply, LeaderSchedule, PromiseDeclined>;
+                 UpdatesReply, DropReply, AccountReply, MarketsReply, LeaderSchedule, PromiseDeclined, OpenRound>;
 
 }  // namespace tuvalo::protocol

@@ -43,6 +43,8 @@ Order* OrderQueue::find(OrderNumber number) {
   return order.is_resolved ? nullptr : &order;
 }
 
+OrderNumber OrderQueue::get_number(const Order& order) const { return numbers_.at(get_prefix(order.id)); }
+
 void OrderQueue::resolve(Order& order) {
   order.is_resolved = true;
   numbers_.erase(get_prefix(order.id));

@@ -35,6 +35,7 @@ struct Order {
   // It has gone to a leader, or left twice. So a refusal does not rule out a promise.
   bool has_several_copies = false;
   bool is_preconfirmed = false;
+  bool is_promise_reported = false;  // Otherwise HeldPromises has the promise of a pre-confirmed order.
   bool is_refused = false;
   bool is_resolved = false;
   protocol::Epoch key_epoch;
@@ -58,6 +59,8 @@ class OrderQueue {
   // Null unless the order is unresolved.
   Order* find(const protocol::OrderId& id);
   Order* find(OrderNumber number);
+  // Requires an unresolved order.
+  OrderNumber get_number(const Order& order) const;
   void resolve(Order& order);
 
   OrderNumber get_begin() const { return begin_; }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "client/connection_monitor.hpp"
+#include "client/held_promises.hpp"
 #include "client/reader.hpp"
 #include "client/recovery.hpp"
 #include "client/refusal_search.hpp"
@@ -95,6 +96,8 @@ class Session final : public Client,
   void report_login(Account& account, bool is_authorized);
   void schedule_login_retry(AccountIndex account);
   Result<> handle(Link& link, protocol::Preconfirmation& message);
+  Result<> handle(Link& link, const protocol::OpenRound& round);
+  void report_promise(Order& order, const PreconfirmedPtr& promise);
   Result<> handle(Link& link, const protocol::Refusals& refusals);
   Result<> handle(Link& link, const protocol::ProvenUpdates& updates);
   Result<> handle(Link& link, const protocol::UpdatesReply& reply);
@@ -119,6 +122,7 @@ class Session final : public Client,
   Reader reader_;
   Synchronizer synchronizer_{context_};
   OrderQueue orders_;
+  HeldPromises held_promises_;
   protocol::PromiseRouter router_{
       [this](protocol::ValidatorIndex leader) { return find_leader_link(leader) != nullptr; }};
   std::pair<std::optional<protocol::ValidatorIndex>, Instant> last_credit_decline_;

@@ -137,13 +137,16 @@ Result<> Session::handle(Link& link, protocol::Preconfirmation& message) {
   // A promise of another witness is worthless, because that copy may be invalid.
   const auto find_awaited_order = [this](const crypto::OrderFingerprint& promised) {
     Order* order = orders_.find(promised.commitment);
-    const bool is_awaited = order != nullptr && !order->is_preconfirmed && !order->is_refused;
+    const bool is_awaited = order != nullptr && !order->is_promise_reported && !order->is_refused;
     return is_awaited && order->witness_digest == promised.witness_digest ? order : nullptr;
   };
-  const auto first_awaited = std::ranges::find_if(message.orders, find_awaited_order);
-  if (first_awaited == message.orders.end()) return {};
-  if (uses_direct_path()) {
-    const Duration latency = context_.get_now() - find_awaited_order(*first_awaited)->send_time;
+  if (std::ranges::none_of(message.orders, find_awaited_order)) return {};
+  const auto first_unanswered = std::ranges::find_if(message.orders, [&](const crypto::OrderFingerprint& promised) {
+    const Order* order = find_awaited_order(promised);
+    return order != nullptr && !order->is_preconfirmed;
+  });
+  if (first_unanswered != message.orders.end() && uses_direct_path()) {
+    const Duration latency = context_.get_now() - find_awaited_order(*first_unanswered)->send_time;
     router_.add_latency_sample(latency);
     monitor_.add_latency_sample(latency, context_.get_now());
   }
@@ -152,14 +155,32 @@ Result<> Session::handle(Link& link, protocol::Preconfirmation& message) {
   }
   const protocol::ValidatorIndex leader = TUVALO_TRY(context_.get_verifier().verify_preconfirmation(message));
   const auto preconfirmed = std::make_shared<const Preconfirmed>(Preconfirmed{leader, std::move(message)});
+  const bool must_hold = held_promises_.must_hold(*link.get_validator(), *preconfirmed);
   for (const crypto::OrderFingerprint& promised : preconfirmed->message.orders) {
     Order* order = find_awaited_order(promised);
     if (order == nullptr) continue;
     monitor_.on_preconfirmation(context_.get_now());
-    order->is_preconfirmed = true;
-    context_.get_listener().on_preconfirmed(make_ref(*order), preconfirmed);
+    const bool has_held_promise = std::exchange(order->is_preconfirmed, true);
+    if (must_hold) {
+      held_promises_.add_promise(orders_.get_number(*order), *link.get_validator(), preconfirmed);
+      continue;
+    }
+    if (has_held_promise) held_promises_.take_promise(orders_.get_number(*order));
+    report_promise(*order, preconfirmed);
   }
   return {};
+}
+
+Result<> Session::handle(Link& link, const protocol::OpenRound& round) {
+  if (!link.get_validator()) return {};
+  for (const auto& [number, promise] : held_promises_.release_promises(*link.get_validator(), round))
+    report_promise(*orders_.find(number), promise);
+  return {};
+}
+
+void Session::report_promise(Order& order, const PreconfirmedPtr& promise) {
+  order.is_promise_reported = true;
+  context_.get_listener().on_preconfirmed(make_ref(order), promise);
 }
 
 Result<> Session::handle(Link& link, const protocol::Refusals& refusals) {
@@ -212,6 +233,11 @@ Result<> Session::handle(Link& link, const protocol::UpdatesReply& reply) {
 void Session::deliver(AccountIndex account, const protocol::ResultHeader& header,
                       const protocol::AccountUpdate& update) {
   context_.accounts[account].update_height = std::max(context_.accounts[account].update_height, update.height);
+  for (const protocol::OrderOutcome& outcome : update.outcomes) {
+    Order* order = held_promises_.is_empty() ? nullptr : orders_.find(outcome.order_id);
+    if (order == nullptr) continue;
+    if (const auto promise = held_promises_.take_promise(orders_.get_number(*order))) report_promise(*order, promise);
+  }
   context_.get_listener().on_update(header, update);
   report_outcomes(account, header, update);
 }
@@ -237,7 +263,11 @@ void Session::deliver_kept_updates(AccountIndex account) {
 
 OrderRef Session::resolve(Order& order) {
   const OrderRef reference = make_ref(order);
+  const PreconfirmedPtr promise =
+      order.is_promise_reported ? nullptr : held_promises_.take_promise(orders_.get_number(order));
   orders_.resolve(order);
+  // No later order can pass it any more, and the promise is evidence.
+  if (promise) context_.get_listener().on_preconfirmed(reference, promise);
   return reference;
 }
 

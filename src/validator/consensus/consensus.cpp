@@ -90,6 +90,8 @@ Height Consensus::compute_max_height(Round round) const { return replica_->compu
 
 uint64_t Consensus::count_skipped_rounds(Round round) const { return replica_->count_skipped_rounds(round); }
 
+Round Consensus::get_open_round(Round min_round) const { return replica_->get_open_round(min_round); }
+
 std::optional<Round> Consensus::get_promise_round() const { return replica_->get_promise_round(); }
 
 std::optional<Instant> Consensus::get_next_proposal_time() const {

@@ -33,8 +33,6 @@ struct LeaderSlot {
   Round round;
   ValidatorIndex leader = 0;
   Instant proposal_time;  // expected, on this validator's monotonic clock; in the past if the leader is late
-  // Of the last earlier round that may still get a proposal, even if this validator suspects its leader.
-  std::optional<Instant> previous_proposal_time;
 };
 
 struct Counters {
@@ -81,6 +79,8 @@ class Consensus {
   // The next `count` distinct leaders that have not yet proposed and are not suspected, this validator included.
   // A leader that will be skipped takes no time: the next one proposes in its slot.
   std::vector<LeaderSlot> get_upcoming_leaders(size_t count) const;
+  // The first round from `min_round` on that may still get a proposal, even if this validator suspects its leader.
+  Round get_open_round(Round min_round = {}) const;
   // The round for which this validator may sign promises now: its next one, if it is among the next few live leaders.
   std::optional<Round> get_promise_round() const;
   // No block of `round`, which must not have ended, can become final above this height.

@@ -136,6 +136,9 @@ class Replica {
   bool should_skip_leader() const;
   Instant get_round_deadline() const;
   std::vector<LeaderSlot> get_upcoming_leaders(size_t count) const;
+  // Whether `round` has no proposal, and its leader is down or abstains.
+  bool is_leaderless(Round round) const;
+  Round get_open_round(Round min_round) const;
   std::optional<Round> get_promise_round() const;
   Height compute_max_height(Round round) const;
   uint64_t count_skipped_rounds(Round end_round) const;

@@ -280,16 +280,11 @@ std::vector<LeaderSlot> Replica::get_upcoming_leaders(size_t count) const {
   count = std::min(count, get_committee().get_validators().size());
   std::vector<LeaderSlot> slots;
   slots.reserve(count);
-  std::optional<Instant> previous_proposal_time;
   for (Round round = first_round; round < first_round + max_leader_search_rounds && slots.size() < count; ++round) {
     const ValidatorIndex leader = get_committee().get_leader(round);
-    if (is_skipped(round)) continue;
-    const std::optional<Instant> earlier_time = std::exchange(
-        previous_proposal_time,
-        previous_proposal_time ? std::max(*previous_proposal_time, now_) + block_interval_ : proposal_time);
-    if (reputation_.is_suspected(leader)) continue;
+    if (is_skipped(round) || reputation_.is_suspected(leader)) continue;
     if (std::ranges::find(slots, leader, &LeaderSlot::leader) == slots.end())
-      slots.push_back({round, leader, proposal_time, earlier_time});
+      slots.push_back({round, leader, proposal_time});
     proposal_time = std::max(proposal_time, now_) + block_interval_;
   }
   return slots;
@@ -308,13 +303,21 @@ Height Replica::compute_max_height(Round round) const {
   return block->height + unknown_count + 1 + (round.value - tc->round.value);
 }
 
+bool Replica::is_leaderless(Round round) const {
+  // A suspect that is only slow often gets its block certified.
+  const bool is_down = is_abstaining(round) || peers_.is_down(now_, get_committee().get_leader(round));
+  return is_down && is_skipped(round) && !epoch_->proposals.contains(round);
+}
+
+Round Replica::get_open_round(Round min_round) const {
+  Round round = std::max(min_round, epoch_->proposals.contains(get_round()) ? get_round() + 1 : get_round());
+  while (round < get_round() + max_leader_search_rounds && is_leaderless(round)) ++round;
+  return round;
+}
+
 uint64_t Replica::count_skipped_rounds(Round end_round) const {
   uint64_t count = 0;
-  for (Round round = get_round(); round < end_round; ++round) {
-    // A suspect that is only slow often gets its block certified.
-    const bool is_down = is_abstaining(round) || peers_.is_down(now_, get_committee().get_leader(round));
-    count += is_down && is_skipped(round) && !epoch_->proposals.contains(round) ? 1 : 0;
-  }
+  for (Round round = get_round(); round < end_round; ++round) count += is_leaderless(round) ? 1 : 0;
   return count;
 }
 

@@ -15,8 +15,6 @@ struct LeaderView {
   protocol::ValidatorIndex own_index = 0;
   crypto::SigningKey key;  // this validator's, in `committee`
   std::vector<Slot> slots;
-  // Until then an earlier leader takes orders, which would execute before those that this validator has promised.
-  Instant previous_cutoff_time = Instant::min();
 };
 
 }  // namespace tuvalo::ingress

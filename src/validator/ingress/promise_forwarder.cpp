@@ -48,8 +48,16 @@ void PromiseForwarder::add_order(const crypto::PlainOrder& order, SessionId sess
   if (!is_new) pending.previous_copy_number = std::exchange(newest->second, number);
 }
 
+bool PromiseForwarder::is_preconfirmed(const PendingOrder& order) const {
+  return order.promised_slot && (!open_slot_ || order.promised_slot <= open_slot_);
+}
+
+bool PromiseForwarder::awaits_promise(const PendingOrder* order, const promises::Slot& slot) const {
+  return order != nullptr && !is_preconfirmed(*order) && (!order->promised_slot || slot < order->promised_slot);
+}
+
 void PromiseForwarder::forget_orders(BatchToken token) {
-  for (; !orders_.empty() && (orders_.front().is_answered || orders_.front().token <= token); ++begin_) {
+  for (; !orders_.empty() && (is_preconfirmed(orders_.front()) || orders_.front().token <= token); ++begin_) {
     const auto newest = newest_numbers_.find(orders_.front().order.fingerprint.commitment);
     if (newest != newest_numbers_.end() && newest->second == begin_) newest_numbers_.erase(newest);
     orders_.pop_front();
@@ -67,11 +75,13 @@ PromiseForwarder::PendingOrder* PromiseForwarder::find_newest_copy(const protoco
 
 std::optional<Instant> PromiseForwarder::send_requests() {
   forget_orders({});
-  if (orders_.empty()) return std::nullopt;
+  answered_end_ = std::max(answered_end_, begin_);
+  while (answered_end_ < get_end() && find_order(answered_end_)->promised_slot) ++answered_end_;
+  if (answered_end_ == get_end()) return std::nullopt;
   const Instant now = clock_.get_now();
   const bool is_packet_full = get_end() - sent_end_ >= protocol::max_submit_envelope_count;
   if (now < router_.get_next_packet_time() && !is_packet_full) return router_.get_next_packet_time();
-  const PromiseRouter::UnansweredOrder oldest{begin_, orders_.front().arrival_time};
+  const PromiseRouter::UnansweredOrder oldest{answered_end_, find_order(answered_end_)->arrival_time};
   sent_end_ = get_end();
   const bool may_repeat = has_decline_ || is_hedging_;
   const auto hedged_order = may_repeat ? std::optional(oldest) : std::nullopt;
@@ -87,8 +97,8 @@ void PromiseForwarder::send_request(const PromiseRouter::Request& request) {
   auto& forwarded = std::get<protocol::PromiseRequest>(message).orders;
   for (uint64_t number = std::max(request.begin, begin_); number < request.end; ++number) {
     const PendingOrder& pending = orders_[number - begin_];
-    if (!pending.is_answered && !is_local) forwarded.emplace_back(pending.order.signed_action, pending.order.proof);
-    if (!pending.is_answered && is_local && !handlers_.promise_locally(pending.order)) {
+    if (!pending.promised_slot && !is_local) forwarded.emplace_back(pending.order.signed_action, pending.order.proof);
+    if (!pending.promised_slot && is_local && !handlers_.promise_locally(pending.order)) {
       return router_.on_declined(clock_.get_now(), request.leader);
     }
     if (forwarded.size() < (number + 1 == request.end ? 1 : protocol::max_submit_envelope_count)) continue;
@@ -110,8 +120,9 @@ void PromiseForwarder::on_message(ValidatorIndex leader, const protocol::Validat
 void PromiseForwarder::on_preconfirmation(ValidatorIndex leader, const Preconfirmation& preconfirmation) {
   router_.on_promised(leader);
   const auto& [promise, group_path, indexes, orders, proof] = preconfirmation;
-  const auto is_awaited = [this](const crypto::OrderFingerprint& order) {
-    return newest_numbers_.contains(order.commitment);
+  const promises::Slot slot = promises::get_slot(preconfirmation);
+  const auto is_awaited = [&](const crypto::OrderFingerprint& order) {
+    return awaits_promise(find_newest_copy(order.commitment), slot);
   };
   if (std::ranges::none_of(orders, is_awaited) || promise.promise.epoch != view_->committee->get_epoch()) return;
   // Unchecked, a faulty leader's promise would displace the other leader's and get this validator blamed by traders.
@@ -122,13 +133,14 @@ void PromiseForwarder::on_preconfirmation(ValidatorIndex leader, const Preconfir
   }
 
   std::map<SessionId, Preconfirmation> replies;
+  bool has_latency_sample = false;
   for (uint32_t index = 0; index < orders.size(); ++index) {
     PendingOrder* copy = find_newest_copy(orders[index].commitment);
-    if (copy == nullptr || copy->order.fingerprint != orders[index]) continue;
-    if (replies.empty()) router_.add_latency_sample(clock_.get_now() - copy->arrival_time);
-    newest_numbers_.erase(orders[index].commitment);
-    for (; copy != nullptr; copy = find_order(copy->previous_copy_number)) {
-      copy->is_answered = true;
+    if (!awaits_promise(copy, slot) || copy->order.fingerprint != orders[index]) continue;
+    if (!copy->promised_slot && !std::exchange(has_latency_sample, true))
+      router_.add_latency_sample(clock_.get_now() - copy->arrival_time);
+    for (; awaits_promise(copy, slot); copy = find_order(copy->previous_copy_number)) {
+      copy->promised_slot = slot;
       if (copy->order.fingerprint != orders[index]) continue;
       Preconfirmation& reply = replies[copy->session];
       if (!reply.indexes.empty() && reply.indexes.back() == index) continue;

@@ -1,5 +1,5 @@
 // Asks the leaders for promises on behalf of light clients, as a direct client does for itself, and gives each client
-// its own part of the first reply.
+// its own part of the first reply. While that reply's slot is not open, it also passes on one for an earlier slot.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -7,6 +7,7 @@
 
 #include "ingress/batcher.hpp"
 #include "ingress/leader_connections.hpp"
+#include "promises/promised_orders.hpp"
 #include "protocol/promise_router.hpp"
 
 namespace tuvalo::ingress {
@@ -25,6 +26,7 @@ class PromiseForwarder {
   // Without hedging, each order goes only to the last leader that is promising. That one gets the order's batch before
   // its cutoff even through a queue, so it carries no order past an earlier one of the same trader.
   void set_hedging(bool is_hedging) { is_hedging_ = is_hedging; }
+  void set_open_slot(const promises::Slot& slot) { open_slot_ = slot; }
   // From now on, connections to upcoming leaders are opened ahead of the orders.
   void activate();
   // `token` is that of a batch that would end with this order.
@@ -42,10 +44,13 @@ class PromiseForwarder {
     BatchToken token;
     Instant arrival_time;
     std::optional<uint64_t> previous_copy_number;  // of an earlier pending order with the same commitment
-    bool is_answered = false;
+    std::optional<promises::Slot> promised_slot;   // the earliest
   };
 
   uint64_t get_end() const { return begin_ + orders_.size(); }
+  // Whether it has a promise that its client can report.
+  bool is_preconfirmed(const PendingOrder& order) const;
+  bool awaits_promise(const PendingOrder* order, const promises::Slot& slot) const;
   bool is_reachable(protocol::ValidatorIndex leader) const;
   std::optional<protocol::ValidatorIndex> find_unhedged_leader() const;
   PendingOrder* find_order(std::optional<uint64_t> number);
@@ -56,6 +61,7 @@ class PromiseForwarder {
   const Clock& clock_;
   Handlers handlers_;
   std::optional<LeaderView> view_;
+  std::optional<promises::Slot> open_slot_;
   bool is_active_ = false;
   bool is_hedging_ = true;
   bool has_decline_ = false;                       // since the last request
@@ -63,7 +69,8 @@ class PromiseForwarder {
   LeaderConnections connections_;
   protocol::PromiseRouter router_;
   std::deque<PendingOrder> orders_;
-  uint64_t begin_ = 0;  // the number of orders_.front()
+  uint64_t begin_ = 0;         // the number of orders_.front()
+  uint64_t answered_end_ = 0;  // every order below it has a promise
   uint64_t sent_end_ = 0;
   boost::unordered_flat_map<protocol::OrderId, uint64_t, FixedBytesHash> newest_numbers_;
 };

@@ -47,6 +47,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void set_possible_gaps(protocol::Height height, promises::GapTablePtr gaps) override;
   void set_cutoff_time(Instant time) override;
   void set_leader_view(const LeaderView& view) override;
+  void set_open_slot(const promises::Slot& slot) override;
   void set_reservation(std::optional<promises::Reservation> reservation) override;
   void limit_slot_height(const promises::Slot& slot, protocol::Height max_height) override;
   void return_credits(std::span<const promises::CreditReturn> credits) override;
@@ -132,10 +133,11 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   bool promise_admitted_orders(promises::RequesterId requester, const promises::PayerId& payer,
                                std::vector<promises::PromisedOrder> orders, Instant now);
   void sign_promise(promises::PromiseDraft draft);
-  // No pre-confirmation leaves before it.
-  Instant get_release_time() const;
   void send_due_promises();
   void send_promise(promises::PromiseReply reply);
+  void send_preconfirmation(SessionId id, protocol::Preconfirmation preconfirmation);
+  void push_next_open_slots();
+  void push_open_slot(Session& session);
   void hand_over_promised_orders();
   protocol::LeaderSchedule make_schedule() const;
   void push_next_schedules();
@@ -190,8 +192,9 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   promises::StreamGaps stream_gaps_;
   promises::ReplyQueue replies_{stream_gaps_};
   Instant promise_deadline_ = Instant::max();
-  size_t reply_count_ = 0;  // Under the current reservation.
-  size_t previous_reply_count_ = 0;
+  std::optional<promises::Slot> open_slot_;
+  std::set<SessionId> open_slot_subscribers_;  // Each has a promise above its `announced_open_slot`.
+  std::set<SessionId> open_slot_recipients_;   // Those that are still to be told of `open_slot_`.
   bool is_handover_timer_set_ = false;
   boost::unordered_flat_set<SessionId> requesters_;  // Under the current reservation.
   size_t requester_count_ = 0;                       // Under the previous one.

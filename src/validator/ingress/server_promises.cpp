@@ -15,9 +15,8 @@ constexpr Duration packet_interval_per_requester = 24us;
 constexpr Duration min_packet_interval = 250us;
 // After a connection's last order that a leader would have denied a promise.
 constexpr Duration rationed_duration = 200ms;
-// With more pre-confirmations per reservation, none waits for an earlier leader's cutoff. Their release would compete
-// with the new leader's own replies and batches (journal/o1-cancel-loses-to-earlier-leader.md).
-constexpr size_t max_waiting_reply_count = 64;
+// The SDKs of release 0.4.0 cannot decode that message.
+constexpr protocol::ProtocolVersion first_open_round_version = 3;
 // Waiting pre-confirmations leave in groups of this count, or of this fraction of a longer queue.
 constexpr size_t released_reply_count = 6;
 constexpr size_t release_divisor = 10;
@@ -27,10 +26,7 @@ constexpr Duration release_interval = 2ms;
 
 void Server::set_reservation(std::optional<promises::Reservation> reservation) {
   hand_over_promised_orders();
-  if (signer_) {
-    requester_count_ = std::exchange(requesters_, {}).size();
-    previous_reply_count_ = std::exchange(reply_count_, 0);
-  }
+  if (signer_) requester_count_ = std::exchange(requesters_, {}).size();
   signer_.reset();
   if (!reservation) return;
   replies_.limit_height(reservation->slot, reservation->max_height);
@@ -79,7 +75,6 @@ void Server::set_leader_view(const LeaderView& view) {
   leader_view_ = view;
   forwarder_.set_view(view, make_schedule());
   forward_orders();
-  send_due_promises();
   std::erase_if(schedule_subscribers_, [this](SessionId id) { return sessions_.find(id) == nullptr; });
   if (std::exchange(next_schedule_recipient_, SessionId{0}) == std::nullopt) push_next_schedules();
 }
@@ -210,39 +205,67 @@ Server::Handled Server::promise_forwarded_orders(Session& session, std::vector<p
 void Server::sign_promise(promises::PromiseDraft draft) {
   std::vector<promises::PromiseReply> replies;
   environment_.loop.run_unlocked([&] { replies = std::move(draft).sign_promise(chain_id_); });
-  reply_count_ += replies.size();
-  const bool is_due = get_now() >= get_release_time();
   for (promises::PromiseReply& reply : replies) {
-    if (is_due && replies_.is_sendable(reply)) {
+    if (replies_.is_sendable(reply)) {
       send_promise(std::move(reply));
     } else {
       replies_.add_reply(std::move(reply));
     }
   }
-  if (!is_due) send_due_promises();
-}
-
-Instant Server::get_release_time() const {
-  const bool is_busy = std::max(reply_count_, previous_reply_count_) > max_waiting_reply_count;
-  return leader_view_ && !is_busy ? leader_view_->previous_cutoff_time : Instant::min();
 }
 
 void Server::send_due_promises() {
   if (replies_.get_reply_count() == 0) return;
-  const Instant now = get_now();
-  if (now < get_release_time()) return set_timer(promise_deadline_, get_release_time(), &Server::send_due_promises);
   const size_t max_count = std::max(released_reply_count, replies_.get_reply_count() / release_divisor);
   std::vector<promises::PromiseReply> replies = replies_.take_replies(max_count);
-  if (replies.size() == max_count) set_timer(promise_deadline_, now + release_interval, &Server::send_due_promises);
+  if (replies.size() == max_count)
+    set_timer(promise_deadline_, get_now() + release_interval, &Server::send_due_promises);
   for (promises::PromiseReply& reply : replies) send_promise(std::move(reply));
 }
 
 void Server::send_promise(promises::PromiseReply reply) {
   if (reply.requester == own_forwarder_id) {
     forwarder_.on_preconfirmation(leader_view_->own_index, reply.preconfirmation);
-  } else if (Session* session = sessions_.find(reply.requester)) {
-    send(*session, std::move(reply.preconfirmation));
+  } else {
+    send_preconfirmation(reply.requester, std::move(reply.preconfirmation));
   }
+}
+
+// A promise of a later slot leaves at once too, because a client takes a late reply for a failure.
+void Server::send_preconfirmation(SessionId id, protocol::Preconfirmation preconfirmation) {
+  Session* session = sessions_.find(id);
+  if (session == nullptr) return;
+  if (open_slot_ && session->max_version >= first_open_round_version && !session->validator_key) {
+    const promises::Slot slot = promises::get_slot(preconfirmation);
+    if (!session->announced_open_slot || (slot > session->announced_open_slot && slot <= open_slot_))
+      push_open_slot(*session);
+    session->last_promised_slot = std::max(session->last_promised_slot, slot);
+    if (slot > session->announced_open_slot) open_slot_subscribers_.insert(id);
+  }
+  send(*session, std::move(preconfirmation));
+}
+
+void Server::set_open_slot(const promises::Slot& slot) {
+  open_slot_ = slot;
+  forwarder_.set_open_slot(slot);
+  const bool is_pushing = !open_slot_recipients_.empty();
+  open_slot_recipients_.merge(std::exchange(open_slot_subscribers_, {}));
+  if (!is_pushing) push_next_open_slots();
+}
+
+void Server::push_next_open_slots() {
+  for (size_t count = 0; count < max_task_recipient_count && !open_slot_recipients_.empty(); ++count) {
+    Session* session = sessions_.find(open_slot_recipients_.extract(open_slot_recipients_.begin()).value());
+    if (session == nullptr) continue;
+    push_open_slot(*session);
+    if (session->last_promised_slot > open_slot_) open_slot_subscribers_.insert(session->id);
+  }
+  if (!open_slot_recipients_.empty()) schedule(Duration::zero(), &Server::push_next_open_slots);
+}
+
+void Server::push_open_slot(Session& session) {
+  if (std::exchange(session.announced_open_slot, open_slot_) != open_slot_)
+    send(session, protocol::OpenRound{open_slot_->epoch, open_slot_->round});
 }
 
 void Server::hand_over_promised_orders() {
@@ -258,7 +281,7 @@ PromiseForwarder::Handlers Server::make_forwarder_handlers() {
   };
   const auto on_preconfirmed = [this](SessionId id, protocol::Preconfirmation preconfirmation) {
     statistics_.preconfirmed_count += preconfirmation.orders.size();
-    if (Session* session = sessions_.find(id)) send(*session, std::move(preconfirmation));
+    send_preconfirmation(id, std::move(preconfirmation));
   };
   return {promise_locally, on_preconfirmed};
 }

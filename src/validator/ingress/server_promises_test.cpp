@@ -1,41 +1,50 @@
 // When a leader sends the pre-confirmations that it signs.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "ingress/raw_trader_testing.hpp"
 
 namespace tuvalo::ingress {
 namespace {
 
-class EarlyPromiseTest : public testing::Test {
+class OpenRoundTest : public testing::Test {
  protected:
-  // Returns the count of pre-confirmations that arrive before the earlier leader's cutoff.
-  size_t request_promises(size_t request_count) {
-    trader.log_in();
-    chain.loop.run_for(10ms);
+  OpenRoundTest() {
     chain.is_halted = true;
-    const Instant cutoff_time = chain.loop.get_now() + 200ms;
-    chain.validators[0].ingress->set_leader_view(
-        {chain.committee, 0, chain.validator_keys[0], {{0, cutoff_time + 50ms}}, cutoff_time});
-    for (size_t index = 0; index < request_count; ++index) {
-      trader.send(trader.make_promise_request(1));
-      chain.loop.run_for(1ms);
-    }
-    const size_t early_count =
-        trader.collect<protocol::Preconfirmation>(cutoff_time - chain.loop.get_now() - 1ms).size();
-    EXPECT_EQ(trader.collect<protocol::Preconfirmation>(50ms).size(), request_count);
-    return early_count;
+    leader.set_reservation({{{chain.get_epoch(), Round(100)}, chain.validator_keys[0]}});
+  }
+
+  // Returns every round that the trader has been told of.
+  std::vector<uint64_t> open_round(uint64_t round) {
+    leader.set_open_slot({chain.get_epoch(), Round(round)});
+    std::vector<uint64_t> rounds;
+    std::ranges::transform(trader.collect<OpenRound>(), std::back_inserter(rounds),
+                           [](const OpenRound& message) { return message.round.value; });
+    return rounds;
   }
 
   ScriptedChain chain{1};
   RawTrader trader{chain, 0};
+  Ingress& leader = *chain.validators[0].ingress;
 };
 
-TEST_F(EarlyPromiseTest, WaitsForTheEarlierCutoff) { EXPECT_EQ(request_promises(20), 0); }
+TEST_F(OpenRoundTest, IsSentUntilItReachesThePromisedRound) {
+  trader.log_in();
+  EXPECT_THAT(open_round(98), testing::IsEmpty());
+  trader.send(trader.make_promise_request(1));
+  ASSERT_EQ(trader.collect<Preconfirmation>().size(), 1);
+  EXPECT_TRUE(std::holds_alternative<Preconfirmation>(trader.received.back()));
+  open_round(99);
+  open_round(100);
+  EXPECT_THAT(open_round(101), testing::ElementsAre(98, 99, 100));
+}
 
-TEST_F(EarlyPromiseTest, KnownIssueO1ABusyLeaderAnswersBeforeTheEarlierCutoff) {
-  const size_t early_count = request_promises(150);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(early_count, 0) << "O1: an earlier leader still takes orders", "O1: ");
+TEST_F(OpenRoundTest, IsNotSentToAClientOfVersion2) {
+  trader.send(Hello{.versions = {2, 2}, .chain_id = chain.chain_id, .known_epoch = chain.get_epoch()});
+  trader.send(trader.make_login_request());
+  open_round(99);
+  trader.send(trader.make_promise_request(1));
+  ASSERT_EQ(trader.collect<Preconfirmation>().size(), 1);
+  EXPECT_THAT(open_round(100), testing::IsEmpty());
 }
 
 class OvertakenActionTest : public testing::Test {

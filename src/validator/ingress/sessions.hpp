@@ -10,6 +10,7 @@
 #include "flow/token_bucket.hpp"
 #include "ingress/batcher.hpp"
 #include "net/network.hpp"
+#include "promises/promised_orders.hpp"
 
 namespace tuvalo::ingress {
 
@@ -42,6 +43,8 @@ struct Session {
   // The first funded account that it has used, or its validator. Connections and reads are shared out by it.
   std::optional<protocol::AccountId> owner;
   Instant rationed_end_time = Instant::min();  // Until then it is told to pass admission before it asks a leader.
+  std::optional<promises::Slot> announced_open_slot;
+  promises::Slot last_promised_slot;  // The highest of the promises that it has been sent.
   flow::TokenBucket work;
   size_t pause_count = 0;
   size_t pending_read_count = 0;

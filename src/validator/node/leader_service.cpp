@@ -15,8 +15,10 @@ using promises::Slot;
 constexpr size_t schedule_slot_count = 5;
 // A schedule whose times have moved by less is not sent again.
 constexpr Duration schedule_tolerance = 8ms;
-// A leader whose parent is this late promises again, or its block would lack the orders of a whole slow round.
-constexpr Duration reopen_delay = 35ms;
+// A cutoff is final, and may precede the parent's certificate. Past either limit a leader waits for that certificate,
+// or its block would lack the orders of a whole slow round.
+constexpr Duration max_cutoff_lateness = 35ms;
+constexpr Duration max_early_cutoff_round_trip = 80ms;
 // The wait for promised orders after the cutoff (journal/finality.md).
 constexpr Duration max_cutoff_wait = 10ms;
 constexpr Duration batch_sealing_time = 700us;
@@ -68,6 +70,7 @@ void LeaderService::update_view(const consensus::Consensus& consensus) {
   // Without a quorum this validator's promises would be void, and its idea of the next leaders wrong.
   if (context_.peers.get_connectivity(context_.clock.get_now()) != health::Connectivity::cut_off)
     slots = consensus.get_upcoming_leaders(schedule_slot_count);
+  update_open_slot(consensus);
   update_reservation(consensus, slots.empty() ? nullptr : &slots.front());
   update_schedule(consensus.get_committee(), slots);
   if (recent_blocks_.empty()) add_chain_block(consensus.get_finalized_block());
@@ -76,6 +79,20 @@ void LeaderService::update_view(const consensus::Consensus& consensus) {
   }
   if (const protocol::BlockPtr proposal = find_current_proposal()) add_chain_block(proposal);
   gap_scanner_.scan_blocks(promises::get_required_height(reserved_max_height_), keys_);
+}
+
+void LeaderService::on_cutoff_notice(const consensus::Consensus& consensus, protocol::ValidatorIndex sender,
+                                     const transport::CutoffNotice& notice) {
+  cutoff_slots_[sender] = {notice.epoch, notice.round};
+  update_open_slot(consensus);
+}
+
+void LeaderService::update_open_slot(const consensus::Consensus& consensus) {
+  const protocol::Committee& committee = *consensus.get_committee();
+  Slot slot{committee.get_epoch(), consensus.get_open_round()};
+  if (cutoff_slots_[committee.get_leader(slot.round)] == slot) slot.round = consensus.get_open_round(slot.round + 1);
+  if (std::exchange(open_slot_, slot) != slot)
+    ingress_.post([slot](ingress::Ingress& ingress) { ingress.set_open_slot(slot); });
 }
 
 protocol::BlockPtr LeaderService::find_current_proposal() const {
@@ -103,17 +120,16 @@ void LeaderService::update_reservation(const consensus::Consensus& consensus, co
     slot = Slot{current_slot_.epoch, *round};
   if (slot <= closed_slot_) slot.reset();
   if (slot != reserved_slot_ && !can_carry_orders(lanes_.get_lanes().get_room())) slot.reset();
-  if (slot && slot->round == next_slot->round) {
+  if (slot && slot->round == next_slot->round && slot->round == consensus.get_open_round() &&
+      context_.peers.get_quorum_round_trip() < max_early_cutoff_round_trip) {
     const Instant now = context_.clock.get_now();
     const Instant cutoff_time = next_slot->proposal_time;
-    const bool is_cutoff_due = now >= cutoff_time || (cutoff_ && cutoff_->slot == slot);
-    if (is_cutoff_due && now < cutoff_time + reopen_delay) return start_cutoff(*slot);
+    if (now >= cutoff_time && now < cutoff_time + max_cutoff_lateness) return start_cutoff(*slot);
     if (now < cutoff_time && cutoff_time - now <= consensus::max_tick_interval &&
         std::exchange(cutoff_timer_time_, cutoff_time) != cutoff_time) {
       context_.core.post_after(cutoff_time - now, [this, &consensus] { update_view(consensus); });
     }
   }
-  if (cutoff_ && cutoff_->slot == slot) cutoff_.reset();
   if (slot) update_max_height(consensus, *slot);
   if (std::exchange(reserved_slot_, slot) == slot) return;
   std::optional<promises::Reservation> reservation;
@@ -146,29 +162,25 @@ void LeaderService::update_schedule(const protocol::CommitteePtr& committee,
   const auto is_unchanged = [](const consensus::LeaderSlot& slot, const ingress::LeaderView::Slot& sent) {
     return slot.leader == sent.leader && std::chrono::abs(slot.proposal_time - sent.cutoff_time) <= schedule_tolerance;
   };
-  const auto own_slot = std::ranges::find(slots, lanes_.get_own_lane(), &consensus::LeaderSlot::leader);
-  const Instant previous_cutoff_time =
-      own_slot != slots.end() ? own_slot->previous_proposal_time.value_or(Instant::min()) : Instant::min();
-  if (sent_view_ && sent_view_->committee == committee && std::ranges::equal(slots, sent_view_->slots, is_unchanged) &&
-      previous_cutoff_time + schedule_tolerance >= sent_view_->previous_cutoff_time &&
-      sent_view_->previous_cutoff_time + schedule_tolerance >= previous_cutoff_time)
+  if (sent_view_ && sent_view_->committee == committee && std::ranges::equal(slots, sent_view_->slots, is_unchanged))
     return;
   const Identity identity = find_identity(*committee, context_.config.consensus_keys);
-  sent_view_ = {committee, identity.index, identity.key, {}, previous_cutoff_time};
+  sent_view_ = {committee, identity.index, identity.key};
   for (const consensus::LeaderSlot& slot : slots) sent_view_->slots.push_back({slot.leader, slot.proposal_time});
   ingress_.post([view = *sent_view_](ingress::Ingress& ingress) { ingress.set_leader_view(view); });
 }
 
 void LeaderService::request_payload(const protocol::CommitteePtr& committee, const consensus::BuildPayload& request) {
-  closed_slot_ = current_slot_ = {committee->get_epoch(), request.round};
-  pending_ = {closed_slot_, request, committee->get_version()};
-  start_cutoff(closed_slot_);
+  current_slot_ = {committee->get_epoch(), request.round};
+  pending_ = {current_slot_, request, committee->get_version()};
+  start_cutoff(current_slot_);
   build_task_.request();
 }
 
 void LeaderService::start_cutoff(const Slot& slot) {
   if (cutoff_ && cutoff_->slot == slot) return;
   cutoff_ = {slot, ++cutoff_count_};
+  closed_slot_ = slot;
   reserved_slot_.reset();
   // The reply follows the last promised orders through the core loop's queue.
   ingress_.post([this, number = cutoff_count_](ingress::Ingress& ingress) {
@@ -180,6 +192,9 @@ void LeaderService::start_cutoff(const Slot& slot) {
 void LeaderService::on_cutoff(uint64_t number, Instant time) {
   if (!cutoff_ || cutoff_->number != number) return;
   cutoff_->time = time;
+  cutoff_slots_[lanes_.get_own_lane()] = cutoff_->slot;
+  if (sent_view_ && sent_view_->committee->get_version() >= transport::CutoffNotice::required_version)
+    context_.transport.broadcast(transport::CutoffNotice{cutoff_->slot.epoch, cutoff_->slot.round});
   fetch_lacking_witnesses(cutoff_->slot);
   build_task_.request();
 }

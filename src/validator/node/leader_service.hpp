@@ -23,6 +23,8 @@ class LeaderService {
   void set_keys(const execution::KeyRing& keys);
   // Call it whenever consensus has had an event.
   void update_view(const consensus::Consensus& consensus);
+  void on_cutoff_notice(const consensus::Consensus& consensus, protocol::ValidatorIndex sender,
+                        const transport::CutoffNotice& notice);
   void request_payload(const protocol::CommitteePtr& committee, const consensus::BuildPayload& request);
   void on_promised(promises::PromisedOrders promised) { tracker_.on_promised(std::move(promised)); }
   void on_batch(const protocol::BatchPtr& batch);
@@ -50,6 +52,7 @@ class LeaderService {
   // Null unless the current round's proposal is accepted, and extends the highest certified block.
   protocol::BlockPtr find_current_proposal() const;
   void add_chain_block(const protocol::BlockPtr& block);
+  void update_open_slot(const consensus::Consensus& consensus);
   void update_reservation(const consensus::Consensus& consensus, const consensus::LeaderSlot* next_slot);
   void update_max_height(const consensus::Consensus& consensus, const promises::Slot& slot);
   void update_schedule(const protocol::CommitteePtr& committee, std::span<const consensus::LeaderSlot> slots);
@@ -83,7 +86,9 @@ class LeaderService {
   net::CoalescedTask build_task_{context_.core, [this] { try_build_payload(); }};
 
   promises::Slot current_slot_;
-  promises::Slot closed_slot_;  // nothing more may be promised up to it
+  promises::Slot open_slot_;
+  std::map<protocol::ValidatorIndex, promises::Slot> cutoff_slots_;  // the last that each leader has announced
+  promises::Slot closed_slot_;                                       // nothing more may be promised up to it
   std::optional<promises::Slot> reserved_slot_;
   promises::Slot last_reserved_slot_;
   protocol::Height reserved_max_height_;  // of that slot's block

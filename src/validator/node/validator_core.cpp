@@ -53,6 +53,7 @@ void ValidatorCore::on_peer_message(protocol::ValidatorIndex sender, transport::
       },
       [&](epochs::Message& inner) { keys_->on_message(sender, inner); },
       [](transport::KeyProof& /*proof*/) {},  // the mesh has taken it
+      [&](transport::CutoffNotice& notice) { leader_->on_cutoff_notice(consensus_->get_consensus(), sender, notice); },
   };
   std::visit(route, message);
 }

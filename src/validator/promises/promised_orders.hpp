@@ -14,6 +14,10 @@ struct Slot {
   auto operator<=>(const Slot&) const = default;
 };
 
+inline Slot get_slot(const protocol::Preconfirmation& preconfirmation) {
+  return {preconfirmation.promise.promise.epoch, preconfirmation.promise.promise.round};
+}
+
 // Whose credit a promise takes: the trader's account, or that of the consensus key of an ingress that asks for it.
 using PayerId = protocol::AccountId;
 

@@ -14,10 +14,7 @@ protocol::Height get_required_height(protocol::Height promised_height) {
   return promised_height - std::min(promised_height.value, protocol::max_stream_wait_blocks + 1);
 }
 
-Slot ReplyQueue::get_slot(const PromiseReply& reply) {
-  const protocol::Promise& promise = reply.preconfirmation.promise.promise;
-  return {promise.epoch, promise.round};
-}
+Slot ReplyQueue::get_slot(const PromiseReply& reply) { return promises::get_slot(reply.preconfirmation); }
 
 void ReplyQueue::limit_height(const Slot& slot, protocol::Height height) {
   max_heights_[slot] = height;

@@ -17,8 +17,16 @@
 
 namespace tuvalo::transport {
 
+// The sender leads this round. No order that reaches it from now on executes in its block.
+struct CutoffNotice {
+  static constexpr protocol::ProtocolVersion required_version = 3;
+  protocol::Epoch epoch;
+  protocol::Round round;
+  TUVALO_FIELDS(epoch, round)
+};
+
 using PeerMessage = std::variant<consensus::Message, lanes::Message, verification::Message, catch_up::Message,
-                                 epochs::Message, verification::WitnessMessage, KeyProof>;
+                                 epochs::Message, verification::WitnessMessage, KeyProof, CutoffNotice>;
 static_assert(std::is_same_v<std::variant_alternative_t<KeyProof::message_index, PeerMessage>, KeyProof>);
 
 // Apart from start() and the counters, it must be used on the core loop.

@@ -47,6 +47,10 @@ export type TraderMessage = Infer<typeof TraderMessage>;
 
 export const LeaderPromise = struct({ epoch: u32, round: u64, number: u32, root: bytes32 });
 
+/** The first round whose leader may still take orders. */
+const OpenRound = struct({ epoch: u32, round: u64 });
+export type OpenRound = Infer<typeof OpenRound>;
+
 const OrderFingerprint = struct({ orderId: bytes32, witnessDigest: fixedBytes(witnessDigestSize) });
 export type OrderFingerprint = Infer<typeof OrderFingerprint>;
 
@@ -121,6 +125,7 @@ export const ValidatorMessage = union({
   marketsReply: defineReadReply(MarketsSnapshot),
   leaderSchedule: struct({ slots: list(struct({ leader: u16, remainingUs: u32 })), packetIntervalUs: u32 }),
   promiseDeclined: struct({ reason: enumeration("not_leading", "no_credit") }),
+  openRound: OpenRound,
 });
 export type ValidatorMessage = Infer<typeof ValidatorMessage>;
 export type MessageOf<Kind extends ValidatorMessage["kind"]> = Extract<ValidatorMessage, { kind: Kind }>;

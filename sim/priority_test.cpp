@@ -1,0 +1,43 @@
+// A pre-confirmed order executes in no later block than an order that is sent after the pre-confirmation.
+#include "sim/cluster_testing.hpp"
+#include "sim/load_generator.hpp"
+
+namespace tuvalo::sim {
+namespace {
+
+using PriorityTest = ClusterTest;
+
+TEST_F(PriorityTest, HoldsUnderLoadWhileOneLeaderLacksTheOrders) {
+  constexpr HostId unreachable_host = 2;
+  start({.stakes_usd = std::vector<uint64_t>(7, 10'000), .epoch_blocks = 10'000});
+  LoadGenerator direct_maker(*cluster, 40, 0);
+  LoadGenerator light_maker(*cluster, 41, 0);
+  LoadGenerator taker(*cluster, 42, unreachable_host);
+  const std::array generators{&direct_maker, &light_maker, &taker};
+  ASSERT_TRUE(wait_until([&] { return std::ranges::all_of(generators, &LoadGenerator::is_registered); }));
+  for (const HostId host : {0, 40}) cluster->fabric.cut_link(host, unreachable_host);
+  direct_maker.set_rate(200);
+  light_maker.set_rate(17);
+  taker.set_rate(2'000);
+  run_for(4s);
+  for (LoadGenerator* generator : generators) generator->set_rate(0);
+  ASSERT_TRUE(wait_until([&] { return std::ranges::none_of(generators, &LoadGenerator::get_unresolved_count); }));
+
+  for (const LoadGenerator* maker : {&direct_maker, &light_maker}) {
+    size_t promised_count = 0;
+    size_t overtaken_count = 0;
+    for (const LoadRecord& promised : maker->get_records()) {
+      if (!cluster->checker.find_block(protocol::Epoch(1), promised.promised_round)) continue;
+      ++promised_count;
+      overtaken_count += std::ranges::any_of(taker.get_records(), [&](const LoadRecord& later) {
+        return later.send_time - promised.send_time > promised.preconfirmation_delay && later.finality_delay &&
+               later.saved_height < promised.saved_height;
+      });
+    }
+    EXPECT_GT(promised_count, maker->get_records().size() * 3 / 4);
+    EXPECT_EQ(overtaken_count, 0) << "of " << promised_count;
+  }
+}
+
+}  // namespace
+}  // namespace tuvalo::sim

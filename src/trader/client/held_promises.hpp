@@ -1,0 +1,31 @@
+// Verified promises that are not reported yet, because an earlier leader still takes orders, which would execute first.
+// A pure state machine.
+#pragma once
+
+#include <map>
+
+#include "client/order_queue.hpp"
+
+namespace tuvalo::client {
+
+class HeldPromises {
+ public:
+  // A validator's word counts only for the promises that it has sent, so a faulty one releases no other.
+  bool must_hold(protocol::ValidatorIndex sender, const Preconfirmed& promise) const;
+  // Keeps the first promise of each sender for an order.
+  void add_promise(OrderNumber number, protocol::ValidatorIndex sender, const PreconfirmedPtr& promise) {
+    promises_.try_emplace({number, sender}, promise);
+  }
+  // Returns one promise for each order that it releases, and forgets those orders.
+  std::vector<std::pair<OrderNumber, PreconfirmedPtr>> release_promises(protocol::ValidatorIndex sender,
+                                                                        const protocol::OpenRound& round);
+  // Forgets the order. Returns one of its promises, or null.
+  PreconfirmedPtr take_promise(OrderNumber number);
+  bool is_empty() const { return promises_.empty(); }
+
+ private:
+  std::map<protocol::ValidatorIndex, protocol::OpenRound> open_rounds_;
+  std::map<std::pair<OrderNumber, protocol::ValidatorIndex>, PreconfirmedPtr> promises_;
+};
+
+}  // namespace tuvalo::client

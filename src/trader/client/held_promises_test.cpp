@@ -1,0 +1,65 @@
+#include "client/client_testing.hpp"
+
+namespace tuvalo::client {
+namespace {
+
+// Validator 1 leads the open round, and validator 2 the next.
+struct EarlyPromiseTest : testing::TestWithParam<PromisePath> {
+  ScriptedChain chain{7};
+  TestClient trader{chain, 1, nullptr, nullptr, GetParam()};
+  protocol::AccountId account = trader.add_account({make_test_key(0)});
+
+  void SetUp() override {
+    trader.submit(account);
+    chain.loop.run_for(1s);
+    ASSERT_TRUE(chain.loop.run_until([&] { return chain.get_upcoming_leader(0) == 0; }));
+    ASSERT_TRUE(chain.loop.run_until([&] { return chain.get_upcoming_leader(0) == 1; }));
+    chain.is_halted = true;
+    open_round(0);
+    trader.preconfirmed.clear();
+  }
+
+  void open_round(uint64_t offset) {
+    for (const auto& validator : chain.validators)
+      validator.ingress->set_open_slot({chain.get_epoch(), protocol::Round(chain.get_height().value + 1 + offset)});
+    chain.loop.run_for(5ms);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, EarlyPromiseTest, testing::Values(PromisePath::direct, PromisePath::light),
+                         [](const auto& parameter) { return std::string(get_name(parameter.param)); });
+
+TEST_P(EarlyPromiseTest, WaitsForTheEarlierCutoffAndCausesNoMove) {
+  constexpr size_t order_count = 300;
+  chain.validators[1].ingress->set_reservation(std::nullopt);
+  for (size_t index = 0; index < order_count; ++index) {
+    trader.submit(account);
+    chain.loop.run_for(1ms);
+  }
+  EXPECT_EQ(trader.preconfirmed.size(), 0);
+  open_round(6);
+  EXPECT_EQ(trader.preconfirmed.size(), order_count);
+  EXPECT_THAT(trader.errors, testing::IsEmpty());
+}
+
+TEST_P(EarlyPromiseTest, IsReplacedByASlowerPromiseOfTheOpenRound) {
+  chain.loop.server_delays[ScriptedChain::get_port(1)] = 10ms;
+  EXPECT_LT(trader.measure_preconfirmation(account), 25ms);
+  EXPECT_EQ(trader.last_preconfirmed->leader, 1);
+  open_round(1);
+  EXPECT_EQ(trader.preconfirmed.size(), 1);
+}
+
+TEST_P(EarlyPromiseTest, IsReportedAsEvidenceBeforeADrop) {
+  chain.validators[1].ingress->set_reservation(std::nullopt);
+  chain.is_losing_batches = true;
+  trader.submit(account);
+  chain.loop.run_for(20ms);
+  EXPECT_EQ(trader.preconfirmed.size(), 0);
+  chain.is_halted = false;
+  ASSERT_TRUE(trader.wait_until_resolved());
+  EXPECT_EQ(trader.dropped.size(), 1);
+  EXPECT_EQ(trader.preconfirmed, trader.dropped);
+}
+
+}  // namespace
+}  // namespace tuvalo::client
