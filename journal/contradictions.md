@@ -23,7 +23,7 @@ its own file here, and the README's known issues say which are open. A verdict c
 | 16 | A gateway on an unsupported version | The pages agree: the gateway exits, and the C++ SDK reports a connection error |
 | 17 | An id is refused "from then on" | Bugs X12, X28 and K4 |
 | 18 | Trigger orders outlive a cancel-all or the switch | Bug X37 for the switch. The gateway's two cancel-alls each end all orders of their own list |
-| 19 | No new risk on a stale mark | Every new order must close, so open interest cannot grow. An order that was resting already can still open its maker's position; otherwise positions could hardly close, which the same promise requires. promises.md says so |
+| 19 | No new risk on a stale mark | Bug L4, fixed from version 3 |
 | 20 | Limits of liquidation | Wording: the exchange's rules forbid it on a stale mark, and X5 was a liquidation on a paused one. promises.md names the limits of trading-rules.md |
 | 21 | Cancels "always work" | The terminal sends cancels and reduce-only orders in a halt, as the gateway does. The phrase in trading-rules.md is gone; refusals under overload were not examined |
 | 22 | Missed updates, forgery, resumption | Bugs K13 and K28. promises.md says what the TypeScript SDK resumes |

@@ -73,6 +73,11 @@ Result<Trade, Obstacle> plan_trade(const State& state, const Market& market, con
   if (order.account == taker.account) return end_maker(CancelReason::self_trade);
   if (order.reduce_only) size = std::min(size, maker_ledger.position.get_closable_lots(order.side));
   if (size == 0) return end_maker(CancelReason::reduce_only);
+  // A position that opened on a stale mark could be neither valued nor liquidated.
+  if (state.version >= 3 && market.is_mark_stale(state.time_ms)) {
+    size = std::min(size, maker_ledger.position.get_closable_lots(order.side));
+    if (size == 0) return end_maker(CancelReason::stale_oracle);
+  }
   // Before version 3 an overdrawn budget makes `size` negative. Such a fill is undefined for a flat maker.
   if (size < 0 && maker_ledger.position.size == 0) return end_taker(CancelReason::reduce_only);
 

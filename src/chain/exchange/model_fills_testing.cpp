@@ -363,6 +363,13 @@ std::optional<CancelReason> Model::match(AccountIndex account, PlaceOrder& order
     if (order.reduce_only) lots = std::min(lots, abs(get_holding(account, market).size));
     if (best->order.reduce_only && bug_ != Bug::no_reduce_only_cap)
       lots = std::min(lots, abs(get_holding(best->owner, market).size));
+    if (version_ >= 3 && !is_fresh(market)) {
+      lots = std::min<Integer>(lots, sign * get_holding(best->owner, market).size);
+      if (lots <= 0) {
+        cancel_best(CancelReason::stale_oracle);
+        continue;
+      }
+    }
     const Integer surplus = bankruptcy_price ? get_value(market, sign * (*bankruptcy_price - price), 1) : 0;
     if (surplus < 0) lots = std::min(lots, get_available_fund(market) / -surplus);
     if (lots == 0) return CancelReason::reduce_only;

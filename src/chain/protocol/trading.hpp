@@ -108,7 +108,7 @@ TUVALO_NAMED_ENUM(TradingRefusal, unknown_account, unknown_market, unknown_order
 // Why an accepted order ended before it was filled.
 TUVALO_NAMED_ENUM(CancelReason, requested, cancel_all, dead_man_switch, immediate_or_cancel, self_trade, reduce_only,
                   insufficient_margin, liquidation, match_limit, trigger_refused, total_size_filled, market_settled,
-                  insufficient_collateral)
+                  insufficient_collateral, stale_oracle)
 
 constexpr Side get_opposite(Side side) { return side == Side::buy ? Side::sell : Side::buy; }
 

@@ -97,6 +97,10 @@ Matcher::Step Matcher::plan_step(const RestingOrder& taker, const Exposure& take
   if (size == 0) return {.maker_end = CancelReason::reduce_only};
 
   const Market& market = model_.markets[taker.market];
+  if (model_.version >= 3 && !market.is_fresh(model_.time_ms)) {
+    size = std::min(size, maker_exposure.position.get_closable_size(maker.side));
+    if (size == 0) return {.maker_end = CancelReason::stale_oracle};
+  }
   FillEvent terms{taker.id, taker.market, taker.side, FillType::taker, maker.price, size, taker.size - size};
   terms.fee = market.compute_fee(maker.price, size, market.parameters.taker_fee_ppm);
   Step step{.maker = model_.plan_maker_fill(maker_exposure, maker, size),

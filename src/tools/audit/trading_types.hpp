@@ -42,7 +42,8 @@ enum class CancelReason : uint8_t {
   trigger_refused,
   total_size_filled,
   market_settled,
-  insufficient_collateral
+  insufficient_collateral,
+  stale_oracle
 };
 enum class TradingRefusal : uint8_t {
   unknown_market = 1,

@@ -163,6 +163,7 @@ const CancelReason = enumeration(
   "total_size_filled",
   "market_settled",
   "insufficient_collateral",
+  "stale_oracle",
 );
 
 export const TradingEvent = union({
