@@ -20,15 +20,14 @@ waits too. A feeder without any price posts an empty list, which ends the prices
 
 A tester (a model) then saw that `--once` took a sequence number above 10^9 for an old timestamp. It now waits for that number to change.
 
-**Still open:** a price without a timestamp that a feeder sees for the very first time is fed for `max_unchanged_ms`. Nothing dates it. Waiting
-for a change there too would close this, and was not built: a first start, or `--once`, with a constant source would then feed nothing, which
-the manual and `OutsideInputsTest.FeedersSetTheMarkToTheMedianOfTheirSources` promise.
+That still fed, for `max_unchanged_ms`, a price without a timestamp that was already frozen at the very first read. Such a price
+now waits for a change too, and the feeder says so, also under `--once`. `max_unchanged_ms = 0` declares a constant price.
 
 ## Test
 
-Three tests "C19" of `tests/command-files.test.js` fail with release 0.4.0, and the one of sequence numbers fails with the first fix alone. "known issue C19" is expected to fail. The tester's
+Three tests "C19" of `tests/command-files.test.js` fail with release 0.4.0, and the one of sequence numbers fails with the first fix alone. "a first price without a timestamp is not fed unless it is declared constant" fails without the last fix, and `PriceFreshnessTest` covers it too. The tester's
 case passes unchanged.
 
 ## Cost
 
-A small file, written at most every 5 s. After a downtime, a price without a timestamp is fed from its next change.
+A small file, written at most every 5 s. At a first start and after a downtime, a price without a timestamp is fed from its next change.

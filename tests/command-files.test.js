@@ -169,7 +169,10 @@ test("S7: the feeder's errors hold no part of a source's URL beyond its host", a
 
 test("C19: a new feeder leaves out a price that an earlier one saw, or that has an old timestamp", async (context) => {
   let time;
-  const url = await startServer(context, (_, response) => response.end(JSON.stringify({ price: 100_000, time })));
+  const firstPrices = [99_999];
+  const url = await startServer(context, (_, response) =>
+    response.end(JSON.stringify({ price: firstPrices.pop() ?? 100_000, time })),
+  );
   const repeated = await configureFeeder("repeated.toml", url, "max_unchanged_ms = 1");
   await runTuvalo(...repeated);
   await assertFailure(repeated, /frozen: no change/);
@@ -185,7 +188,7 @@ test("C19: a new feeder leaves out a price that an earlier one saw, or that has 
 });
 
 test("C19: a price that changed while no feeder ran counts only once it changes again", async (context) => {
-  let prices = [100_000];
+  let prices = [99_999, 100_000];
   const url = await startServer(context, (_, response) =>
     response.end(JSON.stringify({ price: prices.length > 1 ? prices.shift() : prices[0] })),
   );
@@ -205,10 +208,17 @@ test("C19: one round accepts a rising sequence number that could be an old times
   assert.match(await runTuvalo(...(await configureFeeder("sequence.toml", url, 'time_pointer = "/time"'))), /100000/);
 });
 
-test("known issue C19: a price without a timestamp counts as new when a feeder first sees it", async (context) => {
-  const url = await startServer(context, (_, response) => response.end(JSON.stringify({ price: 100_000 })));
-  const output = await runTuvalo(...(await configureFeeder("first.toml", url, "max_unchanged_ms = 1"))).catch(() => "");
-  assert.throws(() => assert.equal(output, "", "C19: a price of unknown age is fed"), /C19: /);
+test("C19: a first price without a timestamp is not fed unless it is declared constant", async (context) => {
+  const url = await startServer(context, (_, response) =>
+    response.end(JSON.stringify({ price: 100_000, sequence: 7 })),
+  );
+  for (const [name, keys] of Object.entries({ first: "", numbered: 'time_pointer = "/sequence"' })) {
+    const command = await configureFeeder(`${name}.toml`, url, `max_unchanged_ms = 1\n${keys}`);
+    const { exitCode, output, errors } = await runTuvaloToExit(command);
+    assert.deepEqual([exitCode, output], [1, ""]);
+    assert.match(errors, /fed from its next change.*max_unchanged_ms = 0/);
+  }
+  assert.match(await runTuvalo(...(await configureFeeder("constant.toml", url, "max_unchanged_ms = 0"))), /100000/);
 });
 
 test("C19: feeders whose only source is frozen leave the mark stale", async (context) => {

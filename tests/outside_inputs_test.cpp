@@ -116,13 +116,13 @@ TEST(OutsideInputsTest, FeedersSetTheMarkToTheMedianOfTheirSources) {
         responder->reply(replies.contains(request.path) ? net::HttpResponse{.body = replies.at(request.path)}
                                                         : net::HttpResponse{503});
       }));
-  const auto format_sources = [&](const Arguments& names) {
+  const auto format_sources = [&](const Arguments& names, int max_unchanged_ms = 0) {
     std::string text;
     for (const std::string& name : names) {
       text += fmt::format(
           "[[sources]]\nname = '{0}'\nurl = 'http://{1}/{0}?key=secret'\n[[sources.prices]]\nmarket = "
-          "'btcusdc'\npointer = '/price'\n",
-          name, net::to_string(server->get_address()));
+          "'btcusdc'\npointer = '/price'\nmax_unchanged_ms = {2}\n",
+          name, net::to_string(server->get_address()), max_unchanged_ms);
     }
     return text;
   };
@@ -147,11 +147,10 @@ TEST(OutsideInputsTest, FeedersSetTheMarkToTheMedianOfTheirSources) {
   }
   EXPECT_TRUE(wait_until(default_timeout, [&] { return get_mark(cluster) == 1'003; }));
 
-  // Each configuration ends in the table of the source "wild". Once that is frozen, "number" alone sets the mark.
+  // The source "wild" is frozen, so "number" alone sets the mark.
   feeders.clear();
   for (size_t index = 0; index < 3; ++index) {
-    const Path config =
-        write_feeder_config(cluster, index, format_sources({"number", "wild"}) + "max_unchanged_ms = 1\n");
+    const Path config = write_feeder_config(cluster, index, format_sources({"number"}) + format_sources({"wild"}, 1));
     feeders.emplace_back(Arguments{"tuvalo", "oracle-feeder", "--config", config});
   }
   EXPECT_TRUE(wait_until(default_timeout, [&] { return get_mark(cluster) == 990; }));

@@ -230,9 +230,11 @@ Result<> OracleFeeder::post_prices(std::span<const OraclePrice> prices) {
 
 Result<FeedRound> feed_once(const FeederConfig& config) {
   OracleFeeder feeder(config);
-  for (;; std::this_thread::sleep_for(config.interval)) {
+  for (bool is_first_round = true;; std::this_thread::sleep_for(config.interval)) {
     Result<FeedRound> round = feeder.run_round();
     if (!round || !round->is_change_awaited) return round;
+    if (!std::exchange(is_first_round, false)) continue;
+    for (const std::string& problem : round->problems) fmt::print(stderr, "{}\n", problem);
   }
 }
 

@@ -105,7 +105,7 @@ Result<> PriceFreshness::check_price(const std::string& key, const json::value& 
   Change& change = changes_[key];
   if (text != change.text) {
     const bool is_undated =
-        !change.text.empty() &&
+        change.text.empty() ||
         now - change.read_time > (change.is_loaded ? max_age : std::max(max_age, max_read_interval));
     change = {text, now, !change.text.empty() && !change.is_loaded, false, is_undated};
     has_unsaved_changes_ = true;
@@ -122,13 +122,15 @@ Result<> PriceFreshness::check_price(const std::string& key, const json::value& 
     return make_error("frozen: its timestamp is older than max_unchanged_ms {}", max_age / 1ms);
   }
   change.is_undated = change.is_undated && !age;
-  if (change.is_undated) {
-    is_change_awaited_ = true;
-    return make_error("it may be frozen: it changed while no feeder read it, and has not changed since");
+  if (!change.is_undated) return {};
+  if (!state_status_ && !change.is_observed) {
+    return make_error("it may be frozen: it has not changed yet, and state_file is unusable: {}",
+                      state_status_.error().message);
   }
-  if (state_status_ || change.is_observed || age) return {};
-  return make_error("it may be frozen: it has not changed yet, and state_file is unusable: {}",
-                    state_status_.error().message);
+  is_change_awaited_ = true;
+  return make_error(
+      "it may be frozen: its age is unknown, so it is fed from its next change; set time_pointer, or max_unchanged_ms "
+      "= 0 for a constant price");
 }
 
 }  // namespace tuvalo::operator_tools

@@ -13,7 +13,7 @@ namespace tuvalo::operator_tools {
 
 class PriceFreshness {
  public:
-  // If `state_file` cannot be read or written, a price counts only with a recent timestamp, or once it has changed.
+  // A price that `state_file` does not date counts only with a recent timestamp, or once it has changed.
   PriceFreshness(launch::Path state_file, const Clock& clock);
 
   // Fails if the price named `key` is older than `max_age`. `time` is its timestamp or sequence number, or null.
@@ -30,7 +30,7 @@ class PriceFreshness {
     Instant time;
     bool is_observed = false;  // This process has seen the value change.
     bool is_loaded = false;    // This process has not read the value from its source yet.
-    bool is_undated = false;   // It changed while no feeder read it, perhaps too long ago.
+    bool is_undated = false;   // No feeder saw it take this value, which may be too old.
     Instant read_time{};       // The latest time at which the source is known to have had the value.
   };
 

@@ -19,6 +19,17 @@ class PriceFreshnessTest : public testing::Test, public Clock {
   PriceFreshness freshness{state_file, *this};
 };
 
+TEST_F(PriceFreshnessTest, AFirstPriceCountsFromItsFirstChangeUntilItFreezes) {
+  EXPECT_FALSE(is_fresh(1));
+  now += 1s;
+  EXPECT_FALSE(is_fresh(1));
+  EXPECT_TRUE(is_fresh(2));
+  now += 60s;
+  EXPECT_TRUE(is_fresh(2));
+  now += 1s;
+  EXPECT_FALSE(is_fresh(2));
+}
+
 TEST_F(PriceFreshnessTest, AfterASuspensionAPriceCountsFromItsNextChange) {
   std::ignore = is_fresh(1);
   ASSERT_TRUE(is_fresh(2));
